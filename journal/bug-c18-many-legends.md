@@ -17,5 +17,7 @@ so the whole is of one moment. Pages at one past revision would have been simple
 **Second reader.** Had over 540 maps, without legends, through a rolling upgrade and a kill. All three nodes listed as many, and in a run without load a deleted map
 was collected.
 
-**The reviewer's case passes only by chance.** It allows 40 s, and a round over its 6,000 folders takes about that long with its pauses, whatever the legends.
-In one run the upload outlasted that, and in another it was gone after 29 s. Neither log has a round that timed out. We did not shorten the rounds.
+**The reviewer's case then passed only by chance.** It allows 40 s. A round visited all its 6,000 folders, with a pause of 5 ms after each, so new garbage waited for the rest of one round
+and half of the next. With 100,000 results and three control nodes, a purge would have taken over half an hour. Now a round ends when the next is due, and the sweep goes on from there
+(`control/garbage/visits.h`). Folders that are new, purged, due or reported by another node take every second turn. The test is `CollectorTest.FreshGarbageDoesNotWaitForASweepOverTheWholeStore`.
+A large store is now listed at each step of the clock, as a small one always was.

@@ -1,4 +1,4 @@
-# D4: three good disks formed no ledger after a repair that was cut off (partly open)
+# D4: three good disks formed no ledger after a repair that was cut off
 
 Found by a tester of the fixes.
 
@@ -8,8 +8,10 @@ Found by a tester of the fixes.
 
 **Fix.** A node looks for such a note before it steps back in, as well as after.
 
-**What is left.** If the third's own ledger is damaged meanwhile, it keeps its note, since its new marks may still be on their way to the store. No fix was tried for that.
+**A second cause.** If the third's own ledger was damaged meanwhile, it kept its note, since its new marks might still be on their way. But it never sent them again.
+Now the copy that it founds gets the file `claiming` just before they are sent. While the note stands, nobody has voted. So a node that finds both sends the marks again, and
+goes on from the copy. Without that file, or with a damaged copy, it takes the note back.
 
-**Tests.** `test_d4_...` in `tests/regressions/test_cut_off_repairs.py`. Its case `sound` fails without the fix.
+**Tests.** Both cases of `test_d4_...` in `tests/regressions/test_cut_off_repairs.py`.
 
-**Cost.** None.
+**Cost.** One more file is synced in such a repair.

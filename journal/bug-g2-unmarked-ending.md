@@ -1,15 +1,24 @@
-# G2 (open): a job that ended while the store was away can move back after two old disks
+# G2: a job that ended while the store was away moved back after two old disks
 
 Found by a tester of the proof of the store.
 
-**How it shows.** The store is away. A job is cancelled, or its last step had just been proven, and a read shows it as ended. Before the store is back, two control nodes
-return on disks from before that end. The job is pending again, and runs again. An import then needs its source again, and its map is not listed meanwhile.
-No answer to a change is affected: the cancel got 503.
+**How it showed.** The store was away. A job was cancelled, or its last step had just been proven, and a read showed it as ended. Before the store was back, two control nodes
+returned on disks from before that end. The job was pending again, and an import needed its source again.
 
-**Cause.** Reads go on without the store, on the strength of every member having the change ([C11](bug-c11-unmarked-job.md)).
+**Cause.** Reads went on without the store, on the strength of every member having the change ([C11](bug-c11-unmarked-job.md)).
 
-**Why it is open.** While the store takes no write, two old disks and two good ones look the same, and two good ones must carry on. So whatever becomes visible in
-an outage can be undone in this way. The only cure is to show nothing new, but deadlines, cancels and reads must go on then. For `done` alone, a node could
-answer 503 until the marks cover the end. That would refuse a user's whole list of jobs in most outages under load, and on any node that has lost the store. It was not built.
+**Fix.** No end, and no map, is shown before the store's marks cover it (`control/proof/marked_changes.h`). Two more things keep reads going:
 
-**Tests.** The two `test_g2_`, which are expected to fail.
+- The nodes write into the ledger how far the marks have come. So a node that has lost the store, or starts on a full one, still shows all that is safe.
+- A cancel has two steps. The first stops the job at once, and it is shown as pending with that reason. The second ends it, on proof.
+
+Showing an unmarked end as `pending` would be simpler, but another node may have shown it as done. So it gets 503.
+
+**What is left.** A failure at the deadline: [G20](bug-g20-deadline-in-an-outage.md).
+
+**Tests.** `tests/regressions/test_shown_ends.py`. The tester's two cases waited for the end to show in the outage, which no fix can allow. They now ask that whatever any read has shown stays so.
+The simulator has marks now, and checks each end that a client is told.
+
+**Cost.** COSTS
+A job that ends in the milliseconds in which the store goes away gets 503 until it is back, and so do the lists that hold it. A cancel takes two writes and two proofs.
+The ledger has the new key `live/marked`, which is written once a second at most, and a job's record has a new member.

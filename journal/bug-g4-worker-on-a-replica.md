@@ -1,12 +1,16 @@
-# G4 (open): a worker on a replica that is kept up to date fails large jobs
+# G4: a worker on a replica that is kept up to date failed large jobs
 
 Found by a tester of the proof of the store.
 
-**How it shows.** One worker's store receives all that the real one gets, but passes nothing back. A job to which it writes fails with "was written, but is not there". Nothing wrong is confirmed.
+**How it showed.** One worker's store received all that the real one got, but passed nothing back. A job to which it wrote failed with "was written, but is not there". Nothing wrong was confirmed.
 
-**Cause.** A worker only looks for its job's stamp, which such a replica receives too. Control nodes find each other's stamps, but nobody looks for a worker's.
+**Cause.** A worker only looked for its job's stamp, which such a replica receives too. Nobody looked for what a worker wrote until the job's end, and the same worker took a part of every retry.
 
-**What a fix needs.** After an incomplete result, each worker could write an object of its own, and wait until a control node has answered it. That changes the protocol, and was not tried.
-Only trying the job again does not help, since the same worker takes a part of every large one.
+**Fix.** A job that is computed again for a missing or damaged object names a folder for probes (`cluster/write_check.h`). Before a worker starts a task of it, it puts an empty object there,
+and waits until a control node has found it and proven its own store. After 4 s without that, it takes no work and says why. It keeps asking, and so comes back once it has the real store.
 
-**Test.** `test_g4_a_worker_on_a_replica_fails_no_job`, which is expected to fail.
+The probes lie under `results/`, where workers may write and the collector removes them.
+
+**Test.** `test_g4_a_worker_on_a_replica_fails_no_job`.
+
+**Cost.** The protocol has two new messages, an order has a new field, and the workers' format has changed. Sound jobs pay nothing. The first job that meets such a worker is computed twice, and may wait 4 s for it.

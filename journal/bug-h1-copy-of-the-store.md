@@ -54,7 +54,7 @@ new control node refuses changes until there is a second.
 | G7 | One read that hung stopped a node's changes for good. | There is one round at a time, and none was ever given up. Now a call that hangs for 15 s fails its round, or its look for another node. |
 | G5 | With 1.5 s for each call to the store, no change was ever confirmed. | A client's wait was 5 s at most. It is now three times the last round, between 5 and 25 s. |
 
-[G2](bug-g2-unmarked-ending.md) and [G4](bug-g4-worker-on-a-replica.md) are still open.
+[G2](bug-g2-unmarked-ending.md), [G4](bug-g4-worker-on-a-replica.md) and [G21](bug-g21-incomplete-copy.md) have pages of their own.
 
 Two of the simulator's control nodes of three could stay away, or lose the store, for good, since its ledger needs no quorum. Jobs now need a majority, so it brings one back after the storm.
 

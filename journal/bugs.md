@@ -144,13 +144,13 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [D1: the command line could not submit on a store that takes 0.8 s a call](bug-d1-slow-store.md)
 - [D2: on a distant bucket, twenty good imports locked their user out of uploads for a day](bug-d2-leaked-uploads.md)
 - [D3: a refused `tokens create` left several tokens](bug-d3-leaked-tokens.md)
-- [D4: three good disks formed no ledger after a repair that was cut off (partly open)](bug-d4-repair-cut-off.md)
+- [D4: three good disks formed no ledger after a repair that was cut off](bug-d4-repair-cut-off.md)
 - [E1: the gaps of a remote VRT named .tif still became class 0 beneath a warp](bug-e1-vrt-beneath-a-warp.md)
 - [E3: a Location or a second Date in an answer made its first 16 kB pass for the file](bug-e3-headers-of-one-answer.md)
 - [E5: a gzipped ENVI file that was shorter than its header says was padded with class 0](bug-e5-short-gzipped-envi.md)
 - [E8: a crash within malloc left the hidden folders](bug-e8-crash-within-malloc.md)
-- [G2 (open): a job that ended while the store was away can move back after two old disks](bug-g2-unmarked-ending.md)
-- [G4 (open): a worker on a replica that is kept up to date fails large jobs](bug-g4-worker-on-a-replica.md)
+- [G2: a job that ended while the store was away moved back after two old disks](bug-g2-unmarked-ending.md)
+- [G4: a worker on a replica that is kept up to date failed large jobs](bug-g4-worker-on-a-replica.md)
 - [L1: forked processes got the results of each other's jobs](bug-l1-forked-clients.md)
 - [L2: QGIS dropped any option that came as a list](bug-l2-lists-in-qgis.md)
 - [L3: R lost the names of regions that were not UTF-8](bug-l3-latin-1-names-in-r.md)

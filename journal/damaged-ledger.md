@@ -82,10 +82,10 @@ version. The assertions are unchanged.
 
 - A cluster with one control node has nobody to confirm or compare with. Its seals still catch flips in keys and values. It then
   stops, and needs a backup.
-- A flip in one of etcd's counters, such as a key's first revision, passes the file check. That member votes until the first
+- A flip in one of etcd's counters, such as the first revision of a key that was put twice, passes the file check. That member votes until the first
   comparison, but its answers do not count. If only two members are up and they differ in this way, they refuse what they
   disagree on until the third returns.
 - A flip in the log or a snapshot file of a running node is found at its next start, which is when etcd reads them.
-- A damaged leader can still send a snapshot to a member that is far behind. Both then fail the file check and leave.
+- A damaged leader can still send a snapshot to a member that is far behind. Both then fail the file check and leave ([the trial](bug-g23-damaged-snapshot.md)).
 - Records that 0.1 wrote have no seal until they are written again. Only the confirmation and the comparison guard their keys.
 - If a voter is found damaged while another node is still a learner, the ledger has no quorum and needs `restore --from-disk`.

@@ -109,8 +109,8 @@ ended on the same revision.
 - The store is trusted. If it goes back in time together with the disks, nothing can tell.
 - A copy that reaches its mark is accepted, though it may lack a vote, or an entry that no client has
   been told of. If that node then forms a quorum with a laggard, a third member that had applied the
-  entry could differ from them. It takes a copy from the node's last moments; we have not seen it, and
-  do not compare members' contents to find it.
+  entry could differ from them. It takes a copy from the node's last moments. `test_a_disk_that_has_forgotten_its_vote_costs_no_job` brings
+  it about: no answer is wrong, and [the comparison](damaged-ledger.md) finds the third member, which rejoins.
 - A node that dies just as it goes on alone must come back, though the two others may have their good disks again
   ([why](bug-c27-two-ledgers.md)).
 - While the store and a control node are both down, the ledger refuses.

@@ -456,7 +456,7 @@ void Leads::deliver(Lane lane, Message& message) {
   }
   std::visit(
       [&](const auto& report) {
-        if constexpr (requires { report.worker; }) {
+        if constexpr (requires { report.worker, report.ticket; }) {
           if (const auto lead = lead_of(report.ticket)) lead->on_report(message);
         }
       },

@@ -17,10 +17,19 @@ constexpr size_t revision_key_bytes = 17;
 constexpr size_t key_field = 1;
 constexpr size_t created_field = 2;
 constexpr size_t revision_field = 3;
+constexpr size_t puts_field = 4;  // How often the key has been put since it was made.
 constexpr size_t value_field = 5;
 
 uint64_t revision_in(std::string_view key) {
   return __builtin_bswap64(Reader(key).fixed<uint64_t>());
+}
+
+// No seal covers these counters. A leader whose flip passed here could hand it on in a snapshot,
+// and the two would outvote the sound member.
+bool has_possible_counters(const Protobuf& record, uint64_t revision) {
+  const uint64_t created = record.numbers[created_field];
+  return record.numbers[revision_field] == revision &&
+         (record.numbers[puts_field] == 1 ? created == revision : created <= revision);
 }
 
 class DatabaseCheck {
@@ -58,7 +67,7 @@ class DatabaseCheck {
       return {};
     }
     if (!record.well_formed || position.size() != revision_key_bytes ||
-        record.numbers[revision_field] != revision || record.numbers[created_field] > revision) {
+        !has_possible_counters(record, revision)) {
       return fail(Problem::damaged, "the record of revision {} is malformed", revision);
     }
     const auto value = unseal_value(key, record.bytes[value_field]);

@@ -37,7 +37,7 @@ def test_a_workers_password_cannot_manage_the_queues_or_pose_as_a_control_node(n
 def test_workers_get_by_with_the_documented_policy_and_can_delete_nothing(new_cluster, s3_server):
     store, keys = s3_server.store_settings("census"), s3_server.add_user("workers")
     policy = re.search(r"```json\n(.*?s3:PutObject.*?)```", OPERATIONS.read_text(), re.S)[1]
-    policy = policy.replace(":::survey", ":::" + s3_server.bucket)
+    policy = policy.replace(":::survey", ":::" + s3_server.bucket).replace("user/control", "user/tester")
     assert s3_server.status_of("PUT", "?policy=", body=policy) < 300
     cluster = new_cluster("--store", store["location"], "--s3-endpoint", store["endpoint"], "--control-nodes", 1,
                           "--s3-access-key", store["access_key"], "--s3-secret-key", store["secret_key"],
@@ -52,5 +52,9 @@ def test_workers_get_by_with_the_documented_policy_and_can_delete_nothing(new_cl
     job = ("--grid", 300)
     assert census(cluster, "submit", "land", *job, "--keep-patches", "--wait") == census(cluster, "run", land, *job)
     cluster.run("submit", "land", "--keep-labels", "--wait")
+    kept = cluster.wait(cluster.submit({"raster": "land", "patches": True, "labels": "id"}))["id"]
+    for output in "patches", "labels":  # The workers wrote these, and the control node must read them.
+        assert cluster.request("GET", f"/v1/jobs/{kept}/outputs/{output}?check").ok
+    cluster.run("labels", kept, land.with_name("labels.tif"))
     for method, key in (("DELETE", "maps/any"), ("PUT", "ledger/any"), ("PUT", "identity/any"), ("PUT", "uploads/any")):
         assert s3_server.status_of(method, f"/census/{key}", keys, "{}") == 403

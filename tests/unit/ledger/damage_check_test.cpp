@@ -83,6 +83,18 @@ TEST_F(DamageCheck, FindsEveryFlipThatChangesARecord) {
   EXPECT_GT(found, 10'000);
 }
 
+TEST_F(DamageCheck, FindsAFlipInTheFirstRevisionOfAKeyThatWasPutOnce) {
+  Etcd client = server.patient_client();
+  ASSERT_TRUE(client.transact({.puts = {{"first", "1"}}}));
+  ASSERT_EQ(client.transact({.puts = {{"zebra", "1"}}}).value().revision, 3);
+  defragment();
+  server.kill();
+  ASSERT_TRUE(check_database(database));
+  const size_t place = read_file(database).value().find("zebra\x10\x03");
+  flip(database, static_cast<std::streamoff>(place) + 6, 0);
+  EXPECT_FALSE(check_database(database));
+}
+
 TEST_F(DamageCheck, ACompactionOrAKillIsNoDamage) {
   for (int round = 0; round < 3; ++round) {
     fill();

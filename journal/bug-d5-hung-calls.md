@@ -1,0 +1,14 @@
+# D5: one call to the store that hung stopped a part of a node for good
+
+Found by a tester of the fixes.
+
+**How it showed.** After a restore, one read of `held` hung. That node then refused to restore anything from the trash.
+
+**Cause.** The review of the trash runs one step at a time, and never gave one up. So did the collector, the measuring of results, the threads that write and read the marks, the one that looks after etcd,
+and the watch of the store's identity on every node.
+
+**Fix.** All of them give up a call after 15 s without a sign of life. Those on the loop use `HangWatch::offload_or_give_up`, and the threads use `store/hang_guard.h`.
+
+**Tests.** The three `test_d5_` in `tests/regressions/test_cut_off_repairs.py`.
+
+**Cost.** Each call for the marks or the identity is handed to another thread. A call that hangs keeps that thread.

@@ -1,0 +1,16 @@
+# G21: a copy of the store that was broken off passed for the store
+
+Suspected by a reader of the fix of [H1](bug-h1-copy-of-the-store.md), and then reproduced.
+
+**How it showed.** The store was moved, and the copy had `ledger/` but lacked a map. The cluster took it, confirmed changes there, and failed the jobs on that map as damaged.
+
+**Cause.** A stamp shows how old a copy is, but not that all before it was copied.
+
+**Fix.** With each stamp, the ledger records when the store's identity object was made. A node that starts on a store with another such time first looks for the maps, regions and results that the ledger names
+(`control/proof/moved_store.h`). It refuses the copy until they are there. Looking at every start would let one lost object stop a cluster.
+
+**Limits.** Of a result, only its folder is looked for. Pending jobs' uploads are not, and no bytes are compared.
+
+**Tests.** `test_g21_` in `tests/regressions/test_proof_corners.py`.
+
+**Cost.** A start costs one more look at the store. The first start after a move takes two requests for each map. A store that had lost an object before it was moved needs a `take-over`.
