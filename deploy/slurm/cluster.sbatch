@@ -52,6 +52,10 @@ trap stop_cluster EXIT
 exports=$(IFS=, && patchcensus cluster init --dir "$shared/secrets" --store "$shared/store" \
   --control "${control_hosts[*]}" --listen 0.0.0.0 --tls)
 eval "$exports"
+# The command must reach the control nodes, and a site's proxy may not.
+no_proxy=$(IFS=, && echo "${control_hosts[*]},${no_proxy:-${NO_PROXY:-}}")
+[[ $no_proxy != *,\* ]] || no_proxy='*'
+export no_proxy
 for i in "${!control_hosts[@]}"; do
   start_on "${hosts[i]}" "control-$i" control --config "$shared/secrets/control-$i.json"
 done

@@ -36,7 +36,8 @@ Result<Json> EtcdGateway::call(std::string_view method, const Json& request,
                    .body = body,
                    .tls = tls_,
                    .connect_timeout = timeout,
-                   .timeout = timeout};
+                   .timeout = timeout,
+                   .skips_proxy = true};
   // Without this, a member that is cut off would hold the transaction until our deadline.
   if (method.starts_with("kv/")) http.headers.emplace_back("Grpc-Metadata-Hasleader: true");
   TRY_ASSIGN(const HttpResponse response, http_call(http));
@@ -48,7 +49,10 @@ Result<Json> EtcdGateway::call(std::string_view method, const Json& request,
 }
 
 bool EtcdGateway::is_running() const {
-  return http_call({.url = peer_url_ + "/version", .tls = tls_, .timeout = usual_timeout})
+  return http_call({.url = peer_url_ + "/version",
+                    .tls = tls_,
+                    .timeout = usual_timeout,
+                    .skips_proxy = true})
       .has_value();
 }
 
@@ -101,10 +105,11 @@ Result<Revision> EtcdGateway::reach_quorum() const {
 Result<RecordsHash> EtcdGateway::hash_records(Revision revision,
                                               std::chrono::milliseconds timeout) const {
   const std::string body = Json{{"revision", revision}}.dump();
-  TRY_ASSIGN(
-      const HttpResponse response,
-      http_call(
-          {.url = peer_url_ + "/members/hashkv", .body = body, .tls = tls_, .timeout = timeout}));
+  TRY_ASSIGN(const HttpResponse response, http_call({.url = peer_url_ + "/members/hashkv",
+                                                     .body = body,
+                                                     .tls = tls_,
+                                                     .timeout = timeout,
+                                                     .skips_proxy = true}));
   // An idle ledger may be compacted up to its newest revision, and etcd then refuses that number.
   // Revision zero asks for the newest.
   if (response.status == 400 && revision != absent) return hash_records(absent, timeout);
@@ -117,8 +122,10 @@ Result<RecordsHash> EtcdGateway::hash_records(Revision revision,
 
 Result<uint64_t> EtcdGateway::quota_bytes() const {
   constexpr std::string_view metric = "\netcd_server_quota_backend_bytes ";
-  TRY_ASSIGN(const HttpResponse response,
-             http_call({.url = url_ + "/metrics", .tls = tls_, .timeout = usual_timeout}));
+  TRY_ASSIGN(
+      const HttpResponse response,
+      http_call(
+          {.url = url_ + "/metrics", .tls = tls_, .timeout = usual_timeout, .skips_proxy = true}));
   const size_t place = response.body.find(metric);
   if (place == std::string::npos) {
     return fail(Problem::unavailable, "The ledger's member at {} names no quota.", url_);

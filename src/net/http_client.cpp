@@ -147,6 +147,7 @@ HeaderList headers_of(const HttpRequest& request) {
 void set_target(CURL* handle, const HttpRequest& request) {
   const char* exempt = std::getenv("no_proxy");
   if (exempt == nullptr) exempt = std::getenv("NO_PROXY");
+  if (request.skips_proxy) exempt = "*";
   const std::string direct = exempt == nullptr ? "" : exempt;
   curl_easy_setopt(handle, CURLOPT_NOPROXY,
                    (direct == "*" ? direct : "localhost,127.0.0.0/8,::1," + direct).c_str());

@@ -36,6 +36,7 @@ struct HttpRequest {
   std::chrono::milliseconds answer_timeout{0};  // Until the answer begins; zero for none.
   bool gives_up_on_lost_packets = false;
 
+  bool skips_proxy = false;  // Whatever the environment says.
   bool follows_redirects = false;
   bool accepts_compression = false;  // The caller sees the body decompressed.
 

@@ -58,7 +58,8 @@ Command command_with(const Config& config, size_t node, const std::vector<std::s
   for (const auto& more : {tuning_flags(config.settings), flags}) {
     words.insert(words.end(), more.begin(), more.end());
   }
-  Command command{words, {"GOMAXPROCS=4"}};
+  // A proxy in the environment is for imports, and may not reach the other members.
+  Command command{words, {"GOMAXPROCS=4", "NO_PROXY=*"}};
 #ifdef __aarch64__
   command.environment.emplace_back("ETCD_UNSUPPORTED_ARCH=arm64");
 #endif

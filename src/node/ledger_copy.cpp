@@ -14,7 +14,7 @@ Result<> run_etcdctl(const Config& config, std::vector<std::string> words,
   const fs::path log = fs::path(config.dir) / "etcdctl.log";
   words.insert(words.begin(), config.settings.etcdctl_program);
   TRY(remove_folder(log));
-  TRY_ASSIGN(Child etcdctl, Child::start({words, {"ETCDCTL_API=3"}, log}));
+  TRY_ASSIGN(Child etcdctl, Child::start({words, {"ETCDCTL_API=3", "NO_PROXY=*"}, log}));
   if (etcdctl.ends_within(timeout) && etcdctl.succeeded()) return {};
   const std::string output = read_file(log).value_or("");
   const size_t start = std::min(output.rfind("Error: "), output.size());

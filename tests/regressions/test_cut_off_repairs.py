@@ -7,6 +7,7 @@ import threading
 import time
 
 import pytest
+from api_checks import start_workers, stop_workers
 from local_cluster import eventually
 
 from .operator_steps import A, B, C, CONTROL, QUICK_COLLECTOR, answer, back_up, map_names, within
@@ -84,6 +85,21 @@ def test_d5_hung_reads_stop_neither_the_marks_nor_the_watch_of_the_store(small):
 
     identity.unlink()
     eventually(lambda: all("takes no work" in cluster.log(node) for node in (A, "worker-0")))
+
+
+def test_b4_a_jobs_own_call_that_hangs_is_begun_again(small):
+    cluster = small()
+    cluster.wait(cluster.submit_synth("land"))
+    stop_workers(cluster)
+    job = cluster.submit({"raster": "land", "reclass": {str(old): 1 for old in range(1000, 1600)}})
+    (request,) = (cluster.dir / "store/uploads").glob("*/*")
+
+    def until_it_hangs():
+        start_workers(cluster)
+        eventually(lambda: "seems to hang" in cluster.request("GET", f"/v1/jobs/{job}").text)
+
+    hang_reads_of(request, until_it_hangs)
+    assert cluster.wait(job, seconds=55)["state"] == "done"
 
 
 @pytest.mark.parametrize("paused", [pytest.param(False, marks=pytest.mark.control), True])

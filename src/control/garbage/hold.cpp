@@ -15,15 +15,24 @@ namespace {
 constexpr FormatTag held_tag = "PChld001";
 constexpr const char* held_key = "held";
 
+// A store may refuse to read one object, such as an archived one, and still answer for the rest.
+// That item is kept unless its folder is seen to be empty, and is checked when it is restored.
+Result<bool> may_be_whole(Store& store, const TrashRecord& item) {
+  const Result<> whole = check_whole(store, item);
+  if (whole || whole.error().problem == Problem::damaged) return whole.has_value();
+  if (const auto objects = store.list(item.folder)) return !objects->empty();
+  TRY(store.get_prefix(held_key, 1));
+  return true;
+}
+
 Result<> review_trash(KeyValue& ledger, Store& store, uint64_t clock_ms, uint64_t until_clock_ms) {
   TRY_ASSIGN(const auto entries, ledger.list(keys::trash));
   for (const Entry& entry : entries) {
     TRY_ASSIGN(auto stored, decode_record<TrashRecord>(entry));
     TrashRecord& item = stored.record;
     if (item.due_clock_ms <= clock_ms) continue;
-    Result<> whole = check_whole(store, item);
-    if (!whole && whole.error().problem != Problem::damaged) return whole;
-    item.due_clock_ms = whole ? std::max(item.due_clock_ms, until_clock_ms) : clock_ms;
+    TRY_ASSIGN(const bool is_kept, may_be_whole(store, item));
+    item.due_clock_ms = is_kept ? std::max(item.due_clock_ms, until_clock_ms) : clock_ms;
     TRY(ledger.transact(
         {.conditions = {{entry.key, entry.revision}}, .puts = {{entry.key, encode_record(item)}}}));
   }

@@ -13,17 +13,26 @@ namespace {
 
 constexpr uint32_t jobs_per_page = 512;
 
+// An object that may not be read, such as an archived one, is there.
+template <class T>
+Result<> unless_denied(const Result<T>& outcome) {
+  if (outcome || outcome.error().problem == Problem::denied) return {};
+  return fail(outcome.error());
+}
+
 Result<> check_live_data(KeyValue& ledger, Store& store) {
   TRY_ASSIGN(const auto entries, ledger.list(keys::live));
   LiveRecords live;
   for (const Entry& entry : entries) live.put(entry);
-  for (const auto& [name, map] : live.maps) TRY(read_whole_map(store, map.record.folder));
+  for (const auto& [name, map] : live.maps)
+    TRY(unless_denied(read_whole_map(store, map.record.folder)));
   for (const auto& [name, set] : live.region_sets) {
     const std::string& id = set.record.upload_id;
     TRY(check_present(store, upload_folder(id), {geojson_key(id)}));
   }
   for (const auto& [id, item] : live.trash) {
-    if (item.record.due_clock_ms > live.clock.record.clock_ms) TRY(check_whole(store, item.record));
+    if (item.record.due_clock_ms > live.clock.record.clock_ms)
+      TRY(unless_denied(check_whole(store, item.record)));
   }
   return {};
 }

@@ -78,18 +78,39 @@ void Attempt::begin() {
   }));
 }
 
+template <class Work, class Then>
+void Attempt::call_store(Work work, Then then) {
+  const auto once = while_alive([this, then, ended = store_calls_ended_](const auto& outcome) {
+    if (ended != store_calls_ended_) return;
+    ++store_calls_ended_;
+    begin_store_call_ = nullptr;
+    then(outcome);
+  });
+  begin_store_call_ = [this, work, once] {
+    return store_gate_.offload(job_.record.user, work, once);
+  };
+  store_call_ = begin_store_call_();
+  repeat_if_hung(store_call_, 0);
+}
+
+void Attempt::repeat_if_hung(const std::shared_ptr<const Gate::Call>& latest, uint32_t repeats) {
+  const Duration left = timing::begin_again_after(repeats) - store_gate_.silence_of(*latest);
+  if (left <= Duration{}) return repeat_if_hung(begin_store_call_(), repeats + 1);
+  context_.loop.after(left, while_alive([this, latest, repeats, ended = store_calls_ended_] {
+                        if (ended == store_calls_ended_) repeat_if_hung(latest, repeats);
+                      }));
+}
+
 void Attempt::load_request() {
   is_loading_request_ = true;
-  store_call_ = store_gate_.offload(
-      job_.record.user,
-      [&store = context_.store, job = job_.record] { return read_long_request(store, job); },
-      while_alive([this](const Result<std::string>& request) {
-        if (retries(request, &Attempt::load_request)) return;
-        is_loading_request_ = false;
-        if (!request) return on_failure(request.error());
-        request_ = *request;
-        compute();
-      }));
+  call_store([&store = context_.store, job = job_.record] { return read_long_request(store, job); },
+             [this](const Result<std::string>& request) {
+               if (retries(request, &Attempt::load_request)) return;
+               is_loading_request_ = false;
+               if (!request) return on_failure(request.error());
+               request_ = *request;
+               compute();
+             });
 }
 
 void Attempt::compute() {
@@ -191,15 +212,12 @@ void Attempt::on_outcome(Result<Outcome> outcome) {
 }
 
 void Attempt::save() {
-  store_call_ = store_gate_.offload(
-      job_.record.user,
-      [&store = context_.store, job = job_.record, name = name_, result = result_] {
-        return store_result(store, job, name, *result);
-      },
-      while_alive([this](const Result<>& written) {
-        if (written) return prove_saved();
-        if (!retries(written, &Attempt::save)) end_as_failed(written.error());
-      }));
+  call_store([&store = context_.store, job = job_.record, name = name_,
+              result = result_] { return store_result(store, job, name, *result); },
+             [this](const Result<>& written) {
+               if (written) return prove_saved();
+               if (!retries(written, &Attempt::save)) end_as_failed(written.error());
+             });
 }
 
 void Attempt::prove_saved() {
@@ -212,12 +230,9 @@ void Attempt::prove_saved() {
 
 // This comes after the proof, so that it looks at the store that was proven.
 void Attempt::check_saved() {
-  store_call_ = store_gate_.offload(
-      job_.record.user,
-      [&store = context_.store, job = job_.record, name = name_, result = result_] {
-        return check_stored(store, job, name, *result);
-      },
-      while_alive([this](const Result<Manifest>& saved) { on_saved(saved); }));
+  call_store([&store = context_.store, job = job_.record, name = name_,
+              result = result_] { return check_stored(store, job, name, *result); },
+             [this](const Result<Manifest>& saved) { on_saved(saved); });
 }
 
 template <class T>

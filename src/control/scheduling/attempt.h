@@ -46,6 +46,11 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   template <class T>
   bool retries(const Result<T>& outcome, void (Attempt::*step)());
 
+  // Offloads `work`, and again whenever it has hung for long. Whichever ends first counts.
+  template <class Work, class Then>
+  void call_store(Work work, Then then);
+  void repeat_if_hung(const std::shared_ptr<const Gate::Call>& latest, uint32_t repeats);
+
   void compute();
   void on_outcome(Result<Outcome> outcome);
   void save();
@@ -81,7 +86,9 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   bool needs_usual_leaves_ = false;
   FailureCount incomplete_results_;
   std::shared_ptr<const Outcome> result_;
-  std::shared_ptr<const Gate::Call> store_call_;
+  std::shared_ptr<const Gate::Call> store_call_;  // Its first try, so that a hang goes on counting.
+  std::function<std::shared_ptr<const Gate::Call>()> begin_store_call_;
+  uint64_t store_calls_ended_ = 0;
   std::optional<Instant> proving_since_;
   std::optional<Instant> stuck_since_;
   std::string stuck_on_;
