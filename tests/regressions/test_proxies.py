@@ -18,7 +18,7 @@ def test_z3_a_ledger_forms_and_is_backed_up_beside_a_proxy_that_cannot_reach_it(
     free = json.loads(donor.config_file(CONTROL[0]).read_text())["control"]
     (tmp_path / "store").mkdir()
     donor.run("cluster", "init", "--dir", tmp_path / "files", "--control", "0.0.0.0,0.0.0.0,0.0.0.0",
-              "--store", tmp_path / "store", "--node-dir", tmp_path / "nodes", "--allow-plain-text")  # fmt: skip
+              "--store", tmp_path / "store", "--node-dir", tmp_path / "nodes", "--listen", "0.0.0.0", "--allow-plain-text")  # fmt: skip
     files = [tmp_path / "files" / f"{name}.json" for name in CONTROL]
     for file in files:
         config = json.loads(file.read_text()) | {"listen": "127.0.0.1"}

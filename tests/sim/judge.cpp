@@ -26,7 +26,8 @@ Request& Judge::enter(Request request) {
 }
 
 Judge::Known* Judge::job_that_writes(const std::string& key) {
-  if (!scenario_.has_poison) return nullptr;
+  // A probe is the worker's own, and no part of the job's work.
+  if (!scenario_.has_poison || key.find("_probes/") != std::string::npos) return nullptr;
   for (auto& [id, job] : jobs_) {
     if (key.starts_with(results_area + id)) return &job;
   }
