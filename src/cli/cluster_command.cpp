@@ -150,7 +150,10 @@ void add_up(CLI::App& cluster) {
   command.add_option("--control-nodes", choices->control_nodes, "How many (3)")
       ->check(CLI::Range(1, 7));
   add_choices(command, choices->cluster);
-  on_run(command, [dir, choices]() -> Result<> {
+  on_run(command, [&command, dir, choices]() -> Result<> {
+    for (const CLI::Option* typed : command.parse_order()) {
+      if (typed->get_name().starts_with("--s3-")) choices->s3_options.insert(typed->get_name());
+    }
     TRY_ASSIGN(const Roster roster, bring_cluster_up(*dir, *choices));
     fmt::print(stderr, "{}", describe(roster));
     return print_to_stdout(client_environment(

@@ -178,7 +178,8 @@ struct StampRecord {
 // Ties an Idempotency-Key to the one job that it made.
 struct RetryRecord {
   std::string job_id;
-  std::string request_hash;
+  std::string request_hash;  // Of the request as it came, which is all that version 0.2.0 knows.
+  std::string ordered_hash;  // In this one, the order of groups counts.
 };
 
 // Says that the change to a name which carried an Idempotency-Key has been made.

@@ -142,7 +142,9 @@ Result<Config> settle_config(const fs::path& dir, const LocalChoices& choices,
                 "This cluster has one worker with all the cores; bring it down before you give it "
                 "a number of workers.");
   }
-  if (choices.cluster.settings.empty()) return config;
+  TRY(config);
+  TRY_ASSIGN(const bool changes_s3, apply_s3_options(*config, choices));
+  if (choices.cluster.settings.empty() && !changes_s3) return config;
   return fail(Problem::conflict,
               "Settings change only while a cluster is down; bring it down first.");
 }

@@ -84,6 +84,7 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   if (common.settings.shared_cache == dir / "cache") common.settings.shared_cache = own_cache;
   if (changes_worker_cores(common, choices)) common.settings.worker_cores = 1;
   TRY(change_settings(common.settings, choices.cluster.settings));
+  if (resuming) TRY(apply_s3_options(common, choices));
   // DIR may be a copy of a running cluster's folder. It must not take that cluster's store.
   if (resuming) TRY(write_tls_files(common));
   const fs::path former_dir = read_roster(dir).value_or(Roster{}).folder();
@@ -116,6 +117,38 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   if (common.store.location == dir / "store") common.store.location = own_store;
   TRY(write_configs(common, first.parent_path()));
   return common;
+}
+
+Result<bool> apply_s3_options(Config& config, const LocalChoices& choices) {
+  const ClusterChoices& given = choices.cluster;
+  bool has_changed = false;
+  const auto was_typed = [&](const std::string& option) {
+    return choices.s3_options.contains("--s3-" + option);
+  };
+  const auto take = [&](std::string& field, const std::string& value) {
+    has_changed |= std::exchange(field, value) != value;
+  };
+  StoreSettings& store = config.store;
+  if (was_typed("endpoint")) take(store.endpoint, given.store.endpoint);
+  if (was_typed("region")) take(store.region, given.store.region);
+  if (was_typed("ca-file"))
+    take(store.ca_file,
+         given.store.ca_file.empty() ? "" : fs::absolute(given.store.ca_file).string());
+  // The secret of a typed key may come from the environment.
+  if (was_typed("access-key") || was_typed("secret-key")) {
+    take(store.access_key, given.store.access_key);
+    take(store.secret_key, given.store.secret_key);
+  }
+  Credentials& workers = config.credentials;
+  if (was_typed("worker-access-key") || was_typed("worker-secret-key")) {
+    take(workers.worker_access_key, given.worker_access_key);
+    take(workers.worker_secret_key, given.worker_secret_key);
+  }
+  if (has_changed && (store.access_key.empty() != store.secret_key.empty() ||
+                      workers.worker_access_key.empty() != workers.worker_secret_key.empty())) {
+    return fail(Problem::bad_input, "Give an access key for S3 together with its secret key.");
+  }
+  return has_changed;
 }
 
 bool changes_worker_cores(const Config& config, const LocalChoices& choices) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 
 #include "node/ports.h"
 #include "node/roster.h"
@@ -10,11 +11,16 @@
 
 namespace patchcensus {
 
-// Only the workers and the settings can change on a later start. What is left out stays as it was.
+// Only the workers, the settings and the way to a bucket can change on a later start. What is left
+// out stays as it was.
 struct LocalChoices {
   std::optional<uint32_t> workers;
   std::optional<uint32_t> control_nodes;
   ClusterChoices cluster;
+
+  // The options for S3 that were typed, such as "--s3-region". Keys that are merely in the
+  // environment may be for another bucket, and replace none.
+  std::set<std::string> s3_options;
 };
 
 // Writes DIR/config and returns what the nodes have in common. Ports that have been taken since
@@ -23,6 +29,9 @@ struct LocalChoices {
 [[nodiscard]] Result<Config> configure_local_cluster(const std::filesystem::path& dir,
                                                      const LocalChoices& choices,
                                                      PortReservation& ports);
+
+// Returns whether that has changed anything.
+[[nodiscard]] Result<bool> apply_s3_options(Config& config, const LocalChoices& choices);
 
 // A cluster has one worker with all the cores, unless it is given a number of workers. Those have
 // one core each, unless the setting `worker_cores` says otherwise.

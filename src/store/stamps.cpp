@@ -65,6 +65,26 @@ Result<bool> has_stamp_or_later(Store& store, const Stamp& stamp) {
   return highest_number(stamps, stamp.node) > stamp.number;
 }
 
+// We cannot tell which were proven. A process may leave several that were not, and their removal
+// may still be on its way. But their number is at most one more than that of its last proven one.
+std::vector<Stamp> needless_stamps(std::vector<Stamp> stamps, const Stamp& kept, bool is_recorded) {
+  constexpr size_t earlier_lives_to_keep = 4;
+  std::erase_if(stamps, [&](const Stamp& each) {
+    return each.node != kept.node || each.number >= kept.number;
+  });
+  std::ranges::stable_sort(stamps, std::greater(), &Stamp::number);
+  std::map<uint64_t, uint64_t> highest_of_life;
+  for (const Stamp& stamp : stamps) {
+    if (is_recorded && highest_of_life.size() == earlier_lives_to_keep) break;
+    if (stamp.life() != kept.life()) highest_of_life.try_emplace(stamp.life(), stamp.number);
+  }
+  std::erase_if(stamps, [&](const Stamp& stamp) {
+    const auto highest = highest_of_life.find(stamp.life());
+    return highest != highest_of_life.end() && stamp.number + 1 >= highest->second;
+  });
+  return stamps;
+}
+
 uint64_t highest_number(const std::vector<Stamp>& stamps, uint32_t node) {
   uint64_t highest = 0;
   for (const Stamp& stamp : stamps) {

@@ -52,6 +52,12 @@ struct Stamp {
 // A node removes its old stamps, so a later one of the same node counts too.
 [[nodiscard]] Result<bool> has_stamp_or_later(Store& store, const Stamp& stamp);
 
+// Those of its older stamps that a node may remove, now that `kept` is proven. The last proven
+// stamp of an earlier process stays while the ledger may hold one of that process, which is until
+// this one `is_recorded`. A few stay longer, in case the ledger goes back a little in a repair.
+[[nodiscard]] std::vector<Stamp> needless_stamps(std::vector<Stamp> stamps, const Stamp& kept,
+                                                 bool is_recorded);
+
 // Zero if that node has none.
 [[nodiscard]] uint64_t highest_number(const std::vector<Stamp>& stamps, uint32_t node);
 

@@ -62,3 +62,20 @@ def test_o8_a_worker_raises_its_limit_of_open_files(small, tmp_path):
     finally:
         worker.terminate()
         worker.wait()
+
+
+def test_z7_up_takes_the_s3_keys_that_it_is_given(new_cluster, bucket, monkeypatch):
+    def keys():
+        return [json.loads(cluster.config_file(name).read_text())["store"]["access_key"] for name in ("control-0", "worker")]
+
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, workers=1)
+    cluster.up(*bucket.options)
+    assert "bring it down" in cluster.up("--s3-access-key", "second", "--s3-secret-key", "other", check=False).stderr
+    cluster.down()
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", "unrelated")
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "other")
+    cluster.up("--s3-worker-access-key", "lesser", "--s3-worker-secret-key", "other")
+    assert keys() == ["first", "lesser"]
+    cluster.down()
+    cluster.up("--s3-access-key", "second")
+    assert keys() == ["second", "lesser"]

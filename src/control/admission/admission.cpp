@@ -26,17 +26,13 @@ std::string hash_of(const Submission& submission, const Json& request) {
                    submission.geojson_hash);
 }
 
-// The order of groups does count, since it numbers the classes.
-std::string hash_of_request(const Submission& submission) {
-  return hash_of(submission, with_groups_as_a_list(submission.request));
-}
-
 }  // namespace
 
 struct Admission::Case : Submission {
   std::string job_id;
-  std::string retry_key;  // Empty without an idempotency key.
-  std::string request_hash;
+  std::string retry_key;     // Empty without an idempotency key.
+  std::string request_hash;  // These two as in a RetryRecord.
+  std::string ordered_hash;
   std::string request_upload;  // Once a long request has been stored.
   std::string stored_request;  // What that upload holds.
   Reply<JobStatus> reply;
@@ -46,7 +42,8 @@ void Admission::submit(Submission submission, Reply<JobStatus> reply) {
   Case opened{std::move(submission), context_.surroundings.random_id()};
   if (!opened.idempotency_key.empty()) {
     opened.retry_key = keys::retries + opened.caller.user + "/" + sha256_of(opened.idempotency_key);
-    opened.request_hash = hash_of_request(opened);
+    opened.request_hash = hash_of(opened, opened.request);
+    opened.ordered_hash = hash_of(opened, with_groups_as_a_list(opened.request));
   }
   opened.reply = std::move(reply);
   const auto shared = std::make_shared<const Case>(std::move(opened));
@@ -191,7 +188,8 @@ void Admission::commit(const Shared& submission, const Proposal& proposal) {
   entering.reads_otherwise.push_back({.key = history});
   if (const std::string& key = submission->retry_key; !key.empty()) {
     entering.conditions.push_back({key, absent});
-    entering.puts.push_back({key, encode_record(RetryRecord{job.id, submission->request_hash})});
+    entering.puts.push_back({key, encode_record(RetryRecord{job.id, submission->request_hash,
+                                                            submission->ordered_hash})});
     entering.reads_otherwise.push_back({.key = key});
   }
   committing_[job.id] = job;
@@ -239,9 +237,8 @@ void Admission::repeat_answer(const Shared& submission, const Entry& retry) {
 Result<std::string> Admission::job_of_repeat(const Case& submission, const Entry& retry) const {
   TRY(caller_with(context_.live(), submission.caller.token_hash));
   TRY_ASSIGN(const auto first, decode_record<RetryRecord>(retry));
-  // Version 0.2.0 hashed the request as it came.
-  if (first.record.request_hash == submission.request_hash ||
-      first.record.request_hash == hash_of(submission, submission.request)) {
+  if (first.record.ordered_hash.empty() ? first.record.request_hash == submission.request_hash
+                                        : first.record.ordered_hash == submission.ordered_hash) {
     return first.record.job_id;
   }
   return fail(Problem::conflict,

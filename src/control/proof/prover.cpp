@@ -1,7 +1,6 @@
 #include "control/proof/prover.h"
 
 #include <algorithm>
-#include <set>
 
 namespace patchcensus {
 namespace {
@@ -22,24 +21,6 @@ constexpr Duration longest_pause = 500ms;
 // An old stamp stays this long, so that a listing cannot miss both it and its successor.
 constexpr Duration keep_old_stamps_for = 2s;
 constexpr Duration longest_step = 1s;
-
-// The last stamp of an earlier process stays while the ledger may hold one of that process. A few
-// stay longer, in case the ledger goes back a little in a repair.
-std::vector<Stamp> needless(std::vector<Stamp> stamps, const Stamp& kept, bool is_recorded) {
-  constexpr size_t earlier_lives_to_keep = 4;
-  std::erase_if(stamps, [&](const Stamp& each) { return each.node != kept.node; });
-  std::ranges::sort(stamps, std::greater(), &Stamp::number);
-  std::set<uint64_t> earlier_lives;
-  std::vector<Stamp> found;
-  for (const Stamp& stamp : stamps) {
-    if (stamp.number >= kept.number) continue;
-    const bool ends_a_life =
-        stamp.life() != kept.life() && earlier_lives.insert(stamp.life()).second;
-    if (!ends_a_life || (is_recorded && earlier_lives.size() > earlier_lives_to_keep))
-      found.push_back(stamp);
-  }
-  return found;
-}
 
 }  // namespace
 
@@ -250,7 +231,7 @@ void Prover::remove_stamps_before(const Stamp& kept) {
   const auto step = [this, kept]() -> Result<bool> {
     TRY_ASSIGN(const auto stamps, list_stamps(parts_.store));
     const Instant give_up = parts_.loop.now() + longest_step;
-    for (const Stamp& stamp : needless(stamps, kept, stamped_.has_recorded_a_stamp())) {
+    for (const Stamp& stamp : needless_stamps(stamps, kept, stamped_.has_recorded_a_stamp())) {
       TRY(parts_.store.remove(stamp.key()));
       if (parts_.loop.now() > give_up) return false;
     }

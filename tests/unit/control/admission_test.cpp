@@ -1,4 +1,6 @@
 #include "control/maps.h"
+#include "ledger/keys.h"
+#include "net/sha256.h"
 #include "unit/control/control_fixture.h"
 
 namespace patchcensus {
@@ -224,6 +226,16 @@ TEST_F(AdmissionTest, AJobHasTheLegendOfTheRecordsThatItWasAcceptedOn) {
     EXPECT_EQ(request.find("latest") != std::string::npos, classes > 0);
     run_until([&] { return behind.control.context.live().uploads.empty(); });
   }
+}
+
+TEST_F(ControlTest, AKeysRequestIsAlsoHashedAsVersion020ComparesIt) {
+  Node& node = add_node();
+  finish(node, submit_import(node));
+  ASSERT_TRUE(submit(node, {admin, "key", false,
+                            Json::parse(R"({"raster": "land", "group": {"b": 1, "a": 2}})")}));
+  const auto retry = decode_record<RetryRecord>(etcd.list(keys::retries).value().at(0)).value();
+  EXPECT_EQ(retry.record.request_hash,
+            sha256_of(R"(census{"group":{"a":2,"b":1},"raster":"land"})"));
 }
 
 }  // namespace
