@@ -120,18 +120,26 @@ Result<RecordsHash> EtcdGateway::hash_records(Revision revision,
   return RecordsHash{answer.value("hash", uint64_t{0}), answer.value("compact_revision", absent)};
 }
 
-Result<uint64_t> EtcdGateway::quota_bytes() const {
-  constexpr std::string_view metric = "\netcd_server_quota_backend_bytes ";
+Result<double> EtcdGateway::metric(const std::string& name) const {
   TRY_ASSIGN(
       const HttpResponse response,
       http_call(
           {.url = url_ + "/metrics", .tls = tls_, .timeout = usual_timeout, .skips_proxy = true}));
-  const size_t place = response.body.find(metric);
+  const std::string start = "\n" + name + " ";
+  const size_t place = response.body.find(start);
   if (place == std::string::npos) {
-    return fail(Problem::unavailable, "The ledger's member at {} names no quota.", url_);
+    return fail(Problem::unavailable, "The ledger's member at {} does not show {}.", url_, name);
   }
-  const double bytes = std::strtod(&response.body[place + metric.size()], nullptr);
-  return bytes > 0 ? static_cast<uint64_t>(bytes) : UINT64_MAX;  // A negative one means none.
+  return std::strtod(response.body.c_str() + place + start.size(), nullptr);
+}
+
+Result<uint64_t> EtcdGateway::quota_bytes() const {
+  TRY_ASSIGN(const double bytes, metric("etcd_server_quota_backend_bytes"));
+  return static_cast<uint64_t>(bytes);
+}
+
+Result<double> EtcdGateway::bytes_received_from(uint64_t member_id) const {
+  return metric(fmt::format(R"(etcd_network_peer_received_bytes_total{{From="{:x}"}})", member_id));
 }
 
 Result<> EtcdGateway::compact(Revision revision) const {

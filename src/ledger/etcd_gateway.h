@@ -90,6 +90,9 @@ class EtcdGateway {
 
   // node/ledger_upkeep.h explains these.
   [[nodiscard]] Result<uint64_t> quota_bytes() const;
+
+  // It rises with each heartbeat while one of the two leads. An error if there have been none.
+  [[nodiscard]] Result<double> bytes_received_from(uint64_t member_id) const;
   [[nodiscard]] Result<> compact(Revision revision) const;
   [[nodiscard]] Result<> defragment(std::chrono::milliseconds timeout) const;
   [[nodiscard]] Result<> clear_space_alarms() const;
@@ -97,6 +100,8 @@ class EtcdGateway {
   [[nodiscard]] const std::string& url() const { return url_; }
 
  private:
+  [[nodiscard]] Result<double> metric(const std::string& name) const;
+
   std::string url_;
   std::string peer_url_;
   TlsFiles tls_;

@@ -195,7 +195,10 @@ Result<Command> LedgerMember::choose_command() {
   vouched_ = vouched.has_value();
   learning_ = false;
   if (vouched && failures_ < failures_before_rejoining) return etcd_command(config_, node_);
-  if (const auto members = rejoin_as_learner(config_, node_, generation_)) {
+  const auto members = rejoin_as_learner(config_, node_, generation_);
+  // We must not stand aside in the name of a twin that votes.
+  if (!members && members.error().problem == Problem::denied) return fail(members.error());
+  if (members) {
     spdlog::warn("{} It rejoins the ledger as a learner.",
                  vouched ? "etcd keeps failing on this node." : vouched.error().message);
     state_.set_waiting_for(still_starting);

@@ -1,6 +1,7 @@
 #include "node/membership.h"
 
 #include <algorithm>
+#include <map>
 #include <thread>
 
 #include "ledger/comparison.h"
@@ -33,6 +34,22 @@ Result<> wait_for_learner(const Config& config, const Member& learner, const Etc
   return quorum.remove(learner.id);
 }
 
+// Our own etcd does not run, so it would be another machine's. We cannot ask that one, since a
+// machine often takes its own name to mean itself.
+bool others_hear_from(const Config& config, size_t node, uint64_t member_id) {
+  const std::vector<EtcdGateway> members = ledger_members(config);
+  std::map<size_t, double> before;
+  for (size_t other = 0; other < members.size(); ++other) {
+    if (other == node) continue;
+    if (const auto bytes = members[other].bytes_received_from(member_id)) before[other] = *bytes;
+  }
+  if (before.empty()) return false;
+  std::this_thread::sleep_for(6 * std::chrono::milliseconds(config.settings.ledger_heartbeat_ms));
+  return std::ranges::any_of(before, [&](const auto& each) {
+    return members[each.first].bytes_received_from(member_id).value_or(0) > each.second;
+  });
+}
+
 fs::path former_data_dir(const Config& config) {
   return ledger_dir(config).string() + ".former";
 }
@@ -56,6 +73,10 @@ Result<std::vector<Member>> rejoin_through(const EtcdGateway& quorum, const Conf
   TRY_ASSIGN(const std::vector<Member> before, quorum.members());
   for (const Member& member : before) {
     if (member.name == config.name || member.peer_url == url) {
+      if (others_hear_from(config, node, member.id)) {
+        return fail(Problem::denied, "{} already runs on another machine; stop one of the two.",
+                    config.name);
+      }
       TRY(quorum.remove(member.id));
     } else if (member.learner) {
       TRY(wait_for_learner(config, member, quorum));

@@ -11,7 +11,8 @@ namespace patchcensus {
 
 // Has a quorum of the others drop this node's member and add a learner in its place, and only then
 // sets the node's data aside. Returns the members, for etcd_joining_command. Fails while the others
-// hold different data, or are of another generation than the one given.
+// hold different data, or are of another generation than the one given. Problem::denied if they
+// still hear from the member that would be dropped.
 //
 // The others need for that exactly the votes that they needed while this node was away, and a
 // learner counts for nothing, so a second fault midway costs no more than it would have anyway.

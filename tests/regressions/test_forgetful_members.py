@@ -1,5 +1,8 @@
-"""A member of the ledger that Raft itself cannot tell from a sound one."""
+"""Members of the ledger that Raft itself cannot tell from sound ones."""
 
+import json
+import re
+import subprocess
 import time
 
 import requests
@@ -45,3 +48,24 @@ def test_a_disk_that_has_forgotten_its_vote_costs_no_job(new_cluster, bucket):
     cluster.wait_until_all_vote()
     eventually(lambda: all([nobody_lies(cluster, each) for each in jobs]))
     assert len(map_names(cluster, C)) == 11
+
+
+def test_z9_a_machine_that_was_replaced_does_not_throw_out_its_successor(new_cluster, tmp_path):
+    """Its own name leads to itself, which other ports stand for here."""
+    cluster, donor = new_cluster(workers=1), new_cluster(workers=1)
+    donor.down()
+    cluster.wait(cluster.submit_synth("land"))
+    config = json.loads(cluster.config_file(C).read_text())
+    config["control"][2] = address_of(donor, C)
+    config["dir"] = str(tmp_path / "former")
+    cluster.config_file("former").write_text(json.dumps(config))
+    with open(tmp_path / "log", "w") as log:
+        former = subprocess.Popen([cluster.program, "control", "--config", cluster.config_file("former")], stderr=log)
+    try:
+        eventually(lambda: re.search("already runs|rejoins", (tmp_path / "log").read_text()))
+        cluster.kill(B)
+        assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
+        assert "rejoins" not in (tmp_path / "log").read_text() + cluster.log(C)
+    finally:
+        former.terminate()
+        former.wait()

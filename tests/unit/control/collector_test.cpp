@@ -42,10 +42,13 @@ TEST_F(CollectorTest, WhatAZombieWritesLateGoesAndAllElseStays) {
 // With its pauses, a sweep over these takes 100 s, which is more than run_until() waits.
 TEST_F(CollectorTest, FreshGarbageDoesNotWaitForASweepOverTheWholeStore) {
   for (int number = 0; number < 20'000; ++number) {
-    std::filesystem::create_directories(store_folder.path() / maps_area / std::to_string(number));
+    std::filesystem::create_directories(store_folder.path() / maps_area /
+                                        fmt::format("{:016}", number));
   }
-  add_node();
-  let_a_round_pass();
+  Node& node = add_node();
+  const JobRecord old = finish(node, submit_import(node));
+  finish(node, submit_import(node, true));
+  run_until([&] { return !stored(map_folder(old.id, old.attempt)); });
 }
 
 TEST_F(CollectorTest, AJumpOfTheWallClockExpiresNothing) {
