@@ -135,7 +135,7 @@ Result<double> EtcdGateway::metric(const std::string& name) const {
 
 Result<uint64_t> EtcdGateway::quota_bytes() const {
   TRY_ASSIGN(const double bytes, metric("etcd_server_quota_backend_bytes"));
-  return static_cast<uint64_t>(bytes);
+  return bytes > 0 ? static_cast<uint64_t>(bytes) : UINT64_MAX;  // A negative one means none.
 }
 
 Result<double> EtcdGateway::bytes_received_from(uint64_t member_id) const {
