@@ -1,7 +1,7 @@
 """A job on two maps gives what it gives on one machine, and the cluster looks after both maps."""
 
 import pytest
-from api_checks import census, let_the_collector_pass, problem, start_workers, stop_workers
+from api_checks import census, let_the_collector_pass, problem, start_workers, stop_workers, stored_files
 from local_cluster import eventually
 from osgeo import gdal
 
@@ -59,7 +59,7 @@ def test_a_job_keeps_the_version_of_its_second_map(cluster, globes):
     start_workers(cluster)
     [second] = cluster.wait(job)["further_rasters"]
     assert census(cluster, "result", job) == census(cluster, "change", *globes)
-    eventually(lambda: not list((cluster.dir / "store" / "maps" / second["version"]).rglob("*.cells")))
+    eventually(lambda: not stored_files(cluster, "maps/" + second["version"]))
 
 
 def test_refusals(cluster, globes, tmp_path):
