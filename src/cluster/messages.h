@@ -17,7 +17,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 42;
+inline constexpr uint32_t format_version = 43;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {
@@ -87,6 +87,8 @@ struct Failure {
   Ticket ticket;
   Error error;
   bool is_final = false;  // A lead has already tried often enough.
+  bool is_of_a_death =
+      false;  // Its sender died of it, which counts once however often it is heard.
 };
 
 // "I am leaving; give this to someone else."

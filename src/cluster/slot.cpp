@@ -214,7 +214,7 @@ void Slot::on_hand_back(const std::string& worker, Instant now) {
 }
 
 void Slot::on_failure(const Failure& failure, Instant now) {
-  if (filled_) return;
+  if (filled_ || (failure.is_of_a_death && !dead_workers_.insert(failure.worker).second)) return;
   holders_.erase(failure.worker);
   retry_at(now + timing::retry_delay(retries_));
   if (is_outage(failure.error)) {

@@ -141,6 +141,7 @@ class Slot {
   bool fault_lasts_ = false;
 
   FailureCount failures_;
+  std::set<std::string> dead_workers_;  // Whose deaths have been counted.
   std::optional<Error> hopeless_;
 };
 

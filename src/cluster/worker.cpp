@@ -226,7 +226,8 @@ void Worker::update_death_note() {
   for (const Held& held : held_) {
     if (!is_over_budget_ || !would_be_blamed(held)) continue;
     failures.push_back({held.lane, held.task.reply_to,
-                        encode(Failure{runtime_.address, held.task.ticket, error})});
+                        encode(Failure{runtime_.address, held.task.ticket, error, false,
+                                       /*is_of_a_death=*/true})});
   }
   const std::string note = encode_death_note(failures);
   if (std::exchange(death_note_, note) != note) settings_.keep_note(note);

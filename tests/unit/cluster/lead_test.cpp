@@ -8,7 +8,7 @@
 //     silence WORKER                          It stops sending them.
 //     die PART COUNT                          So many workers in turn take the part and vanish.
 //     answer PART WORKER
-//     fail PART WORKER [unavailable|damaged] [final]
+//     fail PART WORKER [unavailable|damaged] [final] [death]
 //     hand-back PART WORKER
 //     referred PART WORKER                    It has passed the part on to a partner.
 //     pools COUNT [EMPTY...]                  The pools that there are now.
@@ -37,7 +37,10 @@ class LeadStage final : public Stage {
       const Problem problem = in.has("unavailable") ? Problem::unavailable
                               : in.has("damaged")   ? Problem::damaged
                                                     : Problem::failed;
-      report(in, Failure{in[1], ticket_of(in), {problem, "It went wrong."}, in.has("final")});
+      report(
+          in,
+          Failure{
+              in[1], ticket_of(in), {problem, "It went wrong."}, in.has("final"), in.has("death")});
     };
     commands["status"] = [this](const Arguments&) {
       record(fmt::format("status \"{:.70}\"", lead_->waiting_for()));
