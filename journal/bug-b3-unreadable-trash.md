@@ -9,3 +9,5 @@ Found by a tester of the fixes. The fix of [C17](bug-c17-trash-after-a-restore.m
 **Fix.** If the store answers otherwise, such an item is kept unless its folder is empty. It is checked when it is restored.
 
 **Test.** `tests/regressions/test_trash_review.py`. The fix cost nothing.
+
+**Second reader.** Let one manifest give 500. The other map was restored, and so was that one once it could be read.

@@ -15,3 +15,5 @@ goes on from the copy. Without that file, or with a damaged copy, it takes the n
 **Tests.** Both cases of `test_d4_...` in `tests/regressions/test_cut_off_repairs.py`.
 
 **Cost.** One more file is synced in such a repair.
+
+**Second reader.** Found O22: a disk from an earlier repair that was cut off finished that repair under a later note, and a confirmed import was lost.

@@ -12,3 +12,5 @@ and the watch of the store's identity on every node.
 **Tests.** The three `test_d5_` in `tests/regressions/test_cut_off_repairs.py`.
 
 **Cost.** Each call for the marks or the identity is handed to another thread. A call that hangs keeps that thread.
+
+**Second reader.** Found O23: a listing of a folder that was slow but steady was given up in every round, so nothing was collected.

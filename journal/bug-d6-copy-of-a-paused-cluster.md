@@ -11,3 +11,5 @@ Found by a tester of the fixes. It is a hole in the fix of [O4](bug-o4-copied-fo
 **Tests.** The two `test_d6_` in `tests/regressions/test_cut_off_repairs.py`.
 
 **Cost.** A folder that was moved gets all new ports if a stranger has taken one.
+
+**Second reader.** Brought up a moved folder with one empty disk and one taken port, on a store of its own and on a bucket. Both kept their map.

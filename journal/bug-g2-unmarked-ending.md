@@ -22,3 +22,5 @@ The simulator has marks now, and checks each end that a client is told.
 **Cost.** Seeing a job's end waits for one more put of an empty object.
 A job that ends in the milliseconds in which the store goes away gets 503 until it is back, and so do the lists that hold it. A cancel takes two writes and two proofs.
 The ledger has the new key `live/marked`, which is written once a second at most, and a job's record has a new member.
+
+**Second reader.** Ran 700 jobs with cancels through kills, pauses, outages and old disks, and no end moved back. Found O20: on a full store, a cancel or a new legend closed the list of jobs or of maps.

@@ -14,3 +14,5 @@ Suspected by a reader of the fix of [H1](bug-h1-copy-of-the-store.md), and then 
 **Tests.** `test_g21_` in `tests/regressions/test_proof_corners.py`.
 
 **Cost.** A start costs one more look at the store. The first start after a move takes two requests for each map. A store that had lost an object before it was moved needs a `take-over`.
+
+**Second reader.** Found O21: after `chmod -R` or `cp -al`, a store passed for an incomplete copy. And O24: a copy passed unchecked beneath a running node, or when it came with the upgrade from 0.2.0.

@@ -14,3 +14,5 @@ The probes lie under `results/`, where workers may write and the collector remov
 **Test.** `test_g4_a_worker_on_a_replica_fails_no_job`.
 
 **Cost.** The protocol has two new messages, an order has a new field, and the workers' format has changed. Sound jobs pay nothing. The first job that meets such a worker is computed twice, and may wait 4 s for it.
+
+**Second reader.** Mixed jobs on a damaged map with sound ones. The sound ones were done and the probes were collected. With 3 s for each call on a probe, they waited up to 52 s, and a sound worker was taken for one on a copy.

@@ -11,3 +11,5 @@ Found by a tester of the operator's manual. The fix of [L8](bug-l8-key-and-order
 **Test.** `ControlTest.AKeysRequestIsAlsoHashedAsVersion020ComparesIt`.
 
 **Cost.** About 80 bytes more for each key.
+
+**Second reader.** Sent a job with groups to a new node, and again to one of 0.2.0. Both gave the same job.

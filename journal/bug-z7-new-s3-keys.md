@@ -9,3 +9,5 @@ Found by a tester of the operator's manual.
 **Fix.** Those that are typed are taken at any start from down, and refused if they would change a running cluster. Keys that are only in the environment replace none, since they may be for another bucket.
 
 **Test.** `test_z7_` in `tests/regressions/test_operator_commands.py`. The fix cost nothing.
+
+**Second reader.** A secret without its key is refused. Wrong keys are not tried first: they replace the good ones, and `up` fails with the store's reason.

@@ -13,3 +13,5 @@ Found by a tester of the operator's manual.
 **Test.** `test_z9_` in `tests/regressions/test_forgetful_members.py`.
 
 **Cost.** A rejoin takes six of the ledger's heartbeats longer.
+
+**Second reader.** Ran jobs through all three nodes beside a twin, and all were done at once. After a short restart of the successor, it was the one that waited, as the limits say.
