@@ -22,3 +22,5 @@ crash, each further takeover of it takes 0.6 s longer.
 
 **What remains.** A node that is cut off from the ledger as it crashes cannot tell anybody. Its crash counts only once it is back, and until then the job is
 rightly treated like that of any silent node.
+
+**Second reader.** With the ledger away for longer than the 20 s that a crashed node waits, the job still crashed only two.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Test.** `test_c15_new_ports_do_not_make_a_damaged_disk_the_only_one`.
 
 **Cost.** `up` reads the ledger's files once or twice more when a peer port has changed.
+
+**Second reader.** One damaged disk, one that lagged and all peer ports taken: the good disk was chosen. If no disk is fit, `up` still keeps the new ports, and no quorum forms once the disks are back (R26).

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_another_clusters_ledger_is_refused_...` in `tests/cluster/test_foundings.py`, and the case of C20.
 
 **Cost.** One more key. A backup of 0.2.0 names no cluster, and is still accepted by any.
+
+**Second reader.** Another cluster's whole folder was refused, by `take-over` and by `restore --from-disk --accept-loss`.

@@ -9,3 +9,5 @@ Found by an outside reviewer of 0.2.0.
 **Fix.** The revision that created its key is used. A restore needs a free name, so it always creates the key.
 
 **Test.** `test_c24_a_legend_on_a_restored_map_does_not_fail_a_later_import`. The fix cost nothing.
+
+**Second reader.** Of two imports round a restore and a legend, the earlier failed and the later succeeded.

@@ -9,3 +9,5 @@ Found by an outside reviewer of 0.2.0.
 **Fix.** `InvalidRange` gives no bytes, as a folder does. The reader then finds the object cut short.
 
 **Tests.** `test_c25_an_empty_object_in_a_bucket_is_named_as_damaged`, and the stores' contract, which runs against Ceph too. The fix cost nothing.
+
+**Second reader.** Emptied packs, tables and regions were each named as damaged, and none was taken for an outage.

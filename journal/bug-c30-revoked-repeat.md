@@ -9,3 +9,5 @@ Suspected by an outside reviewer of 0.2.0, and then reproduced.
 **Fix.** A repeat checks the token once the mirror has caught up, which it waited for already.
 
 **Test.** `ARepeatedKeyDoesNotShowItsJobToARevokedToken`. The fix cost nothing.
+
+**Second reader.** Repeats of jobs with polygons, of imports and of regions got 401 on the other nodes at once.

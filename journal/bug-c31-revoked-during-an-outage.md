@@ -9,3 +9,5 @@ Suspected by an outside reviewer of 0.2.0, and then reproduced.
 **Fix.** A 503 stays a 503.
 
 **Test.** `test_c31_a_revocation_does_not_turn_a_503_into_a_final_refusal`. The fix cost nothing.
+
+**Second reader.** Twelve revocations raced submissions on a slow store. None that got 401 had made a job.

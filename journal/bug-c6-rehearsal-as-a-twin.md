@@ -12,3 +12,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_a_second_node_of_the_same_name_does_not_start` in `tests/cluster/test_keeping_disks.py`, and the case of C6.
 
 **Cost.** One more request at each start of etcd, and one more word in the steps of a rehearsal.
+
+**Second reader.** Eight restarts at once after SIGKILL were not taken for a twin. A restore that fails leaves an earlier one in place, which `take-over` then uses (R23).

@@ -15,3 +15,5 @@ Found by a tester of the fixes.
 **Cost.** A node that freezes just then is waited for that long.
 
 **Second reader.** With one control node of three dead, `submit` still gave up after about 10 s, where 0.2.0 succeeds (Y1). Only one node is asked for `/readyz`, and that answer can wait for the store too.
+
+Another reader: Y1 held: five commands succeeded on a slow store while the first node was dead, and while it was frozen.

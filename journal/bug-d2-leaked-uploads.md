@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_d2_...` in `tests/regressions/test_slow_proofs.py`.
 
 **Cost.** One more proof for each upload.
+
+**Second reader.** With a node frozen and 0.3 s for each call to the store, six imports left no upload open.

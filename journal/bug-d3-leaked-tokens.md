@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_d3_...` in `tests/regressions/test_slow_proofs.py`.
 
 **Cost.** One more proof for each token.
+
+**Second reader.** Neither a frozen node with a slow store, nor a store that refused 60% of writes, left a second token.

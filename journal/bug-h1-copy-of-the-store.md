@@ -61,3 +61,5 @@ Two of the simulator's control nodes of three could stay away, or lose the store
 **Second reader.** Broke it in six ways. An old copy was accepted beneath running nodes (G1), in an automatic repair (G6), and after a move if its stamps had run ahead (G8). A worker on a current replica failed imports (G4), one hung read stopped all proofs (G7), and a store that takes 1.5 s a call confirmed nothing (G5). Restarts on an old copy, and a purge of a full store after a restart, held.
 
 **Another reader.** Tried the command line on slow buckets. It cannot submit at 0.8 s a call (D1), its repeats use up a user's uploads from 150 ms on (D2), and a refused `tokens create` leaves several tokens (D3).
+
+Another reader: G1, G6, G7 and G8 held: against copies that lacked only the last object of five kinds of change, a move after a take-over with two disks then lost, and reads that hung on all three nodes.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0, in a recorded history.
 **Test.** The case of H6. It is a stand-in, with an etcd that is held still, since the original never came again.
 
 **Cost.** A node without a vote asks the others once a second.
+
+**Second reader.** One frozen etcd of three was replaced. That of the only node, or two of three, were not (R25).

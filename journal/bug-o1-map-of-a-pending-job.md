@@ -11,3 +11,5 @@ Found by a tester of backups and restores.
 **Test.** `test_o1_a_deleted_map_keeps_its_time_in_the_trash_while_a_job_is_bound_to_it`.
 
 **Cost.** Such a map stays longer, unless it is purged, and takes one write to the ledger in each round.
+
+**Second reader.** A job whose map and named regions were both deleted ran again after the restore.

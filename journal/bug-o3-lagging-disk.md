@@ -14,3 +14,5 @@ A disk from before a repair had no marks to be held against, and is now refused.
 **Tests.** Those named `test_o3_` in `tests/regressions/test_take_overs.py`. Older tests that mean to use any disk now say `--accept-loss`.
 
 **Cost.** One option, and one empty object in the store for each take-over. Without the store, the option is needed.
+
+**Second reader.** A lagging disk was accepted without `--accept-loss` once the better nodes had stood aside (R21).

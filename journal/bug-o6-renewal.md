@@ -11,3 +11,5 @@ Found by a tester of the operator's procedures.
 **Test.** `test_o6_renewing_the_credentials_keeps_the_settings_in_use`.
 
 **Cost.** One more option. Only one node's file is read, so settings that differ between nodes must be edited again.
+
+**Second reader.** A setting that the first `init` gave with `--set` is still put back by "the same options", and so are an edited folder and port (R24).
