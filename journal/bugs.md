@@ -136,6 +136,12 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 
 ## Found since
 
+- [B1: one map that the bucket refused held up the jobs on all others](bug-b1-unreadable-map.md)
+- [B2: in an upgrade, a node of 0.2.0 failed the jobs on buffers that it took over](bug-b2-buffers-in-an-upgrade.md)
+- [B3: after a restore, one unreadable map closed the whole trash](bug-b3-unreadable-trash.md)
+- [B4: on the only control node, a job's own call to the store that hung was never begun again](bug-b4-hung-step-of-a-job.md)
+- [B5: waiting for room in a worker's memory counted against a job](bug-b5-queue-for-memory.md)
+- [B6: during an upgrade, a node of 0.2.0 can still undo a delete](bug-b6-old-node-in-an-upgrade.md)
 - [C27: good disks that returned as the last node went on alone confirmed jobs that were then lost](bug-c27-two-ledgers.md)
 - [C28: a late purge gave up a map that had been restored and deleted again](bug-c28-late-purge.md)
 - [C29: the repeat of a successful `PUT` of regions could get 429](bug-c29-repeated-regions.md)
@@ -145,12 +151,39 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [D2: on a distant bucket, twenty good imports locked their user out of uploads for a day](bug-d2-leaked-uploads.md)
 - [D3: a refused `tokens create` left several tokens](bug-d3-leaked-tokens.md)
 - [D4: three good disks formed no ledger after a repair that was cut off](bug-d4-repair-cut-off.md)
+- [D5: one call to the store that hung stopped a part of a node for good](bug-d5-hung-calls.md)
+- [D6: a copy of a local cluster took a dead node's ports if the original was paused](bug-d6-copy-of-a-paused-cluster.md)
 - [E1: the gaps of a remote VRT named .tif still became class 0 beneath a warp](bug-e1-vrt-beneath-a-warp.md)
+- [E2: a listing that a proxy broke off was taken for the whole set of tiles](bug-e2-broken-listing.md)
 - [E3: a Location or a second Date in an answer made its first 16 kB pass for the file](bug-e3-headers-of-one-answer.md)
+- [E4: a redirect's ETag passed for the version of a file that had none](bug-e4-redirects-etag.md)
 - [E5: a gzipped ENVI file that was shorter than its header says was padded with class 0](bug-e5-short-gzipped-envi.md)
+- [E6: in KML, a link across 180° went round the Earth](bug-e6-links-in-kml.md)
+- [E7: a style that the job read as its legend was replaced](bug-e7-legend-beside-the-output.md)
 - [E8: a crash within malloc left the hidden folders](bug-e8-crash-within-malloc.md)
+- [E9: one passing disk error failed a job on a netCDF-4 file, if the command named a pipe](bug-e9-restart-with-streams.md)
+- [E10: some formats changed a region's name](bug-e10-values-in-layers.md)
+- [E20: a setting of GDAL's changed the census](bug-e20-gdals-settings.md)
+- [E21: a warped VRT changed classes](bug-e21-values-in-a-warp.md)
+- [E22: a client of HTTP/1.0 got a table in chunks](bug-e22-chunks-in-http-1-0.md)
+- [E23: a disk's outage further on in a netCDF file was reported as damage](bug-e23-outage-within-netcdf.md)
+- [E24: JPEG tiles in a GeoPackage and lossy JPEG 2000 got no warning](bug-e24-other-jpegs.md)
+- [F20: a STAC item that GDAL could not place was a gap](bug-f20-skipped-stac-assets.md)
+- [F21: a warp by the mode merged class 0 into class 1](bug-f21-warp-by-the-mode.md)
+- [F22: a tile's `.AUX.XML` was passed over](bug-f22-endings-in-capitals.md)
+- [F23: an output removed its own map's mask](bug-f23-output-removes-a-mask.md)
+- [F24: the text of a 426 became cells](bug-f24-status-426.md)
+- [F25: a link that started on 180° went round the Earth in GeoJSON](bug-f25-link-that-starts-on-180.md)
+- [F26: a setting for one folder hid side files](bug-f26-settings-for-one-folder.md)
 - [G2: a job that ended while the store was away moved back after two old disks](bug-g2-unmarked-ending.md)
 - [G4: a worker on a replica that is kept up to date failed large jobs](bug-g4-worker-on-a-replica.md)
+- [G20 (open): a job that fails at its deadline while the store is away can run again](bug-g20-deadline-in-an-outage.md)
+- [G21: a copy of the store that was broken off passed for the store](bug-g21-incomplete-copy.md)
+- [G22: a write that was under way landed on a folder that covered the store](bug-g22-write-on-a-cover.md)
+- [G23: a damaged leader's snapshot made the sound member leave](bug-g23-damaged-snapshot.md)
+- [G24: a restarted node removed the stamp that the ledger held, and the cluster refused its own store](bug-g24-proven-stamp-removed.md)
+- [J20: a node whose reads of maps all hung kept its queue](bug-j20-queue-behind-stuck-jobs.md)
+- [J21, J22: `run` and `verify` disagreed where a turn is no whole number of columns](bug-j21-turns-in-verify.md)
 - [L1: forked processes got the results of each other's jobs](bug-l1-forked-clients.md)
 - [L2: QGIS dropped any option that came as a list](bug-l2-lists-in-qgis.md)
 - [L3: R lost the names of regions that were not UTF-8](bug-l3-latin-1-names-in-r.md)
@@ -172,7 +205,10 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [L19: a world file whose name differed in case was not found](bug-l19-world-file-in-another-case.md)
 - [M1: a buffer was displaced if its point lay in a row that a pole cuts short](bug-m1-buffer-at-a-pole.md)
 - [M2: enn between two far shores took quadratic time](bug-m2-far-shores.md)
+- [M3: the pairs within a radius filled the memory](bug-m3-waiting-links.md)
 - [M4: of two mirror images across the equator, enn_id was the higher](bug-m4-mirror-images.md)
+- [M5: on a map of over 540 degrees, distances went the long way](bug-m5-several-turns.md)
+- [M6: a polygon round the world in Robinson's projection lost cells on 180°](bug-m6-robinson.md)
 - [O1: a young backup lacked the deleted map of its pending job](bug-o1-map-of-a-pending-job.md)
 - [O3: a restore from a disk that lagged destroyed acknowledged jobs](bug-o3-lagging-disk.md)
 - [O4: a copy of a local cluster took the place of the original's dead node](bug-o4-copied-folder.md)
@@ -192,21 +228,50 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Q5: a large warped VRT was counted from a new source of the same name](bug-q5-large-warped-vrt.md)
 - [Q6: Python's save replaced the file behind a DataArray](bug-q6-file-of-an-array.md)
 - [Q7: R ignored the names of a bbox that was a row of a matrix](bug-q7-bbox-from-a-matrix.md)
+- [Q8: names like dates were rewritten in GeoJSON lines](bug-q8-sequences-of-features.md)
 - [Q9: QGIS dropped an option whose expression failed, and NumPy's True](bug-q9-failed-expression.md)
+- [Q10: a key that JSON gave twice lost one of its values](bug-q10-repeated-keys.md)
+- [Q20: `--regions-out` joined metrics to the attributes of a later file](bug-q20-regions-out-read-twice.md)
+- [Q22: `enn` seemed to hang on a map that touches a pole](bug-q22-enn-at-a-pole.md)
 - [R1: an import that had been refused could still run](bug-r1-refused-import-runs.md)
-- [S20: a small GeoTIFF can fill the store (open)](bug-s20-import-past-the-quota.md)
+- [S20: a small GeoTIFF could fill the store](bug-s20-import-past-the-quota.md)
 - [S21: GDAL and PROJ handled a stranger's bytes inside a node](bug-s21-libraries-in-the-node.md)
+- [S22: lengths in a worker's answer were not checked](bug-s22-lengths-from-a-worker.md)
 - [T1: Python on a cluster still counted regions that were cut short, in a zip, a folder or GeoJSON lines](bug-t1-cut-regions-in-archives.md)
 - [T2: an array with a type in its encoding lost its file's mask](bug-t2-type-in-the-encoding.md)
 - [T3: R misread a bbox whose columns are X and Y](bug-t3-corners-as-rows.md)
-- [V1: the range of an answer from a bucket is not checked (open)](bug-v1-range-from-a-bucket.md)
+- [U1, U4: R counted what terra had made up](bug-u1-changed-spatraster.md)
+- [U2, U3: Python counted a file's gaps and its missing end as class 0](bug-u2-files-behind-arrays.md)
+- [U5: the gaps of a tile index or of STAC items were counted as class 0](bug-u5-other-mosaics.md)
+- [U6: only the first 1,000 items of a STAC collection were counted](bug-u6-stac-items.md)
+- [U7: behind a proxy, the page saved a download that broke off](bug-u7-page-saves-part.md)
+- [U8: the page's buffers were not those of `--radii`](bug-u8-page-buffers.md)
+- [U9, U10, U11, Q21: QGIS guessed a class, replaced a map, wrote formulas and dropped options](bug-u9-qgis-tables.md)
+- [U12: with fiona, Python sent part of a file of regions to a cluster](bug-u12-fiona.md)
+- [U13, U14, U15: a field in another case, impatience after a job's end, and foreign exceptions](bug-u13-small-faults-of-clients.md)
+- [U16: a mask whose name differed in case was passed over](bug-u16-side-files-in-another-case.md)
+- [V1: the range of an answer from a bucket was not checked](bug-v1-range-from-a-bucket.md)
 - [W9: a worker never raised its limit of open files](bug-w9-open-files.md)
 - [W10: a task that was repeated on a new thread named no job](bug-w10-crash-on-a-new-thread.md)
 - [W11: all the answers to a lead arrived at once, outside its budget](bug-w11-answers-on-their-way.md)
-- [W12: with a shared cache, an import waits for its indexes (open)](bug-w12-import-builds-indexes.md)
+- [W12: with a shared cache, an import waited for its indexes](bug-w12-import-builds-indexes.md)
 - [W13: threads of the API that hang were not replaced](bug-w13-hung-downloads.md)
+- [W20: a control node that started anew left two zombies](bug-w20-zombies.md)
+- [W21: polygons in another CRS took more memory than they reserved](bug-w21-polygons-in-another-crs.md)
+- [W22: one odd answer to a job's last write failed the job](bug-w22-last-write.md)
+- [W30: a worker's death could count twice against a job](bug-w30-death-counted-twice.md)
 - [X1: a file's name could follow the null grid](bug-x1-after-the-null-grid.md)
 - [X4: the new limits refused legal maps](bug-x4-legal-maps-refused.md)
+- [Y2: side files of 200 kB took a worker to 4.4 GB](bug-y2-table-of-empty-cells.md)
+- [Z1: raising `task_memory_bytes` as the manual said did nothing](bug-z1-settings-of-workers.md)
+- [Z2: under the documented S3 policy, control nodes could not read what workers wrote](bug-z2-workers-objects.md)
+- [Z3: with a proxy in the environment, no ledger formed](bug-z3-proxy.md)
+- [Z4: a download that spanned a restore was made of two files](bug-z4-spliced-download.md)
+- [Z5: revoking a token that did not exist could succeed](bug-z5-revoking-nothing.md)
+- [Z6: in an upgrade, a node of 0.2.0 took a repeated request for another](bug-z6-key-in-an-upgrade.md)
+- [Z7: `cluster up` ignored new S3 keys](bug-z7-new-s3-keys.md)
+- [Z8: the versioning that the manual advised made every change ever slower](bug-z8-versioned-bucket.md)
+- [Z9: a machine that had been replaced and its successor threw each other out of the ledger](bug-z9-twin-machines.md)
 - [Four unlikely misreadings](bug-small-misreadings.md)
 - [Five suspected bugs of the outputs](bug-suspected-in-outputs.md)
 - [A password in an import's URL was shown to every analyst](bug-url-password.md)

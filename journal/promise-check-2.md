@@ -25,7 +25,8 @@ The runs from 82005 on had time for only some kinds of fault. Later commits were
 **A control node vanished** (8201, `6-s3-packs`). Over a minute after the last fault had struck, while the audit only read jobs and downloads, control-1 and its two servers ended.
 Its log has no line about it, so it was no SIGTERM, failed check or exception. The kernel killed nothing for memory. That leaves a SIGKILL or a signal such as SIGSEGV, and the harness keeps no exit status during the audit.
 The audit then waited for that node in vain. So the judge named 2, and 8 for four results that nobody had yet asked for. If the node crashed, the promise that broke is 20.
-The cause may lie outside: the machine's process ids came round every 90 s or so, and other tests, which signal the ids in a roster that may be stale, ran beside it. Nothing shows that they did.
+The cause may lie outside: the machine's process ids came round every 90 s or so, and other tests, which signal the ids in a roster that may be stale, ran beside it. Nothing proves that they did.
+But the kernel, which logs each SIGSEGV here, logged none, and a control node of an unrelated cluster got a SIGKILL in the very same second. The tests now check whose process an id is before they signal it.
 Reading the code of downloads found no cause, and 47,000 more such reads, from impatient clients on a folder and on a slow bucket, ended no node.
 
 **"A healthy cluster did not start a job"** (8201, `8-s3-packs`). After an import, three censuses of the new map have a minute between them. At a load of 260 a change took up to 7 s to confirm, and
