@@ -11,3 +11,5 @@ Found by a tester of the wheel.
 **Tests.** `test_e24_*` in `tests/regressions/test_source_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** NITF, MRF, COG and a folder of tiles get the warning. A VRT, a tile index or STAC items of JPEG tiles did not (P22).

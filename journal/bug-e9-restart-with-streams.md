@@ -15,3 +15,5 @@ Found by a tester of the fixes.
 **Cost.** Each stream gets a checksum, at some gigabytes a second. A message about a piped legend names its copy, such as `/dev/fd/3`.
 
 **Second reader.** With both the legend and the table in pipes, an error at each of the first 16 reads gave the same table and names.
+
+**Second reader.** With an error at each of 20 moments, tables of 400 kB to a file behind `/dev/stdout`, and to two named pipes, were the same bytes.

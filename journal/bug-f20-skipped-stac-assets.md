@@ -9,3 +9,5 @@ Found by a second reader of [U6](bug-u6-stac-items.md).
 **Tests.** `test_f20_*` in `tests/regressions/test_reading_corners.py`.
 
 **Cost.** The items are read once more for each kind of asset that is no map.
+
+**Second reader.** Tried 18 other flaws in an item, and pages of items, with both GDALs. Found a next page that is not followed (P20), and a skipped asset behind `vrt://` (P23).

@@ -9,3 +9,5 @@ Found by a second reader of [E21](bug-e21-values-in-a-warp.md).
 **Tests.** `test_f21_*` in `tests/regressions/test_reading_corners.py`.
 
 **Cost.** The source of such a warp is read twice.
+
+**Second reader.** Tried 120 warps, by type, resampling, cutline, alpha and working type, with both GDALs. Each was right or refused.

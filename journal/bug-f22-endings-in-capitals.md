@@ -9,3 +9,5 @@ Found by a second reader of [U16](bug-u16-side-files-in-another-case.md).
 **Tests.** `test_f22_*` in `tests/regressions/test_reading_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** Six more spellings of a tile and its side file gave the same census alone and in a folder.

@@ -9,3 +9,5 @@ Found by a second reader of [U16](bug-u16-side-files-in-another-case.md).
 **Tests.** `test_f23_*` in `tests/regressions/test_reading_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** Outputs that would replace a `.prj`, or a tile's side file in another case, were refused.

@@ -9,3 +9,5 @@ Found by a second reader of [E6](bug-e6-links-in-kml.md).
 **Tests.** `test_f25_*` in `tests/regressions/test_reading_corners.py`.
 
 **Cost.** The two parts have a gap of 2 cm.
+
+**Second reader.** Links that start on, end on or cross 180° had their true length in GeoJSON and KML, from maps in metres and in degrees.

@@ -9,3 +9,5 @@ Found by a second reader of [E20](bug-e20-gdals-settings.md).
 **Tests.** `test_f26_*` in `tests/regressions/test_reading_corners.py`.
 
 **Cost.** None.
+
+**Second reader.** Tried five paths for the setting, and five ways to name the map. Within an archive the side file was still hidden (P24).

@@ -12,3 +12,5 @@ On a map of three turns, `run` chose another of two equally near pairs of cells 
 **Tests.** `test_j21_*` and `test_j22_*`.
 
 **Cost.** A few more distances for each link that a table lists.
+
+**Second reader.** On 149 random maps of up to three turns, `run` in two tilings and `verify` gave the same links, `enn`, `prox` and `circle`.

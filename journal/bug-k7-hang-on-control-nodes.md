@@ -14,3 +14,5 @@ A driver begins a hung root again after 30 s, since there may be no other node. 
 **Cost.** None measured.
 
 A node with a hung step still gave up all its jobs, and not only that one, until [B1](bug-b1-unreadable-map.md) was mended.
+
+**Second reader.** With three control nodes, jobs ended 12 s after a hang of 36 s was mended. With one they waited for over a minute, or failed (P27).

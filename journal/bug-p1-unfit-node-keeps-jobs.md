@@ -11,3 +11,5 @@ Found by a tester who checked the promises on a cluster under load.
 **Tests.** `test_p1_` in `tests/regressions/test_takeovers.py`, and `SilenceTest.NewJobsDoNotStandInForHeartbeatsForLong`.
 
 **Cost.** A node that goes on accepting jobs, but is too busy to send a heartbeat for 3.6 s, loses its older jobs, and their work is done again.
+
+**Second reader.** With 503 for its results, a node kept no job for over 4 s. When those writes hung, it kept them for 104 s and more, where 0.2.0 took 18 (P26).

@@ -11,3 +11,5 @@ Found by a tester who checked the promises on a cluster under load.
 **Tests.** `test_p3_` in `tests/regressions/test_pools_without_store.py`, and `ALeafThatKeepsMeetingOutagesGoesToEachPoolInTurn` in `slot.txt`.
 
 **Cost.** After an outage for everybody, the leaves that met it may run in pools that have not cached them.
+
+**Second reader.** A pack that no pool could read still failed its job, with the true reason.

@@ -13,3 +13,5 @@ Suspected by an outside reviewer of 0.2.0.
 **Cost.** A sender that dies holds up other large answers for a second. The format is the same.
 
 **Left.** A worker's answers that wait to be sent are on no meter.
+
+**Second reader.** Froze and killed workers during jobs with 16 answers of up to 15 MB. The results were the same.

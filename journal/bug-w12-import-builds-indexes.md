@@ -11,3 +11,5 @@ Suspected by an outside reviewer of 0.2.0.
 **Test.** `test_w12_` in `tests/regressions/test_hangs.py`. A test in `tests/cluster/test_caches.py` had asserted the bug, and now waits for the indexes.
 
 **Cost.** A job that follows its import at once on a local cluster may have to label the cells. Each pack is read once more.
+
+**Second reader.** Killed the worker just after each of five imports. The jobs that followed had the digest of `run`.

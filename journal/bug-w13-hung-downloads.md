@@ -14,3 +14,5 @@ Only that time counts (`net/store_call.h`), or a client that reads slowly could 
 **Left.** By reading, a hung call still stops that node's collector, which costs only disk space.
 
 **Test.** `test_w13_` in `tests/regressions/test_hangs.py`.
+
+**Second reader.** After 70 hung downloads of a result, a table, labels or regions, the node answered within 7 s of the repair. Two hung submissions with regions blocked that user's later ones (P25).

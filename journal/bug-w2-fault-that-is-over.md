@@ -13,3 +13,5 @@ Found by an outside reviewer of 0.2.0.
 A wait for room in memory still counted, until [B5](bug-b5-queue-for-memory.md) was mended.
 
 **Cost.** On a busy cluster, a job with a lasting fault takes longer to reach its deadline, as its waits in the queue no longer count.
+
+**Second reader.** A lasting fault still failed its job, with the true reason: with a deadline of 10 s, after 10 s on an idle cluster, and after 82 s on a busy one.

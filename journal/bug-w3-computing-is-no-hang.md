@@ -15,3 +15,5 @@ The first sizes its job of 40 s by processor time, so that a busy machine does n
 **Cost.** The format of messages changed. An endless loop takes ten minutes to notice, where it took 15 s.
 
 **Second reader.** One leaf that computed for over four minutes was never said to hang. A read that is slow but steady still was (J1).
+
+**Second reader.** With the fix of J1, packs that each trickled for 40 s were never said to hang, under a deadline of 10 s.

@@ -16,3 +16,5 @@ where it is now 300. A control node now also trims its heap as it grows.
 **Tests.** `test_w6_` in `tests/regressions/test_job_memory.py`. It now runs at an eighth of the size, and also requires that every job is done. `MergeQueueTest` has the turns.
 
 **Cost.** A job that makes room does its pass again. A control node runs its largest merges one at a time.
+
+**Second reader.** Twice cancelled half of 60 large jobs on one node, with a slow pack or killed workers. The rest were right, and the node stayed under 250 MiB. No job had to make room, so that path was not tried.

@@ -13,3 +13,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_w8_` in `tests/regressions/test_job_memory.py`.
 
 **Cost.** If an early part is the last to answer, the merges after it wait for it, where they used to overlap with it.
+
+**Second reader.** Ran 166 jobs in tight memory while packs hung and nodes were killed and frozen. Each was cancelled or gave the result of a quiet cluster.
