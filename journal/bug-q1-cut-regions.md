@@ -6,7 +6,7 @@ Found by a tester of the fixes.
 
 **Cause.** Their libraries leave a shape that cannot be read empty. R warned of it until the fix of I17 hid its warnings.
 
-**Fix.** R refuses the file if GDAL reports an error. Python, which is told of none, compares a shapefile's length with its header.
+**Fix.** R refuses the file if GDAL reports an error. So does Python, since [T26](bug-t26-regions-by-any-name.md).
 
 **Tests.** `test_q1_...` in `tests/regressions/test_client_corners.py`.
 

@@ -6,7 +6,7 @@ Found by a tester of the fixes.
 
 **Cause.** Only a plain path that ends in `.shp` was looked at.
 
-**Fix.** `cut_files.py` looks at each of these forms.
+**Fix.** Python looked at each of these forms. Since [T26](bug-t26-regions-by-any-name.md), it hears GDAL's errors instead.
 
 **Tests.** `test_t1_...` in `tests/regressions/test_cut_regions_and_masks.py`.
 

@@ -17,6 +17,7 @@ from .errors import BadInput
 # Up to this size, comparing every cell takes about a second.
 FEW_CELLS = 1 << 27
 CELLS_AT_ONCE = 1 << 24
+TIFF_ENDINGS = ".tif", ".tiff", ".ovr", ".msk"
 TIFF_SIGNATURES = b"II*\0", b"MM\0*", b"II+\0", b"MM\0+"
 
 
@@ -84,6 +85,9 @@ def _has_the_same_files(dataset: Any, named: Any) -> bool:
     if dataset.driver == "VRT":
         is_anchored = all(os.path.isabs(file) or _is_remote(file) for file in dataset.files)
         if not is_anchored or dataset.tags(ns="xml:VRT") != named.tags(ns="xml:VRT"):
+            return False
+        # We could not tell an earlier source in any other format among this process's files.
+        if not all(_is_remote(file) or file.lower().endswith(TIFF_ENDINGS) for file in dataset.files[1:]):
             return False
     return dataset.driver in ("GTiff", "VRT") and not _holds_a_tiff_besides(dataset.files)
 

@@ -1,7 +1,8 @@
 """Files of regions in JSON, which GDAL must read as the program has it read them.
 
 Left alone, it keeps the last of two equal keys. In a sequence of features it takes a name such as
-12-03-01 for a date, and may stop after the first feature.
+12-03-01 for a date, and may stop after the first feature. In a collection it passes over a member
+that is no Feature, or else over the last one.
 """
 
 import contextlib
@@ -10,13 +11,14 @@ import json
 import os
 import re
 import tempfile
-import zipfile
 from collections.abc import Iterator
 from typing import Any
 
+from .engines import gdal_name, opened_by_gdal
 from .errors import BadInput
 
 _PADDING = b" \t\r\n\x1e\xef\xbb\xbf"  # With the record separator and the byte order mark.
+_TYPE = re.compile(rb'\s*"(\w+)"')
 _TOKEN = re.compile(rb'("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]')
 
 
@@ -30,7 +32,8 @@ def safe_to_read(path: str) -> Iterator[str]:
         return
     records = (text[start:end].rstrip(_PADDING) for start, end in itertools.pairwise([*starts, len(text)]))
     with tempfile.TemporaryDirectory() as folder:
-        copy = os.path.join(folder, os.path.splitext(os.path.basename(path))[0] + ".geojson")
+        name = os.path.basename(gdal_name(path).partition("?")[0]).replace("!", "_")  # ! ends an archive's name.
+        copy = os.path.join(folder, os.path.splitext(name)[0] + ".geojson")
         with open(copy, "wb") as file:
             file.write(b'{"type":"FeatureCollection","features":[%b]}' % b",".join(records))
         yield copy
@@ -48,28 +51,26 @@ def check_not_rewritten(path: str, names: Any) -> None:
 
 def _json_in(path: str) -> bytes:
     """Empty for any other file. An archive of one file stands for that file."""
-    with contextlib.suppress(OSError, zipfile.BadZipFile), contextlib.ExitStack() as opened:
-        if path.lower().endswith(".zip"):
-            archive = opened.enter_context(zipfile.ZipFile(path))
-            if len(names := archive.namelist()) != 1:
-                return b""
-            file = opened.enter_context(archive.open(names[0]))
-        else:
-            file = opened.enter_context(open(path, "rb"))
-        head = file.read(4096)
+    with opened_by_gdal(path) as read:
+        head = read(4096)
         if re.match(rb'\{\s*"', head.lstrip(_PADDING)):
-            return head + file.read()
+            return b"".join([head, *iter(lambda: read(1 << 20), b"")])
     return b""
 
 
 def _starts_of_objects(text: bytes, path: str) -> list[int]:
-    """Of the outermost ones. It refuses a key that any object has twice."""
+    """Of the outermost ones. It refuses a key that any object has twice, and a member of a sequence
+    or of a collection that is no Feature."""
     starts = []
+    objects, features = [0, 0], [0, 0]  # How many are outermost, and how many under "features".
+    outer_key, is_collection = "", False
     keys: list[set[str]] = []  # For each object that is open.
     for token in _TOKEN.finditer(text):
         if token[0] == b"{":
             if not keys:
                 starts.append(token.start())
+            if not keys or (len(keys) == 1 and outer_key == "features"):
+                objects[len(keys)] += 1
             keys.append(set())
         elif token[0] == b"}":
             del keys[-1:]
@@ -78,4 +79,11 @@ def _starts_of_objects(text: bytes, path: str) -> list[int]:
             if key in keys[-1]:
                 raise BadInput(f"{path} has the key {key!r} twice in one object; give it once.")
             keys[-1].add(key)
+            outer_key = key if len(keys) == 1 else outer_key
+            if key == "type" and (len(keys) == 1 or (len(keys) == 2 and outer_key == "features")):
+                kind = (found := _TYPE.match(text, token.end())) and found[1]
+                features[len(keys) - 1] += kind == b"Feature"
+                is_collection |= kind == b"FeatureCollection"
+    if (len(starts) > 1 and features[0] < objects[0]) or (is_collection and features[1] < objects[1]):
+        raise BadInput(f'{path} has a member that is no feature; give each "type": "Feature".')
     return starts

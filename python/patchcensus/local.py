@@ -28,6 +28,7 @@ from .patch_table import has_pyarrow
 from .program import call_program
 from .regions import Regions
 from .result import Result
+from .saving import paths_in
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -172,7 +173,8 @@ def _run(
             flags["regions"] = regions.path or _regions_file(regions, Path(inputs))
             flags["region_layer"] = options.get("region_layer") if regions.path else None
         behind = [file for each in maps for file in each.files_behind()]
-        kept.inputs = [os.path.abspath(each) for each in [*paths, *behind, flags.get("regions")] if each]
+        names = [str(each) for each in [*paths, *behind, flags.get("regions")] if each]
+        kept.inputs = [path for name in names for path in paths_in(name)]
         try:
             output = call_program(["run", "--format=json", *flags_of(flags), "--", *paths], progress)
         except BadInput as error:

@@ -10,7 +10,7 @@ from typing import Any
 
 import pandas as pd
 
-from .cut_files import is_cut_short, raising_gdal_errors
+from .engines import gdal_name, read_every_feature
 from .errors import BadInput
 from .json_files import check_not_rewritten, safe_to_read
 from .options import JobOptions, regions_in
@@ -150,16 +150,13 @@ def _as_the_program_reads() -> Iterator[None]:
 
 def _read(path: str, layer: str | None) -> Any:
     geopandas = import_geopandas()
-    if is_cut_short(path):
-        raise BadInput(f"{path} is cut short; fetch it again.")
     try:
         with safe_to_read(path) as file, _as_the_program_reads():
             layers = [layer] if layer else _layers_with_shapes(geopandas, file)
             if layers[:1] == ["regions"]:  # What --regions-out writes repeats them for each class.
                 layers = [name for name in layers if not name.startswith("class_")]
             if len(layers) == 1:
-                with raising_gdal_errors():
-                    return geopandas.read_file(file, layer=layers[0], **_open_options(file))
+                return read_every_feature(file, layer=layers[0], **_open_options(file))
     except BadInput:
         raise
     except Exception as error:  # Each of geopandas's engines has exceptions of its own.
@@ -176,6 +173,8 @@ def _layers_with_shapes(geopandas: Any, path: Any) -> list[str]:
     if hasattr(geopandas, "list_layers"):
         return list(geopandas.list_layers(path).dropna()["name"])
     import fiona  # The engine of geopandas before version 1.
+
+    path = gdal_name(path) if path.lower().endswith(".zip") else path
 
     def has_shapes(name: str) -> bool:
         with fiona.open(path, layer=name) as layer:

@@ -16,6 +16,7 @@ from .errors import BadInput
 SIDE_ENDINGS = [".aux.xml", ".aux", ".ovr", ".ovr.aux.xml", ".msk", ".msk.ovr", ".vat.dbf", ".vat.cpg"]
 PYRAMID_SUFFIXES = [".aux", ".AUX", ".rrd", ".RRD"]
 MOST_NESTED_VRTS = 8
+MOST_SIGNS_IN_A_PATH = 16
 
 
 def save_output(
@@ -65,6 +66,18 @@ def save_output(
             os.close(descriptor)
 
 
+def paths_in(name: str, folder: str = "") -> list[str]:
+    """Of the files that a map's name leads to. It may be a path, or have one within it, as
+    WarpedVRT(land.tif), GTIFF_DIR:1:land.tif and vrt://land.tif?bands=1 do."""
+    if os.path.exists(whole := os.path.join(folder, name)):
+        return [os.path.abspath(whole)]
+    # A path may have these signs too.
+    pieces = re.split(r'(://|[:()<>"?,])', name)
+    starts = range(0, len(pieces), 2)
+    parts = {"".join(pieces[at : at + 2 * signs + 1]) for at in starts for signs in range(MOST_SIGNS_IN_A_PATH)}
+    return [os.path.abspath(each) for part in parts if os.path.isfile(each := os.path.join(folder, part))]
+
+
 def is_part_of(file: Path, source: Path, depth: int = 0) -> bool:
     """Whether it is that file, a tile in that folder, or a member of that VRT."""
     if not (file.exists() and source.exists()) or depth > MOST_NESTED_VRTS:
@@ -76,8 +89,8 @@ def is_part_of(file: Path, source: Path, depth: int = 0) -> bool:
     with contextlib.suppress(OSError, ElementTree.ParseError):
         for tag in ElementTree.parse(source).iter():
             if tag.tag in ("SourceFilename", "SourceDataset") and tag.text:
-                folder = source.parent if tag.get("relativeToVRT") == "1" else Path()
-                if is_part_of(file, folder / tag.text, depth + 1):
+                folder = str(source.parent) if tag.get("relativeToVRT") == "1" else ""
+                if any(is_part_of(file, Path(each), depth + 1) for each in paths_in(tag.text, folder)):
                     return True
     return False
 

@@ -131,9 +131,8 @@ number_names <- list(bbox = c("xmin", "ymin", "xmax", "ymax"),
 # terra and sf give the sides of a rectangle in different orders, so names decide if there are any.
 in_order <- function(option, value) {
   wanted <- number_names[[option]]
-  # The corners may be rows, as from st_coordinates, or columns, as in sp.
-  if (is.matrix(value) && identical(tolower(colnames(value)), c("x", "y"))) value <- t(value)
-  if (is.matrix(value)) value <- drop(value)  # A single row or column then has names.
+  if (is.array(value)) value <- drop(value)  # A single row or column then has names.
+  if (is.matrix(value) && !is.null(wanted)) value <- sides_in(option, value)
   if (inherits(value, "SpatExtent") && option == "bbox") value <- as.vector(value)
   if (is.null(wanted) || is.null(names(value))) return(unname(value))
   if (length(value) != 4 || !setequal(names(value), wanted)) {
@@ -141,6 +140,26 @@ in_order <- function(option, value) {
            "without names.")
   }
   unname(as.list(unclass(value))[wanted])
+}
+
+# A matrix may have its corners as rows, as from st_coordinates, or as columns, as in sp. Both
+# readings often make a rectangle, so only its names can tell.
+sides_in <- function(option, corners) {
+  x_names <- c("x", "lon", "long", "lng", "longitude", "easting", "east")
+  y_names <- c("y", "lat", "latitude", "northing", "north")
+  are_axes <- function(names) any(names %in% x_names) && any(names %in% y_names)
+  are_ends <- function(names) setequal(names, c("min", "max"))
+  if (option == "bbox" && identical(dim(corners), c(2L, 2L))) {
+    for (each in list(corners, t(corners))) {
+      axes <- tolower(rownames(each))
+      ends <- tolower(colnames(each))
+      if (!are_axes(axes) && !are_ends(ends)) next
+      if (any(axes[1] %in% y_names, axes[2] %in% x_names)) each <- each[2:1, ]
+      return(as.vector(if (identical(ends[1], "max")) each[, 2:1] else each))
+    }
+  }
+  refuse("This matrix does not say which of its numbers is which; give the ", option, " as c(",
+         toString(number_names[[option]]), ").")
 }
 
 # sf's bbox has a CRS, which the program never sees.

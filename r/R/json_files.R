@@ -6,19 +6,44 @@
 # Spaces, the record separator and the byte order mark.
 json_padding <- as.raw(c(9, 10, 13, 30, 32, 239, 187, 191))
 
+# Empty for any other file, and for one that only GDAL can open.
+json_in <- function(file) {
+  source <- tryCatch(suppressWarnings(connection_to(file)), error = function(...) NULL)
+  if (is.null(source)) return(raw())
+  on.exit(close(source))
+  pieces <- list(readBin(source, "raw", 4096))
+  if (!identical(pieces[[1]][!pieces[[1]] %in% json_padding][1:2], charToRaw('{"'))) return(raw())
+  while (length(piece <- readBin(source, "raw", 2^20)) > 0) pieces <- c(pieces, list(piece))
+  unlist(pieces)
+}
+
+connection_to <- function(name) {
+  if (utils::file_test("-f", name)) return(file(name, "rb", raw = TRUE))
+  if (grepl("^[[:alpha:]]*JSON[[:alpha:]]*:", name, ignore.case = TRUE)) return(connection_to(sub("^[^:]*:", "", name)))
+  if (grepl("^(/vsicurl/)?https?://", name)) return(url(sub("^/vsicurl/", "", name), "rb"))
+  if (startsWith(name, "/vsigzip/")) return(gzfile(sub("^/vsigzip/", "", name), "rb"))
+  parts <- regmatches(name, regexec("(?i)^/vsizip/[{]?(.*?[.]zip)[}]?/?(.*)$", name, perl = TRUE))[[1]]
+  if (length(parts) == 0) return(NULL)
+  member <- if (nzchar(parts[3])) parts[3] else utils::unzip(parts[2], list = TRUE)$Name
+  if (length(member) == 1) unz(parts[2], member, "rb")
+}
+
 # That file, or for a sequence of features `copy`, which then has them as a collection.
 safe_to_read <- function(file, copy) {
-  if (!utils::file_test("-f", file)) return(file)
-  head <- readBin(file, "raw", 4096)
-  if (!identical(head[!head %in% json_padding][1:2], charToRaw('{"'))) return(file)
-  bytes <- readBin(file, "raw", file.size(file))
+  bytes <- json_in(file)
+  if (length(bytes) == 0) return(file)
   starts <- starts_of_objects(bytes, file)
   if (length(starts) < 2 && bytes[1] != as.raw(30)) return(file)
   records <- Map(function(start, end) {
     while (bytes[end] %in% json_padding) end <- end - 1
-    c(if (start != starts[1]) charToRaw(","), bytes[start:end])
+    record <- bytes[start:end]
+    is_shape <- length(grepRaw('"(geometry|properties|features)"', record)) == 0
+    if (is_shape) record <- c(charToRaw('{"type":"Feature","geometry":'), record, charToRaw("}"))
+    c(if (start != starts[1]) charToRaw(","), record)
   }, starts, c(starts[-1] - 1, length(bytes)))
-  writeBin(c(charToRaw('{"type":"FeatureCollection","features":['), unlist(records), charToRaw("]}")), copy)
+  bytes <- c(charToRaw('{"type":"FeatureCollection","features":['), unlist(records), charToRaw("]}"))
+  starts_of_objects(bytes, file)  # For its check of the members.
+  writeBin(bytes, copy)
   copy
 }
 
@@ -40,6 +65,17 @@ starts_of_objects <- function(bytes, file) {
   keys <- vapply(spellings, json_key, "")[match(tokens[is_key], spellings)]
   twice <- anyDuplicated(object[is_key] * (length(spellings) + 1) + match(keys, keys[!duplicated(keys)]))
   if (twice > 0) refuse(file, " has the key '", keys[twice], "' twice in one object; give it once.")
+  # GDAL does not count a member of a collection that is no Feature.
+  key <- replace(character(length(tokens)), is_key, keys)
+  is_outer_key <- is_key & depth == 1
+  is_in_member <- depth == 2 & c("", key[is_outer_key])[cumsum(is_outer_key) + 1] == "features"
+  count_of_type <- function(among, type) {
+    after <- (found + attr(found, "match.length"))[among & key == "type"]
+    sum(vapply(after, function(at) grepl(paste0('^\\s*:\\s*"', type, '"'), substr(text, at, at + 200), useBytes = TRUE), NA))
+  }
+  if (count_of_type(is_outer_key, "FeatureCollection") > 0 && count_of_type(is_in_member, "Feature") < sum(is_in_member & opens)) {
+    refuse(file, ' has a member that is no feature; give each "type": "Feature".')
+  }
   found[opens & depth == 1]
 }
 

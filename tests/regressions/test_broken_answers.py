@@ -3,14 +3,16 @@
 import contextlib
 import select
 import socket
+from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 
 import numpy as np
 import patchcensus
 import pytest
+import requests
 
-from .servers import Link, serving
-from .small_maps import write_map
+from .servers import Link, serving, serving_page
+from .small_maps import here, write_map
 from .test_r_and_qgis import in_r  # noqa: F401
 
 
@@ -100,3 +102,27 @@ def test_l15_python_takes_no_size_from_a_head_that_broke_off(shared_cluster, tex
         whole = sum(map(len, job.read("labels.tif")))
         link.text = text
         assert sum(map(len, job.read("labels.tif"))) == whole
+
+
+@pytest.mark.parametrize("prefix", [pytest.param("", marks=pytest.mark.control), "W/"])
+def test_t28_a_table_comes_through_a_proxy_that_weakens_etags(shared_cluster, prefix):
+    class Proxy(BaseHTTPRequestHandler):
+        def log_message(self, *_):
+            pass
+
+        def do_GET(self):
+            answer = requests.get(shared_cluster.roster["servers"][0] + self.path, headers=dict(self.headers))
+            self.send_response(answer.status_code)
+            for key, value in answer.headers.items():
+                if key.lower() not in ("transfer-encoding", "content-encoding", "content-length", "connection"):
+                    self.send_header(key, prefix + value if key.lower() == "etag" else value)
+            self.send_header("Content-Length", len(answer.content))
+            self.end_headers()
+            self.wfile.write(answer.content)
+
+    job = shared_cluster.submit({"raster": "land", "patches": True})
+    shared_cluster.wait(job)
+    with serving_page(Proxy) as url:
+        shared_cluster.run("download", job, "patches", here("patches.csv"), servers=[url])
+    shared_cluster.run("download", job, "patches", here("direct.csv"))
+    assert Path("patches.csv").read_bytes() == Path("direct.csv").read_bytes()

@@ -51,3 +51,18 @@ def test_t3_a_bbox_whose_columns_are_x_and_y_is_not_misread(in_r, corners):  # n
         xy <- cbind(X = c(500000, 503000), Y = c(5794000, 5797000))
         answer <- tryCatch(census("land.tif", bbox = {corners}, metrics = "ta")$value, error = function(...) "refused")
     """) in ([900], ["refused"])
+
+
+def test_t25_a_bbox_that_is_a_matrix_is_read_by_its_names_or_refused(in_r):  # noqa: F811
+    write_map("land.tif")
+    told, untold = in_r("""
+        xy <- cbind(c(500000, 503000), c(5794000, 5797000))
+        named <- function(corners, rows, columns) structure(corners, dimnames = list(rows, columns))
+        told <- list(named(xy, NULL, c("lon", "lat")), named(xy, NULL, c("Easting", "Northing")),
+                     named(xy[, 2:1], NULL, c("y", "x")), named(xy, c("min", "max"), NULL),
+                     named(xy[2:1, ], c("max", "min"), c("a", "b")), named(t(xy), c("s1", "s2"), c("min", "max")))
+        untold <- list(xy, named(xy, NULL, c("a", "b")))
+        area <- function(bbox) tryCatch(census("land.tif", bbox = bbox, metrics = "ta")$value, patchcensus_error = function(...) 0)
+        answer <- lapply(list(told, untold), function(each) sapply(c(each, lapply(each, t)), area))
+    """)
+    assert told == [900] * 12 and untold == [0] * 4

@@ -209,6 +209,7 @@ Result<RegionLayer> read_layer(const std::string& path, const std::string& field
     if (attributes != nullptr) add_attributes(name, feature.get(), *attributes);
   }
   if (trap.sprung()) return unreadable();
+  TRY(source.check_count(number, path));
   if (attributes != nullptr && source.is_json()) find_dates(*attributes);
   TRY_ASSIGN(auto regions, gatherer.finish());
   return RegionLayer{crs_of_layer(layer), std::move(regions)};

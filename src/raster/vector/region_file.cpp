@@ -31,6 +31,24 @@ std::string text_in(const std::string& path) {
   return text;
 }
 
+// How many objects the array "features" of that object has.
+size_t features_in(std::string_view object) {
+  bool follows_key = false;
+  for (size_t at = 1; (at = object.find_first_of("\"{[", at)) != object.npos;) {
+    const std::string_view value = object.substr(at, nested_length(object.substr(at)));
+    if (follows_key && value.starts_with('[')) {
+      size_t count = 0;
+      for (size_t i = 0; (i = value.find('{', i)) != value.npos; ++count) {
+        i += nested_length(value.substr(i));
+      }
+      return count;
+    }
+    follows_key = value == R"("features")";
+    at += value.size();
+  }
+  return 0;
+}
+
 // The objects that follow one another in `text`. Anything else takes all the rest.
 std::vector<std::string_view> records_in(std::string_view text) {
   // With the record separator and the byte order mark.
@@ -53,6 +71,12 @@ RegionFile::~RegionFile() {
 
 bool RegionFile::is_json() const {
   return driver_of(dataset_.get()).find("JSON") != std::string::npos;
+}
+
+Result<> RegionFile::check_count(size_t features_read, const std::string& path) const {
+  if (features_read >= members_) return {};
+  return fail(Problem::bad_input,
+              R"({} has a member that is no feature; give each "type": "Feature".)", path);
 }
 
 // Esri's JSON declares the types of its fields, so its dates are true ones.
@@ -80,8 +104,18 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path) {
   const std::string text = text_in(path.substr(has_prefix ? prefix.size() : 0));
   TRY(check_no_repeated_key(text, path));
   const auto records = records_in(text);
-  const bool has_several = records.size() > 1 && records[1].starts_with('{');
-  if (!has_several && (prefix != "GeoJSONSeq:" || records.empty())) return dataset_.get();
+  const bool has_several = records.size() > 1 && records[1].find('{') != std::string_view::npos;
+  if (has_several && !records.back().starts_with('{')) {
+    return fail(Problem::bad_input,
+                "{} has something other than a feature after its feature {}; give one feature on "
+                "each line and nothing between them, or a FeatureCollection.",
+                path, records.size() - 1);
+  }
+  if (!has_several && (prefix != "GeoJSONSeq:" || records.empty())) {
+    if (prefix == "GeoJSON:" && !records.empty()) members_ = features_in(records.front());
+    return dataset_.get();
+  }
+  members_ = records.size();
 
   // The driver for sequences cannot be kept from guessing dates, but that for collections can.
   collection_ = fmt::format(R"({{"type":"FeatureCollection","name":{},"features":[{}]}})",

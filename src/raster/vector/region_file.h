@@ -25,10 +25,14 @@ class RegionFile {
   // Fails if GDAL has taken that field's text for dates all the same, as it does in TopoJSON.
   [[nodiscard]] Result<> check_not_rewritten(OGRLayerH layer, int field) const;
 
+  // Fails if GDAL has passed over a member, as its newer versions do with one that has no type.
+  [[nodiscard]] Result<> check_count(size_t features_read, const std::string& path) const;
+
  private:
   ThreadSetting dates_as_text_{"OGR_GEOJSON_DATE_AS_STRING", "YES"};
   std::string collection_;  // The features of a sequence, as one object.
   std::string collection_path_;
+  size_t members_ = 0;  // Of a sequence or a collection in GeoJSON.
   Dataset dataset_;
 };
 

@@ -1,0 +1,13 @@
+# T28: behind a proxy that weakens ETags, the command line could not download a table
+
+Found by a tester of the fixes in the clients.
+
+**How it showed.** `download` always said that the job's file had changed. The fix of [Z4](bug-z4-spliced-download.md) caused this.
+
+**Cause.** The weak tag went back in `If-Range`, where it never matches.
+
+**Fix.** The command line takes `W/` off the tag, as Python does.
+
+**Tests.** `test_t28_...` in `tests/regressions/test_broken_answers.py`.
+
+**Cost.** None.
