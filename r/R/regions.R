@@ -55,6 +55,11 @@ read_polygons <- function(file, field) {
   layers <- tryCatch(sf::st_layers(source), error = function(said) {
     refuse(file, " cannot be read as polygons; check it with ogrinfo.")
   })
+  may_have_stopped <- identical(layers$driver[1], "GeoJSON") && isTRUE(layers$features[1] == 1)
+  if (may_have_stopped && !file.exists(file) && !grepl("^\\s*[{]", file) && length(json_in(file)) == 0) {
+    refuse("GDAL finds one feature in ", file, ", and R cannot see whether more follow; copy the file ",
+           "to a disk, or read it with sf::read_sf and pass that.")
+  }
   if (length(layers$name) > 1) {
     refuse(file, " has several layers; read one with sf::read_sf, and pass that.")
   }

@@ -119,3 +119,18 @@ def test_t24_r_numbers_a_sequence_of_bare_shapes(in_r):  # noqa: F811
     Path("shapes.geojsonl").write_text("\n".join([json.dumps(SHAPE)] * 2))
     first, second = in_r('answer <- census("land.tif", regions = "shapes.geojsonl", metrics = "ta")$value')
     assert first == second > 0
+
+
+def test_t26_r_takes_no_first_feature_for_all_of_a_file_that_it_cannot_open(in_r):  # noqa: F811
+    write_map("land.tif")
+    os.mkdir("plots")
+    Path("plots/plain.geojsonl").write_text(f"{A}\n{B}")
+    Path("plots/commas.geojsonl").write_text(f"{A},\n{B}")
+    Path("plots/one.geojson").write_text(A)
+    shutil.make_archive("plots", "tar", ".", "plots")
+    shutil.make_archive("plots", "zip", "plots")
+    assert in_r("""
+        files <- c(paste0("/vsitar/plots.tar/plots/", c("plain", "commas"), ".geojsonl"), "/vsizip/plots.zip/one.geojson")
+        answer <- lapply(files, function(file) tryCatch(
+          census("land.tif", regions = file, metrics = "ta")$region, patchcensus_error = function(...) "refused"))
+    """) == [["a", "b"], ["refused"], ["a"]]
