@@ -134,3 +134,14 @@ def test_t26_r_takes_no_first_feature_for_all_of_a_file_that_it_cannot_open(in_r
         answer <- lapply(files, function(file) tryCatch(
           census("land.tif", regions = file, metrics = "ta")$region, patchcensus_error = function(...) "refused"))
     """) == [["a", "b"], ["refused"], ["a"]]
+
+
+def test_t40_r_refuses_a_key_twice_in_a_file_that_it_cannot_open(in_r):  # noqa: F811
+    write_map("land.tif")
+    twice = B.replace('"name"', '"name": "c", "name"')
+    Path("plots.geojson").write_text(f'{{"type": "FeatureCollection", "features": [{A}, {twice}]}}')
+    shutil.make_archive("plots", "tar", ".", "plots.geojson")
+    assert in_r("""
+        answer <- tryCatch(census("land.tif", regions = "/vsitar/plots.tar/plots.geojson", metrics = "ta")$region,
+                           patchcensus_error = function(...) "refused")
+    """) == ["refused"]
