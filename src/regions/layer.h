@@ -42,7 +42,8 @@ struct Disc {
 // What the features of a layer must be.
 enum class Features { polygons, points };
 
-// All that any of its polygons covers. They may overlap.
+// All that any of its polygons covers. They may overlap. Any member that reprojecting changes must
+// also be in raster/sandboxed/placing.cpp.
 struct Region {
   std::string name;
   std::vector<Polygon> polygons;

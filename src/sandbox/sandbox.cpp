@@ -128,7 +128,8 @@ bool uses_sandboxes() {
   return is_used;
 }
 
-Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view request) {
+Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view request,
+                                 uint64_t most_reply_bytes) {
   // The caller has just freed what it put into a long request, and the sandbox needs that memory.
   constexpr size_t bytes_worth_a_trim = 8 << 20;
   if (request.size() > bytes_worth_a_trim) malloc_trim(0);
@@ -138,7 +139,7 @@ Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view req
       if (is_called_off()) return error_for(Fault::called_off, terms);
       TRY_ASSIGN(sandbox, WatchedSandbox::start());
     }
-    WatchedSandbox::Reply reply = sandbox->call(terms, request);
+    WatchedSandbox::Reply reply = sandbox->call(terms, request, most_reply_bytes);
     if (reply) {
       // Its peak would count against a later call with a lower limit.
       const bool is_spent = terms.opening.empty() && sandbox->has_been_large();

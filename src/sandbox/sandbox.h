@@ -27,6 +27,9 @@ void use_sandboxes(size_t most_idle);
 inline constexpr Duration time_earned_per_request = std::chrono::milliseconds(50);
 inline constexpr Duration time_earned_per_mib = std::chrono::seconds(2);
 
+// The most of an error, and of a request of the sandbox's own.
+inline constexpr uint64_t brief_message_bytes = 1 << 20;
+
 struct SandboxTerms {
   // The untrusted things that it is shown. One without a subject serves a single call.
   std::string subject;
@@ -37,7 +40,6 @@ struct SandboxTerms {
 
   Duration processor_time{};  // For each call.
   uint64_t memory_bytes = 0;  // Its own code and libraries take about 80 MiB of that.
-  uint64_t most_reply_bytes = 0;
 
   // If not empty, a new sandbox is sent this request first. Equal subjects need equal openings.
   std::string opening;
@@ -53,7 +55,8 @@ struct SandboxTerms {
 //     cannot start, is killed or stopped from outside   Problem::unavailable
 //       again and again, must make room in memory, or
 //       is called off
-[[nodiscard]] Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view request);
+[[nodiscard]] Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view request,
+                                               uint64_t most_reply_bytes = brief_message_bytes);
 
 // For a reply that does not decode.
 [[nodiscard]] tl::unexpected<Error> malformed_reply(const SandboxTerms& terms);

@@ -41,11 +41,6 @@ constexpr uint64_t large_bytes = 96 << 20;
 // A sanitizer's own records take several times the time and the memory.
 constexpr int sanitizer_factor = is_sanitized ? 6 : 1;
 
-constexpr uint64_t most_greeting_bytes = 64 << 10;
-
-// Also the most of an error.
-constexpr uint64_t most_request_bytes = 1 << 20;
-
 std::atomic<uint64_t> sandboxes_started = 0;
 std::atomic<uint64_t> held_by_all_bytes = 0;
 constinit thread_local Duration time_of_this_thread{};
@@ -98,7 +93,8 @@ WatchedSandbox::~WatchedSandbox() {
   hold(0);
 }
 
-WatchedSandbox::Reply WatchedSandbox::call(const SandboxTerms& terms, std::string_view request) {
+WatchedSandbox::Reply WatchedSandbox::call(const SandboxTerms& terms, std::string_view request,
+                                           uint64_t most_reply_bytes) {
   allowance_ = {.time_left = time_to_start, .memory_bytes = sanitizer_factor * terms.memory_bytes};
   last_look_ = now();
   if (!is_ready_) {
@@ -109,11 +105,11 @@ WatchedSandbox::Reply WatchedSandbox::call(const SandboxTerms& terms, std::strin
   // This is only for a node that is late to look. It lies far above the limit, since a library that
   // is refused memory may go on without a part of the file.
   if (!is_sanitized) process_->limit_data(2 * terms.memory_bytes + (256 << 20));
-  return exchange(request, terms.most_reply_bytes);
+  return exchange(request, most_reply_bytes);
 }
 
 WatchedSandbox::Reply WatchedSandbox::greet(const SandboxTerms& terms) {
-  Reply greeting = await_reply(most_greeting_bytes);
+  Reply greeting = await_reply(brief_message_bytes);
   if (!greeting || !*greeting) return greeting;
   static std::atomic_flag has_warned;
   if (!(*greeting)->empty() && !has_warned.test_and_set()) {
@@ -121,7 +117,7 @@ WatchedSandbox::Reply WatchedSandbox::greet(const SandboxTerms& terms) {
                  **greeting);
   }
   if (terms.new_handler) handler_ = terms.new_handler();
-  if (!terms.opening.empty()) greeting = exchange(terms.opening, 0);
+  if (!terms.opening.empty()) greeting = exchange(terms.opening, brief_message_bytes);
   is_ready_ = greeting && *greeting;
   return greeting;
 }
@@ -132,7 +128,7 @@ WatchedSandbox::Reply WatchedSandbox::exchange(std::string_view request,
 }
 
 WatchedSandbox::Reply WatchedSandbox::await_reply(uint64_t most_reply_bytes) {
-  while (auto message = channel_.receive(std::max(most_reply_bytes, most_request_bytes))) {
+  while (auto message = channel_.receive(std::max(most_reply_bytes, brief_message_bytes))) {
     show_life();
     if (message->kind != Channel::Kind::request) {
       look();  // So that the verdict on its memory does not depend on when we looked.

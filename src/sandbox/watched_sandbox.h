@@ -20,7 +20,8 @@ class WatchedSandbox {
   WatchedSandbox(std::unique_ptr<SandboxProcess> process, int descriptor);
   ~WatchedSandbox();
 
-  [[nodiscard]] Reply call(const SandboxTerms& terms, std::string_view request);
+  [[nodiscard]] Reply call(const SandboxTerms& terms, std::string_view request,
+                           uint64_t most_reply_bytes);
 
   // Whether it has said that it is confined and ready.
   [[nodiscard]] bool is_ready() const { return is_ready_; }

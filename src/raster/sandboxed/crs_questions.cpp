@@ -21,8 +21,7 @@ Result<std::string> ask_about_crs(Operation operation, const std::string& wkt,
     const SandboxTerms terms{.activity = "Reading the map's CRS",
                              .advice = "import the map again with a CRS that has an EPSG code",
                              .processor_time = std::chrono::seconds(5),
-                             .memory_bytes = 256 << 20,
-                             .most_reply_bytes = 1 << 20};
+                             .memory_bytes = 256 << 20};
     TRY_ASSIGN(std::string answer, call_sandbox(terms, request));
     return std::make_shared<const std::string>(std::move(answer));
   };

@@ -98,11 +98,11 @@ Result<std::vector<Region>> check_and_reproject(RegionLayer layer, const MapInfo
                            .activity = "Placing the regions on the map",
                            .advice = "check their CRS and the map's, or give fewer at a time",
                            .processor_time = std::chrono::duration_cast<Duration>(seconds),
-                           .memory_bytes = 2 * most_added_bytes + copies_in_memory * bytes,
-                           .most_reply_bytes = most_added_bytes + copies_in_reply * bytes};
+                           .memory_bytes = 2 * most_added_bytes + copies_in_memory * bytes};
   std::string request = request_to_place(layer, map, checking_seconds, placing_seconds);
   for (Region& region : layer.regions) region.polygons = std::vector<Polygon>();
-  TRY_ASSIGN(const std::string reply, call_sandbox(terms, std::exchange(request, {})));
+  TRY_ASSIGN(const std::string reply, call_sandbox(terms, std::exchange(request, {}),
+                                                   most_added_bytes + copies_in_reply * bytes));
   Reader in(reply);
   read_places(in, layer.regions);
   if (!in.finished()) return malformed_reply(terms);

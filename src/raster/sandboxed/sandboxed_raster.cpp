@@ -66,7 +66,6 @@ class SandboxedRaster final : public CellSource {
         chunk_(description.chunk),
         top_down_only_(description.top_down_only) {
     if (!description.tiles.empty()) tiles_.emplace(description.tiles);
-    terms_.most_reply_bytes = terms_.memory_bytes;
   }
 
   [[nodiscard]] const MapInfo& info() const override { return info_; }
@@ -74,7 +73,8 @@ class SandboxedRaster final : public CellSource {
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
     TRY_ASSIGN(const std::string reply,
-               call_sandbox(terms_, request_about(Operation::read_cells, rect)));
+               call_sandbox(terms_, request_about(Operation::read_cells, rect),
+                            rect.cell_count() + sizeof(Palette)));
     Reader in(reply);
     for (Code& code : cells.palette) code = read_code(in);
     const std::string_view bytes = in.raw(rect.cell_count());
@@ -115,7 +115,8 @@ class SandboxedRaster final : public CellSource {
 }  // namespace
 
 Result<StoredRaster> open_sandboxed_raster(SandboxTerms terms) {
-  TRY_ASSIGN(const std::string reply, call_sandbox(terms, request_for(Operation::describe).take()));
+  TRY_ASSIGN(const std::string reply,
+             call_sandbox(terms, request_for(Operation::describe).take(), most_description_bytes));
   Reader in(reply);
   const Description found = read_description(in);
   if (!in.finished()) return malformed_reply(terms);

@@ -7,6 +7,10 @@
 
 namespace patchcensus {
 
+// For the headers of max_tiles tiles, or the largest legend and CRS that are worth an error which
+// names them.
+inline constexpr uint64_t most_description_bytes = 128 << 20;
+
 // In the node. The opening of `terms` names the source.
 [[nodiscard]] Result<StoredRaster> open_sandboxed_raster(SandboxTerms terms);
 

@@ -18,10 +18,6 @@ constexpr std::chrono::seconds processor_time_per_call{20};
 constexpr uint64_t spare_memory_bytes = 192 << 20;
 constexpr uint64_t least_memory_bytes = 448 << 20;
 
-// For the headers of max_tiles tiles, or the largest legend and CRS that are worth an error which
-// names them.
-constexpr uint64_t most_description_bytes = 128 << 20;
-
 // A sandbox's one source.
 struct Named {
   StrangersSource source;
@@ -74,7 +70,6 @@ SandboxTerms terms_for(const StrangersSource& source, const TileHeaders* survey)
               "the command line",
           .processor_time = processor_time_per_call,
           .memory_bytes = std::max(least_memory_bytes, block_bytes + spare_memory_bytes),
-          .most_reply_bytes = most_description_bytes,
           .opening = request_to_name(source, survey),
           .new_handler = [source] { return file_server_for(source.url, source.options); }};
 }
@@ -97,7 +92,7 @@ Result<TileHeaders> survey_source(const StrangersSource& source, ShareOfFiles sh
     const SandboxTerms terms = terms_for(source, nullptr);
     Writer out = request_for(Operation::survey);
     out.fixed(share);
-    TRY_ASSIGN(const std::string reply, call_sandbox(terms, out.take()));
+    TRY_ASSIGN(const std::string reply, call_sandbox(terms, out.take(), most_description_bytes));
     if (auto headers = decode_tile_headers(reply)) return headers;
     return malformed_reply(terms);
   }
