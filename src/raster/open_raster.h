@@ -68,6 +68,8 @@ struct RasterOptions {
   // How long an outage of the server or the disk is waited out, before it is Problem::unavailable.
   std::chrono::milliseconds patience{0};
 
+  [[nodiscard]] bool is_in_sandbox() const { return open_by_node != nullptr; }
+
   // If so, zeros that GDAL makes up for a VRT are no reason to refuse it.
   [[nodiscard]] bool says_what_zero_is() const { return nodata == 0 || nodata == no_data; }
 };

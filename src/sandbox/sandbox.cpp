@@ -139,6 +139,7 @@ Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view req
       if (is_called_off()) return error_for(Fault::called_off, terms);
       TRY_ASSIGN(sandbox, WatchedSandbox::start());
     }
+    const bool has_served = sandbox->is_ready();
     WatchedSandbox::Reply reply = sandbox->call(terms, request, most_reply_bytes);
     if (reply) {
       // Its peak would count against a later call with a lower limit.
@@ -150,6 +151,7 @@ Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view req
     }
     const Fault fault = reply.error();
     if (fault == Fault::crashed && ++crashes < crashes_to_give_up) continue;
+    if (fault == Fault::out_of_memory && has_served) continue;  // Earlier calls may hold some.
     if (fault == Fault::lost && tries < most_tries) continue;
     return error_for(fault, terms);
   }

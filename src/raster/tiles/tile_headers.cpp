@@ -116,7 +116,10 @@ Result<TileHeaders> read_tile_headers(Snapshot& folder, const Listing& listing,
   TileHeaders all;
   std::mutex mutex;
   FirstError error;
-  const size_t threads = std::min(most_threads, files.size() / least_tiles_per_thread);
+  // A sandbox asks for one file at a time, and its memory must do for any tile by itself.
+  const size_t threads = folder.options().is_in_sandbox()
+                             ? 1
+                             : std::min(most_threads, files.size() / least_tiles_per_thread);
   in_parallel(threads, files.size(), [&](const auto& next) {
     for (auto i = next(); i && !error.failed(); i = next()) {
       const auto one = folder.run([&] { return read_header(folder, files[*i]); });

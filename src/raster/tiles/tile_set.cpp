@@ -1,5 +1,6 @@
 #include "raster/tiles/tile_set.h"
 
+#include <malloc.h>
 #include <list>
 #include <mutex>
 
@@ -14,9 +15,14 @@ namespace {
 // Besides those that are being read. Each holds a file open, and its table of blocks in memory.
 constexpr size_t most_idle_tiles = 32;
 
+// GDAL keeps a tile's metadata and its last block too, with all its bands. A sandbox has a limit,
+// and only one thread, so there the growth of the heap says what each tile holds.
+constexpr int64_t most_idle_bytes_in_a_sandbox = 48 << 20;
+
 struct OpenTile {
   size_t index = 0;
   BandReader reader;
+  int64_t held_bytes = 0;  // Zero outside a sandbox.
 };
 
 // Sets `cells` to no-data. Keeping the palette of a tile lets Paste copy bytes as they are.
@@ -74,7 +80,10 @@ class TileSet final : public CellSource {
     const Rect within{rect.col - place.col, rect.row - place.row, rect.cols, rect.rows};
     TRY_ASSIGN(OpenTile tile, folder_->run([&]() -> Result<OpenTile> {
       TRY_ASSIGN(OpenTile taken, take(index));
+      cells.reset(within);  // So that this is not put down to the tile.
+      taken.held_bytes -= heap_bytes();
       TRY(taken.reader.read({within}, cells));
+      taken.held_bytes += heap_bytes();
       return taken;
     }));
     cells.move_to(rect.col, rect.row);
@@ -91,13 +100,24 @@ class TileSet final : public CellSource {
       idle_.erase(idle);
       return tile;
     }
+    int64_t idle_bytes = 0;
+    idle_.remove_if([&](const OpenTile& tile) {
+      return (idle_bytes += std::max<int64_t>(0, tile.held_bytes)) > most_idle_bytes_in_a_sandbox;
+    });
     lock.unlock();
+    const int64_t bytes_before = heap_bytes();
     const auto& [file, place] = grid_.tiles()[index];
     const std::string name = folder_->name() + file.name;
     TRY_ASSIGN(BandReader reader, BandReader::open(name, folder_->options()));
     // A stranger's server can send other bytes under the same ETag.
     if (rect_of(reader.band()) != Rect{0, 0, place.cols, place.rows}) return changed(name);
-    return OpenTile{index, std::move(reader)};
+    return OpenTile{index, std::move(reader), heap_bytes() - bytes_before};
+  }
+
+  [[nodiscard]] int64_t heap_bytes() const {
+    if (!folder_->options().is_in_sandbox()) return 0;
+    const auto heap = mallinfo2();
+    return static_cast<int64_t>(heap.uordblks + heap.hblkhd);
   }
 
   std::shared_ptr<Snapshot> folder_;

@@ -140,6 +140,13 @@ TEST(Sandbox, ACrashASpinOrGrowthFailsOnlyThatCallAndLeavesNoProcess) {
   }
 }
 
+TEST(Sandbox, ACallDoesNotFailForTheMemoryOfEarlierOnes) {
+  SandboxTerms terms = terms_about("growing");
+  terms.opening = "pid";
+  terms.processor_time = 60s;
+  for (int call = 0; call < 3; ++call) EXPECT_TRUE(call_sandbox(terms, "grow a little"));
+}
+
 TEST(Sandbox, EndsWhenItsWorkIsCalledOff) {
   Pulse pulse;
   const Pulse::Scope watched(&pulse);
