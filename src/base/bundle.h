@@ -11,4 +11,8 @@ namespace patchcensus {
 // The full path of the file or folder, if this installation has its own copy.
 [[nodiscard]] std::optional<std::string> bundled(std::string_view name);
 
+// Where they are looked for. It is fixed by the first call, since pip moves a running program away
+// to upgrade it. A sandbox sets it to its node's.
+[[nodiscard]] std::string& bundle_folder();
+
 }  // namespace patchcensus

@@ -28,13 +28,13 @@ void allow_reading(int rules, const std::filesystem::path& path) {
   close(rule.parent_fd);
 }
 
-bool restrict_files(const std::vector<std::string>& readable_folders) {
+bool restrict_files(const std::vector<std::string>& readable) {
   // All that the first version of Landlock knows. What later ones added, seccomp refuses.
   const landlock_ruleset_attr handled{.handled_access_fs = 2 * LANDLOCK_ACCESS_FS_MAKE_SYM - 1};
   const auto rules =
       static_cast<int>(syscall(SYS_landlock_create_ruleset, &handled, sizeof handled, 0));
   if (rules < 0) return false;
-  for (const std::string& folder : readable_folders) {
+  for (const std::string& folder : readable) {
     allow_reading(rules, folder);
     // Packages link some of their data from elsewhere, and PROJ would do without it in silence.
     std::error_code error;
@@ -159,9 +159,9 @@ bool restrict_calls() {
 
 }  // namespace
 
-std::string confine_process(const std::vector<std::string>& readable_folders) {
+std::string confine_process(const std::vector<std::string>& readable) {
   prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);  // Then neither of the two needs root.
-  const bool has_landlock = restrict_files(readable_folders);
+  const bool has_landlock = restrict_files(readable);
   const bool has_seccomp = restrict_calls();
   if (has_landlock) return has_seccomp ? "" : "seccomp";
   return has_seccomp ? "Landlock" : "Landlock and seccomp";

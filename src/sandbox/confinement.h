@@ -6,9 +6,9 @@
 
 namespace patchcensus {
 
-// Afterwards it can read only what is in those folders (Landlock). It can write no file, make no
+// Afterwards it can read only those files and folders (Landlock). It can write no file, make no
 // socket, start no program and touch no other process (seccomp). Returns the names of those two
 // that this kernel lacks, or "". Requires: the process has one thread.
-[[nodiscard]] std::string confine_process(const std::vector<std::string>& readable_folders);
+[[nodiscard]] std::string confine_process(const std::vector<std::string>& readable);
 
 }  // namespace patchcensus

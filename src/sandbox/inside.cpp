@@ -8,6 +8,7 @@
 #include <fstream>
 #include <mutex>
 
+#include "base/bundle.h"
 #include "base/text.h"
 #include "sandbox/channel.h"
 #include "sandbox/confinement.h"
@@ -48,13 +49,14 @@ void set_up(pid_t node) {
 }  // namespace
 
 bool is_started_as_sandbox(int argc, char** argv) {
-  return argc == 3 && std::string_view(argv[1]) == sandbox_command &&
+  return argc == 4 && std::string_view(argv[1]) == sandbox_command &&
          parse_number<pid_t>(argv[2]).has_value();
 }
 
 void serve_as_sandbox(char** argv, const std::function<Result<std::vector<std::string>>()>& prepare,
                       const RequestHandler& handler) {
   set_up(parse_number<pid_t>(argv[2]).value_or(0));
+  bundle_folder() = argv[3];
   const Result<std::string> greeting = prepare().map(confine_process);
   end_unless(channel_to_node().send(greeting) && greeting.has_value());
   try {

@@ -10,7 +10,8 @@
 
 namespace patchcensus {
 
-// A sandbox is started as `PROGRAM sandbox NODE_PID`, with its channel as this descriptor.
+// A sandbox is started as `PROGRAM sandbox NODE_PID BUNDLE_FOLDER`, with its channel as this
+// descriptor.
 inline constexpr char sandbox_command[] = "sandbox";
 inline constexpr int sandbox_descriptor = 3;
 

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/bundle.h"
 #include "base/process_memory.h"
 #include "base/pulse.h"
 #include "net/time_account.h"
@@ -18,11 +19,12 @@ using namespace std::chrono_literals;
 using Fault = WatchedSandbox::Fault;
 using Clock = std::chrono::steady_clock;
 
-// The next task of an import usually comes within this time. A large one ends sooner if the node
-// is short of memory.
+// The next task of an import usually comes within this time.
 constexpr Duration longest_idle = 5s;
-constexpr Duration longest_idle_without_room = 500ms;
-constexpr Duration review_every = 250ms;
+constexpr Duration review_every = 20ms;
+
+// A task that waits keeps what it has done so far, but also its place on the worker.
+constexpr Duration longest_wait_for_room = 20s;
 
 // One crash may be the machine's fault, or come from what an earlier call has left behind.
 constexpr int crashes_to_give_up = 2;
@@ -58,7 +60,8 @@ class IdleSandboxes {
     const std::lock_guard lock(mutex_);
     if (!has_reviewer_) std::thread(&IdleSandboxes::review_until_none_is_left, this).detach();
     has_reviewer_ = true;
-    idle_.push_front({account_of_this_thread(), subject, std::move(sandbox), Clock::now()});
+    const uint64_t bytes = sandbox->rest();
+    idle_.push_front({account_of_this_thread(), subject, std::move(sandbox), Clock::now(), bytes});
     if (idle_.size() > most) surplus.splice(surplus.end(), idle_, std::prev(idle_.end()));
   }
 
@@ -70,21 +73,24 @@ class IdleSandboxes {
     std::string subject;
     std::unique_ptr<WatchedSandbox> sandbox;
     Clock::time_point since;
-
-    [[nodiscard]] bool has_expired() const {
-      const bool is_in_the_way = sandbox->is_large() && are_tasks_past_their_limit();
-      return Clock::now() - since > (is_in_the_way ? longest_idle_without_room : longest_idle);
-    }
+    uint64_t held_bytes;
   };
 
+  // No task is refused memory for their sake. They end once all together pass the tasks' ceiling.
   void review_until_none_is_left() {
     for (bool is_needed = true; is_needed;) {
       std::this_thread::sleep_for(review_every);
       std::list<Idle> expired;
       const std::lock_guard lock(mutex_);
+      uint64_t bytes = bytes_of_all_tasks();
       for (auto next = idle_.begin(); next != idle_.end();) {
-        if (const auto each = next++; each->has_expired())
+        const auto each = next++;
+        const bool fits = (bytes + each->held_bytes) / 5 <= limit_of_all_tasks_bytes() / 4;
+        if (fits && Clock::now() - each->since < longest_idle) {
+          bytes += each->held_bytes;
+        } else {
           expired.splice(expired.end(), idle_, each);
+        }
       }
       is_needed = has_reviewer_ = !idle_.empty();
     }
@@ -121,6 +127,7 @@ tl::unexpected<Error> error_for(Fault fault, const SandboxTerms& terms) {
 
 void use_sandboxes(size_t most_idle) {
   IdleSandboxes::all().most = most_idle;
+  std::ignore = bundle_folder();  // Before any upgrade.
   is_used = true;
 }
 
@@ -133,6 +140,7 @@ Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view req
   // The caller has just freed what it put into a long request, and the sandbox needs that memory.
   constexpr size_t bytes_worth_a_trim = 8 << 20;
   if (request.size() > bytes_worth_a_trim) malloc_trim(0);
+  MemoryTurn turn;
   std::unique_ptr<WatchedSandbox> sandbox = IdleSandboxes::all().take(terms);
   for (int tries = 1, crashes = 0;; ++tries, sandbox.reset()) {
     if (!sandbox) {
@@ -140,7 +148,7 @@ Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view req
       TRY_ASSIGN(sandbox, WatchedSandbox::start());
     }
     const bool has_served = sandbox->is_ready();
-    WatchedSandbox::Reply reply = sandbox->call(terms, request, most_reply_bytes);
+    WatchedSandbox::Reply reply = sandbox->call(terms, request, most_reply_bytes, turn);
     if (reply) {
       // Its peak would count against a later call with a lower limit.
       const bool is_spent = terms.opening.empty() && sandbox->has_been_large();
@@ -152,6 +160,8 @@ Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view req
     const Fault fault = reply.error();
     if (fault == Fault::crashed && ++crashes < crashes_to_give_up) continue;
     if (fault == Fault::out_of_memory && has_served) continue;  // Earlier calls may hold some.
+    if (fault == Fault::no_room && tries < most_tries && turn.await(longest_wait_for_room))
+      continue;
     if (fault == Fault::lost && tries < most_tries) continue;
     return error_for(fault, terms);
   }

@@ -13,6 +13,7 @@
 #include <set>
 #include <thread>
 
+#include "base/bundle.h"
 #include "base/sanitizers.h"
 #include "net/offload_pool.h"
 #include "net/time_account.h"
@@ -22,11 +23,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// These say where the libraries and their data are. Any other variable might be a secret.
-constexpr const char* inherited_variables[] = {
-    "LD_LIBRARY_PATH", "PROJ_DATA", "PROJ_LIB",     "PROJ_USER_WRITABLE_DIRECTORY",
-    "XDG_DATA_HOME",   "HOME",      "ASAN_OPTIONS", "UBSAN_OPTIONS",
-    "TSAN_OPTIONS"};
+// These say where PROJ's data are, and how it chooses among its transformations.
+// Any other variable might be a secret.
+bool is_inherited(std::string_view name) {
+  constexpr std::array<std::string_view, 2> places{"XDG_DATA_HOME", "HOME"};
+  return std::ranges::count(places, name) > 0 || name.ends_with("SAN_OPTIONS") ||
+         (name.starts_with("PROJ_") && !name.starts_with("PROJ_NETWORK"));
+}
+
+// The program finds the wheel's libraries relative to its own file, which pip moves in an upgrade.
+std::string library_path() {
+  const char* own = std::getenv("LD_LIBRARY_PATH");
+  std::string path = own == nullptr ? "" : own;
+  if (bundled("libgdal.so")) path = bundle_folder() + (path.empty() ? "" : ":" + path);
+  return "LD_LIBRARY_PATH=" + path;
+}
 
 // Those that have not been reaped, so their ids cannot have gone to other processes.
 struct Unreaped {
@@ -46,11 +57,13 @@ int spawn(pid_t& pid, int descriptor) {
   std::string name = "patchcensus";
   std::string command = sandbox_command;
   std::string node = std::to_string(getpid());
-  const std::array<char*, 4> words{name.data(), command.data(), node.data()};
-  std::vector<char*> environment;
+  const std::array<char*, 5> words{name.data(), command.data(), node.data(),
+                                   bundle_folder().data()};
+  std::string libraries = library_path();
+  std::vector<char*> environment{libraries.data()};
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view key(*variable, std::strcspn(*variable, "="));
-    if (std::ranges::count(inherited_variables, key) > 0) environment.push_back(*variable);
+    if (is_inherited(key)) environment.push_back(*variable);
   }
   environment.push_back(nullptr);
 

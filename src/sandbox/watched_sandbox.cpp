@@ -8,8 +8,6 @@
 #include <array>
 #include <csignal>
 #include <cstring>
-#include <mutex>
-#include <set>
 
 #include "base/pulse.h"
 #include "base/sanitizers.h"
@@ -41,19 +39,8 @@ constexpr uint64_t large_bytes = 96 << 20;
 // A sanitizer's own records take several times the time and the memory.
 constexpr int sanitizer_factor = is_sanitized ? 6 : 1;
 
-std::atomic<uint64_t> sandboxes_started = 0;
 std::atomic<uint64_t> held_by_all_bytes = 0;
 constinit thread_local Duration time_of_this_thread{};
-
-struct LargeSandboxes {
-  std::mutex mutex;
-  std::set<uint64_t> numbers;
-};
-
-LargeSandboxes& large_sandboxes() {
-  static auto* const all = new LargeSandboxes;  // Threads may outlive main.
-  return *all;
-}
 
 Instant now() {
   return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
@@ -84,9 +71,7 @@ Result<std::unique_ptr<WatchedSandbox>> WatchedSandbox::start() {
 }
 
 WatchedSandbox::WatchedSandbox(std::unique_ptr<SandboxProcess> process, int descriptor)
-    : process_(std::move(process)),
-      channel_(descriptor, [this] { return may_go_on(); }),
-      number_(sandboxes_started++) {}
+    : process_(std::move(process)), channel_(descriptor, [this] { return may_go_on(); }) {}
 
 WatchedSandbox::~WatchedSandbox() {
   process_->end();
@@ -94,9 +79,12 @@ WatchedSandbox::~WatchedSandbox() {
 }
 
 WatchedSandbox::Reply WatchedSandbox::call(const SandboxTerms& terms, std::string_view request,
-                                           uint64_t most_reply_bytes) {
-  allowance_ = {.time_left = time_to_start, .memory_bytes = sanitizer_factor * terms.memory_bytes};
+                                           uint64_t most_reply_bytes, MemoryTurn& turn) {
+  allowance_ = {.time_left = time_to_start,
+                .memory_bytes = sanitizer_factor * terms.memory_bytes,
+                .turn = &turn};
   last_look_ = now();
+  hold(held_bytes_);
   if (!is_ready_) {
     if (Reply greeting = greet(terms); !greeting || !*greeting) return greeting;
   }
@@ -206,30 +194,21 @@ void WatchedSandbox::charge(Duration processor_time) {
 }
 
 void WatchedSandbox::hold(uint64_t bytes) {
-  const bool was_large = is_large();
   held_by_all_bytes += bytes - std::exchange(held_bytes_, bytes);
   part_.set(static_cast<int64_t>(bytes));
-  if (was_large == is_large()) return;
-  const std::lock_guard lock(large_sandboxes().mutex);
-  if (was_large) {
-    large_sandboxes().numbers.erase(number_);
-  } else {
-    large_sandboxes().numbers.insert(number_);
-  }
 }
 
-bool WatchedSandbox::is_large() const {
-  return held_bytes_ > large_bytes;
+uint64_t WatchedSandbox::rest() {
+  part_.set(0);
+  return held_bytes_;
 }
 
-// As with tasks (base/memory_meter.h), one is spared, or none might ever finish. It is the oldest,
-// unless the node has run out of room altogether.
+// The one whose turn it is goes on, unless the node has run out of room altogether.
 bool WatchedSandbox::must_make_room() const {
-  if (!is_large() || !are_tasks_past_their_limit()) return false;
-  const uint64_t others_bytes = bytes_of_all_tasks() - std::min(bytes_of_all_tasks(), held_bytes_);
-  if (others_bytes > limit_of_all_tasks_bytes() / 4 * 3) return true;
-  const std::lock_guard lock(large_sandboxes().mutex);
-  return *large_sandboxes().numbers.begin() != number_;
+  if (held_bytes_ <= large_bytes || !are_tasks_past_their_limit()) return false;
+  const uint64_t quarter = limit_of_all_tasks_bytes() / 4;
+  const bool is_full = bytes_of_all_tasks() > std::max(6 * quarter, held_bytes_ + 3 * quarter);
+  return !allowance_.turn->ask() || is_full;
 }
 
 uint64_t WatchedSandbox::bytes_of_all() {

@@ -3,6 +3,7 @@
 
 #include "base/memory_meter.h"
 #include "sandbox/channel.h"
+#include "sandbox/memory_turn.h"
 #include "sandbox/sandbox.h"
 #include "sandbox/sandbox_process.h"
 
@@ -21,13 +22,15 @@ class WatchedSandbox {
   ~WatchedSandbox();
 
   [[nodiscard]] Reply call(const SandboxTerms& terms, std::string_view request,
-                           uint64_t most_reply_bytes);
+                           uint64_t most_reply_bytes, MemoryTurn& turn);
 
   // Whether it has said that it is confined and ready.
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   [[nodiscard]] bool has_low_priority() const { return has_low_priority_; }
-  [[nodiscard]] bool is_large() const;
   [[nodiscard]] bool has_been_large() const { return has_been_large_; }
+
+  // Until its next call it does not count with the node's tasks. Returns the bytes that it holds.
+  uint64_t rest();
 
   // The private memory of all that this process has.
   [[nodiscard]] static uint64_t bytes_of_all();
@@ -38,6 +41,7 @@ class WatchedSandbox {
     Duration time_left{};
     Duration time_to_earn{};
     uint64_t memory_bytes = 0;
+    MemoryTurn* turn = nullptr;
     Duration silence{};
     Duration called_off_for{};
   };
@@ -56,7 +60,6 @@ class WatchedSandbox {
   std::unique_ptr<SandboxProcess> process_;
   Channel channel_;
   RequestHandler handler_;
-  uint64_t number_;  // Later ones have higher numbers.
   bool is_ready_ = false;
   bool has_low_priority_ = false;
   bool has_been_large_ = false;

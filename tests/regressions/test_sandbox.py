@@ -204,3 +204,31 @@ def test_s21_a_node_still_starts_sandboxes_after_an_upgrade_has_replaced_its_pro
     finally:
         worker.kill()
         worker.wait()
+
+
+def test_y22_a_node_of_the_wheel_still_starts_sandboxes_after_pip_has_moved_its_program(small, tmp_path, venv_bin):
+    (libraries,) = venv_bin.parent.glob("lib/*/site-packages/rasterio.libs")
+    bundle, program = tmp_path / "wheel/lib/patchcensus", tmp_path / "wheel/bin/patchcensus"
+    shutil.copytree(libraries, bundle, copy_function=os.symlink)
+    (bundle / "libgdal.so").symlink_to(*libraries.glob("libgdal-*"))
+    for data in "gdal_data", "proj_data":
+        (bundle / data).symlink_to(libraries.with_name("rasterio") / data)
+    cluster = small()
+    cluster.kill("worker-0")
+    program.parent.mkdir()
+    shutil.copy(cluster.program, program)
+    worker = subprocess.Popen([program, "worker", "--name", "upgraded", "--config", cluster.config_file("worker"), "--dir", tmp_path / "w"])
+    eve, names = analyst(cluster), (f"m{number}" for number in range(100))
+
+    def libraries_of_a_sandbox():
+        assert end_of(cluster, import_geotiff(cluster, eve, next(names), {"m.tif": tiff()})) == "done"
+        with contextlib.suppress(OSError):  # It is idle, and may end.
+            return "".join(Path(f"/proc/{pid}/maps").read_text() for pid in sandboxes_of(worker.pid))
+
+    try:
+        assert cluster.wait(cluster.submit_synth("land"))["state"] == "done"  # So the worker has started.
+        program.rename(tmp_path / "uninstalled").unlink()
+        assert "rasterio.libs/libgdal" in eventually(libraries_of_a_sandbox)
+    finally:
+        worker.kill()
+        worker.wait()

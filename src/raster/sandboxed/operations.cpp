@@ -3,6 +3,7 @@
 #include <cpl_string.h>
 #include <ogr_srs_api.h>
 
+#include "base/text.h"
 #include "raster/gdal.h"
 #include "sandbox/inside.h"
 
@@ -16,6 +17,9 @@ Result<std::vector<std::string>> load_libraries() {
   char** list = GDAL(OSRGetPROJSearchPaths)();
   std::vector<std::string> folders(list, list + GDAL(CSLCount)(list));
   GDAL(CSLDestroy)(list);
+  if (const char* databases = std::getenv("PROJ_AUX_DB")) {
+    for (const std::string_view path : split(databases, ':')) folders.emplace_back(path);
+  }
   return folders;
 }
 

@@ -69,8 +69,8 @@ Result<std::string> misbehave(std::string_view request) {
   if (request == "crash") std::abort();
   if (request == "spin") spin();
   if (request == "grow") grow_by(4000);
-  if (request.starts_with("grow a little")) grow_by(120);
-  if (request == "grow a little, then spin") spin();
+  if (request == "grow a little") grow_by(120);
+  while (request == "ask until told to stop" && ask_node("question") == "go on") continue;
   if (request == "ask") return ask_node("question");
   if (request == "ask, then spin") {
     std::ignore = ask_node("question");
@@ -240,24 +240,46 @@ TEST(Sandbox, ItsTimeCountsAsItsCallers) {
   EXPECT_GE(sandbox_time_of_this_thread() - before, 200ms);
 }
 
-TEST(Sandbox, ItsMemoryCountsWithTheNodesTasksAndTheYoungerMakesRoom) {
+// Calls a sandbox of over 120 MiB, and does that while the sandbox waits for its node.
+Result<std::string> with_a_large_one(const std::function<std::string()>& meanwhile) {
+  SandboxTerms terms = terms_about();
+  terms.processor_time = 60s;
+  terms.opening = "grow a little";
+  terms.new_handler = [&] { return [&](std::string_view) { return meanwhile(); }; };
+  return call_sandbox(terms, "ask until told to stop");
+}
+
+TEST(Sandbox, LargeOnesCountWithTheNodesTasksAndWaitForTheirTurn) {
   if (is_sanitized) GTEST_SKIP() << "A sanitizer's memory is not the sandbox's.";
-  SandboxTerms younger = terms_about();
-  younger.processor_time = 60s;
-  SandboxTerms older = younger;
-  older.opening = "grow a little";
-  older.new_handler = [&] {
-    return [&](std::string_view) {
+  limit_memory_of_all_tasks(200 << 20);  // There is room for one.
+  const auto one_of_two = [&] {
+    int questions = 0;
+    return with_a_large_one([&] {
       EXPECT_GE(bytes_of_all_tasks(), 120 << 20);
       EXPECT_GE(memory_with_sandboxes_bytes(), 120 << 20);
-      const auto outcome = call_sandbox(younger, "grow a little, then spin");
-      EXPECT_TRUE(!outcome && is_short_of_room(outcome.error()));
-      return "";
-    };
+      std::this_thread::sleep_for(20ms);
+      return ++questions < 25 ? "go on" : "";
+    });
   };
+  auto other = std::async(std::launch::async, one_of_two);
+  EXPECT_TRUE(one_of_two());
+  EXPECT_TRUE(other.get());
+  limit_memory_of_all_tasks(UINT64_MAX);
+}
+
+TEST(Sandbox, AnIdleOneGivesWayToTasks) {
+  if (is_sanitized) GTEST_SKIP() << "A sanitizer's memory is not the sandbox's.";
   limit_memory_of_all_tasks(200 << 20);
-  EXPECT_TRUE(call_sandbox(older, "ask"));
-  EXPECT_TRUE(call_sandbox(younger, "grow a little"));
+  SandboxTerms terms = terms_about("idle and large");
+  terms.processor_time = 60s;
+  terms.opening = "grow a little";
+  const pid_t first = pid_of(terms);
+  MemoryMeter task{.limit_bytes = 200 << 20, .held_bytes = 190 << 20};
+  EXPECT_TRUE(task.check());
+  EXPECT_FALSE(are_tasks_past_their_limit());
+  // Its idle time lasts longer than this.
+  for (int looks = 0; looks < 400 && exists(first); ++looks) std::this_thread::sleep_for(10ms);
+  EXPECT_FALSE(exists(first));
   limit_memory_of_all_tasks(UINT64_MAX);
 }
 
