@@ -11,7 +11,7 @@ and so does `new_transformation`, for a CRS that comes straight from a dataset. 
 
 **Test.** `test_an_area_of_use_that_is_off_the_globe_is_passed_over`, in `tests/cli/test_untrusted_crs.py`.
 
-**Cost.** A CRS with `BBOX` before anything but four plain numbers cannot be read. PROJ still runs in the node's process, so another flaw of its own could crash one.
+**Cost.** A CRS with `BBOX` before anything but four plain numbers cannot be read. Another flaw of PROJ's would crash only [a sandbox](bug-s21-libraries-in-the-node.md).
 
 **Second reader.** Tried seven boxes, some of which round to 180 degrees, in nine places of projected, compound and bound CRSs, for maps and polygons, and a map that
 0.2.0 had imported. No node crashed.

@@ -18,10 +18,6 @@ An outside reviewer of 0.2.0 named this as the common cause of S1, S2, S6, S9 an
 **Tests.** `tests/unit/sandbox` has a sandbox crash, spin, grow, and try to reach files, hosts and processes. `test_s21_` in `tests/regressions` sends every kind of request to a cluster,
 and kills, crashes and cancels its sandboxes. Polygons in 99 pairs of CRSs gave the same results as before.
 
-<<<<<<< HEAD
 **Second reader.** Compared 20 kinds of map with polygons and points, 38 URLs and seven places for PROJ's grids with earlier versions or `run`, and killed, crashed and paused sandboxes and workers during 63 imports,
-whose digests were all right. The wheel works without root. But a folder of tiles with 38 bands passed the limit on memory (Y20), `PROJ_AUX_DB` was ignored (Y21), a node could start no sandbox
-once pip had replaced its wheel (Y22), and one user's idle sandbox starved another's import on a worker of one core (Y23).
-=======
-**Second reader.** A tester found four faults in the first version, all mended: [Y20](bug-y20-idle-tiles.md), [Y21](bug-y21-proj-settings.md), [Y22](bug-y22-moved-program.md) and [Y23](bug-y23-starved-import.md).
->>>>>>> cd804419 (sandbox: idle ones give way and large ones take turns; PROJ's settings and the bundle reach them (Y21 to Y23))
+whose digests were all right. The wheel works without root. But a folder of tiles with 38 bands passed the limit on memory ([Y20](bug-y20-idle-tiles.md)), `PROJ_AUX_DB` was ignored ([Y21](bug-y21-proj-settings.md)), a node could start no sandbox
+once pip had replaced its wheel ([Y22](bug-y22-moved-program.md)), and one user's idle sandbox starved another's import on a worker of one core ([Y23](bug-y23-starved-import.md)). All four are mended.

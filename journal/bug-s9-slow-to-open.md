@@ -15,7 +15,7 @@ The same counts hold for an `.aux.xml`.
 the count times the bytes, so that product has a bound too. `test_x2_` in `tests/regressions` shows it.
 
 **Cost.** Each worker reads the directories of each file once more, which is at least one more request to a server.
-**Not done.** This bounds the slow paths that we know. GDAL still runs in the node's process, so one that we do not know could not be cancelled.
+**The rest.** This bounds the slow paths that we know. Any other meets the time limit of [a sandbox](bug-s21-libraries-in-the-node.md), or a cancel.
 
 **Second reader.** Tried 16 kinds of metadata within the counts. Long names of domains still took minutes (X2); since that was mended, five of them took 3 s of the
 control node at most. Tables of 120 columns, or of 65,536 rows and 12 columns, which 0.2.0 imported, are refused (X4).

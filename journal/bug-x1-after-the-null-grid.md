@@ -10,6 +10,6 @@ Found by a tester who attacked the fix of [S1](bug-s1-crs-authority.md). 0.2.0 h
 
 **Tests.** `test_x1_` in `tests/regressions`, and three more texts in `Untrusted.NoCrsMakesProjOpenAFile`.
 
-**Cost.** None for the CRSs that use it, Web Mercator and MODIS's grid. This is still a judgement of the text: PROJ opens files by itself, in the node's process, and nothing beneath it refuses them.
+**Cost.** None for the CRSs that use it, Web Mercator and MODIS's grid. This is a judgement of the text. On a node, [a sandbox](bug-s21-libraries-in-the-node.md) also refuses PROJ any file but its own data.
 
 **Second reader.** Tried 16 ways to put a pipe's name into the list of grids, with commas, tabs, semicolons and both kinds of quotation marks. None hung the node.

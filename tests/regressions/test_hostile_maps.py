@@ -144,11 +144,12 @@ def test_k5_an_uploaded_geotiff_keeps_a_worker_within_its_recommended_memory(new
     upload = cluster.request("POST", "/v1/uploads", headers=ann).json()["id"]
     assert cluster.request("PUT", f"/v1/uploads/{upload}/a.tif/0", headers=ann, data=content).status_code == 204
     body = {"name": "big", "upload": upload, "files": [{"name": "a.tif", "bytes": len(content)}]}
-    response = cluster.request("POST", "/v1/maps", headers=ann, json=body)
-    give_up = time.monotonic() + 60
-    while response.status_code == 202 and time.monotonic() < give_up and cluster.peak_memory_bytes("worker-0") < 1 << 30:
-        if cluster.request("GET", f"/v1/jobs/{response.json()['id']}?wait=1").json()["state"] != "pending":
-            break
+    with cluster.watching_sandboxes():
+        response = cluster.request("POST", "/v1/maps", headers=ann, json=body)
+        give_up = time.monotonic() + 60
+        while response.status_code == 202 and time.monotonic() < give_up and cluster.peak_memory_bytes("worker-0") < 1 << 30:
+            if cluster.request("GET", f"/v1/jobs/{response.json()['id']}?wait=1").json()["state"] != "pending":
+                break
     peak = cluster.peak_memory_bytes("worker-0")
     assert peak < 1 << 30, f"a file of {len(content) >> 10} KiB took the worker to {peak >> 20} MiB"
 

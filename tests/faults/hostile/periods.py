@@ -18,6 +18,7 @@ from random import Random
 from faults.clients.analyst import Analyst
 from faults.clients.client import Client, Target
 from faults.history import Recorder, now
+from faults.rig.nodes import watching_sandboxes
 from faults.hostile import payloads
 from faults.hostile.attacks import ATTACKS, MIB
 from faults.report import CALM
@@ -56,7 +57,7 @@ class Hostile:
                 self._period(each, kinds[:pair].count(kind))
 
     def _period(self, kind, round_number):
-        with contextlib.nullcontext({}) if kind == CALM else self._attack(kind) as tally:
+        with watching_sandboxes(self._cluster.nodes), contextlib.nullcontext({}) if kind == CALM else self._attack(kind) as tally:
             start = now()
             clients = self._load.start_round(self._shape.analysts, self._shape.pause_seconds,
                                              round_number, PERIOD_SECONDS)

@@ -10,6 +10,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import threading
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,6 +25,33 @@ def signal_group(process, number):
             os.killpg(process.pid, number)
 
 
+def _peak_bytes_of(pids):
+    total = 0
+    for pid in filter(None, pids):
+        with contextlib.suppress(OSError):
+            total += 1024 * sum(map(int, re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())))
+    return total
+
+
+@contextlib.contextmanager
+def watching_sandboxes(nodes):
+    """The kernel forgets the peak of a sandbox that has ended, as one that grows too large does."""
+    over = threading.Event()
+
+    def watch():
+        while not over.wait(0.1):
+            for node in nodes:
+                with contextlib.suppress(OSError):  # It has died, which is judged elsewhere.
+                    node.note_sandboxes()
+
+    (watcher := threading.Thread(target=watch)).start()
+    try:
+        yield
+    finally:
+        over.set()
+        watcher.join()
+
+
 @dataclass(eq=False)
 class Node:
     name: str
@@ -32,6 +60,7 @@ class Node:
     machine: int  # Nodes on one machine share a clock and a fate in the network.
     ports: dict  # Empty for a worker.
     process: subprocess.Popen = None
+    sandbox_bytes: int = 0  # The most that its sandboxes have had resident together, while they were watched.
 
     def signal(self, number):
         """To all of the node's processes."""
@@ -56,13 +85,10 @@ class Node:
 
     def peak_memory_bytes(self, servers=("etcd", "nats-server")):
         """The sum of the most that each of its processes has had resident."""
-        pids = [self.process.pid, *map(self.server, servers), *self._children("gdal-sandbox")]
-        total = 0
-        for pid in filter(None, pids):
-            with contextlib.suppress(OSError):
-                peaks = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
-                total += 1024 * sum(map(int, peaks))
-        return total
+        return _peak_bytes_of([self.process.pid, *map(self.server, servers)]) + self.sandbox_bytes
+
+    def note_sandboxes(self):
+        self.sandbox_bytes = max(self.sandbox_bytes, _peak_bytes_of(self._children("gdal-sandbox")))
 
     def cpu_nanoseconds(self):
         total = 0
