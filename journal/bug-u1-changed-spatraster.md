@@ -12,7 +12,9 @@ leaves out are masked. A computed raster names no file. If it has terra's own wo
 
 **Tests.** `test_u1_*` and `test_u4_*`.
 
-**Cost.** One more start of the program, and for a mask or a mosaic one more census of the window. A window of such a file whose rows run from south to north is refused.
+**Cost.** One more start of the program, and for a mask or a mosaic one more census of the window.
 Once terra has computed new cells, as in `x + 0`, their zeros are the raster's own, and nothing shows that they were gaps.
 
 **Second reader.** Tried moved, shifted and overhanging windows of masks, mosaics and warps, other formats, and a file cut short. All were right or refused. But `NAflag(x) <- -9999` on a good file was now refused (T20).
+
+**Mended since.** [T20](bug-t20-files-behind-objects.md). See also [E37](bug-e37-windows-of-south-up-maps.md).

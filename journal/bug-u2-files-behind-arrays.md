@@ -14,3 +14,5 @@ cannot be looked for, until `nodata` says what they mean.
 **Cost.** One more start of the program for such an object, and for a mosaic one more census of that part. An array that has lost its `encoding["source"]` is counted as it is.
 
 **Second reader.** Tried clipped, reprojected and renamed arrays, and other names for a file. Gaps were class 0 again with `nodata=255` (T21), a cut file passed under some names (T22), and a mosaic with an undeclared -9999 was now refused (T20).
+
+**Mended since.** [T20, T21 and T22](bug-t20-files-behind-objects.md).

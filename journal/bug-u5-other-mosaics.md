@@ -10,6 +10,8 @@ Found by a tester of the wheel.
 
 **Tests.** `test_u5_*` in `tests/regressions/test_other_mosaics.py`.
 
-**Cost.** It is refused beneath another VRT, and so is one whose tiles differ in CRS or type. Each message says how to go on. Every tile is opened first.
+**Cost.** One whose tiles differ in CRS or type is refused, and the message says how to go on. Every tile is opened first.
 
 **Second reader.** Tried masks, mixed types, and an index's own no-data value and cell size. Found that its resampling was dropped (P21).
+
+**Mended since.** [E36](bug-e35-refused-without-need.md) and [P21](bug-p21-resampling-of-an-index.md).

@@ -14,3 +14,5 @@ Found by a tester of the wheel.
 
 **Second reader.** An item that lacks its CRS, its shape or its transform was still a silent gap (F20).
 Another got past the fix with `vrt://items.json`, and past that of U5 with a `DERIVED_SUBDATASET` of a mosaic. Both are now refused.
+
+**Mended since.** `vrt://items.json` is now counted whole. See also [P20](bug-p20-next-page-of-items.md) and [P23](bug-p21-resampling-of-an-index.md).

@@ -15,3 +15,5 @@ each refuses a declared option that it does not offer.
 **Cost.** None.
 
 **Second reader.** Tried other spellings of a class, a band and a destination. Classes, formulas and options held. A table could still replace a map's `.prj`, a legend, a map behind two VRTs and the job's own patches (T23).
+
+**Mended since.** [T23](bug-t23-qgis-replaces-files.md).

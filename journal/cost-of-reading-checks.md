@@ -31,3 +31,6 @@ census or an error, except where the format has neither a length nor a checksum:
 - An XYZ file that is cut gives fewer cells.
 - A header of plain text that is cut may lose the cell size, as in EHdr, Idrisi, MFF and PCI's `.aux`.
 - GDAL writes zstd without a checksum, so a flipped bit there can give other cells.
+- A netCDF-4 file's index of chunks has no checksum, so a flipped bit there can lose a chunk.
+
+`tests/cli/test_every_driver.py` repeats the cuts and flips on the file that holds the cells.

@@ -7,7 +7,7 @@ import numpy as np
 from .arrays import ArrayMap
 from .dataset_files import windows_of
 from .errors import BadInput
-from .source_checks import check_mosaic, check_not_cut_short
+from .source_checks import check_mosaic, check_not_cut_short, gdal_name_of
 
 NO_MASK_OF_ITS_OWN = {"all_valid", "nodata", "alpha"}
 
@@ -70,8 +70,8 @@ def read_dataset(dataset: Any, band: int | None, nodata: float | str | None) -> 
             "The gaps of this WarpedVRT would count as class 0; make it with add_alpha=True."
         )
     source = getattr(dataset, "src_dataset", dataset)
-    if source.mode == "r":  # A file that is being written is not whole yet.
-        check_not_cut_short(source.name)
+    if source.mode in ("r", "r+"):  # A new file that is being written is not whole yet.
+        check_not_cut_short(gdal_name_of(source), is_being_changed=source.mode == "r+")
     found = ArrayMap(
         cells,
         transform=None if dataset.transform.is_identity else dataset.transform.to_gdal(),
@@ -81,6 +81,5 @@ def read_dataset(dataset: Any, band: int | None, nodata: float | str | None) -> 
         scale=dataset.scales[index],
         offset=dataset.offsets[index],
     )
-    if nodata is None:
-        check_mosaic(found, source, min(band, source.count))
+    check_mosaic(found, source, min(band, source.count), nodata)
     return found

@@ -9,7 +9,7 @@ import numpy as np
 from .arrays import ArrayMap
 from .errors import BadInput
 from .from_rasterio import alpha_band, hides_data
-from .source_checks import check_mosaic, check_no_zeros, check_not_cut_short
+from .source_checks import check_mosaic, check_no_zeros, check_not_cut_short, gdal_name_of
 
 # What `band=` may choose along. Any other dimension could be x or y.
 LAYER_DIMENSIONS = "band", "layer", "time", "year"
@@ -49,7 +49,7 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
         elif source and "rasterio_dtype" in array.encoding:
             _heed_the_file(found, array, layer, source, nodata)
         else:
-            check_not_cut_short(source, array.name)
+            check_not_cut_short(source)
     return found
 
 
@@ -62,26 +62,23 @@ def _open(source: str) -> Any:
 
 
 def _heed_the_warp(found: ArrayMap, array: Any, source: str, nodata: float | str | None) -> None:
-    check_not_cut_short(source)
-    if nodata is not None:
-        return
     # With a no-data value, the warp's own gaps have that value or are NaN.
     if not found.nodata and np.isnan(array.encoding.get("_FillValue", np.nan)):
-        check_no_zeros(found)
+        check_no_zeros(found, nodata)
     with _open(source) as file:
-        check_mosaic(found, file, band=1)
+        check_not_cut_short(gdal_name_of(file))
+        check_mosaic(found, file, 1, nodata)
 
 
 def _heed_the_file(found: ArrayMap, array: Any, layer: Any, source: str, nodata: float | str | None) -> None:
     """For a layer that rioxarray has read. It tells nothing of a file's mask, gaps or missing end."""
     label = layer["band"].item() if "band" in layer.coords and layer["band"].size == 1 else 1
     with _open(source) as file:
-        check_not_cut_short(source, array.name if file.driver == "netCDF" else None)
+        check_not_cut_short(gdal_name_of(file))
         # The bands may have been renamed. A mask is nearly always the same for all of them.
         band = int(label) if label in file.indexes else 1
         found.cells = _with_the_files_mask(array, layer, file, band, nodata)
-        if nodata is None:
-            check_mosaic(found, file, band, _bounds_within(layer, file))
+        check_mosaic(found, file, band, nodata, _bounds_within(layer, file))
 
 
 def _bounds_within(layer: Any, file: Any) -> Any:

@@ -23,30 +23,38 @@ _TOKEN = re.compile(rb'("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]')
 
 
 @contextlib.contextmanager
-def safe_to_read(path: str) -> Iterator[str]:
-    """That path, or for a sequence of features that of a copy which has them as a collection."""
+def safe_to_read(path: str, text_field: str | None = None) -> Iterator[str]:
+    """That path, or that of a copy. A sequence of features is a collection there, and in TopoJSON
+    `text_field` is kept as text."""
     text = _json_in(path)
     starts = _starts_of_objects(text, path)
-    if len(starts) < 2 and not text.startswith(b"\x1e"):
+    if text_field:
+        text = _with_field_as_text(text, text_field)
+    elif len(starts) > 1 or text.startswith(b"\x1e"):
+        records = (text[start:end].rstrip(_PADDING) for start, end in itertools.pairwise([*starts, len(text)]))
+        text = b'{"type":"FeatureCollection","features":[%b]}' % b",".join(records)
+    else:
         yield path
         return
-    records = (text[start:end].rstrip(_PADDING) for start, end in itertools.pairwise([*starts, len(text)]))
     with tempfile.TemporaryDirectory() as folder:
         name = os.path.basename(gdal_name(path).partition("?")[0]).replace("!", "_")  # ! ends an archive's name.
         copy = os.path.join(folder, os.path.splitext(name)[0] + ".geojson")
         with open(copy, "wb") as file:
-            file.write(b'{"type":"FeatureCollection","features":[%b]}' % b",".join(records))
+            file.write(text)
         yield copy
 
 
-def check_not_rewritten(path: str, names: Any) -> None:
-    """In TopoJSON, nothing keeps GDAL from taking text for dates."""
+def may_be_rewritten(path: str, names: Any) -> bool:
+    """In TopoJSON, no setting keeps GDAL from taking text for dates."""
     are_dates = names.dropna().astype(str).str.match(r"\d{4}-\d\d-\d\d|\d\d:\d\d:\d\d").all()
-    if are_dates and re.search(rb'"type"\s*:\s*"Topology"', _json_in(path)):
-        raise BadInput(
-            f"GDAL takes the regions' names in {names.name!r} for dates, and would rewrite them; "
-            "give the regions as a file of GeoJSON, or name them by another field."
-        )
+    return bool(are_dates and re.search(rb'"type"\s*:\s*"Topology"', _json_in(path)))
+
+
+def _with_field_as_text(topology: bytes, field: str) -> bytes:
+    """GDAL leaves a field as text if any of its values is no date. So each collection gets a first
+    member with such a value. It has no type, and so becomes no feature."""
+    member = json.dumps({"properties": {field: "text"}}).encode() + b","
+    return re.sub(rb'"geometries"\s*:\s*\[', lambda start: start[0] + member, topology)
 
 
 def _json_in(path: str) -> bytes:

@@ -12,7 +12,7 @@ import pandas as pd
 
 from .engines import gdal_name, read_every_feature
 from .errors import BadInput
-from .json_files import check_not_rewritten, safe_to_read
+from .json_files import may_be_rewritten, safe_to_read
 from .options import JobOptions, regions_in
 from .shapes import import_geopandas, one_row_each
 
@@ -31,7 +31,13 @@ class Regions:
             try:
                 # Now, because the file may be replaced before the result is joined to it.
                 self._given = _read(self.path, layer)
-                check_not_rewritten(self.path, self._names())
+                if may_be_rewritten(self.path, self._names()):
+                    self._given = _read(self.path, layer, text_field=self._field)
+                    if not self._names().dropna().map(type).eq(str).all():
+                        raise BadInput(
+                            f"GDAL takes the regions' names in {self._field!r} for dates, and would rewrite "
+                            "them; give the regions as a file of GeoJSON, or name them by another field."
+                        )
                 if not _is_plain(self._names()):
                     self.path = None
             except BadInput as error:  # The program reads some files without geopandas's help.
@@ -148,10 +154,10 @@ def _as_the_program_reads() -> Iterator[None]:
         os.environ.update(before)
 
 
-def _read(path: str, layer: str | None) -> Any:
+def _read(path: str, layer: str | None, text_field: str | None = None) -> Any:
     geopandas = import_geopandas()
     try:
-        with safe_to_read(path) as file, _as_the_program_reads():
+        with safe_to_read(path, text_field) as file, _as_the_program_reads():
             layers = [layer] if layer else _layers_with_shapes(geopandas, file)
             if layers[:1] == ["regions"]:  # What --regions-out writes repeats them for each class.
                 layers = [name for name in layers if not name.startswith("class_")]

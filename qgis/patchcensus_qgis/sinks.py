@@ -1,5 +1,6 @@
 """The tables that QGIS writes for us, with the care that the program takes over its own."""
 
+import contextlib
 import os
 import re
 
@@ -20,16 +21,31 @@ from qgis.core import (
 # As in the program's src/base/csv.cpp.
 FORMULA = re.compile(r"""(?:^|(?<=;))(?=['" ]*[=+\-@])""")
 SIGNED_NUMBER = re.compile(r"[+-](\d+\.?\d*|\.\d+)([eE][+-]?\d+)?")
+REMOTE = re.compile(r"/vsi(curl|s3|gs|az|adls|oss|swift)|https?://")
+
+# The files that make up one layer, as in the program's src/raster/publishing/output_names.cpp.
+PARTS_OF_LAYERS = [
+    ((".shp", ".dbf"), ".shp .shx .dbf .prj .cpg .qpj .qix .sbn .sbx .idm"),
+    ((".gml",), ".gml .xsd .gfs"),
+    ((".tab",), ".tab .dat .map .id .ind"),
+    ((".mif", ".mid"), ".mif .mid"),
+]
 
 
 def check_sinks(algorithm, parameters, context):
-    """QGIS would replace the whole of an input's file. Adding a layer to a GeoPackage does no harm."""
-    inputs = _input_files(algorithm, parameters, context)
-    for each in algorithm.parameterDefinitions():
-        if isinstance(each, QgsProcessingParameterFeatureSink):
-            path = _destination(parameters.get(each.name()), context)
-            if os.path.exists(path) and any(os.path.samefile(path, file) for file in inputs):
-                raise QgsProcessingException(f"{path} is a file of the input; choose another name for {each.name()}.")
+    """QGIS would replace the whole of an input's file, or of another output's."""
+    owners = {}
+    existing = []
+    for each in algorithm.destinationParameterDefinitions():
+        for path in _files_of_layer(_destination(parameters.get(each.name()), context)):
+            if (other := owners.setdefault(os.path.realpath(path), each.name())) != each.name():
+                raise QgsProcessingException(f"{other} and {each.name()} would both write {path}; give each its own name.")
+            if isinstance(each, QgsProcessingParameterFeatureSink) and os.path.exists(path):
+                existing.append((path, each.name()))
+    inputs = _with_files_behind(_input_files(algorithm, parameters, context)) if existing else []
+    for path, name in existing:
+        if any(os.path.samefile(path, file) for file in inputs):
+            raise QgsProcessingException(f"{path} is a file of the input; choose another name for {name}.")
 
 
 def write_features(algorithm, name, features, fields, parameters, context, like=None):
@@ -52,27 +68,52 @@ def _without_formulas(value):
 
 
 def _destination(value, context):
+    """None if it replaces no file, as a temporary layer or one that is added to a database."""
     if isinstance(value, QgsProcessingOutputLayerDefinition):
         value = value.sink
     if hasattr(value, "valueAsString"):
         value = value.valueAsString(context.expressionContext())[0]
     path = str(value or "").removeprefix("ogr:")
+    if path in ("", "TEMPORARY_OUTPUT") or path.startswith("memory:") or re.search(r"\btable=[\"']", path):
+        return None
     return path if os.path.splitext(path)[1] else f"{path}.gpkg"  # As QGIS completes it.
+
+
+def _files_of_layer(path):
+    if path is None:
+        return []
+    stem, extension = os.path.splitext(path)
+    endings = [ending for own, parts in PARTS_OF_LAYERS if extension.lower() in own for ending in parts.split()]
+    return [path, *(stem + spelling for ending in endings for spelling in (ending, ending.upper()))]
 
 
 def _input_files(algorithm, parameters, context):
     files = []
     for each in algorithm.parameterDefinitions():
-        name, value = each.name(), parameters.get(each.name())
-        if isinstance(each, QgsProcessingParameterRasterLayer):
+        name, value, layer = each.name(), parameters.get(each.name()), None
+        if name == "LEGEND":
+            files.append(algorithm.parameterAsString(parameters, name, context).strip())
+        elif isinstance(each, QgsProcessingParameterRasterLayer):
             layer = algorithm.parameterAsRasterLayer(parameters, name, context)
-            if layer is not None and layer.providerType() == "gdal" and (dataset := gdal.Open(layer.source())):
-                files += dataset.GetFileList() or []
+            files += [layer.source()] if layer is not None and layer.providerType() == "gdal" else []
         elif isinstance(each, QgsProcessingParameterFeatureSource):
             source = value.source if isinstance(value, QgsProcessingFeatureSourceDefinition) else value
             layer = algorithm.parameterAsVectorLayer({name: source}, name, context)
-        else:
-            continue
         if layer is not None:
             files.append(QgsProviderRegistry.instance().decodeUri(layer.providerType(), layer.source()).get("path"))
-    return [file for file in files if file and os.path.exists(file)]
+    return [file for file in files if file]
+
+
+def _with_files_behind(names):
+    """With their side files, and the members of a VRT at any depth. GDAL lists only one level."""
+    found, waiting = set(), list(names)
+    gdal.PushErrorHandler("CPLQuietErrorHandler")
+    while waiting:
+        name = waiting.pop()
+        name = os.path.abspath(name) if os.path.exists(name) else name
+        if name not in found and not REMOTE.search(name):
+            found.add(name)
+            with contextlib.suppress(RuntimeError):  # Most side files are no datasets.
+                waiting += (dataset.GetFileList() or []) if (dataset := gdal.OpenEx(name)) else []
+    gdal.PopErrorHandler()
+    return [name for name in found if os.path.exists(name)]

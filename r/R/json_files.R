@@ -47,6 +47,20 @@ safe_to_read <- function(file, copy) {
   copy
 }
 
+# GDAL leaves a field of TopoJSON as text if any of its values is no date. So in `copy`, each
+# collection has a first member with such a value. It has no type, and so becomes no feature.
+with_field_as_text <- function(file, field, copy) {
+  bytes <- json_in(file)
+  if (length(bytes) == 0) return(file)
+  member <- jsonlite::toJSON(list(properties = structure(list("text"), names = field)), auto_unbox = TRUE)
+  found <- gregexpr('"geometries"\\s*:\\s*\\[', rawToChar(bytes), perl = TRUE, useBytes = TRUE)[[1]]
+  for (end in rev((found + attr(found, "match.length") - 1)[found > 0])) {
+    bytes <- append(bytes, charToRaw(paste0(member, ",")), end)
+  }
+  writeBin(bytes, copy)
+  copy
+}
+
 # Of the outermost ones. It refuses a key that any object has twice.
 starts_of_objects <- function(bytes, file) {
   text <- rawToChar(bytes)

@@ -37,7 +37,9 @@ as_its_file_is_read <- function(map, source, folder, nodata) {
   if (is.null(nodata) && isTRUE(terra::NAflag(map) == 0)) nodata <- 0
   ask <- function(...) {
     flags <- flags_of(list(band = source$bands, nodata = nodata, ...))
-    jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", "--reclass=*=1", flags, "--", source$source)))
+    # Alone, * would refuse the values that look like no-data, such as -9999.
+    all_as_one <- "--reclass=-1.7976931348623157e308..1.7976931348623157e308=1,*=1"
+    jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", all_as_one, flags, "--", source$source)))
   }
   is_moved <- !identical(place_of(whole), place_of(stored))
   facts <- tryCatch(ask(window = "0,0,1,1")$run$map, patchcensus_error = function(error) {
@@ -50,11 +52,15 @@ as_its_file_is_read <- function(map, source, folder, nodata) {
     terra::crs(map) <- ""
   }
   is_mosaic <- grepl("^Driver: (VRT|GTI|STAC)", terra::describe(source$source)[1])
-  if (!facts$mask && !is_mosaic) return(map)
+  corner <- c(terra::xmin(map) - terra::xmin(whole), terra::ymax(whole) - terra::ymax(map))
   if (facts$transform[[6]] > 0 && terra::window(map)) {
-    refuse("terra knows neither the mask nor the gaps of ", source$source, "; give its path, and a window.")
+    # The rows run from south to north. terra gives such a window the cells of its mirror image.
+    corner[2] <- terra::ymin(map) - terra::ymin(whole)
+    terra::crs(whole) <- terra::crs(map)
+    map <- terra::crop(whole, terra::ext(map), datatype = "FLT8S", progress = 0)
   }
-  corner <- round(c(terra::xmin(map) - terra::xmin(whole), terra::ymax(whole) - terra::ymax(map)) / terra::res(map))
+  if (!facts$mask && !is_mosaic) return(map)
+  corner <- round(corner / terra::res(map))
   file <- file.path(folder, "shown.tif")
   ask(window = paste(sprintf("%.0f", c(corner, dim(map)[2:1])), collapse = ","), labels = file)
   shown <- suppressWarnings(terra::rast(file))

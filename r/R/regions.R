@@ -71,7 +71,12 @@ read_polygons <- function(file, field) {
   })
   table <- read()
   # TopoJSON, and a sequence in an archive, do not heed that setting.
-  if (any(layers$driver %in% c("GeoJSONSeq", "TopoJSON")) && inherits(table[[field]], c("Date", "POSIXt"))) {
+  is_rewritten <- function(drivers) any(layers$driver %in% drivers) && inherits(table[[field]], c("Date", "POSIXt"))
+  if (is_rewritten("TopoJSON")) {
+    source <- with_field_as_text(file, field, copy)
+    table <- read()
+  }
+  if (is_rewritten(c("GeoJSONSeq", "TopoJSON"))) {
     refuse("GDAL takes the regions' names in '", field, "' for dates, and would rewrite them; give the ",
            "regions as a file of GeoJSON, or name them by another field.")
   }

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "raster/advice.h"
 #include "raster/crs/coordinate_arrays.h"
+#include "raster/lossy_lerc.h"
 #include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
@@ -64,20 +65,16 @@ bool has_signed_netcdf_bytes(GDALRasterBandH band) {
          is_stored_signed(dataset);
 }
 
+std::string metadata_item(GDALDatasetH dataset, const char* key, const char* domain) {
+  return text_of(GDAL(GDALGetMetadataItem)(dataset, key, domain));
+}
+
 void warn_of_the_file(GDALDatasetH dataset, std::vector<std::string>& warnings) {
-  const auto item = [&](const char* key, const char* domain) {
-    return text_of(GDAL(GDALGetMetadataItem)(dataset, key, domain));
-  };
-  const std::string driver = driver_of(dataset);
-  if (driver == "JPEG" || item("COMPRESSION", "IMAGE_STRUCTURE").ends_with("JPEG") ||
-      item("TILE_FORMAT", "IMAGE_STRUCTURE") == "JPEG" ||
-      (driver.starts_with("JP2") &&
-       item("COMPRESSION_REVERSIBILITY", "IMAGE_STRUCTURE") == "LOSSY")) {
-    warnings.emplace_back(
-        "The map is compressed as JPEG, which changes values and so makes up classes and patches; "
-        "export it again without loss, as with DEFLATE.");
+  if (std::string loss = warning_of_lossy_compression(dataset); !loss.empty()) {
+    warnings.push_back(std::move(loss));
   }
-  if (driver == "GTiff" && !item("SUBDATASET_2_NAME", "SUBDATASETS").empty()) {
+  if (driver_of(dataset) == "GTiff" &&
+      !metadata_item(dataset, "SUBDATASET_2_NAME", "SUBDATASETS").empty()) {
     warnings.emplace_back(
         "The file holds several images, and only the first is measured; to choose one, name it as "
         "GTIFF_DIR:NUMBER:FILE.");
@@ -207,6 +204,19 @@ bool is_signed(GDALRasterBandH band) {
   return text_of(GDAL(GDALGetMetadataItem)(band, "PIXELTYPE", "IMAGE_STRUCTURE")) == "SIGNEDBYTE" ||
          GDAL(GDALDataTypeIsSigned)(GDAL(GDALGetRasterDataType)(band)) != 0 ||
          has_signed_netcdf_bytes(band);
+}
+
+std::string warning_of_lossy_compression(GDALDatasetH dataset) {
+  const auto item = [&](const char* key) { return metadata_item(dataset, key, "IMAGE_STRUCTURE"); };
+  const std::string driver = driver_of(dataset);
+  const bool is_jpeg = driver == "JPEG" || item("COMPRESSION").ends_with("JPEG") ||
+                       item("TILE_FORMAT") == "JPEG" ||
+                       (driver.starts_with("JP2") && item("COMPRESSION_REVERSIBILITY") == "LOSSY");
+  if (!is_jpeg && !is_lossy_lerc(dataset)) return "";
+  return fmt::format(
+      "The map is compressed as {}, which changes values and so makes up classes and patches; "
+      "export it again without loss, as with DEFLATE.",
+      is_jpeg ? "JPEG" : "LERC with an allowed error");
 }
 
 void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& options,

@@ -45,4 +45,7 @@ namespace patchcensus {
 void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& options,
                                 std::vector<std::string>& warnings);
 
+// Empty unless the file's own compression changes values.
+[[nodiscard]] std::string warning_of_lossy_compression(GDALDatasetH dataset);
+
 }  // namespace patchcensus

@@ -10,6 +10,7 @@
 #include "raster/blocks.h"
 #include "raster/crs/coordinate_arrays.h"
 #include "raster/source_limits.h"
+#include "raster/stated_length.h"
 #include "raster/whole_file.h"
 
 namespace patchcensus {
@@ -45,6 +46,10 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   const ErrorTrap trap;
   reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
   if (!reader.dataset_) return unreadable(name, trap);
+  // A netCDF file of several variables has no band, but its length can be checked all the same.
+  if (GDAL(GDALGetRasterCount)(reader.dataset()) == 0 && driver_of(reader.dataset()) == "netCDF") {
+    TRY(check_stated_length(reader.dataset()));
+  }
   TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, name));
   TRY(check_block_sizes(reader.band_, options, name));
   TRY(check_file_is_whole(reader.dataset()));

@@ -143,6 +143,17 @@ File open_file(const std::string& path) {
   return File(GDAL(VSIFOpenL)(path.c_str(), "rb"));
 }
 
+std::string text_in(const std::string& path) {
+  const File file = open_file(path);
+  std::string text;
+  std::string piece(1 << 20, '\0');
+  while (const size_t bytes =
+             file ? GDAL(VSIFReadL)(piece.data(), 1, piece.size(), file.get()) : 0) {
+    text.append(piece, 0, bytes);
+  }
+  return text;
+}
+
 std::string driver_of(GDALDatasetH dataset) {
   return text_of(GDAL(GDALGetDriverShortName)(GDAL(GDALGetDatasetDriver)(dataset)));
 }

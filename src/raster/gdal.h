@@ -59,6 +59,9 @@ using File = std::unique_ptr<VSILFILE, CloseFile>;
 // For reading, by a path of GDAL's. Null if that fails.
 [[nodiscard]] File open_file(const std::string& path);
 
+// All of it. Empty if it cannot be opened, as with a name that only a driver understands.
+[[nodiscard]] std::string text_in(const std::string& path);
+
 [[nodiscard]] std::string driver_of(GDALDatasetH dataset);
 
 [[nodiscard]] std::vector<std::string> files_of(GDALDatasetH dataset);

@@ -6,15 +6,19 @@
 #include "raster/crs/crs_text.h"
 #include "raster/files/locations.h"
 #include "raster/files/snapshot.h"
+#include "raster/gdal_settings.h"
 #include "raster/source_limits.h"
 #include "raster/vrt/other_mosaics.h"
 
 namespace patchcensus {
 namespace {
 
-Dataset open_with(const std::string& name, const char* const* drivers) {
+// Newer versions of GDAL would let ArcGIS's metadata outrank the file's own CRS.
+Dataset open_geotiff(const std::string& name) {
+  const char* const drivers[] = {"GTiff", nullptr};
+  const char* const options[] = {"GEOREF_SOURCES=PAM,INTERNAL,TABFILE,WORLDFILE", nullptr};
   return Dataset(GDAL(GDALOpenEx)(gdal_path_of(name).c_str(),
-                                  GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR, drivers, nullptr,
+                                  GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR, drivers, options,
                                   nullptr));
 }
 
@@ -67,6 +71,8 @@ tl::unexpected<Error> unopenable(const std::string& name, const std::string& rea
 
 Result<Dataset> open_dataset(const std::string& name) {
   const bool untrusted = Snapshot::current()->options().untrusted;
+  // For a file in an archive, the snapshot sees only the archive's name.
+  if (!untrusted) keep_side_files_visible(gdal_path_of(name));
   if (untrusted) {
     const auto modest = Snapshot::current()->check_once(
         "directories of " + name, [&] { return check_tiff_directories(gdal_path_of(name)); });
@@ -74,8 +80,7 @@ Result<Dataset> open_dataset(const std::string& name) {
   }
   {
     const ErrorTrap trap;
-    const char* const geotiff[] = {"GTiff", nullptr};
-    if (Dataset dataset = open_with(name, geotiff)) {
+    if (Dataset dataset = open_geotiff(name)) {
       const char* objection = untrusted ? objection_to(dataset.get()) : nullptr;
       if (objection != nullptr) return unopenable(name, objection);
       if (trap.sprung()) return unreadable(name, trap);

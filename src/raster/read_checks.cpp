@@ -77,6 +77,8 @@ Result<bool> ReadChecks::watch(GDALRasterBandH band, const std::function<bool()>
 
 Result<DeflatedBlocks*> ReadChecks::blocks_in(const std::string& path) const {
   if (const std::lock_guard lock(mutex_); blocks_.contains(path)) return blocks_[path].get();
+  // GDAL may be in the middle of opening a member, and libtiff objects to any file that is no TIFF.
+  const KeptErrorState state;
   TRY_ASSIGN(auto found, Snapshot::current()->run([&]() -> Result<std::unique_ptr<DeflatedBlocks>> {
     return std::make_unique<DeflatedBlocks>(path);
   }));

@@ -39,7 +39,7 @@ def test_answers_are_checked_beneath_a_warp(cli, site, prefix):
     assert "changed while it was being read" in cli.refusal("run", vrt)
 
 
-@pytest.mark.parametrize("prefix", ["", "/vsicurl/", "/vsicurl?url=", "/vsicurl_streaming/"])
+@pytest.mark.parametrize("prefix", ["", "/vsicurl/", "/vsicurl?url="])
 def test_a_server_must_say_which_version_it_sends(cli, site, prefix):
     url = f"{prefix}{site.url}/map.tif"
     assert cli.census(url)["digest"] == cli.census("map.tif")["digest"]

@@ -130,3 +130,20 @@ def test_u2_python_refuses_an_array_whose_netcdf_file_is_cut_short(in_python, is
         arrays = xarray.open_dataset("map.nc", decode_coords="all")["Band1"], rioxarray.open_rasterio("map.nc")
         answer = [unless_refused(lambda: patchcensus.run(each).classes.index.tolist()) for each in arrays]
     """) == 2 * [None if is_cut else CLASSES]
+
+
+@pytest.mark.parametrize("is_masked", [False, True])
+def test_e37_a_window_of_a_map_whose_rows_run_north_has_its_own_cells(in_r, is_masked):  # noqa: F811
+    cells = np.where(np.arange(300)[:, None] < 50, 0, LAND).astype("uint8")
+    file = gdal.Open(write_map(here("map.tif"), cells, (500_000, 30, 0, 5_791_000, 0, 30)), gdal.GA_Update)
+    if is_masked:
+        file.CreateMaskBand(gdal.GMF_PER_DATASET)
+        file.GetRasterBand(1).GetMaskBand().WriteArray(255 * (cells > 0))
+    del file
+    expected = cells_by_class(census_or_none("map.tif", "--window=30,20,100,80"))
+    assert in_r("""
+        x <- terra::rast("map.tif")
+        terra::window(x) <- terra::ext(500900, 503900, 5791600, 5794000)
+        patches <- patch_table(x)
+        answer <- as.list(tapply(patches$cells, patches$class, sum))
+    """) == {str(code): [count] for code, count in expected.items()}

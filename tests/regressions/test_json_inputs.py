@@ -79,10 +79,10 @@ def test_q8_a_sequence_in_an_archive_keeps_its_names(in_python):
     """) == NAMES
 
 
-def test_q8_names_that_gdal_would_rewrite_in_topojson_are_refused(names_in_each_client):
+def test_q8_names_that_gdal_would_rewrite_in_topojson_are_kept(names_in_each_client):
     files = {"dates.topojson": TOPOLOGY, "words.topojson": TOPOLOGY.replace("12-3-1", "b")}
     for client, (dates, words) in names_in_each_client(files).items():
-        assert dates == NAMES or "for dates" in dates[0], client  # Newer GDALs leave these names alone.
+        assert dates == NAMES, client
         assert words == ["12-03-01", "b"], client
 
 

@@ -10,24 +10,44 @@ from osgeo import ogr, osr
 from .output_files import FAILED_OR_REFUSED, crs_of_layer, features, noise, write, write_bytes_map
 
 
+def middle_in_degrees(path):
+    crs, degrees = crs_of_layer(path), osr.SpatialReference()
+    degrees.ImportFromEPSG(4326)
+    for each in (crs, degrees):
+        each.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
+    point = ogr.CreateGeometryFromWkt(features(path)[0][1]).Centroid()
+    return osr.CoordinateTransformation(crs, degrees).TransformPoint(point.GetX(), point.GetY())[:2]
+
+
 @pytest.mark.parametrize("output", ["--polygons", "--patches"])
 def test_a5_geojson_of_a_crs_without_a_code_lies_where_the_map_does(invoke, output):
-    def middle_in_degrees(path):
-        crs = crs_of_layer(path)
-        degrees = osr.SpatialReference()
-        degrees.ImportFromEPSG(4326)
-        for each in (crs, degrees):
-            each.SetAxisMappingStrategy(osr.OAMS_TRADITIONAL_GIS_ORDER)
-        point = ogr.CreateGeometryFromWkt(features(path)[0][1]).Centroid()
-        if crs.IsGeographic():
-            return point.GetX(), point.GetY()
-        return osr.CoordinateTransformation(crs, degrees).TransformPoint(point.GetX(), point.GetY())[:2]
-
     nlcd = "+proj=aea +lat_0=23 +lon_0=-96 +lat_1=29.5 +lat_2=45.5 +datum=WGS84"
     write_bytes_map("map.tif", np.ones((4, 4)), (1_258_665, 30, 0, 1_251_015, 0, -30), nlcd)
     invoke("run", "map.tif", output, "control.gpkg", check=True)
     if invoke("run", "map.tif", output, "out.geojson").returncode not in FAILED_OR_REFUSED:
         assert middle_in_degrees("out.geojson") == pytest.approx(middle_in_degrees("control.gpkg"), abs=1e-4)
+
+
+@pytest.mark.parametrize("name", ["out.shp", "OUT.SHP"])
+@pytest.mark.parametrize("crs, corner", [
+    pytest.param("EPSG:32632", (500_000, 5_800_000), marks=pytest.mark.control),
+    ("EPSG:3035", (4_321_000, 3_210_000)),
+    ("EPSG:31467", (3_500_000, 5_800_000)),
+    ("+proj=tmerc +lon_0=9 +x_0=3500000 +ellps=bessel +towgs84=598.1,73.7,418.2,0.202,0.045,-2.455,6.7", (3_500_000, 5_800_000)),
+    ("+proj=geos +h=35786023 +lon_0=-75 +sweep=x +ellps=GRS80", (2_000_000, 3_000_000)),
+    ("+proj=eqc +lat_0=10 +datum=WGS84", (100_000, 200_000)),
+])
+def test_e30_a_layer_lies_where_the_map_does(invoke, name, crs, corner):
+    write_bytes_map("map.tif", np.ones((4, 4)), (corner[0], 30, 0, corner[1], 0, -30), crs)
+    invoke("run", "map.tif", "--patches", "control.gpkg", check=True)
+    invoke("run", "map.tif", "--patches", name, check=True)
+    assert middle_in_degrees(name) == pytest.approx(middle_in_degrees("control.gpkg"), abs=5e-5)
+
+
+def test_e30_a_shapefile_that_cannot_hold_the_crs_is_refused(invoke):
+    write_bytes_map("map.tif", np.ones((4, 4)), (10, 0.1, 0, 20, 0, -0.1), "+proj=ob_tran +o_proj=longlat +o_lat_p=40 +datum=WGS84")
+    assert "cannot hold the map's CRS" in invoke("run", "map.tif", "--patches", "out.shp").stderr
+    assert not os.path.exists("out.shp")
 
 
 def test_a6_a_shapefile_keeps_the_names_of_regions(invoke):

@@ -44,6 +44,13 @@ def as_stac(tiles):
     return "items.json"
 
 
+def beneath_a_vrt(name, folder=""):
+    Path(f"{folder}top.vrt").write_text(
+        '<VRTDataset rasterXSize="20" rasterYSize="20"><VRTRasterBand dataType="Byte" band="1"><NoDataValue>255</NoDataValue>'
+        f'<SimpleSource><SourceFilename relativeToVRT="1">{name}</SourceFilename></SimpleSource></VRTRasterBand></VRTDataset>')
+    return f"{folder}top.vrt"
+
+
 def is_right_or_refused(program, name, *cells):
     result = result_or_none(program, name)
     assert result is None or cells_by_class(result) == counts_of(*cells)
@@ -84,12 +91,26 @@ def test_u5_a_missing_tile_is_no_gap(cli_of_wheel, join):  # noqa: F811
 
 
 @pytest.mark.parametrize("join", [as_index, as_stac])
-def test_u5_such_a_mosaic_is_refused_beneath_a_vrt(cli_of_wheel, join):  # noqa: F811
-    name = join(write_tiles([(0, 0), (1, 1)], [None, None]))
-    Path("top.vrt").write_text(
-        '<VRTDataset rasterXSize="20" rasterYSize="20"><VRTRasterBand dataType="Byte" band="1"><NoDataValue>9</NoDataValue>'
-        f"<SimpleSource><SourceFilename>{name}</SourceFilename></SimpleSource></VRTRasterBand></VRTDataset>")
-    assert "name it in place of the VRT" in cli_of_wheel.refusal("run", "top.vrt")
+@pytest.mark.parametrize("folder", ["", "maps/"])
+def test_e36_such_a_mosaic_is_counted_beneath_a_vrt(cli_of_wheel, join, folder):  # noqa: F811
+    Path("maps").mkdir()
+    name = Path(join(write_tiles([(0, 0), (1, 1)], [255, 255])))
+    name.rename(f"{folder}{name}")
+    assert cells_by_class(cli_of_wheel.census(beneath_a_vrt(name, folder))) == counts_of(CELLS, CELLS)
+    Path("1.tif").unlink()
+    assert "1.tif" in cli_of_wheel.refusal("run", f"{folder}top.vrt")
+
+
+@pytest.mark.parametrize("join", [pytest.param(as_vrt, marks=control), as_index, as_stac])
+@pytest.mark.parametrize("nodatas", [[None, None], [4, 3]])
+def test_u5_such_a_mosaic_makes_up_and_hides_nothing_beneath_a_vrt(cli_of_wheel, join, nodatas):  # noqa: F811
+    top = beneath_a_vrt(join(write_tiles([(0, 0), (1, 1)], nodatas)))
+    is_right_or_refused(cli_of_wheel, top, *(CELLS[CELLS != each] for each in nodatas))
+
+
+def test_u5_one_whose_name_does_not_show_what_it_is_is_refused_beneath_a_vrt(cli_of_wheel):  # noqa: F811
+    Path(as_stac(write_tiles([(0, 0), (1, 1)], [None, None]))).rename("items")
+    assert "name it in place of the VRT" in cli_of_wheel.refusal("run", beneath_a_vrt("items"))
 
 
 @pytest.mark.parametrize("program", ["cli", "cli_of_wheel"])

@@ -204,6 +204,24 @@ bool is_stored_signed(GDALDatasetH dataset) {
   return GDAL(GDALDataTypeIsSigned)(GDAL(GDALExtendedDataTypeGetNumericDataType)(type.get())) != 0;
 }
 
+std::string wkt_of_grid_mapping(GDALDatasetH dataset) {
+  if (driver_of(dataset) != "Zarr" || !has_coordinate_arrays(dataset)) return "";
+  const Variable variable = variable_of(dataset);
+  const std::string name = variable.array ? attribute_of(variable.array, "grid_mapping") : "";
+  if (name.empty()) return "";
+  const ErrorTrap ignored;
+  const std::string own = text_of(GDAL(GDALMDArrayGetFullName)(variable.array.get()));
+  const std::string group = own.substr(0, std::max<size_t>(own.rfind('/'), 1));
+  const auto root =
+      owned(GDAL(GDALDatasetGetRootGroup)(variable.file.get()), GDAL(GDALGroupRelease));
+  const Array mapping =
+      owned(GDAL(GDALGroupResolveMDArray)(root.get(), name.c_str(), group.c_str(), nullptr),
+            GDAL(GDALMDArrayRelease));
+  if (!mapping) return "";
+  const std::string wkt = attribute_of(mapping, "crs_wkt");
+  return wkt.empty() ? attribute_of(mapping, "spatial_ref") : wkt;
+}
+
 Result<Coordinates> read_coordinate_arrays(GDALDatasetH dataset) {
   auto coordinates = stored_coordinates(dataset);
   if (!coordinates) {

@@ -15,6 +15,10 @@ namespace patchcensus {
 // Whether the file gives the variable a signed type. Requires: has_coordinate_arrays(dataset).
 [[nodiscard]] bool is_stored_signed(GDALDatasetH dataset);
 
+// The WKT of the grid mapping that a Zarr array names, as rioxarray writes it. GDAL 3.6 does not
+// read that. Empty if there is none.
+[[nodiscard]] std::string wkt_of_grid_mapping(GDALDatasetH dataset);
+
 // Empty for other formats. Requires: `dataset` has passed through with_known_row_order().
 [[nodiscard]] Result<Coordinates> read_coordinate_arrays(GDALDatasetH dataset);
 

@@ -1,6 +1,7 @@
 #include "raster/crs/evidence.h"
 
 #include "base/json.h"
+#include "raster/crs/arcgis_metadata.h"
 #include "raster/crs/coordinate_arrays.h"
 
 namespace patchcensus {
@@ -52,6 +53,12 @@ Result<Evidence> gather_evidence(GDALDatasetH dataset) {
                     .has_other_coordinates = has_other_coordinates(dataset)};
   if (Geotransform found{}; GDAL(GDALGetGeoTransform)(dataset, found.data()) == CE_None) {
     evidence.transform = found;
+  }
+  if (evidence.crs == nullptr) {
+    TRY_ASSIGN(const std::string code, crs_in_arcgis_metadata(dataset));
+    const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
+    evidence.overlooked_crs = crs_from(code.empty() ? wkt_of_grid_mapping(dataset) : code);
+    evidence.crs = evidence.overlooked_crs.get();
   }
   TRY_ASSIGN(evidence.coordinates, read_coordinate_arrays(dataset));
   if (is_turned_over_by_gdal(dataset)) evidence.remedies = remedies_for_bare_netcdf();

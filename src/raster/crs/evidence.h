@@ -10,6 +10,7 @@
 #include "grid/rect.h"
 #include "raster/advice.h"
 #include "raster/crs/coordinates.h"
+#include "raster/crs/georeference.h"
 #include "raster/gdal.h"
 
 namespace patchcensus {
@@ -31,6 +32,9 @@ struct Evidence {
 
   // The user gave an array only its cell size, which is in metres unless there is a CRS.
   bool lacks_origin = false;
+
+  // Holds `crs` if that is stated where GDAL does not look.
+  Crs overlooked_crs;
 
   bool is_array = false;  // From Python.
   Remedies remedies = remedies_for_files();

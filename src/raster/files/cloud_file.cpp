@@ -72,7 +72,9 @@ OpenedFile open_cloud_file(const std::string& path) {
   constexpr std::string_view streaming = "_streaming";
   if (const size_t at = path.find(streaming); at < path.find_first_of("/?", 1)) {
     auto file = open_cloud_file(std::string(path).erase(at, streaming.size()));
-    const bool needs_copy = !file && file.error().message == no_ranges().value().message;
+    // One download is of one version, whether or not the server names that.
+    const bool needs_copy = !file && (file.error().message == no_ranges().value().message ||
+                                      file.error().message == no_version().value().message);
     if (!needs_copy || !path.starts_with("/vsicurl")) return file;
     return open_downloaded_file(path.substr(at + streaming.size() + 1));
   }

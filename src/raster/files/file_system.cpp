@@ -13,6 +13,7 @@
 #include "raster/files/snapshot.h"
 #include "raster/gdal.h"
 #include "raster/publishing/staged_output.h"
+#include "raster/vrt/other_mosaics.h"
 
 // They are null unless the program has a sanitizer.
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
@@ -92,7 +93,7 @@ class TextHandle final : public Handle {
 
 // GDAL would fetch a VRT's remote members past the snapshot, so it is given a VRT that names them
 // with our prefix. Any other file is returned as it is.
-std::unique_ptr<Handle> with_members_pinned(std::unique_ptr<Handle> file) {
+std::unique_ptr<Handle> with_members_pinned(std::unique_ptr<Handle> file, const std::string& path) {
   std::string text(1024, '\0');  // GDAL looks no further.
   text.resize(file->read(text.data(), text.size()));
   if (text.find('<') != text.find_first_not_of(" \t\r\n\xef\xbb\xbf") ||
@@ -101,7 +102,11 @@ std::unique_ptr<Handle> with_members_pinned(std::unique_ptr<Handle> file) {
   }
   text.resize(file->size_bytes());
   text.resize(file->read(text.data(), text.size()));
-  return std::make_unique<TextHandle>(with_gdal_paths(text));
+  const auto stand_in = [&](const std::string& name, bool is_relative) {
+    const bool is_beside = is_relative && !name.starts_with('/');
+    return vrt_for_other_mosaic((is_beside ? path.substr(0, path.rfind('/') + 1) : "") + name);
+  };
+  return std::make_unique<TextHandle>(with_gdal_paths(text, stand_in));
 }
 
 // For the thread with which GDAL reads netCDF from a server. If that could not open or read the
@@ -244,7 +249,7 @@ void* open_handle(void* /*user*/, const char* name, const char* access) {
   } else if (auto file = snapshot->open(name); file && !(*file)->facts.is_folder) {
     auto pinned = std::make_unique<PinnedHandle>(*snapshot, name, std::move(*file));
     handle = snapshot->options().untrusted ? pinned.release()
-                                           : with_members_pinned(std::move(pinned)).release();
+                                           : with_members_pinned(std::move(pinned), name).release();
   } else {
     errno = file ? EISDIR : ENOENT;
   }

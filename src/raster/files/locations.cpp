@@ -40,11 +40,14 @@ bool is_url(std::string_view name) {
 }
 
 // A side file's name is the map's with an ending added. After a query, that URL would fetch the map
-// itself, and after a bare host name it would name another host.
+// itself, and after a bare host name it would name another host. In a key or a path, a question
+// mark is a letter like any other.
 bool can_have_side_files(std::string_view name) {
   const size_t host = name.find("://");
-  return host == name.npos || name.starts_with(upload_scheme) ||
-         (name.find('?') == name.npos && name.find('/', host + 3) != name.npos);
+  if (host == name.npos || name.starts_with(upload_scheme)) return true;
+  const bool has_query =
+      name.find('?') != name.npos && !name.starts_with(s3_scheme) && !name.starts_with(file_scheme);
+  return !has_query && name.find('/', host + 3) != name.npos;
 }
 
 bool is_shown_to_strangers(const std::string& name, const std::string& source,
@@ -77,13 +80,19 @@ std::string file_name_of(const std::string& source, const RasterOptions& options
 }
 
 std::string gdal_path_of(std::string name) {
+  if (name.starts_with("<VRTDataset")) return with_gdal_paths(name);
   if (name.find(remote_prefix) != name.npos) return name;
   size_t start = is_url(name) ? 0 : name.npos;
+  // Newer versions of GDAL take no bare URL there.
+  if (constexpr std::string_view zarr = "ZARR:\"";
+      name.starts_with(zarr) && is_url(&name[zarr.size()])) {
+    start = zarr.size();
+  }
   for (const std::string_view prefix : cloud_prefixes) start = std::min(start, name.find(prefix));
   return start == name.npos ? name : name.insert(start, remote_prefix);
 }
 
-std::string with_gdal_paths(std::string_view vrt) {
+std::string with_gdal_paths(std::string_view vrt, const MemberStandIn& stand_in) {
   std::string text;
   size_t copied = 0;
   for (size_t tag = 0; (tag = vrt.find("<Source", tag)) != vrt.npos; ++tag) {
@@ -96,7 +105,10 @@ std::string with_gdal_paths(std::string_view vrt) {
     if (end == vrt.npos || start > end) continue;
     const std::string name(vrt.substr(start + 1, end - start - 1));
     if (name.starts_with("&lt;")) continue;  // It is a whole VRT or the like, and no name.
-    text.append(vrt.substr(copied, start + 1 - copied)).append(gdal_path_of(name));
+    const bool is_relative = vrt.substr(tag, start - tag).find('1') != vrt.npos;
+    const std::string other = stand_in ? stand_in(name, is_relative) : "";
+    text.append(vrt.substr(copied, start + 1 - copied));
+    text.append(other.empty() ? gdal_path_of(name) : other);
     copied = end;
   }
   return text.append(vrt.substr(copied));
@@ -135,10 +147,17 @@ bool may_be_part_of(const std::string& name, const std::string& source,
   return !is_side_file(name) || can_have_side_files(name);
 }
 
+std::vector<std::string> names_of_metadata(const std::string& source) {
+  if (source.ends_with('/') || !can_have_side_files(source)) return {};
+  const size_t dot = source.find_last_of("./");
+  if (dot == source.npos || source[dot] != '.') return {source + ".xml"};
+  return {source.substr(0, dot) + ".xml", source + ".xml"};
+}
+
 bool may_be_fetched_for(std::string name, const std::string& source, const RasterOptions& options) {
   if (name.ends_with(ending_of_no_file)) name.resize(name.size() - ending_of_no_file.size());
   const std::string own = file_name_of(source, options);
-  if (name == own) return true;
+  if (name == own || std::ranges::count(names_of_metadata(source), name) > 0) return true;
   const size_t folder = own.rfind('/') + 1;
   if (!name.starts_with(own.substr(0, folder)) || !is_shown_to_strangers(name, source, options)) {
     return false;

@@ -4,7 +4,9 @@
 // but with `remote_prefix` before all except a path, so that its reads come to us (file_system.h).
 #pragma once
 
+#include <functional>
 #include <string>
+#include <vector>
 
 #include "raster/files/source_file.h"
 #include "raster/open_raster.h"
@@ -19,8 +21,11 @@ inline constexpr std::string_view upload_scheme = "upload://";
 // `name` may also be a path that holds a file's name, such as /vsizip//vsis3/bucket/maps.zip/a.tif.
 [[nodiscard]] std::string gdal_path_of(std::string name);
 
+// Gives the path that is to be read in place of a VRT's member, or an empty one.
+using MemberStandIn = std::function<std::string(const std::string& name, bool is_relative)>;
+
 // The text of a VRT, with gdal_path_of() applied to the name of each member.
-[[nodiscard]] std::string with_gdal_paths(std::string_view vrt);
+[[nodiscard]] std::string with_gdal_paths(std::string_view vrt, const MemberStandIn& stand_in = {});
 
 // Whether it lies within another file, such as a zip archive or a gzip file.
 [[nodiscard]] bool is_in_archive(std::string_view name);
@@ -41,6 +46,9 @@ inline constexpr std::string_view upload_scheme = "upload://";
 // Whether a file of another name than the source's own is looked for at all.
 [[nodiscard]] bool may_be_part_of(const std::string& name, const std::string& source,
                                   const RasterOptions& options);
+
+// The names under which ArcGIS may have described that source.
+[[nodiscard]] std::vector<std::string> names_of_metadata(const std::string& source);
 
 // Whether a node opens that name for the sandbox that reads `source`, which may ask for anything.
 [[nodiscard]] bool may_be_fetched_for(std::string name, const std::string& source,

@@ -28,6 +28,10 @@ bool absence_matters(const std::string& name) {
   return is_chunk(name) || name.ends_with(".prj") || name.ends_with("/.zattrs");
 }
 
+std::string name_asked_in(const HttpExchange& exchange) {
+  return exchange.host + exchange.target.substr(0, exchange.target.find('?'));
+}
+
 }  // namespace
 
 tl::unexpected<Error> changed(const std::string& name) {
@@ -46,6 +50,10 @@ Snapshot::Snapshot(std::string source, RasterOptions options)
       name_(file_name_of(source_, options_)),
       folder_(name_.substr(0, name_.rfind('/') + 1)),
       patience_(std::min(options_.patience, patience_at_first)) {}
+
+std::vector<std::string> Snapshot::names_of_metadata() const {
+  return patchcensus::names_of_metadata(options_.untrusted ? source_ : name_);
+}
 
 void Snapshot::pin_all(const std::vector<FileVersion>& files) {
   folder_is_listed_ = true;
@@ -262,12 +270,29 @@ std::optional<ThreadSetting> Snapshot::list_folders_of_an_archive() const {
 // read cannot be repeated, but a wrong answer still fails the run.
 void Snapshot::check_stray(const HttpExchange& answer) {
   if (!answer.has_part()) return;
-  const std::string name = answer.host + answer.target.substr(0, answer.target.find('?'));
+  const std::string name = name_asked_in(answer);
   if (const Result<> part = answer.check_part(); !part) {
     std::ignore =
         note_failure(explain("http://" + name, {Problem::bad_input, part.error().message}));
   } else if (answer.has_changed) {
     std::ignore = note_failure(changed(name).value());
+  }
+}
+
+// GDAL takes any failure for the absence of such a file. It tries again after some, so only the
+// last answer counts.
+void Snapshot::check_stray_side_files(const std::vector<HttpExchange>& exchanges) {
+  std::map<std::string, int> statuses;
+  for (const HttpExchange& each : exchanges)
+    statuses["http://" + name_asked_in(each)] = each.status;
+  for (const auto& [name, status] : statuses) {
+    if (!absence_matters(name) || (status >= 200 && status < 400) || status == 416) continue;
+    const Error why = status == 0 ? Error{Problem::unavailable, "the server gave no whole answer"}
+                                  : web_error(status).value();
+    const bool is_absent = why.problem == Problem::not_found || why.problem == Problem::denied;
+    const Result<> outcome =
+        is_absent ? note_absence(name, why.problem == Problem::denied) : fail(explain(name, why));
+    if (!outcome) std::ignore = note_failure(outcome.error());
   }
 }
 

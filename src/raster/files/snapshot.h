@@ -38,6 +38,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
 
   // Without a query that may be secret, so it is fit for messages.
   [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] std::vector<std::string> names_of_metadata() const;  // As in locations.h.
   [[nodiscard]] const RasterOptions& options() const { return options_; }
 
   // Declares that the source's folder holds these files and no others. So workers, which each have
@@ -58,6 +59,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
     const HttpWatch strays({.on_head = [this](const HttpExchange& each) { check_stray(each); }});
     const uint64_t failures_before = failures_;
     auto outcome = step();
+    check_stray_side_files(strays.exchanges());
     if (failures_ != failures_before) return fail(last_failure());
     return outcome;
   }
@@ -139,6 +141,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   [[nodiscard]] Result<> note_absence(const std::string& name, bool is_denied);
   [[nodiscard]] std::optional<ThreadSetting> list_folders_of_an_archive() const;
   void check_stray(const HttpExchange& answer);
+  void check_stray_side_files(const std::vector<HttpExchange>& exchanges);
   static void note_lasting_error(const Error& error);
   [[nodiscard]] Error note_failure(Error error);
   [[nodiscard]] Error last_failure() const;

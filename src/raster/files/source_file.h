@@ -47,7 +47,8 @@ using HttpCaller = Result<HttpResponse> (*)(const HttpRequest&);
 // Through one of GDAL's clients, such as /vsis3/, which knows the user's credentials.
 [[nodiscard]] OpenedFile open_cloud_file(const std::string& path);
 
-// A copy of a file whose server has no ranges. It is fetched once, and kept until the process ends.
+// A copy of a file whose server has no ranges or no versions. It is fetched once, and kept until
+// the process ends.
 [[nodiscard]] OpenedFile open_downloaded_file(const std::string& url);
 
 [[nodiscard]] std::string local_version(const struct stat& facts);

@@ -1,7 +1,12 @@
 #include "raster/vector/layer_formats.h"
 
 #include <cpl_vsi.h>
+#include <algorithm>
+#include <cmath>
+#include <filesystem>
+#include <numbers>
 
+#include "raster/crs/crs_pair.h"
 #include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
 
@@ -44,7 +49,54 @@ bool has_epsg_code(OGRSpatialReferenceH crs) {
   return text_of(GDAL(OSRGetAuthorityName)(crs, nullptr)) == "EPSG";
 }
 
+// Nine places spread over the map, in longitude and latitude. NaN for those that have none.
+std::vector<Vertex> places_on_earth(const MapInfo& map, OGRSpatialReferenceH crs) {
+  std::vector<Vertex> places;
+  for (const double across : {0.1, 0.45, 0.9}) {
+    for (const double down : {0.1, 0.45, 0.9}) {
+      const auto [x, y] = transformed(map.transform, across * static_cast<double>(map.shape.cols),
+                                      down * static_cast<double>(map.shape.rows));
+      places.push_back({x, y});
+    }
+  }
+  Transform to_degrees = transform_between(crs, crs_from("EPSG:4326").get());
+  if (!to_degrees) to_degrees = to_lon_lat(crs);  // It is of another planet.
+  if (!to_degrees) return std::vector(places.size(), Vertex{NAN, NAN});
+  to_degrees(places);
+  return places;
+}
+
+// Formats spell one CRS in too many ways to compare the words, so this compares what they mean.
+bool keeps_place(OGRLayerH layer, const MapInfo& map, OGRSpatialReferenceH crs) {
+  OGRSpatialReferenceH kept = GDAL(OGR_L_GetSpatialRef)(layer);
+  if (kept == nullptr || GDAL(OSRIsGeographic)(kept) != GDAL(OSRIsGeographic)(crs)) return false;
+  if (wkt_of(kept) == wkt_of(crs)) return true;
+  // About 5 m. Two accepted shifts between the same datums can differ by a few metres.
+  constexpr double tolerance_degrees = 4.5e-5;
+  const auto is_near = [](Vertex right, Vertex found) {
+    const double east =
+        std::remainder(found.x - right.x, 360) * std::cos(right.y * std::numbers::pi / 180);
+    return std::isnan(right.x) || std::hypot(east, found.y - right.y) <= tolerance_degrees;
+  };
+  return std::ranges::equal(places_on_earth(map, crs), places_on_earth(map, kept), is_near);
+}
+
 }  // namespace
+
+void complete_prj(const std::string& path, const MapInfo& map, OGRSpatialReferenceH crs) {
+  const ErrorTrap ignored;
+  const Dataset dataset = crs != nullptr ? open_layers(path) : nullptr;
+  OGRLayerH layer = dataset ? GDAL(GDALDatasetGetLayer)(dataset.get(), 0) : nullptr;
+  if (layer == nullptr || keeps_place(layer, map, crs)) return;
+  char* wkt = nullptr;
+  GDAL(OSRExportToWkt)(crs, &wkt);
+  const std::string text = text_of(wkt);
+  GDAL(VSIFree)(wkt);
+  const std::filesystem::path prj = std::filesystem::path(path).replace_extension(".prj");
+  if (const File file{GDAL(VSIFOpenL)(prj.c_str(), "wb")}) {
+    GDAL(VSIFWriteL)(text.data(), 1, text.size(), file.get());
+  }
+}
 
 LayerForm layer_form(GDALDriverH driver, OGRSpatialReferenceH crs, bool is_empty) {
   const std::string name = name_of(driver);
@@ -61,8 +113,9 @@ LayerForm layer_form(GDALDriverH driver, OGRSpatialReferenceH crs, bool is_empty
   return form;
 }
 
-std::string loss_in_layer(const std::string& path, GDALDriverH driver, OGRSpatialReferenceH crs,
-                          int64_t rows, const std::optional<FieldTallies>& written) {
+std::string loss_in_layer(const std::string& path, GDALDriverH driver, const MapInfo& map,
+                          OGRSpatialReferenceH crs, int64_t rows,
+                          const std::optional<FieldTallies>& written) {
   const std::string name = name_of(driver);
   // These hold whatever layer_form() gives them, and GDAL would need gigabytes to parse an outline.
   if (name.starts_with("GeoJSON")) return "";
@@ -82,10 +135,7 @@ std::string loss_in_layer(const std::string& path, GDALDriverH driver, OGRSpatia
   const Feature first(GDAL(OGR_L_GetNextFeature)(layer));
   if (!first || GDAL(OGR_F_GetGeometryRef)(first.get()) == nullptr) return "the geometry";
   if (crs == nullptr || is_always_in_wgs84(name)) return "";
-  // Formats spell one CRS in too many ways for a closer comparison.
-  OGRSpatialReferenceH kept = GDAL(OGR_L_GetSpatialRef)(layer);
-  const bool is_kept = kept && GDAL(OSRIsGeographic)(kept) == GDAL(OSRIsGeographic)(crs);
-  return is_kept ? "" : lost_crs;
+  return keeps_place(layer, map, crs) ? "" : lost_crs;
 }
 
 }  // namespace patchcensus

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "grid/map_info.h"
 #include "raster/gdal.h"
 #include "raster/vector/field_tallies.h"
 
@@ -19,10 +20,14 @@ struct LayerForm {
 // Here and below, `crs` is null if the map has no place on the Earth.
 [[nodiscard]] LayerForm layer_form(GDALDriverH driver, OGRSpatialReferenceH crs, bool is_empty);
 
+// A shapefile's .prj is in Esri's dialect, which has no words for a datum's shift or for some
+// parameters. If the finished layer would lie elsewhere for that, this writes GDAL's dialect there.
+void complete_prj(const std::string& path, const MapInfo& map, OGRSpatialReferenceH crs);
+
 // Reads a finished layer back, and says what it has lost, such as "the map's CRS". Empty if
 // nothing.
 [[nodiscard]] std::string loss_in_layer(const std::string& path, GDALDriverH driver,
-                                        OGRSpatialReferenceH crs, int64_t rows,
+                                        const MapInfo& map, OGRSpatialReferenceH crs, int64_t rows,
                                         const std::optional<FieldTallies>& written);
 
 }  // namespace patchcensus

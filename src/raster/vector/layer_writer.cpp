@@ -8,6 +8,7 @@
 #include "base/csv.h"
 #include "base/printable.h"
 #include "raster/crs/georeference.h"
+#include "raster/publishing/output_names.h"
 #include "raster/qgis_style.h"
 #include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
@@ -190,9 +191,17 @@ Result<> LayerWriter::finish() {
   if (state.in_transaction) GDAL(GDALDatasetCommitTransaction)(state.dataset.get());
   state.dataset.reset();
   if (trap.sprung()) return state.failure(trap);
+  if (driver == "ESRI Shapefile") {
+    // GDAL writes the extension in small letters, however it was given.
+    std::filesystem::path written = state.output.path();
+    written.replace_extension(extension_of(written));
+    std::error_code ignored;  // Reading the layer back would show it.
+    std::filesystem::rename(written, state.output.path(), ignored);
+    complete_prj(state.output.path(), state.map, state.crs_on_earth());
+  }
   TRY(state.output.check_writes());
-  const std::string loss = loss_in_layer(state.output.path(), state.driver, state.crs_on_earth(),
-                                         state.written, state.tallies);
+  const std::string loss = loss_in_layer(state.output.path(), state.driver, state.map,
+                                         state.crs_on_earth(), state.written, state.tallies);
   return loss.empty() ? Result<>() : state.cannot_hold(loss);
 }
 

@@ -190,7 +190,7 @@ Result<RegionLayer> read_layer(const std::string& path, const std::string& field
                 path, trap.reason());
   };
   RegionFile source;
-  TRY_ASSIGN(GDALDatasetH dataset, source.open(path));
+  TRY_ASSIGN(GDALDatasetH dataset, source.open(path, field));
   if (const std::filesystem::path file = path; dataset == nullptr && file.has_extension() &&
                                                vector_driver_for(file, GDAL_DCAP_OPEN) == nullptr) {
     return fail(Problem::bad_input,

@@ -19,18 +19,6 @@ Dataset open_vectors(const std::string& path) {
                                   nullptr, nullptr));
 }
 
-// Empty for a name that only a driver understands, such as a service's address.
-std::string text_in(const std::string& path) {
-  const File file = open_file(path);
-  std::string text;
-  std::string piece(1 << 20, '\0');
-  while (const size_t bytes =
-             file ? GDAL(VSIFReadL)(piece.data(), 1, piece.size(), file.get()) : 0) {
-    text.append(piece, 0, bytes);
-  }
-  return text;
-}
-
 // How many objects the array "features" of that object has.
 size_t features_in(std::string_view object) {
   bool follows_key = false;
@@ -62,6 +50,38 @@ std::vector<std::string_view> records_in(std::string_view text) {
   return records;
 }
 
+bool is_taken_for_dates(OGRLayerH layer, int field) {
+  if (field < 0) return false;
+  OGRFieldDefnH definition = GDAL(OGR_FD_GetFieldDefn)(GDAL(OGR_L_GetLayerDefn)(layer), field);
+  const OGRFieldType type = GDAL(OGR_Fld_GetType)(definition);
+  return type == OFTDate || type == OFTTime || type == OFTDateTime;
+}
+
+// GDAL leaves a field of TopoJSON as text if any of its values is no date. So each collection gets
+// a first member with such a value. It has no type, and so becomes no feature.
+std::string with_field_as_text(const std::string& topology, const std::string& field) {
+  constexpr std::string_view key = R"("geometries")";
+  const std::string member = Json{{"properties", {{valid_text(field), "text"}}}}.dump() + ',';
+  std::string text;
+  size_t copied = 0;
+  for (size_t at = 0; (at = topology.find(key, at)) != topology.npos; at += key.size()) {
+    const size_t list = topology.find_first_not_of(": \t\r\n", at + key.size());
+    if (list == topology.npos || topology[list] != '[') continue;
+    text.append(topology, copied, list + 1 - copied).append(member);
+    copied = list + 1;
+  }
+  return text.append(topology, copied);
+}
+
+bool has_dates_in(GDALDatasetH dataset, const std::string& field) {
+  for (int i = 0; i < GDAL(GDALDatasetGetLayerCount)(dataset); ++i) {
+    OGRLayerH layer = GDAL(GDALDatasetGetLayer)(dataset, i);
+    const int index = GDAL(OGR_FD_GetFieldIndex)(GDAL(OGR_L_GetLayerDefn)(layer), field.c_str());
+    if (is_taken_for_dates(layer, index)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 RegionFile::~RegionFile() {
@@ -81,17 +101,16 @@ Result<> RegionFile::check_count(size_t features_read, const std::string& path) 
 
 // Esri's JSON declares the types of its fields, so its dates are true ones.
 Result<> RegionFile::check_not_rewritten(OGRLayerH layer, int field) const {
-  if (field < 0 || !is_json() || driver_of(dataset_.get()) == "ESRIJSON") return {};
+  if (!is_json() || driver_of(dataset_.get()) == "ESRIJSON") return {};
+  if (!is_taken_for_dates(layer, field)) return {};
   OGRFieldDefnH definition = GDAL(OGR_FD_GetFieldDefn)(GDAL(OGR_L_GetLayerDefn)(layer), field);
-  const OGRFieldType type = GDAL(OGR_Fld_GetType)(definition);
-  if (type != OFTDate && type != OFTTime && type != OFTDateTime) return {};
   return fail(Problem::bad_input,
               "GDAL takes the regions' names in '{}' for dates, and would rewrite them; give the "
               "regions as a file of GeoJSON, or name them by another field.",
               text_of(GDAL(OGR_Fld_GetNameRef)(definition)));
 }
 
-Result<GDALDatasetH> RegionFile::open(const std::string& path) {
+Result<GDALDatasetH> RegionFile::open(const std::string& path, const std::string& field) {
   dataset_ = open_vectors(path);
   if (!dataset_) return nullptr;
   if (is_in_archive(path)) {
@@ -103,6 +122,9 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path) {
   const bool has_prefix = strncasecmp(path.c_str(), prefix.c_str(), prefix.size()) == 0;
   const std::string text = text_in(path.substr(has_prefix ? prefix.size() : 0));
   TRY(check_no_repeated_key(text, path));
+  if (prefix == "TopoJSON:" && !text.empty() && has_dates_in(dataset_.get(), field)) {
+    return open_in_memory(with_field_as_text(text, field));
+  }
   const auto records = records_in(text);
   const bool has_several = records.size() > 1 && records[1].find('{') != std::string_view::npos;
   if (has_several && !records.back().starts_with('{')) {
@@ -118,9 +140,13 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path) {
   members_ = records.size();
 
   // The driver for sequences cannot be kept from guessing dates, but that for collections can.
-  collection_ = fmt::format(R"({{"type":"FeatureCollection","name":{},"features":[{}]}})",
-                            Json(valid_text(std::filesystem::path(path).stem())).dump(),
-                            fmt::join(records, ","));
+  return open_in_memory(fmt::format(R"({{"type":"FeatureCollection","name":{},"features":[{}]}})",
+                                    Json(valid_text(std::filesystem::path(path).stem())).dump(),
+                                    fmt::join(records, ",")));
+}
+
+GDALDatasetH RegionFile::open_in_memory(std::string text) {
+  collection_ = std::move(text);
   collection_path_ = fmt::format("/vsimem/regions-{}.geojson", fmt::ptr(this));
   const File in_memory(GDAL(VSIFileFromMemBuffer)(collection_path_.c_str(),
                                                   reinterpret_cast<GByte*>(collection_.data()),

@@ -16,21 +16,23 @@ class RegionFile {
   RegionFile(const RegionFile&) = delete;
   RegionFile& operator=(const RegionFile&) = delete;
 
-  // Null if GDAL cannot open it. The dataset lives as long as this does.
-  [[nodiscard]] Result<GDALDatasetH> open(const std::string& path);
+  // Null if GDAL cannot open it. The dataset lives as long as this does. `field` holds the names.
+  [[nodiscard]] Result<GDALDatasetH> open(const std::string& path, const std::string& field);
 
   // The rest require that it is open.
   [[nodiscard]] bool is_json() const;
 
-  // Fails if GDAL has taken that field's text for dates all the same, as it does in TopoJSON.
+  // Fails if GDAL has taken that field's text for dates all the same.
   [[nodiscard]] Result<> check_not_rewritten(OGRLayerH layer, int field) const;
 
   // Fails if GDAL has passed over a member, as its newer versions do with one that has no type.
   [[nodiscard]] Result<> check_count(size_t features_read, const std::string& path) const;
 
  private:
+  [[nodiscard]] GDALDatasetH open_in_memory(std::string text);
+
   ThreadSetting dates_as_text_{"OGR_GEOJSON_DATE_AS_STRING", "YES"};
-  std::string collection_;  // The features of a sequence, as one object.
+  std::string collection_;  // What GDAL reads in place of the file.
   std::string collection_path_;
   size_t members_ = 0;  // Of a sequence or a collection in GeoJSON.
   Dataset dataset_;

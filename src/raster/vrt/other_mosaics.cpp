@@ -2,11 +2,13 @@
 
 #include <gdal_utils.h>
 #include <ogr_srs_api.h>
+#include <atomic>
 #include <map>
 #include <mutex>
 
 #include "raster/band_choice.h"
 #include "raster/files/locations.h"
+#include "raster/vrt/stac_pages.h"
 #include "raster/vrt/tile_index.h"
 #include "raster/vrt/vrt_xml.h"
 
@@ -32,6 +34,15 @@ std::string known_vrt_of(const std::string& path) {
   return found == vrts.end() ? "" : found->second;
 }
 
+// Returns its path. It stays until the process ends.
+std::string keep_in_memory(const std::string& text, const char* extension) {
+  static std::atomic<int> count = 0;
+  std::string path = fmt::format("{}{}.{}", vrt_prefix, count++, extension);
+  const File file(GDAL(VSIFOpenL)(path.c_str(), "wb"));
+  GDAL(VSIFWriteL)(text.data(), 1, text.size(), file.get());
+  return path;
+}
+
 // A driver that is the only one allowed takes any JSON or URL for its own.
 bool holds_stac_items(const std::string& path) {
   const char* const drivers[] = {"STACIT", "GTiff", nullptr};
@@ -53,15 +64,22 @@ Dataset open_items(const std::string& path, const std::string& asset = "") {
 // The driver skips an asset that it cannot place. That is right for one that is never a map, such
 // as each item's licence. But if other items have a map under that name, it leaves a gap.
 Result<Dataset> open_every_item(const std::string& path) {
+  // Its name may also be as in STACIT:"items.json":asset=map.
+  const size_t first = path.starts_with("STACIT:\"") ? path.find('"') + 1 : 0;
+  const std::string file = first == 0 ? path : path.substr(first, path.find('"', first) - first);
+  TRY_ASSIGN(const std::string pages, join_stac_pages(file));
+  const std::string name =
+      pages.empty() ? path
+                    : std::string(path).replace(first, file.size(), keep_in_memory(pages, "json"));
   const ErrorTrap trap;
-  Dataset items = open_items(path);
+  Dataset items = open_items(name);
   std::string loss = trap.sprung() || !items ? trap.reason() : "";
   for (const std::string& remark : trap.skipped_assets()) {
     constexpr std::string_view start = "Skipping asset ";
     if (!loss.empty()) break;
     const size_t end = std::min(remark.rfind(" that lacks "), remark.rfind(" because "));
     const ErrorTrap ignored;
-    if (open_items(path, remark.substr(start.size(), end - start.size()))) loss = remark;
+    if (open_items(name, remark.substr(start.size(), end - start.size()))) loss = remark;
   }
   if (loss.empty()) return items;
   return fail(
@@ -115,8 +133,10 @@ bool have_same_crs(GDALDatasetH one, GDALDatasetH other) {
 // The same tiles on the same grid. Those that GDAL's driver would warp or convert are refused.
 Result<Dataset> vrt_like(GDALDatasetH mosaic, const std::string& path) {
   const ErrorTrap trap;
-  Names tiles = driver_of(mosaic) == "GTI" ? tiles_of_index(path) : tiles_of_items(mosaic);
+  auto [tiles, resampling] =
+      driver_of(mosaic) == "GTI" ? tiles_of_index(path) : IndexedTiles{tiles_of_items(mosaic)};
   Names words = options_for_the_grid_of(mosaic);
+  if (!resampling.empty()) words.insert(words.end(), {"-r", resampling});
   GDALBuildVRTOptions* options = GDAL(GDALBuildVRTOptionsNew)(as_list(words).data(), nullptr);
   Dataset vrt(tiles.empty() ? nullptr
                             : GDAL(GDALBuildVRT)("", static_cast<int>(tiles.size()), nullptr,
@@ -136,12 +156,7 @@ Result<Dataset> as_vrt(Dataset mosaic, const std::string& path) {
   const std::string text = *GDAL(GDALGetMetadata)(vrt.get(), "xml:VRT");
   {
     const std::lock_guard lock(vrts_mutex);
-    const auto [entry, is_new] =
-        vrts.try_emplace(path, fmt::format("{}{}.vrt", vrt_prefix, vrts.size()));
-    if (is_new) {
-      const File file(GDAL(VSIFOpenL)(entry->second.c_str(), "wb"));
-      GDAL(VSIFWriteL)(text.data(), 1, text.size(), file.get());
-    }
+    if (!vrts.contains(path)) vrts[path] = keep_in_memory(text, "vrt");
   }
   return open_path(known_vrt_of(path));
 }
@@ -150,6 +165,13 @@ Result<Dataset> as_vrt(Dataset mosaic, const std::string& path) {
 
 Result<Dataset> open_with_any_driver(const std::string& path) {
   if (const std::string vrt = known_vrt_of(path); !vrt.empty()) return open_path(vrt);
+  if (constexpr std::string_view scheme = "vrt://"; path.starts_with(scheme)) {
+    const std::string source = path.substr(scheme.size(), path.find('?') - scheme.size());
+    if (holds_stac_items(source)) TRY(open_with_any_driver(source));
+    if (const std::string vrt = vrt_for_other_mosaic(source); !vrt.empty()) {
+      return open_path(std::string(path).replace(scheme.size(), source.size(), vrt));
+    }
+  }
   if (holds_stac_items(path)) {
     TRY_ASSIGN(Dataset items, open_every_item(path));
     return as_vrt(std::move(items), path);
@@ -169,7 +191,20 @@ Result<Dataset> open_with_any_driver(const std::string& path) {
   return as_vrt(std::move(dataset), path);
 }
 
+std::string vrt_for_other_mosaic(const std::string& name) {
+  const bool may_be_one = name.starts_with("GTI:") || name.starts_with("STACIT:") ||
+                          name.ends_with("json") || name.find(".gti") != name.npos;
+  if (!may_be_one) return "";
+  const std::string path = gdal_path_of(name);
+  if (std::string vrt = known_vrt_of(path); !vrt.empty()) return vrt;
+  const KeptErrorState state;
+  const ErrorTrap ignored;  // The check of that member will meet the same error.
+  register_all_drivers();
+  return open_with_any_driver(path) ? known_vrt_of(path) : "";
+}
+
 Result<> check_is_no_other_mosaic(GDALDatasetH member, const std::string& path) {
+  if (path.starts_with(vrt_prefix)) return {};
   if (!text_of(GDAL(GDALGetDescription)(member)).starts_with(vrt_prefix)) return {};
   return fail(Problem::bad_input,
               "{} lists tiles in a way that cannot be checked beneath a VRT; name it in place of "

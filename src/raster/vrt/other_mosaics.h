@@ -14,7 +14,11 @@ namespace patchcensus {
 // open it, and the caller's ErrorTrap then has the reason.
 [[nodiscard]] Result<Dataset> open_with_any_driver(const std::string& path);
 
-// Beneath a VRT, GDAL would read such a mosaic with its own driver. So there it is refused.
+// Beneath a VRT, GDAL would read such a mosaic with its own driver. This gives the path of the VRT
+// to name there instead. Empty unless `name` looks like such a mosaic, and is one.
+[[nodiscard]] std::string vrt_for_other_mosaic(const std::string& name);
+
+// Refuses a member that is such a mosaic, although its name did not show it.
 [[nodiscard]] Result<> check_is_no_other_mosaic(GDALDatasetH member, const std::string& path);
 
 }  // namespace patchcensus

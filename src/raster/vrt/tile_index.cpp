@@ -30,7 +30,7 @@ Xml xml_in(const std::string& path) {
   return Xml(is_xml ? GDAL(CPLParseXMLFile)(path.c_str()) : nullptr);
 }
 
-Names tiles_in(const std::string& path) {
+IndexedTiles tiles_in(const std::string& path) {
   const Xml xml = xml_in(path);
   const CPLXMLNode* root = xml.get();  // A declaration or a comment may come first.
   while (root && root->pszValue != std::string_view("GDALTileIndexDataset")) root = root->psNext;
@@ -64,12 +64,12 @@ Names tiles_in(const std::string& path) {
     tiles.push_back(path_of(GDAL(OGR_F_GetFieldAsString)(row.get(), 0), path));
   }
   GDAL(GDALDatasetReleaseResultSet)(index.get(), rows);
-  return tiles;
+  return {tiles, setting("Resampling", layer, "RESAMPLING")};
 }
 
 }  // namespace
 
-Names tiles_of_index(const std::string& path) {
+IndexedTiles tiles_of_index(const std::string& path) {
   return tiles_in(path.starts_with("GTI:") ? path.substr(4) : path);
 }
 

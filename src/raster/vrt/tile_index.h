@@ -6,7 +6,12 @@
 
 namespace patchcensus {
 
+struct IndexedTiles {
+  std::vector<std::string> tiles;
+  std::string resampling;  // Empty unless it names a method.
+};
+
 // Paths for GDAL, from the lowest tile to the uppermost. Empty if the index cannot be read.
-[[nodiscard]] std::vector<std::string> tiles_of_index(const std::string& path);
+[[nodiscard]] IndexedTiles tiles_of_index(const std::string& path);
 
 }  // namespace patchcensus

@@ -6,7 +6,7 @@ import { FileChooser, useDrop } from "../ui/file_drop";
 import { Problem } from "../ui/notice";
 
 const GEOTIFF = /\.tiff?$/i;
-const SIDE_FILE = /\.(aux\.xml|aux|tab|tfw|tiff?w|wld|msk)$/i;
+const SIDE_FILE = /\.(xml|aux|tab|tfw|tiff?w|wld|msk)$/i;
 
 /** The file's own name, with a number if that is taken. */
 function nameFor(path: string, taken: string[]): string {

@@ -1,0 +1,81 @@
+#include "raster/vrt/stac_pages.h"
+
+#include <set>
+
+#include "base/json.h"
+#include "raster/files/gdal_http.h"
+#include "raster/files/locations.h"
+#include "raster/files/snapshot.h"
+
+namespace patchcensus {
+namespace {
+
+std::string text_at_key(const Json& object, const char* key) {
+  const auto found = object.find(key);
+  return found != object.end() && found->is_string() ? found->get<std::string>() : "";
+}
+
+// Null if there is none. Some servers also link to the next page as a web page.
+Json next_link_of(const Json& page) {
+  const auto links = page.find("links");
+  if (links == page.end()) return nullptr;
+  for (const Json& link : *links) {
+    const std::string type = text_at_key(link, "type");
+    if (text_at_key(link, "rel") == "next" && (type.empty() || type.find("json") != type.npos)) {
+      return link;
+    }
+  }
+  return nullptr;
+}
+
+bool has_items(const Json& page) {
+  return page.contains("features") && page["features"].is_array();
+}
+
+// A server makes such a page on request, so it has neither ranges nor a version.
+Result<Json> page_at(const std::string& name) {
+  std::string text;
+  const auto fetch = [&]() -> Result<> {
+    text.clear();
+    const auto keep = [&](std::string_view piece) { return text += piece, true; };
+    TRY_ASSIGN(const auto response, call_through_gdal({.url = name, .on_body = keep}));
+    return response.status == 200 ? Result<>() : web_error(response.status);
+  };
+  if (!name.starts_with("http://") && !name.starts_with("https://")) {
+    text = text_in(gdal_path_of(name));
+  } else if (const Result<> outcome = Snapshot::current()->patiently(fetch); !outcome) {
+    const bool may_pass = outcome.error().problem == Problem::unavailable;
+    return fail(explain(
+        name, {may_pass ? Problem::unavailable : Problem::bad_input, outcome.error().message}));
+  }
+  Json page = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (has_items(page)) return page;
+  return fail(Problem::bad_input,
+              "The next page of STAC items, {}, is missing or damaged; mend it or the link to it.",
+              name);
+}
+
+}  // namespace
+
+Result<std::string> join_stac_pages(const std::string& path) {
+  Json all = Json::parse(text_in(path), nullptr, /*allow_exceptions=*/false);
+  Json next = has_items(all) ? next_link_of(all) : Json();
+  if (next.is_null()) return "";
+  all["links"] = Json::array();
+  std::set<std::string> seen{without_remote_prefix(path)};
+  while (!next.is_null()) {
+    if (text_at_key(next, "method") == "POST") {  // GDAL sends those, if the link has this type.
+      next["type"] = "application/geo+json";
+      all["links"].push_back(next);
+      break;
+    }
+    const std::string name = text_at_key(next, "href");
+    if (name.empty() || !seen.insert(name).second) break;
+    TRY_ASSIGN(Json page, page_at(name));
+    for (Json& item : page["features"]) all["features"].push_back(std::move(item));
+    next = next_link_of(page);
+  }
+  return all.dump();
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,78 @@
+"""A mosaic loses no page, no resampling and no warning, and an archive no side file."""
+
+import json
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+from cli.conftest import cli_of_wheel  # noqa: F401
+from osgeo import gdal
+
+from .small_maps import cells_by_class, census_or_none, counts_of, here, result_or_none, write_map
+from .test_other_mosaics import CELLS, as_index, as_stac, as_vrt, is_right_or_refused, write_tiles
+
+control = pytest.mark.control
+
+
+def three_items():
+    return json.loads(Path(as_stac(write_tiles([(0, 0), (1, 0), (2, 0)], [255] * 3))).read_text())
+
+
+@pytest.mark.parametrize("link", [pytest.param({"type": "application/geo+json"}, marks=control), {"type": "application/json"},
+                                  {"type": "application/geo+json; charset=utf-8"}])
+def test_p20_the_next_page_of_stac_items_is_counted(cli_of_wheel, link):  # noqa: F811
+    items = three_items()
+    Path("next.json").write_text(json.dumps(items | {"features": items["features"][2:]}))
+    links = [{"rel": "next", "href": here("next.json"), **link}]
+    Path("items.json").write_text(json.dumps(items | {"features": items["features"][:2], "links": links}))
+    is_right_or_refused(cli_of_wheel, "items.json", CELLS, CELLS, CELLS)
+
+
+@pytest.mark.parametrize("resampling", [pytest.param("nearest", marks=control), "mode"])
+def test_p21_a_tile_index_keeps_its_resampling(cli_of_wheel, resampling):  # noqa: F811
+    cells = np.ones((30, 30), np.uint8)
+    cells[1::3, 1::3] = 2  # The middle of each coarse cell.
+    Path("map.gti").write_text(
+        f"<GDALTileIndexDataset><IndexDataset>{as_index([write_map(here('0.tif'), cells)])}</IndexDataset>"
+        f"<ResX>90</ResX><ResY>90</ResY><Resampling>{resampling}</Resampling></GDALTileIndexDataset>")
+    result = result_or_none(cli_of_wheel, "map.gti")
+    assert result is None or cells_by_class(result) == {1 if resampling == "mode" else 2: 100}
+
+
+@pytest.mark.parametrize("join", [pytest.param(lambda tiles: tiles[0], marks=control, id="alone"), as_vrt, as_index, as_stac])
+def test_p22_a_mosaic_of_jpeg_tiles_gets_the_warning(cli_of_wheel, join):  # noqa: F811
+    gdal.Translate(here("0.tif"), write_map(here("m.tif")), options="-co COMPRESS=JPEG")
+    assert any("JPEG" in warning for warning in cli_of_wheel.census(join([here("0.tif")]))["warnings"])
+
+
+@pytest.mark.parametrize("prefix", [pytest.param("", marks=control), "vrt://"])
+def test_p23_another_driver_hides_no_skipped_asset(cli, prefix):
+    items = three_items()
+    del items["features"][2]["assets"]["map"]["proj:shape"]
+    Path("items.json").write_text(json.dumps(items))
+    is_right_or_refused(cli, prefix + "items.json", CELLS, CELLS, CELLS)
+
+
+@pytest.mark.parametrize("path", [pytest.param("/elsewhere", marks=control), "/", "/vsizip/"])
+def test_p24_a_setting_for_one_path_hides_no_side_file_in_an_archive(monkeypatch, path):
+    Path("in").mkdir()
+    write_map("in/map.tif")
+    Path("in/map.tif.aux.xml").write_text('<PAMDataset><PAMRasterBand band="1"><NoDataValue>1</NoDataValue></PAMRasterBand></PAMDataset>')
+    shutil.make_archive("maps", "zip", "in")
+    Path("gdalrc").write_text(f"[credentials]\n[.mine]\npath={path}\nGDAL_DISABLE_READDIR_ON_OPEN=EMPTY_DIR\n")
+    monkeypatch.setenv("GDAL_CONFIG_FILE", here("gdalrc"))
+    assert 1 not in cells_by_class(census_or_none("/vsizip/maps.zip/map.tif"))
+
+
+def test_p20_a_page_on_a_server_is_counted_or_named(cli, site):
+    items = three_items()
+    site.sends_etag = False
+    site.files["next?page=2"] = json.dumps(items | {"features": items["features"][2:]}).encode()
+    links = [{"rel": "next", "href": f"{site.url}/page.html", "type": "text/html"},
+             {"rel": "next", "href": f"{site.url}/next?page=2", "type": "application/json"}]
+    Path("items.json").write_text(json.dumps(items | {"features": items["features"][:2], "links": links}))
+    for name in "items.json", 'STACIT:"items.json":asset=map':
+        assert cells_by_class(cli.census(name)) == counts_of(CELLS, CELLS, CELLS)
+    site.files.clear()
+    assert "404" in cli.refusal("run", "items.json")
