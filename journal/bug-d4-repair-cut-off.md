@@ -17,3 +17,6 @@ goes on from the copy. Without that file, or with a damaged copy, it takes the n
 **Cost.** One more file is synced in such a repair.
 
 **Second reader.** Found O22: a disk from an earlier repair that was cut off finished that repair under a later note, and a confirmed import was lost.
+
+**What failed.** At first any note of the node would do. A tester of the fixes brought back a disk with the copy of an earlier repair, which then replaced two good disks, and a confirmed import was lost (O22).
+Now `claiming` holds the word of its attempt, and only that note counts. The test is `test_o22_` in `tests/regressions/test_rare_states.py`.

@@ -24,3 +24,6 @@ A job that ends in the milliseconds in which the store goes away gets 503 until 
 The ledger has the new key `live/marked`, which is written once a second at most, and a job's record has a new member.
 
 **Second reader.** Ran 700 jobs with cancels through kills, pauses, outages and old disks, and no end moved back. Found O20: on a full store, a cancel or a new legend closed the list of jobs or of maps.
+
+**What failed.** On a store that refuses even empty objects, one cancel or one new legend closed a list until there was room (O20, found by a tester of the fixes). Now a legend is shown unmarked,
+and a cancelled job stays pending there. One that may have written files still ends, so that they are collected, and its lists get 503 until the store takes a mark. The test is `test_o20_`.

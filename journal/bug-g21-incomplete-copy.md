@@ -16,3 +16,6 @@ Suspected by a reader of the fix of [H1](bug-h1-copy-of-the-store.md), and then 
 **Cost.** A start costs one more look at the store. The first start after a move takes two requests for each map. A store that had lost an object before it was moved needs a `take-over`.
 
 **Second reader.** Found O21: after `chmod -R` or `cp -al`, a store passed for an incomplete copy. And O24: a copy passed unchecked beneath a running node, or when it came with the upgrade from 0.2.0.
+
+**What failed.** A tester of the fixes stopped a cluster with `chmod -R`, which altered the time that was first used, beside one lost object. And after a restore, a result that had been purged since the backup made any copy seem incomplete (O21).
+Now it is the time of birth, or else the inode, and what was gone at the last take-over is not looked for. The test is `test_o21_` in `tests/regressions/test_rare_states.py`.

@@ -17,6 +17,10 @@ Response no_content() {
   return {204};
 }
 
+Revision naming_of(const Stored<MapRecord>& map) {
+  return map.record.named == absent ? map.revision : map.record.named;
+}
+
 // A map is the end of its import, and is shown no sooner than that.
 void respond_once_marked(const Call& call, Revision revision, const Json& document) {
   call.control().marked_changes.wait_for(
@@ -50,7 +54,7 @@ void list_maps(const Call& call) {
   Revision newest = absent;
   for (const auto& [name, map] : call.context().live().maps) {
     maps.push_back(entry_of(map, call.context().runner));
-    newest = std::max(newest, map.revision);
+    newest = std::max(newest, naming_of(map));
   }
   respond_once_marked(call, newest,
                       {{"maps", maps}, {"revision", call.context().ledger.revision()}});
@@ -59,7 +63,7 @@ void list_maps(const Call& call) {
 void get_map(const Call& call) {
   const auto map = find_map(call.context().live(), call.parts.front());
   if (!map) return call.refuse(map.error());
-  respond_once_marked(call, map->revision, document_of(*map, call.context().runner));
+  respond_once_marked(call, naming_of(*map), document_of(*map, call.context().runner));
 }
 
 void remove_map(const Call& call) {

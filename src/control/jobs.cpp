@@ -157,7 +157,7 @@ void Jobs::end_if_cancelled(const std::string& id, const Reply<>& reply) {
 }
 
 // Their users may not ask again. A store that is only full gives no proof, and what such a job has
-// written may be what fills it.
+// written may be what fills it. One without files stays pending then, so that lists can show it.
 void Jobs::end_those_cancelled() {
   std::vector<std::string> ids;
   for (const auto& [id, job] : context_.live().pending) {
@@ -167,7 +167,12 @@ void Jobs::end_those_cancelled() {
   context_.proof().prove([this, ids](const Result<std::string>& proven) {
     is_proving_ = false;
     if (!proven && !context_.proof().doubt().empty()) return;
-    for (const std::string& id : ids) end_if_cancelled(id, [](const Result<>& /*or_again*/) {});
+    for (const std::string& id : ids) {
+      const auto* job = find_in(context_.live().pending, id);
+      if (!job || !(proven || job->record.kind == JobKind::import || !job->record.outputs.empty()))
+        continue;
+      end_if_cancelled(id, [](const Result<>& /*or_again*/) {});
+    }
   });
 }
 

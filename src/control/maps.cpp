@@ -148,6 +148,7 @@ void set_legend(Context& context, const NameChange& change, const std::string& n
     TRY(context.ledger_quota.check(change.caller.user));
     context.ledger_quota.add_rewrite(change.caller.user, text.size());
     map.record.legend = text;
+    if (map.record.named == absent) map.record.named = map.revision;
     map.record.generation = context.live().generation;
     return Transaction{.conditions = {{keys::maps + name, map.revision}},
                        .puts = {{keys::maps + name, encode_record(map.record)}}};

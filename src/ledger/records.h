@@ -99,6 +99,9 @@ struct MapRecord {
   // The revision at which the ledger accepted the import that gave it this name, if one did.
   Revision accepted = std::numeric_limits<Revision>::max();
 
+  // The revision at which this version got its name, once a legend has been set since.
+  Revision named = absent;
+
   uint64_t generation = 0;  // See shown_revision.
 };
 

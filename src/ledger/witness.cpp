@@ -135,9 +135,9 @@ Result<> Witness::announce_going_alone(size_t node, const std::string& attempt) 
   return put(name);
 }
 
-bool Witness::is_going_alone(size_t node) const {
+bool Witness::is_going_alone(size_t node, const std::string& attempt) const {
   const std::lock_guard lock(mutex_);
-  const std::string prefix = alone_prefix(node);
+  const std::string prefix = alone_prefix(node) + attempt;
   return std::ranges::any_of(names_, [&](const auto& name) { return name.starts_with(prefix); });
 }
 

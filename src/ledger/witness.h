@@ -64,9 +64,9 @@ class Witness {
   // node steps back in, and only then looks for that note. So one of the two sees the other.
   // `attempt` is a random word. The note holds until it is withdrawn, or its generation ends.
   [[nodiscard]] Result<> announce_going_alone(size_t node, const std::string& attempt);
-  [[nodiscard]] bool is_going_alone(size_t node) const;
 
-  // Without `attempt`, those of all attempts.
+  // Without `attempt`, these two mean the notes of all attempts.
+  [[nodiscard]] bool is_going_alone(size_t node, const std::string& attempt = "") const;
   [[nodiscard]] Result<> withdraw_going_alone(size_t node, const std::string& attempt = "");
 
   // Refreshes, and removes the objects that said nothing new at the last call already. The delay

@@ -39,6 +39,7 @@ Config with_founding_folder(Config config) {
 }
 
 // Once this file is in a copy's folder, the copy's marks may be on their way to the store.
+// It holds the word of the attempt at going on alone, if that is what the copy is for.
 fs::path claiming_file(const Config& copy) {
   return fs::path(copy.dir) / "claiming";
 }
@@ -87,7 +88,7 @@ Result<> refound_ledger(const Config& config, size_t node, Witness& witness) {
 }
 
 Result<> refound_from_disk(const Config& config, size_t node, Witness& witness,
-                           const std::function<Result<>()>& last_check) {
+                           const std::function<Result<std::string>()>& last_check) {
   const Config copy = with_founding_folder(config);
   TRY(remove_folder(copy.dir));
   TRY(write_tls_files(copy));
@@ -95,8 +96,8 @@ Result<> refound_from_disk(const Config& config, size_t node, Witness& witness,
     TRY(copy_folder(ledger_dir(config), ledger_dir(copy)));
     TRY(check_member_files(ledger_dir(copy), config.cluster_id));
     TRY(begin_generation(copy, node, witness));
-    if (last_check) TRY(last_check());
-    return write_file(claiming_file(copy), "");
+    TRY_ASSIGN(const std::string attempt, last_check ? last_check() : "");
+    return write_file(claiming_file(copy), attempt);
   }();
   if (!prepared) return remove_folder(copy.dir).and_then([&] { return prepared; });
   TRY(claim_store_for(copy, witness));
@@ -120,12 +121,15 @@ Result<> finish_founding(const Config& config, const Witness& witness) {
 Result<> resume_going_alone(const Config& config, size_t node, Witness& witness) {
   const Config copy = with_founding_folder(config);
   if (!witness.is_going_alone(node)) return {};
-  if (has_begun_to_claim(copy) && check_member_files(ledger_dir(copy), config.cluster_id)) {
+  // An old disk may have the copy of an earlier attempt, after which the ledger went on.
+  const std::string attempt = read_file(claiming_file(copy)).value_or("");
+  if (!attempt.empty() && witness.is_going_alone(node, attempt) &&
+      check_member_files(ledger_dir(copy), config.cluster_id)) {
     TRY(claim_store_for(copy, witness));
     return finish_founding(config, witness);
   }
   std::ignore = witness.withdraw_going_alone(node);  // Or the next look does.
-  return remove_folder(copy.dir);
+  return {};
 }
 
 }  // namespace patchcensus

@@ -22,18 +22,19 @@ namespace patchcensus {
 
 // The same for the node's own disk, if that is sound. It works on a copy, so the disk stays a
 // member of the former ledger for as long as that owns the store. `last_check` may still call it
-// off once the slow part is over.
-[[nodiscard]] Result<> refound_from_disk(const Config& config, size_t node, Witness& witness,
-                                         const std::function<Result<>()>& last_check = {});
+// off once the slow part is over. It gives the attempt under which the node goes on alone.
+[[nodiscard]] Result<> refound_from_disk(
+    const Config& config, size_t node, Witness& witness,
+    const std::function<Result<std::string>()>& last_check = {});
 
 // If that was broken off after the store had passed to the copy, puts the copy in its place.
 // Requires: this node's etcd does not run, and `witness` is fresh.
 [[nodiscard]] Result<> finish_founding(const Config& config, const Witness& witness);
 
-// If this node's note that it goes on alone still stands, nobody has voted since the last check.
-// So a copy that had passed that check takes the store now, whatever has become of the node's own
-// disk. Without a sound one, the note is withdrawn, and the others are free to go on.
-// Requires: finish_founding has just succeeded.
+// While a note that this node goes on alone stands, nobody has voted since that attempt's last
+// check. So the copy of that very attempt takes the store now, whatever has become of the node's
+// own disk. Without a sound one, the note is withdrawn, and the others are free to go on. Requires:
+// finish_founding has just succeeded.
 [[nodiscard]] Result<> resume_going_alone(const Config& config, size_t node, Witness& witness);
 
 }  // namespace patchcensus

@@ -358,12 +358,13 @@ Result<> LedgerMember::carry_on_alone() {
   if (!check_for_damage()) return {};
   spdlog::warn("Every other control node has lost its disk. The ledger goes on from this one.");
   vouched_ = false;  // If this fails, only the store can tell how far it got.
-  const auto announce = [&]() -> Result<> {
+  const auto announce = [&]() -> Result<std::string> {
     TRY(check_still_alone());
     const std::string attempt = random_hex(4);
     auto alone = witness_.announce_going_alone(node_, attempt).and_then(check_still_alone);
     if (!alone) std::ignore = witness_.withdraw_going_alone(node_, attempt);
-    return alone;
+    TRY(alone);
+    return attempt;
   };
   auto founded = refound_from_disk(config_, node_, witness_, announce);
   if (!founded) next_try_alone_ = Clock::now() + pause_after_failing_alone;

@@ -1,5 +1,6 @@
 #include "store/cluster_store.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <algorithm>
 
@@ -176,16 +177,17 @@ bool ClusterStore::is_wrong() const {
   return is_wrong_;
 }
 
-// A copy can keep a file's time of writing, but not that of its last change. A folder's location is
-// left out, since each node may have it mounted elsewhere.
+// No copy keeps a file's time of birth or its inode, and a change of its rights alters neither. A
+// folder's location is left out, since each node may have it mounted elsewhere.
 Result<std::string> ClusterStore::instance() {
   const std::string key = identity_folder + cluster_id_;
   if (const auto file = file_of(key)) {
-    struct stat facts{};
-    if (stat(file->c_str(), &facts) != 0) {
+    struct statx facts{};
+    if (statx(AT_FDCWD, file->c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0) {
       return file_error("look at", *file, {errno, std::generic_category()});
     }
-    return fmt::format("{}.{}", facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec);
+    if ((facts.stx_mask & STATX_BTIME) == 0) return std::to_string(facts.stx_ino);
+    return fmt::format("{}.{}", facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec);
   }
   TRY_ASSIGN(const auto objects, list(identity_folder));
   const auto identity = std::ranges::find(objects, key, &ObjectInfo::key);

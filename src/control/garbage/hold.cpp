@@ -67,20 +67,26 @@ Result<> hold_present_folders(Store& store, const std::string& take_over_id) {
   return store.put(held_key, seal(held_tag, lines));
 }
 
-Result<std::set<std::string>> folders_on_hold(KeyValue& ledger, Store& store,
-                                              const ControlSettings& settings) {
-  std::set<std::string> folders;
+Result<std::optional<HeldFolders>> read_held(Store& store) {
   const auto bytes = store.get(held_key);
-  if (!bytes && bytes.error().problem == Problem::not_found) return folders;
+  if (!bytes && bytes.error().problem == Problem::not_found) return std::nullopt;
   TRY(bytes);
   const auto body = unseal(held_tag, *bytes);
   if (!body) return damaged_object(held_key, body.error().message, "restore or remove it");
   std::istringstream lines{std::string(*body)};
-  std::string take_over_id;
-  std::getline(lines, take_over_id);
-  TRY_ASSIGN(const bool in_force, is_in_force(take_over_id, ledger, store, settings));
-  for (std::string line; in_force && std::getline(lines, line);) folders.insert(line);
-  return folders;
+  HeldFolders held;
+  std::getline(lines, held.take_over_id);
+  for (std::string line; std::getline(lines, line);) held.folders.insert(line);
+  return held;
+}
+
+Result<std::set<std::string>> folders_on_hold(KeyValue& ledger, Store& store,
+                                              const ControlSettings& settings) {
+  TRY_ASSIGN(auto held, read_held(store));
+  if (!held) return {};
+  TRY_ASSIGN(const bool in_force, is_in_force(held->take_over_id, ledger, store, settings));
+  if (!in_force) return {};
+  return std::move(held->folders);
 }
 
 }  // namespace patchcensus

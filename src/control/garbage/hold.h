@@ -27,4 +27,12 @@ namespace patchcensus {
 [[nodiscard]] Result<std::set<std::string>> folders_on_hold(KeyValue& ledger, Store& store,
                                                             const ControlSettings& settings);
 
+struct HeldFolders {
+  std::string take_over_id;
+  std::set<std::string> folders;
+};
+
+// What the last take-over found, whether or not that is still on hold.
+[[nodiscard]] Result<std::optional<HeldFolders>> read_held(Store& store);
+
 }  // namespace patchcensus

@@ -1,7 +1,9 @@
 #include "control/proof/moved_store.h"
 
+#include <limits>
 #include <set>
 
+#include "control/garbage/hold.h"
 #include "control/store_layout.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
@@ -20,25 +22,53 @@ Result<> unless_denied(const Result<T>& outcome) {
   return fail(outcome.error());
 }
 
-Result<> check_live_data(KeyValue& ledger, Store& store) {
+// A restored ledger may name what had been collected since its backup. No copy can have that.
+struct GoneBeforeTakeOver {
+  std::set<std::string> present;
+  Revision first_later = absent;  // A record from then on is newer than the take-over.
+
+  [[nodiscard]] bool has(const std::string& folder, Revision created) const {
+    const std::string outermost = folder.substr(0, folder.find('/', folder.find('/') + 1));
+    return created < first_later && !present.contains(outermost);
+  }
+};
+
+Result<GoneBeforeTakeOver> read_last_take_over(KeyValue& ledger, Store& store) {
+  TRY_ASSIGN(auto held, read_held(store));
+  if (!held) return {};
+  TRY_ASSIGN(const auto entry, ledger.get(keys::hold));
+  const auto hold = decode_record<HoldRecord>(entry.value_or(Entry()));
+  const bool is_noted = hold && hold->record.take_over_id == held->take_over_id;
+  return GoneBeforeTakeOver{std::move(held->folders),
+                            is_noted ? hold->revision : std::numeric_limits<Revision>::max()};
+}
+
+Result<> check_live_data(KeyValue& ledger, Store& store, const GoneBeforeTakeOver& gone) {
   TRY_ASSIGN(const auto entries, ledger.list(keys::live));
   LiveRecords live;
   for (const Entry& entry : entries) live.put(entry);
-  for (const auto& [name, map] : live.maps)
+  for (const auto& [name, map] : live.maps) {
+    if (gone.has(map.record.folder, map.created)) continue;
     TRY(unless_denied(read_whole_map(store, map.record.folder)));
+  }
   for (const auto& [name, set] : live.region_sets) {
     const std::string& id = set.record.upload_id;
+    if (gone.has(upload_folder(id), set.created)) continue;
     TRY(check_present(store, upload_folder(id), {geojson_key(id)}));
   }
   for (const auto& [id, item] : live.trash) {
-    if (item.record.due_clock_ms > live.clock.record.clock_ms)
-      TRY(unless_denied(check_whole(store, item.record)));
+    // Such a map may have been deleted since the take-over. Its import tells its age.
+    const Revision made = std::min(item.created, item.record.map.accepted);
+    if (item.record.due_clock_ms <= live.clock.record.clock_ms ||
+        gone.has(item.record.folder, made))
+      continue;
+    TRY(unless_denied(check_whole(store, item.record)));
   }
   return {};
 }
 
 // There may be millions, so they share one listing. One that it lacks may just be newer.
-Result<> check_results(KeyValue& ledger, Store& store) {
+Result<> check_results(KeyValue& ledger, Store& store, const GoneBeforeTakeOver& gone) {
   TRY_ASSIGN(const auto ids, store.list_folders(results_area));
   const std::set<std::string> listed(ids.begin(), ids.end());
   Read page{.key = keys::ended, .prefix = true, .limit = jobs_per_page};
@@ -49,8 +79,9 @@ Result<> check_results(KeyValue& ledger, Store& store) {
       const auto stored = decode_record<JobRecord>(entry);
       if (!stored || listed.contains(stored->record.id)) continue;
       const JobRecord& job = stored->record;
-      if (job.state != JobState::done || job.expired) continue;
-      TRY(check_whole(store, result_folder(job.id, job.attempt), {}, {}));
+      const std::string folder = result_folder(job.id, job.attempt);
+      if (job.state != JobState::done || job.expired || gone.has(folder, entry.created)) continue;
+      TRY(check_whole(store, folder, {}, {}));
     }
     if (entries.size() < page.limit) return {};
     page.after = entries.back().key;
@@ -60,8 +91,10 @@ Result<> check_results(KeyValue& ledger, Store& store) {
 }  // namespace
 
 Result<> check_copy_is_complete(KeyValue& ledger, Store& store) {
-  Result<> whole =
-      check_results(ledger, store).and_then([&] { return check_live_data(ledger, store); });
+  Result<> whole = read_last_take_over(ledger, store).and_then([&](const auto& gone) -> Result<> {
+    TRY(check_results(ledger, store, gone));
+    return check_live_data(ledger, store, gone);
+  });
   if (whole || whole.error().problem != Problem::damaged) return whole;
   return fail(Problem::conflict,
               "This node's store is an incomplete copy of the cluster's; finish copying it. If the "
