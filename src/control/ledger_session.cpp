@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration patience = 1500ms;  // An election takes about 0.4 s.
+constexpr Duration read_all_after = 8s;
 constexpr Duration gathering = 20ms;
 constexpr Duration retry_pause = 20ms;
 
@@ -49,6 +50,9 @@ void LedgerSession::poll() {
   if (!unanswered_since_) unanswered_since_ = poll_left_;
   for (auto& reply : std::exchange(on_next_poll_, {})) on_this_poll_.push_back(std::move(reply));
   Transaction transaction{.reads = {mirror_.next_poll()}};
+  // What this node has missed may be too much for one answer, and only a full read comes in pages.
+  if (poll_left_ - *unanswered_since_ > read_all_after)
+    transaction.reads.front().written_after = absent;
   if (auto heartbeat = hooks_.heartbeat()) transaction.puts.push_back(std::move(*heartbeat));
   offload_for(
       loop_,

@@ -2,6 +2,7 @@
 
 #include "control/result_file.h"
 #include "control/store_layout.h"
+#include "ledger/keys.h"
 #include "unit/control/control_fixture.h"
 
 namespace patchcensus {
@@ -224,6 +225,16 @@ TEST_F(TakeoverTest, ANodeWithoutTheLedgerRefusesToAnswerAndReleasesItsLongPolls
   first->line.cut = false;
   run_until([&] { return identify(*first, "secret").has_value(); });
   EXPECT_EQ(finish(*first, id).state, JobState::done);
+}
+
+TEST_F(ControlTest, ANodeThatMissedTooMuchForOneAnswerCatchesUp) {
+  Node& node = add_node();
+  Transaction missed;
+  for (size_t number = 0; number <= FaultyLine::most_entries; ++number) {
+    missed.puts.push_back({keys::tokens + std::to_string(number), encode_record(TokenRecord())});
+  }
+  ASSERT_TRUE(etcd.transact(missed));
+  run_until([&] { return node.control.context.live().tokens.size() > FaultyLine::most_entries; });
 }
 
 }  // namespace
