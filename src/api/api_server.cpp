@@ -150,7 +150,10 @@ void admit(Services& services, const Request& request, const Result<Caller>& cal
 void follow(Services& services, const Request& request) {
   if (const auto& refusal = services.control.context.surroundings.refusal_of_changes;
       refusal && request.route.is_change()) {
-    return turn_away(services, request.exchange, problem_response(*refusal));
+    // A node that is unfit cannot say that no other would take the change.
+    const std::string unfit = services.control.context.surroundings.store_refusal();
+    return turn_away(services, request.exchange,
+                     unfit.empty() ? problem_response(*refusal) : problem_response(503, unfit));
   }
   if (request.route.access == Access::open) {
     return answer_anonymously(services, request.exchange, request.route.path, [&services, request] {

@@ -112,7 +112,7 @@ void add_control_commands(CLI::App& app) {
                   "{} holds no restored ledger; run `patchcensus ledger restore` first.",
                   config.dir);
     }
-    return run_control_node(config, options->local_cluster);
+    return run_control_node(config, options->local_cluster, options->rehearsal);
   });
 
   auto& ledger =

@@ -94,10 +94,14 @@ Result<> check_against_marks(const Config& config, size_t node, const Witness& w
   // Whatever was acknowledged is in the marks of a majority.
   const auto is_ahead = [&](const auto& mark) { return mark > end; };
   if (std::cmp_less_equal(std::ranges::count_if(marks, is_ahead), marks.size() / 2)) return {};
+  // A node that stands aside may only have started without its disk, so it still counts.
+  const auto rank = [&](size_t other) {
+    return std::pair(!witness.stands_aside(other), marks[other]);
+  };
   std::optional<size_t> best;
   for (size_t other = 0; other < marks.size(); ++other) {
-    if (other == node || !is_ahead(marks[other]) || witness.stands_aside(other)) continue;
-    if (!best || marks[other] > marks[*best]) best = other;
+    if (other == node || !is_ahead(marks[other])) continue;
+    if (!best || rank(other) > rank(*best)) best = other;
   }
   if (!best) return {};
   return fail(Problem::conflict,
@@ -156,6 +160,8 @@ Result<> restore_ledger(const Config& config, const std::optional<fs::path>& fil
   TRY_ASSIGN(const size_t node, control_node_number(config));
   TRY(check_etcd_version(config.settings));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
+  // Or a take-over after this restore had failed would use an earlier one.
+  TRY(remove_folder(with_restored_ledger(config).dir));
   const bool must_be_best = !file && !accepts_loss;
   if (must_be_best) TRY(check_no_disk_is_better(config));
   Config unchecked = with_restored_ledger(config);
@@ -208,6 +214,12 @@ Result<> take_over_store(const Config& config) {
                   best.error().message, restored.dir);
     }
   }
+  const auto note_present_folders = [&]() -> Result<> {
+    TRY(keep_present_folders(*store));
+    return hold_present_folders(*store, random_hex(8));
+  };
+  // If the store is too full for these, the former ledger must still be able to free some of it.
+  TRY(note_present_folders());
   const uint64_t former = witness.generation();
   Witness former_marks(store, name_of_former_marks(config, former), config.control.size());
   TRY(former_marks.record(witness.marks()));
@@ -217,9 +229,8 @@ Result<> take_over_store(const Config& config) {
   std::this_thread::sleep_for(former_owners_last_steps);
   TRY(witness.refresh());
   TRY(former_marks.record(witness.marks_left_by(former)));
-  // Only now can the former ledger confirm nothing that these two would miss.
-  TRY(keep_present_folders(*store));
-  TRY(hold_present_folders(*store, random_hex(8)));
+  // Only now can the former ledger confirm nothing that they would miss.
+  TRY(note_present_folders());
   const fs::path data = ledger_dir(config);
   if (std::error_code ignored; fs::exists(data, ignored)) {
     TRY(move_folder(data, data.string() + ".replaced"));

@@ -170,6 +170,10 @@ Result<> save_config(const Config& config, const fs::path& file) {
   return write_file(file, Json(config).dump(2) + "\n", 0600);
 }
 
+bool have_same_values(const Settings& one, const Settings& other) {
+  return nlohmann::json(one) == nlohmann::json(other);
+}
+
 Result<> change_settings(Settings& settings, const std::vector<std::string>& assignments) {
   for (const std::string& assignment : assignments) TRY(assign(settings, assignment));
   return check(settings);

@@ -104,6 +104,8 @@ struct ConfigOverrides {
 // Readable by its owner alone.
 [[nodiscard]] Result<> save_config(const Config& config, const std::filesystem::path& file);
 
+[[nodiscard]] bool have_same_values(const Settings& one, const Settings& other);
+
 // Applies each "name=value", where the value is JSON or else plain text. Some settings must agree
 // with others, so only the outcome of all is judged.
 [[nodiscard]] Result<> change_settings(Settings& settings,

@@ -67,7 +67,8 @@ void report_crashes(const Config& config, Surroundings& surroundings) {
 
 }  // namespace
 
-Result<> run_control_node(const Config& config, const std::filesystem::path& local_dir) {
+Result<> run_control_node(const Config& config, const std::filesystem::path& local_dir,
+                          bool is_rehearsal) {
   collect_earlier_children();
   use_sandboxes(most_idle_sandboxes);
   TRY_ASSIGN(const size_t node, control_node_number(config));
@@ -83,7 +84,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   start_logging(config.name, LogWriter::own_thread);
   NodeState state(config.name, local_dir);
   state.set_waiting_for(still_starting);
-  if (has_restored_ledger(config)) return run_restored_node(config, node, state);
+  if (has_restored_ledger(config)) return run_restored_node(config, node, state, is_rehearsal);
   TRY(check_no_twin_runs(config, node));
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   const std::jthread store_watch = watch_store(store, config);

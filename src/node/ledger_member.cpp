@@ -87,6 +87,7 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
 LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& stop) {
   const auto start = Clock::now();
   auto last_well = start;
+  auto last_answer = start;
   voting_ = false;
   left_out_for_ = {};
   while (!etcd.ends_within(voting_ ? 200ms : 25ms)) {
@@ -95,14 +96,25 @@ LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& sto
       spdlog::warn("A newer ledger has taken over the store; stopping this one.");
       return Ending::by_us;
     }
-    if (attend()) last_well = Clock::now();
+    if (attend()) last_well = last_answer = Clock::now();
     if (Clock::now() - last_well < (learning_ ? quiet_time_of_learner : quiet_time)) continue;
     state_.set_waiting_for(why_no_quorum());
     if (may_go_on_alone()) return Ending::to_go_on_alone;
     look_around(stop);
+    if (is_mute(last_answer)) return Ending::by_us;
     if (must_make_way() || gives_up_on_etcd(Clock::now() - start)) return Ending::by_us;
   }
   return Ending::by_itself;
+}
+
+// Where the others have a quorum, gives_up_on_etcd() sees to it. Without one, it is only restarted.
+bool LedgerMember::is_mute(Clock::time_point& last_answer) {
+  if (Clock::now() - last_answer < doubled(patience_when_left_out, times_mute_)) return false;
+  last_answer = Clock::now();
+  if (learning_ || left_out_for_ > Duration{} || members_[node_].is_running()) return false;
+  ++times_mute_;
+  spdlog::warn("etcd does not answer; restarting it.");
+  return true;
 }
 
 bool LedgerMember::gives_up_on_etcd(std::chrono::nanoseconds ran_for) {
@@ -294,7 +306,7 @@ bool LedgerMember::attend() {
   // There is a quorum, so a try at going on alone was called off, and only its note is left.
   std::ignore = witness_.withdraw_going_alone(node_);
   if (std::exchange(times_given_up_, 0) > 0) failures_ = 0;
-  times_made_way_ = 0;
+  times_made_way_ = times_mute_ = 0;
   left_out_for_ = deadlocked_for_ = {};
   learning_ = false;
   state_.set_waiting_for("");

@@ -43,6 +43,7 @@ class LedgerMember {
 
   Result<> run_etcd(const std::stop_token& stop);
   Ending watch(Child& etcd, const std::stop_token& stop);
+  [[nodiscard]] bool is_mute(std::chrono::steady_clock::time_point& last_answer);
   [[nodiscard]] bool gives_up_on_etcd(std::chrono::nanoseconds ran_for);
   Result<> note_failure(const std::stop_token& stop);
   Result<Command> choose_command();
@@ -85,6 +86,7 @@ class LedgerMember {
   // Since the last vote.
   int times_given_up_ = 0;
   int times_made_way_ = 0;
+  int times_mute_ = 0;
   Duration left_out_for_{};    // Of a quorum that the others have.
   Duration deadlocked_for_{};  // No node is missing, and still there is no quorum.
 };

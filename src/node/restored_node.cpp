@@ -1,5 +1,8 @@
 #include "node/restored_node.h"
 
+#include <atomic>
+#include <thread>
+
 #include "api/api_server.h"
 #include "control/control.h"
 #include "ledger/etcd.h"
@@ -7,6 +10,7 @@
 #include "node/backup.h"
 #include "node/control_settings.h"
 #include "node/etcd_command.h"
+#include "node/membership.h"
 #include "node/node_dir.h"
 #include "node/ports.h"
 #include "store/cluster_store.h"
@@ -39,9 +43,14 @@ Result<Config> hidden_ledger(const Config& config, size_t node, PortReservation&
   return hidden;
 }
 
+// If the real node runs too, this is a rehearsal that was not called one.
+bool has_a_real_nodes_place(const Config& config, size_t node) {
+  return other_running_member(config, node) && check_no_twin_runs(config, node);
+}
+
 }  // namespace
 
-Result<> run_restored_node(const Config& config, size_t node, NodeState& state) {
+Result<> run_restored_node(const Config& config, size_t node, NodeState& state, bool is_rehearsal) {
   const Error refusal{
       Problem::conflict,
       fmt::format("{} has a restored ledger, which only reads. To let it replace the cluster's, "
@@ -58,11 +67,27 @@ Result<> run_restored_node(const Config& config, size_t node, NodeState& state) 
   state.set_waiting_for(refusal.message);
   Etcd ledger(ledger_members(hidden), 0);
 
+  const std::string out_of_date = fmt::format(
+      "{} has a restored ledger that has not taken over, and other control nodes run. To let it "
+      "join them, delete {} and start it again.",
+      config.name, with_restored_ledger(config).dir);
+  std::atomic<bool> is_out_of_date = false;
+  const auto look = [&] {
+    if (is_rehearsal || is_out_of_date || !has_a_real_nodes_place(config, node)) return;
+    is_out_of_date = true;
+    state.set_waiting_for(out_of_date);
+  };
+  look();
+  const std::jthread watch([&](const std::stop_token& stop) {
+    while (rest(stop, std::chrono::milliseconds(100)), !stop.stop_requested()) look();
+  });
+
   AsioLoop loop(Control::offload_threads);
   loop.on_stop_signal([&loop] { loop.stop(); });
   NoWorkers runner;
   Surroundings surroundings = real_surroundings();
   surroundings.refusal_of_changes = refusal;
+  surroundings.store_refusal = [&] { return is_out_of_date ? out_of_date : ""; };
   Control control(loop, ledger, store, runner, control_settings(config), std::move(surroundings));
   control.context.meters.votes = [] { return false; };
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));

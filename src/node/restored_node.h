@@ -3,6 +3,9 @@
 // The store may still belong to a cluster that is running, so this node changes nothing. It answers
 // the API's reads from an etcd of its own, on ports that no other node knows. It has no broker and
 // no workers, and it neither runs jobs nor collects garbage.
+//
+// Unless it is a rehearsal, it has a real node's address. So it answers nothing once another
+// control node runs, since the cluster's clients would take its old records for the truth.
 #pragma once
 
 #include "node/config.h"
@@ -11,6 +14,7 @@
 namespace patchcensus {
 
 // Returns after SIGTERM or SIGINT. Requires: has_restored_ledger(config).
-[[nodiscard]] Result<> run_restored_node(const Config& config, size_t node, NodeState& state);
+[[nodiscard]] Result<> run_restored_node(const Config& config, size_t node, NodeState& state,
+                                         bool is_rehearsal);
 
 }  // namespace patchcensus

@@ -38,7 +38,13 @@ Result<> carry_over(const SetupRequest& request, Config& common) {
   }
   common.cluster_id = in_use.cluster_id;
   common.settings = in_use.settings;
-  return change_settings(common.settings, request.choices.settings);
+  Settings changed = in_use.settings;
+  TRY(change_settings(changed, request.choices.settings));
+  if (have_same_values(changed, in_use.settings)) return {};
+  return fail(Problem::bad_input,
+              "A --set would change a setting of {}. Leave it out to keep that; to change it, edit "
+              "the new files.",
+              request.renew.string());
 }
 
 }  // namespace

@@ -1,0 +1,13 @@
+# R21: `restore --from-disk` took a lagging disk if the better nodes had once stood aside
+
+Found by a tester of backups and restores.
+
+**How it showed.** Two nodes had booted once without their mounts. The restore from the third said nothing of a loss, and an acknowledged job was gone. This is a hole in the fix of [O3](bug-o3-lagging-disk.md).
+
+**Cause.** A node that stood aside was taken to have lost its disk for good.
+
+**Fix.** Such a disk is refused whenever a majority's marks are ahead of it. The notes only choose which node is named.
+
+**Test.** `test_r21_` in `tests/regressions/test_unfinished_restores.py`.
+
+**Cost.** Where the better disks really are lost, it takes `--accept-loss`.
