@@ -14,3 +14,5 @@ and the watch of the store's identity on every node.
 **Cost.** Each call for the marks or the identity is handed to another thread. A call that hangs keeps that thread.
 
 **Second reader.** Found O23: a listing of a folder that was slow but steady was given up in every round, so nothing was collected.
+
+**What failed.** A folder's listing showed no life, so one that took over 15 s was given up in every round (O23, found by a tester of the fixes). Now each entry is a sign. The test is `FolderStore.ALongListingIsNotTakenToHang`.

@@ -171,7 +171,7 @@ Result<> save_config(const Config& config, const fs::path& file) {
 }
 
 bool have_same_values(const Settings& one, const Settings& other) {
-  return nlohmann::json(one) == nlohmann::json(other);
+  return Json(one) == Json(other);
 }
 
 Result<> change_settings(Settings& settings, const std::vector<std::string>& assignments) {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/pulse.h"
 #include "store/file_creation.h"
 #include "store/files.h"
 #include "store/keys.h"
@@ -95,6 +96,7 @@ class FolderStore final : public Store {
     TRY_ASSIGN(const auto entries, entries_of(folder));
     std::vector<std::string> names;
     for (const fs::directory_entry& entry : entries) {
+      show_life();
       std::error_code removed;
       if (entry.is_directory(removed)) names.push_back(entry.path().filename());
     }
@@ -172,6 +174,7 @@ class FolderStore final : public Store {
     for (fs::directory_iterator at(root_ / folder, cause), end; !cause && at != end;
          at.increment(cause)) {
       entries.push_back(*at);
+      show_life();
     }
     if (cause && !means_absent(cause)) return file_error("list", root_ / folder, cause);
     TRY(check_root());
@@ -181,6 +184,7 @@ class FolderStore final : public Store {
   Result<> add_objects(const std::string& folder, std::vector<ObjectInfo>& objects) const {
     TRY_ASSIGN(const auto entries, entries_of(folder));
     for (const fs::directory_entry& entry : entries) {
+      show_life();
       const std::string key = folder + entry.path().filename().string();
       std::error_code cause;
       if (entry.is_directory(cause)) {

@@ -98,3 +98,13 @@ def test_o22_an_old_disk_does_not_finish_an_earlier_repair(new_cluster, bucket, 
     cluster.replace_disk(C, snapshot if third == "old" else None)
     start()  # Two disks are good.
     assert (map_names(cluster), answer(cluster, "GET", f"/v1/jobs/{job}").status_code) == ({"land", "later"}, 200)
+
+
+def test_o24_an_incomplete_copy_is_refused_beneath_a_running_node_too(new_cluster, tmp_path):
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    store = cluster.dir / "store"
+    cluster.freeze()
+    shutil.copytree(store.rename(tmp_path / "former"), store, ignore=shutil.ignore_patterns("*.cells"))
+    cluster.thaw()
+    eventually(lambda: "incomplete copy" in cluster.request("POST", "/v1/uploads").text, 20)

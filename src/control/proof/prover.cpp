@@ -86,10 +86,10 @@ Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in
   Store& store = parts_.store;
   if (const auto unproven = exchange_last_written(std::nullopt))
     std::ignore = store.remove(unproven->key());
-  if (is_in_doubt || !stamped_.newest()) {
-    TRY(stamped_.check_recorded_stamps());
-    TRY(stamped_.check_complete_if_moved());
-  }
+  const bool is_unsure = is_in_doubt || !stamped_.newest();
+  if (is_unsure) TRY(stamped_.check_recorded_stamps());
+  // A folder can be replaced beneath a running node, and looking at it costs no request.
+  if (is_unsure || !store.is_remote()) TRY(stamped_.check_complete_if_moved());
   TRY(stamped_.check_own_stamp());
   Prepared prepared{.question = {id}, .generation = generation()};
   Stamp stamp{node_, 0, nonce};

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/pulse.h"
 #include "store/cluster_store.h"
 #include "store/files.h"
 #include "support/scratch_folder.h"
@@ -70,6 +71,14 @@ TEST_F(FolderStore, WhatAnInterruptedPutLeftIsListedAndCanBeRemoved) {
   std::ofstream(root / "maps/1.00c0ffee00c0ffee.tmp") << "half";
   ASSERT_TRUE(store->remove(store->list("maps/").value().at(0).key));
   EXPECT_TRUE(fs::is_empty(root));
+}
+
+TEST_F(FolderStore, ALongListingIsNotTakenToHang) {
+  for (int number = 0; number < 50; ++number) fs::create_directory(root / std::to_string(number));
+  Pulse pulse;
+  const Pulse::Scope watched(&pulse);
+  ASSERT_TRUE(store->list_folders(""));
+  EXPECT_GE(pulse.signs(), 50U);
 }
 
 // The identity is a pipe, so that the folder is covered just after the put has read it.
