@@ -49,7 +49,13 @@ Result<> move_ledger(const fs::path& dir, const Config& common, bool is_copy) {
     }
   }
   if (!best || best_end < highest(witness.marks())) {
-    if (!is_copy) return {};  // The nodes themselves will say so.
+    if (!is_copy && highest(witness.marks()) == LogPosition{}) return {};  // It has never run.
+    // With new ports in their files, the members would not find each other once the disks are back.
+    if (!is_copy) {
+      return fail(Problem::conflict,
+                  "A port of the ledger has been taken, and no disk here holds all that was "
+                  "acknowledged; bring the disks back, free the port, or restore a backup.");
+    }
     // Their members would call those of the original.
     return fail(Problem::conflict,
                 "This is a copy of a running cluster, and no disk in it is whole; copy the folder "

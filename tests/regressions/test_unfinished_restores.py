@@ -1,9 +1,11 @@
 """Restores that are begun on one node, fail, or are cut off."""
 
+import contextlib
 import json
 import os
 import shutil
 import signal
+import socket
 import time
 from pathlib import Path
 
@@ -11,7 +13,7 @@ import pytest
 from api_checks import bearer
 from local_cluster import eventually
 
-from .operator_steps import A, B, C, CONTROL, answer, back_up, ledger, within
+from .operator_steps import A, B, C, CONTROL, address_of, answer, back_up, ledger, within
 
 
 def control(value):
@@ -120,3 +122,19 @@ def test_r25_an_etcd_that_hangs_is_replaced_also_when_the_others_have_no_quorum(
     time.sleep(5)
     assert within(60, lambda: "patchcensus_ledger_votes 1" in cluster.request("GET", "/metrics", hung[0]).text
                   and cluster.request("GET", f"/v1/jobs/{job}", hung[0]).ok), cluster.status()
+
+
+def test_r26_up_keeps_the_old_ports_if_it_cannot_move_the_ledger(cluster):
+    job = cluster.wait(cluster.submit_synth("land"))["id"]
+    cluster.down()
+    for node in CONTROL:
+        os.rename(cluster.node(node)["dir"], cluster.dir / f"unmounted-{node}")
+    with contextlib.ExitStack() as taken:
+        for node in CONTROL:
+            taken.enter_context(socket.create_server(("127.0.0.1", address_of(cluster, node)["ledger_peer_port"])))
+        assert "bring the disks back" in cluster.up(check=False).stderr
+    for node in CONTROL:
+        shutil.rmtree(cluster.node(node)["dir"], ignore_errors=True)
+        os.rename(cluster.dir / f"unmounted-{node}", cluster.node(node)["dir"])
+    cluster.up()
+    assert cluster.wait(job)["state"] == "done"
