@@ -67,10 +67,8 @@ Result<> run_restored_node(const Config& config, size_t node, NodeState& state, 
   state.set_waiting_for(refusal.message);
   Etcd ledger(ledger_members(hidden), 0);
 
-  const std::string out_of_date = fmt::format(
-      "{} has a restored ledger that has not taken over, and other control nodes run. To let it "
-      "join them, delete {} and start it again.",
-      config.name, with_restored_ledger(config).dir);
+  const std::string out_of_date =
+      "Other control nodes run, so this one answers nothing. " + refusal.message;
   std::atomic<bool> is_out_of_date = false;
   const auto look = [&] {
     if (is_rehearsal || is_out_of_date || !has_a_real_nodes_place(config, node)) return;
