@@ -140,13 +140,14 @@ class Cluster:
         died goes to a stranger within minutes."""
         try:
             entries = Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")
+            command = Path(f"/proc/{pid}/cmdline").read_bytes()
         except PermissionError:
             return False
         except OSError:
-            entries = []
+            entries, command = [], b""
         environment = dict(os.fsdecode(entry).partition("=")[::2] for entry in entries if entry)
-        if not environment:  # It is lost some time before the ports are.
-            return is_alive(pid)
+        if not environment:  # A dying process loses its memory some time before its ports.
+            return is_alive(pid) and not command
         node_dir = Path(environment.get("PATCHCENSUS_LOCAL_NODE", "/"))
         return node_dir.parent.parent == self.dir.resolve() or str(node_dir) in (node["dir"] for node in self.roster["nodes"])
 

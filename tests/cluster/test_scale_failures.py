@@ -48,7 +48,7 @@ def status_of(pid, field):
 
 def busy_workers(cluster):
     pids = {name: cluster.pids(name)[0] for name in cluster.names("worker")}
-    pids = {name: pid for name, pid in pids.items() if is_alive(pid)}
+    pids = {name: pid for name, pid in pids.items() if cluster.is_running(pid)}
 
     def busy():
         before = {name: cpu_ticks(pid) for name, pid in pids.items()}
