@@ -17,7 +17,7 @@ namespace {
 std::map<std::string, std::string> copies;  // Of pipes, by their names.
 
 // A path may follow a flag and "=".
-std::string with_name_of_copy(std::string word) {
+std::string with_name_of_copy(const std::string& word) {
   const size_t start = word.starts_with("--") ? word.find('=') + 1 : 0;
   const auto copy = copies.find(word.substr(start));
   return copy == copies.end() ? word : word.substr(0, start) + copy->second;

@@ -26,8 +26,10 @@ LabelledRuns take_runs(LabelledRuns& band, const MeasureContext& job, auto is_le
 // Both patches may have found a link.
 void keep_shortest(std::vector<PatchLink>& links) {
   std::ranges::sort(links);
-  const auto ends = [](const PatchLink& link) { return std::pair{link.low, link.high}; };
-  links.erase(std::ranges::unique(links, {}, ends).begin(), links.end());
+  const auto is_same_pair = [](const PatchLink& a, const PatchLink& b) {
+    return a.low == b.low && a.high == b.high;
+  };
+  links.erase(std::unique(links.begin(), links.end(), is_same_pair), links.end());
 }
 
 class LinkSearch {

@@ -26,8 +26,8 @@ constexpr const char* settings_that_count[] = {
     // Limits on memory, and what may be opened at all.
     "*CACHEMAX *CACHE_SIZE VSI_CACHE GDAL_MAX_DATASET_POOL_* OGR_GEOJSON_MAX_OBJ_SIZE",
     "GDAL_MAX_BAND_COUNT *_ALLOW_LARGE_* GDAL_ENABLE_DEPRECATED_DRIVER_*",
-    "GDAL_SKIP OGR_SKIP CPL_VSIL_ZIP_ALLOWED_EXTENSIONS GDAL_VRT_ENABLE_* GDAL_VRT_PYTHON_* "
-    "PYTHON*",
+    "GDAL_SKIP OGR_SKIP CPL_VSIL_ZIP_ALLOWED_EXTENSIONS GDAL_VRT_ENABLE_*",
+    "GDAL_VRT_PYTHON_* PYTHON*",
     // A GeoPackage on a network drive may need these.
     "SQLITE_USE_OGR_VFS OGR_SQLITE_JOURNAL",
     // Many shapefiles do not say what their texts are written in.

@@ -137,10 +137,10 @@ tl::expected<std::vector<Projected>, size_t> TileProjector::project(
   // The first try clips nothing, so that a polygon that overhangs the map usually keeps its shape.
   const Lattice from_map = survey(map_.rect());
   const Box footprint = from_map.footprint();
-  const auto far = std::ranges::partition(polygons, [&](const Fragment& fragment) {
+  const auto far = std::partition(polygons.begin(), polygons.end(), [&](const Fragment& fragment) {
     return !crs_.drawn.shifts_onto(fragment.box, footprint).empty();
   });
-  const std::span<const Fragment> near(polygons.begin(), far.begin());
+  const std::span<const Fragment> near(polygons.begin(), far);
   if (!near.empty() && !try_to_move(near, map_.rect(), from_map)) visit(map_.rect(), near);
   if (stopped_at_) return tl::unexpected(*stopped_at_);
   return std::move(results_);

@@ -29,7 +29,8 @@ def test_the_renewal_shuts_out_every_old_secret_and_keeps_the_data(patchcensus_p
     store = s3_server.store_settings("census")
     owner, workers = (store["access_key"], store["secret_key"]), s3_server.add_user("workers")
     policy = re.search(r"```json\n(.*?s3:PutObject.*?)```", OPERATIONS.read_text(), re.S)[1]
-    assert s3_server.status_of("PUT", "?policy=", body=policy.replace(":::survey", ":::" + s3_server.bucket)) < 300
+    policy = policy.replace(":::survey", ":::" + s3_server.bucket).replace("user/control", "user/tester")
+    assert s3_server.status_of("PUT", "?policy=", body=policy) < 300
     ports = {name: reserved_port() for name in ("api_port", "engine_port", "ledger_port", "ledger_peer_port")}
     nodes = []
 

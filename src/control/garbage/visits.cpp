@@ -37,7 +37,7 @@ void Visits::begin_round(const Inventory& inventory) {
   // Some may never go, and must not keep the same others waiting in each round.
   const uint64_t first =
       checksum(std::to_string(inventory.clock_ms)) % std::max<size_t>(dead.size(), 1);
-  std::ranges::rotate(dead, dead.begin() + static_cast<ptrdiff_t>(first));
+  std::rotate(dead.begin(), dead.begin() + static_cast<ptrdiff_t>(first), dead.end());
   pressing_.insert(pressing_.end(), dead.begin(), dead.end());
 
   std::ranges::sort(sweep_, std::greater(), &Suspect::folder);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
-#include <ranges>
 
 #include "raster/files/source_file.h"
 
@@ -35,8 +34,9 @@ const Protocol* protocol_of(const std::string& target) {
 // Without the lines that give the lengths of chunks, which may stand in the middle of a word.
 std::string document_in(const std::string& body) {
   std::string text;
-  for (const auto piece : std::views::split(body, '\r')) {
-    std::string_view line(piece.begin(), piece.end());
+  for (size_t start = 0; start < body.size();) {
+    std::string_view line = std::string_view(body).substr(start, body.find('\r', start) - start);
+    start += line.size() + 1;
     if (line.starts_with('\n')) line.remove_prefix(1);
     if (line.find_first_not_of("0123456789abcdefABCDEF") != line.npos) text += line;
   }
@@ -77,7 +77,7 @@ bool has_all_pages(const std::vector<HttpExchange>& exchanges) {
     has_come[each.target] = is_page || is_empty;
     is_open = promises_more(each, document);
   }
-  return !is_open && std::ranges::all_of(std::views::values(has_come), std::identity());
+  return !is_open && std::ranges::all_of(has_come, [](const auto& page) { return page.second; });
 }
 
 }  // namespace patchcensus
