@@ -14,3 +14,6 @@ Found by a tester of the clients.
 **Cost.** Whoever needs another setting to read a file must convert it with `gdal_translate` first.
 
 **Second reader.** Tried nine more settings with both GDALs. One for a single local folder in `gdalrc` hid an `.aux.xml` (F26). `GDAL_SKIP=netCDF` loses a map's place, with a warning.
+
+**Mended since.** This fix let `PROJ_DATA` displace the wheel's own data of PROJ, so a map of labels could not be written under Conda. The test of the wheel found that.
+The bundled folder is now set after the settings (`test_e20_the_wheel_*`).

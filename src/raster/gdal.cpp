@@ -50,11 +50,15 @@ constexpr const char* warnings_of_loss[] = {
 
 // These override the environment. Conda and QGIS point its variables at
 // their own versions of GDAL and PROJ, whose data and plug-ins do not fit ours.
-void use_bundled_data() {
+void use_bundled_gdal_data() {
   if (const auto folder = bundled("gdal_data")) {
     GDAL(CPLSetConfigOption)("GDAL_DATA", folder->c_str());
     GDAL(CPLSetConfigOption)("GDAL_DRIVER_PATH", "disable");
   }
+}
+
+// This must follow the settings, since GDAL passes on a setting of PROJ_DATA as soon as it is made.
+void use_bundled_proj_data() {
   if (const auto folder = bundled("proj_data")) {
     const char* const folders[] = {folder->c_str(), nullptr};
     GDAL(OSRSetPROJSearchPaths)(folders);
@@ -92,8 +96,9 @@ void configure() {
   install_file_system(is_confined);
   if (is_confined) GDAL(CPLHTTPSetFetchCallback)(refuse_to_fetch, nullptr);
   GDAL(CPLSetConfigOption)("SSL_CERT_FILE", system_ca_file());
-  use_bundled_data();
+  use_bundled_gdal_data();
   choose_gdal_settings();
+  use_bundled_proj_data();
   catch_tiff_errors();
   GDAL(GDALRegister_GTiff)();
   GDAL(GDALRegister_HFA)();  // Reads the .aux files that may lie beside a GeoTIFF.

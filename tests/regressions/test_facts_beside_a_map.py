@@ -138,3 +138,10 @@ def test_e40_a_vrt_reads_a_small_header_in_an_archive(program):
     shutil.make_archive("maps", "tar", "in")
     gdal.BuildVRT(here("map.vrt"), [f"/vsitar/{here('maps.tar')}/map.mpr"], VRTNodata=99).FlushCache()
     assert cells_by_class(program.census("map.vrt")) == counts_of(LAND)
+
+
+@pytest.mark.parametrize("variable", ["PROJ_DATA", "PROJ_LIB", "GDAL_DATA"])
+def test_e20_the_wheel_uses_its_own_data_whatever_the_environment_says(cli_of_wheel, monkeypatch, variable):  # noqa: F811
+    write_map("map.tif")
+    monkeypatch.setenv(variable, "/absent")
+    cli_of_wheel("run", "map.tif", "--patches=patches.gpkg", "--labels=labels.tif")
