@@ -41,8 +41,9 @@ void Visits::begin_round(const Inventory& inventory) {
   pressing_.insert(pressing_.end(), dead.begin(), dead.end());
 
   std::ranges::sort(sweep_, std::greater(), &Suspect::folder);
-  std::ranges::rotate(
-      sweep_, std::ranges::lower_bound(sweep_, swept_last_, std::greater(), &Suspect::folder));
+  const auto swept =
+      std::ranges::lower_bound(sweep_, swept_last_, std::greater(), &Suspect::folder);
+  std::rotate(sweep_.begin(), swept, sweep_.end());
 }
 
 std::optional<Suspect> Visits::next() {
