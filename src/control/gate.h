@@ -24,7 +24,8 @@ class Gate {
   // Like offload_for. Those that must wait go in the order of their coming. A call that hangs gives
   // up its place.
   template <class Work, class Then>
-  std::shared_ptr<const Call> offload(const std::string& user, Work work, Then then) {
+  std::shared_ptr<const Call> offload(
+      const std::string& user, Work work, Then then, const std::function<void()>& on_hang = [] {}) {
     const auto leave = [this, user, has_left = std::make_shared<bool>()] {
       if (std::exchange(*has_left, true)) return;
       ++free_;
@@ -36,12 +37,27 @@ class Gate {
       then(std::forward<decltype(value)>(value));
     };
     const auto call = std::make_shared<Call>();
-    auto begin = [this, call, user, leave, work = std::move(work), end = std::move(end)]() mutable {
-      call->step = watch_.offload(user, std::move(work), std::move(end), leave);
+    auto begin = [this, call, user, leave, on_hang, work = std::move(work),
+                  end = std::move(end)]() mutable {
+      call->step = watch_.offload(user, std::move(work), std::move(end), [leave, on_hang] {
+        leave();
+        on_hang();
+      });
     };
     waiting_.emplace_back(user, std::move(begin));
     let_in();
     return call;
+  }
+
+  // For a request, which holds its user's turn until it is answered. If the work hangs, `then` is
+  // given an error in place of its Result.
+  template <class Work, class Then>
+  void offload_or_give_up(const std::string& user, Work work, Then then) {
+    using Value = std::invoke_result_t<Work>;
+    const auto first = [then = std::move(then), is_over = std::make_shared<bool>()](Value value) {
+      if (!std::exchange(*is_over, true)) then(std::move(value));
+    };
+    offload(user, std::move(work), first, [first] { first(hung_store_call()); });
   }
 
   // For how long it has been under way with no sign of life.

@@ -62,7 +62,7 @@ void Admission::prove_upload(const Caller& caller, const std::string& key, const
   };
   prove_for_a_client(context_, [this, user = caller.user, find, reply](const Result<>& proven) {
     if (!proven) return reply(proven);
-    store_gate_.offload(user, find, reply);
+    store_gate_.offload_or_give_up(user, find, reply);
   });
 }
 
@@ -144,7 +144,7 @@ void Admission::store_request(const Shared& submission, const std::string& reque
       abandon_if_open(context_, submission->caller, *upload);
       submission->reply(std::move(status));
     };
-    store_gate_.offload(
+    store_gate_.offload_or_give_up(
         submission->caller.user,
         [=, &store = context_.store] { return write_long_request(store, *upload, request); },
         [this, stored](const Result<>& written) {

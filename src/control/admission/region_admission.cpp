@@ -169,7 +169,7 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
       });
     };
     if (!upload) return go_on(fail(upload.error()));
-    gate_.offload(
+    gate_.offload_or_give_up(
         submission.caller.user,
         [=, &store = context_.store, maps = maps_, reserve = submission.reserve] {
           return place_and_store(store, *maps, *placing, *upload, reserve);

@@ -130,7 +130,7 @@ void restore_result(Context& context, const NameChange& change, const std::strin
     if (!ended) return reply(fail(ended.error()));
     const auto job = job_to_restore(context.live(), change.caller, id, *ended);
     if (!job) return commit(fail(job.error()));
-    context.trash_gate.offload(
+    context.trash_gate.offload_or_give_up(
         change.caller.user, [&context, job] { return check_not_collected(context.store, *job); },
         commit);
   });
