@@ -6,6 +6,6 @@ Found by a tester of the fixes. Its other half, the collector, is [D5](bug-d5-hu
 
 **Cause.** Reading the request, and writing and checking the result, were only reported as hanging, so that another node would take over.
 
-**Fix.** They are begun again on another thread after 30 s, and then ever more seldom, as tasks are. The first to end counts.
+**Fix.** They are begun again on another thread after 30 s, and then every 45 s, as tasks are. The first to end counts.
 
 **Test.** `test_b4_` in `tests/regressions/test_cut_off_repairs.py`. The fix cost nothing.

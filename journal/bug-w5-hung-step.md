@@ -7,7 +7,7 @@ Found by an outside reviewer of 0.2.0.
 **Cause.** A worker refused all work while any step of a lead was over 15 s old, even if that lead was gone.
 
 **Fix.** All work that may read the store goes through `HangWatch` (`base/hang_watch.h`). A thread that gives no sign of life for 15 s is replaced, and the worker goes on
-taking tasks. A task that hangs is begun again after 30 s, then 2 minutes, and so on, since there may be no other worker. A node that has lost too many threads executes
+taking tasks. A task that hangs is begun again after 30 s, and then [every 45 s](bug-p27-mended-hang.md), since there may be no other worker. A node that has lost too many threads executes
 itself anew (`node/renewal.h`). The same now holds for the loader, for a referral's look into the cache, and for the gates of a control node, each of which lost a place for good.
 
 **Tests.** `test_w5_` in `tests/regressions/test_hangs.py`; `tests/cluster/test_lost_threads.py`; scripts in `worker.txt`, `referral.txt` and `shard_loader.txt`; the simulator's `hang_a_read`.

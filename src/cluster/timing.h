@@ -107,10 +107,10 @@ inline constexpr Duration longest_wait_in_worker = 250ms;
 inline constexpr Duration stuck_limit = hang_limit;
 
 // A read that hangs may never return, though the fault is mended, and there may be no other node.
-// So the process begins the work again on another thread: after 30 s, then 2 minutes, and so on,
-// so that a read which is only slow gets its time.
+// So the process begins the work again on another thread: after 30 s, and then every 45 s, so that
+// it goes on within a minute of the repair. A read that is only slow shows life, and is left alone.
 [[nodiscard]] constexpr Duration begin_again_after(uint32_t times_before) {
-  return 2 * stuck_limit * (int64_t{1} << std::min(2 * times_before, 20U));
+  return (times_before == 0 ? 2 : 3) * stuck_limit;
 }
 
 // The original and its backups.

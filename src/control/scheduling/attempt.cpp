@@ -87,7 +87,13 @@ void Attempt::call_store(Work work, Then then) {
     then(outcome);
   });
   begin_store_call_ = [this, work, once] {
-    return store_gate_.offload(job_.record.user, work, once);
+    // It may wait long for its place. If the calls of dropped attempts were still made on a store
+    // that hangs, no live attempt would get to make its own, and so to notice that.
+    const auto unless_dropped = [weak = weak_from_this(), work]() -> decltype(work()) {
+      if (weak.expired()) return fail(Problem::failed, "The attempt was dropped.");
+      return work();
+    };
+    return store_gate_.offload(job_.record.user, unless_dropped, once);
   };
   store_call_ = begin_store_call_();
   repeat_if_hung(store_call_, 0);

@@ -227,12 +227,15 @@ void Scheduler::on_poll() {
   context_.runner.expect_jobs_on(live_maps(context_.live()));
   if (is_fit()) {
     silence_.observe(context_.live(), context_.loop.now());
-    if (has_stuck_job()) offer_queue_until_ = context_.loop.now() + defer_after_being_stuck;
   } else {
     silence_.forget();
   }
   if (has_workers() && has_stuck_job())
     defer_until_ = context_.loop.now() + defer_after_being_stuck;
+  // An unfit node is fit again as soon as its stuck jobs are gone, which may be before its queue
+  // is.
+  if (has_stuck_job() && !lacks_store())
+    offer_queue_until_ = context_.loop.now() + defer_after_being_stuck;
   reconcile();
 }
 
