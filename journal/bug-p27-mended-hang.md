@@ -8,6 +8,6 @@ Found by a tester of the fix of [K7](bug-k7-hang-on-control-nodes.md).
 
 **Fix.** After the second try it is begun again every 45 s. A slow read has shown life since J1, and needs no growing patience.
 
-**Test.** `test_p27_` in `tests/regressions/test_mended_hangs.py`.
+**Test.** `test_p27_` in `tests/regressions/test_mended_hangs.py`. The script `ATaskThatHangsIsBegunAgainWithinAMinute` had asserted the third try at 150 s, and now asserts it at 75 s.
 
 **Cost.** A lasting hang costs a job 13 threads up to its deadline, where it cost 3, so a node renews itself sooner. A store that is silent for over 45 s before every answer now counts as hung for good.
