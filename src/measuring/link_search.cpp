@@ -83,8 +83,9 @@ class LinkSearch {
   Result<> take_turn(uint32_t entry, std::span<const LabelledRun> runs, const RunTree& tree) {
     links_.begin(entry);
     const auto owner = [&](const PatchLink& link) { return first_end(link); };
-    for (const PatchLink& link : std::ranges::equal_range(earlier_, entry, {}, owner)) {
-      links_.add(link);
+    for (auto link = std::ranges::lower_bound(earlier_, entry, {}, owner);
+         link != earlier_.end() && owner(*link) == entry; ++link) {
+      links_.add(*link);
     }
     for (const LabelledRun& own : runs) {
       tree.for_each_near(own, job_.squared_radius, [&](const LabelledRun& other) {
