@@ -19,7 +19,7 @@ Showing an unmarked end as `pending` would be simpler, but another node may have
 **Tests.** `tests/regressions/test_shown_ends.py`. The tester's two cases waited for the end to show in the outage, which no fix can allow. They now ask that whatever any read has shown stays so.
 The simulator has marks now, and checks each end that a client is told.
 
-**Cost.** Seeing a job's end waits for one more put of an empty object.
+**Cost.** Seeing a job's end waits for one more put of an empty object. A small job took 93 ms in place of 63 on a folder, and 307 in place of 273 on a bucket that takes 20 ms a call (medians of 30, at a load of 55).
 A job that ends in the milliseconds in which the store goes away gets 503 until it is back, and so do the lists that hold it. A cancel takes two writes and two proofs.
 The ledger has the new key `live/marked`, which is written once a second at most, and a job's record has a new member.
 

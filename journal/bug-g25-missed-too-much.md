@@ -6,7 +6,7 @@ An outside reviewer of 0.2.0 suspected this of a node's first poll. That one has
 
 **Cause.** A poll asks for all that has changed in one answer.
 
-**Fix.** After 8 s without an answer, a node reads everything, which comes in pages.
+**Fix.** After 8 s without an answer, a node reads everything, which comes in pages. The same trial then answered after 23 s.
 
 **Test.** `ControlTest.ANodeThatMissedTooMuchForOneAnswerCatchesUp`.
 
