@@ -8,7 +8,7 @@ Suspected by an outside reviewer of 0.2.0.
 
 **Fix.** No import on a cluster builds an index. Idle workers build them afterwards, as they do with caches of their own.
 
-**Test.** `test_w12_` in `tests/regressions/test_hangs.py`. A test in `tests/cluster/test_caches.py` had asserted the bug, and now waits for the indexes.
+**Test.** `test_w12_` in `tests/regressions/test_hangs.py` looks into the cache as the manifest is written. Its first form compared processor times of under 0.1 s, and failed by chance. A test in `tests/cluster/test_caches.py` had asserted the bug, and now waits for the indexes.
 
 **Cost.** A job that follows its import at once on a local cluster may have to label the cells. Each pack is read once more.
 

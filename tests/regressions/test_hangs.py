@@ -225,16 +225,23 @@ def test_w3_nor_is_a_slow_moving_window(small, tmp_path):
         time.sleep(0.5)
 
 
-def test_w12_an_import_does_not_wait_for_its_indexes(small, tmp_path):
-    path = save_in_tiles(tmp_path / "land.tif", speckles(4, 8, 8))
+def test_w12_an_import_does_not_wait_for_its_indexes(small, bucket, tmp_path):
+    """The manifest is written after every pack, and no idle worker can know the map before that."""
+    cluster = small(*bucket.options, "--set", f"shared_cache={tmp_path / 'shared'}")
 
-    def seconds_of_import(*options):
-        cluster = small(*options)
-        before = processor_seconds(cluster, "worker-0")
-        cluster.run("import", path, "--name", "land")
-        return processor_seconds(cluster, "worker-0") - before
+    def indexes():
+        return list(tmp_path.glob("shared/*.index*"))
 
-    assert seconds_of_import() < 1.5 * seconds_of_import(*NO_CACHES)
+    at_the_end = []
+
+    def look(method, name, _):
+        if method == "PUT" and name.endswith("/manifest"):
+            at_the_end.append(indexes())
+
+    bucket.fault = look
+    assert cluster.wait(cluster.submit_synth(size=(1000, 1000)))["state"] == "done"
+    assert at_the_end[0] == []
+    eventually(indexes)
 
 
 def test_w13_downloads_that_hang_cost_a_control_node_only_their_threads(small):
