@@ -10,7 +10,7 @@ from cli.conftest import cli_of_wheel  # noqa: F401
 from osgeo import gdal
 
 from .small_maps import cells_by_class, census_or_none, counts_of, here, result_or_none, write_map
-from .test_other_mosaics import CELLS, as_index, as_stac, as_vrt, is_right_or_refused, write_tiles
+from .test_other_mosaics import CELLS, as_index, as_stac, as_vrt, beneath_a_vrt, is_right_or_refused, write_tiles
 
 control = pytest.mark.control
 
@@ -76,3 +76,24 @@ def test_p20_a_page_on_a_server_is_counted_or_named(cli, site):
         assert cells_by_class(cli.census(name)) == counts_of(CELLS, CELLS, CELLS)
     site.files.clear()
     assert "404" in cli.refusal("run", "items.json")
+
+
+def test_e41_an_item_whose_only_asset_is_skipped_is_no_gap(cli):
+    items = three_items()
+    assets = items["features"][2]["assets"]
+    assets["cover"] = assets.pop("map")
+    del assets["cover"]["proj:shape"]
+    Path("items.json").write_text(json.dumps(items))
+    is_right_or_refused(cli, "items.json", CELLS, CELLS, CELLS)
+
+
+def test_e42_one_lossy_tile_among_many_gets_the_warning(cli):
+    tiles = write_tiles([(i, 0) for i in range(65)], [255] * 65)
+    gdal.Translate(here("lossy.tif"), tiles[1], options="-co COMPRESS=JPEG")
+    shutil.move("lossy.tif", tiles[1])
+    assert any("JPEG" in warning for warning in cli.census(as_vrt(tiles))["warnings"])
+
+
+def test_e43_stac_items_of_any_name_are_counted_beneath_a_vrt(cli):
+    Path(as_stac(write_tiles([(0, 0), (1, 1)], [255, 255]))).rename("items")
+    assert cells_by_class(cli.census(beneath_a_vrt("items"))) == counts_of(CELLS, CELLS)
