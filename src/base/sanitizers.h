@@ -1,12 +1,13 @@
 // Whether the program is built with a sanitizer that replaces the heap.
 #pragma once
 
-#if defined(__has_feature)
+// GCC's own macros come first, since some libraries' headers define __has_feature as false for it.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#define PATCHCENSUS_SANITIZED
+#elif defined(__has_feature)
 #if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
 #define PATCHCENSUS_SANITIZED
 #endif
-#elif defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-#define PATCHCENSUS_SANITIZED
 #endif
 
 namespace patchcensus {
