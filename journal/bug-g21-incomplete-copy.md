@@ -20,3 +20,5 @@ or if the store is moved in the same stop as the upgrade from 0.2.0, which recor
 
 **What failed.** A tester of the fixes stopped a cluster with `chmod -R`, which altered the time that was first used, beside one lost object. And after a restore, a result that had been purged since the backup made any copy seem incomplete (O21).
 Now it is the time of birth, or else the inode, and what was gone at the last take-over is not looked for. The test is `test_o21_` in `tests/regressions/test_rare_states.py`.
+
+A map that had been overwritten since a take-over passed for an older one, and was not looked for (D20, found by another tester). Now the revision of its version counts. The test is `test_d20_`.

@@ -11,3 +11,5 @@ Found by a tester of backups and restores.
 **Test.** `test_r21_` in `tests/regressions/test_unfinished_restores.py`.
 
 **Cost.** Where the better disks really are lost, it takes `--accept-loss`.
+
+**What failed.** With the files cut down to one control node there was no other to name, and the lagging disk was taken (D21, found by another tester). It is refused then too. The test is `test_d21_`.

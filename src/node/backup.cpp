@@ -103,7 +103,12 @@ Result<> check_against_marks(const Config& config, size_t node, const Witness& w
     if (other == node || !is_ahead(marks[other])) continue;
     if (!best || rank(other) > rank(*best)) best = other;
   }
-  if (!best) return {};
+  if (!best) {
+    return fail(Problem::conflict,
+                "{}'s disk may lack what was acknowledged last; restore from a later one, such as "
+                "that of a former control node. If no better disk is left, add --accept-loss.",
+                config.name);
+  }
   return fail(Problem::conflict,
               "{}'s disk may lack what was acknowledged last; restore from the disk of {}, which "
               "had more. If no better disk is left, add --accept-loss.",

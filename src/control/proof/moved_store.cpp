@@ -48,12 +48,13 @@ Result<> check_live_data(KeyValue& ledger, Store& store, const GoneBeforeTakeOve
   LiveRecords live;
   for (const Entry& entry : entries) live.put(entry);
   for (const auto& [name, map] : live.maps) {
-    if (gone.has(map.record.folder, map.created)) continue;
+    const Revision named = map.record.named == absent ? map.revision : map.record.named;
+    if (gone.has(map.record.folder, named)) continue;
     TRY(unless_denied(read_whole_map(store, map.record.folder)));
   }
   for (const auto& [name, set] : live.region_sets) {
     const std::string& id = set.record.upload_id;
-    if (gone.has(upload_folder(id), set.created)) continue;
+    if (gone.has(upload_folder(id), set.revision)) continue;
     TRY(check_present(store, upload_folder(id), {geojson_key(id)}));
   }
   for (const auto& [id, item] : live.trash) {
