@@ -12,3 +12,5 @@ dialect in its `.prj`. A layer that still fails is refused.
 **Tests.** `test_e30_*`.
 
 **Cost.** Two transformations for each such layer. Other shapefiles are as before. We could not try how ArcGIS reads GDAL's dialect.
+
+**Second reader.** Wrote outlines in 34 CRSs and five to eight formats, with both builds. All that is newly refused is GML without an EPSG code, and a shapefile with a rotated pole.

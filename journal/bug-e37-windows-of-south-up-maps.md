@@ -11,3 +11,5 @@ Found as we looked into a refusal that the fix of U1 had added.
 **Tests.** `test_e37_*`.
 
 **Cost.** One more copy of the window.
+
+**Second reader.** Such a window now has the areas of `crop` and of `bbox`.

@@ -11,3 +11,5 @@ A tester of the clients found E38, and a tester of the fixes P22.
 **Tests.** `test_e38_*` and `test_p22_*`.
 
 **Cost.** A mosaic opens up to 64 more of its GeoTIFFs on a disk, and one on a server. A lossy tile among many sound ones can be missed.
+
+**Second reader.** Tried LERC alone, with DEFLATE and with zstd, in both builds. An allowed error of 2 got the warning, and none got none.

@@ -11,3 +11,5 @@ Found by a tester of the fixes.
 **Tests.** `test_p20_*`.
 
 **Cost.** The first page is read twice, and the items stay in memory.
+
+**Second reader.** Tried other spellings of the name, redirects, and links with a POST or with headers. That found L31 and L34. A relative link is refused, as Debian's build refused it before.

@@ -12,3 +12,5 @@ A cut file still counted after `.rename()`, in the mode `r+`, or under a name su
 **Tests.** `test_t20_*`, `test_t21_*` and `test_t22_*`.
 
 **Cost.** One start of the program for those further names. A file in rasterio's own memory cannot be asked about.
+
+**Second reader.** Compared about 50 datasets and arrays in Python, and ten windows in R, with 0.2.0: undeclared -9999, NaN, gaps, `nodata`, `r+` and `NETCDF:`. No sound map is newly refused, and no area changed.

@@ -15,3 +15,5 @@ Python reads with a filter that is always true, so that GDAL has to count. R tak
 **Cost.** GDAL goes through a file twice for Python. Python on a cluster, and R, refuse a member without a type, which the program counts if its GDAL reads it.
 
 **What failed.** The filter alone, since GDAL may pass over the member even then.
+
+**Second reader.** Gave the program foreign members, braces in names, repeated ids, a byte order mark, a missing shape and two collections in one file. No feature was lost in silence.

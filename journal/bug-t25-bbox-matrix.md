@@ -11,3 +11,5 @@ Found by a tester of the fixes in the clients.
 **Tests.** `test_t25_...` in `tests/regressions/test_cut_regions_and_masks.py`.
 
 **Cost.** An unnamed matrix whose columns are its corners is refused too, and so is a `window` of two rows. `c(matrix)` gives the former reading.
+
+**Second reader.** Tried corners as rows, `min` and `max` as columns, and an extent. All gave the right rectangle.

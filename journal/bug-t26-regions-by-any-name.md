@@ -14,3 +14,5 @@ There it cannot see a repeated key, which is still open as T40.
 **Tests.** `test_t26_...` in `tests/regressions/test_region_files_by_any_name.py`, with pyogrio and with fiona.
 
 **Cost.** A file of JSON on a server is fetched twice. Python calls five of GDAL's functions through `ctypes`.
+
+**Second reader.** Read some 40 sound files of regions, in 15 formats, in archives and on a server, with both engines. All that 0.2.0 read is still read, with the same names.

@@ -11,3 +11,5 @@ Found by a tester of the fixes in the clients.
 **Tests.** `test_t27_...` in `tests/regressions/test_maps_by_any_name.py`.
 
 **Cost.** None.
+
+**Second reader.** Tried a warp, `GTIFF_DIR:`, `file://` and `vrt://` of a VRT. Each file was spared, and another name could still be saved.
