@@ -12,4 +12,4 @@ A tester of the clients found E38, and a tester of the fixes P22.
 
 **Cost.** A mosaic opens up to 64 more of its GeoTIFFs on a disk, and one on a server. A lossy tile among many sound ones can be missed.
 
-**Second reader.** Tried LERC alone, with DEFLATE and with zstd, in both builds. An allowed error of 2 got the warning, and none got none.
+**Second reader.** Tried LERC alone, with DEFLATE and with zstd, in both builds. An allowed error of 2 got the warning. A lossless file with zstd got none.

@@ -1,0 +1,43 @@
+"""A STAC server may ask for its next page with a POST, or with headers."""
+
+import json
+from http.server import BaseHTTPRequestHandler
+from pathlib import Path
+
+import pytest
+from cli.conftest import cli_of_wheel  # noqa: F401
+
+from .servers import serving_page
+from .test_facts_beside_a_map import program  # noqa: F401
+from .test_other_mosaics import CELLS, as_stac, is_right_or_refused, write_tiles
+
+
+@pytest.mark.parametrize("way", [pytest.param("query", marks=pytest.mark.control), "body", "headers"])
+def test_l34_every_page_is_counted_however_it_is_asked_for(program, way):  # noqa: F811
+    items = json.loads(Path(as_stac(write_tiles([(0, 0), (1, 0), (2, 0)], [255] * 3))).read_text())
+
+    def page(number):
+        link = {"rel": "next", "type": "application/json", "href": f"{url}/search"} | {
+            "query": {"href": f"{url}/search?page={number + 1}"},
+            "body": {"method": "POST", "body": {"page": number + 1}},
+            "headers": {"headers": {"Page": str(number + 1)}},
+        }[way]
+        return json.dumps(items | {"features": [items["features"][number]], "links": [link] if number < 2 else []}).encode()
+
+    class Search(BaseHTTPRequestHandler):
+        def log_message(self, *_):
+            pass
+
+        def do_GET(self):
+            body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "{}")
+            text = page(int(self.path.partition("page=")[2] or self.headers.get("Page") or body.get("page", 0)))
+            self.send_response(200)
+            self.send_header("Content-Length", len(text))
+            self.end_headers()
+            self.wfile.write(text)
+
+        do_POST = do_GET
+
+    with serving_page(Search) as url:
+        Path("items.json").write_bytes(page(0))
+        is_right_or_refused(program, "items.json", CELLS, CELLS, CELLS)
