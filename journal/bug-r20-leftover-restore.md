@@ -11,3 +11,5 @@ Found by a tester of backups and restores.
 **Test.** `test_r20_` in `tests/regressions/test_unfinished_restores.py`.
 
 **Cost.** None.
+
+**Second reader.** Beside running nodes, every read of the cluster's data got 503, and the manual's restore with a look in between still works. Found [D23](bug-d23-restore-starts-first.md): a node that starts before the others still answers.

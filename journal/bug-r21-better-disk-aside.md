@@ -13,3 +13,5 @@ Found by a tester of backups and restores.
 **Cost.** Where the better disks really are lost, it takes `--accept-loss`.
 
 **What failed.** With the files cut down to one control node there was no other to name, and the lagging disk was taken (D21, found by another tester). It is refused then too. The test is `test_d21_`.
+
+**Second reader.** Cut the cluster down to one control node before the restore, and found D21: the lagging disk was taken without a word.

@@ -11,3 +11,5 @@ Found by a tester of backups and restores.
 **Test.** `test_r22_` in `tests/regressions/test_unfinished_restores.py`.
 
 **Cost.** A take-over lists the store twice.
+
+**Second reader.** Let the store fill between the two listings. The take-over failed, and once there was room, `restore --from-disk` and `take-over` brought the cluster back.

@@ -11,3 +11,5 @@ Found by a tester of backups and restores.
 **Test.** `test_r23_` in `tests/regressions/test_unfinished_restores.py`.
 
 **Cost.** None.
+
+**Second reader.** A missing file leaves no earlier restore either. Found [D22](bug-d22-refused-restore.md): one that is refused because the node runs does.

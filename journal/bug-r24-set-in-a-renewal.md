@@ -11,3 +11,5 @@ Found by a tester of backups and restores.
 **Test.** `test_r24_` in `tests/regressions/test_unfinished_restores.py`.
 
 **Cost.** None.
+
+**Second reader.** Renewed without any `--set`, and the expiry stayed. A relative `shared_cache` comes out as an absolute path beside the old file, so the first `--set` of it is refused although nothing was edited.

@@ -11,3 +11,5 @@ Found by a tester of backups and restores.
 **Test.** `test_r25_` in `tests/regressions/test_unfinished_restores.py`.
 
 **Cost.** None.
+
+**Second reader.** Left a sound etcd without a quorum for 26 s. It was not restarted.

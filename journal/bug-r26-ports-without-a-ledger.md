@@ -9,3 +9,5 @@ Found by a tester of backups and restores.
 **Fix.** If no disk is fit to go on from, `up` fails before it writes anything, and says what to do.
 
 **Test.** `test_r26_` in `tests/regressions/test_unfinished_restores.py`. The fix cost nothing.
+
+**Second reader.** With the ports still taken, restoring a backup works as the message says. So does `up` with one disk lost and one port taken.
