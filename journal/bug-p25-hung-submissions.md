@@ -11,3 +11,5 @@ Found by a tester of the fix of [W13](bug-w13-hung-downloads.md).
 **Test.** `test_p25_` in `tests/regressions/test_hung_submissions.py`.
 
 **Cost.** A call that would have returned after more than 15 s of silence must be made again. The lost thread keeps the memory that it reserved, since it does hold it.
+
+**Second reader.** Writes of polygons and of a long request hung in a bucket for 19 s. Both got 503 after 15 s. Repeated under the same keys, before and after the late writes, they made one job each.

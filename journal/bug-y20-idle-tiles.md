@@ -11,3 +11,5 @@ Found by a tester who attacked [the fix of S21](bug-s21-libraries-in-the-node.md
 **Test.** `test_y20_` in `tests/regressions`, and `Sandbox.ACallDoesNotFailForTheMemoryOfEarlierOnes`.
 
 **Cost.** Such tiles are opened again more often.
+
+**Second reader.** A folder of 18 tiles with 100 interleaved bands, imported beside other large imports, had the digest of `run`.

@@ -11,3 +11,5 @@ Found by a tester who attacked [the fix of S21](bug-s21-libraries-in-the-node.md
 **Test.** `test_y21_` in `tests/regressions`.
 
 **Cost.** None. A node still fetches no grids, as a sandbox reaches no host.
+
+**Second reader.** With `PROJ_AUX_DB` naming a symbolic link into another folder, a busy cluster placed a polygon as `run` did.

@@ -11,3 +11,5 @@ Found by a tester who attacked [the fix of S21](bug-s21-libraries-in-the-node.md
 **Test.** `test_y23_` in `tests/regressions`, and `Sandbox.AnIdleOneGivesWayToTasks`.
 
 **Cost.** Two such imports on a small worker start their sandboxes again at each turn.
+
+**Second reader.** Five imports with large blocks, by five users, shared a worker of two cores, and one was cancelled. The other four had the digest of `run`. Found that a read which hangs keeps its sandbox's memory ([X20](bug-x20-hung-sandbox.md)).

@@ -1,0 +1,19 @@
+"""J23: the limit on the work of placing polygons must spare an ordinary world grid. 0.2.0 places it."""
+
+import json
+
+import numpy as np
+import pytest
+
+from .busy_cluster import save_in_tiles
+from .census_maps import cells_by_region
+
+
+@pytest.mark.parametrize("step", [pytest.param(1, marks=pytest.mark.control), 0.5])
+def test_j23_a_world_grid_of_half_a_degree_is_placed_on_a_map_in_mollweide(census_of, tmp_path, step):
+    world = save_in_tiles(tmp_path / "world.tif", np.ones((512, 1024), np.uint8), "ESRI:54009", (-18432e3, 36e3, 0, 9216e3, 0, -36e3))
+    squares = [{"type": "Feature", "properties": {"name": f"zone {int(x + 180) // 30}"},
+                "geometry": {"type": "Polygon", "coordinates": [[[x, y], [x + step, y], [x + step, y + step], [x, y + step], [x, y]]]}}
+               for x in np.arange(-180, 180, step).tolist() for y in np.arange(-90, 90, step).tolist()]
+    (tmp_path / "grid.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": squares}))
+    assert len(cells_by_region(census_of(world, "--regions", "grid.geojson", "--metrics", "np", "--threads", 2))) == 12
