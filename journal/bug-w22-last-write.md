@@ -11,3 +11,5 @@ Suspected by an outside reviewer of 0.2.0.
 **Test.** `test_w22_` in `tests/regressions/test_store_errors.py`.
 
 **Cost.** None.
+
+**Second reader.** A bucket gave that answer twice each to the writes of a pack, a manifest, polygons and a result. The import and the job both ended well.

@@ -10,4 +10,4 @@ The worker does not start anew, since `bytes_of_lost_threads` leaves sandboxes o
 
 **Fix.** None was tried, as it was found at the round's end. Counting the sandbox, and its turn, in what the lost thread holds would make the worker start anew.
 
-**Test.** `test_x20_` in `tests/regressions/test_hung_sandboxes.py`. It waits 28 s, so a fix that renews the worker needs a longer wait.
+**Test.** `test_x20_` in `tests/regressions/test_hung_sandboxes.py`. It waits 28 s, so a fix that renews the worker needs a longer wait. Version 0.2.0 fails it too.
