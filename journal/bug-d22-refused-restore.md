@@ -1,4 +1,4 @@
-# D22: a restore that is refused leaves the earlier one (open)
+# D22: a restore that is refused left the earlier one
 
 Found by a tester of the fixes.
 
@@ -6,6 +6,8 @@ Found by a tester of the fixes.
 
 **Cause.** The fix of [R23](bug-r23-earlier-restore.md) removes the earlier restore only once it holds the node's folder, and a running node reads from it.
 
-**Why it is open.** It was found too late for a fix to be tried. `take-over` could refuse after any restore that failed. The operator is told of the refusal, and can still restore the right backup afterwards.
+**Fix.** A restore first marks the earlier one as superseded, and `take-over` refuses such a one.
 
-**Test.** `test_d22_` in `tests/regressions/test_later_restores.py`, which is expected to fail.
+**Cost.** After a restore that was begun by mistake and refused, the right one must be run again.
+
+**Test.** `test_d22_` in `tests/regressions/test_later_restores.py`.

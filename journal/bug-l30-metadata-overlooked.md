@@ -1,4 +1,4 @@
-# L30: the CRS in ArcGIS's metadata is still overlooked in three cases (open)
+# L30: the CRS in ArcGIS's metadata was still overlooked in three cases
 
 Found by a tester of the fix of [E32](bug-e32-arcgis-metadata.md).
 
@@ -7,6 +7,6 @@ The wheel of 0.2.0 was right in both, so that fix caused them. Debian's build al
 
 **Cause.** The metadata is read only if GDAL gives no CRS at all, and only beside the name as it was given. GDAL 3.6 does not try such a code as Esri's.
 
-**Fix.** None was tried, for lack of time. Take a placeholder for no CRS, find the file within the name, and try the code under both authorities.
+**Fix.** The metadata also counts beside a local CRS, and beside the file within a `GTIFF_DIR:` name. A code above EPSG's range is Esri's.
 
-**Tests.** `test_l30_*`, which are expected to fail.
+**Tests.** `test_l30_*`.

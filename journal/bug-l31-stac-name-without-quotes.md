@@ -1,4 +1,4 @@
-# L31: the wheel counts one page of STAC items under a name without quotes (open)
+# L31: the wheel counts one page of STAC items under a name without quotes
 
 Found by a tester of the fix of [P20](bug-p20-next-page-of-items.md).
 
@@ -6,6 +6,6 @@ Found by a tester of the fix of [P20](bug-p20-next-page-of-items.md).
 
 **Cause.** `open_every_item` finds the file only between quotes, so the pages are not joined.
 
-**Fix.** None was tried, for lack of time. Split the name as GDAL does.
+**Fix.** It is found without them too.
 
-**Tests.** `test_l31_*`, which are expected to fail.
+**Tests.** `test_l31_*`.

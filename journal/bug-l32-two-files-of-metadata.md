@@ -1,4 +1,4 @@
-# L32: map.xml outranks map.tif.xml (open)
+# L32: map.xml outranks map.tif.xml
 
 Found by a tester of the fix of [E32](bug-e32-arcgis-metadata.md).
 
@@ -6,6 +6,6 @@ Found by a tester of the fix of [E32](bug-e32-arcgis-metadata.md).
 
 **Cause.** `names_of_metadata` puts `map.xml` first, although any file of that stem may own it.
 
-**Fix.** None was tried, for lack of time. Turn the order round, or refuse two that differ.
+**Fix.** The order is turned round.
 
-**Tests.** `test_l32_*`, which are expected to fail.
+**Tests.** `test_l32_*`.

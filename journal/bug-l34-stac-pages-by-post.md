@@ -1,4 +1,4 @@
-# L34: pages of STAC items that need a POST or headers are left out (open)
+# L34: pages of STAC items that need a POST or headers are left out
 
 Found by a tester of the fix of [P20](bug-p20-next-page-of-items.md).
 
@@ -7,6 +7,6 @@ Found by a tester of the fix of [P20](bug-p20-next-page-of-items.md).
 
 **Cause.** `join_stac_pages` leaves a POST to GDAL, whose version 3.6 sends a GET without the body. It sends no headers, and takes an address that it has seen before for the end.
 
-**Fix.** None was tried, for lack of time. Send the body and the headers ourselves, or refuse such a link.
+**Fix.** We send the body and the headers ourselves. A first link that only adds to the search before it is refused, since a saved file does not hold that search.
 
-**Tests.** `test_l34_*`, which are expected to fail.
+**Tests.** `test_l34_*`, which accept no refusal.

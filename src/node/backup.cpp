@@ -147,6 +147,11 @@ fs::path must_be_best_file(const Config& restored) {
   return fs::path(restored.dir) / "must-be-best";
 }
 
+// A later restore was begun, so the operator no longer means this one.
+fs::path superseded_file(const Config& config) {
+  return fs::path(with_restored_ledger(config).dir) / "superseded";
+}
+
 }  // namespace
 
 Result<> back_up_ledger(const Config& config, const fs::path& file) {
@@ -163,9 +168,10 @@ Result<> back_up_ledger(const Config& config, const fs::path& file) {
 Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file,
                         bool accepts_loss) {
   TRY_ASSIGN(const size_t node, control_node_number(config));
+  // It can be removed only once its node has stopped.
+  if (has_restored_ledger(config)) TRY(write_file(superseded_file(config), ""));
   TRY(check_etcd_version(config.settings));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
-  // Or a take-over after this restore had failed would use an earlier one.
   TRY(remove_folder(with_restored_ledger(config).dir));
   const bool must_be_best = !file && !accepts_loss;
   if (must_be_best) TRY(check_no_disk_is_better(config));
@@ -203,6 +209,11 @@ Result<> take_over_store(const Config& config) {
   if (!has_restored_ledger(config)) {
     return fail(Problem::not_found,
                 "{} holds no restored ledger; run `patchcensus ledger restore` first.", config.dir);
+  }
+  if (std::error_code ignored; fs::exists(superseded_file(config), ignored)) {
+    return fail(Problem::conflict,
+                "The last restore into {} failed; run `patchcensus ledger restore` again.",
+                config.dir);
   }
   const Config restored = with_restored_ledger(config);
   TRY(explain_damage(restored.dir, check_member_files(ledger_dir(restored), config.cluster_id)));

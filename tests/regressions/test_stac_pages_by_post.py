@@ -9,7 +9,7 @@ from cli.conftest import cli_of_wheel  # noqa: F401
 
 from .servers import serving_page
 from .test_facts_beside_a_map import program  # noqa: F401
-from .test_other_mosaics import CELLS, as_stac, is_right_or_refused, write_tiles
+from .test_other_mosaics import CELLS, as_stac, cells_by_class, counts_of, write_tiles
 
 
 @pytest.mark.parametrize("way", [pytest.param("query", marks=pytest.mark.control), "body", "headers"])
@@ -40,4 +40,4 @@ def test_l34_every_page_is_counted_however_it_is_asked_for(program, way):  # noq
 
     with serving_page(Search) as url:
         Path("items.json").write_bytes(page(0))
-        is_right_or_refused(program, "items.json", CELLS, CELLS, CELLS)
+        assert cells_by_class(program.census("items.json")) == counts_of(CELLS, CELLS, CELLS)

@@ -38,7 +38,15 @@ std::string code_in(const std::string& text) {
   const std::string authority = in_lower_case(value_of("idCodeSpace"));
   const auto code = parse_number<uint32_t>(value_of("identCode.code"));
   if (!code || (authority != "epsg" && authority != "esri")) return "";
-  return fmt::format("{}:{}", authority == "epsg" ? "EPSG" : "ESRI", *code);
+  constexpr uint32_t last_code_of_epsg = 32'767;  // ArcGIS may call its own codes EPSG's too.
+  const bool is_epsg = authority == "epsg" && *code <= last_code_of_epsg;
+  return fmt::format("{}:{}", is_epsg ? "EPSG" : "ESRI", *code);
+}
+
+// One image of a file is named as in GTIFF_DIR:2:map.tif, or GTIFF_DIR:off:8:map.tif.
+std::string without_number_of_image(const std::string& name) {
+  if (!name.starts_with("GTIFF_DIR:")) return name;
+  return name.substr(name.find(':', name.find_first_of("0123456789")) + 1);
 }
 
 }  // namespace
@@ -50,9 +58,10 @@ Result<std::string> crs_in_arcgis_metadata(GDALDatasetH dataset) {
     return "";
   }
   for (const std::string& name : snapshot->names_of_metadata()) {
-    TRY_ASSIGN(const std::string text, snapshot->options().untrusted
-                                           ? strangers_text(*snapshot, name)
-                                           : Result<std::string>(text_in(gdal_path_of(name))));
+    TRY_ASSIGN(const std::string text,
+               snapshot->options().untrusted
+                   ? strangers_text(*snapshot, name)
+                   : Result<std::string>(text_in(gdal_path_of(without_number_of_image(name)))));
     if (std::string code = code_in(text); !code.empty()) return code;
   }
   return "";

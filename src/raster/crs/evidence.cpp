@@ -54,11 +54,15 @@ Result<Evidence> gather_evidence(GDALDatasetH dataset) {
   if (Geotransform found{}; GDAL(GDALGetGeoTransform)(dataset, found.data()) == CE_None) {
     evidence.transform = found;
   }
-  if (evidence.crs == nullptr) {
-    TRY_ASSIGN(const std::string code, crs_in_arcgis_metadata(dataset));
+  // ArcGIS leaves a local CRS in the file where it has written the true one beside it.
+  std::string code;
+  if (evidence.crs == nullptr || GDAL(OSRIsLocal)(evidence.crs) != 0) {
+    TRY_ASSIGN(code, crs_in_arcgis_metadata(dataset));
+  }
+  if (evidence.crs == nullptr || !code.empty()) {
     const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
     evidence.overlooked_crs = crs_from(code.empty() ? wkt_of_grid_mapping(dataset) : code);
-    evidence.crs = evidence.overlooked_crs.get();
+    if (evidence.overlooked_crs) evidence.crs = evidence.overlooked_crs.get();
   }
   TRY_ASSIGN(evidence.coordinates, read_coordinate_arrays(dataset));
   if (is_turned_over_by_gdal(dataset)) evidence.remedies = remedies_for_bare_netcdf();

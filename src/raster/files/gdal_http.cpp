@@ -67,7 +67,10 @@ Result<HttpResponse> call_through_gdal(const HttpRequest& request) {
   // The option HEADERS adds to the user's in some versions of GDAL, and replaces them in others.
   const ThreadSetting headers("GDAL_HTTP_HEADERS", with_users_headers(request.headers));
   const std::string persistent = connection.option();
-  const char* const options[] = {persistent.c_str(), "MAX_RETRY=0", nullptr};
+  const bool is_post = request.method == "POST";
+  // A connection that is kept would go on posting.
+  const std::string way = is_post ? fmt::format("POSTFIELDS={}", request.body) : persistent;
+  const char* const options[] = {way.c_str(), "MAX_RETRY=0", nullptr};
 
   // The text of an error is not needed, but breaking it off would close the connection.
   const auto keep = [](void* bytes, size_t size, size_t count, void* user) -> size_t {

@@ -151,7 +151,8 @@ std::vector<std::string> names_of_metadata(const std::string& source) {
   if (source.ends_with('/') || !can_have_side_files(source)) return {};
   const size_t dot = source.find_last_of("./");
   if (dot == source.npos || source[dot] != '.') return {source + ".xml"};
-  return {source.substr(0, dot) + ".xml", source + ".xml"};
+  return {source + ".xml",
+          source.substr(0, dot) + ".xml"};  // Any file of that stem may own the last.
 }
 
 bool may_be_fetched_for(std::string name, const std::string& source, const RasterOptions& options) {

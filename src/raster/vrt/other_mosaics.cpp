@@ -64,9 +64,10 @@ Dataset open_items(const std::string& path, const std::string& asset = "") {
 // The driver skips an asset that it cannot place. That is right for one that is never a map, such
 // as each item's licence. But if other items have a map under that name, it leaves a gap.
 Result<Dataset> open_every_item(const std::string& path) {
-  // Its name may also be as in STACIT:"items.json":asset=map.
-  const size_t first = path.starts_with("STACIT:\"") ? path.find('"') + 1 : 0;
-  const std::string file = first == 0 ? path : path.substr(first, path.find('"', first) - first);
+  // Its name may also be as in STACIT:"items.json":asset=map, with or without the quotes.
+  const char ending = path.starts_with("STACIT:\"") ? '"' : ':';
+  const size_t first = path.starts_with("STACIT:") ? path.find(ending) + 1 : 0;
+  const std::string file = first == 0 ? path : path.substr(first, path.find(ending, first) - first);
   TRY_ASSIGN(const std::string pages, join_stac_pages(file));
   const std::string name =
       pages.empty() ? path

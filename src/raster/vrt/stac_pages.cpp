@@ -32,13 +32,45 @@ bool has_items(const Json& page) {
   return page.contains("features") && page["features"].is_array();
 }
 
+// A link may give only what differs from the request before. `last` is null if that is not known.
+Result<Json> whole_request_of(const Json& link, const Json& last) {
+  const bool merges = link.contains("merge") && link["merge"] == true;
+  if (merges && last.is_null()) {
+    return fail(Problem::bad_input,
+                "The link to the next page of STAC items, {}, adds to a search that the file does "
+                "not hold; save all the items in one file.",
+                text_at_key(link, "href"));
+  }
+  Json request{{"href", text_at_key(link, "href")},
+               {"method", text_at_key(link, "method") == "POST" ? "POST" : "GET"}};
+  for (const char* part : {"body", "headers"}) {
+    request[part] = merges ? last[part] : Json::object();
+    if (link.contains(part) && link[part].is_object()) request[part].update(link[part]);
+  }
+  return request;
+}
+
 // A server makes such a page on request, so it has neither ranges nor a version.
-Result<Json> page_at(const std::string& name) {
+Result<Json> page_at(const Json& asked) {
+  const std::string name = asked["href"];
+  const std::string body = asked["body"].dump();
+  HttpRequest request{.url = name};
+  for (const auto& [key, value] : asked["headers"].items()) {
+    for (const Json& each : value) {  // It may be a list.
+      request.headers.push_back(key + ": " +
+                                (each.is_string() ? each.get<std::string>() : each.dump()));
+    }
+  }
+  if (asked["method"] == "POST") {
+    request.method = "POST";
+    request.body = body;
+    request.headers.emplace_back("Content-Type: application/json");
+  }
   std::string text;
   const auto fetch = [&]() -> Result<> {
     text.clear();
-    const auto keep = [&](std::string_view piece) { return text += piece, true; };
-    TRY_ASSIGN(const auto response, call_through_gdal({.url = name, .on_body = keep}));
+    request.on_body = [&](std::string_view piece) { return text += piece, true; };
+    TRY_ASSIGN(const auto response, call_through_gdal(request));
     return response.status == 200 ? Result<>() : web_error(response.status);
   };
   if (!name.starts_with("http://") && !name.starts_with("https://")) {
@@ -62,16 +94,12 @@ Result<std::string> join_stac_pages(const std::string& path) {
   Json next = has_items(all) ? next_link_of(all) : Json();
   if (next.is_null()) return "";
   all["links"] = Json::array();
-  std::set<std::string> seen{without_remote_prefix(path)};
-  while (!next.is_null()) {
-    if (text_at_key(next, "method") == "POST") {  // GDAL sends those, if the link has this type.
-      next["type"] = "application/geo+json";
-      all["links"].push_back(next);
-      break;
-    }
-    const std::string name = text_at_key(next, "href");
-    if (name.empty() || !seen.insert(name).second) break;
-    TRY_ASSIGN(Json page, page_at(name));
+  const Json own = whole_request_of({{"href", without_remote_prefix(path)}}, nullptr).value();
+  std::set<std::string> seen{own.dump()};
+  for (Json request; !next.is_null();) {
+    TRY_ASSIGN(request, whole_request_of(next, request));
+    if (text_at_key(request, "href").empty() || !seen.insert(request.dump()).second) break;
+    TRY_ASSIGN(Json page, page_at(request));
     for (Json& item : page["features"]) all["features"].push_back(std::move(item));
     next = next_link_of(page);
   }

@@ -85,6 +85,7 @@ class Node:
 
     def peak_memory_bytes(self, servers=("etcd", "nats-server")):
         """The sum of the most that each of its processes has had resident."""
+        self.note_sandboxes()
         return _peak_bytes_of([self.process.pid, *map(self.server, servers)]) + self.sandbox_bytes
 
     def note_sandboxes(self):
