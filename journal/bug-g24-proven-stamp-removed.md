@@ -9,3 +9,5 @@ Found by the simulator. The fix of G8, a hole in that of [H1](bug-h1-copy-of-the
 **Fix.** Of an earlier process, all stamps with its two highest numbers stay. Its last proven one is always among those, even if a removal lands late.
 
 **Test.** `Stamps.WhicheverAnEarlierProcessMayHaveProvenLastStays`. The fix costs a few empty objects.
+
+**Afterwards.** The simulator passed 100,000 new seeds, from 7,000,000 on, at 6d805f94.

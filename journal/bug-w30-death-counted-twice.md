@@ -6,8 +6,8 @@ Found by the simulator, with seed 2166 at 49199cb0.
 
 **Cause.** The simulated lane delivered one report twice. NATS delivers such a message at most once, so no real cluster is known to have met this.
 
-**Fix.** The report says that it is of a death, and a task counts each dead process once.
+**Fix.** A task counts each dead process once.
 
 **Test.** `ADeathThatIsReportedTwiceCountsOnce` in `slot.txt`.
 
-**Cost.** One more flag in the workers' format.
+**Cost.** None.

@@ -153,6 +153,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [D4: three good disks formed no ledger after a repair that was cut off](bug-d4-repair-cut-off.md)
 - [D5: one call to the store that hung stopped a part of a node for good](bug-d5-hung-calls.md)
 - [D6: a copy of a local cluster took a dead node's ports if the original was paused](bug-d6-copy-of-a-paused-cluster.md)
+- [D22: a restore that is refused left the earlier one](bug-d22-refused-restore.md)
+- [D23: a left-over restore answers if its node starts first (open)](bug-d23-restore-starts-first.md)
 - [E1: the gaps of a remote VRT named .tif still became class 0 beneath a warp](bug-e1-vrt-beneath-a-warp.md)
 - [E2: a listing that a proxy broke off was taken for the whole set of tiles](bug-e2-broken-listing.md)
 - [E3: a Location or a second Date in an answer made its first 16 kB pass for the file](bug-e3-headers-of-one-answer.md)
@@ -168,6 +170,14 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [E22: a client of HTTP/1.0 got a table in chunks](bug-e22-chunks-in-http-1-0.md)
 - [E23: a disk's outage further on in a netCDF file was reported as damage](bug-e23-outage-within-netcdf.md)
 - [E24: JPEG tiles in a GeoPackage and lossy JPEG 2000 got no warning](bug-e24-other-jpegs.md)
+- [E30: a shapefile could lie far from its map](bug-e30-shapefiles-crs.md)
+- [E31: a key with a question mark lost its side files](bug-e31-question-mark-in-a-key.md)
+- [E32: the CRS in ArcGIS's metadata counted in only one build](bug-e32-arcgis-metadata.md)
+- [E33: Debian's build overlooked the CRS of a Zarr array](bug-e33-zarr-crs.md)
+- [E34: a side file that failed beneath an inline VRT counted as absent](bug-e34-side-files-that-gdal-fetches.md)
+- [E35, E36, E39, E40: sound maps were refused](bug-e35-refused-without-need.md)
+- [E37: in R, a window of a map whose rows run north had other cells](bug-e37-windows-of-south-up-maps.md)
+- [E38, P22: lossy LERC, and JPEG beneath a mosaic, got no warning](bug-e38-lossy-lerc.md)
 - [F20: a STAC item that GDAL could not place was a gap](bug-f20-skipped-stac-assets.md)
 - [F21: a warp by the mode merged class 0 into class 1](bug-f21-warp-by-the-mode.md)
 - [F22: a tile's `.AUX.XML` was passed over](bug-f22-endings-in-capitals.md)
@@ -182,8 +192,10 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [G22: a write that was under way landed on a folder that covered the store](bug-g22-write-on-a-cover.md)
 - [G23: a damaged leader's snapshot made the sound member leave](bug-g23-damaged-snapshot.md)
 - [G24: a restarted node removed the stamp that the ledger held, and the cluster refused its own store](bug-g24-proven-stamp-removed.md)
+- [G25: a node that had missed very much never caught up](bug-g25-missed-too-much.md)
 - [J20: a node whose reads of maps all hung kept its queue](bug-j20-queue-behind-stuck-jobs.md)
 - [J21, J22: `run` and `verify` disagreed where a turn is no whole number of columns](bug-j21-turns-in-verify.md)
+- [J23: a world grid of half a degree is refused on a map in Mollweide (open)](bug-j23-world-grid.md)
 - [L1: forked processes got the results of each other's jobs](bug-l1-forked-clients.md)
 - [L2: QGIS dropped any option that came as a list](bug-l2-lists-in-qgis.md)
 - [L3: R lost the names of regions that were not UTF-8](bug-l3-latin-1-names-in-r.md)
@@ -203,6 +215,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [L17: in R, Ctrl-C neither ended the wait for a job nor cancelled it](bug-l17-interrupts-in-r.md)
 - [L18: R and Python let an output replace the map's own file](bug-l18-clients-replace-their-map.md)
 - [L19: a world file whose name differed in case was not found](bug-l19-world-file-in-another-case.md)
+- [L30: the CRS in ArcGIS's metadata was still overlooked in three cases](bug-l30-metadata-overlooked.md)
+- [L31: the wheel counts one page of STAC items under a name without quotes](bug-l31-stac-name-without-quotes.md)
+- [L32: map.xml outranks map.tif.xml](bug-l32-two-files-of-metadata.md)
+- [L33: through vrt://, stale metadata still outranks a GeoTIFF's own CRS (open)](bug-l33-stale-metadata-through-vrt.md)
+- [L34: pages of STAC items that need a POST or headers are left out](bug-l34-stac-pages-by-post.md)
 - [M1: a buffer was displaced if its point lay in a row that a pole cuts short](bug-m1-buffer-at-a-pole.md)
 - [M2: enn between two far shores took quadratic time](bug-m2-far-shores.md)
 - [M3: the pairs within a radius filled the memory](bug-m3-waiting-links.md)
@@ -221,6 +238,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [P2: after a purge, other control nodes still charged for the result](bug-p2-purge-on-other-nodes.md)
 - [P3: a task never left a pool whose workers had all lost the store](bug-p3-pool-without-store.md)
 - [P4: an import failed if only its control node could not reach the source](bug-p4-driver-without-source.md)
+- [P20: the wheel counted only the first page of STAC items](bug-p20-next-page-of-items.md)
+- [P21, P23, P24: holes in the fixes of U5, F20 and F26](bug-p21-resampling-of-an-index.md)
+- [P25: two submissions that hung stopped a user's jobs with regions for good](bug-p25-hung-submissions.md)
+- [P26: a control node whose writes of results hung kept its jobs ever longer](bug-p26-calls-of-dropped-attempts.md)
+- [P27: on the only control node, a job waited for minutes after a hang was mended](bug-p27-mended-hang.md)
 - [Q1: R, and Python on a cluster, counted a file of regions that was cut short](bug-q1-cut-regions.md)
 - [Q2: a DataArray whose bands were renamed crashed, or lost its file's mask](bug-q2-renamed-bands.md)
 - [Q3: a float map was refused though it was opened with its mask](bug-q3-masked-floats.md)
@@ -234,12 +256,27 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Q20: `--regions-out` joined metrics to the attributes of a later file](bug-q20-regions-out-read-twice.md)
 - [Q22: `enn` seemed to hang on a map that touches a pole](bug-q22-enn-at-a-pole.md)
 - [R1: an import that had been refused could still run](bug-r1-refused-import-runs.md)
+- [R20: a restore that was only looked at answered the cluster's clients](bug-r20-leftover-restore.md)
+- [R21: `restore --from-disk` took a lagging disk if the better nodes had once stood aside](bug-r21-better-disk-aside.md)
+- [R22: a take-over on a full store failed after it had stopped the former ledger](bug-r22-take-over-on-a-full-store.md)
+- [R23: after a failed restore, `take-over` used an earlier one](bug-r23-earlier-restore.md)
+- [R24: a renewal with the first `init`'s options undid an edited setting](bug-r24-set-in-a-renewal.md)
+- [R25: an etcd that hung was not restarted unless the others had a quorum](bug-r25-mute-etcd.md)
+- [R26: `cluster up` kept new ports although it could not move the ledger](bug-r26-ports-without-a-ledger.md)
 - [S20: a small GeoTIFF could fill the store](bug-s20-import-past-the-quota.md)
 - [S21: GDAL and PROJ handled a stranger's bytes inside a node](bug-s21-libraries-in-the-node.md)
 - [S22: lengths in a worker's answer were not checked](bug-s22-lengths-from-a-worker.md)
 - [T1: Python on a cluster still counted regions that were cut short, in a zip, a folder or GeoJSON lines](bug-t1-cut-regions-in-archives.md)
 - [T2: an array with a type in its encoding lost its file's mask](bug-t2-type-in-the-encoding.md)
 - [T3: R misread a bbox whose columns are X and Y](bug-t3-corners-as-rows.md)
+- [T20, T21, T22: holes in the fixes of U1, U2 and U3](bug-t20-files-behind-objects.md)
+- [T23: QGIS's tables still destroyed inputs](bug-t23-qgis-replaces-files.md)
+- [T24: an odd record made a file of GeoJSON lose features](bug-t24-odd-records.md)
+- [T25: R misread a bbox matrix unless its columns were named X and Y](bug-t25-bbox-matrix.md)
+- [T26: Python on a cluster counted a cut shapefile that was named zip:// or /vsizip/](bug-t26-regions-by-any-name.md)
+- [T27: Python's save replaced the file behind an array of a WarpedVRT](bug-t27-file-within-a-name.md)
+- [T28: behind a proxy that weakens ETags, the command line could not download a table](bug-t28-weak-etags.md)
+- [T29: a large warped VRT was counted from a new ERDAS source of the same name](bug-t29-sources-in-other-formats.md)
 - [U1, U4: R counted what terra had made up](bug-u1-changed-spatraster.md)
 - [U2, U3: Python counted a file's gaps and its missing end as class 0](bug-u2-files-behind-arrays.md)
 - [U5: the gaps of a tile index or of STAC items were counted as class 0](bug-u5-other-mosaics.md)
@@ -262,7 +299,12 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [W30: a worker's death could count twice against a job](bug-w30-death-counted-twice.md)
 - [X1: a file's name could follow the null grid](bug-x1-after-the-null-grid.md)
 - [X4: the new limits refused legal maps](bug-x4-legal-maps-refused.md)
+- [X20: a read that hangs under a large sandbox keeps a worker's memory (open)](bug-x20-hung-sandbox.md)
 - [Y2: side files of 200 kB took a worker to 4.4 GB](bug-y2-table-of-empty-cells.md)
+- [Y20: the sandbox's limit refused a legal folder of tiles](bug-y20-idle-tiles.md)
+- [Y21: sandboxes ignored `PROJ_AUX_DB`](bug-y21-proj-settings.md)
+- [Y22: after pip had upgraded the wheel, a running node could start no sandbox](bug-y22-moved-program.md)
+- [Y23: one user's idle sandbox starved another's import](bug-y23-starved-import.md)
 - [Z1: raising `task_memory_bytes` as the manual said did nothing](bug-z1-settings-of-workers.md)
 - [Z2: under the documented S3 policy, control nodes could not read what workers wrote](bug-z2-workers-objects.md)
 - [Z3: with a proxy in the environment, no ledger formed](bug-z3-proxy.md)

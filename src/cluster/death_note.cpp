@@ -3,6 +3,22 @@
 #include "base/bytes.h"
 
 namespace patchcensus {
+namespace {
+
+constexpr std::string_view opening_of_error =
+    "The workers that took one task of this job were killed while over their memory budget";
+
+}  // namespace
+
+Error killed_over_budget(const std::string& worker_name) {
+  return {Problem::failed, fmt::format("{}, the last of them {}; ask for fewer regions or metrics, "
+                                       "or choose a smaller --window.",
+                                       opening_of_error, worker_name)};
+}
+
+bool is_killed_over_budget(const Error& error) {
+  return error.message.starts_with(opening_of_error);
+}
 
 constexpr FormatTag note_tag = "PCdie001";
 

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/result.h"
 #include "engine/engine.h"
 
 namespace patchcensus {
@@ -19,6 +20,10 @@ struct UnsentMessage {
   std::string address;
   std::string bytes;
 };
+
+// The error that such a note reports.
+[[nodiscard]] Error killed_over_budget(const std::string& worker_name);
+[[nodiscard]] bool is_killed_over_budget(const Error& error);
 
 // Empty if there are no messages.
 [[nodiscard]] std::string encode_death_note(const std::vector<UnsentMessage>& messages);

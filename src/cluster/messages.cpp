@@ -49,8 +49,7 @@ auto fields_of(T& v) {
                     v.stored_bytes);
   if constexpr (is_same_v<Plain, PartAnswer>)
     return std::tie(v.worker, v.ticket, v.effort, v.bytes);
-  if constexpr (is_same_v<Plain, Failure>)
-    return std::tie(v.worker, v.ticket, v.error, v.is_final, v.is_of_a_death);
+  if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);
   if constexpr (is_same_v<Plain, HandBack>) return std::tie(v.worker, v.ticket);
   if constexpr (is_same_v<Plain, Decision>)
     return std::tie(v.lead_address, v.ticket, v.is_wanted, v.pools);

@@ -87,8 +87,6 @@ struct Failure {
   Ticket ticket;
   Error error;
   bool is_final = false;  // A lead has already tried often enough.
-  bool is_of_a_death =
-      false;  // Its sender died of it, which counts once however often it is heard.
 };
 
 // "I am leaving; give this to someone else."

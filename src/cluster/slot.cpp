@@ -2,6 +2,8 @@
 
 #include "base/memory_meter.h"
 
+#include "cluster/death_note.h"
+
 namespace patchcensus {
 
 Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& siblings, Duration lag) {
@@ -214,7 +216,9 @@ void Slot::on_hand_back(const std::string& worker, Instant now) {
 }
 
 void Slot::on_failure(const Failure& failure, Instant now) {
-  if (filled_ || (failure.is_of_a_death && !dead_workers_.insert(failure.worker).second)) return;
+  if (filled_) return;
+  // A process dies once, however often we hear of it.
+  if (is_killed_over_budget(failure.error) && !dead_workers_.insert(failure.worker).second) return;
   holders_.erase(failure.worker);
   retry_at(now + timing::retry_delay(retries_));
   if (is_outage(failure.error)) {

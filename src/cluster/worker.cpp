@@ -217,17 +217,12 @@ void Worker::note_jobs_computing() {
 void Worker::update_death_note() {
   note_jobs_computing();
   if (!is_over_budget_ && death_note_.empty()) return;
-  const Error error{Problem::failed,
-                    fmt::format("The workers that took one task of this job were killed while over "
-                                "their memory budget, the last of them {}; ask for fewer regions "
-                                "or metrics, or choose a smaller --window.",
-                                settings_.name)};
+  const Error error = killed_over_budget(settings_.name);
   std::vector<UnsentMessage> failures;
   for (const Held& held : held_) {
     if (!is_over_budget_ || !would_be_blamed(held)) continue;
     failures.push_back({held.lane, held.task.reply_to,
-                        encode(Failure{runtime_.address, held.task.ticket, error, false,
-                                       /*is_of_a_death=*/true})});
+                        encode(Failure{runtime_.address, held.task.ticket, error})});
   }
   const std::string note = encode_death_note(failures);
   if (std::exchange(death_note_, note) != note) settings_.keep_note(note);

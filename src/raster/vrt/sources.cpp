@@ -68,21 +68,19 @@ Result<> check_source(GDALDatasetH source, const std::string& path, Doubts& doub
 }
 
 // A GeoTIFF is checked only when it is read, which is too late for a warning. So this looks into a
-// sample of those on a disk, and one of those on a server. One on a disk that the job may not need
-// must not fail it, and is therefore opened outside the snapshot.
+// sample. One that the job may not need must neither fail it nor hold it up. So they are opened
+// outside the snapshot, and none on a server is.
 std::string loss_in_geotiffs(GDALDatasetH dataset, const Xml& vrt) {
   constexpr size_t sample = 64;
   std::set<std::string> paths;
   collect(vrt.get(), folder_of(dataset), paths);
   const ErrorTrap ignored;
-  bool has_asked_a_server = false;
+  const Snapshot::Scope outside(nullptr);
   size_t number = 0;
   for (const std::string& name : paths) {
     if (number++ % divide_up(paths.size(), sample) != 0 || is_in_archive(name)) continue;
     const std::string path = gdal_path_of(name);
-    const bool is_remote = path.starts_with("/vsi");
-    if (is_remote && std::exchange(has_asked_a_server, true)) continue;
-    const Snapshot::Scope scope(is_remote ? Snapshot::current() : nullptr);
+    if (path.starts_with("/vsi")) continue;
     const char* const geotiff[] = {"GTiff", nullptr};
     const Dataset member(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_RASTER, geotiff, nullptr, nullptr));
     std::string loss = member ? warning_of_lossy_compression(member.get()) : "";

@@ -13,6 +13,7 @@
 //     referred PART WORKER                    It has passed the part on to a partner.
 //     pools COUNT [EMPTY...]                  The pools that there are now.
 //     status                                  What the lead is waiting for.
+#include "cluster/death_note.h"
 #include "script.h"
 
 namespace patchcensus {
@@ -37,10 +38,9 @@ class LeadStage final : public Stage {
       const Problem problem = in.has("unavailable") ? Problem::unavailable
                               : in.has("damaged")   ? Problem::damaged
                                                     : Problem::failed;
-      report(
-          in,
-          Failure{
-              in[1], ticket_of(in), {problem, "It went wrong."}, in.has("final"), in.has("death")});
+      const Error error =
+          in.has("death") ? killed_over_budget(in[1]) : Error{problem, "It went wrong."};
+      report(in, Failure{in[1], ticket_of(in), error, in.has("final")});
     };
     commands["status"] = [this](const Arguments&) {
       record(fmt::format("status \"{:.70}\"", lead_->waiting_for()));
