@@ -1,11 +1,15 @@
-# D23: a left-over restore answers if its node starts first (open)
+# D23: a left-over restore answered if its node started first
 
 Found by a tester of the fixes.
 
-**How it shows.** One node had restored an older backup, and another took over from a newer one. Started before the others, the first gave 404 for a job that was done.
+**How it showed.** One node had restored an older backup, and another took over from a newer one. Started before the others, the first gave 404 for a job that was done.
+So it did if nobody took over, and the others simply went on.
 
-**Cause.** The fix of [R20](bug-r20-leftover-restore.md) looks only for other control nodes that run.
+**Cause.** The fix of [R20](bug-r20-leftover-restore.md) looked only for other control nodes that run.
 
-**Why it is open.** It was found too late for a fix to be tried. A restore could note the store's generation, and its node could refuse once that has changed.
+**Fix.** A restore notes the store's highest mark. Unless it is a rehearsal, the node answers 503 once the store has a later generation, or, if the node has a ledger of its own, any later mark.
+A new machine may still look at a backup while the cluster that it is to replace runs elsewhere. What the node has found stays on its disk, and so does the sight of another control node.
 
-**Test.** `test_d23_` in `tests/regressions/test_later_restores.py`, which is expected to fail.
+**Test.** `test_d23_` in `tests/regressions/test_later_restores.py`.
+
+**Cost.** Such a node lists the marks once a second, and answers nothing while it cannot. If the store was away during the restore, the look takes `--rehearsal` or another restore.

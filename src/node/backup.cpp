@@ -1,6 +1,7 @@
 #include "node/backup.h"
 #include "node/etcd_version.h"
 
+#include <sstream>
 #include <thread>
 
 #include "control/garbage/hold.h"
@@ -16,6 +17,7 @@
 #include "node/node_dir.h"
 #include "store/cluster_store.h"
 #include "store/files.h"
+#include "store/hang_guard.h"
 
 namespace patchcensus {
 namespace {
@@ -152,6 +154,20 @@ fs::path superseded_file(const Config& config) {
   return fs::path(with_restored_ledger(config).dir) / "superseded";
 }
 
+fs::path mark_file(const Config& restored) {
+  return fs::path(restored.dir) / "mark";
+}
+
+// A restore from a file must work while the store is away.
+Result<> note_mark(const Config& restored) {
+  const auto store = open_cluster_store(restored.store, restored.cluster_id);
+  if (!store) return {};
+  Witness witness(guarded_against_hangs(*store), restored.cluster_id, restored.control.size());
+  if (!witness.refresh()) return {};
+  const LogPosition mark = highest(witness.marks());
+  return write_file(mark_file(restored), fmt::format("{} {}\n", mark.term, mark.index));
+}
+
 }  // namespace
 
 Result<> back_up_ledger(const Config& config, const fs::path& file) {
@@ -185,6 +201,7 @@ Result<> restore_ledger(const Config& config, const std::optional<fs::path>& fil
                      check_member_files(data, config.cluster_id)));
   TRY(drop_other_members(unchecked, node, end_of_raft_log(data).term + 1));
   if (must_be_best) TRY(write_file(must_be_best_file(unchecked), ""));
+  TRY(note_mark(unchecked));
   TRY(sync_tree(unchecked.dir));
   return move_folder(unchecked.dir, with_restored_ledger(config).dir);
 }
@@ -192,6 +209,13 @@ Result<> restore_ledger(const Config& config, const std::optional<fs::path>& fil
 bool has_restored_ledger(const Config& config) {
   std::error_code ignored;
   return fs::exists(ledger_dir(with_restored_ledger(config)), ignored);
+}
+
+LogPosition mark_at_restore(const Config& config) {
+  std::istringstream text(read_file(mark_file(with_restored_ledger(config))).value_or(""));
+  LogPosition mark;
+  text >> mark.term >> mark.index;
+  return mark;
 }
 
 Config with_restored_ledger(Config config) {

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "ledger/etcd_gateway.h"
 #include "node/config.h"
 
 namespace patchcensus {
@@ -23,6 +24,9 @@ namespace patchcensus {
                                       bool accepts_loss);
 
 [[nodiscard]] bool has_restored_ledger(const Config& config);
+
+// The highest of the store's marks at that restore. Zero if the store could not be read then.
+[[nodiscard]] LogPosition mark_at_restore(const Config& config);
 
 // The same node, with the restored ledger's folder as its own.
 [[nodiscard]] Config with_restored_ledger(Config config);

@@ -6,6 +6,8 @@
 #include "api/api_server.h"
 #include "control/control.h"
 #include "ledger/etcd.h"
+#include "ledger/raft_log.h"
+#include "ledger/witness.h"
 #include "net/asio_loop.h"
 #include "node/backup.h"
 #include "node/control_settings.h"
@@ -14,10 +16,14 @@
 #include "node/node_dir.h"
 #include "node/ports.h"
 #include "store/cluster_store.h"
+#include "store/files.h"
+#include "store/hang_guard.h"
 #include "store/read_only_store.h"
 
 namespace patchcensus {
 namespace {
+
+using namespace std::chrono_literals;
 
 class NoWorkers final : public Runner {
  public:
@@ -43,9 +49,60 @@ Result<Config> hidden_ledger(const Config& config, size_t node, PortReservation&
   return hidden;
 }
 
-// If the real node runs too, this is a rehearsal that was not called one.
-bool has_a_real_nodes_place(const Config& config, size_t node) {
-  return other_running_member(config, node) && check_no_twin_runs(config, node);
+// Finds out whether the cluster has gone on since the restore, and then remembers that on the disk.
+class Overtaking {
+ public:
+  Overtaking(const Config& config, size_t node, const std::shared_ptr<Store>& store)
+      : config_(config),
+        node_(node),
+        witness_(guarded_against_hangs(store), config.cluster_id, config.control.size()) {}
+
+  void look_at_members() {
+    // If the real node runs too, this is a rehearsal that was not called one.
+    if (other_running_member(config_, node_) && check_no_twin_runs(config_, node_)) note();
+  }
+
+  // A node that has never had a ledger may be about to replace one that still runs elsewhere.
+  void look_at_store() {
+    has_read_store_ = witness_.refresh().has_value();
+    const LogPosition now = highest(witness_.marks());
+    if (generation_of(now) > generation_of(mark_) || (has_own_ledger_ && now > mark_)) note();
+  }
+
+  // Empty while the node may answer.
+  [[nodiscard]] std::string refusal() const {
+    if (has_happened_) {
+      return fmt::format(
+          "The cluster may have gone on since this node's restore, so the node answers nothing. To "
+          "let it vote again, delete {}. To look at the backup, start it with --rehearsal.",
+          file_.parent_path().string());
+    }
+    return has_read_store_ ? ""
+                           : "This node cannot read the store, and so cannot tell whether its "
+                             "restored ledger is out of date; bring the store back.";
+  }
+
+ private:
+  void note() {
+    if (!has_happened_.exchange(true)) std::ignore = write_file(file_, "");
+  }
+
+  const Config& config_;
+  const size_t node_;
+  Witness witness_;
+  const LogPosition mark_ = mark_at_restore(config_);
+  const bool has_own_ledger_ = end_of_raft_log(ledger_dir(config_)) != LogPosition{};
+  const std::filesystem::path file_ = with_restored_ledger(config_).dir + "/overtaken";
+  std::atomic<bool> has_happened_ = read_file(file_).has_value();
+  std::atomic<bool> has_read_store_ = false;
+};
+
+// The first look is over when this returns.
+std::jthread keep_looking(std::chrono::milliseconds period, const std::function<void()>& look) {
+  look();
+  return std::jthread([=](const std::stop_token& stop) {
+    while (rest(stop, period), !stop.stop_requested()) look();
+  });
 }
 
 }  // namespace
@@ -67,25 +124,24 @@ Result<> run_restored_node(const Config& config, size_t node, NodeState& state, 
   state.set_waiting_for(refusal.message);
   Etcd ledger(ledger_members(hidden), 0);
 
-  const std::string out_of_date =
-      "Other control nodes run, so this one answers nothing. " + refusal.message;
-  std::atomic<bool> is_out_of_date = false;
-  const auto look = [&] {
-    if (is_rehearsal || is_out_of_date || !has_a_real_nodes_place(config, node)) return;
-    is_out_of_date = true;
-    state.set_waiting_for(out_of_date);
-  };
-  look();
-  const std::jthread watch([&](const std::stop_token& stop) {
-    while (rest(stop, std::chrono::milliseconds(100)), !stop.stop_requested()) look();
-  });
+  Overtaking overtaking(config, node, cluster_store);
+  std::jthread members_watch;
+  std::jthread store_watch;
+  if (!is_rehearsal) {
+    store_watch = keep_looking(1s, [&] { overtaking.look_at_store(); });
+    members_watch = keep_looking(100ms, [&] {
+      overtaking.look_at_members();
+      const std::string why = overtaking.refusal();
+      state.set_waiting_for(why.empty() ? refusal.message : why);
+    });
+  }
 
   AsioLoop loop(Control::offload_threads);
   loop.on_stop_signal([&loop] { loop.stop(); });
   NoWorkers runner;
   Surroundings surroundings = real_surroundings();
   surroundings.refusal_of_changes = refusal;
-  surroundings.store_refusal = [&] { return is_out_of_date ? out_of_date : ""; };
+  surroundings.store_refusal = [&] { return is_rehearsal ? "" : overtaking.refusal(); };
   Control control(loop, ledger, store, runner, control_settings(config), std::move(surroundings));
   control.context.meters.votes = [] { return false; };
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));

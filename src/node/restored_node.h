@@ -4,8 +4,8 @@
 // the API's reads from an etcd of its own, on ports that no other node knows. It has no broker and
 // no workers, and it neither runs jobs nor collects garbage.
 //
-// Unless it is a rehearsal, it has a real node's address. So it answers nothing once another
-// control node runs, since the cluster's clients would take its old records for the truth.
+// Unless it is a rehearsal, it has a real node's address. So it answers nothing once the cluster
+// has gone on without it, since the cluster's clients would take its old records for the truth.
 #pragma once
 
 #include "node/config.h"
