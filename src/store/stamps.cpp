@@ -13,6 +13,10 @@ namespace {
 const std::string stamps_folder = "ledger/stamps/";
 const std::string void_prefix = stamps_folder + "void_";
 
+std::string retired_folder_of(const Stamp& stamp) {
+  return fmt::format("ledger/retired/{}_{:08x}/", stamp.node, stamp.life());
+}
+
 }  // namespace
 
 std::string Stamp::key() const {
@@ -83,6 +87,26 @@ std::vector<Stamp> needless_stamps(std::vector<Stamp> stamps, const Stamp& kept,
     return highest != highest_of_life.end() && stamp.number + 1 >= highest->second;
   });
   return stamps;
+}
+
+Result<> remove_stamp(Store& store, const Stamp& stamp, const std::vector<Stamp>& all,
+                      const Stamp& kept) {
+  const bool is_last =
+      stamp.life() != kept.life() && std::ranges::none_of(all, [&](const Stamp& later) {
+        return later.is_or_follows(stamp) && later.number > stamp.number + 1;
+      });
+  if (is_last)
+    TRY(store.put(retired_folder_of(stamp) + stamp.key().substr(stamps_folder.size()), ""));
+  return store.remove(stamp.key());
+}
+
+Result<bool> has_retired_stamp(Store& store, const Stamp& stamp) {
+  const std::string folder = retired_folder_of(stamp);
+  TRY_ASSIGN(const auto objects, store.list(folder));
+  return std::ranges::any_of(objects, [&](const ObjectInfo& object) {
+    const auto retired = Stamp::from_key(stamps_folder + object.key.substr(folder.size()));
+    return retired && retired->is_or_follows(stamp);
+  });
 }
 
 uint64_t highest_number(const std::vector<Stamp>& stamps, uint32_t node) {

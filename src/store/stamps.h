@@ -4,6 +4,8 @@
 //     ledger/stamps/void_1799000000000        the ledger of that generation took this store as it
 //     was
 //
+//     ledger/retired/2_5f3a9c0e/2_417_5f3a9c0e12b47d68    the last stamp of a process of long ago
+//
 // A copy has everything that the store had at some moment, and nothing that was put there later.
 // So whoever finds a stamp has the store that it was put in, or a copy of all that came before it.
 // control/proof/prover.h says when stamps are written. These functions block.
@@ -57,6 +59,15 @@ struct Stamp {
 // this one `is_recorded`. A few stay longer, in case the ledger goes back a little in a repair.
 [[nodiscard]] std::vector<Stamp> needless_stamps(std::vector<Stamp> stamps, const Stamp& kept,
                                                  bool is_recorded);
+
+// Removes a stamp that needless_stamps() has chosen among `all`. Its process may only be paused,
+// and record it once it wakes. So one that may be that process's last moves to where no proof lists
+// it.
+[[nodiscard]] Result<> remove_stamp(Store& store, const Stamp& stamp, const std::vector<Stamp>& all,
+                                    const Stamp& kept);
+
+// Whether that stamp, or one that follows it, was moved there.
+[[nodiscard]] Result<bool> has_retired_stamp(Store& store, const Stamp& stamp);
 
 // Zero if that node has none.
 [[nodiscard]] uint64_t highest_number(const std::vector<Stamp>& stamps, uint32_t node);

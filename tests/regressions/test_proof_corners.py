@@ -219,6 +219,20 @@ def test_g21_a_copy_that_was_broken_off_is_refused_until_it_is_complete(new_clus
     assert cluster.wait(cluster.submit({"raster": "land", "regions": "first"}))["state"] == "done"
 
 
+def test_d57_an_incomplete_copy_of_a_bucket_is_refused_beneath_a_running_node(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    listing = bucket.listing
+    (left_out,) = [name for name in data_in(bucket) if name.endswith(".cells")]
+    content = bucket.objects.pop(left_out)
+    bucket.listing = lambda query: listing(query).replace(b"</Size>", b"</Size><LastModified>2030-01-01T00:00:00Z</LastModified>")
+    refused = eventually(lambda: (got := cluster.request("PUT", "/v1/regions/first", json=SQUARE)).ok or "incomplete copy" in got.text and got.text)
+    assert refused is not True and left_out in refused
+
+    bucket.objects[left_out] = content
+    assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
+
+
 def test_g21_a_store_that_has_lost_an_object_is_used_and_can_be_moved(new_cluster, tmp_path):
     first, moved = tmp_path / "first", tmp_path / "moved"
     first.mkdir()

@@ -86,10 +86,10 @@ Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in
   Store& store = parts_.store;
   if (const auto unproven = exchange_last_written(std::nullopt))
     std::ignore = store.remove(unproven->key());
-  const bool is_unsure = is_in_doubt || !stamped_.newest();
-  if (is_unsure) TRY(stamped_.check_recorded_stamps());
-  // A folder can be replaced beneath a running node, and looking at it costs no request.
-  if (is_unsure || !store.is_remote()) TRY(stamped_.check_complete_if_moved());
+  if (is_in_doubt || !stamped_.newest()) {
+    TRY(stamped_.check_recorded_stamps());
+    TRY(stamped_.check_complete_if_moved());
+  }
   TRY(stamped_.check_own_stamp());
   Prepared prepared{.question = {id}, .generation = generation()};
   Stamp stamp{node_, 0, nonce};
@@ -126,6 +126,7 @@ void Prover::on_prepared(const Prepared& prepared) {
   round_->asked = parts_.loop.now();
   const auto on_checked = [this](const Result<>& checked) { on_own_check(checked); };
   calls_.offload_or_give_up([this] { return stamped_.check_recorded_stamps(); }, on_checked);
+  calls_.offload_or_give_up([this] { return stamped_.check_complete_if_moved(); }, on_checked);
   calls_.offload_or_give_up([this, prepared] { return check_marks(prepared); }, on_checked);
   keep_asking(prepared.question.id);
 }
@@ -232,7 +233,7 @@ void Prover::remove_stamps_before(const Stamp& kept) {
     TRY_ASSIGN(const auto stamps, list_stamps(parts_.store));
     const Instant give_up = parts_.loop.now() + longest_step;
     for (const Stamp& stamp : needless_stamps(stamps, kept, stamped_.has_recorded_a_stamp())) {
-      TRY(parts_.store.remove(stamp.key()));
+      TRY(remove_stamp(parts_.store, stamp, stamps, kept));
       if (parts_.loop.now() > give_up) return false;
     }
     return true;

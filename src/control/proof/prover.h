@@ -26,8 +26,8 @@ namespace patchcensus {
 // It listens to the engine, and passes on whatever is not for it.
 class Prover final : public Proof, public EngineListener {
  public:
-  // Two for a round, one for removing old stamps, and for the questions of up to six other nodes.
-  static constexpr int offload_threads = 9;
+  // Three for a round, one for removing old stamps, and for the questions of up to six other nodes.
+  static constexpr int offload_threads = 10;
 
   struct Parts {
     Loop& loop;
@@ -84,7 +84,7 @@ class Prover final : public Proof, public EngineListener {
     std::optional<Prepared> prepared;
     Instant asked;
     std::map<uint32_t, bool> answers;  // By node: whether it agrees.
-    int own_checks_left = 2;
+    int own_checks_left = 3;
     Result<> own_checks;
     bool has_waited_enough = false;
   };

@@ -68,7 +68,8 @@ Result<> StampedLedger::check_recorded_stamps() const {
     TRY_ASSIGN(const uint64_t first_generation, first_generation_with_stamps(store_));
     if (stored->record.generation < first_generation) continue;
     TRY_ASSIGN(listed, list_stamps(store_));
-    TRY(require_found(std::ranges::any_of(listed, vouches), *stamp));
+    if (std::ranges::any_of(listed, vouches)) continue;
+    TRY(require_found(has_retired_stamp(store_, *stamp), *stamp));
   }
   return {};
 }
