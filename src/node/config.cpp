@@ -139,7 +139,7 @@ std::string host_name() {
 
 }  // namespace
 
-Result<Config> load_config(const fs::path& file, const ConfigOverrides& overrides) {
+Result<Config> config_as_written(const fs::path& file) {
   const auto text = read_file(file);
   if (!text) return fail(Error{Problem::bad_input, text.error().message});
   const Json json = Json::parse(*text, nullptr, false);
@@ -154,6 +154,11 @@ Result<Config> load_config(const fs::path& file, const ConfigOverrides& override
                 "{} lacks control, dir or store; use a file that `cluster init` wrote.",
                 file.string());
   }
+  return config;
+}
+
+Result<Config> load_config(const fs::path& file, const ConfigOverrides& overrides) {
+  TRY_ASSIGN(Config config, config_as_written(file));
   const auto beside_file = [&](const std::string& path) {
     return (fs::absolute(file).parent_path() / path).lexically_normal();
   };

@@ -101,6 +101,9 @@ struct ConfigOverrides {
 [[nodiscard]] Result<Config> load_config(const std::filesystem::path& file,
                                          const ConfigOverrides& overrides = {});
 
+// The same, with its paths and its name as they are in the file.
+[[nodiscard]] Result<Config> config_as_written(const std::filesystem::path& file);
+
 // Readable by its owner alone.
 [[nodiscard]] Result<> save_config(const Config& config, const std::filesystem::path& file);
 

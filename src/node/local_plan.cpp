@@ -65,6 +65,19 @@ Result<> move_ledger(const fs::path& dir, const Config& common, bool is_copy) {
   return refound_from_disk(*best, node, witness);
 }
 
+// The files may hold the only copy of the options that work.
+Result<> try_s3_options(const Config& config) {
+  const auto reads_identity = [&](const StoreSettings& settings) -> Result<> {
+    TRY_ASSIGN(const auto store, open_cluster_store(settings, config.cluster_id));
+    const Result<> read = store->check();
+    if (read) return {};
+    return fail(read.error().problem, "The cluster keeps its former options for S3. {}",
+                read.error().message);
+  };
+  TRY(reads_identity(config.store));
+  return reads_identity(workers_store(config));
+}
+
 bool has_a_taken_port(Config config) {
   return std::ranges::any_of(config.control, [](ControlAddress& address) {
     return std::ranges::any_of(ports_of(address), [&](const uint16_t* port) {
@@ -90,7 +103,10 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   if (common.settings.shared_cache == dir / "cache") common.settings.shared_cache = own_cache;
   if (changes_worker_cores(common, choices)) common.settings.worker_cores = 1;
   TRY(change_settings(common.settings, choices.cluster.settings));
-  if (resuming) TRY(apply_s3_options(common, choices));
+  if (resuming) {
+    TRY_ASSIGN(const bool changes_s3, apply_s3_options(common, choices));
+    if (changes_s3) TRY(try_s3_options(common));
+  }
   // DIR may be a copy of a running cluster's folder. It must not take that cluster's store.
   if (resuming) TRY(write_tls_files(common));
   const fs::path former_dir = read_roster(dir).value_or(Roster{}).folder();

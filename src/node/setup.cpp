@@ -37,10 +37,12 @@ Result<> carry_over(const SetupRequest& request, Config& common) {
                 request.renew.string(), in_use.store.location);
   }
   common.cluster_id = in_use.cluster_id;
-  common.settings = in_use.settings;
-  Settings changed = in_use.settings;
+  // A relative path starts from wherever each node has its file, and not from this copy of it.
+  TRY_ASSIGN(const Config written, config_as_written(request.renew));
+  common.settings = written.settings;
+  Settings changed = written.settings;
   TRY(change_settings(changed, request.choices.settings));
-  if (have_same_values(changed, in_use.settings)) return {};
+  if (have_same_values(changed, written.settings)) return {};
   return fail(Problem::bad_input,
               "A --set would change a setting of {}. Leave it out to keep that; to change it, edit "
               "the new files.",
@@ -100,6 +102,15 @@ Result<Config> new_cluster(const std::vector<std::string>& hosts, const ClusterC
   return common;
 }
 
+StoreSettings workers_store(const Config& common) {
+  StoreSettings store = common.store;
+  if (!common.credentials.worker_access_key.empty()) {
+    store.access_key = common.credentials.worker_access_key;
+    store.secret_key = common.credentials.worker_secret_key;
+  }
+  return store;
+}
+
 Result<> write_configs(const Config& common, const fs::path& out) {
   TRY(make_private_folder(out));
   TRY(write_file(out / "ca.pem", common.credentials.ca));
@@ -108,10 +119,7 @@ Result<> write_configs(const Config& common, const fs::path& out) {
   worker.name = "";
   worker.dir = fs::path(common.dir) / "worker";
   worker.credentials = {common.credentials.engine_password, common.credentials.ca};
-  if (!common.credentials.worker_access_key.empty()) {
-    worker.store.access_key = common.credentials.worker_access_key;
-    worker.store.secret_key = common.credentials.worker_secret_key;
-  }
+  worker.store = workers_store(common);
   TRY(save_config(worker, out / "worker.json"));
 
   // control-0.json comes last, as the sign that the folder is complete.

@@ -54,4 +54,7 @@ struct NewCluster {
 
 [[nodiscard]] std::vector<uint16_t*> ports_of(ControlAddress& address);
 
+// With the workers' own keys, if they have any.
+[[nodiscard]] StoreSettings workers_store(const Config& common);
+
 }  // namespace patchcensus

@@ -79,3 +79,22 @@ def test_z7_up_takes_the_s3_keys_that_it_is_given(new_cluster, bucket, monkeypat
     cluster.down()
     cluster.up("--s3-access-key", "second")
     assert keys() == ["second", "lesser"]
+
+
+def test_d54_up_keeps_the_s3_keys_that_work(new_cluster, bucket):
+    bucket.fault = lambda method, name, access_key: access_key == "mistyped" and (403, "InvalidAccessKeyId")
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, workers=1)
+    cluster.down()
+    for whose in "--s3", "--s3-worker":
+        refused = cluster.up(f"{whose}-access-key", "mistyped", f"{whose}-secret-key", "other", check=False)
+        assert "mistyped" not in cluster.config_file("control-0").read_text()
+        assert refused.returncode != 0 and "InvalidAccessKeyId" in refused.stderr
+    cluster.up()
+
+
+def test_d55_a_renewal_keeps_a_relative_shared_cache(invoke):
+    Path("store").mkdir()
+    init = ("cluster", "init", "--control", "localhost", "--store", "store", "--set", "shared_cache=cache", "--dir")
+    invoke(*init, "old", check=True)
+    invoke(*init, "new", "--renew", "old/control-0.json", check=True)
+    assert json.loads(Path("new/worker.json").read_text())["settings"]["shared_cache"] == "cache"

@@ -1,0 +1,11 @@
+# D55: a renewal moved a relative `shared_cache`
+
+Noticed by the second reader of [R24](bug-r24-set-in-a-renewal.md).
+
+**How it showed.** The new files had an absolute path beside the operator's copy of the old file. The first `init`'s own `--set` was refused as a change.
+
+**Cause.** The settings were taken after their paths had been resolved.
+
+**Fix.** They are taken as they are written.
+
+**Test.** `test_d55_` in `tests/regressions/test_operator_commands.py`. The fix cost nothing.
