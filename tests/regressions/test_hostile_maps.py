@@ -219,6 +219,28 @@ def test_s20_packs_that_each_fit_are_stopped_together_and_a_map_below_twice_the_
     assert ending_of(2)["state"] == "done"
 
 
+def test_d56_failed_imports_cannot_fill_the_store_before_they_are_collected(small):
+    cluster = small("--set", f"max_map_bytes_per_user={10 * MIB}", "--set", "collect_every_seconds=3600")
+    ann = analyst(cluster)
+    noise = np.random.default_rng(1).integers(1, 200, 4096 * 64, np.uint8).tobytes()
+    file = tiff(4096, 64 * 128, noise, {278: (4, [64]), 273: (4, [8] * 128), 279: (4, [len(noise)] * 128)})  # Two packs of 16 MiB.
+
+    def is_delayed(job):
+        def ended_or_delayed():
+            status = cluster.request("GET", f"/v1/jobs/{job}").json()
+            return (status.get("state") == "failed" or "failed imports" in str(status.get("waiting_for"))) and status
+
+        return eventually(ended_or_delayed)["state"] == "pending"
+
+    jobs = (import_geotiff(cluster, ann, "m", {"m.tif": file}).json()["id"] for _ in range(8))
+    delayed = next(filter(is_delayed, jobs), None)
+    assert delayed
+    assert cluster.wait(cluster.submit_synth("of-another-user"))["state"] == "done"
+    cluster.down()
+    cluster.up("--set", "collect_every_seconds=0")
+    assert "would" in cluster.wait(delayed)["reason"]
+
+
 def test_x2_long_names_of_domains_do_not_keep_a_control_node_busy(small):
     cluster = small()
 

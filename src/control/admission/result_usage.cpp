@@ -1,7 +1,5 @@
 #include "control/admission/result_usage.h"
 
-#include <set>
-
 #include "base/json.h"
 #include "control/store_layout.h"
 #include "ledger/keys.h"
@@ -22,6 +20,24 @@ struct Charge {
   std::string folder;  // Empty if nothing is charged.
 };
 
+// An import has a folder in two areas.
+std::string id_of(const Suspect& suspect) {
+  return suspect.area == maps_area ? suspect.folder() : suspect.id;
+}
+
+// The collector does not remove these soon, so nobody must wait for that.
+bool is_spared(const Suspect& suspect, const Inventory& inventory) {
+  const auto kept = inventory.kept_folders.lower_bound(suspect.folder());
+  return inventory.held_folders.contains(suspect.area + suspect.id) ||
+         (kept != inventory.kept_folders.end() && kept->starts_with(suspect.folder()));
+}
+
+Result<Charge> charge_for_failure(const Entry& import) {
+  TRY_ASSIGN(const auto job, decode_record<JobRecord>(import));
+  if (job.record.state != JobState::failed) return Charge{};
+  return Charge{job.record.user, maps_area + job.record.id + "/"};
+}
+
 Result<Charge> charge_for(const Entry& entry) {
   if (entry.key.starts_with(keys::closed)) {
     TRY_ASSIGN(const auto closed, decode_record<ClosedUploadRecord>(entry));
@@ -36,16 +52,16 @@ Result<Charge> charge_for(const Entry& entry) {
 }  // namespace
 
 void ResultUsage::on_inventory(const Inventory& inventory) {
-  std::set<std::string_view> present;
+  std::set<std::string> present;
   inventoried_.clear();
   for (const Suspect& suspect : inventory.suspects) {
-    if (suspect.area == maps_area) continue;
-    present.insert(suspect.id);
-    if (!by_id_.contains(suspect.id)) inventoried_.push_back(suspect);
+    if (suspect.area == maps_area && is_spared(suspect, inventory)) continue;
+    present.insert(id_of(suspect));
+    if (!by_id_.contains(id_of(suspect))) inventoried_.push_back(suspect);
   }
   std::erase_if(by_id_, [&](const auto& entry) {
     if (present.contains(entry.first)) return false;
-    bytes_by_user_[entry.second.user] -= entry.second.bytes;
+    record(entry.first, {});
     return true;
   });
   measure_next();
@@ -66,24 +82,47 @@ void ResultUsage::on_commit(const Transaction& transaction) {
       record(job->record.id, {job->record.user, 0});
     } else if (job->record.state == JobState::done && may_be_large(job->record)) {
       just_ended_.push_back({results_area, job->record.id});
+    } else if (job->record.state == JobState::failed && job->record.kind == JobKind::import) {
+      pending_imports_.insert(job->record.id);  // No poll may have seen it.
     }
   }
   measure_next();
 }
 
 void ResultUsage::on_poll(const LiveRecords& live) {
+  std::erase_if(pending_imports_, [&](const std::string& id) {
+    if (live.pending.contains(id)) return false;
+    just_ended_.push_back({maps_area, id});
+    return true;
+  });
+  for (const auto& [id, job] : live.pending) {
+    if (job.record.kind == JobKind::import) pending_imports_.insert(id);
+  }
+  measure_next();
   if (std::exchange(purges_seen_, live.purges.revision) == live.purges.revision) return;
   for (const std::string& id : live.purges.record.ids) record(id, {});
 }
 
 Result<> ResultUsage::check_room(const std::string& user, const ControlSettings& settings) const {
-  const auto used = bytes_by_user_.find(user);
-  if (used == bytes_by_user_.end() || used->second < settings.max_result_bytes_per_user) return {};
+  const auto used = by_user_.find(user);
+  if (used == by_user_.end() || used->second.bytes < settings.max_result_bytes_per_user) return {};
   return fail(Problem::conflict,
               "Your jobs' results and uploads hold {} bytes, of {} allowed; give some up with "
               "`patchcensus trash purge JOB`, or ask an admin to raise "
               "max_result_bytes_per_user.",
-              used->second, settings.max_result_bytes_per_user);
+              used->second.bytes, settings.max_result_bytes_per_user);
+}
+
+// An import is stopped at twice the quota, so one such failure does not hold up the next try.
+std::string ResultUsage::reason_to_delay_import(const std::string& user,
+                                                const ControlSettings& settings) const {
+  const auto used = by_user_.find(user);
+  const uint64_t bytes = used == by_user_.end() ? 0 : used->second.failed_import_bytes;
+  if (bytes / 4 <= settings.max_map_bytes_per_user) return "";
+  return fmt::format(
+      "Your failed imports hold {} bytes, over four times max_map_bytes_per_user. This one begins "
+      "once the collector has removed them.",
+      bytes);
 }
 
 // After an error, the next inventory asks again.
@@ -93,7 +132,7 @@ void ResultUsage::measure_next() {
   const Suspect suspect = just_ended_.empty() ? inventoried_.back() : just_ended_.front();
   just_ended_.empty() ? inventoried_.pop_back() : just_ended_.pop_front();
   calls_.offload_or_give_up([this, suspect] { return measure(suspect); },
-                            [this, id = suspect.id](const Result<Usage>& usage) {
+                            [this, id = id_of(suspect)](const Result<Usage>& usage) {
                               if (usage && !by_id_.contains(id)) record(id, *usage);
                               loop_.after(pause_between_folders, [this] {
                                 is_measuring_ = false;
@@ -105,18 +144,23 @@ void ResultUsage::measure_next() {
 Result<ResultUsage::Usage> ResultUsage::measure(const Suspect& suspect) const {
   const std::string& prefix = suspect.area == uploads_area ? keys::closed : keys::ended;
   TRY_ASSIGN(const auto entry, ledger_.get(prefix + suspect.id));
-  TRY_ASSIGN(const Charge charge, entry ? charge_for(*entry) : Charge{});
+  if (!entry) return Usage{};
+  const bool is_map = suspect.area == maps_area;
+  TRY_ASSIGN(const Charge charge, is_map ? charge_for_failure(*entry) : charge_for(*entry));
   Usage usage{charge.user};
   if (charge.folder.empty()) return usage;
   TRY_ASSIGN(const auto objects, store_.list(charge.folder));
-  for (const ObjectInfo& object : objects) usage.bytes += object.size_bytes;
+  uint64_t& bytes = is_map ? usage.failed_import_bytes : usage.bytes;
+  for (const ObjectInfo& object : objects) bytes += object.size_bytes;
   return usage;
 }
 
 void ResultUsage::record(const std::string& id, const Usage& usage) {
   const Usage before = std::exchange(by_id_[id], usage);
-  bytes_by_user_[before.user] -= before.bytes;
-  bytes_by_user_[usage.user] += usage.bytes;
+  by_user_[before.user].bytes -= before.bytes;
+  by_user_[before.user].failed_import_bytes -= before.failed_import_bytes;
+  by_user_[usage.user].bytes += usage.bytes;
+  by_user_[usage.user].failed_import_bytes += usage.failed_import_bytes;
 }
 
 }  // namespace patchcensus

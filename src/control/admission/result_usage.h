@@ -5,10 +5,13 @@
 // ledger would make every job's end contend with every other's. A node learns of its own large
 // results at once, and of all others from the collector's rounds. So a user can pass the quota by
 // what the other nodes store for them within a round. Every node learns of a purge at once.
+//
+// What failed imports have written is counted apart, since its owner cannot give it up any sooner.
 #pragma once
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/hang_watch.h"
 #include "control/garbage/garbage.h"
@@ -29,10 +32,15 @@ class ResultUsage {
 
   [[nodiscard]] Result<> check_room(const std::string& user, const ControlSettings& settings) const;
 
+  // Why that user's next import must wait for the collector, or an empty string.
+  [[nodiscard]] std::string reason_to_delay_import(const std::string& user,
+                                                   const ControlSettings& settings) const;
+
  private:
   struct Usage {
     std::string user;
     uint64_t bytes = 0;
+    uint64_t failed_import_bytes = 0;
   };
 
   void measure_next();
@@ -43,9 +51,10 @@ class ResultUsage {
   HangWatch calls_{loop_};
   KeyValue& ledger_;
   Store& store_;
-  std::map<std::string, Usage> by_id_;  // Of a job or an upload.
-  std::map<std::string, uint64_t> bytes_by_user_;
-  std::deque<Suspect> just_ended_;  // These two wait to be measured, in this order.
+  std::map<std::string, Usage> by_id_;  // Of a job or an upload, or by a map's folder.
+  std::map<std::string, Usage> by_user_;
+  std::set<std::string> pending_imports_;  // At the last poll.
+  std::deque<Suspect> just_ended_;         // These two wait to be measured, in this order.
   std::vector<Suspect> inventoried_;
   Revision purges_seen_ = absent;
   bool is_measuring_ = false;

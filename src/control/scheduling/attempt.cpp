@@ -65,6 +65,11 @@ void Attempt::start() {
   // A queue of jobs that were all accepted in time could otherwise pass the quota many times over.
   const auto room = context_.result_usage.check_room(job_.record.user, context_.settings);
   if (!room && job_.record.kind != JobKind::import) return end_as_failed(room.error());
+  if (job_.record.kind == JobKind::import) {
+    stuck_on_ = context_.result_usage.reason_to_delay_import(job_.record.user, context_.settings);
+    if (!stuck_on_.empty())
+      return context_.loop.after(store_retry_pause, while_alive([this] { start(); }));
+  }
   begin();
   context_.meters.on_start(job_.record, context_.surroundings.wall_clock_ms());
 }
