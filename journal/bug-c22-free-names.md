@@ -9,7 +9,8 @@ Found by two outside reviewers of 0.2.0.
 **Fix.** Each delete leaves a record under `freed/` (`control/freed_names.h`). An import for a free name fails if that record is younger than the job. The lists of maps and regions
 have a revision of their own, which the command line, Python and the page send as `free_since`.
 
-A bare 0 that arrives late cannot be told from a fresh request to use a deleted name again, since the two are the same bytes. So other clients must send `free_since` too.
+A bare 0 that arrives late cannot be told from a fresh request to use a deleted name again, since the two are the same bytes. So other clients must send `free_since` too
+(but see [D52](bug-d52-abandoned-request.md) and [D53](bug-d53-request-held-by-a-proxy.md)).
 The trash could not serve as the record: an item leaves it when it is purged, or restored under another name.
 
 **Tests.** `test_c22_`, and the three `test_h3_`. The simulator now deletes and restores the map around imports that need a free name.

@@ -1,5 +1,6 @@
 #include "api/connection.h"
 
+#include <poll.h>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
@@ -132,6 +133,11 @@ class HttpConnection final : public Connection,
   beast::tcp_stream& tcp() { return beast::get_lowest_layer(stream_); }
   [[nodiscard]] bool is_open() const { return place_.group != nullptr; }
 
+  [[nodiscard]] bool has_client_hung_up() {
+    pollfd socket{.fd = tcp().socket().native_handle(), .events = POLLRDHUP};
+    return poll(&socket, 1, 0) > 0;
+  }
+
   // HTTP/1.0 has no chunks, and takes the end of the connection for the end of the body. So until
   // the body is whole, the connection can only be reset, even if the process is killed.
   void reset_when_closed(bool resets) {
@@ -204,7 +210,10 @@ class HttpConnection final : public Connection,
     }
     if (!is_open()) return;
     ConnectionTable::note_activity(place_);
-    if (parser_->is_done()) return then(std::move(body));
+    if (parser_->is_done()) {
+      *parser_->head.is_abandoned = has_client_hung_up();
+      return then(std::move(body));
+    }
     buffer_.reserve(std::min(read_step_bytes, parser_->content_length().value_or(0)));
     tcp().expires_after(site_.settings.idle_timeout);
     http::async_read_some(

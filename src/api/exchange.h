@@ -1,6 +1,7 @@
 // One HTTP request and its answer, as the routes see them.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -20,6 +21,9 @@ struct RequestHead {
   std::string range;                      // These headers are empty if they were not sent.
   std::string if_range;
   std::string accept_encoding;
+
+  // Set as the body's end is read, if the client has hung up by then. All copies share it.
+  std::shared_ptr<std::atomic<bool>> is_abandoned = std::make_shared<std::atomic<bool>>(false);
 };
 
 struct Response {

@@ -41,6 +41,14 @@ Result<Terms> terms_of(const Call& call) {
   return Terms{change, overwrite};
 }
 
+// See control/freed_names.h. Requires: the body has been read.
+Terms with_free_since(Terms terms, const Call& call, Revision arrival) {
+  if (terms.change.if_revision == absent && terms.change.free_since == any_revision) {
+    terms.change.free_since = *call.exchange->head().is_abandoned ? absent : arrival;
+  }
+  return terms;
+}
+
 Reply<Revision> replying_with(const Call& call, const RegionSetRecord& set) {
   return call.replying([set](Revision revision) {
     return json_response(document_of(Stored<RegionSetRecord>{set, revision}));
@@ -68,20 +76,22 @@ void enter_set(const Call& call, const Terms& terms, const std::string& upload_i
 }  // namespace
 
 void put_region_set(const Call& call) {
-  const auto terms = terms_of(call);
-  if (!terms) return call.refuse(terms.error());
-  with_geojson_body(call, max_set_bytes, [terms](const Call& held, std::string body) {
+  const auto stated = terms_of(call);
+  if (!stated) return call.refuse(stated.error());
+  const Revision arrival = call.context().ledger.revision();
+  with_geojson_body(call, max_set_bytes, [stated, arrival](const Call& held, std::string body) {
+    const Terms terms = with_free_since(*stated, held, arrival);
     const auto set = record_for(held, body);
     if (!set) return held.refuse(set.error());
     const auto text = std::make_shared<const std::string>(std::move(body));
     const auto store_in = [held, terms, set, text](const Result<std::string>& upload) {
       if (!upload) {
-        return refuse_region_set(held.context(), terms->change, *set, upload.error(),
+        return refuse_region_set(held.context(), terms.change, *set, upload.error(),
                                  replying_with(held, *set));
       }
       held.run_bulk([=] {
         const auto written = write_region_set(held.context().store, *upload, *text);
-        enter_set(held, *terms, *upload, written ? set : fail(written.error()));
+        enter_set(held, terms, *upload, written ? set : fail(written.error()));
       });
     };
     held.run_in_turn([=] { begin_brief_upload(held.context(), held.caller, store_in); });

@@ -4,6 +4,9 @@
 // delete therefore leaves a FreedRecord, for as long as receipts are kept. A request says since
 // when its name must have been free: the revision of the list in which its client did not find it.
 // An import's name must also have stayed free since the import was accepted.
+//
+// Clients of version 0.2.0 do not say since when. While one still waits for its answer, it has done
+// nothing since that its request could undo. One that has hung up may have, so any delete counts.
 #pragma once
 
 #include <optional>

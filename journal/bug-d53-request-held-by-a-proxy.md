@@ -1,0 +1,10 @@
+# D53 (open): a request that a proxy has held back can undo a delete
+
+What remains of [C22](bug-c22-free-names.md) and [D52](bug-d52-abandoned-request.md).
+
+**How it shows.** A request has `if_revision=0` and no `free_since`. Its client gives up, fills the name and deletes it. Then a proxy delivers the request and waits for the answer, and the name is back. Nothing is lost.
+
+**Why no fix is possible.** The node gets the same bytes, on the same kind of connection, as from a client that wants to use the deleted name again. That must succeed: it is how every client of 0.2.0
+imports a map again after a delete. Refusing both would close each deleted name to those clients for `job_expiry_seconds`, which is worse. This version's clients send `free_since`.
+
+**Test.** `test_d53_` in `tests/regressions/test_late_free_names.py`, which is expected to fail.
