@@ -16,7 +16,7 @@ from qgis.PyQt.QtCore import QVariant
 
 from .options import OPTIONS, check_all_are_offered, flags_for, parameter_for, whole_number
 from .program import run_program
-from .sinks import check_sinks, write_features
+from .sinks import check_sinks
 
 # Each algorithm deals with regions and outputs in its own way.
 SET_APART = {"regions", "region_field", "radii", "grid", "geoparquet"}
@@ -48,22 +48,16 @@ class Algorithm(QgsProcessingAlgorithm):
         for option in self.options:
             self.addParameter(parameter_for(option))
 
-    def take_census(self, more_flags, parameters, context, feedback):
+    def take_census(self, more_flags, parameters, context, feedback, publication=None):
         flags = [flag for each in self.options for flag in flags_for(each, self, parameters, context)]
         check_all_are_offered(self, parameters)
         raster = self.raster_words(parameters, context)
         check_sinks(self, parameters, context)
-        result = run_program(["run", "--format=json", "--overwrite", *flags, *more_flags, *raster], feedback)
+        words = ["run", "--format=json", "--overwrite", *flags, *more_flags, *raster]
+        result = run_program(words, feedback, publication.with_final_names if publication else str)
         for sentence in result["warnings"]:
             feedback.pushWarning(sentence)
         return result
-
-    def write_table(self, name, rows, parameters, context):
-        fields = fields_for(rows)
-        features = [QgsFeature(fields) for _ in rows]
-        for feature, row in zip(features, rows):
-            feature.setAttributes([row[column] for column in fields.names()])
-        return write_features(self, name, features, fields, parameters, context)
 
     def raster_words(self, parameters, context):
         """The program's last words."""
@@ -92,6 +86,14 @@ class Algorithm(QgsProcessingAlgorithm):
         if file.sourceHasNoDataValue(band) and not file.useSourceNoDataValue(band):
             words.append(f"{flag_prefix}nodata=none")
         return words, source
+
+
+def write_table(sink, rows):
+    fields = fields_for(rows)
+    features = [QgsFeature(fields) for _ in rows]
+    for feature, row in zip(features, rows):
+        feature.setAttributes([row[column] for column in fields.names()])
+    return sink.write(features, fields)
 
 
 def fields_for(rows):

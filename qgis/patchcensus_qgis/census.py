@@ -4,7 +4,9 @@ from qgis.core import (
     QgsProcessingParameterVectorDestination,
 )
 
-from .algorithm import Algorithm
+from .algorithm import Algorithm, write_table
+from .publication import Publication
+from .sinks import Sink
 
 LAYERS = {
     "patches": QgsProcessing.TypeVectorPoint,
@@ -34,14 +36,17 @@ class Census(Algorithm):
 
     def processAlgorithm(self, parameters, context, feedback):
         paths = {name: self.parameterAsOutputLayer(parameters, name.upper(), context) for name in LAYERS}
-        flags = [f"--{name}={path}" for name, path in paths.items() if path]
-        result = self.take_census(flags, parameters, context, feedback)
-        classes = [
-            {"class": each["class"], "name": each.get("name", ""), **each["metrics"]}
-            for each in result["classes"]
-        ]
-        return {
-            "CLASSES": self.write_table("CLASSES", classes, parameters, context),
-            "LANDSCAPE": self.write_table("LANDSCAPE", [result["landscape"]["metrics"]], parameters, context),
-            **{name.upper(): path for name, path in paths.items() if path},
-        }
+        paths = {name: path for name, path in paths.items() if path}
+        with Publication() as publication:
+            sinks = [Sink(self, name, parameters, context, publication) for name in ("CLASSES", "LANDSCAPE")]
+            flags = [f"--{name}={publication.stage(path)}" for name, path in paths.items()]
+            result = self.take_census(flags, parameters, context, feedback, publication)
+            classes = [
+                {"class": each["class"], "name": each.get("name", ""), **each["metrics"]}
+                for each in result["classes"]
+            ]
+            return {
+                "CLASSES": write_table(sinks[0], classes),
+                "LANDSCAPE": write_table(sinks[1], [result["landscape"]["metrics"]]),
+                **{name.upper(): path for name, path in paths.items()},
+            }

@@ -6,8 +6,10 @@ from qgis.core import (
     QgsProcessingParameterVectorDestination,
 )
 
-from .algorithm import Algorithm
+from .algorithm import Algorithm, write_table
 from .options import DECLARED, parameter_for
+from .publication import Publication
+from .sinks import Sink
 
 DATES = ("before", "after")
 TABLES = ("transitions", "differences")
@@ -45,7 +47,9 @@ class Change(Algorithm):
 
     def processAlgorithm(self, parameters, context, feedback):
         fates = self.parameterAsOutputLayer(parameters, "FATES", context)
-        flags = ["--kind=change", *([f"--fates={fates}"] if fates else [])]
-        result = self.take_census(flags, parameters, context, feedback)
-        tables = {name.upper(): self.write_table(name.upper(), result[name], parameters, context) for name in TABLES}
+        with Publication() as publication:
+            sinks = {name: Sink(self, name.upper(), parameters, context, publication) for name in TABLES}
+            flags = ["--kind=change", *([f"--fates={publication.stage(fates)}"] if fates else [])]
+            result = self.take_census(flags, parameters, context, feedback, publication)
+            tables = {name.upper(): write_table(sinks[name], result[name]) for name in TABLES}
         return tables | ({"FATES": fates} if fates else {})

@@ -12,7 +12,8 @@ from qgis.core import (
 
 from .algorithm import OF_PATCH_TABLE, Algorithm, fields_for
 from .options import whole_number
-from .sinks import write_features
+from .publication import Publication
+from .sinks import Sink
 
 
 class MetricsByPolygon(Algorithm):
@@ -31,6 +32,12 @@ class MetricsByPolygon(Algorithm):
         self.addParameter(QgsProcessingParameterFeatureSink("OUTPUT", "Metrics by polygon", polygons))
 
     def processAlgorithm(self, parameters, context, feedback):
+        with Publication() as publication:
+            sink = Sink(self, "OUTPUT", parameters, context, publication)
+            return {"OUTPUT": sink.write(*self.measured_polygons(parameters, context, feedback))}
+
+    def measured_polygons(self, parameters, context, feedback):
+        """The features, their fields, and the source that they came from."""
         code = whole_number("CLASS", parameters, context)
         source = self.parameterAsSource(parameters, "POLYGONS", context)
         # By their places, since the ids in a GeoJSON file or a virtual layer may repeat.
@@ -51,7 +58,7 @@ class MetricsByPolygon(Algorithm):
         for region, feature in features.items():
             row = rows.get(region, {})
             feature.setAttributes(feature.attributes() + [row.get(name) for name in metrics.names()])
-        return {"OUTPUT": write_features(self, "OUTPUT", features.values(), fields, parameters, context, source)}
+        return list(features.values()), fields, source
 
 
 def _write_regions(features, crs, context):

@@ -29,10 +29,10 @@ def find_program():
     )
 
 
-def run_program(words, feedback):
-    """Returns the result that it prints as JSON."""
+def run_program(words, feedback, as_shown):
+    """Returns the result that it prints as JSON. `as_shown` rewrites a text for the user."""
     command = [find_program(), *words]
-    feedback.pushCommandInfo(subprocess.list2cmdline(command))
+    feedback.pushCommandInfo(subprocess.list2cmdline(map(as_shown, command)))
     ours, theirs = os.openpty()  # The program reports its progress only to a terminal.
     with open(ours, "rb", buffering=0) as terminal, tempfile.TemporaryFile() as output:
         with open(theirs, "wb") as errors:
@@ -44,7 +44,7 @@ def run_program(words, feedback):
         if process.returncode != 0:
             sentence = said.rpartition("patchcensus: ")
             ended = f"patchcensus ended with the status {process.returncode}."
-            raise QgsProcessingException(sentence[2].strip() if sentence[1] else ended)
+            raise QgsProcessingException(as_shown(sentence[2].strip()) if sentence[1] else ended)
         output.seek(0)
         return json.load(output)
 

@@ -1,0 +1,89 @@
+"""The files of a QGIS algorithm are whole and right, and appear together or not at all."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from osgeo import ogr
+
+from .qgis_scripts import run_in_qgis
+from .small_maps import collection, plot, write_map
+
+
+@pytest.fixture
+def in_qgis(tmp_path):
+    """Gives the script's variable `answer`. In the script, `succeeds` runs an algorithm."""
+    write_map("land.tif")
+    os.mkdir("out")
+    opening = """
+        import pathlib, resource, signal
+        def succeeds(algorithm, **parameters):
+            try:
+                return bool(processing.run(f"patchcensus:{algorithm}", {"INPUT": "land.tif"} | parameters))
+            except core.QgsProcessingException:
+                return False
+        def files():
+            return {each.name: each.read_bytes() for each in pathlib.Path("out").iterdir()}
+    """
+    return lambda script: run_in_qgis(tmp_path, f"{opening}{script}\n        print(json.dumps(answer), flush=True); os._exit(0)")
+
+
+def test_n53_a_table_that_does_not_fit_on_the_disk_replaces_nothing(in_qgis):
+    """The limit is set once the program has ended, so that it meets only the tables."""
+    answer = in_qgis("""
+        from patchcensus_qgis import algorithm
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        usual, run_program, answer = resource.getrlimit(resource.RLIMIT_FSIZE), algorithm.run_program, {}
+        def run_and_fill_the_disk(*words):
+            result = run_program(*words)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (300, usual[1]))
+            return result
+        for extension in "csv", "gpkg", "dbf", "geojson", "xlsx", "gml":
+            outputs = {"CLASSES": f"out/classes.{extension}", "LANDSCAPE": "memory:", "PATCHES": "out/patches.csv"}
+            algorithm.run_program = run_program
+            assert succeeds("census", **outputs)
+            before, algorithm.run_program = files(), run_and_fill_the_disk
+            has_succeeded = succeeds("census", RECLASS="1=2", **outputs)
+            resource.setrlimit(resource.RLIMIT_FSIZE, usual)
+            answer[extension] = [has_succeeded, files() == before]
+    """)
+    assert answer == dict.fromkeys(answer, [False, True])
+
+
+def test_n53_a_mistake_in_one_output_replaces_no_other(in_qgis):
+    for name in "classes.csv", "patches.csv":
+        Path("out", name).write_text("old")
+    assert in_qgis("""
+        before = files()
+        outputs = {"CLASSES": "out/classes.csv", "PATCHES": "out/patches.csv"}
+        answer = [succeeds("census", LANDSCAPE=name, **outputs) for name in ("nowhere/all.csv", "out/all.fgb")]
+        answer.append(files() == before)
+    """) == [False, False, True]
+
+
+def test_n53_polygons_keep_their_crs_and_names_and_no_old_side_file(in_qgis):
+    Path("plots.geojson").write_text(json.dumps(collection([("東京", plot(0))])))
+    albers = "+proj=aea +lat_1=45 +lat_2=55 +lon_0=10 +datum=WGS84"
+    subprocess.run(["ogr2ogr", "-t_srs", albers, "plots.gpkg", "plots.geojson"], check=True)
+    for name in "plots.qix", "plots.gpkg-wal":
+        Path("out", name).write_text("old")
+    assert in_qgis("""
+        answer = [succeeds("metricsbypolygon", POLYGONS="plots.gpkg", OUTPUT=f"out/plots.{extension}")
+                  for extension in ("geojson", "shp", "gpkg", "kml")]
+        answer.append(succeeds("metricsbypolygon", POLYGONS="plots.geojson", OUTPUT="out/coded.geojson"))
+    """) == [False, True, True, True, True]
+    assert not {"plots.geojson", "plots.qix", "plots.gpkg-wal"} & set(os.listdir("out"))
+    shapefile = ogr.Open("out/plots.shp")
+    assert [each["name"] for each in shapefile.GetLayer(0)] == ["東京"]
+    assert Path("out/plots.cpg").read_text() == "UTF-8"
+
+
+def test_a_table_opens_in_the_project_from_its_final_place(in_qgis):
+    assert in_qgis("""
+        outputs = {"CLASSES": "out/classes.gpkg", "LANDSCAPE": "out/all", "POLYGONS": "out/shapes.shp"}
+        processing.runAndLoadResults("patchcensus:census", {"INPUT": "land.tif"} | outputs)
+        layers = core.QgsProject.instance().mapLayers().values()
+        answer = sorted(os.path.relpath(each.source().partition("|")[0]) for each in layers if each.featureCount() > 0)
+    """) == ["out/all.gpkg", "out/classes.gpkg", "out/shapes.shp"]
