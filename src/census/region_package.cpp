@@ -110,6 +110,7 @@ class PackageWriter {
     for (size_t i = 0; i < result_.regions.size() && !trap.sprung(); ++i) {
       add_region(rows_.region_from(result_.regions[i]), layer.regions.at(i), shading);
     }
+    if (trap.sprung()) return false;
     embed_style(package_, "regions", shading.style(""));
     if (has_classes()) execute("CREATE INDEX classes_by_class ON classes (class, region)");
     execute("CREATE INDEX regions_by_name ON regions (region)");

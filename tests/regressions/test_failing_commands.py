@@ -7,9 +7,11 @@ import signal
 import subprocess
 import time
 
+import numpy as np
 import pytest
 from osgeo import gdal
 
+from .census_maps import write_tiled_map
 from .output_files import FAILED_OR_REFUSED, noise, read, write, write_bytes_map
 
 
@@ -151,3 +153,12 @@ def test_a16_a_warning_that_cannot_be_written_does_not_abort_the_program(invoke)
         with_an_error = invoke("run", "no-such-map.tif", stderr=full)
     assert with_a_warning.returncode in (0, *FAILED_OR_REFUSED)
     assert with_an_error.returncode == 2
+
+
+def test_n54_regions_out_on_a_full_disk_is_an_error(invoke):
+    """The disk fills before the rows of some class have been written."""
+    cells = np.arange(3600, dtype=np.uint16).reshape(60, 60) // 400 + 1
+    write_tiled_map("map.tif", cells, (4e6, 30, 0, 3e6, 0, -30), 3035)
+    for kibibytes in 8, 24, 48, 72, 96:
+        done = invoke("run", "map.tif", "--grid", 10, "--regions-out", "out.gpkg", limit=(resource.RLIMIT_FSIZE, kibibytes << 10))
+        assert (done.returncode, os.listdir()) == (2, ["map.tif"]), done.stderr
