@@ -7,6 +7,7 @@ import json
 import os
 import subprocess
 import sys
+from collections import defaultdict
 from pathlib import Path
 
 import pandas as pd
@@ -67,17 +68,26 @@ KINDS_AND_OPTIONS = [
     ("census", "grid window"),
     ("census", "regions region_field group"),
     ("census", "points region_field radii min_cells patches"),
-    ("census", "window radius patch_metrics min_area patch_classes patches polygons links"),
+    ("census", "window radius patch_metrics min_area min_cells patch_classes patches polygons links"),
     ("census", "window min_cells geoparquet patches"),
     ("census", "window connectivity labels"),
     ("change", "window connectivity fates"),
+    ("change", f"reclass legend window {MEASURED}"),
+    ("change", "group bbox"),
     ("density", "forest side measure reclass bbox density"),
     ("density", "forest side points region_field radii"),
+    ("density", "forest side regions region_field"),
+    ("density", "forest side grid window"),
+    ("density", "forest side group window density"),
     ("focal", "metric of_class side stride window count_boundary convention focal"),
+    ("focal", "metric radius reclass bbox connectivity contrast max_classes focal"),
+    ("focal", "metric side group window focal"),
     ("morphology", "forest edge_width connectivity window morphology"),
+    ("morphology", "forest reclass bbox tile morphology"),
+    ("morphology", "forest group window morphology"),
 ]
 ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
-NOT_IN_QGIS = {"grid", "points", "geoparquet"}
+NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet"}, density={"grid", "radii", "regions", "region_field"})
 
 IN_QGIS = """
 import json, os, sys
@@ -108,6 +118,7 @@ class Job:
         self.maps = ["land", "later"] if kind == "change" else ["land"]
         self.options = [name for name in names.split() if name in VALUES]
         self.files = {name: f"{number}-{name}.{ENDINGS[name]}" for name in names.split() if name in ENDINGS}
+        self.is_in_qgis = NOT_IN_QGIS[kind].isdisjoint(self.options)
 
 
 JOBS = [Job(number, *each) for number, each in enumerate(KINDS_AND_OPTIONS)]
@@ -187,7 +198,11 @@ def environment(cluster, patchcensus_path, folder, monkeypatch):
 
 
 def test_no_option_is_left_out():
-    assert OPTIONS.keys() <= {name for job in JOBS for name in (*job.options, *job.files)}
+    for kind in {job.kind for job in JOBS} | {kind for kind, options in DECLARED.items() if isinstance(options, list)}:
+        sent = {name for job in JOBS if job.kind == kind for name in (*job.options, *job.files)}
+        sent_by_qgis = {name for job in JOBS if job.kind == kind and job.is_in_qgis for name in (*job.options, *job.files)}
+        declared = {option["name"] for option in DECLARED[kind]}
+        assert declared <= sent and declared - NOT_IN_QGIS[kind] <= sent_by_qgis, kind
 
 
 def test_submit(expected, cluster):
@@ -256,7 +271,7 @@ def in_qgis(job, folder):
 
 
 def test_qgis(expected, folder, tmp_path):
-    offered = {job: answer for job, answer in zip(JOBS, expected) if NOT_IN_QGIS.isdisjoint(job.options)}
+    offered = {job: answer for job, answer in zip(JOBS, expected) if job.is_in_qgis}
     environment = os.environ | {"PATH": "/usr/bin", "QT_QPA_PLATFORM": "offscreen", "TMPDIR": str(tmp_path),
                                 "QGIS_CUSTOM_CONFIG_PATH": str(tmp_path), "PYTHONDONTWRITEBYTECODE": "1"}
     jobs = json.dumps([in_qgis(job, folder) for job in offered])
