@@ -11,7 +11,7 @@ the small halo, the search ranked pairs by another length than the one that it r
 all that it could be nearest to (`measuring/hidden_runs.h`). Two halves are compared on all their sides, since the short way may leave by any.
 
 **Tests.** `test_k11_*`, `Ruler.*`, `Measures.NeighboursAndLinksOnTheRoundEarthMatchThePlainTwins` and `tests/cluster/test_distances.py`. The last compares
-every patch metric, links and buffers with SciPy, Shapely and PROJ, on thirteen kinds of map and in five ways of running.
+every patch metric, links and buffers with SciPy, Shapely and PROJ, on seventeen kinds of map and in five ways of running.
 
 **Cost.** Summaries have a new list, so the workers' format has a new version. The table has core-seconds of `run` on one thread, as medians of three turns on a
 busy machine, for all the fixes to distances and links together.

@@ -63,9 +63,12 @@ def with_lines(links: pd.DataFrame, run: dict[str, Any]) -> Any:
     geopandas = import_geopandas()
     from shapely.geometry import LineString
 
-    starts, ends = (np.column_stack(_centres(links, run, end)) for end in ("from_", "to_"))
-    if run["map"]["unit"] == "degree":
-        ends[:, 0] -= 360 * np.round((ends[:, 0] - starts[:, 0]) / 360)
+    facts = run["map"]
+    cols = np.asarray(links["to_col"], float)
+    if turn := 360 / facts["cell_size"][0] if facts["unit"] == "degree" else facts.get("turn_cols"):
+        cols = cols - turn * np.round((cols - np.asarray(links["from_col"], float)) / turn)
+    starts = np.column_stack(_centres(links, run, "from_"))
+    ends = np.column_stack(_place(run, cols + 0.5, np.asarray(links["to_row"]) + 0.5))
     lines = [LineString(pair) for pair in np.stack([starts, ends], axis=1)]
     return geopandas.GeoDataFrame(links, geometry=lines, crs=run["map"]["crs"] or None)
 

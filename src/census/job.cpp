@@ -51,8 +51,10 @@ Result<> check_radius(const Job& job, const MapInfo& map) {
   const int64_t row = bounds.row + bounds.rows / 2;
   const Ruler::Rows down =
       context.ruler.between(static_cast<double>(row), static_cast<double>(row + 1));
-  const double side_m =
-      context.ruler.metres(std::min(down.across, context.ruler.squared(row, row, 1)));
+  // A cell that is a whole turn wide is no distance from the next.
+  const double across =
+      context.ruler.squared(row, row, std::min(1.0, context.ruler.turn_cols() / 2));
+  const double side_m = context.ruler.metres(std::min(down.across, across));
   const double most_m = most_cells * side_m;
   if (options.radius_in_metres(context.sizes.cell()) <= most_m * (1 + 1e-9)) return {};
   return fail(

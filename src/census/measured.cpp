@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "grid/fill_of_zeros.h"
+#include "metrics/ruler.h"
 
 namespace patchcensus {
 namespace {
@@ -26,6 +27,10 @@ Json how_cells_were_read(const MapInfo& map) {
   Json facts = cell_size_of(map);
   facts["nodata"] = map.nodata.values;
   facts["mask"] = map.nodata.has_mask;
+  // So that a client can draw links the short way round. In degrees, a cell's size tells it.
+  if (const double turn = turn_cols_of(map); !map.ground && std::isfinite(turn)) {
+    facts["turn_cols"] = turn;
+  }
   return facts;
 }
 

@@ -5,6 +5,7 @@ namespace {
 
 constexpr uint64_t has_ground = 1;
 constexpr uint64_t has_wrapping = 2;
+constexpr uint64_t has_turn = 4;
 
 }  // namespace
 
@@ -65,8 +66,10 @@ void write_map_info(Writer& out, const MapInfo& info) {
   write(out, info.nodata);
   out.number(info.warnings.size());
   for (const std::string& warning : info.warnings) out.text(warning);
-  out.number((info.ground ? has_ground : 0) | (info.wraps ? has_wrapping : 0));
+  out.number((info.ground ? has_ground : 0) | (info.wraps ? has_wrapping : 0) |
+             (info.turn_cols > 0 ? has_turn : 0));
   if (info.ground) out.fixed(info.ground->grid());
+  if (info.turn_cols > 0) out.fixed(info.turn_cols);
 }
 
 MapInfo read_map_info(Reader& in) {
@@ -81,9 +84,15 @@ MapInfo read_map_info(Reader& in) {
   info.nodata = read_no_data_rule(in);
   info.warnings.resize(in.number_up_to(100));
   for (std::string& warning : info.warnings) warning = in.text();
-  const uint64_t flags = in.number_up_to(has_ground | has_wrapping);
+  const uint64_t flags = in.number_up_to(has_ground | has_wrapping | has_turn);
   if ((flags & has_ground) != 0) in.require(info.lay_on(in.fixed<LonLatGrid>()));
   info.wraps |= (flags & has_wrapping) != 0;
+  if ((flags & has_turn) != 0) {
+    info.turn_cols = in.fixed<double>();
+    const double turns = static_cast<double>(info.shape.cols) / info.turn_cols;
+    in.require(!info.ground && turns > 0.5 && turns <= max_projected_turns &&
+               info.turn_cols >= 0.5);
+  }
   return info;
 }
 

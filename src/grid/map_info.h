@@ -29,6 +29,9 @@ struct NoDataRule {
   bool operator==(const NoDataRule&) const = default;
 };
 
+// A projected map that seems to go round the Earth more often than this is in the wrong units.
+inline constexpr double max_projected_turns = 8;
+
 struct MapInfo {
   Shape shape;
   CellSize cell;
@@ -40,6 +43,10 @@ struct MapInfo {
   bool wraps = false;  // Whether it spans 360 degrees, so that its last column touches its first.
   NoDataRule nodata;
   bool has_wide_values = false;  // Whether it is read from files with more than a byte for a cell.
+
+  // The columns of one turn round the Earth, on a map in a cylindrical projection that is over half
+  // a turn wide, but not exactly one. Zero on any other map.
+  double turn_cols = 0;
 
   // Takes the sizes of the cells from `grid`, if it can be measured.
   bool lay_on(const LonLatGrid& grid) {

@@ -174,7 +174,8 @@ Halo NeighbourSearch::search_tile(const std::map<Code, LabelledRuns>& runs,
     if (needs_.nearest) {
       improve_within(of_class, tile);
       halo.outermost[code] = outermost_of(of_class, tile);
-      if (!job_.ruler.is_flat()) halo.hidden[code] = hidden_in_tile(of_class, tile, job_);
+      if (!job_.needs_only_outermost_cells())
+        halo.hidden[code] = hidden_in_tile(of_class, tile, job_);
     }
     if (needs_.neighbours)
       merge_into(halo.bands[is_compared_with_others(code) ? no_data : code], of_class);
@@ -188,7 +189,7 @@ Halo NeighbourSearch::search_seam(Halo first, const Halo& second, const Rect& fi
   const bool beside = first_rect.cols < rect.cols;
   const Side seam = beside ? east : south;
   first.links.insert(first.links.end(), second.links.begin(), second.links.end());
-  if (job_.ruler.is_flat()) {
+  if (job_.needs_only_outermost_cells()) {
     improve_across(first, second, seam);
   } else {
     const Rect second_rect =
@@ -305,12 +306,12 @@ void NeighbourSearch::trim(Halo& halo, const Rect& rect) const {
   }
   // Only on a flat map does the way round need a search of its own, at the end.
   Frame frame = job_.frame;
-  frame.wraps = job_.ruler.is_flat() && job_.has_short_way_round();
+  frame.wraps = job_.needs_only_outermost_cells() && job_.has_short_way_round();
   if (rect == frame.bounds && !frame.wraps) {
     halo.outermost.clear();
     halo.hidden.clear();
   }
-  if (!job_.ruler.is_flat()) return;
+  if (!job_.needs_only_outermost_cells()) return;
   for (auto& [code, sides] : halo.outermost) {
     for (const Side side : all_sides) {
       if (!is_seam(side, rect, frame)) sides[side] = LabelledRuns();

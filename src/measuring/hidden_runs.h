@@ -1,4 +1,5 @@
-// The runs that a halo needs on a longitude/latitude map, besides the outermost ones.
+// The runs that a halo needs on a longitude/latitude map, besides the outermost ones. So does a
+// map in a cylindrical projection whose ends may overlap.
 //
 // On a plane, a cell that others hide in its row and its column is near to nothing outside. On the
 // round Earth the shortest way bends towards a pole, and can pass the cells that hide it.

@@ -144,6 +144,11 @@ struct MeasureContext {
   [[nodiscard]] bool has_short_way_round() const {
     return static_cast<double>(2 * frame.bounds.cols) > ruler.turn_cols();
   }
+  // Whether only the outermost cells of a rectangle's rows and columns can be nearest to others.
+  // That needs a plane, whose edges either are far apart or meet exactly.
+  [[nodiscard]] bool needs_only_outermost_cells() const {
+    return ruler.is_flat() && !(map.turn_cols > 0 && has_short_way_round());
+  }
   // Whether `rect` holds every cell of the landscape that lies in `reach`, which is as a Ruler
   // gives it. Cells that are reached across the antimeridian are taken to lie outside.
   [[nodiscard]] bool holds_all_of(const Rect& rect, const Rect& reach) const {

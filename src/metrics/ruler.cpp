@@ -41,6 +41,7 @@ std::array<double, 2> whole_sides_of(const CellSize& cell) {
 }  // namespace
 
 double turn_cols_of(const MapInfo& map) {
+  if (map.turn_cols > 0) return map.turn_cols;
   if (!map.ground) {
     return map.wraps ? static_cast<double>(map.shape.cols)
                      : std::numeric_limits<double>::infinity();
@@ -205,6 +206,11 @@ bool Ruler::are_within(const Rows& rows, double cols, double squared) const {
 // Where the gaps are small beside the parallel's radius the ground is nearly flat, and the other
 // cell is at most 1.51 of the larger gap away. On a plane it would be the square root of two.
 Shape Ruler::sight(int64_t row, Shape gaps) const {
+  if (is_flat()) {
+    const double sight = 1.6 * std::max(static_cast<double>(gaps.cols) * width_,
+                                        static_cast<double>(gaps.rows) * height_);
+    return {whole_cells(1 + sight / width_), whole_cells(1 + sight / height_)};
+  }
   const double radius_m = parallel_of(row).radius_m;
   const double col_step = grid_->col_step_deg * radians_per_degree;
   const double row_m = std::abs(grid_->row_step_deg) * radians_per_degree * grid_->radius_m;
@@ -235,8 +241,11 @@ Rect Ruler::reach(const Rect& box, double squared) const {
   const auto grown_by = [&](int64_t cols, int64_t rows) {
     return Rect{box.col - cols, box.row - rows, box.cols + 2 * cols, box.rows + 2 * rows};
   };
-  if (grid_ == nullptr)
-    return grown_by(whole_cells(length / width_), whole_cells(length / height_));
+  if (is_flat()) {
+    // Those who look a turn away round it to whole columns.
+    const int64_t spare_cols = turn_cols_ == std::round(turn_cols_) ? 0 : 1;
+    return grown_by(whole_cells(length / width_) + spare_cols, whole_cells(length / height_));
+  }
 
   // How many steps a chord of that length can span on a circle.
   const auto steps = [&](double radius_m, double step_deg) {

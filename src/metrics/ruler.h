@@ -2,7 +2,8 @@
 // and buffers share.
 //
 // They are kept squared, in the ruler's own unit. On a projected map they are sums of whole numbers
-// as far as the cells allow, so ties are true ties.
+// as far as the cells allow, so ties are true ties. In a cylindrical projection they go the short
+// way round the Earth too.
 //
 // On a longitude/latitude map the distance is the geodesic, to a part in ten million. It goes the
 // short way round, across the antimeridian or a pole, whether or not the map's edges meet. It is
@@ -18,7 +19,7 @@
 
 namespace patchcensus {
 
-// The columns of one turn round the Earth. Infinite on a projected map that does not wrap.
+// The columns of one turn round the Earth. Infinite on a projected map that has no way round.
 [[nodiscard]] double turn_cols_of(const MapInfo& map);
 
 // For one thread.
@@ -73,7 +74,6 @@ class Ruler {
 
   // How many columns and rows from a cell of `row` another cell can be, if no third lies between
   // them, and the first has others this close on all four sides. See measuring/hidden_runs.h.
-  // Requires: the ruler is not flat.
   [[nodiscard]] Shape sight(int64_t row, Shape gaps) const;
 
   // In the ruler's unit.

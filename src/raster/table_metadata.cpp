@@ -43,7 +43,8 @@ Result<TableMetadata> table_metadata(const TableSchema& schema, const MapInfo& m
                 {"wraps", map.wraps}};
   // A link may go round the Earth on this map too, though its edges do not meet exactly.
   const auto cols = static_cast<double>(map.shape.cols);
-  if (const double turn = turn_cols_of(map); turn != cols && 2 * cols > turn) {
+  if (map.turn_cols > 0) place["turn_cols"] = map.turn_cols;
+  if (const double turn = turn_cols_of(map); map.ground && turn != cols && 2 * cols > turn) {
     const LonLatGrid& grid = map.ground->grid();
     place["rows"] = map.shape.rows;
     place["lon_lat"] = {grid.radius_m, grid.flattening, grid.top_deg, grid.row_step_deg,
@@ -75,6 +76,7 @@ Result<MapInfo> map_of_table(const TableMetadata& metadata) {
       info.lay_on({grid[0], grid[1], grid[2], grid[3], grid[4]});
     }
     info.wraps = map.value("wraps", false);
+    info.turn_cols = map.value("turn_cols", 0.0);
     return info;
   } catch (const std::exception&) {
     return fail(Problem::damaged, "The table does not say where its map lies; fetch it again.");

@@ -35,7 +35,9 @@ IN_DEGREES = {
     "over a turn": (391.3, 60, 50),
     "several turns": (1531.7, 60, 50),
 }
-KINDS = ["square", "oblong", "cylindrical", *IN_DEGREES]
+# The width of each further kind of map in EASE-Grid, in turns round the Earth.
+IN_TURNS = {"cylindrical, a little short": 0.994, "cylindrical, nearly wrapping": 0.917, "cylindrical, over a turn": 1.31}
+KINDS = ["square", "oblong", "cylindrical", *IN_DEGREES, *IN_TURNS]
 
 
 @dataclass
@@ -60,8 +62,9 @@ class Land:
         if kind in IN_DEGREES:
             width, top, height = IN_DEGREES[kind]
             return cls(cells, 4326, (-170, top), (width / cols, height / rows), abs(width - 360) < 4)
-        if kind == "cylindrical":
-            return cls(cells, 6933, (-EASE_WIDTH_M / 2, 6e6), (EASE_WIDTH_M / cols, 5e5), True)
+        if kind.startswith("cylindrical"):
+            turns = IN_TURNS.get(kind, 1)
+            return cls(cells, 6933, (-EASE_WIDTH_M / 2, 6e6), (turns * EASE_WIDTH_M / cols, 5e5), abs(turns - 1) < 0.01)
         return cls(cells, 3035, (4e6, 3e6), (30, 30) if kind == "square" else (10, 30), False)
 
     def save(self, name):
@@ -75,7 +78,9 @@ class Land:
         if self.epsg == 4326:
             return GEOD.inv(*(np.array(each, float) for each in np.broadcast_arrays(*a, *b)))[2]
         across = np.abs(a[0] - b[0])
-        return np.hypot(np.minimum(across, EASE_WIDTH_M - across) if self.wraps else across, a[1] - b[1])
+        if self.epsg == 6933:
+            across = np.minimum(across % EASE_WIDTH_M, -across % EASE_WIDTH_M)
+        return np.hypot(across, a[1] - b[1])
 
     @cached_property
     def cell_m2(self):

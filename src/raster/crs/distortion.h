@@ -17,7 +17,7 @@ namespace patchcensus {
 [[nodiscard]] double worst_area_distortion(const MapInfo& map, OGRSpatialReferenceH crs);
 
 // Whether the western and eastern edges of a projected map are the same line on the ground, as
-// those of a world map in a cylindrical projection are.
+// those of a world map in an oblique cylindrical projection are. It needs four columns or more.
 [[nodiscard]] bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs);
 
 // The longitude and latitude of the map's central cell, in degrees. Nothing if it has none.

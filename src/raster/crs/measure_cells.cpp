@@ -5,6 +5,7 @@
 #include <cstring>
 #include <numbers>
 
+#include "raster/crs/crs_pair.h"
 #include "raster/crs/distortion.h"
 #include "raster/gdal.h"
 
@@ -66,8 +67,8 @@ LonLatGrid lon_lat_grid(const MapInfo& map, OGRSpatialReferenceH crs) {
 }
 
 // A global grid whose cells are centred on both -180 and 180 holds that meridian twice.
-void warn_of_repeated_columns(MapInfo& map) {
-  const int64_t turn = std::llround(360 / map.ground->grid().col_step_deg);
+void warn_of_repeated_columns(MapInfo& map, double turn_cols) {
+  const int64_t turn = std::llround(turn_cols);
   if (map.shape.cols <= turn) return;
   map.warnings.push_back(fmt::format(
       "The map spans more than 360 degrees, so some ground is counted twice and patches are cut at "
@@ -87,7 +88,7 @@ void warn_of_distortion(MapInfo& map, const Reference& reference) {
 void measure_in_degrees(MapInfo& map, const Reference& reference) {
   drop_negligible_rotation(map);
   if (rows_follow_parallels(map, reference.crs) && map.lay_on(lon_lat_grid(map, reference.crs))) {
-    return warn_of_repeated_columns(map);
+    return warn_of_repeated_columns(map, 360 / map.ground->grid().col_step_deg);
   }
   give_up_on_sizes(map, "The map is in degrees, but not in rows of latitude between the poles",
                    advice_to_reproject(map, reference));
@@ -134,6 +135,22 @@ void doubt_units(MapInfo& map, std::string_view because, const Remedies& remedie
                                remedies.declare_metres, remedies.declare_degrees));
 }
 
+// In a cylindrical projection x repeats, as longitude does, and the same rules hold as in degrees.
+void find_way_round(MapInfo& map, OGRSpatialReferenceH crs) {
+  const auto& t = map.transform;
+  const auto cols = static_cast<double>(map.shape.cols);
+  const bool follows_x = std::abs(t[4]) * cols < 1e-3 * std::abs(t[5]);
+  double turn = follows_x ? plane_of(crs).period / std::abs(t[1]) : 0;
+  map.turn_cols = 0;
+  map.wraps = turn == 0 ? edges_meet(map, crs) : std::abs(turn - cols) < 0.5;
+  if (!(turn > 0.5 && turn < 2 * cols)) return;
+  warn_of_repeated_columns(map, turn);
+  // Files give a cell's width only to so many digits.
+  if (std::abs(turn - std::round(turn)) < 1e-9 * turn) turn = std::round(turn);
+  const double turns = cols / turn;
+  if (turns != 1 && turns > 0.5 && turns <= max_projected_turns) map.turn_cols = turn;
+}
+
 void measure_projected(MapInfo& map, const Reference& reference) {
   // Cells of under a metre, all within 360 m of the projection's origin, suggest a wrong CRS.
   if (!reference.unit.metres && std::abs(map.transform[1]) < 1 && looks_like_degrees(map)) {
@@ -141,7 +158,7 @@ void measure_projected(MapInfo& map, const Reference& reference) {
   }
   measure_on_plane(map, reference, GDAL(OSRGetLinearUnits)(reference.crs, nullptr));
   if (map.cell.known) warn_of_distortion(map, reference);
-  map.wraps = edges_meet(map, reference.crs);
+  find_way_round(map, reference.crs);
 }
 
 // The map has no CRS, or a local one, which many formats write when they were given none.
