@@ -39,18 +39,19 @@ const Region& owner_of(size_t polygon, const std::vector<Region>& regions) {
 }  // namespace
 
 Result<std::vector<Region>> project_regions(std::vector<Region> regions, const CrsPair& crs,
-                                            const MapInfo& map, const TimeLimit& limit) {
+                                            const MapInfo& map, const TimeLimit& limit,
+                                            uint64_t extra_bytes) {
   const Geotransform& t = map.transform;
   const double cell = std::min(std::hypot(t[1], t[4]), std::hypot(t[2], t[5]));
   const double coarsest = coarsest_tolerance_cells * cell;
   const double side = cell * static_cast<double>(std::max(map.shape.cols, map.shape.rows));
   const double wanted = std::max(tolerance_m / crs.map.metres_per_unit, tolerance_sides * side);
-  ProjectionLimits limits{std::clamp(wanted, finest_tolerance_cells * cell, coarsest),
-                          2 * static_cast<double>(count_vertices(regions)) + max_added_vertices,
-                          limit};
+  const double vertices = 2 * static_cast<double>(count_vertices(regions)) + max_added_vertices;
+  ProjectionLimits limits{std::clamp(wanted, finest_tolerance_cells * cell, coarsest), vertices,
+                          vertices * sizeof(Vertex) + static_cast<double>(extra_bytes), limit};
   std::vector<Fragment> fragments = take_fragments(regions, crs.drawn);
   auto projected = TileProjector(crs, map, limits).project(fragments);
-  if (!projected && limits.tolerance < coarsest) {
+  if (!projected && !projected.error().lacks_only_memory && limits.tolerance < coarsest) {
     limits.tolerance = coarsest;
     projected = TileProjector(crs, map, limits).project(fragments);
   }
@@ -58,10 +59,15 @@ Result<std::vector<Region>> project_regions(std::vector<Region> regions, const C
   const size_t count = std::exchange(fragments, std::vector<Fragment>()).size();
   if (count > polygons_worth_a_trim) malloc_trim(0);
   if (projected) return regroup(std::move(regions), std::move(*projected));
+  if (projected.error().lacks_only_memory) {
+    return fail(Problem::overloaded,
+                "Moving the regions into the map's CRS takes too much memory; give fewer regions, "
+                "or give them in the map's CRS.");
+  }
   return fail(Problem::bad_input,
               "The region '{}' cannot be placed on the map, because following its edges into the "
               "map's CRS takes too much work; give fewer regions, or give them in the map's CRS.",
-              owner_of(projected.error(), regions).name);
+              owner_of(projected.error().polygon, regions).name);
 }
 
 Result<> wrap_regions(std::vector<Region>& regions, const Plane& plane, const MapInfo& map) {

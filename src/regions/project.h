@@ -22,9 +22,13 @@ namespace patchcensus {
 // The results are in the map's own coordinates. A polygon may become several, or none if it is off
 // the map. Edges are true to a hundredth of a cell or better. A region that would take too many
 // vertices or too long is refused by name.
+//
+// Polygons that go down through many tiles are held once for each. If that takes `extra_bytes` more
+// than the results alone may, the error is Problem::overloaded. No result depends on that number.
 [[nodiscard]] Result<std::vector<Region>> project_regions(std::vector<Region> regions,
                                                           const CrsPair& crs, const MapInfo& map,
-                                                          const TimeLimit& limit);
+                                                          const TimeLimit& limit,
+                                                          uint64_t extra_bytes);
 
 // For regions that are in the map's CRS already: puts a copy of each polygon at every multiple of
 // the period at which it meets the map.

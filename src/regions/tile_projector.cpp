@@ -26,9 +26,9 @@ constexpr double many_vertices = 50'000;
 // The estimates of a small polygon take more memory than it does, so only this many have them.
 constexpr size_t polygons_estimated_at_once = 50'000;
 
-// The lists that hold a polygon take memory too, which is counted in vertices.
-constexpr double vertices_per_result = 3;
-constexpr double vertices_per_fragment = 8;
+// The lists that hold a polygon take memory too.
+constexpr uint64_t bytes_per_result = 48;
+constexpr uint64_t bytes_per_fragment = 128;
 
 std::array<Rect, 2> halves_of(const Rect& r) {
   if (r.cols >= r.rows) {
@@ -131,7 +131,7 @@ Box box_on_the_map(const Rect& cells, const MapInfo& map) {
 TileProjector::TileProjector(const CrsPair& crs, const MapInfo& map, const ProjectionLimits& limits)
     : crs_(crs), map_(map), limits_(limits) {}
 
-tl::expected<std::vector<Projected>, size_t> TileProjector::project(
+tl::expected<std::vector<Projected>, ProjectionStop> TileProjector::project(
     std::span<Fragment> polygons) && {
   results_.resize(polygons.size());
   // The first try clips nothing, so that a polygon that overhangs the map usually keeps its shape.
@@ -153,7 +153,7 @@ void TileProjector::visit(const Rect& tile, std::span<const Fragment> near_paren
   if (from_tile.is_lost()) return;
   const Box footprint = from_tile.footprint();
   std::vector<Fragment> near;
-  double held_vertices = 0;  // Until this tile is done.
+  uint64_t held_bytes = 0;  // Until this tile is done.
   for (const Fragment& parent : near_parent) {
     if (results_[parent.polygon].is_finished) continue;
     for (Fragment& fragment : fragments_within(parent, footprint, crs_.drawn)) {
@@ -162,16 +162,15 @@ void TileProjector::visit(const Rect& tile, std::span<const Fragment> near_paren
         continue;
       }
       const uint64_t copied = fragment.rings == parent.rings ? 0 : memory_bytes_of(*fragment.rings);
-      const double vertices = vertices_per_fragment + static_cast<double>(copied) / sizeof(Vertex);
-      if (!spend(fragment, vertices)) return;
-      held_vertices += vertices;
+      if (!spend(fragment, 0, bytes_per_fragment + copied)) return;
+      held_bytes += bytes_per_fragment + copied;
       near.push_back(std::move(fragment));
     }
   }
   if (!near.empty() && !try_to_move(near, tile, from_tile)) {
     for (const Rect& half : halves_of(tile)) visit(half, near);
   }
-  limits_.vertices += held_vertices;
+  limits_.memory_bytes += static_cast<double>(held_bytes);
 }
 
 // It looks a little beyond the tile, so that ground which reaches in between two samples is seen.
@@ -227,7 +226,7 @@ bool TileProjector::move(std::span<const Fragment> fragments, const Lattice& to_
   double all_vertices = 0;
   for (const Fragment& fragment : fragments) {
     const double vertices = vertices_when_densified(*fragment.rings, to_map);
-    if (!spend(fragment, vertices + vertices_per_result)) return true;
+    if (!spend(fragment, vertices, bytes_per_result)) return true;
     all_vertices += vertices;
   }
   std::vector<Estimates> estimates;
@@ -307,10 +306,13 @@ void TileProjector::add_from_cells(const Fragment& fragment, Polygon polygon) {
 }
 
 // Returns whether the work may go on.
-bool TileProjector::spend(const Fragment& fragment, double vertices) {
+bool TileProjector::spend(const Fragment& fragment, double vertices, uint64_t further_bytes) {
+  if (stopped_at_) return false;
   limits_.vertices -= vertices;
-  if (!stopped_at_ && (!(limits_.vertices >= 0) || limits_.time.has_passed())) {
-    stopped_at_ = fragment.polygon;
+  limits_.memory_bytes -= vertices * sizeof(Vertex) + static_cast<double>(further_bytes);
+  const bool is_too_much_work = !(limits_.vertices >= 0) || limits_.time.has_passed();
+  if (is_too_much_work || limits_.memory_bytes < 0) {
+    stopped_at_ = {fragment.polygon, !is_too_much_work};
   }
   return !stopped_at_;
 }

@@ -17,9 +17,16 @@ struct Projected {
 };
 
 struct ProjectionLimits {
-  double tolerance = 0;  // How far an edge may stray, in the map's units.
-  double vertices = 0;   // In all results, and in the fragments that are held on the way.
+  double tolerance = 0;     // How far an edge may stray, in the map's units.
+  double vertices = 0;      // In all results together.
+  double memory_bytes = 0;  // Of those results, and of the fragments that are held on the way.
   TimeLimit time;
+};
+
+// Where a limit was passed.
+struct ProjectionStop {
+  size_t polygon = 0;
+  bool lacks_only_memory = false;
 };
 
 class TileProjector {
@@ -27,9 +34,8 @@ class TileProjector {
   // Requires: `crs` and `map` outlive it.
   TileProjector(const CrsPair& crs, const MapInfo& map, const ProjectionLimits& limits);
 
-  // One for each of `polygons` by its number, or else the number of the polygon at which a limit
-  // was passed. It changes their order.
-  [[nodiscard]] tl::expected<std::vector<Projected>, size_t> project(
+  // One for each of `polygons` by its number. It changes their order.
+  [[nodiscard]] tl::expected<std::vector<Projected>, ProjectionStop> project(
       std::span<Fragment> polygons) &&;
 
  private:
@@ -41,13 +47,13 @@ class TileProjector {
   void add_moved(const Fragment& fragment, const Polygon& polygon, const Rect& tile);
   void ask_each_cell(const Rect& tile, std::span<const Fragment> fragments);
   void add_from_cells(const Fragment& fragment, Polygon polygon);
-  bool spend(const Fragment& fragment, double vertices);
+  bool spend(const Fragment& fragment, double vertices, uint64_t further_bytes = 0);
 
   const CrsPair& crs_;
   const MapInfo& map_;
   ProjectionLimits limits_;
   std::vector<Projected> results_;
-  std::optional<size_t> stopped_at_;
+  std::optional<ProjectionStop> stopped_at_;
 };
 
 // Around `cells`, in the map's coordinates.

@@ -76,10 +76,9 @@ Result<RegionLayer> layer_for(Store& store, const Placing& placing, const Reserv
 
 Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job, const MapInfo& map,
                           const Reserve& reserve) {
-  const auto reserve_for = [&](const std::vector<Region>& regions,
-                               uint64_t copies = copies_of_polygons) {
-    const uint64_t text_bytes = placing.geojson ? placing.geojson->size() : 0;
-    return reserve(text_bytes + copies * memory_bytes_of(regions));
+  const uint64_t text_bytes = placing.geojson ? placing.geojson->size() : 0;
+  const auto reserve_for = [&](const std::vector<Region>& regions) {
+    return reserve(text_bytes + copies_of_polygons * memory_bytes_of(regions));
   };
   if (placing.earlier) {
     TRY_ASSIGN(RegionSet set,
@@ -88,10 +87,13 @@ Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job, 
     return set;
   }
   TRY_ASSIGN(RegionLayer layer, layer_for(store, placing, reserve));
-  TRY(reserve_for(layer.regions, layer.crs.empty() ? copies_of_polygons : copies_while_moving));
+  const uint64_t copies = layer.crs.empty() ? copies_of_polygons : copies_while_moving;
+  const uint64_t usual_bytes = text_bytes + copies * memory_bytes_of(layer.regions);
+  const auto reserve_extra = [&](uint64_t bytes) { return reserve(usual_bytes + bytes); };
+  TRY(reserve(usual_bytes));
   const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
   TRY_ASSIGN(auto regions, check_and_reproject(std::move(layer), map, checking_seconds + for_size,
-                                               placing_seconds + for_size));
+                                               placing_seconds + for_size, reserve_extra));
   TRY_ASSIGN(regions, with_radii(std::move(regions), job, map));
   TRY(reserve_for(regions));
   return RegionSet::place(std::move(regions), map, job.frame(map).bounds);

@@ -111,8 +111,8 @@ std::optional<std::string> code_of_crs(const std::string& wkt) {
   return std::nullopt;
 }
 
-Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
-                                      const TimeLimit& limit) {
+Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map, const TimeLimit& limit,
+                                      uint64_t extra_bytes) {
   if (map.crs_wkt.empty()) return place_as_drawn(std::move(layer.regions), {}, map);
   TRY(load_gdal());
   const ErrorTrap trap;
@@ -143,7 +143,7 @@ Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
     return std::move(layer.regions);
   }
   mark_regions_partly_off(layer.regions, *pair, map, limit);
-  return project_regions(std::move(layer.regions), *pair, map, limit);
+  return project_regions(std::move(layer.regions), *pair, map, limit, extra_bytes);
 }
 
 }  // namespace patchcensus

@@ -25,6 +25,7 @@ using Geometry = std::unique_ptr<void, DestroyGeometry>;
 // The regions in the map's own coordinates, where they cover the same ground (regions/project.h).
 // Regions without a CRS are taken to be in the map's. If the map has none, nothing moves.
 [[nodiscard]] Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
-                                                    const TimeLimit& limit = {});
+                                                    const TimeLimit& limit = {},
+                                                    uint64_t extra_bytes = UINT64_MAX);
 
 }  // namespace patchcensus
