@@ -20,6 +20,9 @@ namespace patchcensus {
 // take it past `limit_bytes`. Requires: this thread has no meter.
 [[nodiscard]] Result<> within_hard_limit(uint64_t limit_bytes, const std::function<void()>& work);
 
+// Whether all tasks together may hold so much.
+[[nodiscard]] bool is_below_ceiling(uint64_t bytes);
+
 // Whether large tasks have had to stop, and the one that was spared still runs.
 [[nodiscard]] bool is_sparing_a_task();
 

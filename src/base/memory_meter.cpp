@@ -135,6 +135,10 @@ Result<> within_hard_limit(uint64_t limit_bytes, const std::function<void()>& wo
   });
 }
 
+bool is_below_ceiling(uint64_t bytes) {
+  return bytes / 5 <= limit_of_all_bytes / 4;
+}
+
 bool is_sparing_a_task() {
   return spared != nullptr;
 }

@@ -21,8 +21,8 @@ Askers& askers() {
 
 }  // namespace
 
-MemoryTurn::~MemoryTurn() {
-  if (!has_asked_) return;
+void MemoryTurn::give_up() {
+  if (!std::exchange(has_asked_, false)) return;
   const std::lock_guard lock(askers().mutex);
   askers().queue.remove(this);
 }
@@ -34,9 +34,9 @@ bool MemoryTurn::ask() {
   return askers().queue.front() == this;
 }
 
-bool MemoryTurn::await(Duration longest) {
+bool MemoryTurn::await(Duration longest, const std::function<bool()>& has_room) {
   constexpr Duration look_every = std::chrono::milliseconds(10);
-  for (Duration waited{}; !ask(); waited += look_every) {
+  for (Duration waited{}; !ask() || !has_room(); waited += look_every) {
     if (waited >= longest || is_called_off()) return false;
     show_life();
     std::this_thread::sleep_for(look_every);

@@ -2,6 +2,8 @@
 // order of asking. So each job gets on, however long another lasts.
 #pragma once
 
+#include <functional>
+
 #include "base/loop.h"
 
 namespace patchcensus {
@@ -12,13 +14,17 @@ class MemoryTurn {
   MemoryTurn() = default;
   MemoryTurn(const MemoryTurn&) = delete;
   MemoryTurn& operator=(const MemoryTurn&) = delete;
-  ~MemoryTurn();
+  ~MemoryTurn() { give_up(); }
 
   // Joins the queue, unless it has. Returns whether it is the first there.
   [[nodiscard]] bool ask();
 
-  // False if the time has passed first, or this thread's work is called off.
-  [[nodiscard]] bool await(Duration longest);
+  // Leaves the queue. It may join again, at the end.
+  void give_up();
+
+  // Waits until it is the first and there is room. False if the time has passed before that, or
+  // this thread's work is called off.
+  [[nodiscard]] bool await(Duration longest, const std::function<bool()>& has_room);
 
  private:
   bool has_asked_ = false;

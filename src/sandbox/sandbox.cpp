@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/bundle.h"
+#include "base/memory_ceiling.h"
 #include "base/process_memory.h"
 #include "base/pulse.h"
 #include "net/time_account.h"
@@ -85,8 +86,8 @@ class IdleSandboxes {
       uint64_t bytes = bytes_of_all_tasks();
       for (auto next = idle_.begin(); next != idle_.end();) {
         const auto each = next++;
-        const bool fits = (bytes + each->held_bytes) / 5 <= limit_of_all_tasks_bytes() / 4;
-        if (fits && Clock::now() - each->since < longest_idle) {
+        if (is_below_ceiling(bytes + each->held_bytes) &&
+            Clock::now() - each->since < longest_idle) {
           bytes += each->held_bytes;
         } else {
           expired.splice(expired.end(), idle_, each);
@@ -160,8 +161,11 @@ Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view req
     const Fault fault = reply.error();
     if (fault == Fault::crashed && ++crashes < crashes_to_give_up) continue;
     if (fault == Fault::out_of_memory && has_served) continue;  // Earlier calls may hold some.
-    if (fault == Fault::no_room && tries < most_tries && turn.await(longest_wait_for_room))
+    const auto has_room = [&] { return sandbox->would_have_room(); };
+    if (fault == Fault::no_room && tries < most_tries &&
+        turn.await(longest_wait_for_room, has_room)) {
       continue;
+    }
     if (fault == Fault::lost && tries < most_tries) continue;
     return error_for(fault, terms);
   }

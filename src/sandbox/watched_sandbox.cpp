@@ -9,9 +9,11 @@
 #include <csignal>
 #include <cstring>
 
-#include "base/pulse.h"
+#include "base/hang_watch.h"
+#include "base/memory_ceiling.h"
 #include "base/sanitizers.h"
 #include "net/time_account.h"
+#include "sandbox/stand_in.h"
 
 namespace patchcensus {
 namespace {
@@ -40,6 +42,7 @@ constexpr uint64_t large_bytes = 96 << 20;
 constexpr int sanitizer_factor = is_sanitized ? 6 : 1;
 
 std::atomic<uint64_t> held_by_all_bytes = 0;
+std::atomic<uint64_t> held_by_resting_bytes = 0;
 constinit thread_local Duration time_of_this_thread{};
 
 Instant now() {
@@ -49,6 +52,12 @@ Instant now() {
 bool is_crash(int status) {
   constexpr int own_faults[] = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGSYS, SIGTRAP};
   return WIFEXITED(status) || std::ranges::count(own_faults, WTERMSIG(status)) > 0;
+}
+
+// Whether the node has run out of room altogether for a sandbox of that size.
+bool is_full(uint64_t all_bytes, uint64_t own_bytes) {
+  const uint64_t quarter = limit_of_all_tasks_bytes() / 4;
+  return all_bytes > std::max(6 * quarter, own_bytes + 3 * quarter);
 }
 
 }  // namespace
@@ -124,8 +133,9 @@ WatchedSandbox::Reply WatchedSandbox::await_reply(uint64_t most_reply_bytes) {
       fault_.reset();
       return Reply(tl::in_place, std::move(*message).outcome());
     }
-    const Result<std::string> answer =
-        handler_ ? handler_(message->body) : fail(Problem::denied, "it has no files");
+    const Result<std::string> answer = answer_to(message->body);
+    if (fault_) break;
+    hold(held_bytes_);  // It may have rested meanwhile.
     const auto bytes = static_cast<int64_t>(answer ? answer->size() : 0);
     const Duration earned = std::min(
         allowance_.time_to_earn, time_earned_per_request + time_earned_per_mib * bytes / (1 << 20));
@@ -136,9 +146,38 @@ WatchedSandbox::Reply WatchedSandbox::await_reply(uint64_t most_reply_bytes) {
   return end();
 }
 
+Result<std::string> WatchedSandbox::answer_to(std::string_view request) {
+  if (!handler_) return fail(Problem::denied, "it has no files");
+  Errand errand{Pulse::of_this_thread()};
+  if (errand.pulse == nullptr) return handler_(request);
+  const StandIn stand_in([&] { look_during(errand); });
+  return handler_(request);
+}
+
+// A read that hangs must cost no more than its thread. So a large sandbox then gives way to others
+// like an idle one. It is not ended without need, since a store may be merely that slow.
+void WatchedSandbox::look_during(Errand& errand) {
+  const uint64_t signs = errand.pulse->signs();
+  const bool is_silent = std::exchange(errand.signs_seen, signs) == signs;
+  errand.silence = is_silent ? errand.silence + StandIn::period : Duration{};
+  if (errand.pulse->is_called_off()) errand.called_off_for += StandIn::period;
+
+  if (errand.called_off_for > time_to_finish_if_called_off) {
+    fault_ = Fault::called_off;
+  } else if (held_bytes_ > large_bytes && (errand.silence > hang_limit || resting_bytes_ > 0)) {
+    rest();
+    allowance_.turn->give_up();
+    if (!is_below_ceiling(bytes_of_all_tasks() + held_by_resting_bytes)) fault_ = Fault::no_room;
+  }
+  if (!fault_) return;
+  std::ignore = end();
+  allowance_.turn->give_up();
+}
+
 // A sandbox whose message is malformed or too long is still alive, and that counts as its crash.
 tl::unexpected<WatchedSandbox::Fault> WatchedSandbox::end() {
   const int status = process_->end();
+  bytes_at_its_end_ = std::max(bytes_at_its_end_, held_bytes_);
   hold(0);
   if (fault_) return tl::unexpected(*fault_);
   if (WIFEXITED(status) && WEXITSTATUS(status) == status_without_memory) {
@@ -195,10 +234,12 @@ void WatchedSandbox::charge(Duration processor_time) {
 
 void WatchedSandbox::hold(uint64_t bytes) {
   held_by_all_bytes += bytes - std::exchange(held_bytes_, bytes);
+  held_by_resting_bytes -= std::exchange(resting_bytes_, 0);
   part_.set(static_cast<int64_t>(bytes));
 }
 
 uint64_t WatchedSandbox::rest() {
+  held_by_resting_bytes += held_bytes_ - std::exchange(resting_bytes_, held_bytes_);
   part_.set(0);
   return held_bytes_;
 }
@@ -206,9 +247,11 @@ uint64_t WatchedSandbox::rest() {
 // The one whose turn it is goes on, unless the node has run out of room altogether.
 bool WatchedSandbox::must_make_room() const {
   if (held_bytes_ <= large_bytes || !are_tasks_past_their_limit()) return false;
-  const uint64_t quarter = limit_of_all_tasks_bytes() / 4;
-  const bool is_full = bytes_of_all_tasks() > std::max(6 * quarter, held_bytes_ + 3 * quarter);
-  return !allowance_.turn->ask() || is_full;
+  return !allowance_.turn->ask() || is_full(bytes_of_all_tasks(), held_bytes_);
+}
+
+bool WatchedSandbox::would_have_room() const {
+  return !is_full(bytes_of_all_tasks() + bytes_at_its_end_, bytes_at_its_end_);
 }
 
 uint64_t WatchedSandbox::bytes_of_all() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/memory_meter.h"
+#include "base/pulse.h"
 #include "sandbox/channel.h"
 #include "sandbox/memory_turn.h"
 #include "sandbox/sandbox.h"
@@ -32,6 +33,9 @@ class WatchedSandbox {
   // Until its next call it does not count with the node's tasks. Returns the bytes that it holds.
   uint64_t rest();
 
+  // After Fault::no_room: whether the node could now hold what it held then.
+  [[nodiscard]] bool would_have_room() const;
+
   // The private memory of all that this process has.
   [[nodiscard]] static uint64_t bytes_of_all();
 
@@ -46,10 +50,20 @@ class WatchedSandbox {
     Duration called_off_for{};
   };
 
+  // What the node does for the sandbox, such as reading a file, as a StandIn sees it.
+  struct Errand {
+    const Pulse* pulse = nullptr;
+    uint64_t signs_seen = 0;
+    Duration silence{};
+    Duration called_off_for{};
+  };
+
   [[nodiscard]] Reply greet(const SandboxTerms& terms);
   [[nodiscard]] Reply exchange(std::string_view request, uint64_t most_reply_bytes);
   [[nodiscard]] Reply await_reply(uint64_t most_reply_bytes);
   [[nodiscard]] tl::unexpected<Fault> end();
+  [[nodiscard]] Result<std::string> answer_to(std::string_view request);
+  void look_during(Errand& errand);
 
   [[nodiscard]] bool may_go_on();
   void look();
@@ -68,6 +82,8 @@ class WatchedSandbox {
   Instant last_look_;
   Duration time_charged_{};
   uint64_t held_bytes_ = 0;
+  uint64_t resting_bytes_ = 0;  // Those of them that `part_` leaves out.
+  uint64_t bytes_at_its_end_ = 0;
   MemoryMeter::Part part_;
 };
 

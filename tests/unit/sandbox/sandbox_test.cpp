@@ -164,6 +164,23 @@ TEST(Sandbox, EndsWhenItsWorkIsCalledOff) {
   EXPECT_FALSE(exists(pid));
 }
 
+TEST(Sandbox, EndsWhenItsWorkIsCalledOffEvenWhileItsReadHangs) {
+  Pulse pulse;
+  const Pulse::Scope watched(&pulse);
+  SandboxTerms terms = terms_about("called off in a read");
+  pid_t pid = 0;
+  terms.new_handler = [&] {
+    return [&](std::string_view) {
+      pulse.call_off();
+      for (int looks = 0; looks < 600 && exists(pid); ++looks) std::this_thread::sleep_for(100ms);
+      EXPECT_FALSE(exists(pid));
+      return "";
+    };
+  };
+  pid = pid_of(terms);
+  EXPECT_THAT(call_sandbox(terms, "ask"), fails_with(Problem::unavailable, "called off"));
+}
+
 TEST(Sandbox, OneThatIsKilledOrStoppedFromOutsideIsReplaced) {
   const SandboxTerms terms = terms_about("killed");
   for (const int signal : {SIGKILL, SIGTERM, SIGSEGV, SIGSTOP}) {
@@ -264,6 +281,33 @@ TEST(Sandbox, LargeOnesCountWithTheNodesTasksAndWaitForTheirTurn) {
   auto other = std::async(std::launch::async, one_of_two);
   EXPECT_TRUE(one_of_two());
   EXPECT_TRUE(other.get());
+  limit_memory_of_all_tasks(UINT64_MAX);
+}
+
+TEST(Sandbox, ALargeOneWhoseReadHangsGivesWayAndBeginsAgainIfTheReadReturns) {
+  if (is_sanitized) GTEST_SKIP() << "A sanitizer's memory is not the sandbox's.";
+  limit_memory_of_all_tasks(140 << 20);  // Two would be too many even for a moment.
+  Pulse pulse;
+  const Pulse::Scope watched(&pulse);
+  int reads = 0;
+  EXPECT_TRUE(with_a_large_one([&] {
+    if (++reads > 1) return "";
+    // It may be handed back on a busy machine, as a task would be.
+    const auto other = [] {
+      for (int tries = 0; tries < 3; ++tries) {
+        int questions = 0;
+        const auto slowly = [&] {
+          std::this_thread::sleep_for(100ms);
+          return ++questions < 25 ? "go on" : "";
+        };
+        if (with_a_large_one(slowly)) return true;
+      }
+      return false;
+    };
+    EXPECT_TRUE(std::async(std::launch::async, other).get());
+    return "";
+  }));
+  EXPECT_EQ(reads, 2);
   limit_memory_of_all_tasks(UINT64_MAX);
 }
 
