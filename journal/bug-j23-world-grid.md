@@ -1,11 +1,14 @@
-# J23: a world grid of half a degree is refused on a map in Mollweide (open)
+# J23: a world grid of half a degree was refused on a map in Mollweide
 
 Found by a tester of [the fix of W21](bug-w21-polygons-in-another-crs.md), which had caused it.
 
-**How it showed.** The 259,200 squares of that grid, in WGS 84, "cannot be placed on the map", as that "takes too much work". Version 0.2.0 places them. A grid of one degree still works.
+**How it showed.** The 259,200 squares of that grid, in WGS 84, "cannot be placed on the map", as that "takes too much work". Version 0.2.0 places them.
 
-**Cause**, by reading. The lists of the descent through the tiles now count against the limit on vertices at each level, and a square brings too little to that limit.
+**Cause.** The lists of the descent through the tiles counted against the limit on vertices at each level. So that limit had become lower than in 0.2.0, by an amount that depends on the polygons.
 
-**Fix.** None yet. Each polygon needs an allowance for those lists, both in the limit and in what a node reserves.
+**Fix.** The limit on vertices is that of 0.2.0 again, and memory has a limit of its own. A node that meets it reserves 128 MiB more for the request and places the polygons again, then twice that, and so on
+up to the user's share. A lack of memory never leads to the coarser tolerance, so the result does not depend on it. `run` has no such limit, as in 0.2.0.
 
-**Test.** `test_j23_` in `tests/regressions/test_world_grid.py`.
+**Tests.** The two `test_j23_` in `tests/regressions/test_world_grid.py`. Grids of a half and a quarter of a degree gave the numbers of 0.2.0 in Mollweide, as did one of half a degree in Goode, also from 0 to 360 degrees.
+
+**Cost.** On a cluster such polygons are placed in part a few times. Their limit on processor time is unchanged, and a grid in Goode can pass it.

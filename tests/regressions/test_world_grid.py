@@ -5,15 +5,30 @@ import json
 import numpy as np
 import pytest
 
+from .attacker import analyst, ask_slowly, end_of, named_features
 from .busy_cluster import save_in_tiles
 from .census_maps import cells_by_region
 
 
+@pytest.fixture
+def world(tmp_path):
+    return save_in_tiles(tmp_path / "world.tif", np.ones((512, 1024), np.uint8), "ESRI:54009", (-18432e3, 36e3, 0, 9216e3, 0, -36e3))
+
+
 @pytest.mark.parametrize("step", [pytest.param(1, marks=pytest.mark.control), 0.5])
-def test_j23_a_world_grid_of_half_a_degree_is_placed_on_a_map_in_mollweide(census_of, tmp_path, step):
-    world = save_in_tiles(tmp_path / "world.tif", np.ones((512, 1024), np.uint8), "ESRI:54009", (-18432e3, 36e3, 0, 9216e3, 0, -36e3))
+def test_j23_a_world_grid_of_half_a_degree_is_placed_on_a_map_in_mollweide(census_of, tmp_path, world, step):
     squares = [{"type": "Feature", "properties": {"name": f"zone {int(x + 180) // 30}"},
                 "geometry": {"type": "Polygon", "coordinates": [[[x, y], [x + step, y], [x + step, y + step], [x, y + step], [x, y]]]}}
                for x in np.arange(-180, 180, step).tolist() for y in np.arange(-90, 90, step).tolist()]
     (tmp_path / "grid.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": squares}))
     assert len(cells_by_region(census_of(world, "--regions", "grid.geojson", "--metrics", "np", "--threads", 2))) == 12
+
+
+def test_j23_a_node_reserves_more_for_polygons_that_go_down_through_many_tiles(small, world):
+    """The projection tears at 180 degrees, so each level of tiles holds its own list of these polygons."""
+    cluster = small()
+    cluster.run("import", world, "--name", "world")
+    triangle = [[[179.99, 0], [180.01, 0], [180, 0.01], [179.99, 0]]]
+    regions = named_features([("crowd", {"type": "MultiPolygon", "coordinates": [triangle] * 150_000})])
+    answer = ask_slowly(cluster, "POST", "/v1/jobs", analyst(cluster), json={"raster": "world", "regions": regions, "metrics": ["np"]})
+    assert end_of(cluster, answer) == "done", answer.text
