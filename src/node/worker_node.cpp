@@ -99,6 +99,7 @@ Result<> run_worker_node(const Config& config) {
   };
   const std::jthread store_watch =
       watch_store(store, config, on_change, [&] { return worker.has_tasks(); });
+  const std::jthread trimming = keep_trimming(workloads.cache().files);
   const auto stop = [&] {
     worker.leave();
     loop.stop();

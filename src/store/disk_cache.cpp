@@ -15,19 +15,34 @@ namespace patchcensus {
 namespace {
 
 namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
 
 // A file's modification time says when it was last used. Setting it on every use would make each
 // job write to the disk, so it is only this precise.
 constexpr time_t use_precision_seconds = 60;
 
-// Other processes may be filling the same folder or disk, so it is counted again this often.
+// Other processes may be filling the same folder. So while we do, we count it again as often as we
+// can in a fiftieth of the time, and at least this often.
 constexpr auto count_every = std::chrono::seconds(10);
+constexpr int pause_per_count = 50;
+
+// The store may be on the same disk, and must not use up the reserve between two looks.
+constexpr int64_t fastest_filling_bytes_per_ms = 1 << 20;
+constexpr auto shortest_pause_in_trimming = std::chrono::milliseconds(100);
 
 // For logs, and for whatever else lives on the disk. A small disk keeps a twentieth free.
 constexpr uint64_t most_reserve_bytes = uint64_t{2} << 30;
 
 constexpr size_t unwanted = SIZE_MAX;
 constexpr const char* draft_extension = ".tmp";
+
+// What is free on the disk beyond the reserve. Nothing is, if the disk does not say.
+int64_t spare_bytes_at(const fs::path& folder) {
+  std::error_code error;
+  const fs::space_info disk = fs::space(folder, error);
+  if (error) return 0;
+  return static_cast<int64_t>(disk.available - std::min(disk.capacity / 20, most_reserve_bytes));
+}
 
 }  // namespace
 
@@ -51,7 +66,7 @@ void DiskCache::want(const std::vector<std::string>& keys) {
   const std::lock_guard lock(mutex_);
   places_.clear();
   for (const std::string& key : keys) places_.try_emplace(checksum(key), places_.size());
-  counted_at_.reset();
+  count_due_ = {};
 }
 
 bool DiskCache::put(const std::string& key, std::string_view bytes) {
@@ -77,7 +92,7 @@ void DiskCache::remove_if(const std::function<bool(const std::string&)>& conditi
     if (condition(key)) remove(key);
   }
   const std::lock_guard lock(mutex_);
-  counted_at_.reset();
+  count_due_ = {};
 }
 
 std::vector<std::string> DiskCache::keys_on_disk() const {
@@ -98,7 +113,7 @@ size_t DiskCache::place_of(const std::string& key) const {
 
 // A recent draft is still being written, and must not be dropped. An old one is a crash's leftover.
 void DiskCache::count_files() {
-  counted_at_ = std::chrono::steady_clock::now();
+  const auto began = Clock::now();
   files_.clear();
   used_bytes_ = 0;
   const auto lately = fs::file_time_type::clock::now() - count_every;
@@ -111,23 +126,40 @@ void DiskCache::count_files() {
     files_[key] = file;
     used_bytes_ += file.size_bytes;
   }
-  const fs::space_info disk = fs::space(folder_, error);
-  const uint64_t room_bytes = error ? 0 : used_bytes_ + disk.available;
-  const uint64_t reserve_bytes = std::min({disk.capacity / 20, most_reserve_bytes, room_bytes});
-  limit_bytes_ = std::min(budget_bytes_, room_bytes - reserve_bytes);
+  const auto ended = Clock::now();
+  count_due_ = ended + std::min<Clock::duration>(pause_per_count * (ended - began), count_every);
+}
+
+uint64_t DiskCache::bytes_over_limit(uint64_t further_bytes) const {
+  const uint64_t total_bytes = used_bytes_ + further_bytes;
+  const int64_t lacking_bytes = static_cast<int64_t>(further_bytes) - spare_bytes_at(folder_);
+  return std::max<uint64_t>(total_bytes - std::min(total_bytes, budget_bytes_),
+                            std::max<int64_t>(lacking_bytes, 0));
+}
+
+std::chrono::milliseconds DiskCache::trim() {
+  std::error_code error;
+  if (!fs::exists(folder_, error)) return std::chrono::seconds(1);
+  const std::lock_guard lock(mutex_);
+  const int64_t spare_bytes = spare_bytes_at(folder_);
+  if (std::exchange(has_grown_, false) || spare_bytes < 0) {
+    if (spare_bytes >= 0 || Clock::now() >= count_due_) count_files();
+    std::ignore = drop_files_after(0, std::min(bytes_over_limit(0), used_bytes_));
+  }
+  return std::clamp<std::chrono::milliseconds>(
+      std::chrono::milliseconds(spare_bytes / fastest_filling_bytes_per_ms),
+      shortest_pause_in_trimming, count_every);
 }
 
 bool DiskCache::make_room_for(const std::string& key, uint64_t size_bytes) {
   MemoryMeter own;  // The task that happens to add a file does not pay for the table of all.
   const MeteredMemory metered(own);
   const std::lock_guard lock(mutex_);
-  if (!counted_at_ || std::chrono::steady_clock::now() - *counted_at_ > count_every) count_files();
+  if (Clock::now() >= count_due_) count_files();
   if (const auto old = files_.extract(key)) used_bytes_ -= old.mapped().size_bytes;
   const size_t place = place_of(key);
-  const uint64_t total_bytes = used_bytes_ + size_bytes;
-  if (total_bytes > limit_bytes_ && !drop_files_after(place, total_bytes - limit_bytes_)) {
-    return false;
-  }
+  if (!drop_files_after(place, bytes_over_limit(size_bytes))) return false;
+  has_grown_ = true;
   files_[key] = {size_bytes, fs::file_time_type::clock::now(), place};
   used_bytes_ += size_bytes;
   return true;
@@ -135,6 +167,7 @@ bool DiskCache::make_room_for(const std::string& key, uint64_t size_bytes) {
 
 // Drops nothing unless that frees enough.
 bool DiskCache::drop_files_after(size_t place, uint64_t needed_bytes) {
+  if (needed_bytes == 0) return true;
   std::vector<decltype(files_)::iterator> heap;
   uint64_t bytes = 0;
   for (auto file = files_.begin(); file != files_.end(); ++file) {

@@ -41,6 +41,10 @@ class DiskCache {
   // Says whether there was room. A reader sees the old file or the new one, never a part.
   bool put(const std::string& key, std::string_view bytes);
 
+  // Drops files from the end of the list until the cache is within its limits again, since others
+  // may have filled the same folder or disk. Returns how soon it should be called again.
+  std::chrono::milliseconds trim();
+
   void remove(const std::string& key) const;
   void remove_if(const std::function<bool(const std::string& key)>& condition);
 
@@ -55,6 +59,7 @@ class DiskCache {
   [[nodiscard]] std::vector<std::string> keys_on_disk() const;
   void count_files();
   [[nodiscard]] bool make_room_for(const std::string& key, uint64_t size_bytes);
+  [[nodiscard]] uint64_t bytes_over_limit(uint64_t further_bytes) const;
   [[nodiscard]] bool drop_files_after(size_t place, uint64_t needed_bytes);
 
   std::filesystem::path folder_;
@@ -67,8 +72,8 @@ class DiskCache {
   // As of the last count, with this process's changes since.
   std::unordered_map<std::string, File> files_;
   uint64_t used_bytes_ = 0;
-  uint64_t limit_bytes_ = 0;
-  std::optional<std::chrono::steady_clock::time_point> counted_at_;
+  std::chrono::steady_clock::time_point count_due_;
+  bool has_grown_ = false;  // Since it was last trimmed.
 };
 
 }  // namespace patchcensus
