@@ -370,6 +370,11 @@ void Lead::finish(Result<Product> outcome) {
   if (const Done done = std::exchange(done_, {})) done(std::move(outcome));
 }
 
+uint64_t Lead::waiting_bytes() const {
+  if (!done_ || is_computing() || run_times_.size() == slots_.size()) return 0;
+  return std::max<int64_t>(meter_->held_bytes, 0) + answers_meter_.held_bytes;
+}
+
 uint64_t Lead::cells_of(size_t part) const {
   return records_[part].rect.cell_count();
 }

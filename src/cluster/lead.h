@@ -66,6 +66,9 @@ class Lead : public std::enable_shared_from_this<Lead> {
 
   [[nodiscard]] bool is_computing() const { return step_ != nullptr; }
 
+  // What it holds while it waits for its parts. Zero while it has a step of its own to do.
+  [[nodiscard]] uint64_t waiting_bytes() const;
+
   // For how long the step of its own that is under way has given no sign of life.
   [[nodiscard]] Duration silence() const {
     return step_ ? runtime_.steps.silence_of(*step_) : Duration{};

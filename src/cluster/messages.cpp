@@ -32,7 +32,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
                     v.regions_key, v.carried, v.user, v.flow, v.stamp, v.probe_folder,
-                    v.max_stored_bytes);
+                    v.max_stored_bytes, v.submitted_ms);
   }
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {

@@ -4,6 +4,7 @@
 
 #include "base/memory_ceiling.h"
 #include "base/working_for.h"
+#include "cluster/lead_room.h"
 #include "cluster/pools.h"
 #include "store/circuit_breaker.h"
 
@@ -258,7 +259,8 @@ void Worker::send_heartbeat(Held& held) {
   // Perhaps only some reads hang, so we go on taking tasks. But until any work shows life, we ask
   // for a backup of each, or every pass of a job would wait to find the same hang.
   const bool all_hang = runtime_.steps.all_hang();
-  heartbeat.is_waiting = !held.watch && !held.lead && !all_hang;
+  // A branch that was put aside is not offered to others, who might only pass it round.
+  heartbeat.is_waiting = !held.watch && !held.lead && !held.is_put_aside && !all_hang;
   heartbeat.is_stalled = held.task.branch.is_leaf() && all_hang;
   if (held.lead) {
     heartbeat.cells_done = held.lead->cells_done();
@@ -316,6 +318,7 @@ void Worker::carry_on() {
   loader_.on_large_job(
       std::ranges::any_of(held_, [](const Held& held) { return !held.task.order.urgent; }));
   if (!is_sparing_a_task()) jobs_awaiting_memory_.clear();
+  resume_leads();
   for (Held& held : held_) {
     if (held.watch || held.lead || !held.may_start || held.task.lacks_body) continue;
     if (!write_check_.lets_start(held.task.order)) continue;
@@ -324,17 +327,52 @@ void Worker::carry_on() {
       if (has_turn(held.task.order, running_leaves_, settings_.cores)) run_leaf(held);
       continue;
     }
-    held.lead = leads_.start(
-        held.lane, held.task.order, held.task.plan, held.task.branch,
-        [this, &held](Result<Product> outcome) {
-          report(held, std::move(outcome));
-          release_if([&](const Held& other) { return &other == &held; });
-        },
-        held.task.attachment);
+    if (!held.is_put_aside) start_lead(held);
   }
   update_death_note();
   plan_tick();
   pull_what_we_can();
+}
+
+void Worker::start_lead(Held& held) {
+  const auto on_end = [this, &held](Result<Product> outcome) {
+    if (!outcome && is_short_of_room(outcome.error())) put_leads_aside();
+    report(held, std::move(outcome));
+    release_if([&](const Held& other) { return &other == &held; });
+  };
+  held.lead = leads_.start(held.lane, held.task.order, held.task.plan, held.task.branch, on_end,
+                           held.task.attachment);
+}
+
+// They get half of the limit on all tasks, which leaves room for any one task below the ceiling.
+std::vector<std::pair<Worker::Held*, bool>> Worker::leads_and_whether_they_fit() {
+  std::vector<std::pair<Held*, bool>> leads;
+  std::vector<LeadNeed> needs;
+  for (Held& held : held_) {
+    if (!held.lead && !held.is_put_aside) continue;
+    if (held.lead) held.lead_bytes = std::max(held.lead_bytes, held.lead->waiting_bytes());
+    leads.emplace_back(&held, false);
+    needs.push_back({&held.task.order, held.task.branch, held.lead_bytes});
+  }
+  const std::vector<bool> fits = leads_that_fit(needs, limit_of_all_tasks_bytes() / 2);
+  for (size_t i = 0; i < leads.size(); ++i) leads[i].second = fits[i];
+  return leads;
+}
+
+// They lose their work, so this is done only once a task has found no room. Says whether any were.
+bool Worker::put_leads_aside() {
+  bool has_made_room = false;
+  for (const auto& [held, fits] : leads_and_whether_they_fit()) {
+    if (fits || !held->lead || held->lead->waiting_bytes() == 0) continue;
+    held->lead.reset();
+    held->is_put_aside = has_made_room = true;
+  }
+  return has_made_room;
+}
+
+void Worker::resume_leads() {
+  if (std::ranges::none_of(held_, &Held::is_put_aside)) return;
+  for (const auto& [held, fits] : leads_and_whether_they_fit()) held->is_put_aside &= !fits;
 }
 
 void Worker::carry_on_after(Duration delay) {
@@ -425,7 +463,7 @@ void Worker::run_leaf(Held& held) {
     leave_place();
     if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task.order.job_id);
     // No other leaf will end and make room for it, so this is no queue, and must meet the deadline.
-    if (!outcome && is_short_of_room(outcome.error()) && has_run_alone()) {
+    if (!outcome && is_short_of_room(outcome.error()) && !put_leads_aside() && has_run_alone()) {
       outcome = fail(Problem::unavailable,
                      "The workers have no memory for this job's tasks, though they run no others; "
                      "add workers, or run fewer large jobs at once.");

@@ -74,7 +74,9 @@ class Worker final : public EngineListener {
     std::shared_ptr<Lead> lead;             // For a branch.
     std::shared_ptr<HangWatch::Step> step;  // That leaf's.
     Instant life_reported = came;
-    uint32_t hangs = 0;  // How often it has been begun again here.
+    uint32_t hangs = 0;         // How often it has been begun again here.
+    bool is_put_aside = false;  // A branch that waits for memory (lead_room.h).
+    uint64_t lead_bytes = 0;    // The most that its lead is known to have held while it waited.
 
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;
@@ -110,6 +112,10 @@ class Worker final : public EngineListener {
   [[nodiscard]] std::vector<Queue> queues_to_pull(Lane lane, const HeldLeaves& leaves) const;
   void pull_what_we_can();
   void pause_pulling(Queue queue);
+  void start_lead(Held& held);
+  [[nodiscard]] std::vector<std::pair<Held*, bool>> leads_and_whether_they_fit();
+  bool put_leads_aside();
+  void resume_leads();
   void run_leaf(Held& held);
   void free_place_of(std::list<Order>::iterator leaf);
   [[nodiscard]] Lane lane_for_answer(const Held& held, size_t size_bytes) const;

@@ -31,6 +31,9 @@ struct Order {
   // An import's size is not known beforehand. Each leaf and each lead stops it at this much.
   uint64_t max_stored_bytes = UINT64_MAX;
 
+  // Where memory is short, the leads of older jobs go first (cluster/lead_room.h).
+  uint64_t submitted_ms = 0;
+
   // A busy driver makes few and large leaves, unless this is set. Workers are not told of it.
   bool needs_usual_leaves = false;
 };

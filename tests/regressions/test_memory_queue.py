@@ -3,6 +3,9 @@
 import pytest
 from api_checks import accepted, new_user
 
+from .attacker import named_features
+from .busy_cluster import MIB, NO_CACHES, save_in_tiles, speckles
+
 
 @pytest.mark.parametrize("task_mib", [pytest.param(2048, marks=pytest.mark.control), 160])
 def test_b5_waiting_for_room_in_a_workers_memory_does_not_count_against_a_job(small, task_mib):
@@ -13,3 +16,16 @@ def test_b5_waiting_for_room_in_a_workers_memory_does_not_count_against_a_job(sm
     job = {"raster": "board", "connectivity": 4}
     jobs = [accepted(cluster.request("POST", "/v1/jobs", json=job, headers=user)) for user in users * 4]
     assert {cluster.wait(each).get("reason") for each in jobs} == {None}
+
+
+def test_j50_leads_that_wait_leave_room_for_their_own_leaves(small, tmp_path):
+    """Every region crosses the whole map, so each of the job's leads holds all of them, and so does each leaf."""
+    cluster = small(*NO_CACHES, "--set", f"task_memory_bytes={96 * MIB}", "--set", "fan_in=2", "--set", "pools=4",
+                    "--set", "grain_side=64", "--set", "job_stall_seconds=10")
+    cluster.run("import", save_in_tiles(tmp_path / "strip.tif", speckles(2, 16, 2)[:4]), "--name", "strip")
+    teeth = [[30 * 4096 * (number % 2), -number / 10_000] for number in range(1_000_000)]
+    ring = [*teeth, [30 * 4096 + 1, -120], [-1, -120], [-1, 0], teeth[0]]
+    comb = named_features([("comb", {"type": "Polygon", "coordinates": [ring]})], "map")
+    assert cluster.request("PUT", "/v1/regions/comb", json=comb).ok
+    status = cluster.wait(cluster.submit({"raster": "strip", "regions": "comb", "metrics": ["np"]}))
+    assert status["state"] == "done", status["reason"]

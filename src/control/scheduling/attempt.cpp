@@ -147,7 +147,8 @@ Order Attempt::order() const {
             .user = job.user,
             .stamp = stamp_,
             .probe_folder = probes,
-            .max_stored_bytes = room_for_accepted_map(context_, job)};
+            .max_stored_bytes = room_for_accepted_map(context_, job),
+            .submitted_ms = static_cast<uint64_t>(job.submitted_ms)};
   }
   Order order{.job_id = job.id,
               .urgent = job.kind == JobKind::small_census,
@@ -158,6 +159,7 @@ Order Attempt::order() const {
               .user = job.user,
               .stamp = stamp_,
               .probe_folder = probes,
+              .submitted_ms = static_cast<uint64_t>(job.submitted_ms),
               .needs_usual_leaves = needs_usual_leaves_};
   for (const BoundMap& map : job.maps) order.map_folders.push_back(map.folder);
   return order;
