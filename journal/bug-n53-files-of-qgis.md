@@ -1,6 +1,6 @@
-# N53: QGIS's tables were cut short, or replaced by a job that failed
+# N53, T50: QGIS's tables were cut short, or replaced by a job that failed
 
-Found by a tester who tried [A4](bug-a4-full-disk.md), [A5](bug-a5-geojson-crs.md) and [A9](bug-a9-outputs-together.md) in QGIS.
+Found by a tester who tried [A4](bug-a4-full-disk.md), [A5](bug-a5-geojson-crs.md) and [A9](bug-a9-outputs-together.md) in QGIS, and by a tester of the clients (T50).
 
 **How it showed.** On a full disk, a `.geojson`, `.dbf`, `.xlsx` or `.gml` that was cut short replaced the good table, and the algorithm succeeded. A slip in one table's path was noticed after the other
 outputs had been replaced. GeoJSON of polygons in a CRS without a code held metres that read as degrees, and a `.fgb` of a table had no rows.
@@ -12,4 +12,4 @@ outputs had been replaced. GeoJSON of polygons in a CRS without a code held metr
 
 **Tests.** `tests/regressions/test_qgis_publishing.py`.
 
-**Cost.** A table's file passes through memory. The plug-in, and not the program, now keeps the program's layers from replacing an input. A table that is added to a database or appended to a layer is still written by QGIS alone.
+**Cost.** A table's file passes through memory. The plug-in, and not the program, now keeps the program's layers from replacing an input. A table that is added to a database or appended to a layer is still written by QGIS alone. In a GeoPackage, its rows are counted afterwards.

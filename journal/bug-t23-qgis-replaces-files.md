@@ -6,7 +6,7 @@ Found by a tester of the clients' fixes.
 
 **Cause.** The fix of U10 compared one name with one level of the layers' files.
 
-**Fix.** `sinks.py` compares every file of each output with those of the other outputs, and with every file behind the inputs and the legend.
+**Fix.** `destinations.py` compares every file of each output with those of the other outputs, and with every file behind the inputs and the legend.
 
 **Tests.** `test_t23_*`.
 

@@ -14,9 +14,9 @@ from qgis.core import (
 )
 from qgis.PyQt.QtCore import QVariant
 
+from .destinations import check_destinations
 from .options import OPTIONS, check_all_are_offered, flags_for, parameter_for, whole_number
 from .program import run_program
-from .sinks import check_sinks
 
 # Each algorithm deals with regions and outputs in its own way.
 SET_APART = {"regions", "region_field", "radii", "grid", "geoparquet"}
@@ -52,7 +52,7 @@ class Algorithm(QgsProcessingAlgorithm):
         flags = [flag for each in self.options for flag in flags_for(each, self, parameters, context)]
         check_all_are_offered(self, parameters)
         raster = self.raster_words(parameters, context)
-        check_sinks(self, parameters, context)
+        check_destinations(self, parameters, context)
         words = ["run", "--format=json", "--overwrite", *flags, *more_flags, *raster]
         result = run_program(words, feedback, publication.with_final_names if publication else str)
         for sentence in result["warnings"]:

@@ -1,6 +1,5 @@
 """The tables that QGIS writes for us, with the care that the program takes over its own."""
 
-import contextlib
 import os
 import re
 import uuid
@@ -11,39 +10,16 @@ from qgis.core import (
     QgsFeatureSink,
     QgsProcessingContext,
     QgsProcessingException,
-    QgsProcessingFeatureSourceDefinition,
     QgsProcessingOutputLayerDefinition,
-    QgsProcessingParameterFeatureSource,
-    QgsProcessingParameterRasterDestination,
-    QgsProcessingParameterRasterLayer,
-    QgsProviderRegistry,
+    QgsVectorLayer,
     QgsWkbTypes,
 )
 
-from .publication import files_of_layer
+from .destinations import file_of_destination, table_in_file
 
 # As in the program's src/base/csv.cpp.
 FORMULA = re.compile(r"""(?:^|(?<=;))(?=['" ]*[=+\-@])""")
 SIGNED_NUMBER = re.compile(r"[+-](\d+\.?\d*|\.\d+)([eE][+-]?\d+)?")
-REMOTE = re.compile(r"/vsi(curl|s3|gs|az|adls|oss|swift)|https?://")
-
-
-def check_sinks(algorithm, parameters, context):
-    """No output may replace a file of an input, or of another output."""
-    owners = {}
-    existing = []
-    for each in algorithm.destinationParameterDefinitions():
-        destination = _destination(parameters.get(each.name()), context)
-        for path in files_of_layer(destination) if destination else []:
-            if (other := owners.setdefault(os.path.realpath(path), each.name())) != each.name():
-                raise QgsProcessingException(f"{other} and {each.name()} would both write {path}; give each its own name.")
-            # The program puts a raster in place itself, and makes this check then.
-            if not isinstance(each, QgsProcessingParameterRasterDestination) and os.path.exists(path):
-                existing.append((path, each.name()))
-    inputs = _with_files_behind(_input_files(algorithm, parameters, context)) if existing else []
-    for path, name in existing:
-        if any(os.path.samefile(path, file) for file in inputs):
-            raise QgsProcessingException(f"{path} is a file of the input; choose another name for {name}.")
 
 
 class Sink:
@@ -54,14 +30,18 @@ class Sink:
         self._value = parameters.get(name)
         self._publication = publication
         is_appended = isinstance(self._value, QgsProcessingOutputLayerDefinition) and self._value.useRemapping()
-        path = None if is_appended else _destination(self._value, context)
+        path = None if is_appended else file_of_destination(self._value, context)
         self._staged = path and not path.startswith("/vsi") and publication.stage(path)
 
     def write(self, features, fields, like=None):
         """`like` is a source whose kind of geometry and CRS they have. Returns where they go."""
         kind, crs = (like.wkbType(), like.sourceCrs()) if like else (QgsWkbTypes.NoGeometry, QgsCoordinateReferenceSystem())
         if not self._staged:
-            return self._fill(self._value, features, fields, kind, crs)
+            written = self._fill(self._value, features, fields, kind, crs)
+            # The rows are committed as the sink is closed, and QGIS says nothing if that fails.
+            if table_in_file(self._value, self._context) and QgsVectorLayer(written).featureCount() < len(features):
+                raise QgsProcessingException(f"{written} could not be written whole; make room, or choose another place.")
+            return written
         # QGIS does not notice every failed write, so it writes to memory, and we copy that.
         memory = f"/vsimem/patchcensus-{uuid.uuid4().hex}"
         folder, file = os.path.split(self._staged)
@@ -138,47 +118,3 @@ def _copy_out(memory, folder):
 def _without_formulas(value):
     """A spreadsheet would run a name such as =1+1."""
     return FORMULA.sub("'", value) if isinstance(value, str) and not SIGNED_NUMBER.fullmatch(value) else value
-
-
-def _destination(value, context):
-    """None if it replaces no file, as a temporary layer or one that is added to a database."""
-    if isinstance(value, QgsProcessingOutputLayerDefinition):
-        value = value.sink
-    if hasattr(value, "valueAsString"):
-        value = value.valueAsString(context.expressionContext())[0]
-    path = str(value or "").removeprefix("ogr:")
-    if path in ("", "TEMPORARY_OUTPUT") or path.startswith("memory:") or re.search(r"\btable=[\"']", path):
-        return None
-    return path if os.path.splitext(path)[1] else f"{path}.gpkg"  # As QGIS completes it.
-
-
-def _input_files(algorithm, parameters, context):
-    files = []
-    for each in algorithm.parameterDefinitions():
-        name, value, layer = each.name(), parameters.get(each.name()), None
-        if name == "LEGEND":
-            files.append(algorithm.parameterAsString(parameters, name, context).strip())
-        elif isinstance(each, QgsProcessingParameterRasterLayer):
-            layer = algorithm.parameterAsRasterLayer(parameters, name, context)
-            files += [layer.source()] if layer is not None and layer.providerType() == "gdal" else []
-        elif isinstance(each, QgsProcessingParameterFeatureSource):
-            source = value.source if isinstance(value, QgsProcessingFeatureSourceDefinition) else value
-            layer = algorithm.parameterAsVectorLayer({name: source}, name, context)
-        if layer is not None:
-            files.append(QgsProviderRegistry.instance().decodeUri(layer.providerType(), layer.source()).get("path"))
-    return [file for file in files if file]
-
-
-def _with_files_behind(names):
-    """With their side files, and the members of a VRT at any depth. GDAL lists only one level."""
-    found, waiting = set(), list(names)
-    gdal.PushErrorHandler("CPLQuietErrorHandler")
-    while waiting:
-        name = waiting.pop()
-        name = os.path.abspath(name) if os.path.exists(name) else name
-        if name not in found and not REMOTE.search(name):
-            found.add(name)
-            with contextlib.suppress(RuntimeError):  # Most side files are no datasets.
-                waiting += (dataset.GetFileList() or []) if (dataset := gdal.OpenEx(name)) else []
-    gdal.PopErrorHandler()
-    return [name for name in found if os.path.exists(name)]

@@ -1,0 +1,13 @@
+# T51: in QGIS, a table in a GeoPackage replaced the job's polygons, or another output
+
+Found by a tester of [T23](bug-t23-qgis-replaces-files.md).
+
+**How it showed.** With "Save to GeoPackage", an output could take the name of the input's layer, or share a table or a file with another output. The algorithm succeeded.
+
+**Cause.** A destination that names a table was taken to replace nothing.
+
+**Fix.** `destinations.py` compares each such table with the input's layer, the other tables, and the outputs that take whole files.
+
+**Tests.** `test_t51_*`.
+
+**Cost.** None.

@@ -1,0 +1,125 @@
+"""Where an algorithm's outputs go, and that none of them replaces an input or another output."""
+
+import contextlib
+import os
+import re
+
+from osgeo import gdal
+from qgis.core import (
+    QgsDataSourceUri,
+    QgsProcessingException,
+    QgsProcessingFeatureSourceDefinition,
+    QgsProcessingOutputLayerDefinition,
+    QgsProcessingParameterFeatureSource,
+    QgsProcessingParameterRasterDestination,
+    QgsProcessingParameterRasterLayer,
+    QgsProviderRegistry,
+)
+
+from .publication import files_of_layer
+
+REMOTE = re.compile(r"/vsi(curl|s3|gs|az|adls|oss|swift)|https?://")
+
+
+def check_destinations(algorithm, parameters, context):
+    """No output may replace a file of an input, or of another output."""
+    owners = {}
+    existing = []
+    for each in algorithm.destinationParameterDefinitions():
+        destination = file_of_destination(parameters.get(each.name()), context)
+        for path in files_of_layer(destination) if destination else []:
+            if (other := owners.setdefault(os.path.realpath(path), each.name())) != each.name():
+                raise QgsProcessingException(f"{other} and {each.name()} would both write {path}; give each its own name.")
+            # The program puts a raster in place itself, and makes this check then.
+            if not isinstance(each, QgsProcessingParameterRasterDestination) and os.path.exists(path):
+                existing.append((path, each.name()))
+    inputs = _with_files_behind(_input_files(algorithm, parameters, context)) if existing else []
+    for path, name in existing:
+        if any(os.path.samefile(path, file) for file in inputs):
+            raise QgsProcessingException(f"{path} is a file of the input; choose another name for {name}.")
+    _check_tables_in_files(algorithm, parameters, context, owners)
+
+
+def _check_tables_in_files(algorithm, parameters, context, owners):
+    """Saving to a GeoPackage replaces one table of a file. `owners` are the outputs that take whole files."""
+    taken = {}
+    for each in algorithm.parameterDefinitions():
+        if isinstance(each, QgsProcessingParameterFeatureSource):
+            taken[_table_of_layer(_vector_layer(algorithm, each.name(), parameters, context))] = each.name()
+    for each in algorithm.destinationParameterDefinitions():
+        if table := table_in_file(parameters.get(each.name()), context):
+            other = owners.get(table[0]) or taken.setdefault(table, each.name())
+            if other != each.name():
+                raise QgsProcessingException(f"{each.name()} and {other} are both in {table[0]}, and one would replace "
+                                             "the other; give each its own name.")
+
+
+def _table_of_layer(layer):
+    """As table_in_file gives it."""
+    if layer is None or layer.providerType() != "ogr":
+        return None
+    parts = QgsProviderRegistry.instance().decodeUri("ogr", layer.source())
+    if not (name := parts.get("layerName")):
+        file = gdal.OpenEx(parts["path"], gdal.OF_VECTOR) if os.path.isfile(parts["path"]) else None
+        name = file.GetLayer(parts.get("layerId") or 0).GetName() if file else ""
+    return os.path.realpath(parts["path"]), name.lower()
+
+
+def _text_of_destination(value, context):
+    if isinstance(value, QgsProcessingOutputLayerDefinition):
+        value = value.sink
+    if hasattr(value, "valueAsString"):
+        value = value.valueAsString(context.expressionContext())[0]
+    return str(value or "")
+
+
+def table_in_file(value, context):
+    """The file and the table, if the destination names both. SQLite ignores the case of names."""
+    text = _text_of_destination(value, context)
+    uri = QgsDataSourceUri(text.removeprefix("ogr:"))
+    return (os.path.realpath(uri.database()), uri.table().lower()) if text.startswith("ogr:") and uri.table() else None
+
+
+def file_of_destination(value, context):
+    """None if it replaces no file, as a temporary layer or one that is added to a database."""
+    path = _text_of_destination(value, context).removeprefix("ogr:")
+    if path in ("", "TEMPORARY_OUTPUT") or path.startswith("memory:") or re.search(r"\btable=[\"']", path):
+        return None
+    return path if os.path.splitext(path)[1] else f"{path}.gpkg"  # As QGIS completes it.
+
+
+def _vector_layer(algorithm, name, parameters, context):
+    value = parameters.get(name)
+    source = value.source if isinstance(value, QgsProcessingFeatureSourceDefinition) else value
+    return algorithm.parameterAsVectorLayer({name: source}, name, context)
+
+
+def _input_files(algorithm, parameters, context):
+    files = []
+    for each in algorithm.parameterDefinitions():
+        name, layer = each.name(), None
+        if name == "LEGEND":
+            files.append(algorithm.parameterAsString(parameters, name, context).strip())
+        elif isinstance(each, QgsProcessingParameterRasterLayer):
+            layer = algorithm.parameterAsRasterLayer(parameters, name, context)
+            files += [layer.source()] if layer is not None and layer.providerType() == "gdal" else []
+        elif isinstance(each, QgsProcessingParameterFeatureSource):
+            layer = _vector_layer(algorithm, name, parameters, context)
+        if layer is not None:
+            files.append(QgsProviderRegistry.instance().decodeUri(layer.providerType(), layer.source()).get("path"))
+    return [file for file in files if file]
+
+
+def _with_files_behind(names):
+    """With their side files, and the members of a VRT at any depth. GDAL lists only one level."""
+    found, waiting = set(), list(names)
+    gdal.PushErrorHandler("CPLQuietErrorHandler")
+    while waiting:
+        name = waiting.pop()
+        name = os.path.abspath(name) if os.path.exists(name) else name
+        if name not in found and not REMOTE.search(name):
+            found.add(name)
+            with contextlib.suppress(RuntimeError):  # Most side files are no datasets.
+                waiting += (dataset.GetFileList() or []) if (dataset := gdal.OpenEx(name)) else []
+    gdal.PopErrorHandler()
+    return [name for name in found if os.path.exists(name)]
