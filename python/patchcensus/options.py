@@ -18,6 +18,12 @@ if TYPE_CHECKING:
 
 _NOT_IN_THE_REQUEST = ("regions", "points", "region_layer")
 
+# What each of the four numbers may be called, in the order in which the program takes them.
+_NAMES_OF_NUMBERS = {
+    "bbox": ("xmin minx left west", "ymin miny bottom south", "xmax maxx right east", "ymax maxy top north"),
+    "window": ("col col_off", "row row_off", "cols width", "rows height"),
+}
+
 
 class JobOptions(DeclaredOptions, total=False):
     """The keywords of a job. docs/reference/options.md lists them."""
@@ -43,7 +49,7 @@ def request_of(options: JobOptions) -> dict[str, Any]:
         known = ", ".join(JobOptions.__annotations__)
         raise TypeError(f"A job has no option {unknown[0]!r}; use one of {known}.")
     request = {
-        name: _plain(value)
+        name: _plain(_in_order(name, value))
         for name, value in options.items()
         if value is not None and value is not False and name not in _NOT_IN_THE_REQUEST
     }
@@ -67,6 +73,21 @@ def flags_of(values: Mapping[str, Any]) -> list[str]:
             # With nothing after the "=", the program would take the next word for the value.
             words += [f"{flag}={value}"] if str(value) else [flag, ""]
     return words
+
+
+def _in_order(option: str, value: Any) -> Any:
+    """The numbers of a rectangle come in several orders, so their names decide if they have any."""
+    if option not in _NAMES_OF_NUMBERS:
+        return value
+    wanted = [each.split() for each in _NAMES_OF_NUMBERS[option]]
+    if hasattr(value, "_asdict"):
+        named = {name.lower(): each for name, each in value._asdict().items()}
+        found = [named[name] for names in wanted for name in names if name in named]
+        if len(found) == len(named) == len(wanted):
+            return found
+    elif not isinstance(value, (set, frozenset)):
+        return value
+    raise BadInput(f"Give the {option} as a plain tuple: ({', '.join(names[0] for names in wanted)}).")
 
 
 def _names_a_file(value: Any) -> bool:

@@ -121,3 +121,16 @@ def test_l8_a_key_with_the_groups_in_another_order_is_a_conflict(shared_cluster,
 
     assert submit({"forest": [1], "open": [3]}).status_code == 202
     assert submit(other).status_code == 409
+
+
+def test_n56_python_reads_a_named_rectangle_by_its_names(in_python):
+    write_map("land.tif")
+    assert in_python("""
+        from collections import namedtuple
+        from rasterio.coords import BoundingBox
+        window_of = lambda **options: unless_refused(lambda: patchcensus.run("land.tif", **options).document["run"]["job"]["window"])
+        box = 500_300, 5_799_100, 500_900, 5_799_700
+        answer = [window_of(window=namedtuple("Window", "row col rows cols")(1, 2, 3, 4)),
+                  window_of(window=namedtuple("Window", "a b c d")(1, 2, 3, 4)), window_of(window={1, 2, 30, 40}),
+                  window_of(bbox=BoundingBox(*box)) == window_of(bbox=box) != None]
+    """) == [[2, 1, 4, 3], None, None, True]
