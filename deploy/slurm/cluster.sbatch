@@ -28,11 +28,13 @@ scratch=${PATCHCENSUS_SCRATCH:-${TMPDIR:-/tmp}}/$run
 # Each node has a step of its own, because Slurm ends a whole step when it loses one of its nodes.
 steps=()
 start_on() {
+  # Other users share the scratch space, so the folder must be new, and its name unknown to them.
   # shellcheck disable=SC2016
-  local until_stopped='trap : TERM; "${@:2}" --dir "$1"; rm -rf "$1"; rmdir "${1%/*}" 2>/dev/null'
+  local until_stopped='trap : TERM; mkdir -p "${1%/*}" && own=$(mktemp -d "$1.XXXXXXXX") || exit
+    "${@:2}" --dir "$own"; rm -rf "$own"'
   srun --overlap --whole --cpu-bind=none --nodes=1 --ntasks=1 --nodelist="$1" --job-name="$2" \
     --input=none --output="$shared/logs/$2.log" \
-    bash -c "$until_stopped" - "$scratch/$2" patchcensus "${@:3}" 2>>"$shared/logs/srun.log" &
+    bash -c "$until_stopped" - "$scratch-$2" patchcensus "${@:3}" 2>>"$shared/logs/srun.log" &
   steps+=($!)
 }
 

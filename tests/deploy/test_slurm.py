@@ -60,3 +60,22 @@ def test_a_requeued_job_runs_again(patchcensus_path, tmp_path):
 
     assert (tmp_path / "again").exists(), (tmp_path / "job.log").read_text()
     assert {each.name for each in tmp_path.glob("patchcensus-1*/*")} == {"logs"}
+
+
+# The node's last user knew that job ids count up.
+PLANTED = f"""
+for folder in /mnt/patchcensus-1/control-0 /mnt/patchcensus-1-control-0; do
+  nsenter --mount --target $(cat slurm/node1.pid) sh -c "mkdir -p $folder && ln -s $PWD/thesis.tex $folder/note"
+done
+timeout 200 sbatch --wait --nodes=1 --output=job.log {ROOT}/deploy/slurm/cluster.sbatch patchcensus maps
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make the nodes")
+def test_o50_a_folder_that_was_left_in_the_scratch_space_is_not_used(patchcensus_path, tmp_path):
+    (tmp_path / "thesis.tex").write_text("three years of work")
+    namespaces = ["unshare", "--net", "--mount", "--uts", "--pid", "--kill-child", "--mount-proc"]
+    output_of(*namespaces, Path(__file__).with_name("with_slurm.sh"), "sh", "-c", PLANTED, cwd=tmp_path,
+              env={"PATH": f"{patchcensus_path.parent}:/usr/bin:/usr/sbin", "PATCHCENSUS_SCRATCH": "/mnt"})
+
+    assert (tmp_path / "thesis.tex").read_text() == "three years of work"
