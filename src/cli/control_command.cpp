@@ -15,6 +15,7 @@ struct Options {
   bool overwrite = false;
   bool rehearsal = false;
   bool accepts_loss = false;
+  bool gives_back = false;
 };
 
 std::shared_ptr<Options> add_config_options(CLI::App& command) {
@@ -58,13 +59,22 @@ void add_restore(CLI::App& ledger) {
   // journal/bug-o3-lagging-disk.md.
   command.add_flag("--accept-loss", options->accepts_loss, "Even if another node's disk had more")
       ->needs(from_disk);
+  // Lets a ledger that has lost the store have it again. Off because that drops all that the newer
+  // one has acknowledged; turn it on after a take-over by mistake. There is no gain to measure. See
+  // journal/bug-o51-disk-from-before-a-take-over.md.
+  command
+      .add_flag("--give-back", options->gives_back, "Even if the disk is from before a take-over")
+      ->needs(from_disk);
   on_run(command, [options, file, from_disk]() -> Result<> {
     if (file->count() + from_disk->count() != 1) {
       return fail(Problem::bad_input, "Give either a backup's FILE or --from-disk.");
     }
     TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
+    const DiskMustHave must_have = options->accepts_loss ? DiskMustHave::nothing
+                                   : options->gives_back ? DiskMustHave::all_of_a_former_ledger
+                                                         : DiskMustHave::everything;
     TRY(restore_ledger(config, *file ? std::optional(options->backup_file) : std::nullopt,
-                       options->accepts_loss));
+                       must_have));
     fmt::print(stderr,
                "The ledger is restored on {}, where it only reads. Start that node to look at it. "
                "To let it replace the cluster's, run `patchcensus ledger take-over`.\n",

@@ -25,8 +25,8 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-// A former owner reads the marks before each confirmation and each step of removals, so it begins
-// none once they have moved on. This is time for those that it had begun to end.
+// A former owner reads the marks before each confirmation and shortly before each removal, so it
+// begins none once they have moved on. This is time for those that it had begun to end.
 constexpr auto former_owners_last_steps = 1s;
 
 Result<> explain_damage(const std::string& place, const Result<>& checked) {
@@ -119,7 +119,7 @@ Result<> check_against_marks(const Config& config, size_t node, const Witness& w
 
 // Fails if the store's marks show that this node's disk may lack something that was acknowledged,
 // and that another node's had more. A take-over from this one would wipe that.
-Result<> check_no_disk_is_better(const Config& config) {
+Result<> check_no_disk_is_better(const Config& config, DiskMustHave must_have) {
   TRY_ASSIGN(const size_t node, control_node_number(config));
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   const uint64_t generation = generation_of(end_of_raft_log(ledger_dir(config)));
@@ -134,6 +134,14 @@ Result<> check_no_disk_is_better(const Config& config) {
     }
     const bool knows_it =
         witness.generation() == generation && highest(witness.marks()) != LogPosition{};
+    if (knows_it && is_superseded && must_have == DiskMustHave::everything) {
+      return fail(
+          Problem::conflict,
+          "{}'s disk is from before a take-over, and lacks all that was acknowledged since; "
+          "restore from the disk of a node that has run since then. To undo that take-over, "
+          "add --give-back.",
+          config.name);
+    }
     if (knows_it) return check_against_marks(config, node, witness);
     is_superseded |= witness.generation() > generation;
   }
@@ -148,6 +156,8 @@ Result<> check_no_disk_is_better(const Config& config) {
 fs::path must_be_best_file(const Config& restored) {
   return fs::path(restored.dir) / "must-be-best";
 }
+
+constexpr std::string_view among_former_disks = "among the former ledger's disks\n";
 
 // A later restore was begun, so the operator no longer means this one.
 fs::path superseded_file(const Config& config) {
@@ -182,15 +192,15 @@ Result<> back_up_ledger(const Config& config, const fs::path& file) {
 }
 
 Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file,
-                        bool accepts_loss) {
+                        DiskMustHave must_have) {
   TRY_ASSIGN(const size_t node, control_node_number(config));
   // It can be removed only once its node has stopped.
   if (has_restored_ledger(config)) TRY(write_file(superseded_file(config), ""));
   TRY(check_etcd_version(config.settings));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   TRY(remove_folder(with_restored_ledger(config).dir));
-  const bool must_be_best = !file && !accepts_loss;
-  if (must_be_best) TRY(check_no_disk_is_better(config));
+  const bool must_be_best = !file && must_have != DiskMustHave::nothing;
+  if (must_be_best) TRY(check_no_disk_is_better(config, must_have));
   Config unchecked = with_restored_ledger(config);
   unchecked.dir += ".unchecked";
   TRY(remove_folder(unchecked.dir));
@@ -200,7 +210,10 @@ Result<> restore_ledger(const Config& config, const std::optional<fs::path>& fil
   TRY(explain_damage(file.value_or(ledger_dir(config)),
                      check_member_files(data, config.cluster_id)));
   TRY(drop_other_members(unchecked, node, end_of_raft_log(data).term + 1));
-  if (must_be_best) TRY(write_file(must_be_best_file(unchecked), ""));
+  if (must_be_best) {
+    TRY(write_file(must_be_best_file(unchecked),
+                   must_have == DiskMustHave::everything ? "" : among_former_disks));
+  }
   TRY(note_mark(unchecked));
   TRY(sync_tree(unchecked.dir));
   return move_folder(unchecked.dir, with_restored_ledger(config).dir);
@@ -209,6 +222,13 @@ Result<> restore_ledger(const Config& config, const std::optional<fs::path>& fil
 bool has_restored_ledger(const Config& config) {
   std::error_code ignored;
   return fs::exists(ledger_dir(with_restored_ledger(config)), ignored);
+}
+
+Result<> check_restore_is_the_latest(const Config& config) {
+  if (std::error_code ignored; !fs::exists(superseded_file(config), ignored)) return {};
+  return fail(Problem::conflict,
+              "The last restore into {} failed; run `patchcensus ledger restore` again.",
+              config.dir);
 }
 
 LogPosition mark_at_restore(const Config& config) {
@@ -234,11 +254,7 @@ Result<> take_over_store(const Config& config) {
     return fail(Problem::not_found,
                 "{} holds no restored ledger; run `patchcensus ledger restore` first.", config.dir);
   }
-  if (std::error_code ignored; fs::exists(superseded_file(config), ignored)) {
-    return fail(Problem::conflict,
-                "The last restore into {} failed; run `patchcensus ledger restore` again.",
-                config.dir);
-  }
+  TRY(check_restore_is_the_latest(config));
   const Config restored = with_restored_ledger(config);
   TRY(explain_damage(restored.dir, check_member_files(ledger_dir(restored), config.cluster_id)));
   TRY(write_tls_files(restored));
@@ -246,7 +262,9 @@ Result<> take_over_store(const Config& config) {
   Witness witness(store, config.cluster_id, config.control.size());
   TRY(witness.refresh());
   if (std::error_code ignored; fs::exists(must_be_best_file(restored), ignored)) {
-    const auto best = check_no_disk_is_better(config);
+    const bool gives_back = read_file(must_be_best_file(restored)) == among_former_disks;
+    const auto best = check_no_disk_is_better(
+        config, gives_back ? DiskMustHave::all_of_a_former_ledger : DiskMustHave::everything);
     if (!best) {
       return fail(best.error().problem,
                   "{} Either way, begin again with `patchcensus ledger restore`. To let this node "

@@ -17,13 +17,23 @@ namespace patchcensus {
 // everything that was acknowledged before the call.
 [[nodiscard]] Result<> back_up_ledger(const Config& config, const std::filesystem::path& file);
 
-// On one control node, while it is stopped. Without a file, it copies the node's own disk. Unless
-// `accepts_loss`, this and the take-over both refuse a disk if another had more.
+// What a node's own disk must have, if the ledger is to go on from it.
+enum class DiskMustHave : uint8_t {
+  everything,
+  all_of_a_former_ledger,  // To give the store back after a take-over.
+  nothing,
+};
+
+// On one control node, while it is stopped. Without a file, it copies the node's own disk. This and
+// the take-over then both refuse a disk that has less than it must.
 [[nodiscard]] Result<> restore_ledger(const Config& config,
                                       const std::optional<std::filesystem::path>& file,
-                                      bool accepts_loss);
+                                      DiskMustHave must_have);
 
 [[nodiscard]] bool has_restored_ledger(const Config& config);
+
+// Fails if a later restore was begun, and did not get to replace that one.
+[[nodiscard]] Result<> check_restore_is_the_latest(const Config& config);
 
 // The highest of the store's marks at that restore. Zero if the store could not be read then.
 [[nodiscard]] LogPosition mark_at_restore(const Config& config);

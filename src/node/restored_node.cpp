@@ -108,6 +108,7 @@ std::jthread keep_looking(std::chrono::milliseconds period, const std::function<
 }  // namespace
 
 Result<> run_restored_node(const Config& config, size_t node, NodeState& state, bool is_rehearsal) {
+  TRY(check_restore_is_the_latest(config));
   const Error refusal{
       Problem::conflict,
       fmt::format("{} has a restored ledger, which only reads. To let it replace the cluster's, "

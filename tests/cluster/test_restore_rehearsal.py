@@ -131,7 +131,7 @@ def test_a_ledger_that_has_lost_the_store_stops_and_can_have_it_back(cluster, co
     cluster.down()
     # The nodes stopped at different moments, so the first one's disk may be refused for a better one.
     heir = next(file for file in map(cluster.config_file, CONTROL)
-                if cluster.run("ledger", "restore", "--from-disk", "--config", file, check=False).returncode == 0)
+                if cluster.run("ledger", "restore", "--from-disk", "--give-back", "--config", file, check=False).returncode == 0)
     cluster.run("ledger", "take-over", "--config", heir)
     cluster.up()
     census(cluster, "submit", "later", "--wait")

@@ -1,5 +1,7 @@
 """A restore that is left over from an earlier look at a backup."""
 
+import subprocess
+
 import pytest
 from local_cluster import eventually
 
@@ -52,3 +54,30 @@ def test_d23_a_restore_that_the_cluster_has_overtaken_answers_nothing(cluster, t
     cluster.start(A)
     got = eventually(lambda: [cluster.request("GET", f"/v1/jobs/{job}")])[0]
     assert got.status_code == 503 and "nodes/control-0/restored" in got.text
+
+
+def test_o51_a_disk_from_before_a_take_over_is_refused_unless_that_is_to_be_undone(new_cluster, tmp_path):
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    backup = back_up(cluster, tmp_path / "ledger.db")
+    cluster.down()
+    old_disk = cluster.copy_disk(A)
+    ledger(cluster, "restore", backup)
+    ledger(cluster, "take-over")
+    cluster.replace_disk(A, old_disk)
+    assert "--give-back" in ledger(cluster, "restore", "--from-disk", check=False).stderr
+    ledger(cluster, "restore", "--from-disk", "--give-back")
+    ledger(cluster, "take-over")
+    cluster.up()
+
+
+def test_o52_a_rehearsal_does_not_start_on_an_earlier_restore(new_cluster, tmp_path):
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    backup = back_up(cluster, tmp_path / "ledger.db")
+    cluster.down()
+    ledger(cluster, "restore", backup)
+    cluster.start(A)
+    assert ledger(cluster, "restore", backup, check=False).returncode != 0
+    cluster.down()
+    rehearsal = subprocess.run([cluster.program, "control", "--config", cluster.config_file(A), "--rehearsal"],
+                               capture_output=True, text=True, timeout=60)
+    assert rehearsal.returncode != 0 and "The last restore" in rehearsal.stderr

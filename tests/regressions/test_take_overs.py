@@ -99,4 +99,4 @@ def test_o3_a_disk_that_fell_behind_during_a_take_over_is_refused(new_cluster, b
     bucket.fault = go_on_without_a_node
     ledger(successor, "take-over")
     former.down()
-    assert "may lack" in ledger(former, "restore", "--from-disk", check=False).stderr
+    assert "may lack" in ledger(former, "restore", "--from-disk", "--give-back", check=False).stderr

@@ -79,7 +79,7 @@ def _restore_by_mistake(episode, count):
         _let_it_rule(episode, backup)
     kill(episode, episode.cluster.controls)
     heir = max(episode.cluster.controls, key=lambda node: _end_of_log(episode, node))
-    _ledger(episode, episode.cluster.folder, heir, "restore", "--from-disk")
+    _ledger(episode, episode.cluster.folder, heir, "restore", "--from-disk", "--give-back")
     _ledger(episode, episode.cluster.folder, heir, "take-over")
 
 

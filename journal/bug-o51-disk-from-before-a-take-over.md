@@ -1,0 +1,13 @@
+# O51: `restore --from-disk` took a disk from before the last take-over
+
+Found by a tester of the operator's tools. It is a hole in the fix of [O3](bug-o3-lagging-disk.md).
+
+**How it showed.** One machine had been broken since a restore. A later restore from its disk said nothing, and the take-over replaced the two disks that had all that came since.
+
+**Cause.** Any disk that had all of a former ledger passed for one to which the store was being given back.
+
+**Fix.** That now takes `--give-back`. Unlike `--accept-loss`, it still refuses a disk that lagged in that former ledger.
+
+**Test.** `test_o51_` in `tests/regressions/test_later_restores.py`.
+
+**Cost.** One option. Three older tests that give a store back have it now, and are otherwise the same.
