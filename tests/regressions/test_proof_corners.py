@@ -12,6 +12,7 @@ import time
 import pytest
 from local_cluster import eventually
 
+from .attacker import analyst, import_geotiff, tiff
 from .operator_steps import A, B, C, CONTROL, QUICK_COLLECTOR, SQUARE, address_of, answer, key, ledger, within
 from .servers import Bucket
 from .test_proof import data_in, set_store
@@ -217,6 +218,28 @@ def test_g21_a_copy_that_was_broken_off_is_refused_until_it_is_complete(new_clus
 
     subprocess.run(["cp", "-an", f"{first}/.", moved])
     assert cluster.wait(cluster.submit({"raster": "land", "regions": "first"}))["state"] == "done"
+
+
+@pytest.mark.parametrize("pending", ["polygons", "an import"])
+def test_o54_a_copy_that_lacks_a_pending_jobs_upload_is_refused(new_cluster, tmp_path, pending):
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.kill("worker-0")
+    if pending == "polygons":
+        job = cluster.submit({"raster": "land", "regions": SQUARE})
+    else:
+        job = import_geotiff(cluster, analyst(cluster), "sea", {"sea.tif": tiff()}).json()["id"]
+    cluster.down()
+    store = cluster.dir / "store"
+    store.rename(tmp_path / "original")
+    shutil.copytree(tmp_path / "original", store, ignore=shutil.ignore_patterns("uploads"))
+    cluster.start(A, "worker-0")
+    refused = eventually(lambda: (got := cluster.request("DELETE", "/v1/maps/none")).status_code == 404 or "incomplete copy" in got.text and got.text)
+    assert refused is not True and "uploads/" in refused
+
+    shutil.copytree(tmp_path / "original/uploads", tmp_path / "uploads")
+    (tmp_path / "uploads").rename(store / "uploads")
+    assert cluster.wait(job)["state"] == "done"
 
 
 def test_d57_an_incomplete_copy_of_a_bucket_is_refused_beneath_a_running_node(new_cluster, bucket):

@@ -43,6 +43,26 @@ Result<GoneBeforeTakeOver> read_last_take_over(KeyValue& ledger, Store& store) {
                             is_noted ? hold->revision : std::numeric_limits<Revision>::max()};
 }
 
+// Nothing says which files an import's upload had, so only its folder is looked for.
+Result<> check_inputs(Store& store, const Stored<JobRecord>& pending,
+                      const GoneBeforeTakeOver& gone, std::set<std::string>& maps_seen) {
+  const JobRecord& job = pending.record;
+  if (job.cancelled) return {};
+  for (const std::string& key : {job.regions_key, job.request_key}) {
+    if (key.empty() || gone.has(key, pending.created)) continue;
+    TRY(check_present(store, key.substr(0, key.rfind('/') + 1), {key}));
+  }
+  for (const BoundMap& map : job.maps) {
+    if (gone.has(map.folder, pending.created) || !maps_seen.insert(map.folder).second) continue;
+    TRY(unless_denied(read_whole_map(store, map.folder)));
+  }
+  if (job.upload_bytes == 0 || gone.has(job.input_folder, pending.created)) return {};
+  TRY_ASSIGN(const auto files, store.list(job.input_folder));
+  if (!files.empty()) return {};
+  return fail(Problem::damaged, "The upload {} of the job {} is missing.", job.input_folder,
+              job.id);
+}
+
 Result<> check_live_data(KeyValue& ledger, Store& store, const GoneBeforeTakeOver& gone) {
   TRY_ASSIGN(const auto entries, ledger.list(keys::live));
   LiveRecords live;
@@ -57,6 +77,9 @@ Result<> check_live_data(KeyValue& ledger, Store& store, const GoneBeforeTakeOve
     if (gone.has(upload_folder(id), set.revision)) continue;
     TRY(check_present(store, upload_folder(id), {geojson_key(id)}));
   }
+  std::set<std::string> maps_seen;
+  for (const auto& [name, map] : live.maps) maps_seen.insert(map.record.folder);
+  for (const auto& [id, job] : live.pending) TRY(check_inputs(store, job, gone, maps_seen));
   for (const auto& [id, item] : live.trash) {
     // Such a map may have been deleted since the take-over. Its import tells its age.
     const Revision made = std::min(item.created, item.record.map.accepted);

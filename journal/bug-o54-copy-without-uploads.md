@@ -1,0 +1,13 @@
+# O54: a copy of the store without `uploads/` passed, and pending jobs failed
+
+Found by a tester of the operator's tools. It is a hole in the fix of [G21](bug-g21-incomplete-copy.md).
+
+**How it showed.** The copy was broken off before its last folder. A job with polygons failed as damaged before the copy was finished.
+
+**Cause.** The inputs of pending jobs were not looked for.
+
+**Fix.** Their polygons, long requests and maps are. An import's upload must have some file, but nothing says which.
+
+**Test.** `test_o54_` in `tests/regressions/test_proof_corners.py`.
+
+**Cost.** The first start after a move takes a listing for each such job.
