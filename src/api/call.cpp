@@ -24,7 +24,7 @@ Result<std::string> Call::idempotency_key() const {
 }
 
 // A misspelt condition must not leave the change unconditional.
-Result<NameChange> Call::name_change() const {
+Result<NameChange> Call::name_change(bool is_restore) const {
   for (const auto& [name, value] : target.query) {
     if (name == "if_revision" || name == "free_since" || name == "overwrite" || name == "name")
       continue;
@@ -34,7 +34,7 @@ Result<NameChange> Call::name_change() const {
   TRY_ASSIGN(const std::string key, idempotency_key());
   TRY_ASSIGN(const Revision if_revision, revision_in(*this, "if_revision"));
   TRY_ASSIGN(const Revision free_since, revision_in(*this, "free_since"));
-  if (free_since == any_revision || if_revision == absent) {
+  if (free_since == any_revision || if_revision == absent || is_restore) {
     return NameChange{caller, key, if_revision, free_since};
   }
   return fail(Problem::bad_input, "free_since is for a free name; send if_revision=0 with it.");

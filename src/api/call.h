@@ -55,8 +55,9 @@ struct Call {
   // Empty if the request has none.
   [[nodiscard]] Result<std::string> idempotency_key() const;
 
-  // The caller, and the conditions in the request's headers and query.
-  [[nodiscard]] Result<NameChange> name_change() const;
+  // The caller, and the conditions in the request's headers and query. A restore has an item's
+  // revision and needs a free name, so it alone may have both conditions.
+  [[nodiscard]] Result<NameChange> name_change(bool is_restore = false) const;
 
   // Call this before spending more memory than a short answer needs.
   [[nodiscard]] Result<> reserve(uint64_t bytes) const { return exchange->reserve(bytes); }

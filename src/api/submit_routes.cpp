@@ -86,7 +86,13 @@ void submit_census(const Call& call) {
   with_geojson_body(call, max_job_bytes, parse_and_submit);
 }
 
+// A condition in the wrong place must not leave the import unconditional.
 void submit_import(const Call& call) {
+  if (!call.target.query.empty()) {
+    return call.refuse(
+        {Problem::bad_input,
+         "An import takes no query; make if_revision and the rest members of its body."});
+  }
   submit(call, /*is_import=*/true);
 }
 

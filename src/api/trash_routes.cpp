@@ -20,7 +20,8 @@ void respond_with_trash(const Call& call) {
                      {"deleted", rfc3339(record.deleted_ms)},
                      {"seconds_left", left_ms / 1000}});
   }
-  call.exchange->respond(json_response({{"trash", items}}));
+  call.exchange->respond(
+      json_response({{"trash", items}, {"revision", call.context().ledger.revision()}}));
 }
 
 }  // namespace
@@ -36,7 +37,7 @@ void get_trash(const Call& call) {
 }
 
 void restore_trash_item(const Call& call) {
-  const auto change = call.name_change();
+  const auto change = call.name_change(/*is_restore=*/true);
   if (!change) return call.refuse(change.error());
   call.control().trash_review.wait([call, change](const Result<>& reviewed) {
     if (!reviewed) return call.refuse(reviewed.error());

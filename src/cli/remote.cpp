@@ -90,12 +90,13 @@ std::string SeenName::as_query() const {
 
 Result<SeenName> look_up(ApiClient& client, const std::string& kind, const std::string& name) {
   TRY_ASSIGN(const Json listed, client.ask({.path = "/v1/" + kind}));
+  std::optional<int64_t> of_list;
+  if (listed.contains("revision")) of_list = listed.at("revision").get<int64_t>();
   for (const Json& named : listed.value(kind, Json::array())) {
     if (named.value(kind == "trash" ? "id" : "name", "") == name)
-      return SeenName{named.value("revision", int64_t{0})};
+      return SeenName{.revision = named.value("revision", int64_t{0}), .of_list = of_list};
   }
-  if (!listed.contains("revision")) return SeenName();
-  return SeenName{.free_since = listed.at("revision").get<int64_t>()};
+  return SeenName{.free_since = of_list, .of_list = of_list};
 }
 
 Result<Json> send_change(const SeenName& seen,

@@ -24,6 +24,7 @@ void on_run_remote(CLI::App& command, std::function<Result<>(ApiClient&)> action
 struct SeenName {
   int64_t revision = 0;               // Zero if it was free.
   std::optional<int64_t> free_since;  // Then the list's own revision, which 0.2.0 does not give.
+  std::optional<int64_t> of_list;     // The same, even if the name was in use.
 
   [[nodiscard]] std::string as_query() const;
 };

@@ -1,9 +1,16 @@
 #include "control/whole.h"
 
+#include "base/text.h"
 #include "control/store_layout.h"
 #include "store/promised.h"
 
 namespace patchcensus {
+namespace {
+
+// No name of an uploaded file has a folder in it.
+const std::string notices_folder = "removing/";
+
+}  // namespace
 
 Result<Manifest> read_whole_map(Store& store, const std::string& folder) {
   TRY_ASSIGN(Manifest manifest,
@@ -30,6 +37,26 @@ Result<> check_whole(Store& store, const std::string& folder,
     for (const OutputPart& part : output.parts) keys.push_back(output.key_of(part));
   }
   return check_present(store, folder, keys);
+}
+
+std::string removal_notice(const std::string& folder, uint64_t generation) {
+  return folder + notices_folder + std::to_string(generation);
+}
+
+bool is_removal_notice(const std::string& key) {
+  return key.find("/" + notices_folder) != std::string::npos;
+}
+
+Result<> check_no_removal_began(Store& store, const std::string& folder,
+                                uint64_t since_generation) {
+  const std::string notices = folder + notices_folder;
+  TRY_ASSIGN(const auto objects, store.list(notices));
+  for (const ObjectInfo& notice : objects) {
+    const auto generation = parse_number<uint64_t>(notice.key.substr(notices.size()));
+    if (generation && *generation >= since_generation)
+      return fail(Problem::damaged, "A former ledger has begun to remove {}.", folder);
+  }
+  return {};
 }
 
 }  // namespace patchcensus

@@ -18,4 +18,14 @@ namespace patchcensus {
                                    const std::vector<StoredOutput>& outputs,
                                    const RegionEntries& entries);
 
+// A collector puts this empty object into a folder, then sees that its ledger still owns the store,
+// and only then removes anything there. So a newer ledger can tell what may still go, however long
+// that collector is paused.
+[[nodiscard]] std::string removal_notice(const std::string& folder, uint64_t generation);
+[[nodiscard]] bool is_removal_notice(const std::string& key);
+
+// Problem::damaged if a ledger of that generation or a later one has put one there.
+[[nodiscard]] Result<> check_no_removal_began(Store& store, const std::string& folder,
+                                              uint64_t since_generation);
+
 }  // namespace patchcensus

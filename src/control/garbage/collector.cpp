@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/garbage/tombstones.h"
+#include "control/whole.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -15,6 +16,7 @@ using namespace std::chrono_literals;
 // For each control node, so that together they ask the store no more often than one would.
 constexpr Duration pause_between_suspects = 5ms;
 constexpr Duration least_time_for_visits = 5s;
+constexpr Duration ownership_holds_for = 250ms;  // Well within the time that a take-over waits.
 constexpr size_t removals_per_step = 32;
 constexpr size_t most_folders_in_a_report = 10'000;  // Under half of what a transaction may hold.
 
@@ -22,18 +24,30 @@ void warn(const Error& error) {
   spdlog::warn("Collecting garbage must wait for the next round: {}", error.message);
 }
 
-Result<std::vector<std::string>> keys_below(Store& store, const std::vector<std::string>& folders) {
+// Gives the keys to remove, from the back. The notices go last.
+Result<std::vector<std::string>> announce_removal(Context& context, uint64_t generation,
+                                                  const std::vector<std::string>& folders) {
   std::vector<std::string> keys;
   for (const std::string& folder : folders) {
-    TRY_ASSIGN(auto objects, store.list(folder));
+    TRY(context.proof().check_ownership(generation));
+    // A store that is too full even for this must still be emptied.
+    std::ignore = context.store.put(removal_notice(folder, generation), "");
+    TRY_ASSIGN(auto objects, context.store.list(folder));
     for (ObjectInfo& object : objects) keys.push_back(std::move(object.key));
   }
+  std::ranges::stable_sort(keys, std::greater(), is_removal_notice);
   return keys;
 }
 
 Result<> remove_all(Context& context, uint64_t generation, const std::vector<std::string>& keys) {
-  TRY(context.proof().check_ownership(generation));
-  for (const std::string& key : keys) TRY(context.store.remove(key));
+  std::optional<Instant> checked;
+  for (auto key = keys.rbegin(); key != keys.rend(); ++key) {
+    if (const Instant now = context.loop.now(); !checked || now - *checked > ownership_holds_for) {
+      checked = now;
+      TRY(context.proof().check_ownership(generation));
+    }
+    TRY(context.store.remove(*key));
+  }
   return {};
 }
 
@@ -135,10 +149,13 @@ void Collector::remove_if_confirmed(std::vector<std::string> dead_folders) {
     }
   }
   if (confirmed.empty()) return remove({});
-  calls_.offload_or_give_up([this, confirmed] { return keys_below(context_.store, confirmed); },
-                            [this](Result<std::vector<std::string>> keys) {
-                              keys ? remove(std::move(*keys)) : skip_suspect(keys.error());
-                            });
+  calls_.offload_or_give_up(
+      [this, generation = generation_, confirmed] {
+        return announce_removal(context_, generation, confirmed);
+      },
+      [this](Result<std::vector<std::string>> keys) {
+        keys ? remove(std::move(*keys)) : skip_suspect(keys.error());
+      });
 }
 
 void Collector::remove(std::vector<std::string> keys) {

@@ -18,7 +18,9 @@ constexpr const char* held_key = "held";
 // A store may refuse to read one object, such as an archived one, and still answer for the rest.
 // That item is kept unless its folder is seen to be empty, and is checked when it is restored.
 Result<bool> may_be_whole(Store& store, const TrashRecord& item) {
-  const Result<> whole = check_whole(store, item);
+  const Result<> whole = check_no_removal_began(store, item.folder, item.generation).and_then([&] {
+    return check_whole(store, item);
+  });
   if (whole || whole.error().problem == Problem::damaged) return whole.has_value();
   if (const auto objects = store.list(item.folder)) return !objects->empty();
   TRY(store.get_prefix(held_key, 1));

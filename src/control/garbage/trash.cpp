@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
 #include "control/maps.h"
 #include "control/names.h"
@@ -70,6 +71,12 @@ Result<Put> named_again(const Context& context, const Caller& caller, TrashRecor
   return Put{keys::region_sets + name, encode_record(item.region_set)};
 }
 
+// Where the ledger notes the last delete of the name that the item is to get.
+std::string freed_key(const TrashRecord& item, const std::string& name) {
+  return keys::freed + (item.is_map() ? keys::maps : keys::region_sets) +
+         (name.empty() ? item.name() : name);
+}
+
 Result<Transaction> restoring_item(const Context& context, const NameChange& change,
                                    const std::string& id, const std::string& name) {
   const Caller& caller = change.caller;
@@ -97,9 +104,11 @@ Result<JobRecord> job_to_restore(const LiveRecords& live, const Caller& caller,
 
 Result<> check_not_collected(Store& store, const JobRecord& job) {
   const std::string folder = result_folder(job.id, job.attempt);
-  auto whole = read_result(store, folder).and_then([&](const ResultFile& result) {
+  auto whole = [&]() -> Result<> {
+    TRY(check_no_removal_began(store, folder, 0));
+    TRY_ASSIGN(const ResultFile result, read_result(store, folder));
     return check_whole(store, folder, result.outputs, result.entries);
-  });
+  }();
   if (whole || whole.error().problem != Problem::damaged) return whole;
   return fail(Problem::not_found, "The files of {} are gone, so it cannot be restored.", job.id);
 }
@@ -147,7 +156,7 @@ void announce_purge(const LiveRecords& live, std::vector<std::string> ids, Trans
   purging.puts.push_back({keys::purges, encode_record(PurgesRecord{std::move(ids)})});
 }
 
-Result<Transaction> purging_result(const LiveRecords& live, const Caller& caller,
+Result<Transaction> purging_result(const LiveRecords& live, const NameChange& change,
                                    const std::string& id, const std::vector<Entry>& found) {
   if (found.empty()) return not_in_trash(id);
   TRY_ASSIGN(auto stored, decode_record<JobRecord>(found.front()));
@@ -155,8 +164,15 @@ Result<Transaction> purging_result(const LiveRecords& live, const Caller& caller
   const bool has_result = job.state == JobState::done && job.kind != JobKind::import;
   const std::vector<std::string> uploads = uploads_of(job);
   if (!has_result && uploads.empty()) return not_in_trash(id);
-  if (!caller.may_act_for(job.user)) {
+  if (!change.caller.may_act_for(job.user)) {
     return fail(Problem::denied, "{} belongs to {}; ask them or an admin.", id, job.user);
+  }
+  if (has_result && !job.is_purged() && change.free_since != any_revision &&
+      shown_revision(stored.revision, live.generation) > change.free_since) {
+    return fail(Problem::conflict,
+                "The result of {} has expired or was restored meanwhile; purge it again if you "
+                "still want to.",
+                id);
   }
   Transaction purging{.conditions = {{keys::ended + id, stored.revision}}};
   for (const std::string& upload : uploads) {
@@ -176,20 +192,21 @@ Result<Transaction> purging_result(const LiveRecords& live, const Caller& caller
 }
 
 // Ended jobs are not in the mirror, so each try reads the job anew.
-void purge_result(Context& context, const Caller& caller, const std::string& id,
+void purge_result(Context& context, const NameChange& change, const std::string& id,
                   const Reply<>& reply) {
   const auto on_written = [=, &context](const Result<Answer>& answer) {
     if (!answer) return reply(fail(answer.error()));
     if (answer->held) return reply({});
     context.ledger.catch_up([=, &context](const Result<>& caught_up) {
-      caught_up ? purge_result(context, caller, id, reply) : reply(caught_up);
+      caught_up ? purge_result(context, change, id, reply) : reply(caught_up);
     });
   };
   const auto on_read = [=, &context](const Result<Answer>& answer) {
     if (!answer) return reply(fail(answer.error()));
-    const auto change = on_behalf_of(
-        caller, context.live(), purging_result(context.live(), caller, id, answer->found.front()));
-    change ? context.ledger.transact(*change, on_written) : reply(fail(change.error()));
+    const auto purging =
+        on_behalf_of(change.caller, context.live(),
+                     purging_result(context.live(), change, id, answer->found.front()));
+    purging ? context.ledger.transact(*purging, on_written) : reply(fail(purging.error()));
   };
   context.ledger.transact_patiently({.reads = {{.key = keys::ended + id}}}, on_read);
 }
@@ -212,8 +229,14 @@ std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller)
 void restore_from_trash(Context& context, const NameChange& change, const std::string& id,
                         const std::string& name, const Reply<>& reply) {
   const Caller caller = change.caller;
-  const auto plan = [=, &context]() -> Result<Transaction> {
+  const auto* listed = find_in(context.live().trash, id);
+  const std::string key = listed ? freed_key(listed->record, name) : keys::freed + id;
+  const auto plan = [=, &context](const std::optional<Entry>& freed) -> Result<Transaction> {
     TRY_ASSIGN(Transaction restoring, restoring_item(context, change, id, name));
+    const TrashRecord& item = context.live().trash.at(id).record;
+    const std::string& wanted = name.empty() ? item.name() : name;
+    if (freed_key(item, name) != key) return changed_meanwhile(wanted);
+    TRY(check_free_since(wanted, freed, change.free_since));
     // Deleting is never refused, so this is what bounds the receipts of one who does both in turn.
     TRY(context.ledger_quota.check(caller.user));
     return restoring;
@@ -227,7 +250,7 @@ void restore_from_trash(Context& context, const NameChange& change, const std::s
     restore_result(context, change, request, id, done);
   };
   context.ledger_quota.prepare(caller.user, [=, &context](const Result<>& prepared) {
-    prepared ? commit_name_change(context, change, request, plan, or_else_a_result)
+    prepared ? commit_name_change(context, change, request, key, plan, or_else_a_result)
              : reply(prepared);
   });
 }
@@ -237,9 +260,12 @@ void purge_from_trash(Context& context, const NameChange& change, const std::str
   const Caller& caller = change.caller;
   // A map has the id of its import, whose upload may still be there once the map is gone.
   const auto* listed = find_in(context.live().trash, id);
-  if (!listed || time_left_ms(context.live(), listed->record.due_clock_ms) == 0) {
-    return purge_result(context, caller, id, reply);
-  }
+  const bool is_listed = listed && time_left_ms(context.live(), listed->record.due_clock_ms) > 0;
+  if (!is_listed && change.if_revision <= absent) return purge_result(context, change, id, reply);
+  if (!listed)
+    return reply(fail(Problem::conflict,
+                      "{} has left the trash meanwhile; `patchcensus trash` lists what it has.",
+                      id));
   const auto plan = [&context, change, id]() -> Result<Transaction> {
     TRY_ASSIGN(auto item, find_item(context.live(), change.caller, id, change.if_revision));
     item.record.due_clock_ms = context.live().clock.record.clock_ms;

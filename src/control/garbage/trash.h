@@ -21,11 +21,12 @@ struct TrashItem {
 
 // `id` is an item's, or that of a job whose result has expired. An empty `name` means the old one.
 // The name must be free in any case, so `if_revision` is the item's, and 0 is not looked at.
+// `free_since` is for that name (control/freed_names.h).
 void restore_from_trash(Context& context, const NameChange& change, const std::string& id,
                         const std::string& name, const Reply<>& reply);
 
 // Gives up an item before its time, to make room. `if_revision` is the item's, or `absent` if the
-// id must not be that of an item.
+// id must not be that of an item. A result must then be as it was at `free_since`.
 void purge_from_trash(Context& context, const NameChange& change, const std::string& id,
                       const Reply<>& reply);
 

@@ -1,0 +1,56 @@
+"""Requests to the trash that arrive late, and a condition that an import overlooked."""
+
+import contextlib
+
+import pytest
+from local_cluster import eventually
+
+from .operator_steps import QUICK_COLLECTOR, SQUARE, answer, key
+from .test_names import paused_node
+
+
+@contextlib.contextmanager
+def refused_when_late(cluster, *words):
+    """The command gets no answer. What it sent arrives at the end of the block."""
+    with paused_node(cluster) as (url, late):
+        assert cluster.run(*words, servers=[url], check=False).returncode == 3
+    yield
+    method, path, headers, body = late[0]
+    assert answer(cluster, method, path, headers=headers, data=body).status_code == 409
+
+
+def test_b50_a_late_purge_spares_a_result_that_was_restored_since(new_cluster):
+    cluster = new_cluster(*QUICK_COLLECTOR, "--set", "result_expiry_seconds=1", "--control-nodes", 1, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    job = cluster.submit({"raster": "land"})
+    eventually(lambda: cluster.wait(job).get("expired"))
+    with refused_when_late(cluster, "trash", "purge", job):
+        cluster.run("trash", "restore", job)
+    eventually(lambda: cluster.wait(job).get("expired"))
+    since = answer(cluster, "GET", "/v1/trash").json()["revision"]
+    for _ in range(2):  # A repeat succeeds too.
+        assert answer(cluster, "DELETE", f"/v1/trash/{job}?if_revision=0&free_since={since}").status_code == 204
+
+
+@pytest.mark.parametrize("kind", ["maps", "regions"])
+def test_b51_a_late_restore_does_not_undo_a_newer_delete_of_its_name(shared_cluster, kind):
+    cluster = shared_cluster
+
+    def fill_and_delete():
+        if kind == "maps":
+            cluster.wait(cluster.submit_synth("sea"))
+        else:
+            assert answer(cluster, "PUT", "/v1/regions/sea", headers=key(), json=SQUARE).ok
+        cluster.run(kind, "delete", "sea")
+        return answer(cluster, "GET", "/v1/trash").json()["trash"][0]["id"]
+
+    old = fill_and_delete()
+    with refused_when_late(cluster, "trash", "restore", old):
+        fill_and_delete()
+    with refused_when_late(cluster, "trash", "purge", old):
+        cluster.run("trash", "restore", old)
+
+
+def test_b52_an_import_refuses_a_revision_in_its_query(shared_cluster):
+    request = {"name": "land", "overwrite": True, "synth": {"size": [64, 64]}}
+    assert answer(shared_cluster, "POST", "/v1/maps?if_revision=1", headers=key(), json=request).status_code == 400
