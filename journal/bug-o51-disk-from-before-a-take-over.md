@@ -10,4 +10,4 @@ Found by a tester of the operator's tools. It is a hole in the fix of [O3](bug-o
 
 **Test.** `test_o51_` in `tests/regressions/test_later_restores.py`.
 
-**Cost.** One option. Three older tests that give a store back have it now, and are otherwise the same.
+**Cost.** One option. Four older tests that give a store back have it now, and are otherwise the same.

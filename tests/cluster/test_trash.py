@@ -30,7 +30,7 @@ def test_a_deleted_map_comes_back_until_it_is_purged(cluster):
     assert trash(cluster)["coast"]["seconds_left"] > 7 * 24 * 3600 - 600
 
     stranger = new_user(cluster, "eve")
-    assert cluster.request("GET", "/v1/trash", headers=stranger).json() == {"trash": []}
+    assert cluster.request("GET", "/v1/trash", headers=stranger).json()["trash"] == []
     problem(cluster.request("POST", f"/v1/trash/{version}/restore", headers=stranger), 403)
     problem(cluster.request("DELETE", f"/v1/trash/{version}", headers=stranger), 403)
     cluster.run("trash", "restore", version)

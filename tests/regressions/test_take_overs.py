@@ -49,10 +49,11 @@ def test_o3_a_disk_that_lags_is_refused_and_the_one_that_is_named_has_everything
         on(A, "take-over", "--dir", tmp_path / "elsewhere")
         shutil.rmtree(tmp_path / "elsewhere")
 
-    refused = on(A, "restore", "--from-disk", check=False)
+    from_disk = ("--from-disk", "--give-back") if is_given_back else ("--from-disk",)
+    refused = on(A, "restore", *from_disk, check=False)
     assert refused.returncode != 0
     better = re.search(r"the disk of (control-\d)", refused.stderr)[1]
-    on(better, "restore", "--from-disk")
+    on(better, "restore", *from_disk)
     on(better, "take-over")
     cluster.up()
     assert answer(cluster, "GET", f"/v1/jobs/{job}").status_code == 200

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/store_layout.h"
+#include "control/whole.h"
 #include "ledger/keys.h"
 #include "sim/answers.h"
 #include "sim/ledger.h"
@@ -55,7 +56,8 @@ bool Judge::before_worker_puts(Process& worker, const std::string& key) {
 
 bool Judge::before_driver_puts(Process& driver, const std::string& key) {
   using enum Poison;
-  Known* job = job_that_writes(key);
+  // The collector writes that one, and not the job.
+  Known* job = is_removal_notice(key) ? nullptr : job_that_writes(key);
   const Poison poison = job ? job->request->poison : none;
   if (poison == exhausts_drivers || poison == kills_drivers_silently) {
     world_.note("control nodes poisoned", driver.name());
