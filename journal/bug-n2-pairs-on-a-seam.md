@@ -17,4 +17,6 @@ its halves (`measuring/held_corners.h`). On a cluster, a task's limit on memory 
 **Cost.** The corners in a summary have a new layout. On 20 M cells, outlines take 1.16 core-seconds for 0.95, and `prox` on a projected map 1.5 for 1.4.
 The second test's job takes 1.0 GB, where 0.2.0 took 4.4 GB and then refused it.
 
-**Second reader.** Links were right on random maps in degrees with tiles from 1 cell up. But nothing bounded the links that waited in `run`: a chequerboard of 270,000 cells took 3.7 GB at a radius of 300 ([M3](bug-m3-waiting-links.md), since mended). A cluster's limit on a task held. Outlines were not tried.
+**Second reader.** Links were right on random maps in degrees with tiles from 1 cell up. But nothing bounded the links that waited in `run`: a chequerboard of 270,000 cells took 3.7 GB at a radius of 300 ([M3](bug-m3-waiting-links.md), since mended). A cluster's limit on a task held.
+
+**Second reader.** On 120 random maps in tiles from 1 cell up, every outline was the union of its cells. Outlines just under and over 5 million vertices passed and failed alike in three tilings.

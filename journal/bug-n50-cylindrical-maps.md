@@ -18,4 +18,4 @@ Its search keeps hidden runs, as in degrees, since its ends may overlap. A resul
 **Tests.** `tests/regressions/test_cylindrical_maps.py`, and three more kinds of map in `tests/cluster/test_distances.py`. Of 672 random narrow or flat maps, 183 differed from brute force before. Of 1,259, none did afterwards.
 
 **Cost.** The manifest of such a map has a flag and a number that 0.2.0 cannot read. An earlier import lacks them, and keeps its old numbers until it is imported again.
-On such a map, `enn` of a landscape that is over half a turn wide takes the slower search.
+On such a map, `enn` of a landscape that is over half a turn wide takes the slower search: 0.44 core-seconds for 0.32 on 10 M cells, as medians of three turns on a busy machine. `prox` and the default metrics take as long as before.
