@@ -105,6 +105,9 @@ void choose_gdal_settings() {
   GDAL(CPLSetConfigOption)("CPL_VSIL_CURL_IGNORE_STORAGE_CLASSES", "NONE");
   GDAL(CPLSetConfigOption)("CPL_VSIL_CURL_IGNORE_GLACIER_STORAGE", "NO");
   GDAL(CPLSetConfigOption)(look_up_authorities, "NO");
+  // Newer versions would let ArcGIS's metadata outrank a GeoTIFF's own CRS: see arcgis_metadata.h.
+  // The drivers for JPEG 2000 heed this too, and it has their own sources in their own order.
+  GDAL(CPLSetConfigOption)("GDAL_GEOREF_SOURCES", "PAM,INTERNAL,TABFILE,WORLDFILE");
   // Threads of GDAL's own would read cells that no ReadWatch sees.
   GDAL(CPLSetConfigOption)("GDAL_NUM_THREADS", "1");
   // The messages that an HttpWatch reads, and the only word of a STAC item that is left out.

@@ -13,12 +13,10 @@
 namespace patchcensus {
 namespace {
 
-// Newer versions of GDAL would let ArcGIS's metadata outrank the file's own CRS.
 Dataset open_geotiff(const std::string& name) {
   const char* const drivers[] = {"GTiff", nullptr};
-  const char* const options[] = {"GEOREF_SOURCES=PAM,INTERNAL,TABFILE,WORLDFILE", nullptr};
   return Dataset(GDAL(GDALOpenEx)(gdal_path_of(name).c_str(),
-                                  GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR, drivers, options,
+                                  GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR, drivers, nullptr,
                                   nullptr));
 }
 

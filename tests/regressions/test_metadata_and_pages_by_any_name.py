@@ -8,7 +8,7 @@ from cli.conftest import cli_of_wheel  # noqa: F401
 
 from .small_maps import here, write_map
 from .test_facts_beside_a_map import METADATA, NEW_YORK, area_of, program  # noqa: F401
-from .test_other_mosaics import CELLS, as_stac, is_right_or_refused, write_tiles
+from .test_other_mosaics import CELLS, as_index, as_stac, is_right_or_refused, write_tiles
 
 control = pytest.mark.control
 HECTARES = 10_800 * (1200 / 3937) ** 2  # If the cells are in US survey feet.
@@ -50,8 +50,38 @@ def test_l32_the_maps_own_metadata_outranks_that_of_its_stem(cli, code):
     assert area_of(cli.census("map.tif")) == pytest.approx(HECTARES)
 
 
-@pytest.mark.parametrize("prefix", [pytest.param("", marks=control), "vrt://"])
+@pytest.mark.parametrize("prefix", [pytest.param("", marks=control), "vrt://", "DERIVED_SUBDATASET:AMPLITUDE:"])
 def test_l33_stale_metadata_never_outranks_the_files_own_crs(cli_of_wheel, prefix):  # noqa: F811
     write_map("map.tif")
     Path("map.xml").write_bytes(METADATA)
     assert area_of(cli_of_wheel.census(prefix + "map.tif")) == 10_800
+
+
+@pytest.mark.parametrize("name", ["vrt://map.tif", "vrt://map.tif?bands=1", "DERIVED_SUBDATASET:AMPLITUDE:map.tif"])
+def test_l33_the_metadata_of_a_file_without_a_crs_counts_under_any_name(program, name):  # noqa: F811
+    write_map("map.tif", transform=NEW_YORK, crs=None, nodata=255)
+    Path("map.xml").write_bytes(METADATA)
+    assert area_of(program.census(name)) == pytest.approx(HECTARES)
+
+
+def test_l33_a_tile_index_takes_the_metadata_only_of_tiles_without_a_crs(cli_of_wheel):  # noqa: F811
+    index = as_index([write_map(here("map.tif"), transform=NEW_YORK, crs=None)])
+    Path("map.xml").write_bytes(METADATA)
+    assert area_of(cli_of_wheel.census(index)) == pytest.approx(HECTARES)
+    write_map("map.tif", transform=NEW_YORK)
+    assert area_of(cli_of_wheel.census(index)) == pytest.approx(10_800)
+
+
+def test_l33_tiles_without_a_crs_have_that_of_their_items(program):  # noqa: F811
+    items = Path(as_stac([write_map(here("map.tif"), transform=NEW_YORK, crs=None)]))
+    items.write_text(items.read_text().replace('"proj:epsg": 32632', '"proj:epsg": 2263'))
+    assert area_of(program.census(items.name)) == pytest.approx(HECTARES)
+
+
+@control
+@pytest.mark.parametrize("box", ["GeoJP2", "GMLJP2"])
+def test_l33_jpeg_2000_keeps_its_place(program, box):  # noqa: F811
+    write_map("map.jp2", transform=NEW_YORK, crs="EPSG:2263", driver="JP2OpenJPEG",
+              options=["REVERSIBLE=YES", "QUALITY=100", "GeoJP2=NO" if box == "GMLJP2" else "GMLJP2=NO"])
+    Path("map.jp2.aux.xml").unlink(missing_ok=True)
+    assert area_of(program.census("map.jp2")) == pytest.approx(HECTARES)

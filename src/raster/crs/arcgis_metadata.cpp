@@ -43,25 +43,46 @@ std::string code_in(const std::string& text) {
   return fmt::format("{}:{}", is_epsg ? "EPSG" : "ESRI", *code);
 }
 
-// One image of a file is named as in GTIFF_DIR:2:map.tif, or GTIFF_DIR:off:8:map.tif.
-std::string without_number_of_image(const std::string& name) {
-  if (!name.starts_with("GTIFF_DIR:")) return name;
-  return name.substr(name.find(':', name.find_first_of("0123456789")) + 1);
+// As in vrt://map.tif?bands=1, DERIVED_SUBDATASET:AMPLITUDE:map.tif, GTIFF_DIR:2:map.tif and
+// GTIFF_DIR:off:8:map.tif.
+std::string file_within(const std::string& name) {
+  const auto after_colon = [&](size_t from) {
+    const size_t colon = name.find(':', from);
+    return colon == name.npos ? "" : file_within(name.substr(colon + 1));
+  };
+  if (constexpr std::string_view scheme = "vrt://"; name.starts_with(scheme)) {
+    return file_within(name.substr(scheme.size(), name.find('?') - scheme.size()));
+  }
+  if (constexpr std::string_view derived = "DERIVED_SUBDATASET:"; name.starts_with(derived)) {
+    return after_colon(derived.size());
+  }
+  return name.starts_with("GTIFF_DIR:") ? after_colon(name.find_first_of("0123456789")) : name;
+}
+
+bool is_geotiff(const std::string& path) {
+  const char* const drivers[] = {"GTiff", nullptr};
+  return GDAL(GDALIdentifyDriverEx)(path.c_str(), GDAL_OF_RASTER, drivers, nullptr) != nullptr;
 }
 
 }  // namespace
 
+std::string crs_in_arcgis_metadata_of(const std::string& name) {
+  const std::string file = without_remote_prefix(file_within(name));
+  if (!is_geotiff(gdal_path_of(file))) return "";
+  for (const std::string& each : names_of_metadata(file)) {
+    if (std::string code = code_in(text_in(gdal_path_of(each))); !code.empty()) return code;
+  }
+  return "";
+}
+
 Result<std::string> crs_in_arcgis_metadata(GDALDatasetH dataset) {
   Snapshot* snapshot = Snapshot::current();
-  if (snapshot == nullptr || driver_of(dataset) != "GTiff" ||
-      GDAL(GDALGetDescription)(dataset) != gdal_path_of(snapshot->name())) {
+  if (snapshot == nullptr || GDAL(GDALGetDescription)(dataset) != gdal_path_of(snapshot->name())) {
     return "";
   }
+  if (!snapshot->options().untrusted) return crs_in_arcgis_metadata_of(snapshot->name());
   for (const std::string& name : snapshot->names_of_metadata()) {
-    TRY_ASSIGN(const std::string text,
-               snapshot->options().untrusted
-                   ? strangers_text(*snapshot, name)
-                   : Result<std::string>(text_in(gdal_path_of(without_number_of_image(name)))));
+    TRY_ASSIGN(const std::string text, strangers_text(*snapshot, name));
     if (std::string code = code_in(text); !code.empty()) return code;
   }
   return "";

@@ -7,6 +7,8 @@
 #include <mutex>
 
 #include "raster/band_choice.h"
+#include "raster/crs/arcgis_metadata.h"
+#include "raster/crs/georeference.h"
 #include "raster/files/locations.h"
 #include "raster/vrt/stac_pages.h"
 #include "raster/vrt/tile_index.h"
@@ -128,7 +130,20 @@ bool have_same_crs(GDALDatasetH one, GDALDatasetH other) {
   OGRSpatialReferenceH first = GDAL(GDALGetSpatialRef)(one);
   OGRSpatialReferenceH second = GDAL(GDALGetSpatialRef)(other);
   const char* const how[] = {"IGNORE_DATA_AXIS_TO_SRS_AXIS_MAPPING=YES", nullptr};
-  return first && second ? GDAL(OSRIsSameEx)(first, second, how) != 0 : first == nullptr;
+  return first == nullptr || GDAL(OSRIsSameEx)(first, second, how) != 0;
+}
+
+// For tiles that have no CRS of their own. False if their metadata contradict each other.
+bool lend_crs(GDALDatasetH mosaic, const Names& tiles, GDALDatasetH vrt) {
+  if (OGRSpatialReferenceH stated = GDAL(GDALGetSpatialRef)(mosaic)) {
+    return GDAL(GDALSetSpatialRef)(vrt, stated) == CE_None;
+  }
+  std::set<std::string> codes;
+  for (const std::string& tile : tiles) codes.insert(crs_in_arcgis_metadata_of(tile));
+  codes.erase("");
+  const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
+  if (codes.size() == 1) GDAL(GDALSetSpatialRef)(vrt, crs_from(*codes.begin()).get());
+  return codes.size() <= 1;
 }
 
 // The same tiles on the same grid. Those that GDAL's driver would warp or convert are refused.
@@ -143,7 +158,10 @@ Result<Dataset> vrt_like(GDALDatasetH mosaic, const std::string& path) {
                             : GDAL(GDALBuildVRT)("", static_cast<int>(tiles.size()), nullptr,
                                                  as_list(tiles).data(), options, nullptr));
   GDAL(GDALBuildVRTOptionsFree)(options);
-  if (vrt && !trap.sprung() && have_same_crs(mosaic, vrt.get())) return vrt;
+  if (vrt && !trap.sprung()) {
+    const bool has_crs = GDAL(GDALGetSpatialRef)(vrt.get()) != nullptr;
+    if (has_crs ? have_same_crs(mosaic, vrt.get()) : lend_crs(mosaic, tiles, vrt.get())) return vrt;
+  }
   return fail(Problem::bad_input,
               "The tiles of {} cannot be joined as they are ({}); restore any that is missing, or "
               "make one map of them with gdalwarp -dstnodata VALUE.",
