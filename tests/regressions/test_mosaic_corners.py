@@ -10,6 +10,7 @@ from cli.conftest import cli_of_wheel  # noqa: F401
 from osgeo import gdal
 
 from .small_maps import cells_by_class, census_or_none, counts_of, here, result_or_none, write_map
+from .test_facts_beside_a_map import program  # noqa: F401
 from .test_other_mosaics import CELLS, as_index, as_stac, as_vrt, beneath_a_vrt, is_right_or_refused, write_tiles
 
 control = pytest.mark.control
@@ -78,13 +79,33 @@ def test_p20_a_page_on_a_server_is_counted_or_named(cli, site):
     assert "404" in cli.refusal("run", "items.json")
 
 
-def test_e41_an_item_whose_only_asset_is_skipped_is_no_gap(cli):
+def test_e41_an_item_whose_only_asset_is_skipped_is_no_gap(program):  # noqa: F811
     items = three_items()
     assets = items["features"][2]["assets"]
     assets["cover"] = assets.pop("map")
     del assets["cover"]["proj:shape"]
     Path("items.json").write_text(json.dumps(items))
-    is_right_or_refused(cli, "items.json", CELLS, CELLS, CELLS)
+    is_right_or_refused(program, "items.json", CELLS, CELLS, CELLS)
+    assert cells_by_class(program.census('STACIT:"items.json":asset=map')) == counts_of(CELLS, CELLS)
+
+
+@pytest.mark.parametrize("mistake", [{"type": "application/xml"}, {"roles": ["data", "thumbnail"]}])
+def test_e41_nor_is_a_map_that_is_declared_something_else(program, mistake):  # noqa: F811
+    items = three_items()
+    items["features"][2]["assets"]["map"] |= mistake
+    Path("items.json").write_text(json.dumps(items))
+    assert 'the item "2"' in program.refusal("run", "items.json")
+
+
+@control
+def test_e41_assets_that_are_no_maps_do_no_harm(program):  # noqa: F811
+    items = three_items()
+    for item in items["features"]:
+        item["assets"]["licence"] = {"href": "licence.html", "type": "text/html"}
+    items["features"].append(items["features"][0] | {"id": "notes", "assets": {"notes": {"href": "a.txt", "type": "text/plain"}}})
+    Path("items.json").write_text(json.dumps(items))
+    for name in "items.json", 'STACIT:"items.json":asset=map':
+        assert cells_by_class(program.census(name)) == counts_of(CELLS, CELLS, CELLS)
 
 
 def test_e42_one_lossy_tile_among_many_gets_the_warning(cli):

@@ -10,6 +10,7 @@
 #include "raster/crs/arcgis_metadata.h"
 #include "raster/crs/georeference.h"
 #include "raster/files/locations.h"
+#include "raster/vrt/stac_items.h"
 #include "raster/vrt/stac_pages.h"
 #include "raster/vrt/tile_index.h"
 #include "raster/vrt/vrt_xml.h"
@@ -64,7 +65,8 @@ Dataset open_items(const std::string& path, const std::string& asset = "") {
 }
 
 // The driver skips an asset that it cannot place. That is right for one that is never a map, such
-// as each item's licence. But if other items have a map under that name, it leaves a gap.
+// as each item's licence. But it leaves a gap if other items have a map under that name, or
+// if the item has no other.
 Result<Dataset> open_every_item(const std::string& path) {
   // Its name may also be as in STACIT:"items.json":asset=map, with or without the quotes.
   const char ending = path.starts_with("STACIT:\"") ? '"' : ':';
@@ -77,13 +79,16 @@ Result<Dataset> open_every_item(const std::string& path) {
   const ErrorTrap trap;
   Dataset items = open_items(name);
   std::string loss = trap.sprung() || !items ? trap.reason() : "";
+  std::set<std::string> skipped;
   for (const std::string& remark : trap.skipped_assets()) {
     constexpr std::string_view start = "Skipping asset ";
     if (!loss.empty()) break;
     const size_t end = std::min(remark.rfind(" that lacks "), remark.rfind(" because "));
+    const std::string asset = remark.substr(start.size(), end - start.size());
     const ErrorTrap ignored;
-    if (open_items(name, remark.substr(start.size(), end - start.size()))) loss = remark;
+    if (skipped.insert(asset).second && open_items(name, asset)) loss = remark;
   }
+  if (loss.empty()) loss = item_left_out(pages.empty() ? text_in(file) : pages, skipped);
   if (loss.empty()) return items;
   return fail(
       Problem::bad_input,

@@ -1,0 +1,58 @@
+#include "raster/vrt/stac_items.h"
+
+#include <fmt/format.h>
+#include <algorithm>
+#include <array>
+
+#include "base/json.h"
+
+namespace patchcensus {
+namespace {
+
+// Null if `object` lacks it, or is no object.
+const Json& member_of(const Json& object, const char* key) {
+  static const Json none;
+  return object.contains(key) ? object[key] : none;
+}
+
+// GDAL passes over such an asset without a word.
+bool is_declared_no_map(const Json& asset) {
+  const auto has_type = [&](const char* type) { return member_of(asset, "type") == type; };
+  const auto has_role = [&](const char* role) {
+    const Json& roles = member_of(asset, "roles");
+    return std::find(roles.begin(), roles.end(), role) != roles.end();
+  };
+  return std::ranges::any_of(std::array{"application/json", "application/xml", "text/plain"},
+                             has_type) ||
+         std::ranges::any_of(std::array{"thumbnail", "info", "metadata"}, has_role);
+}
+
+std::set<std::string> names_of_maps(const Json& item, const std::set<std::string>& skipped) {
+  std::set<std::string> names;
+  for (const auto& [name, asset] : member_of(item, "assets").items()) {
+    if (!skipped.contains(name) && !is_declared_no_map(asset)) names.insert(name);
+  }
+  return names;
+}
+
+}  // namespace
+
+std::string item_left_out(const std::string& collection, const std::set<std::string>& skipped) {
+  const Json root = Json::parse(collection, nullptr, /*allow_exceptions=*/false);
+  const Json& items = member_of(root, "features");
+  std::set<std::string> maps;
+  for (const Json& item : items) maps.merge(names_of_maps(item, skipped));
+  for (const Json& item : items) {
+    if (!names_of_maps(item, skipped).empty()) continue;
+    for (const auto& [name, asset] : member_of(item, "assets").items()) {
+      if (!skipped.contains(name) && !maps.contains(name)) continue;
+      return fmt::format("the asset {} of the item {} {}", name, member_of(item, "id").dump(),
+                         is_declared_no_map(asset)
+                             ? "has the type or the role of something other than a map"
+                             : "lacks a usable CRS, proj:shape or proj:transform");
+    }
+  }
+  return "";
+}
+
+}  // namespace patchcensus
