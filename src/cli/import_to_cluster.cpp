@@ -68,7 +68,7 @@ Result<> import_by_upload(ApiClient& client, const CellSource& source, const Map
     std::ignore = client.ask({.method = "DELETE", .path = "/v1/uploads/" + id, .persistence = {}});
     return fail(submitted.error());
   }
-  print_warnings(source.info().warnings);
+  print_warnings(all_warnings_of(source));
   return see_through(client, *submitted, target);
 }
 

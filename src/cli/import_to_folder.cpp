@@ -47,7 +47,7 @@ Result<> import_to_folder(const CellSource& source, const std::string& folder, i
     TRY(add_chips(*map, threads));
   }
   place.keep();
-  print_warnings(source.info().warnings);
+  print_warnings(all_warnings_of(source));
   fmt::print(stderr, "Imported {} cells in {} classes to {}, in {} MB and an index.\n",
              with_commas(static_cast<double>(source.info().rect().cell_count()), 0),
              manifest.classes.size(), folder,

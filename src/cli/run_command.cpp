@@ -5,6 +5,7 @@
 #include "analyses/run_locally.h"
 #include "census/absent_classes.h"
 #include "census/region_job.h"
+#include "census/report.h"
 #include "cli/job_options.h"
 #include "cli/keep_freed_memory.h"
 #include "cli/output_files.h"
@@ -63,6 +64,15 @@ Result<std::set<Code>> absent_from_all(const std::deque<ClassWatcher>& watchers,
   return absent;
 }
 
+// If there are several maps, each sentence says which it is about.
+void add_late_warnings(const Job& job, const Maps& maps, Json& document) {
+  for (size_t i = 0; i < maps.size(); ++i) {
+    const std::string which =
+        maps.size() == 1 ? "" : fmt::format("The map {}: ", analysis_of(job).maps[i]);
+    for (const std::string& each : maps[i]->late_warnings()) add_warnings({which + each}, document);
+  }
+}
+
 Result<ResultDocument> take_census(const RunOptions& options, const Job& job, const Maps& maps) {
   const MapInfo& map = maps.front()->info();
   TRY_ASSIGN(PlacedRegions placed, place_regions(options, map, job));
@@ -87,6 +97,7 @@ Result<ResultDocument> take_census(const RunOptions& options, const Job& job, co
   TRY_ASSIGN(auto result, options.reference ? analysis_of(job).verify(inputs, show)
                                             : run_locally(inputs, options.threads, show));
   for (const auto& each : maps) TRY(each->check_unchanged());  // Before any output file appears.
+  add_late_warnings(job, maps, result.json);
   TRY(files.finish());
   for (const auto& [name, kind] : outputs_asked_for(job)) {
     if (kind != OutputKind::raster) continue;

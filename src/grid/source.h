@@ -32,6 +32,9 @@ class CellSource {
   // To be asked after the last read. Fails if the cells may have changed since this was opened.
   [[nodiscard]] virtual Result<> check_unchanged() const { return {}; }
 
+  // Likewise. Those beyond info()'s, about files that were opened only when their cells were needed.
+  [[nodiscard]] virtual std::vector<std::string> late_warnings() const { return {}; }
+
   // The one code (or no_data) that fills `rect`, if that is known without reading it.
   [[nodiscard]] virtual std::optional<Code> uniform_code(const Rect& /*rect*/) const {
     return std::nullopt;
@@ -40,6 +43,13 @@ class CellSource {
   // Only an imported map has one. Such a source also reads any small rectangle cheaply.
   [[nodiscard]] virtual const MapIndex* index() const { return nullptr; }
 };
+
+// All that there are so far.
+[[nodiscard]] inline std::vector<std::string> all_warnings_of(const CellSource& source) {
+  std::vector<std::string> warnings = source.info().warnings;
+  for (std::string& each : source.late_warnings()) warnings.push_back(std::move(each));
+  return warnings;
+}
 
 // Told, from any thread, of each further number of cells done.
 using ProgressSink = std::function<void(uint64_t cells)>;

@@ -258,7 +258,9 @@ Result<Manifest> write_packed_map(const CellSource& source, const MapDestination
   TRY_ASSIGN(const PackList packs,
              write_packs(source, source.info().rect(), to, threads, progress));
   TRY(source.check_unchanged());
-  return write_manifest(source.info(), packs, to);
+  MapInfo info = source.info();
+  info.warnings = all_warnings_of(source);
+  return write_manifest(info, packs, to);
 }
 
 }  // namespace patchcensus

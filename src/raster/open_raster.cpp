@@ -58,6 +58,14 @@ class Raster final : public CellSource {
   [[nodiscard]] Shape chunk_shape() const override { return layout_.chunk; }
   [[nodiscard]] Result<> check_unchanged() const override { return files_->check_unchanged(); }
 
+  [[nodiscard]] std::vector<std::string> late_warnings() const override {
+    std::vector<std::string> late;
+    for (const std::string& each : files_->warnings()) {
+      if (std::ranges::count(info_.warnings, each) == 0) late.push_back(each);
+    }
+    return late;
+  }
+
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
     return with_reader([&](BandReader& reader) {
       return reader.read(mosaic_ ? view_of(rect, *mosaic_) : MosaicView{rect}, cells, *checks_);

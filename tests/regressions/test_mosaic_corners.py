@@ -115,6 +115,23 @@ def test_e42_one_lossy_tile_among_many_gets_the_warning(cli):
     assert any("JPEG" in warning for warning in cli.census(as_vrt(tiles))["warnings"])
 
 
+@pytest.mark.parametrize("above", [None, gdal.BuildVRT, gdal.Warp], ids=["alone", "mosaic", "warp"])
+def test_e42_a_lossy_tile_on_a_server_gets_the_warning_in_any_job(cli, site, above):
+    tiles = write_tiles([(0, 0), (1, 0)], [255, 255])
+    gdal.Translate(here("lossy.tif"), tiles[1], options="-co COMPRESS=JPEG")
+    site.files["1.tif"] = Path("lossy.tif").read_bytes()
+    name = as_vrt(tiles)
+    gdal.Translate(here("sound.tif"), here(name))
+    if above:
+        above(here("top.vrt"), [here(name)]).FlushCache()
+    Path(name).write_text(Path(name).read_text().replace('"1">1.tif', f'"0">/vsicurl/{site.url}/1.tif'))
+    name = "top.vrt" if above else name
+    assert "JPEG" in cli.attempt("import", name, "--to", "imported").stderr
+    for words in [name], [name, "--reclass=1=2"], [name, "--grid=10"], ["imported"]:
+        assert sum("JPEG" in warning for warning in cli.census(*words)["warnings"]) == 1
+    assert "The map after: The map is compressed as JPEG" in cli.attempt("change", "sound.tif", name).stderr
+
+
 def test_e43_stac_items_of_any_name_are_counted_beneath_a_vrt(cli):
     Path(as_stac(write_tiles([(0, 0), (1, 1)], [255, 255]))).rename("items")
     assert cells_by_class(cli.census(beneath_a_vrt("items"))) == counts_of(CELLS, CELLS)

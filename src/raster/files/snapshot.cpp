@@ -260,6 +260,11 @@ std::set<std::string> Snapshot::warnings() const {
   return warnings_;
 }
 
+void Snapshot::warn(std::string sentence) {
+  const std::lock_guard lock(mutex_);
+  warnings_.insert(std::move(sentence));
+}
+
 // GDAL then finds a side file whose name differs in case. An archive's listing is cheap, and sure.
 std::optional<ThreadSetting> Snapshot::list_folders_of_an_archive() const {
   if (options_.untrusted || !is_in_archive(name_)) return std::nullopt;

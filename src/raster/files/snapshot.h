@@ -88,6 +88,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
 
   // About the files that have been looked for so far.
   [[nodiscard]] std::set<std::string> warnings() const;
+  void warn(std::string sentence);
 
   // Takes over those of the snapshot that found the files given to pin_all().
   void adopt_warnings(std::set<std::string> warnings) { warnings_ = std::move(warnings); }

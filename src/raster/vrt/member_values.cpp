@@ -173,6 +173,9 @@ Result<> check_header(const MosaicMember& member, GDALDatasetH dataset) {
   TRY(check_is_as_built(member, dataset));
   TRY(check_is_as_named(member, dataset));
   TRY(check_file_is_whole(dataset));
+  if (std::string loss = warning_of_lossy_compression(dataset); !loss.empty()) {
+    Snapshot::current()->warn(std::move(loss));
+  }
   if (member.has_stated_unit) return {};
   TRY_ASSIGN(const auto doubt, doubt_about_gdals_unit(dataset));
   if (!doubt || (member.crs_unit_m && is_same_length(doubt->stated_m, *member.crs_unit_m)))

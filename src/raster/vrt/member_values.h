@@ -17,7 +17,7 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_values(const MosaicMember& member, GDALDatasetH dataset);
 
 // For any member. Fails if it is not the file that the VRT takes it for, or if its coordinates are
-// in a unit of which the VRT knows nothing.
+// in a unit of which the VRT knows nothing. Warns if its compression has changed its values.
 [[nodiscard]] Result<> check_header(const MosaicMember& member, GDALDatasetH dataset);
 
 // Fails for a remote VRT that was taken for a GeoTIFF by its name, and so has not been looked into.

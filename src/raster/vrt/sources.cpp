@@ -31,13 +31,11 @@ void collect(const CPLXMLNode* node, const std::filesystem::path& folder,
 struct Doubts {
   std::string of_place;
   std::string of_values;
-  std::string of_compression;
 };
 
 Result<> check_source(GDALDatasetH source, const std::string& path, Doubts& doubts) {
   TRY(check_is_no_other_mosaic(source, path));
   TRY(check_file_is_whole(source));
-  if (doubts.of_compression.empty()) doubts.of_compression = warning_of_lossy_compression(source);
   TRY_ASSIGN(const GdalsPlacement placement, judge_gdals_placement(source));
   if (placement == GdalsPlacement::wrong) {
     return fail(Problem::bad_input,
@@ -67,28 +65,6 @@ Result<> check_source(GDALDatasetH source, const std::string& path, Doubts& doub
   return {};
 }
 
-// A GeoTIFF is checked only when it is read, which is too late for a warning. So this looks into a
-// sample. One that the job may not need must neither fail it nor hold it up. So they are opened
-// outside the snapshot, and none on a server is.
-std::string loss_in_geotiffs(GDALDatasetH dataset, const Xml& vrt) {
-  constexpr size_t sample = 64;
-  std::set<std::string> paths;
-  collect(vrt.get(), folder_of(dataset), paths);
-  const ErrorTrap ignored;
-  const Snapshot::Scope outside(nullptr);
-  size_t number = 0;
-  for (const std::string& name : paths) {
-    if (number++ % divide_up(paths.size(), sample) != 0 || is_in_archive(name)) continue;
-    const std::string path = gdal_path_of(name);
-    if (path.starts_with("/vsi")) continue;
-    const char* const geotiff[] = {"GTiff", nullptr};
-    const Dataset member(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_RASTER, geotiff, nullptr, nullptr));
-    std::string loss = member ? warning_of_lossy_compression(member.get()) : "";
-    if (!loss.empty()) return loss;
-  }
-  return "";
-}
-
 class SourceChecker {
  public:
   SourceChecker(ReadChecks& checks, bool knows_zero) : checks_(checks), knows_zero_(knows_zero) {}
@@ -102,7 +78,6 @@ class SourceChecker {
     }
     const Xml vrt = xml_of(dataset);
     if (!vrt || depth > deepest_nesting) return {};
-    if (doubts.of_compression.empty()) doubts.of_compression = loss_in_geotiffs(dataset, vrt);
     for (const std::string& path : sources_but_geotiffs(dataset, vrt)) {
       opened_.insert(path);
       const auto source = open_dataset(path);
@@ -177,7 +152,7 @@ Result<> check_sources(GDALRasterBandH band, const MaybeMosaic& members, ReadChe
   TRY(checker.check_files(GDAL(GDALGetBandDataset)(band), 0));
   TRY(checker.check_members(band, members, 0));
   const Doubts& doubts = checker.doubts;
-  for (const std::string& doubt : {doubts.of_place, doubts.of_values, doubts.of_compression}) {
+  for (const std::string& doubt : {doubts.of_place, doubts.of_values}) {
     if (!doubt.empty()) warnings.push_back(doubt);
   }
   return {};
