@@ -135,3 +135,17 @@ def test_e42_a_lossy_tile_on_a_server_gets_the_warning_in_any_job(cli, site, abo
 def test_e43_stac_items_of_any_name_are_counted_beneath_a_vrt(cli):
     Path(as_stac(write_tiles([(0, 0), (1, 1)], [255, 255]))).rename("items")
     assert cells_by_class(cli.census(beneath_a_vrt("items"))) == counts_of(CELLS, CELLS)
+
+
+def test_e43_so_is_a_tile_index_on_a_disk_or_a_server(cli_of_wheel, site):  # noqa: F811
+    index = here(as_index(write_tiles([(0, 0), (1, 1)], [255, 255])))
+    site.files["index"] = f"<GDALTileIndexDataset><IndexDataset>{index}</IndexDataset></GDALTileIndexDataset>".encode()
+    Path("a&b").write_bytes(site.files["index"])
+    for name in "a&amp;b", f"/vsicurl/{site.url}/index":
+        assert cells_by_class(cli_of_wheel.census(beneath_a_vrt(name))) == counts_of(CELLS, CELLS)
+
+
+@pytest.mark.parametrize("name", [pytest.param("top.vrt", marks=control), "top.json"])
+def test_e43_a_vrt_that_names_itself_is_refused(cli, name):
+    Path(beneath_a_vrt(name)).rename(name)
+    assert cli.refusal("run", name)

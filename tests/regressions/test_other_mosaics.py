@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import zipfile
 from pathlib import Path
 
 import numpy as np
@@ -108,9 +109,12 @@ def test_u5_such_a_mosaic_makes_up_and_hides_nothing_beneath_a_vrt(cli_of_wheel,
     is_right_or_refused(cli_of_wheel, top, *(CELLS[CELLS != each] for each in nodatas))
 
 
-def test_u5_one_whose_name_does_not_show_what_it_is_is_refused_beneath_a_vrt(cli_of_wheel):  # noqa: F811
+def test_u5_one_whose_name_does_not_show_what_it_is_makes_up_nothing_beneath_a_vrt(cli_of_wheel):  # noqa: F811
     Path(as_stac(write_tiles([(0, 0), (1, 1)], [None, None]))).rename("items")
-    assert "name it in place of the VRT" in cli_of_wheel.refusal("run", beneath_a_vrt("items"))
+    is_right_or_refused(cli_of_wheel, beneath_a_vrt("items"), CELLS, CELLS)
+    with zipfile.ZipFile("top.zip", "w") as archive:
+        archive.write(beneath_a_vrt(here("items")))
+    is_right_or_refused(cli_of_wheel, "/vsizip/top.zip/top.vrt", CELLS, CELLS)
 
 
 @pytest.mark.parametrize("program", ["cli", "cli_of_wheel"])

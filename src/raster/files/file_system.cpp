@@ -103,8 +103,8 @@ std::unique_ptr<Handle> with_members_pinned(std::unique_ptr<Handle> file, const 
   text.resize(file->size_bytes());
   text.resize(file->read(text.data(), text.size()));
   const auto stand_in = [&](const std::string& name, bool is_relative) {
-    const bool is_beside = is_relative && !name.starts_with('/');
-    return vrt_for_other_mosaic((is_beside ? path.substr(0, path.rfind('/') + 1) : "") + name);
+    const bool is_beside = is_relative && !gdal_path_of(name).starts_with('/');
+    return vrt_for_other_mosaic(name, is_beside ? path.substr(0, path.rfind('/') + 1) : "");
   };
   return std::make_unique<TextHandle>(with_gdal_paths(text, stand_in));
 }

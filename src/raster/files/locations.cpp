@@ -1,5 +1,7 @@
 #include "raster/files/locations.h"
 
+#include <cpl_string.h>
+
 #include "net/url.h"
 #include "raster/files/shared_file.h"
 #include "raster/files/side_files.h"
@@ -62,6 +64,13 @@ bool is_shown_to_strangers(const std::string& name, const std::string& source,
          (owner == source || owner == source.substr(0, source.rfind('.')));
 }
 
+std::string unescaped(const std::string& xml) {
+  char* text = GDAL(CPLUnescapeString)(xml.c_str(), nullptr, CPLES_XML);
+  std::string copy = text;
+  GDAL(VSIFree)(text);
+  return copy;
+}
+
 OpenedFile open_for_user(const std::string& name) {
   if (is_in_cloud(name)) return open_cloud_file(cloud_path_of(name));
   if (!is_web_url(name)) return open_local_file(name);
@@ -106,7 +115,7 @@ std::string with_gdal_paths(std::string_view vrt, const MemberStandIn& stand_in)
     const std::string name(vrt.substr(start + 1, end - start - 1));
     if (name.starts_with("&lt;")) continue;  // It is a whole VRT or the like, and no name.
     const bool is_relative = vrt.substr(tag, start - tag).find('1') != vrt.npos;
-    const std::string other = stand_in ? stand_in(name, is_relative) : "";
+    const std::string other = stand_in ? stand_in(unescaped(name), is_relative) : "";
     text.append(vrt.substr(copied, start + 1 - copied));
     text.append(other.empty() ? gdal_path_of(name) : other);
     copied = end;

@@ -3,6 +3,7 @@
 #include <gdal_utils.h>
 #include <ogr_srs_api.h>
 #include <atomic>
+#include <cstring>
 #include <map>
 #include <mutex>
 
@@ -10,6 +11,7 @@
 #include "raster/crs/arcgis_metadata.h"
 #include "raster/crs/georeference.h"
 #include "raster/files/locations.h"
+#include "raster/vrt/mosaic.h"
 #include "raster/vrt/stac_items.h"
 #include "raster/vrt/stac_pages.h"
 #include "raster/vrt/tile_index.h"
@@ -185,6 +187,28 @@ Result<Dataset> as_vrt(Dataset mosaic, const std::string& path) {
   return open_path(known_vrt_of(path));
 }
 
+// Each thread opens a VRT anew, and it may have thousands of members. So each is looked at once.
+bool starts_as_other_mosaic(const std::string& path) {
+  static std::map<std::string, bool> verdicts;
+  if (const std::lock_guard lock(vrts_mutex); verdicts.contains(path)) return verdicts[path];
+  std::string start(1024, '\0');
+  if (const File file = open_file(path)) GDAL(VSIFReadL)(start.data(), 1, start.size(), file.get());
+  const bool is_json = start.find('{') == start.find_first_not_of(" \t\r\n\xef\xbb\xbf");
+  const std::lock_guard lock(vrts_mutex);
+  return verdicts[path] = is_json || start.find("<GDALTileIndexDataset") != start.npos;
+}
+
+// A server is not asked about what is named like a TIFF, or like a subdataset.
+bool may_be_other_mosaic(const std::string& name, const std::string& path) {
+  if (name.starts_with("GTI:") || name.starts_with("STACIT:") || name.ends_with("json") ||
+      strcasestr(name.c_str(), ".gti") != nullptr) {
+    return true;
+  }
+  const bool is_subdataset = name.find(':') != name.npos && !gdal_path_of(name).starts_with("/vsi");
+  const bool is_tiff = strcasestr(name.c_str(), ".tif") != nullptr;
+  return !(path.starts_with("/vsi") && (is_subdataset || is_tiff)) && starts_as_other_mosaic(path);
+}
+
 }  // namespace
 
 Result<Dataset> open_with_any_driver(const std::string& path) {
@@ -215,16 +239,19 @@ Result<Dataset> open_with_any_driver(const std::string& path) {
   return as_vrt(std::move(dataset), path);
 }
 
-std::string vrt_for_other_mosaic(const std::string& name) {
-  const bool may_be_one = name.starts_with("GTI:") || name.starts_with("STACIT:") ||
-                          name.ends_with("json") || name.find(".gti") != name.npos;
-  if (!may_be_one) return "";
-  const std::string path = gdal_path_of(name);
+std::string vrt_for_other_mosaic(const std::string& name, const std::string& folder) {
+  const std::string path = gdal_path_of(folder + name);
   if (std::string vrt = known_vrt_of(path); !vrt.empty()) return vrt;
+  thread_local std::set<std::string> in_progress;  // A mosaic may name itself, by way of others.
+  if (in_progress.size() > deepest_nesting || !in_progress.insert(path).second) return "";
   const KeptErrorState state;
   const ErrorTrap ignored;  // The check of that member will meet the same error.
-  register_all_drivers();
-  return open_with_any_driver(path) ? known_vrt_of(path) : "";
+  if (may_be_other_mosaic(name, path)) {
+    register_all_drivers();
+    std::ignore = open_with_any_driver(path);
+  }
+  in_progress.erase(path);
+  return known_vrt_of(path);
 }
 
 Result<> check_is_no_other_mosaic(GDALDatasetH member, const std::string& path) {

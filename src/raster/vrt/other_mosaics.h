@@ -15,10 +15,10 @@ namespace patchcensus {
 [[nodiscard]] Result<Dataset> open_with_any_driver(const std::string& path);
 
 // Beneath a VRT, GDAL would read such a mosaic with its own driver. This gives the path of the VRT
-// to name there instead. Empty unless `name` looks like such a mosaic, and is one.
-[[nodiscard]] std::string vrt_for_other_mosaic(const std::string& name);
+// to name there instead. Empty if the member `name`, within `folder`, is no such mosaic.
+[[nodiscard]] std::string vrt_for_other_mosaic(const std::string& name, const std::string& folder = "");
 
-// Refuses a member that is such a mosaic, although its name did not show it.
+// Refuses a member that is such a mosaic, although no VRT stands in for it.
 [[nodiscard]] Result<> check_is_no_other_mosaic(GDALDatasetH member, const std::string& path);
 
 }  // namespace patchcensus
