@@ -6,31 +6,55 @@
 # Spaces, the record separator and the byte order mark.
 json_padding <- as.raw(c(9, 10, 13, 30, 32, 239, 187, 191))
 
-# Empty for any other file, and for one that only GDAL can open.
-json_in <- function(file) {
-  source <- tryCatch(suppressWarnings(connection_to(file)), error = function(...) NULL)
-  if (is.null(source)) return(raw())
-  on.exit(close(source))
-  pieces <- list(readBin(source, "raw", 4096))
-  if (!identical(pieces[[1]][!pieces[[1]] %in% json_padding][1:2], charToRaw('{"'))) return(raw())
-  while (length(piece <- readBin(source, "raw", 2^20)) > 0) pieces <- c(pieces, list(piece))
-  unlist(pieces)
+# Empty for any other file, and NULL for one whose bytes cannot be had. `name` may be the text itself.
+json_in <- function(name) {
+  if (grepl("^\\s*[{]", name, useBytes = TRUE)) return(charToRaw(enc2utf8(name)))
+  if (!file.exists(name)) name <- sub("^[[:alpha:]]*JSON[[:alpha:]]*:", "", name, ignore.case = TRUE)
+  start_of <- function(count) tryCatch(suppressWarnings(first_bytes(name, count)), error = function(...) NULL)
+  bytes <- start_of(count <- 2^16)
+  if (is.null(bytes)) return(NULL)
+  if (!identical(bytes[!bytes %in% json_padding][1:2], charToRaw('{"'))) return(raw())
+  while (length(bytes) == count) bytes <- start_of(count <- 4 * count)
+  bytes
 }
 
-connection_to <- function(name) {
-  if (utils::file_test("-f", name)) return(file(name, "rb", raw = TRUE))
-  if (grepl("^[[:alpha:]]*JSON[[:alpha:]]*:", name, ignore.case = TRUE)) return(connection_to(sub("^[^:]*:", "", name)))
-  if (grepl("^(/vsicurl/)?https?://", name)) return(url(sub("^/vsicurl/", "", name), "rb"))
-  if (startsWith(name, "/vsigzip/")) return(gzfile(sub("^/vsigzip/", "", name), "rb"))
-  parts <- regmatches(name, regexec("(?i)^/vsizip/[{]?(.*?[.]zip)[}]?/?(.*)$", name, perl = TRUE))[[1]]
-  if (length(parts) == 0) return(NULL)
-  member <- if (nzchar(parts[3])) parts[3] else utils::unzip(parts[2], list = TRUE)$Name
-  if (length(member) == 1) unz(parts[2], member, "rb")
+first_bytes <- function(name, count) {
+  read <- function(source) {
+    force(source)
+    on.exit(close(source))
+    readBin(source, "raw", count)
+  }
+  if (utils::file_test("-f", name)) return(read(file(name, "rb", raw = TRUE)))
+  if (!grepl("^(/vsicurl/)?https?://", name)) return(first_bytes_by_gdal(name, count))
+  # R needs no ranges of the server, but only GDAL knows the credentials in its settings.
+  address <- sub("^/vsicurl/", "", name)
+  tryCatch(read(url(address, "rb")), error = function(...) first_bytes_by_gdal(paste0("/vsicurl_streaming/", address), count))
+}
+
+# Only GDAL can open a name such as /vsis3/..., and sf has no call that gives a file's bytes. So GDAL
+# copies them as the cells of a raw raster. Past the file's end it gives zeros, which JSON never has.
+first_bytes_by_gdal <- function(name, count) {
+  files <- paste0(tempfile(), c(".vrt", ".raw", ".hdr", ".raw.aux.xml"))
+  restore <- set_for_gdal("GDAL_VRT_RAWRASTERBAND_ALLOWED_SOURCE", "ALL")
+  on.exit({
+    unlink(files)
+    restore()
+  })
+  writeLines(sprintf(paste0(
+    '<VRTDataset rasterXSize="16384" rasterYSize="%.0f"><VRTRasterBand dataType="Byte" band="1" ',
+    'subClass="VRTRawRasterBand"><SourceFilename>%s</SourceFilename></VRTRasterBand></VRTDataset>'
+  ), count / 16384, gsub("<", "&lt;", gsub("&", "&amp;", name))), files[1])
+  has_failed <- FALSE
+  withCallingHandlers(sf::gdal_utils("translate", files[1], files[2], c("-of", "ENVI")), warning = function(said) {
+    has_failed <<- has_failed || startsWith(conditionMessage(said), "GDAL Error")
+  })
+  if (has_failed) return(NULL)
+  bytes <- readBin(files[2], "raw", count)
+  bytes[seq_len(c(grepRaw(as.raw(0), bytes, fixed = TRUE), length(bytes) + 1)[1] - 1)]
 }
 
 # That file, or for a sequence of features `copy`, which then has them as a collection.
-safe_to_read <- function(file, copy) {
-  bytes <- json_in(file)
+safe_to_read <- function(file, bytes, copy) {
   if (length(bytes) == 0) return(file)
   starts <- starts_of_objects(bytes, file)
   if (length(starts) < 2 && bytes[1] != as.raw(30)) return(file)
@@ -49,8 +73,7 @@ safe_to_read <- function(file, copy) {
 
 # GDAL leaves a field of TopoJSON as text if any of its values is no date. So in `copy`, each
 # collection has a first member with such a value. It has no type, and so becomes no feature.
-with_field_as_text <- function(file, field, copy) {
-  bytes <- json_in(file)
+with_field_as_text <- function(file, bytes, field, copy) {
   if (length(bytes) == 0) return(file)
   member <- jsonlite::toJSON(list(properties = structure(list("text"), names = field)), auto_unbox = TRUE)
   found <- gregexpr('"geometries"\\s*:\\s*\\[', rawToChar(bytes), perl = TRUE, useBytes = TRUE)[[1]]

@@ -51,14 +51,14 @@ read_polygons <- function(file, field) {
     unlink(copy)
     restore()
   })
-  source <- safe_to_read(file, copy)
+  bytes <- json_in(file)
+  source <- safe_to_read(file, bytes, copy)
   layers <- tryCatch(sf::st_layers(source), error = function(said) {
     refuse(file, " cannot be read as polygons; check it with ogrinfo.")
   })
-  may_have_stopped <- identical(layers$driver[1], "GeoJSON") && isTRUE(layers$features[1] == 1)
-  if (may_have_stopped && !file.exists(file) && !grepl("^\\s*[{]", file) && length(json_in(file)) == 0) {
-    refuse("GDAL finds one feature in ", file, ", and R cannot see whether more follow; copy the file ",
-           "to a disk, or read it with sf::read_sf and pass that.")
+  if (grepl("JSON", layers$driver[1]) && is.null(bytes)) {
+    refuse("R cannot fetch the text of ", file, " to check it; copy the file to a disk, or read it ",
+           "with sf::read_sf and pass that.")
   }
   if (length(layers$name) > 1) {
     refuse(file, " has several layers; read one with sf::read_sf, and pass that.")
@@ -70,10 +70,10 @@ read_polygons <- function(file, field) {
     invokeRestart("muffleWarning")
   })
   table <- read()
-  # TopoJSON, and a sequence in an archive, do not heed that setting.
+  # TopoJSON and a sequence do not heed that setting.
   is_rewritten <- function(drivers) any(layers$driver %in% drivers) && inherits(table[[field]], c("Date", "POSIXt"))
   if (is_rewritten("TopoJSON")) {
-    source <- with_field_as_text(file, field, copy)
+    source <- with_field_as_text(file, bytes, field, copy)
     table <- read()
   }
   if (is_rewritten(c("GeoJSONSeq", "TopoJSON"))) {

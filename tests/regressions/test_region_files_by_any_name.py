@@ -145,3 +145,19 @@ def test_t40_r_refuses_a_key_twice_in_a_file_that_it_cannot_open(in_r):  # noqa:
         answer <- tryCatch(census("land.tif", regions = "/vsitar/plots.tar/plots.geojson", metrics = "ta")$region,
                            patchcensus_error = function(...) "refused")
     """) == ["refused"]
+
+
+def test_t40_r_sees_all_of_a_long_text_under_any_name(in_r):  # noqa: F811
+    write_map("land.tif")
+    padding, twice = " " * 300_000, B.replace('"name"', '"name": "c", "name"')
+    os.mkdir("plots")
+    for name, last in ("a&b.geojsonl", B), ("twice.geojsonl", twice):
+        Path("plots", name).write_text(f"{A}{padding}\n{last}")
+    shutil.make_archive("plots", "gztar", ".", "plots")
+    files = ["/vsitar/plots.tar.gz/plots/a&b.geojsonl", "/vsitar/plots.tar.gz/plots/twice.geojsonl", B, twice]
+    sound, refused, text, refused_text = in_r(f"""
+        answer <- lapply(c({json.dumps(files)[1:-1]}), function(file) tryCatch(
+          census("land.tif", regions = file, metrics = "ta")$region, patchcensus_error = conditionMessage))
+    """)
+    assert (sound, text) == (["a", "b"], ["b"])
+    assert "'name' twice" in refused[0] and "'name' twice" in refused_text[0]
