@@ -175,11 +175,15 @@ def _run(
         behind = [file for each in maps for file in each.files_behind()]
         names = [str(each) for each in [*paths, *behind, flags.get("regions")] if each]
         kept.inputs = [path for name in names for path in paths_in(name)]
+        # Only the program knows every file of a map, such as the tiles of an index.
+        (listed := Path(inputs, "files")).touch()
         try:
-            output = call_program(["run", "--format=json", *flags_of(flags), "--", *paths], progress)
+            words = ["run", "--format=json", *flags_of(flags), "--", *paths]
+            output = call_program(words, progress, {"PATCHCENSUS_LIST_OF_INPUTS": str(listed)})
         except BadInput as error:
             arrays = [path for path in paths if path.startswith(inputs)]
             raise functools.reduce(_about_the_array, arrays, error) from None
+        kept.inputs += {os.path.abspath(os.fsdecode(each)) for each in listed.read_bytes().split(b"\0")[:-1]}
     document = json.loads(output)
     document["warnings"] += warnings
     return document, kept, None if "radii" in request else regions

@@ -68,6 +68,17 @@ Result<std::chrono::seconds> patience_for_outages() {
   return fail(Problem::bad_input, "PATCHCENSUS_OUTAGE_SECONDS must be a whole number, 0 or more.");
 }
 
+// Python saves a job's outputs after we have ended, and must not replace an input then either. So
+// it names a file, to which we add each path with a null after it.
+void list_inputs_if_asked(RasterOptions& options) {
+  const char* list = std::getenv("PATCHCENSUS_LIST_OF_INPUTS");
+  if (list == nullptr) return;
+  options.on_local_file = [list](const std::string& path) -> Result<> {
+    if (std::ofstream file(list, std::ios::app); file << path << '\0' << std::flush) return {};
+    return fail(Problem::failed, "{} cannot be written; check that its disk has room.", list);
+  };
+}
+
 }  // namespace
 
 void RasterArgument::add_to(CLI::App& command) {
@@ -89,6 +100,7 @@ Result<std::unique_ptr<CellSource>> RasterArgument::open(
       TRY_ASSIGN(options.nodata, parse_nodata(*nodata));
     }
     TRY_ASSIGN(options.patience, patience_for_outages());
+    list_inputs_if_asked(options);
     return open_and_judge_zeros(path, options);
   }
   if (band || nodata) {

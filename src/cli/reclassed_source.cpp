@@ -12,7 +12,9 @@ class ReclassedSource final : public CellSource {
   [[nodiscard]] Shape chunk_shape() const override { return source_->chunk_shape(); }
   [[nodiscard]] bool is_gap(const Rect& rect) const override { return source_->is_gap(rect); }
   [[nodiscard]] Result<> check_unchanged() const override { return source_->check_unchanged(); }
-  [[nodiscard]] std::vector<std::string> late_warnings() const override { return source_->late_warnings(); }
+  [[nodiscard]] std::vector<std::string> late_warnings() const override {
+    return source_->late_warnings();
+  }
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
     TRY(source_->read(rect, cells));

@@ -32,7 +32,8 @@ class CellSource {
   // To be asked after the last read. Fails if the cells may have changed since this was opened.
   [[nodiscard]] virtual Result<> check_unchanged() const { return {}; }
 
-  // Likewise. Those beyond info()'s, about files that were opened only when their cells were needed.
+  // Likewise. Those beyond info()'s, about files that were opened only when their cells were
+  // needed.
   [[nodiscard]] virtual std::vector<std::string> late_warnings() const { return {}; }
 
   // The one code (or no_data) that fills `rect`, if that is known without reading it.

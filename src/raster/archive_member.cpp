@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "raster/files/read_watch.h"
 #include "raster/files/snapshot.h"
 #include "raster/gdal.h"
 #include "raster/publishing/output_names.h"
@@ -117,6 +118,9 @@ Result<> check_tar_around(const std::string& path) {
 }  // namespace
 
 Result<> check_archive_member(const std::string& path) {
+  if (constexpr std::string_view watched = watched_prefix; path.starts_with(watched)) {
+    return check_archive_member(path.substr(watched.size()));
+  }
   TRY(check_tar_around(path));
   const bool is_zipped = path.starts_with(zip_prefix);
   if (!is_zipped && path.find(zip_prefix) == path.npos && path.find("/vsigzip/") == path.npos) {

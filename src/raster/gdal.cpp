@@ -90,8 +90,8 @@ CPLHTTPResult* refuse_to_fetch(const char* /*url*/, CSLConstList /*options*/,
 }
 
 void configure() {
-  GDAL(CPLSetErrorHandler)([](CPLErr level, CPLErrorNum /*number*/, const char* message) {
-    if (level == CE_Debug) HttpWatch::record(message);
+  GDAL(CPLSetErrorHandler)([](CPLErr /*level*/, CPLErrorNum /*number*/, const char* message) {
+    HttpWatch::record(message);
   });
   install_file_system(is_confined);
   if (is_confined) GDAL(CPLHTTPSetFetchCallback)(refuse_to_fetch, nullptr);
@@ -211,7 +211,7 @@ ErrorTrap::~ErrorTrap() {
 }
 
 void ErrorTrap::record(CPLErr level, CPLErrorNum /*number*/, const char* message) {
-  if (level == CE_Debug) HttpWatch::record(message);
+  HttpWatch::record(message);
   auto& trap = *static_cast<ErrorTrap*>(GDAL(CPLGetErrorHandlerUserData)());
   std::string text = without_remote_prefix(text_of(message));
   if (const size_t at = text.find("Skipping asset "); at != text.npos) {

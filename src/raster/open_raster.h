@@ -42,6 +42,9 @@ struct RasterOptions {
   // The files that the caller means to replace. A source that is made of one of them is refused.
   std::vector<std::string> outputs;
 
+  // Told of each file on this machine that the source is made of, as it is first found.
+  std::function<Result<>(const std::string& path)> on_local_file;
+
   // The path is an http(s)://, s3:// or file:// URL that someone else chose. It is read only as a
   // GeoTIFF, with those side files that are safe, and through no redirect or symbolic link.
   bool untrusted = false;

@@ -31,7 +31,9 @@ class Spool final : public CellSource {
   [[nodiscard]] const MapInfo& info() const override { return source_->info(); }
   [[nodiscard]] Shape chunk_shape() const override { return source_->chunk_shape(); }
   [[nodiscard]] Result<> check_unchanged() const override { return source_->check_unchanged(); }
-  [[nodiscard]] std::vector<std::string> late_warnings() const override { return source_->late_warnings(); }
+  [[nodiscard]] std::vector<std::string> late_warnings() const override {
+    return source_->late_warnings();
+  }
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
     return source_->uniform_code(rect);
   }

@@ -33,7 +33,9 @@ class Transposed final : public CellSource {
   }
 
   [[nodiscard]] Result<> check_unchanged() const override { return stored_->check_unchanged(); }
-  [[nodiscard]] std::vector<std::string> late_warnings() const override { return stored_->late_warnings(); }
+  [[nodiscard]] std::vector<std::string> late_warnings() const override {
+    return stored_->late_warnings();
+  }
 
  private:
   std::unique_ptr<CellSource> stored_;

@@ -19,7 +19,9 @@ namespace {
 Dataset open_again(GDALDatasetH dataset) {
   const ErrorTrap ignored;
   std::string name = GDAL(GDALGetDescription)(dataset);
-  if (is_in_archive(name)) name.insert(start_of_archive(name), watched_prefix);
+  if (is_in_archive(name) && name.find(watched_prefix) == name.npos) {
+    name.insert(start_of_archive(name), watched_prefix);
+  }
   const std::string driver = driver_of(dataset);
   const char* const drivers[] = {driver.c_str(), nullptr};
   return Dataset(GDAL(GDALOpenEx)(name.c_str(), GDAL_OF_RASTER, drivers, nullptr, nullptr));

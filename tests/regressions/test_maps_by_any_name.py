@@ -3,8 +3,10 @@
 from pathlib import Path
 
 import pytest
+from cli.conftest import cli_of_wheel  # noqa: F401
 
-from .small_maps import write_map
+from .small_maps import here, write_map
+from .test_other_mosaics import as_index, as_stac, beneath_a_vrt
 
 control = pytest.mark.control
 
@@ -48,3 +50,19 @@ def test_t29_a_large_vrt_is_not_counted_from_a_new_source_that_is_no_geotiff(in_
         answer = dataset.read(1, window=((9000, 9001), (9000, 9001)))[0].tolist(), counted
     """)
     assert held == [1] and counted == held
+
+
+@pytest.mark.parametrize("join", [as_index, as_stac, lambda tiles: beneath_a_vrt(as_stac(tiles))])
+def test_e51_save_spares_the_tiles_of_any_mosaic(in_python, cli_of_wheel, monkeypatch, join):  # noqa: F811
+    tile = write_map(here("tile.tif"), nodata=255)
+    before = Path(tile).read_bytes()
+    monkeypatch.setenv("PATCHCENSUS", str(cli_of_wheel.path))
+    assert "is an input" in in_python(f"""
+        result = patchcensus.run({join([tile])!r}, labels="id")
+        result.save("labels", "ids.tif")
+        try:
+            answer = str(result.save("labels", "tile.tif", overwrite=True))
+        except patchcensus.BadInput as error:
+            answer = str(error)
+    """)
+    assert Path(tile).read_bytes() == before

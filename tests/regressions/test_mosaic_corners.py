@@ -145,6 +145,15 @@ def test_e43_so_is_a_tile_index_on_a_disk_or_a_server(cli_of_wheel, site):  # no
         assert cells_by_class(cli_of_wheel.census(beneath_a_vrt(name))) == counts_of(CELLS, CELLS)
 
 
+def test_e43_so_are_items_beneath_a_vrt_in_an_archive(program):  # noqa: F811
+    Path("in").mkdir()
+    Path(as_stac(write_tiles([(0, 0), (1, 1)], [255, 255]))).rename("in/items")
+    Path(beneath_a_vrt("items")).rename("in/inner.vrt")
+    beneath_a_vrt("inner.vrt", "in/")
+    shutil.make_archive("maps", "zip", "in")
+    assert cells_by_class(program.census("/vsizip/maps.zip/top.vrt")) == counts_of(CELLS, CELLS)
+
+
 @pytest.mark.parametrize("name", [pytest.param("top.vrt", marks=control), "top.json"])
 def test_e43_a_vrt_that_names_itself_is_refused(cli, name):
     Path(beneath_a_vrt(name)).rename(name)

@@ -102,11 +102,7 @@ std::unique_ptr<Handle> with_members_pinned(std::unique_ptr<Handle> file, const 
   }
   text.resize(file->size_bytes());
   text.resize(file->read(text.data(), text.size()));
-  const auto stand_in = [&](const std::string& name, bool is_relative) {
-    const bool is_beside = is_relative && !gdal_path_of(name).starts_with('/');
-    return vrt_for_other_mosaic(name, is_beside ? path.substr(0, path.rfind('/') + 1) : "");
-  };
-  return std::make_unique<TextHandle>(with_gdal_paths(text, stand_in));
+  return std::make_unique<TextHandle>(with_our_paths(text, path));
 }
 
 // For the thread with which GDAL reads netCDF from a server. If that could not open or read the
@@ -361,7 +357,9 @@ void install_watched_prefix() {
   calls->open = [](void*, const char* path, const char* access) -> void* {
     if (std::strpbrk(access, "wa+") != nullptr) return nullptr;
     File file = open_file(path);
-    return opened(file ? new PassingHandle(std::move(file)) : nullptr, path);
+    if (!file) return opened(nullptr, path);
+    auto passing = std::make_unique<PassingHandle>(std::move(file));
+    return opened(with_members_pinned(std::move(passing), path).release(), path);
   };
   calls->stat = [](void*, const char* path, VSIStatBufL* status, int flags) {
     return GDAL(VSIStatExL)(path, status, flags);

@@ -28,6 +28,15 @@ std::optional<std::string_view> text_of_kind(std::string_view message, std::stri
   return message.substr(start + kind.size());
 }
 
+// If no connection could be made, no request was sent, and only this warning names the URL. It is
+// returned without its scheme.
+std::string_view unanswered_url_in(std::string_view message) {
+  constexpr std::string_view ending = ": 0";
+  if (!message.starts_with("HTTP response code on http") || !message.ends_with(ending)) return "";
+  message.remove_suffix(ending.size());
+  return message.substr(message.find("://") + 3);
+}
+
 }  // namespace
 
 std::string HttpExchange::header(const std::string& name) const {
@@ -67,6 +76,10 @@ void HttpWatch::record(std::string_view message) {
   HttpWatch& watch = *innermost;
   if (const auto head = text_of_kind(message, "CURL_INFO_HEADER_OUT: ")) {
     watch.take_request(*head);
+  } else if (const std::string_view url = unanswered_url_in(message); !url.empty()) {
+    const size_t path = std::min(url.find('/'), url.size());
+    watch.exchanges_.push_back(
+        {.host = in_lower_case(url.substr(0, path)), .target = std::string(url.substr(path))});
   } else if (watch.exchanges_.empty()) {
     return;  // Another protocol, such as FTP.
   } else if (const auto line = text_of_kind(message, "CURL_INFO_HEADER_IN: ")) {

@@ -53,7 +53,7 @@ class HttpWatch {
   // These include GDAL's requests for credentials.
   [[nodiscard]] const std::vector<HttpExchange>& exchanges() const { return exchanges_; }
 
-  // Our error handlers give it each of GDAL's messages for debugging.
+  // Our error handlers give it each of GDAL's messages.
   static void record(std::string_view message);
 
  private:

@@ -64,8 +64,7 @@ bool is_shown_to_strangers(const std::string& name, const std::string& source,
          (owner == source || owner == source.substr(0, source.rfind('.')));
 }
 
-std::string unescaped(const std::string& xml) {
-  char* text = GDAL(CPLUnescapeString)(xml.c_str(), nullptr, CPLES_XML);
+std::string taken_from_gdal(char* text) {
   std::string copy = text;
   GDAL(VSIFree)(text);
   return copy;
@@ -112,12 +111,19 @@ std::string with_gdal_paths(std::string_view vrt, const MemberStandIn& stand_in)
     const size_t end = vrt.find('<', tag + 1);
     const size_t start = vrt.find('>', tag);
     if (end == vrt.npos || start > end) continue;
-    const std::string name(vrt.substr(start + 1, end - start - 1));
-    if (name.starts_with("&lt;")) continue;  // It is a whole VRT or the like, and no name.
+    const std::string written(vrt.substr(start + 1, end - start - 1));
+    const std::string name =
+        taken_from_gdal(GDAL(CPLUnescapeString)(written.c_str(), nullptr, CPLES_XML));
     const bool is_relative = vrt.substr(tag, start - tag).find('1') != vrt.npos;
-    const std::string other = stand_in ? stand_in(unescaped(name), is_relative) : "";
+    std::string path;
+    if (name.starts_with('<')) {  // It is a whole VRT or the like, and no name.
+      path = with_gdal_paths(name, stand_in);
+    } else if (path = stand_in ? stand_in(name, is_relative) : ""; path.empty()) {
+      path = gdal_path_of(name);
+    }
+    if (path == name) continue;
     text.append(vrt.substr(copied, start + 1 - copied));
-    text.append(other.empty() ? gdal_path_of(name) : other);
+    text.append(taken_from_gdal(GDAL(CPLEscapeString)(path.c_str(), -1, CPLES_XML)));
     copied = end;
   }
   return text.append(vrt.substr(copied));

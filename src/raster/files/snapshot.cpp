@@ -210,6 +210,10 @@ OpenedFile Snapshot::open_once(const std::string& name) {
   const auto seen = file.map([](const auto& found) { return found->facts.version; });
 
   const std::lock_guard lock(mutex_);
+  if (is_on_disk && file && options_.on_local_file && !pins_.contains(name) &&
+      !(*file)->facts.is_folder) {
+    TRY(options_.on_local_file(stored));
+  }
   Result<std::string>& pin = pins_.try_emplace(name, seen).first->second;
   if (!pin) return fail(pin.error());
   if (!seen) return fail(Error{Problem::bad_input, seen.error().message});

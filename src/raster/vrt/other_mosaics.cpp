@@ -11,6 +11,7 @@
 #include "raster/crs/arcgis_metadata.h"
 #include "raster/crs/georeference.h"
 #include "raster/files/locations.h"
+#include "raster/files/read_watch.h"
 #include "raster/vrt/mosaic.h"
 #include "raster/vrt/stac_items.h"
 #include "raster/vrt/stac_pages.h"
@@ -187,6 +188,17 @@ Result<Dataset> as_vrt(Dataset mosaic, const std::string& path) {
   return open_path(known_vrt_of(path));
 }
 
+// GDAL reads an archive's members past our file system, which would have renamed this VRT's own.
+Dataset with_members_renamed(Dataset vrt, const std::string& path) {
+  if (start_of_archive(path) != 0) return vrt;
+  if (const std::string text = text_in(path); with_our_paths(text, path) == text) return vrt;
+  {
+    const std::lock_guard lock(vrts_mutex);
+    vrts.try_emplace(path, watched_prefix + path);
+  }
+  return open_path(known_vrt_of(path));
+}
+
 // Each thread opens a VRT anew, and it may have thousands of members. So each is looked at once.
 bool starts_as_other_mosaic(const std::string& path) {
   static std::map<std::string, bool> verdicts;
@@ -194,8 +206,10 @@ bool starts_as_other_mosaic(const std::string& path) {
   std::string start(1024, '\0');
   if (const File file = open_file(path)) GDAL(VSIFReadL)(start.data(), 1, start.size(), file.get());
   const bool is_json = start.find('{') == start.find_first_not_of(" \t\r\n\xef\xbb\xbf");
+  const bool is_packed_vrt = is_in_archive(path) && start.find("<VRTDataset") != start.npos;
   const std::lock_guard lock(vrts_mutex);
-  return verdicts[path] = is_json || start.find("<GDALTileIndexDataset") != start.npos;
+  return verdicts[path] =
+             is_json || is_packed_vrt || start.find("<GDALTileIndexDataset") != start.npos;
 }
 
 // A server is not asked about what is named like a TIFF, or like a subdataset.
@@ -209,6 +223,23 @@ bool may_be_other_mosaic(const std::string& name, const std::string& path) {
   return !(path.starts_with("/vsi") && (is_subdataset || is_tiff)) && starts_as_other_mosaic(path);
 }
 
+// The path of the VRT to read in place of the member `name`, within `folder`. Empty if none is
+// needed.
+std::string stand_in_for(const std::string& name, const std::string& folder) {
+  const std::string path = gdal_path_of(folder + name);
+  if (std::string vrt = known_vrt_of(path); !vrt.empty()) return vrt;
+  thread_local std::set<std::string> in_progress;  // A mosaic may name itself, by way of others.
+  if (in_progress.size() > deepest_nesting || !in_progress.insert(path).second) return "";
+  const KeptErrorState state;
+  const ErrorTrap ignored;  // The check of that member will meet the same error.
+  if (may_be_other_mosaic(name, path)) {
+    register_all_drivers();
+    std::ignore = open_with_any_driver(path);
+  }
+  in_progress.erase(path);
+  return known_vrt_of(path);
+}
+
 }  // namespace
 
 Result<Dataset> open_with_any_driver(const std::string& path) {
@@ -216,7 +247,7 @@ Result<Dataset> open_with_any_driver(const std::string& path) {
   if (constexpr std::string_view scheme = "vrt://"; path.starts_with(scheme)) {
     const std::string source = path.substr(scheme.size(), path.find('?') - scheme.size());
     if (holds_stac_items(source)) TRY(open_with_any_driver(source));
-    if (const std::string vrt = vrt_for_other_mosaic(source); !vrt.empty()) {
+    if (const std::string vrt = stand_in_for(source, ""); !vrt.empty()) {
       return open_path(std::string(path).replace(scheme.size(), source.size(), vrt));
     }
   }
@@ -235,23 +266,17 @@ Result<Dataset> open_with_any_driver(const std::string& path) {
     }
   }
   Dataset dataset = open_path(path);
-  if (!dataset || driver_of(dataset.get()) != "GTI") return dataset;
+  const std::string driver = dataset ? driver_of(dataset.get()) : "";
+  if (driver == "VRT") return with_members_renamed(std::move(dataset), path);
+  if (driver != "GTI") return dataset;
   return as_vrt(std::move(dataset), path);
 }
 
-std::string vrt_for_other_mosaic(const std::string& name, const std::string& folder) {
-  const std::string path = gdal_path_of(folder + name);
-  if (std::string vrt = known_vrt_of(path); !vrt.empty()) return vrt;
-  thread_local std::set<std::string> in_progress;  // A mosaic may name itself, by way of others.
-  if (in_progress.size() > deepest_nesting || !in_progress.insert(path).second) return "";
-  const KeptErrorState state;
-  const ErrorTrap ignored;  // The check of that member will meet the same error.
-  if (may_be_other_mosaic(name, path)) {
-    register_all_drivers();
-    std::ignore = open_with_any_driver(path);
-  }
-  in_progress.erase(path);
-  return known_vrt_of(path);
+std::string with_our_paths(std::string_view vrt, const std::string& path) {
+  const std::string folder = path.substr(0, path.rfind('/') + 1);
+  return with_gdal_paths(vrt, [&](const std::string& name, bool is_relative) {
+    return stand_in_for(name, is_relative && !gdal_path_of(name).starts_with('/') ? folder : "");
+  });
 }
 
 Result<> check_is_no_other_mosaic(GDALDatasetH member, const std::string& path) {

@@ -14,9 +14,9 @@ namespace patchcensus {
 // open it, and the caller's ErrorTrap then has the reason.
 [[nodiscard]] Result<Dataset> open_with_any_driver(const std::string& path);
 
-// Beneath a VRT, GDAL would read such a mosaic with its own driver. This gives the path of the VRT
-// to name there instead. Empty if the member `name`, within `folder`, is no such mosaic.
-[[nodiscard]] std::string vrt_for_other_mosaic(const std::string& name, const std::string& folder = "");
+// The text of the VRT at `path`, as GDAL is given it. Its remote members have our prefix. In place
+// of such a mosaic, which GDAL would read with its own driver, it names our VRT.
+[[nodiscard]] std::string with_our_paths(std::string_view vrt, const std::string& path);
 
 // Refuses a member that is such a mosaic, although no VRT stands in for it.
 [[nodiscard]] Result<> check_is_no_other_mosaic(GDALDatasetH member, const std::string& path);

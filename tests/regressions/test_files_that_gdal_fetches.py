@@ -1,0 +1,57 @@
+"""A side file that GDAL fetches past our file system is read, or the job fails."""
+
+import zipfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+from cli.conftest import cli_of_wheel  # noqa: F401
+
+from .servers import Ranges
+from .small_maps import LAND, cells_by_class, counts_of, result_or_none, write_map
+from .test_facts_beside_a_map import NO_DATA_1, inline_vrt, program  # noqa: F401
+
+control = pytest.mark.control
+
+
+def in_an_archive(vrt):
+    with zipfile.ZipFile("maps.zip", "w") as archive:
+        archive.writestr("map.vrt", vrt)
+    return "/vsizip/maps.zip/map.vrt"
+
+
+def within_a_vrt(vrt):
+    Path("top.vrt").write_text(inline_vrt(vrt))
+    return "top.vrt"
+
+
+@pytest.mark.parametrize("wrap", [in_an_archive, within_a_vrt])
+@pytest.mark.parametrize("fault", [pytest.param(None, marks=control), "refused", "body"])
+def test_e50_a_side_file_that_cannot_be_fetched_is_not_absent(program, site, wrap, fault):  # noqa: F811
+    write_map("first.tif", np.full_like(LAND, 7))
+    site.files = {"first.tif": Path("first.tif").read_bytes(), "map.tif": Path(write_map("map.tif")).read_bytes(),
+                  "map.tif.aux.xml": NO_DATA_1}
+
+    class Failing(Ranges):
+        """Fails only GDAL's own client, which alone asks with HEAD first."""
+
+        has_asked = False
+
+        def do_HEAD(self):
+            if self.path != "/map.tif.aux.xml" or fault != "refused":
+                Failing.has_asked |= self.path == "/map.tif.aux.xml"
+                return super().do_GET()
+            self.send_response(307)
+            self.send_header("Location", "http://127.0.0.1:1/elsewhere")
+            self.send_header("Content-Length", 0)
+            self.end_headers()
+
+        def do_GET(self):
+            if fault == "body" and self.path == "/map.tif.aux.xml" and Failing.has_asked:
+                Failing.has_asked = False
+                return self.send_error(401)
+            super().do_GET()
+
+    site.RequestHandlerClass = Failing
+    result = result_or_none(program, wrap(inline_vrt(*(f"/vsicurl/{site.url}/{each}.tif" for each in ("first", "map")))))
+    assert (fault and result is None) or cells_by_class(result) == counts_of(np.where(LAND == 1, 7, LAND))
