@@ -10,4 +10,4 @@ Found as we checked our own fixes of the reading of maps.
 
 **Tests.** `test_e34_*`.
 
-**Cost.** None. A connection that fails before the request is sent leaves no trace there, and such reads have only GDAL's own retries.
+**Cost.** Such reads have only GDAL's own retries. A connection that failed before the request was sent went unnoticed, which was [E50](bug-e50-side-files-past-our-file-system.md).

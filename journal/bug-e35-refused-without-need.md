@@ -12,6 +12,6 @@ a header while GDAL was opening it, and GDAL gave up at the error that this left
 
 **Tests.** `test_e35_*`, `test_e36_*`, `test_e39_*` and `test_e40_*`.
 
-**Cost.** Beneath a VRT, a mosaic is still refused if its name has no `.gti`, no `json` and no driver's prefix, since we would have to open every member to find it.
+**Cost.** Beneath a VRT, a mosaic was still refused if its name had no `.gti`, no `json` and no driver's prefix. That was [E43](bug-e43-mosaics-of-any-name.md).
 
 **Second reader.** For E36, tried both kinds of mosaic beneath plain and warped VRTs, also from another folder. For E35, a server without ETags. All were counted rightly.

@@ -8,7 +8,7 @@ A tester of the clients found E38, and a tester of the fixes P22.
 
 **Fix.** We read that error from the first block's header (`raster/lossy_lerc.h`). A mosaic's members are asked too.
 
-**What failed.** The fix at first also opened one tile on a server. A silent server then held up the whole job at its start, even one that did not need that tile. So those get no warning, which is part of the open E42.
+**What failed.** The fix at first also opened one tile on a server. A silent server then held up the whole job at its start, even one that did not need that tile. So those got no warning, until the fix of [E42](bug-e42-lossy-tiles.md) replaced the sample.
 
 **Tests.** `test_e38_*` and `test_p22_*`.
 

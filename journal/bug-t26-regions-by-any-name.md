@@ -9,7 +9,7 @@ so a sequence in an archive or on a server could lose all but its first feature.
 
 **Fix.** Python asks the GDAL that geopandas uses (`engines.py`), both for its errors and for a file's bytes. That replaces the check of a shapefile's length.
 R cannot reach its GDAL so, and itself opens `/vsizip/`, `/vsigzip/` and HTTP. Under any other of GDAL's names, such as `/vsis3/`, R refuses GeoJSON that seems to have one feature.
-There it cannot see a repeated key, which is still open as T40.
+There it could not see a repeated key, until the fix of [T40](bug-t40-key-twice-in-r.md) replaced all that.
 
 **Tests.** `test_t26_...` in `tests/regressions/test_region_files_by_any_name.py`, with pyogrio and with fiona.
 

@@ -36,7 +36,7 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
         crs=_crs_of(array, mapping),
         coordinates=[_coordinate(layer, name) for name in (cols, rows, *others)],
         read_by_gdal_from=source if may_be_misplaced else "",
-        nodata=_nodata_values(array),
+        nodata=_nodata_values(array, layer),
         scale=float(array.attrs.get("scale_factor", 1)),
         offset=float(array.attrs.get("add_offset", 0)),
     )
@@ -101,6 +101,7 @@ def _with_the_files_mask(array: Any, layer: Any, file: Any, band: int, nodata: f
     is_masked = "_FillValue" in array.encoding or layer.dtype != array.encoding["rasterio_dtype"]
     if not is_masked and "dtype" in array.encoding and layer.dtype.kind == "f":
         is_masked = bool(np.isnan(layer.values).any())
+    is_masked = is_masked and not _shows_hidden_cells(layer, file, band)
     # GDAL's own mask overlooks an alpha band where there is a no-data value too.
     flags = {flag.name for flag in file.mask_flag_enums[band - 1]}
     if (is_masked and (not alpha or "alpha" in flags)) or not hides_data(file, band, alpha):
@@ -115,6 +116,25 @@ def _with_the_files_mask(array: Any, layer: Any, file: Any, band: int, nodata: f
         f"The array's file has a mask, which the array lacks; {way_on}, or give the file's path. "
         'To count the array as it is, delete its encoding["source"].'
     )
+
+
+def _shows_hidden_cells(layer: Any, file: Any, band: int) -> bool:
+    """Whether it has a value where the file's mask hides one. It is believed if it has left that grid."""
+    if "per_dataset" not in {flag.name for flag in file.mask_flag_enums[band - 1]}:
+        return False
+    if {*layer.dims} != {"x", "y"} or not {"x", "y"} <= {*layer.coords} or not file.transform.is_rectilinear:
+        return False
+    cols = (layer.x.values - file.transform.c) / file.transform.a - 0.5
+    rows = (layer.y.values - file.transform.f) / file.transform.e - 0.5
+    for places, size in (cols, file.width), (rows, file.height):
+        if not (places.size and np.all((abs(places - places.round()) < 0.01) & (places > -0.5) & (places < size - 0.5))):
+            return False
+    cols, rows = cols.round().astype(int), rows.round().astype(int)
+    for row, values in zip(rows, layer.transpose("y", "x").values):
+        shown = file.read_masks(band, window=((row, row + 1), (cols.min(), cols.max() + 1)))[0, cols - cols.min()]
+        if not np.isnan(values[shown == 0]).all():
+            return True
+    return False
 
 
 def _one_layer(array: Any, band: int | None) -> Any:
@@ -179,14 +199,18 @@ def _crs_of(array: Any, mapping: dict[str, Any]) -> Any:
     return pyproj.CRS.from_cf(mapping)
 
 
-def _nodata_values(array: Any) -> list[float]:
+def _nodata_values(array: Any, layer: Any) -> list[float]:
     """Those that xarray has not already replaced by NaN."""
     if array.dtype.kind == "b":  # No-data cannot be True or False, whatever it has inherited.
         return []
     keys = "_FillValue", "missing_value", "fill_value", "nodata", "nodatavals"
     declared = [array.attrs.get(key) for key in keys]
-    if hasattr(array, "rio"):
-        declared.insert(0, array.rio.nodata)
+    # rio.write_nodata(encoded=True) moves the value there, and replaces no cell.
+    if (encoded := array.encoding.get("_FillValue")) is None:
+        if hasattr(array, "rio"):
+            declared.insert(0, array.rio.nodata)
+    elif array.encoding.get("scale_factor", 1) == 1 and array.encoding.get("add_offset", 0) == 0:
+        declared += [encoded] if np.any(layer.values == encoded) else []
     values = [value for each in declared for value in np.ravel(each) if value is not None]
     return list(dict.fromkeys(float(value) for value in values if not np.isnan(float(value))))
 

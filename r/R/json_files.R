@@ -35,15 +35,15 @@ first_bytes <- function(name, count) {
 # copies them as the cells of a raw raster. Past the file's end it gives zeros, which JSON never has.
 first_bytes_by_gdal <- function(name, count) {
   files <- paste0(tempfile(), c(".vrt", ".raw", ".hdr", ".raw.aux.xml"))
-  restore <- set_for_gdal("GDAL_VRT_RAWRASTERBAND_ALLOWED_SOURCE", "ALL")
+  restores <- Map(set_for_gdal, c("GDAL_VRT_RAWRASTERBAND_ALLOWED_SOURCE", "RAW_CHECK_FILE_SIZE"), c("ALL", "NO"))
   on.exit({
     unlink(files)
-    restore()
+    for (restore in restores) restore()
   })
   writeLines(sprintf(paste0(
-    '<VRTDataset rasterXSize="16384" rasterYSize="%.0f"><VRTRasterBand dataType="Byte" band="1" ',
+    '<VRTDataset rasterXSize="%.0f" rasterYSize="1"><VRTRasterBand dataType="Byte" band="1" ',
     'subClass="VRTRawRasterBand"><SourceFilename>%s</SourceFilename></VRTRasterBand></VRTDataset>'
-  ), count / 16384, gsub("<", "&lt;", gsub("&", "&amp;", name))), files[1])
+  ), count, gsub("<", "&lt;", gsub("&", "&amp;", name))), files[1])
   has_failed <- FALSE
   withCallingHandlers(sf::gdal_utils("translate", files[1], files[2], c("-of", "ENVI")), warning = function(said) {
     has_failed <<- has_failed || startsWith(conditionMessage(said), "GDAL Error")

@@ -7,8 +7,14 @@ layers_of <- function(x) {
   if (is.character(x)) return(as.list(x))
   if (is.list(x) && !is.object(x)) return(do.call(c, lapply(unname(x), layers_of)))
   need_package("terra")
+  if (inherits(x, "stars_proxy") && !is_whole_file(x)) x <- stars::st_as_stars(x)
   if (!inherits(x, "SpatRaster")) x <- terra::rast(x)
   lapply(seq_len(terra::nlyr(x)), function(layer) x[[layer]])
+}
+
+# terra opens the file of a stars proxy, and overlooks its index and the steps that it has put off.
+is_whole_file <- function(proxy) {
+  length(attr(proxy, "call_list")) == 0 && prod(dim(proxy)) == prod(dim(terra::rast(proxy)))
 }
 
 # The program's last words for this map. A raster that no file holds is written into `folder`.

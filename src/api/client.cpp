@@ -141,6 +141,10 @@ Result<HttpResponse> ApiClient::ask_patiently(const Question& question) {
   return persist(question, [&](HttpRequest request, milliseconds patience) {
     request.connect_timeout = patience;
     request.timeout = question.takes + patience;
+    constexpr size_t quickly_sent_bytes = 64 << 10;
+    if (request.body.size() > quickly_sent_bytes) {
+      request.timeout_after_sending = std::exchange(request.timeout, {});
+    }
     return http_call(request);
   });
 }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 #include <algorithm>
@@ -43,6 +44,8 @@ struct Exchange {
   size_t head_bytes = 0;
   bool has_enough = false;  // Of an error's body.
   curl_off_t moved_at_last_sign_bytes = 0;
+  curl_off_t delivered_bytes = 0;  // Of the request's body.
+  std::chrono::steady_clock::time_point last_delivery = start;
 };
 
 // A handle owns its open connections and keeps them when it is reset.
@@ -113,6 +116,20 @@ bool loses_packets(curl_socket_t socket) {
   return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_retransmits >= 2;
 }
 
+// What curl has sent may still wait in our kernel, which holds megabytes.
+bool is_overdue(Exchange& exchange, curl_off_t sent) {
+  if (exchange.request.timeout_after_sending.count() == 0) return false;
+  for (const curl_socket_t socket : exchange.sockets) {
+    if (int waiting = 0; ioctl(socket, TIOCOUTQ, &waiting) == 0) sent -= waiting;
+  }
+  const auto now = std::chrono::steady_clock::now();
+  if (sent > exchange.delivered_bytes) {
+    exchange.delivered_bytes = sent;
+    exchange.last_delivery = now;
+  }
+  return now - exchange.last_delivery > exchange.request.timeout_after_sending;
+}
+
 int watch_progress(Exchange* exchange, curl_off_t /*to_receive*/, curl_off_t received,
                    curl_off_t /*to_send*/, curl_off_t sent) {
   const curl_off_t moved_bytes = sent + (status_of(exchange->handle) / 100 == 2 ? received : 0);
@@ -125,6 +142,8 @@ int watch_progress(Exchange* exchange, curl_off_t /*to_receive*/, curl_off_t rec
   if (request.answer_timeout.count() > 0 && waited > request.answer_timeout &&
       exchange->response.headers.empty()) {
     exchange->why_given_up = "it did not begin to answer";
+  } else if (is_overdue(*exchange, sent)) {
+    exchange->why_given_up = "it timed out";
   } else if (request.gives_up_on_lost_packets && waited > std::chrono::milliseconds(600) &&
              std::ranges::any_of(exchange->sockets, loses_packets)) {
     exchange->why_given_up = "packets to it are lost";

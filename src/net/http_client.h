@@ -36,6 +36,10 @@ struct HttpRequest {
   std::chrono::milliseconds answer_timeout{0};  // Until the answer begins; zero for none.
   bool gives_up_on_lost_packets = false;
 
+  // As `timeout`, but it starts again whenever more of the body has reached the other side, so a
+  // slow line may take as long as it needs. It is looked at about once a second, too.
+  std::chrono::milliseconds timeout_after_sending{0};
+
   bool skips_proxy = false;  // Whatever the environment says.
   bool follows_redirects = false;
   bool accepts_compression = false;  // The caller sees the body decompressed.

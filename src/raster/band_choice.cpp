@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "raster/advice.h"
 #include "raster/crs/coordinate_arrays.h"
+#include "raster/files/snapshot.h"
 #include "raster/lossy_lerc.h"
 #include "raster/vrt/vrt_xml.h"
 
@@ -73,7 +74,9 @@ void warn_of_the_file(GDALDatasetH dataset, std::vector<std::string>& warnings) 
   if (std::string loss = warning_of_lossy_compression(dataset); !loss.empty()) {
     warnings.push_back(std::move(loss));
   }
-  if (driver_of(dataset) == "GTiff" &&
+  const Snapshot* source = Snapshot::current();
+  const bool is_chosen = source != nullptr && source->name().starts_with("GTIFF_DIR:");
+  if (driver_of(dataset) == "GTiff" && !is_chosen &&
       !metadata_item(dataset, "SUBDATASET_2_NAME", "SUBDATASETS").empty()) {
     warnings.emplace_back(
         "The file holds several images, and only the first is measured; to choose one, name it as "
@@ -164,8 +167,7 @@ std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& opt
 
 std::vector<double> leftover_markers(GDALRasterBandH band, const RasterOptions& options) {
   const std::string driver = driver_of(GDAL(GDALGetBandDataset)(band));
-  if (options.nodata || !nodata_of(band) || driver == "netCDF" || driver == "Zarr" ||
-      driver.starts_with("HDF")) {
+  if (options.nodata || driver == "netCDF" || driver == "Zarr" || driver.starts_with("HDF")) {
     return {};
   }
   std::vector<double> markers = numbers_in(band, "missing_value");

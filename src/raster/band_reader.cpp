@@ -118,6 +118,12 @@ Result<> BandReader::check_for_leftovers(const Cells& cells) const {
         std::memchr(cells.data(), static_cast<int>(byte), cells.rect().cell_count()) == nullptr) {
       continue;
     }
+    if (!nodata_of(band_)) {
+      return fail(Problem::bad_input,
+                  "{0} has no no-data value, but holds {1}, which its item missing_value calls "
+                  "no-data; if {1} is a class, pass --nodata none, and if not, --nodata {1}.",
+                  name_, value);
+    }
     return fail(Problem::bad_input,
                 "{0} has the no-data value {1}, but also holds {2}, which its item missing_value "
                 "calls no-data; if {2} is a class, pass --nodata {1}, and if not, add --reclass "

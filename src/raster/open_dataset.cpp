@@ -20,6 +20,18 @@ Dataset open_geotiff(const std::string& name) {
                                   nullptr));
 }
 
+// Under the name of its first image, GDAL takes from a file's .aux.xml only what is noted there for
+// that very name. All the rest, such as a no-data value, is about the first image too.
+std::string with_its_notes(const std::string& name) {
+  constexpr std::string_view first_image = "GTIFF_DIR:1:";
+  if (!name.starts_with(first_image)) return name;
+  const std::string file = name.substr(first_image.size());
+  const std::string notes = text_in(gdal_path_of(file + ".aux.xml"));
+  const bool has_own = notes.find(R"(<Subdataset name="1")") != notes.npos &&
+                       notes.find("<NoDataValue") >= notes.find("<Subdataset");
+  return notes.empty() || has_own ? name : file;
+}
+
 // A GeoTIFF's citations may hold WKT, which GDAL hands to PROJ when it is first asked for the CRS.
 // We check the text as libtiff parsed it, because a file can store the same text in several ways.
 bool cites_a_file(GDALDatasetH dataset) {
@@ -78,7 +90,7 @@ Result<Dataset> open_dataset(const std::string& name) {
   }
   {
     const ErrorTrap trap;
-    if (Dataset dataset = open_geotiff(name)) {
+    if (Dataset dataset = open_geotiff(untrusted ? name : with_its_notes(name))) {
       const char* objection = untrusted ? objection_to(dataset.get()) : nullptr;
       if (objection != nullptr) return unopenable(name, objection);
       if (trap.sprung()) return unreadable(name, trap);

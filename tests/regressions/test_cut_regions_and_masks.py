@@ -66,3 +66,30 @@ def test_t25_a_bbox_that_is_a_matrix_is_read_by_its_names_or_refused(in_r):  # n
         answer <- lapply(list(told, untold), function(each) sapply(c(each, lapply(each, t)), area))
     """)
     assert told == [900] * 12 and untold == [0] * 4
+
+
+@pytest.mark.parametrize("kind, has_mask, step", [
+    pytest.param("float32", True, "array", marks=control),
+    ("float32", True, "array.rio.write_nodata(255, encoded=True)"),
+    ("uint8", False, "array.rio.write_nodata(255, encoded=True)"),
+])
+def test_t56_a_fill_value_in_the_encoding_proves_no_mask(in_python, kind, has_mask, step):
+    cells = in_python(f"""
+        import rasterio, rioxarray
+        place = dict(crs=32632, transform=rasterio.transform.from_origin(5e5, 58e5, 30, 30))
+        with rasterio.open("map.tif", "w", width=40, height=20, count=1, dtype="{kind}", **place) as file:
+            file.write(np.ones((20, 40), "{kind}"), 1)
+            if {has_mask}:
+                file.write_mask(np.tile(np.arange(40) >= 10, (20, 1)))
+        array = rioxarray.open_rasterio("map.tif")
+        answer = unless_refused(lambda: int(patchcensus.run({step}).landscape["cells"][0]))
+    """)
+    assert cells in ((None, 600) if has_mask else (800,))
+
+
+@pytest.mark.parametrize("kind", ["uint8", "float32"])
+def test_t56_a_no_data_value_that_has_moved_to_the_encoding_is_no_class(in_python, kind):
+    assert in_python(MAPS + f"""
+        array = rioxarray.open_rasterio(write("map.tif", [CELLS])).astype("{kind}")
+        answer = classes(array.rio.write_nodata(4, encoded=True))
+    """) == [1, 2, 3, 5]

@@ -61,7 +61,7 @@ def test_e31_e32_workers_read_both_too(cli, new_cluster, tmp_path):
     assert cells_by_class(found) == cells_by_class(expected) and area_of(found) == area_of(expected)
 
 
-def test_e33_a_zarr_array_has_the_crs_of_its_grid_mapping(program):
+def area_of_zarr_in_feet(program, name, **link):
     def write(name, values, **attributes):
         folder = Path("map.zarr", name)
         folder.mkdir(parents=True)
@@ -71,13 +71,22 @@ def test_e33_a_zarr_array_has_the_crs_of_its_grid_mapping(program):
         (folder / ".zattrs").write_text(json.dumps(attributes))
         (folder / (".".join("0" * values.ndim) or "0")).write_bytes(values.tobytes())
 
-    write("cover", LAND, _ARRAY_DIMENSIONS=["y", "x"], grid_mapping="spatial_ref")
+    write("cover", LAND, _ARRAY_DIMENSIONS=["y", "x"], **link)
     write("x", 1_000_015 + 30.0 * np.arange(400), _ARRAY_DIMENSIONS=["x"])
     write("y", 199_985 - 30.0 * np.arange(300), _ARRAY_DIMENSIONS=["y"])
     write("spatial_ref", np.array(0), _ARRAY_DIMENSIONS=[], crs_wkt=crs_named(IN_FEET).ExportToWkt())
     Path("map.zarr/.zgroup").write_text('{"zarr_format": 2}')
+    return area_of(program.census(name))
+
+
+def test_e33_a_zarr_array_has_the_crs_of_its_grid_mapping(program):
     expected = area_of(program.census(write_map("own.tif", transform=NEW_YORK, crs=IN_FEET)))
-    assert area_of(program.census('ZARR:"map.zarr":/cover')) == pytest.approx(expected, rel=1e-9)
+    assert area_of_zarr_in_feet(program, 'ZARR:"map.zarr":/cover', grid_mapping="spatial_ref") == pytest.approx(expected, rel=1e-9)
+
+
+@pytest.mark.parametrize("name", ['ZARR:"map.zarr":/cover', "map.zarr/cover"])
+def test_t54_and_that_of_its_coordinate_under_any_name(program, name):
+    assert area_of_zarr_in_feet(program, name, coordinates="spatial_ref") == pytest.approx(10_800 * (1200 / 3937) ** 2)
 
 
 def inline_vrt(*members):

@@ -10,6 +10,7 @@ from cli.conftest import cli_of_wheel  # noqa: F401
 from .servers import Ranges
 from .small_maps import LAND, cells_by_class, counts_of, result_or_none, write_map
 from .test_facts_beside_a_map import NO_DATA_1, inline_vrt, program  # noqa: F401
+from .test_other_mosaics import as_stac
 
 control = pytest.mark.control
 
@@ -25,9 +26,11 @@ def within_a_vrt(vrt):
     return "top.vrt"
 
 
-@pytest.mark.parametrize("wrap", [in_an_archive, within_a_vrt])
-@pytest.mark.parametrize("fault", [pytest.param(None, marks=control), "refused", "body"])
-def test_e50_a_side_file_that_cannot_be_fetched_is_not_absent(program, site, wrap, fault):  # noqa: F811
+def in_character_data(vrt):
+    return vrt.replace("<SourceFilename>", "<SourceFilename><![CDATA[").replace("</SourceFilename>", "]]></SourceFilename>")
+
+
+def serve_map(site, fault):
     write_map("first.tif", np.full_like(LAND, 7))
     site.files = {"first.tif": Path("first.tif").read_bytes(), "map.tif": Path(write_map("map.tif")).read_bytes(),
                   "map.tif.aux.xml": NO_DATA_1}
@@ -47,11 +50,36 @@ def test_e50_a_side_file_that_cannot_be_fetched_is_not_absent(program, site, wra
             self.end_headers()
 
         def do_GET(self):
-            if fault == "body" and self.path == "/map.tif.aux.xml" and Failing.has_asked:
-                Failing.has_asked = False
+            if fault in ("body", "every body") and self.path == "/map.tif.aux.xml" and Failing.has_asked:
+                Failing.has_asked = fault == "every body"
                 return self.send_error(401)
             super().do_GET()
 
     site.RequestHandlerClass = Failing
+
+
+@pytest.mark.parametrize("wrap", [in_an_archive, within_a_vrt, in_character_data])
+@pytest.mark.parametrize("fault", [pytest.param(None, marks=control), "refused", "body"])
+def test_e50_a_side_file_that_cannot_be_fetched_is_not_absent(program, site, wrap, fault):  # noqa: F811
+    serve_map(site, fault)
     result = result_or_none(program, wrap(inline_vrt(*(f"/vsicurl/{site.url}/{each}.tif" for each in ("first", "map")))))
     assert (fault and result is None) or cells_by_class(result) == counts_of(np.where(LAND == 1, 7, LAND))
+
+
+@pytest.mark.parametrize("fault", ["refused", "every body"])
+def test_e50_nor_if_another_driver_names_the_file(cli, site, fault):
+    serve_map(site, fault)
+    Path("land.map").write_text("\n".join([
+        "OziExplorer Map Data File Version 2.2", "land", f"/vsicurl/{site.url}/map.tif", "1 ,Map Code,", "WGS 84,WGS 84,0,0,WGS 84",
+        "Reserved 1", "Reserved 2", "Magnetic Variation,,,E", "Map Projection,Latitude/Longitude,PolyCal,No", *["MMPNUM,4"] * 20]))
+    result = result_or_none(cli, "land.map")
+    assert result is None or 1 not in cells_by_class(result)
+    del site.files["map.tif.aux.xml"]
+    site.RequestHandlerClass = Ranges
+    assert cells_by_class(cli.census("land.map")) == counts_of(LAND)
+
+
+@control
+def test_e50_the_first_tile_of_stac_items_may_have_a_side_file(program, site):  # noqa: F811
+    serve_map(site, None)
+    assert 1 not in cells_by_class(program.census(as_stac([f"{site.url}/map.tif"])))

@@ -2,16 +2,18 @@
 
 import contextlib
 import json
+import os
 import select
 import socket
 import threading
 import time
+from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 
 import patchcensus
 import pytest
 
-from .servers import Link, serving
+from .servers import Link, serving, serving_page
 from .small_maps import collection, plot
 from .test_page import on_the_page, regions_of, result_of  # noqa: F401
 
@@ -73,3 +75,38 @@ def test_l11_the_page_counts_a_saved_set_as_it_is_now(shared_cluster, on_the_pag
         return shownJob();
     """)
     assert regions_of(result_of(shared_cluster, job)) == [("a", 3000), ("b", 10_000)]
+
+
+def test_t55_the_command_line_goes_on_sending_while_its_polygons_arrive(cli):
+    ring = [[5e5 + i / 7, 58e5 - (i % 2) / 7] for i in range(15_000)] + [[5e5, 57e5], [5e5, 58e5]]
+    Path("plots.geojson").write_text(json.dumps(collection([("a", {"type": "Polygon", "coordinates": [ring]})])))
+    sizes = []
+
+    class Slow(BaseHTTPRequestHandler):
+        """Takes 10 s over a body, and then refuses it."""
+
+        def log_message(self, *_):
+            pass
+
+        def answer(self, status, body):
+            self.send_response(status)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def do_GET(self):
+            self.answer(200, b"{}")
+
+        def do_POST(self):
+            self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
+            sizes.append(left := int(self.headers["Content-Length"]))
+            while left and len(sizes) == 1:
+                left -= len(self.rfile.read(min(left, sizes[0] // 100 + 1))) or left
+                time.sleep(0.1)
+            self.rfile.read(left)
+            self.answer(400, b'{"detail": "It has all come."}')
+
+    with serving_page(Slow) as url:
+        said = cli.attempt("submit", "land", "--regions=plots.geojson",
+                           env=os.environ | {"PATCHCENSUS_SERVER": url, "PATCHCENSUS_TOKEN": "any"}).stderr
+    assert "It has all come" in said and len(sizes) == 1, (said, sizes)

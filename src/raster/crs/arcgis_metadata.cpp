@@ -24,15 +24,36 @@ Result<std::string> strangers_text(Snapshot& snapshot, const std::string& name) 
   });
   if (outcome) return text;
   const Problem problem = outcome.error().problem;
+  if (problem == Problem::denied) TRY(snapshot.judge_absence(name, /*is_denied=*/true));
   if (problem == Problem::not_found || problem == Problem::denied) return "";
   return fail(explain(name, outcome.error()));
 }
 
-std::string code_in(const std::string& text) {
+// On a disk, the snapshot finds the name in any case.
+Result<std::string> own_text(Snapshot& snapshot, const std::string& name) {
+  std::string text = text_in(gdal_path_of(name));
+  if (snapshot.was_denied(name)) TRY(snapshot.judge_absence(name, /*is_denied=*/true));
+  if (!text.empty() || !is_in_archive(name)) return text;
+  return text_in(gdal_path_of(name.substr(0, name.size() - 3) + "XML"));
+}
+
+Result<std::string> code_in(std::string text, const std::string& name) {
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+    // Of UTF-16 we need only the markup and the code, which are in ASCII.
+    std::string ascii;
+    for (size_t low = text[0] == '\xff' ? 2 : 3; low < text.size(); low += 2) {
+      ascii += text[low ^ 1] == 0 && text[low] > 0 ? text[low] : '?';
+    }
+    TRY(check_amount_of_metadata(ascii));
+    text = std::move(ascii);
+  }
   const ErrorTrap ignored;  // Other programs use these names too.
   const Xml xml(text.empty() ? nullptr : GDAL(CPLParseXMLString)(text.c_str()));
-  const auto value_of = [&](const char* name) {
-    const std::string path = fmt::format("=metadata.refSysInfo.RefSystem.refSysID.{}", name);
+  if (!xml && text.find("<metadata") != text.npos) {
+    return fail(explain(name, {Problem::bad_input, "it is damaged or cut short"}));
+  }
+  const auto value_of = [&](const char* key) {
+    const std::string path = fmt::format("=metadata.refSysInfo.RefSystem.refSysID.{}", key);
     return xml ? text_of(GDAL(CPLGetXMLValue)(xml.get(), path.c_str(), "")) : "";
   };
   const std::string authority = in_lower_case(value_of("idCodeSpace"));
@@ -59,6 +80,16 @@ std::string file_within(const std::string& name) {
   return name.starts_with("GTIFF_DIR:") ? after_colon(name.find_first_of("0123456789")) : name;
 }
 
+Result<std::string> first_code_in(const std::vector<std::string>& names, Snapshot& snapshot) {
+  for (const std::string& name : names) {
+    TRY_ASSIGN(std::string text, snapshot.options().untrusted ? strangers_text(snapshot, name)
+                                                              : own_text(snapshot, name));
+    TRY_ASSIGN(std::string code, code_in(std::move(text), name));
+    if (!code.empty()) return code;
+  }
+  return "";
+}
+
 bool is_geotiff(const std::string& path) {
   const char* const drivers[] = {"GTiff", nullptr};
   return GDAL(GDALIdentifyDriverEx)(path.c_str(), GDAL_OF_RASTER, drivers, nullptr) != nullptr;
@@ -66,26 +97,13 @@ bool is_geotiff(const std::string& path) {
 
 }  // namespace
 
-std::string crs_in_arcgis_metadata_of(const std::string& name) {
-  const std::string file = without_remote_prefix(file_within(name));
-  if (!is_geotiff(gdal_path_of(file))) return "";
-  for (const std::string& each : names_of_metadata(file)) {
-    if (std::string code = code_in(text_in(gdal_path_of(each))); !code.empty()) return code;
-  }
-  return "";
-}
-
 Result<std::string> crs_in_arcgis_metadata(GDALDatasetH dataset) {
   Snapshot* snapshot = Snapshot::current();
-  if (snapshot == nullptr || GDAL(GDALGetDescription)(dataset) != gdal_path_of(snapshot->name())) {
-    return "";
-  }
-  if (!snapshot->options().untrusted) return crs_in_arcgis_metadata_of(snapshot->name());
-  for (const std::string& name : snapshot->names_of_metadata()) {
-    TRY_ASSIGN(const std::string text, strangers_text(*snapshot, name));
-    if (std::string code = code_in(text); !code.empty()) return code;
-  }
-  return "";
+  if (snapshot == nullptr || snapshot->name().ends_with('/')) return "";
+  if (snapshot->options().untrusted) return first_code_in(snapshot->names_of_metadata(), *snapshot);
+  const std::string file = without_remote_prefix(file_within(GDAL(GDALGetDescription)(dataset)));
+  if (!is_geotiff(gdal_path_of(file))) return "";
+  return first_code_in(names_of_metadata(file), *snapshot);
 }
 
 }  // namespace patchcensus

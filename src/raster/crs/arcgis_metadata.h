@@ -8,10 +8,7 @@
 
 namespace patchcensus {
 
-// Such as "EPSG:2263". Empty if there is none, or if the dataset is not the snapshot's own source.
+// Such as "EPSG:2263". Empty if there is none, or if the dataset is a tile of a folder.
 [[nodiscard]] Result<std::string> crs_in_arcgis_metadata(GDALDatasetH dataset);
-
-// The same for any GeoTIFF of the user's own. `name` may have a prefix, such as vrt://.
-[[nodiscard]] std::string crs_in_arcgis_metadata_of(const std::string& name);
 
 }  // namespace patchcensus

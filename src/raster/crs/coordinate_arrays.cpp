@@ -3,6 +3,8 @@
 #include <cpl_string.h>
 #include <algorithm>
 
+#include "base/json.h"
+
 namespace patchcensus {
 namespace {
 
@@ -171,6 +173,28 @@ std::optional<Coordinates> stored_coordinates(GDALDatasetH dataset) {
   return variable.array ? std::optional(coordinates_of(variable.array)) : std::nullopt;
 }
 
+// xarray drops the attribute from an array that it computes, and keeps the variable as a
+// coordinate. python/patchcensus/from_xarray.py has the same rule.
+std::string name_of_grid_mapping(const Array& array) {
+  if (std::string name = attribute_of(array, "grid_mapping"); !name.empty()) return name;
+  const std::string coordinates = " " + attribute_of(array, "coordinates") + " ";
+  for (const std::string name : {"spatial_ref", "crs"}) {
+    if (coordinates.find(" " + name + " ") != coordinates.npos) return name;
+  }
+  return "";
+}
+
+// A Zarr array that is named by its own folder is in no group for GDAL.
+std::string wkt_beside(const std::string& folder, const std::string& mapping) {
+  const std::string own = folder.substr(0, folder.find_last_not_of('/') + 1);
+  const std::string text = text_in(own.substr(0, own.rfind('/') + 1) + mapping + "/.zattrs");
+  const Json attributes = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  for (const char* key : {"crs_wkt", "spatial_ref"}) {
+    if (attributes.contains(key) && attributes[key].is_string()) return attributes[key];
+  }
+  return "";
+}
+
 // GDAL itself stores the last row first.
 bool was_written_by_gdal(GDALDatasetH dataset) {
   return GDAL(GDALGetMetadataItem)(dataset, "NC_GLOBAL#GDAL", nullptr) != nullptr;
@@ -205,9 +229,9 @@ bool is_stored_signed(GDALDatasetH dataset) {
 }
 
 std::string wkt_of_grid_mapping(GDALDatasetH dataset) {
-  if (driver_of(dataset) != "Zarr" || !has_coordinate_arrays(dataset)) return "";
+  if (!has_coordinate_arrays(dataset)) return "";
   const Variable variable = variable_of(dataset);
-  const std::string name = variable.array ? attribute_of(variable.array, "grid_mapping") : "";
+  const std::string name = variable.array ? name_of_grid_mapping(variable.array) : "";
   if (name.empty()) return "";
   const ErrorTrap ignored;
   const std::string own = text_of(GDAL(GDALMDArrayGetFullName)(variable.array.get()));
@@ -217,7 +241,7 @@ std::string wkt_of_grid_mapping(GDALDatasetH dataset) {
   const Array mapping =
       owned(GDAL(GDALGroupResolveMDArray)(root.get(), name.c_str(), group.c_str(), nullptr),
             GDAL(GDALMDArrayRelease));
-  if (!mapping) return "";
+  if (!mapping) return driver_of(dataset) == "Zarr" ? wkt_beside(path_of(dataset).file, name) : "";
   const std::string wkt = attribute_of(mapping, "crs_wkt");
   return wkt.empty() ? attribute_of(mapping, "spatial_ref") : wkt;
 }

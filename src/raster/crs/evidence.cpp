@@ -3,6 +3,9 @@
 #include "base/json.h"
 #include "raster/crs/arcgis_metadata.h"
 #include "raster/crs/coordinate_arrays.h"
+#include "raster/open_dataset.h"
+#include "raster/vrt/mosaic.h"
+#include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
 namespace {
@@ -43,9 +46,32 @@ Result<> add_facts_of_array(const char* text, Evidence& evidence) try {
   return fail(Problem::bad_input, "The array's coordinates are not all finite; correct them.");
 }
 
+// A CRS that is stated where GDAL does not look. Then a VRT of such maps lacks it too. Its members
+// share one CRS, so we ask the first.
+Result<Crs> overlooked_crs_of(GDALDatasetH dataset, int depth = 0) {
+  const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
+  // ArcGIS leaves a local CRS in the file where it has written the true one beside it.
+  OGRSpatialReferenceH own = GDAL(GDALGetSpatialRef)(dataset);
+  if (own != nullptr && GDAL(OSRIsLocal)(own) == 0) return nullptr;
+  TRY_ASSIGN(const std::string code, crs_in_arcgis_metadata(dataset));
+  if (!code.empty()) return crs_from(code);
+  const Xml vrt = xml_of(dataset);
+  if (!vrt) return own == nullptr ? crs_from(wkt_of_grid_mapping(dataset)) : nullptr;
+  for (const CPLXMLNode* source : children_of(child_of(vrt.get(), "VRTRasterBand"))) {
+    const CPLXMLNode* name = child_of(source, "SourceFilename");
+    if (name == nullptr || depth == deepest_nesting) continue;
+    const auto member = open_dataset(source_path(name, folder_of(dataset)));
+    if (!member) break;  // If it is needed, reading it will say why.
+    return overlooked_crs_of(member->get(), depth + 1);
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 Result<Evidence> gather_evidence(GDALDatasetH dataset) {
+  // This comes first, since a driver may free its CRS when it is asked for it again.
+  TRY_ASSIGN(Crs overlooked, overlooked_crs_of(dataset));
   Evidence evidence{.shape = {GDAL(GDALGetRasterXSize)(dataset), GDAL(GDALGetRasterYSize)(dataset)},
                     .crs = GDAL(GDALGetSpatialRef)(dataset),
                     .inherited_unit = AxisUnit::named(
@@ -54,16 +80,8 @@ Result<Evidence> gather_evidence(GDALDatasetH dataset) {
   if (Geotransform found{}; GDAL(GDALGetGeoTransform)(dataset, found.data()) == CE_None) {
     evidence.transform = found;
   }
-  // ArcGIS leaves a local CRS in the file where it has written the true one beside it.
-  std::string code;
-  if (evidence.crs == nullptr || GDAL(OSRIsLocal)(evidence.crs) != 0) {
-    TRY_ASSIGN(code, crs_in_arcgis_metadata(dataset));
-  }
-  if (evidence.crs == nullptr || !code.empty()) {
-    const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
-    evidence.overlooked_crs = crs_from(code.empty() ? wkt_of_grid_mapping(dataset) : code);
-    if (evidence.overlooked_crs) evidence.crs = evidence.overlooked_crs.get();
-  }
+  evidence.overlooked_crs = std::move(overlooked);
+  if (evidence.overlooked_crs) evidence.crs = evidence.overlooked_crs.get();
   TRY_ASSIGN(evidence.coordinates, read_coordinate_arrays(dataset));
   if (is_turned_over_by_gdal(dataset)) evidence.remedies = remedies_for_bare_netcdf();
   // The facts may name a file, so they are never taken from a GeoTIFF, which may be a stranger's.

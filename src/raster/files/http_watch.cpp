@@ -28,13 +28,15 @@ std::optional<std::string_view> text_of_kind(std::string_view message, std::stri
   return message.substr(start + kind.size());
 }
 
-// If no connection could be made, no request was sent, and only this warning names the URL. It is
-// returned without its scheme.
+// If no connection could be made, no request was sent, and only this warning names the URL. Its
+// status is 0, or that of a redirect which came first.
 std::string_view unanswered_url_in(std::string_view message) {
-  constexpr std::string_view ending = ": 0";
-  if (!message.starts_with("HTTP response code on http") || !message.ends_with(ending)) return "";
-  message.remove_suffix(ending.size());
-  return message.substr(message.find("://") + 3);
+  constexpr std::string_view start = "HTTP response code on ";
+  if (!message.starts_with(start)) return "";
+  const size_t end = message.rfind(": ");
+  const int status = parse_number<int>(message.substr(end + 2)).value_or(200);
+  if (status != 0 && status / 100 != 3) return "";
+  return message.substr(start.size(), std::min(end, message.find('?')) - start.size());
 }
 
 }  // namespace
@@ -77,9 +79,7 @@ void HttpWatch::record(std::string_view message) {
   if (const auto head = text_of_kind(message, "CURL_INFO_HEADER_OUT: ")) {
     watch.take_request(*head);
   } else if (const std::string_view url = unanswered_url_in(message); !url.empty()) {
-    const size_t path = std::min(url.find('/'), url.size());
-    watch.exchanges_.push_back(
-        {.host = in_lower_case(url.substr(0, path)), .target = std::string(url.substr(path))});
+    watch.unanswered_.emplace_back(url);
   } else if (watch.exchanges_.empty()) {
     return;  // Another protocol, such as FTP.
   } else if (const auto line = text_of_kind(message, "CURL_INFO_HEADER_IN: ")) {

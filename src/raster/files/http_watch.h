@@ -53,6 +53,9 @@ class HttpWatch {
   // These include GDAL's requests for credentials.
   [[nodiscard]] const std::vector<HttpExchange>& exchanges() const { return exchanges_; }
 
+  // URLs, without their queries, about which GDAL has given up asking for want of a connection.
+  [[nodiscard]] const std::vector<std::string>& unanswered() const { return unanswered_; }
+
   // Our error handlers give it each of GDAL's messages.
   static void record(std::string_view message);
 
@@ -65,6 +68,7 @@ class HttpWatch {
   ThreadSetting traces_{"CPL_CURL_VERBOSE", "YES"};
   ThreadSetting traces_bodies_{"CPL_CURL_VERBOSE_DATA_IN", options_.keeps_bodies ? "YES" : "NO"};
   std::vector<HttpExchange> exchanges_;
+  std::vector<std::string> unanswered_;
   int announced_status_ = 0;
 };
 

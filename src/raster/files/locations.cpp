@@ -1,11 +1,12 @@
 #include "raster/files/locations.h"
 
-#include <cpl_string.h>
+#include <strings.h>
 
 #include "net/url.h"
 #include "raster/files/shared_file.h"
 #include "raster/files/side_files.h"
 #include "raster/gdal.h"
+#include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
 namespace {
@@ -64,10 +65,31 @@ bool is_shown_to_strangers(const std::string& name, const std::string& source,
          (owner == source || owner == source.substr(0, source.rfind('.')));
 }
 
-std::string taken_from_gdal(char* text) {
-  std::string copy = text;
-  GDAL(VSIFree)(text);
-  return copy;
+// Returns whether any name has changed, in `node` or after it. GDAL ignores the case of a tag.
+bool rename_members(CPLXMLNode* node, const MemberStandIn& stand_in) {
+  bool has_changed = false;
+  for (; node != nullptr; node = node->psNext) {
+    const auto is = [&](const char* tag) { return strcasecmp(node->pszValue, tag) == 0; };
+    if (node->eType == CXT_Text || !(is("SourceFilename") || is("SourceDataset"))) {
+      has_changed |= rename_members(node->psChild, stand_in);
+      continue;
+    }
+    const std::string name(text_at(node, ""));
+    std::string path;
+    if (name.starts_with('<')) {  // It is a whole VRT or the like, and no name.
+      path = with_gdal_paths(name, stand_in);
+    } else if (stand_in && !name.empty()) {
+      path = stand_in(name, text_at(node, "relativeToVRT") == "1");
+    }
+    if (path.empty()) path = gdal_path_of(name);
+    if (path == name) continue;
+    for (CPLXMLNode* text = node->psChild; text != nullptr; text = text->psNext) {
+      if (text->eType != CXT_Text) continue;
+      GDAL(VSIFree)(std::exchange(text->pszValue, GDAL(CPLStrdup)(path.c_str())));
+    }
+    has_changed = true;
+  }
+  return has_changed;
 }
 
 OpenedFile open_for_user(const std::string& name) {
@@ -101,32 +123,15 @@ std::string gdal_path_of(std::string name) {
 }
 
 std::string with_gdal_paths(std::string_view vrt, const MemberStandIn& stand_in) {
-  std::string text;
-  size_t copied = 0;
-  for (size_t tag = 0; (tag = vrt.find("<Source", tag)) != vrt.npos; ++tag) {
-    if (!vrt.substr(tag).starts_with("<SourceFilename") &&
-        !vrt.substr(tag).starts_with("<SourceDataset")) {
-      continue;
-    }
-    const size_t end = vrt.find('<', tag + 1);
-    const size_t start = vrt.find('>', tag);
-    if (end == vrt.npos || start > end) continue;
-    const std::string written(vrt.substr(start + 1, end - start - 1));
-    const std::string name =
-        taken_from_gdal(GDAL(CPLUnescapeString)(written.c_str(), nullptr, CPLES_XML));
-    const bool is_relative = vrt.substr(tag, start - tag).find('1') != vrt.npos;
-    std::string path;
-    if (name.starts_with('<')) {  // It is a whole VRT or the like, and no name.
-      path = with_gdal_paths(name, stand_in);
-    } else if (path = stand_in ? stand_in(name, is_relative) : ""; path.empty()) {
-      path = gdal_path_of(name);
-    }
-    if (path == name) continue;
-    text.append(vrt.substr(copied, start + 1 - copied));
-    text.append(taken_from_gdal(GDAL(CPLEscapeString)(path.c_str(), -1, CPLES_XML)));
-    copied = end;
-  }
-  return text.append(vrt.substr(copied));
+  std::string text(vrt);
+  const KeptErrorState state;
+  const ErrorTrap ignored;  // GDAL will meet the same error.
+  const Xml xml(GDAL(CPLParseXMLString)(text.c_str()));
+  if (!rename_members(xml.get(), stand_in)) return text;
+  char* renamed = GDAL(CPLSerializeXMLTree)(xml.get());
+  if (renamed != nullptr) text = renamed;
+  GDAL(VSIFree)(renamed);
+  return text;
 }
 
 bool is_in_cloud(std::string_view name) {

@@ -143,7 +143,7 @@ bool is_mask(std::string_view name) {
 }
 
 bool may_differ_in_case(std::string_view name) {
-  return is_side_file(name) && side_file_matters(name);
+  return is_side_file(name) && (side_file_matters(name) || ending_of(name)->text == ".xml");
 }
 
 bool is_sought_in_any_case(std::string_view name) {

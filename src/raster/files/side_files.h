@@ -20,7 +20,8 @@ namespace patchcensus {
 
 [[nodiscard]] bool is_mask(std::string_view name);
 
-// Whether it is a side file that matters. Such a one is also found under a name in another case.
+// Whether it is a side file that matters, or ArcGIS's metadata. Such a one is also found under a
+// name in another case.
 [[nodiscard]] bool may_differ_in_case(std::string_view name);
 
 // Whether to look for it in another case. GDAL asks again with the ending in capitals, and an error

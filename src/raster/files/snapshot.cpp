@@ -1,5 +1,6 @@
 #include "raster/files/snapshot.h"
 
+#include <cpl_string.h>
 #include <thread>
 
 #include "base/first_error.h"
@@ -239,10 +240,22 @@ Result<> Snapshot::read(const std::string& name, std::unique_ptr<SourceFile>& fi
   return fail(note_failure(outcome.error()));
 }
 
+Result<> Snapshot::note_absence(const std::string& name, bool is_denied) {
+  if (!may_be_part_of(name, source_, options_)) return {};
+  if (absence_matters(name)) return judge_absence(name, is_denied);
+  const std::lock_guard lock(mutex_);
+  if (is_denied) denied_.insert(name);
+  return {};
+}
+
+bool Snapshot::was_denied(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  return denied_.contains(name);
+}
+
 // To those who may not list a bucket, S3 answers 403 for a key that is not there. But a server that
 // says 404 for another file of that folder means its 403.
-Result<> Snapshot::note_absence(const std::string& name, bool is_denied) {
-  if (!absence_matters(name) || !may_be_part_of(name, source_, options_)) return {};
+Result<> Snapshot::judge_absence(const std::string& name, bool is_denied) {
   const std::lock_guard lock(mutex_);
   Absences& seen = absences_[name.substr(0, name.rfind('/'))];
   if (is_denied && seen.denied.empty()) {
@@ -288,13 +301,34 @@ void Snapshot::check_stray(const HttpExchange& answer) {
   }
 }
 
+// A URL's host and folders are spelt otherwise than in a name such as /vsis3/bucket/key.
+bool Snapshot::has_found_one_named_like(const std::string& url) const {
+  const auto last_part = [](const std::string& name) {
+    char* decoded = GDAL(CPLUnescapeString)(&name[name.rfind('/') + 1], nullptr, CPLES_URL);
+    std::string part = decoded;
+    GDAL(VSIFree)(decoded);
+    return part;
+  };
+  return std::ranges::any_of(
+      names_found(), [&](const std::string& name) { return last_part(name) == last_part(url); });
+}
+
 // GDAL takes any failure for the absence of such a file. It tries again after some, so only the
-// last answer counts.
-void Snapshot::check_stray_side_files(const std::vector<HttpExchange>& exchanges) {
+// last answer counts. We never see the answer with the text of an .aux.xml. That does no harm if we
+// read the same file too, as with the tile that STAC's driver opens.
+void Snapshot::check_stray_side_files(const HttpWatch& strays) {
   std::map<std::string, int> statuses;
-  for (const HttpExchange& each : exchanges)
+  for (const HttpExchange& each : strays.exchanges())
     statuses["http://" + name_asked_in(each)] = each.status;
+  for (const std::string& url : strays.unanswered()) statuses[url] = 0;
   for (const auto& [name, status] : statuses) {
+    if (status / 100 == 2 && name.ends_with(".aux.xml") && !has_found_one_named_like(name)) {
+      std::ignore = note_failure(
+          {Problem::bad_input,
+           fmt::format("GDAL fetches {} by itself, and does not show whether that has worked; "
+                       "download the map with its side files, and name that copy.",
+                       name)});
+    }
     if (!absence_matters(name) || (status >= 200 && status < 400) || status == 416) continue;
     const Error why = status == 0 ? Error{Problem::unavailable, "the server gave no whole answer"}
                                   : web_error(status).value();

@@ -59,7 +59,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
     const HttpWatch strays({.on_head = [this](const HttpExchange& each) { check_stray(each); }});
     const uint64_t failures_before = failures_;
     auto outcome = step();
-    check_stray_side_files(strays.exchanges());
+    check_stray_side_files(strays);
     if (failures_ != failures_before) return fail(last_failure());
     return outcome;
   }
@@ -89,6 +89,10 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   // About the files that have been looked for so far.
   [[nodiscard]] std::set<std::string> warnings() const;
   void warn(std::string sentence);
+
+  // For a file whose absence matters only to some maps. The first says whether open() got a 403.
+  [[nodiscard]] bool was_denied(const std::string& name) const;
+  [[nodiscard]] Result<> judge_absence(const std::string& name, bool is_denied);
 
   // Takes over those of the snapshot that found the files given to pin_all().
   void adopt_warnings(std::set<std::string> warnings) { warnings_ = std::move(warnings); }
@@ -141,8 +145,9 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   [[nodiscard]] std::string file_found_near(const std::string& name) const;
   [[nodiscard]] Result<> note_absence(const std::string& name, bool is_denied);
   [[nodiscard]] std::optional<ThreadSetting> list_folders_of_an_archive() const;
+  [[nodiscard]] bool has_found_one_named_like(const std::string& url) const;
   void check_stray(const HttpExchange& answer);
-  void check_stray_side_files(const std::vector<HttpExchange>& exchanges);
+  void check_stray_side_files(const HttpWatch& strays);
   static void note_lasting_error(const Error& error);
   [[nodiscard]] Error note_failure(Error error);
   [[nodiscard]] Error last_failure() const;
@@ -161,6 +166,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   std::map<std::string, Result<std::string>> pins_;  // By name: the version, or why it is absent.
   std::map<std::string, Check> checks_;
   std::map<std::string, Absences> absences_;
+  std::set<std::string> denied_;
   std::set<std::string> warnings_;
   Error last_failure_;
 };

@@ -8,10 +8,9 @@
 #include <mutex>
 
 #include "raster/band_choice.h"
-#include "raster/crs/arcgis_metadata.h"
-#include "raster/crs/georeference.h"
 #include "raster/files/locations.h"
 #include "raster/files/read_watch.h"
+#include "raster/files/snapshot.h"
 #include "raster/vrt/mosaic.h"
 #include "raster/vrt/stac_items.h"
 #include "raster/vrt/stac_pages.h"
@@ -141,19 +140,6 @@ bool have_same_crs(GDALDatasetH one, GDALDatasetH other) {
   return first == nullptr || GDAL(OSRIsSameEx)(first, second, how) != 0;
 }
 
-// For tiles that have no CRS of their own. False if their metadata contradict each other.
-bool lend_crs(GDALDatasetH mosaic, const Names& tiles, GDALDatasetH vrt) {
-  if (OGRSpatialReferenceH stated = GDAL(GDALGetSpatialRef)(mosaic)) {
-    return GDAL(GDALSetSpatialRef)(vrt, stated) == CE_None;
-  }
-  std::set<std::string> codes;
-  for (const std::string& tile : tiles) codes.insert(crs_in_arcgis_metadata_of(tile));
-  codes.erase("");
-  const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
-  if (codes.size() == 1) GDAL(GDALSetSpatialRef)(vrt, crs_from(*codes.begin()).get());
-  return codes.size() <= 1;
-}
-
 // The same tiles on the same grid. Those that GDAL's driver would warp or convert are refused.
 Result<Dataset> vrt_like(GDALDatasetH mosaic, const std::string& path) {
   const ErrorTrap trap;
@@ -167,8 +153,10 @@ Result<Dataset> vrt_like(GDALDatasetH mosaic, const std::string& path) {
                                                  as_list(tiles).data(), options, nullptr));
   GDAL(GDALBuildVRTOptionsFree)(options);
   if (vrt && !trap.sprung()) {
-    const bool has_crs = GDAL(GDALGetSpatialRef)(vrt.get()) != nullptr;
-    if (has_crs ? have_same_crs(mosaic, vrt.get()) : lend_crs(mosaic, tiles, vrt.get())) return vrt;
+    if (GDAL(GDALGetSpatialRef)(vrt.get()) == nullptr) {  // The tiles have none of their own.
+      GDAL(GDALSetSpatialRef)(vrt.get(), GDAL(GDALGetSpatialRef)(mosaic));
+    }
+    if (have_same_crs(mosaic, vrt.get())) return vrt;
   }
   return fail(Problem::bad_input,
               "The tiles of {} cannot be joined as they are ({}); restore any that is missing, or "
@@ -186,6 +174,10 @@ Result<Dataset> as_vrt(Dataset mosaic, const std::string& path) {
     if (!vrts.contains(path)) vrts[path] = keep_in_memory(text, "vrt");
   }
   return open_path(known_vrt_of(path));
+}
+
+bool hides_cells(GDALDatasetH dataset) {
+  return GDAL(GDALGetRasterCount)(dataset) > 0 && marks_gaps(GDAL(GDALGetRasterBand)(dataset, 1));
 }
 
 // GDAL reads an archive's members past our file system, which would have renamed this VRT's own.
@@ -262,6 +254,12 @@ Result<Dataset> open_with_any_driver(const std::string& path) {
       return fail(
           Problem::bad_input,
           "The tiles beneath {} cannot be checked; name {} itself, or make one file of it first.",
+          without_remote_prefix(path), without_remote_prefix(source));
+    }
+    if (inner && hides_cells(inner.get()) && !Snapshot::current()->options().nodata) {
+      return fail(
+          Problem::bad_input,
+          "GDAL leaves the no-data value and the mask out of {}; name {} itself, or pass --nodata.",
           without_remote_prefix(path), without_remote_prefix(source));
     }
   }

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <array>
 
-#include "base/json.h"
+#include "raster/vrt/stac_pages.h"
 
 namespace patchcensus {
 namespace {
@@ -38,7 +38,8 @@ std::set<std::string> names_of_maps(const Json& item, const std::set<std::string
 }  // namespace
 
 std::string item_left_out(const std::string& collection, const std::set<std::string>& skipped) {
-  const Json root = Json::parse(collection, nullptr, /*allow_exceptions=*/false);
+  const Json root = parse_items(collection);
+  if (root.is_discarded() && !collection.empty() && !skipped.empty()) return "it is not valid JSON";
   const Json& items = member_of(root, "features");
   std::set<std::string> maps;
   for (const Json& item : items) maps.merge(names_of_maps(item, skipped));

@@ -2,10 +2,11 @@
 
 #include <set>
 
-#include "base/json.h"
+#include "base/text.h"
 #include "raster/files/gdal_http.h"
 #include "raster/files/locations.h"
 #include "raster/files/snapshot.h"
+#include "regions/json_syntax.h"
 
 namespace patchcensus {
 namespace {
@@ -42,7 +43,7 @@ Result<Json> whole_request_of(const Json& link, const Json& last) {
                 text_at_key(link, "href"));
   }
   Json request{{"href", text_at_key(link, "href")},
-               {"method", text_at_key(link, "method") == "POST" ? "POST" : "GET"}};
+               {"method", in_lower_case(text_at_key(link, "method")) == "post" ? "POST" : "GET"}};
   for (const char* part : {"body", "headers"}) {
     request[part] = merges ? last[part] : Json::object();
     if (link.contains(part) && link[part].is_object()) request[part].update(link[part]);
@@ -80,7 +81,7 @@ Result<Json> page_at(const Json& asked) {
     return fail(explain(
         name, {may_pass ? Problem::unavailable : Problem::bad_input, outcome.error().message}));
   }
-  Json page = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  Json page = parse_items(text);
   if (has_items(page)) return page;
   return fail(Problem::bad_input,
               "The next page of STAC items, {}, is missing or damaged; mend it or the link to it.",
@@ -89,17 +90,48 @@ Result<Json> page_at(const Json& asked) {
 
 }  // namespace
 
+Json parse_items(std::string_view text) {
+  std::string strict;
+  for (size_t at = 0; at < text.size();) {
+    const std::string_view rest = text.substr(at);
+    const auto is_next = [&](std::string_view word) { return rest.starts_with(word); };
+    constexpr std::string_view no_numbers[] = {"NaN", "Infinity", "-Infinity"};
+    if (const auto* word = std::ranges::find_if(no_numbers, is_next);
+        word != std::end(no_numbers)) {
+      strict += "null";
+      at += word->size();
+    } else {
+      const std::string_view token = rest.substr(0, rest[0] == '"' ? nested_length(rest) : 1);
+      strict += token;
+      at += token.size();
+    }
+  }
+  return Json::parse(strict, nullptr, /*allow_exceptions=*/false, /*ignore_comments=*/true);
+}
+
 Result<std::string> join_stac_pages(const std::string& path) {
-  Json all = Json::parse(text_in(path), nullptr, /*allow_exceptions=*/false);
+  const std::string text = text_in(path);
+  Json all = parse_items(text);
+  if (all.is_discarded() && text.find(R"("next")") != text.npos) {
+    return fail(Problem::bad_input,
+                "{} is not valid JSON, so its link to further items cannot be followed; mend it.",
+                without_remote_prefix(path));
+  }
   Json next = has_items(all) ? next_link_of(all) : Json();
   if (next.is_null()) return "";
   all["links"] = Json::array();
+  // A server may keep the place itself and repeat its link. So only a page that comes again for the
+  // same request ends a circle.
+  const auto key_of = [](const Json& request, const Json& page) {
+    return std::pair(request.dump(), std::hash<std::string>()(page["features"].dump()));
+  };
   const Json own = whole_request_of({{"href", without_remote_prefix(path)}}, nullptr).value();
-  std::set<std::string> seen{own.dump()};
+  std::set seen{key_of(own, all)};
   for (Json request; !next.is_null();) {
     TRY_ASSIGN(request, whole_request_of(next, request));
-    if (text_at_key(request, "href").empty() || !seen.insert(request.dump()).second) break;
+    if (text_at_key(request, "href").empty()) break;
     TRY_ASSIGN(Json page, page_at(request));
+    if (!seen.insert(key_of(request, page)).second) break;
     for (Json& item : page["features"]) all["features"].push_back(std::move(item));
     next = next_link_of(page);
   }

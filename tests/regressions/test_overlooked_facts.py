@@ -1,0 +1,90 @@
+"""What is left over in a map, or stated where GDAL does not look."""
+
+import zipfile
+from pathlib import Path
+
+import pytest
+from cli.conftest import cli_of_wheel  # noqa: F401
+from osgeo import gdal
+
+from .small_maps import LAND, cells_by_class, counts_of, here, result_or_none, write_map
+from .test_facts_beside_a_map import METADATA, NEW_YORK, NO_DATA_1, area_of, program  # noqa: F401
+from .test_r_and_qgis import in_r  # noqa: F401
+
+control = pytest.mark.control
+HECTARES = 10_800 * (1200 / 3937) ** 2
+
+
+@pytest.mark.parametrize("nodata", [pytest.param("255", marks=control), "none"])
+def test_t52_a_leftover_missing_value_hides_no_class_once_no_data_is_unset(cli, nodata):
+    file = gdal.Open(write_map("first.tif", LAND - 1, nodata=0), gdal.GA_Update)
+    file.GetRasterBand(1).SetMetadataItem("missing_value", "0")  # As gdal_translate leaves it from netCDF.
+    del file
+    gdal.Translate("map.tif", "first.tif", options=f"-a_nodata {nodata}").FlushCache()
+    result = result_or_none(cli, "map.tif")
+    assert result is None or cells_by_class(result) == counts_of(LAND - 1)
+    assert cells_by_class(cli.census("map.tif", "--nodata", nodata)) == counts_of(LAND - 1)
+
+
+@pytest.mark.parametrize("name, text", [pytest.param("MAP.TIF.xml", METADATA, marks=control, id="whole"),
+                                        pytest.param("MAP.TIF.XML", METADATA, id="capitals"),
+                                        pytest.param("MAP.TIF.xml", METADATA.decode().encode("utf-16"), id="UTF-16"),
+                                        pytest.param("MAP.TIF.xml", METADATA[:-20], id="cut")])
+def test_t53_arcgis_metadata_counts_or_is_refused_as_any_side_file(cli, name, text):
+    write_map("MAP.TIF", transform=NEW_YORK, crs=None)
+    Path(name).write_bytes(text)
+    with zipfile.ZipFile("maps.zip", "w") as archive:
+        archive.write("MAP.TIF")
+        archive.write(name)
+    gdal.BuildVRT(here("all.vrt"), [here("MAP.TIF")]).FlushCache()
+    for each in "MAP.TIF", "/vsizip/maps.zip/MAP.TIF", "all.vrt":
+        if text == METADATA[:-20]:
+            assert "damaged or cut short" in cli.refusal("run", each)
+        else:
+            assert area_of(cli.census(each)) == pytest.approx(HECTARES)
+
+
+@pytest.mark.parametrize("forbidden", [pytest.param([], marks=control), ["map.tif.xml"]])
+def test_t53_withheld_metadata_is_an_error(cli, site, forbidden):
+    site.files = {"map.tif": Path(write_map("map.tif", transform=NEW_YORK, crs=None)).read_bytes(), "map.tif.xml": METADATA}
+    site.forbidden = forbidden
+    result = result_or_none(cli, site.url + "/map.tif")
+    assert result is None or area_of(result) == pytest.approx(HECTARES)
+
+
+@pytest.mark.parametrize("step", [pytest.param("land", marks=control), "land.where(land > 1)"])
+def test_t54_a_saved_array_has_the_crs_of_the_array(in_python, program, step):  # noqa: F811
+    of_array = in_python(f"""
+        import rioxarray, xarray
+        cells = np.random.default_rng(1).integers(1, 4, (20, 40)).astype("uint8")
+        places = dict(x=1_000_015 + 30.0 * np.arange(40), y=199_985 - 30.0 * np.arange(20))
+        land = xarray.DataArray(cells, dims=("y", "x"), coords=places, name="cover").rio.write_crs("EPSG:2263")  # Feet.
+        ({step}).to_netcdf("map.nc")
+        answer = float(patchcensus.run({step}).landscape["ta"][0])
+    """)
+    assert area_of(program.census("map.nc")) == pytest.approx(of_array)
+
+
+def test_t58_r_counts_a_stars_proxy_as_stars_would_read_it(in_r):  # noqa: F811
+    write_map("land.tif")
+    assert in_r("""
+        proxy <- stars::read_stars("land.tif", proxy = TRUE)
+        area <- function(x) census(x, metrics = "ta")$value
+        answer <- c(area(proxy), area(proxy[, 1:10, 1:10]), max(census(proxy * 2, metrics = "ca")$class))
+    """) == [10_800, 9, 10]
+
+
+def test_t59_the_first_image_has_the_no_data_value_of_its_file(program):  # noqa: F811
+    write_map("map.tif")
+    gdal.Translate(here("map.tif"), write_map(here("second.tif"), LAND + 1), options="-co APPEND_SUBDATASET=YES").FlushCache()
+    Path("map.tif.aux.xml").write_bytes(NO_DATA_1)
+    first = program.census("GTIFF_DIR:1:map.tif")
+    assert (cells_by_class(first), first["warnings"]) == (counts_of(LAND[LAND != 1]), [])
+    assert cells_by_class(program.census("GTIFF_DIR:2:map.tif")) == counts_of(LAND + 1)
+
+
+def test_t59_a_derived_dataset_makes_no_class_of_no_data(program):  # noqa: F811
+    name = "DERIVED_SUBDATASET:AMPLITUDE:" + write_map("map.tif", nodata=1)
+    result = result_or_none(program, name)
+    assert result is None or cells_by_class(result) == counts_of(LAND[LAND != 1])
+    assert cells_by_class(program.census(name, "--nodata=1")) == counts_of(LAND[LAND != 1])
