@@ -150,6 +150,7 @@ Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const
   };
   const auto read_copy = [&](const std::string& key) {
     if (!cache_ || !cache_->size_of(key)) return false;
+    const DiskCache::Reading reading(*cache_, key);
     if (read_file(cache_->path_of(key), bytes_read.from_cache)) return true;
     cache_->remove(key);
     return false;
@@ -185,6 +186,7 @@ bool PackedMap::load_fold_of(const Rect& rect, const FoldQuery& query, LoadedFol
     missing_index_ = MissingIndex::use_cells;  // The cache is full or read-only.
   }
   if (const std::string key = key_of(pack, PackFile::index); cache_->size_of(key)) {
+    const DiskCache::Reading reading(*cache_, key);
     const FileReader file(cache_->path_of(key));
     const FoldState state =
         load_fold(reader_of(file), index_identity(info(), rect, entry), query, fold);
@@ -208,6 +210,7 @@ const PackChips* PackedMap::chips_of(const Rect& rect) const {
   }
   const std::string key = key_of(pack, PackFile::chips);
   if (const auto size_bytes = cache_->size_of(key)) {
+    const DiskCache::Reading reading(*cache_, key);
     if (!is_held) file.emplace(cache_->path_of(key));
     const ReadAt read_at = reader_of(file.value());
     if ((is_held ||

@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "base/bytes.h"
+#include "base/hang_watch.h"
 #include "base/memory_meter.h"
 #include "store/file_creation.h"
 
@@ -46,6 +47,29 @@ int64_t spare_bytes_at(const fs::path& folder) {
 
 }  // namespace
 
+DiskCache::Reading::Reading(const DiskCache& cache, const std::string& key)
+    : cache_(cache), key_(key), began_(Clock::now()) {
+  const std::lock_guard lock(cache_.readings_mutex_);
+  cache_.readings_.push_back(this);
+}
+
+DiskCache::Reading::~Reading() {
+  const std::lock_guard lock(cache_.readings_mutex_);
+  std::erase(cache_.readings_, this);
+}
+
+// Says whether there were any.
+bool DiskCache::take_hung_reads_of(const std::string& key) const {
+  const std::lock_guard lock(readings_mutex_);
+  bool has_hung = false;
+  for (Reading* reading : readings_) {
+    if (reading->key_ != key || Clock::now() - reading->began_ <= hang_limit) continue;
+    reading->key_.clear();
+    has_hung = true;
+  }
+  return has_hung;
+}
+
 fs::path DiskCache::path_of(const std::string& key) const {
   std::string name = key;
   std::ranges::replace(name, '/', '+');
@@ -53,6 +77,7 @@ fs::path DiskCache::path_of(const std::string& key) const {
 }
 
 std::optional<uint64_t> DiskCache::size_of(const std::string& key) const {
+  if (take_hung_reads_of(key)) remove(key);
   const fs::path path = path_of(key);
   struct stat about{};
   if (stat(path.c_str(), &about) != 0) return std::nullopt;

@@ -23,6 +23,22 @@ namespace patchcensus {
 // The folder is its only record of what it holds, so many threads and many processes can share it.
 class DiskCache {
  public:
+  // Held while a file is read. If that hangs, the next thread to ask for the file removes it, so a
+  // task that is begun again does not hang in the same place.
+  class Reading {
+   public:
+    Reading(const DiskCache& cache, const std::string& key);
+    Reading(const Reading&) = delete;
+    Reading& operator=(const Reading&) = delete;
+    ~Reading();
+
+   private:
+    friend DiskCache;
+    const DiskCache& cache_;
+    std::string key_;  // Empty once that file has been removed.
+    std::chrono::steady_clock::time_point began_;
+  };
+
   // It stays within the budget, and also leaves some of the disk free. All its keys begin with
   // `key_prefix`, and it neither counts nor removes any other file in the folder.
   DiskCache(std::filesystem::path folder, uint64_t budget_bytes, std::string key_prefix = "")
@@ -57,6 +73,7 @@ class DiskCache {
 
   [[nodiscard]] size_t place_of(const std::string& key) const;
   [[nodiscard]] std::vector<std::string> keys_on_disk() const;
+  [[nodiscard]] bool take_hung_reads_of(const std::string& key) const;
   void count_files();
   [[nodiscard]] bool make_room_for(const std::string& key, uint64_t size_bytes);
   [[nodiscard]] uint64_t bytes_over_limit(uint64_t further_bytes) const;
@@ -65,6 +82,9 @@ class DiskCache {
   std::filesystem::path folder_;
   uint64_t budget_bytes_;
   std::string key_prefix_;
+
+  mutable std::mutex readings_mutex_;
+  mutable std::vector<Reading*> readings_;
 
   std::mutex mutex_;
   std::unordered_map<uint64_t, size_t> places_;  // By the checksum of the key.

@@ -1,4 +1,4 @@
-"""Caches keep to their ceiling and leave their disk's reserve, whoever else writes there."""
+"""Caches keep to their ceiling, leave their disk's reserve, and fail no job."""
 
 import contextlib
 import os
@@ -53,3 +53,12 @@ def test_w52_a_cache_gives_way_when_something_else_fills_its_disk(small, patchce
     finally:
         worker.kill()
         worker.wait()
+
+
+def test_w53_a_cached_file_whose_read_hangs_is_replaced(small):
+    cluster = small()
+    cluster.run("synth", "--name", "land", "--size", "4096x4096")
+    (index,) = eventually(lambda: list((cluster.dir / "cache").glob("*.index?")))
+    os.mkfifo(pipe := cluster.dir / "pipe")
+    pipe.rename(index)
+    assert cluster.wait(cluster.submit({"raster": "land"}), seconds=100)["state"] == "done"
