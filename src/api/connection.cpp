@@ -60,7 +60,7 @@ class HttpConnection final : public Connection,
       : site_(site), stream_(std::forward<Arguments>(arguments)...) {}
 
   void start() {
-    place_ = site_.connections.add(this->shared_from_this());
+    place_ = site_.connections.add(this->shared_from_this(), peer_of(tcp().socket()));
     if constexpr (std::is_same_v<Stream, TlsStream>) {
       tcp().expires_after(site_.settings.idle_timeout);
       stream_.next_layer().begin_rationing(site_.handshakes);

@@ -5,16 +5,46 @@
 
 namespace patchcensus {
 
-ConnectionTable::Place ConnectionTable::add(std::shared_ptr<Connection> connection) {
+// A browser opens six connections at once. An address with no more than this is not taken to flood.
+constexpr size_t usual_connections_per_address = 8;
+
+ConnectionTable::Place ConnectionTable::add(std::shared_ptr<Connection> connection,
+                                            const std::string& address) {
   make_room();
   ++connections_;
-  return {&anonymous_,
-          anonymous_.connections.insert(anonymous_.connections.end(), std::move(connection))};
+  Place place{&anonymous_,
+              anonymous_.connections.insert(anonymous_.connections.end(), std::move(connection)),
+              address, ++connections_added_};
+  set_anonymous(place, true);
+  return place;
 }
 
 void ConnectionTable::remove(Place& place) {
   --connections_;
+  if (place.group == &anonymous_) set_anonymous(place, false);
   std::exchange(place.group, nullptr)->connections.erase(place.position);
+}
+
+void ConnectionTable::assign(Place& place, const std::string& user) {
+  Group& group = groups_[user];
+  if ((place.group == &anonymous_) != (&group == &anonymous_))
+    set_anonymous(place, &group == &anonymous_);
+  move_to_end(group, place);
+}
+
+void ConnectionTable::set_anonymous(const Place& place, bool is_anonymous) {
+  auto& same_address = by_address_[place.address];
+  sizes_.erase({same_address.size(), place.address});
+  if (is_anonymous) {
+    same_address.emplace(place.number, *place.position);
+  } else {
+    same_address.erase(place.number);
+  }
+  if (same_address.empty()) {
+    by_address_.erase(place.address);
+  } else {
+    sizes_.emplace(same_address.size(), place.address);
+  }
 }
 
 void ConnectionTable::run_in_turn(const Place& place, std::function<void()> step) {
@@ -41,6 +71,9 @@ void ConnectionTable::make_room() {
     if (connections_ < max_connections_) return;
     const auto size_of = [](const auto& entry) { return entry.second.connections.size(); };
     victims = &std::ranges::max_element(groups_, {}, size_of)->second;
+  }
+  if (victims == &anonymous_ && sizes_.rbegin()->first > usual_connections_per_address) {
+    return std::shared_ptr(by_address_.at(sizes_.rbegin()->second).begin()->second)->close();
   }
   std::shared_ptr(victims->connections.front())->close();
 }

@@ -2,13 +2,15 @@
 //
 // A connection counts for the user of its last valid token. Until then it is anonymous, and all
 // anonymous connections count as one user's, whatever their addresses: behind a proxy every client
-// has the same address, and elsewhere one client can have many.
+// has the same address, and elsewhere one client can have many. But when those are too many, an
+// address that floods loses its own first, or it could close the others' before they show a token.
 #pragma once
 
 #include <deque>
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "api/relayed_exchange.h"
@@ -25,6 +27,8 @@ class ConnectionTable {
   struct Place {
     Group* group = nullptr;  // Null once the connection has been removed.
     std::list<std::shared_ptr<Connection>>::iterator position;
+    std::string address;
+    uint64_t number = 0;  // In the order of coming.
   };
 
   // Anonymous connections get a quarter of `max_connections`. `post` runs a function later, on
@@ -34,10 +38,10 @@ class ConnectionTable {
 
   // A new connection is never turned away. If there is no room for it, this closes another: an
   // anonymous one if those are at their limit, or else one of the user who has the most.
-  [[nodiscard]] Place add(std::shared_ptr<Connection> connection);
+  [[nodiscard]] Place add(std::shared_ptr<Connection> connection, const std::string& address);
 
   void remove(Place& place);
-  void assign(Place& place, const std::string& user) { move_to_end(groups_[user], place); }
+  void assign(Place& place, const std::string& user);
   static void note_activity(Place& place) { move_to_end(*place.group, place); }
 
   // Runs a connection's next read or write later. Users take turns, one step each, so a user with a
@@ -46,6 +50,7 @@ class ConnectionTable {
 
  private:
   static void move_to_end(Group& group, Place& place);
+  void set_anonymous(const Place& place, bool is_anonymous);
   void make_room();
   void run_next_step(Group& group);
 
@@ -54,6 +59,11 @@ class ConnectionTable {
   size_t connections_ = 0;
   std::map<std::string, Group> groups_;  // By user.
   Group& anonymous_ = groups_[""];
+  uint64_t connections_added_ = 0;
+
+  // The anonymous connections, by address and number. `sizes_` ranks those addresses.
+  std::map<std::string, std::map<uint64_t, std::shared_ptr<Connection>>> by_address_;
+  std::set<std::pair<size_t, std::string>> sizes_;
 };
 
 }  // namespace patchcensus

@@ -6,17 +6,18 @@
 namespace patchcensus {
 
 void HandshakeQueue::add(const std::string& address, Step step) {
-  std::deque<Step>& steps = steps_[address];
+  std::deque<Waiting>& steps = steps_[address];
   if (steps.empty()) turns_.push_back(address);
-  steps.push_back(std::move(step));
+  steps.push_back({std::move(step), ++steps_added_});
   if (++waiting_ > most_waiting_) drop_one();
   plan_next_step();
 }
 
 void HandshakeQueue::drop_one() {
-  const auto fullest =
-      std::ranges::max_element(steps_, {}, [](const auto& each) { return each.second.size(); });
-  const Step step = std::move(fullest->second.front());
+  const auto fullest = std::ranges::max_element(steps_, {}, [](const auto& each) {
+    return std::pair(each.second.size(), UINT64_MAX - each.second.front().number);
+  });
+  const Step step = std::move(fullest->second.front().step);
   fullest->second.pop_front();
   --waiting_;
   if (fullest->second.empty()) {
@@ -33,9 +34,9 @@ void HandshakeQueue::plan_next_step() {
 void HandshakeQueue::run_next_step() {
   for (bool has_worked = false; !has_worked && !turns_.empty();) {
     const auto first = steps_.find(turns_.front());
-    std::deque<Step>& steps = first->second;
+    std::deque<Waiting>& steps = first->second;
     while (!has_worked && !steps.empty()) {
-      has_worked = steps.front()(/*may_go_on=*/true);
+      has_worked = steps.front().step(/*may_go_on=*/true);
       --waiting_;
       steps.pop_front();
     }

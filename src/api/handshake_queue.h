@@ -20,25 +20,31 @@ class HandshakeQueue {
   // on, it closes its connection.
   using Step = std::function<bool(bool may_go_on)>;
 
-  // Past `most_waiting`, the address with the most steps loses its oldest. Or else a flood would
-  // fill the ConnectionTable, which closes the oldest of any address. `post` runs a function later,
-  // on the server's thread.
+  // Past `most_waiting`, the address with the most steps loses its oldest, and among equals the one
+  // that has waited longest. Or else a flood would fill the ConnectionTable. `post` runs a function
+  // later, on the server's thread.
   HandshakeQueue(size_t most_waiting, Mailbox::Post post)
       : most_waiting_(most_waiting), post_(std::move(post)) {}
 
   void add(const std::string& address, Step step);
 
  private:
+  struct Waiting {
+    Step step;
+    uint64_t number = 0;  // In the order of coming.
+  };
+
   void drop_one();
   void run_next_step();
   void plan_next_step();
 
   size_t most_waiting_;
   size_t waiting_ = 0;
+  uint64_t steps_added_ = 0;
   Mailbox::Post post_;
   bool is_planned_ = false;
-  std::map<std::string, std::deque<Step>> steps_;  // By address. None is empty.
-  std::deque<std::string> turns_;                  // Each of those addresses once.
+  std::map<std::string, std::deque<Waiting>> steps_;  // By address. None is empty.
+  std::deque<std::string> turns_;                     // Each of those addresses once.
 };
 
 }  // namespace patchcensus

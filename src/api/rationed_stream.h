@@ -7,6 +7,7 @@
 #include <boost/beast/core/tcp_stream.hpp>
 
 #include "api/handshake_queue.h"
+#include "api/peer_address.h"
 
 namespace patchcensus {
 
@@ -25,7 +26,7 @@ class RationedStream : public boost::beast::tcp_stream {
     const auto kept = std::make_shared<std::decay_t<Handler>>(std::forward<Handler>(handler));
     Plain::async_read_some(buffers, [this, kept](boost::system::error_code error, size_t bytes) {
       if (error) return (*kept)(error, bytes);
-      queue_->add(peer(), [this, kept, bytes](bool may_go_on) {
+      queue_->add(peer_of(socket()), [this, kept, bytes](bool may_go_on) {
         if (!socket().is_open()) return false;
         if (may_go_on) {
           (*kept)({}, bytes);
@@ -38,15 +39,6 @@ class RationedStream : public boost::beast::tcp_stream {
   }
 
  private:
-  // One machine commonly has all the IPv6 addresses that share their first eight bytes.
-  [[nodiscard]] std::string peer() {
-    boost::system::error_code ignored;
-    const auto address = socket().remote_endpoint(ignored).address();
-    if (address.is_v4() || address.to_v6().is_v4_mapped()) return address.to_string();
-    const auto bytes = address.to_v6().to_bytes();
-    return {bytes.begin(), bytes.begin() + 8};
-  }
-
   HandshakeQueue* queue_ = nullptr;
 };
 

@@ -7,6 +7,7 @@ import mmap
 import select
 import socket
 import ssl
+import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -183,3 +184,20 @@ def test_c18_garbage_is_collected_however_many_legends_there_are(new_cluster):
     eventually(lambda: cluster.request("PUT", f"/v1/uploads/{upload}/bait", data=b"x").ok)
     eventually(lambda: cluster.request("DELETE", f"/v1/uploads/{upload}").status_code in (204, 404))
     eventually(lambda: not stored_files(cluster, f"uploads/{upload}"))
+
+
+def test_w50_silent_connections_from_one_address_do_not_close_a_newcomers(small):
+    """With so few files, a node keeps some hundreds of connections that have shown no token."""
+    cluster = small()
+    cluster.kill("control-0")
+    subprocess.run(["prlimit", "--nofile=4096", cluster.program, "cluster", "start", "--dir", cluster.dir, "control-0"], check=True)
+    eventually(lambda: cluster.request("GET", "/v1/me").ok)
+    server = ("127.0.0.1", int(cluster.roster["servers"][0].rsplit(":", 1)[1]))
+    with contextlib.ExitStack() as stack:
+        user = stack.enter_context(contextlib.closing(http.client.HTTPConnection(*server, timeout=60)))
+        user.connect()
+        flood = [stack.enter_context(socket.create_connection(server, 20, ("127.0.0.2", 0))) for _ in range(800)]
+        with contextlib.suppress(ConnectionResetError):
+            assert flood[0].recv(1) == b""  # There was no room for all.
+        user.request("GET", "/v1/me", headers={"Authorization": f"Bearer {cluster.roster['token']}"})
+        assert user.getresponse().status == 200

@@ -18,4 +18,16 @@ TEST(HandshakeQueue, AFloodLosesItsOwnOldestAndANewcomerGetsItsTurn) {
   EXPECT_THAT(seen, testing::ElementsAre("no eve1", "no eve2", "ann1", "eve3", "eve4"));
 }
 
+TEST(HandshakeQueue, AmongEqualAddressesTheOldestIsLost) {
+  HandshakeQueue queue(3, [](const std::function<void()>& /*call*/) {});
+  std::string lost;
+  for (const std::string address : {"z", "y", "b", "a", "c"}) {
+    queue.add(address, [&lost, address](bool /*may_go_on*/) {
+      lost += address;
+      return true;
+    });
+  }
+  EXPECT_EQ(lost, "zy");
+}
+
 }  // namespace patchcensus

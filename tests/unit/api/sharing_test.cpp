@@ -55,8 +55,8 @@ TEST(UserPool, OneUsersBacklogLeavesThreadsForOthers) {
 TEST(ConnectionTable, UsersTakeTurnsHoweverManyStepsEachHas) {
   AsioLoop loop(1);
   ConnectionTable table(100, [&](std::function<void()> call) { loop.after({}, std::move(call)); });
-  const ConnectionTable::Place eves = table.add(nullptr);
-  ConnectionTable::Place anns = table.add(nullptr);
+  const ConnectionTable::Place eves = table.add(nullptr, "eve");
+  ConnectionTable::Place anns = table.add(nullptr, "ann");
   table.assign(anns, "ann");
   std::string order;
   for (int i = 0; i < 4; ++i) table.run_in_turn(eves, [&] { order += 'e'; });
