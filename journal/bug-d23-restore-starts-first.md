@@ -13,3 +13,5 @@ A new machine may still look at a backup while the cluster that it is to replace
 **Test.** `test_d23_` in `tests/regressions/test_later_restores.py`.
 
 **Cost.** Such a node lists the marks once a second, and answers nothing while it cannot. If the store was away during the restore, the look takes `--rehearsal` or another restore.
+
+**Attacked.** A tester looked twice at a restore, and restored while the store refused or hung; both held. A node with a new disk still answered from its backup after the others had gone on (F51).

@@ -11,3 +11,5 @@ Suspected by a reader of the fix of [Z9](bug-z9-twin-machines.md), and then repr
 **Test.** `test_d50_` in `tests/regressions/test_twins.py`.
 
 **Cost.** One or two empty objects stay in the store for each start of a control node.
+
+**Attacked.** A tester read the change and ran its test on a busy machine, and found no fault.

@@ -12,3 +12,5 @@ a delete since the request was read does. [D53](bug-d53-request-held-by-a-proxy.
 **Test.** `test_d52_` in `tests/regressions/test_late_free_names.py`.
 
 **Cost.** One system call for each request with a body. A client that closes its sending side before the answer needs `free_since` to use a deleted name again.
+
+**Attacked.** A tester used deleted names again at once through another node, and repeated abandoned requests; both held. An import that was read just before the pause still undid a delete (F50).

@@ -11,3 +11,5 @@ Noticed by the second reader of [Z7](bug-z7-new-s3-keys.md).
 **Test.** `test_d54_` in `tests/regressions/test_operator_commands.py`.
 
 **Cost.** Those options cannot be changed while the store is away.
+
+**Attacked.** A tester gave an endpoint that does not answer, and then good new keys for both roles. It held.

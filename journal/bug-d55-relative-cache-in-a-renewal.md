@@ -9,3 +9,5 @@ Noticed by the second reader of [R24](bug-r24-set-in-a-renewal.md).
 **Fix.** They are taken as they are written.
 
 **Test.** `test_d55_` in `tests/regressions/test_operator_commands.py`. The fix cost nothing.
+
+**Attacked.** A tester read the change and ran its test, and found no fault.

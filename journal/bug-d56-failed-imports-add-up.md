@@ -12,3 +12,5 @@ So one failure does not hold up the next try. What a take-over keeps from the co
 **Test.** `test_d56_` in `tests/regressions/test_hostile_maps.py`.
 
 **Cost.** That wait takes up to three rounds of the collector, and counts towards the job's deadline. Each node reads the record of each map's import once. Imports that have already begun go on.
+
+**Attacked.** A tester queued ten imports that fail, on one node and on three. The wait ended without a restart, and nothing was left. Those that had begun took the store to 116 MiB with a quota of 10.

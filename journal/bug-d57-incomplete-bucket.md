@@ -11,3 +11,5 @@ What was left of O24 ([G21](bug-g21-incomplete-copy.md)), which a tester of the 
 **Test.** `test_d57_` in `tests/regressions/test_proof_corners.py`.
 
 **Cost.** One more listing in each round, at the same time as the others.
+
+**Attacked.** A tester changed the times of a complete bucket eight times beneath three nodes with jobs. Nothing was refused.

@@ -14,3 +14,5 @@ Twelve jobs that each take 3 s alone had not ended after two minutes.
 **Cost.** An order carries the time at which its job was submitted, so the workers' format changed. A lead that is put aside loses its answers, and waits on that worker even if another has room.
 
 **Left.** The leads above one leaf always run. If those alone leave it no room on the only worker, the job still fails at its deadline, and says to add workers.
+
+**Attacked.** A tester ran four such jobs at once, with a cancel on one worker, and with a kill and a pause among three. The results equalled that of the job alone.

@@ -11,3 +11,5 @@ Found by a tester of jobs and workers. Version 0.2.0 had it too.
 **Test.** `test_w51_` in `tests/regressions/test_cache_limits.py`.
 
 **Cost.** Those counts. A large shared cache can still pass its ceiling for some seconds, but not the reserve.
+
+**Attacked.** A tester ran the first case again, and the cache held 19 MiB of 20.

@@ -11,3 +11,5 @@ Found by a tester of jobs and workers. Version 0.2.0 had it too.
 **Test.** `test_w52_` in `tests/regressions/test_cache_limits.py`.
 
 **Cost.** One more thread on each worker, which wakes between every 0.1 and 10 s.
+
+**Attacked.** A tester ran the first case again, and filled a shared cache's disk three times under jobs. The results stayed the same, other files stayed, and the cache warmed again.

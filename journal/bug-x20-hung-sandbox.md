@@ -14,3 +14,5 @@ After 15 s of silence a large sandbox gives up its turn, and gives way to others
 **Tests.** `test_x20_` in `tests/regressions/test_hung_sandboxes.py`, unchanged, and the two tests of `Sandbox` whose read hangs.
 
 **Cost.** One more thread while an import reads. Beside a job whose reads go on hanging, another large import on a small worker may wait 15 s for each of its turns.
+
+**Attacked.** A tester let a read hang for 20 s and then return, beside another large import. Both maps were whole, and no sandbox was left.
