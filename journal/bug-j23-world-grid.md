@@ -11,6 +11,8 @@ up to the user's share. A lack of memory never leads to the coarser tolerance, s
 
 **Tests.** The two `test_j23_` in `tests/regressions/test_world_grid.py`. Grids of a half and a quarter of a degree gave the numbers of 0.2.0 in Mollweide, as did one of half a degree in Goode, also from 0 to 360 degrees.
 
+**What failed.** The test on a cluster first had 150,000 triangles, which need all the processor time that placing may take, as in 0.2.0 (F52, found by a tester). It now has one long polygon.
+
 **Cost.** On a cluster such polygons are placed in part a few times. Their limit on processor time is unchanged, and a grid in Goode can pass it.
 
 **Attacked.** A tester placed the grid on a cluster. Mollweide passed and Goode was refused, both as in 0.2.0. The second test came too near the limit on processor time (F52).

@@ -11,7 +11,8 @@ After 15 s of silence a large sandbox gives up its turn, and gives way to others
 
 **Rejected.** Letting the worker start anew would have cost all its other work, and a minute.
 
-**Tests.** `test_x20_` in `tests/regressions/test_hung_sandboxes.py`, unchanged, and the two tests of `Sandbox` whose read hangs.
+**Tests.** `test_x20_` in `tests/regressions/test_hung_sandboxes.py`, and the two tests of `Sandbox` whose read hangs.
+The first passed as it was, but its wait of 28 s depended on the machine's speed. It now waits longer, and wants the worker not to have started anew.
 
 **Cost.** One more thread while an import reads. Beside a job whose reads go on hanging, another large import on a small worker may wait 15 s for each of its turns.
 

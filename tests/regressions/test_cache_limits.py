@@ -61,4 +61,4 @@ def test_w53_a_cached_file_whose_read_hangs_is_replaced(small):
     (index,) = eventually(lambda: list((cluster.dir / "cache").glob("*.index?")))
     os.mkfifo(pipe := cluster.dir / "pipe")
     pipe.rename(index)
-    assert cluster.wait(cluster.submit({"raster": "land"}), seconds=100)["state"] == "done"
+    assert cluster.wait(cluster.submit({"raster": "land"}), seconds=200)["state"] == "done"

@@ -47,4 +47,5 @@ def test_x20_a_later_import_gets_room_after_a_read_hung_under_a_large_sandbox(sm
         kept.rename(file)
     cluster.request("POST", f"/v1/jobs/{long}/cancel")
     short = begin_import(cluster, "short", years_in_two_pieces(94, 2))
-    assert cluster.request("GET", f"/v1/jobs/{short}?wait=28").json()["state"] == "done"  # Threads that hang are replaced after 15 s.
+    assert cluster.wait(short, seconds=200)["state"] == "done"
+    assert "starts anew" not in cluster.log("worker-0")  # The hang has cost only its thread.

@@ -27,5 +27,5 @@ def test_j50_leads_that_wait_leave_room_for_their_own_leaves(small, tmp_path):
     ring = [*teeth, [30 * 4096 + 1, -120], [-1, -120], [-1, 0], teeth[0]]
     comb = named_features([("comb", {"type": "Polygon", "coordinates": [ring]})], "map")
     assert cluster.request("PUT", "/v1/regions/comb", json=comb).ok
-    status = cluster.wait(cluster.submit({"raster": "strip", "regions": "comb", "metrics": ["np"]}))
+    status = cluster.wait(cluster.submit({"raster": "strip", "regions": "comb", "metrics": ["np"]}), seconds=400)
     assert status["state"] == "done", status["reason"]

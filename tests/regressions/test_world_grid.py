@@ -7,7 +7,7 @@ import pytest
 
 from .attacker import analyst, ask_slowly, end_of, named_features
 from .busy_cluster import save_in_tiles
-from .census_maps import cells_by_region
+from .census_maps import cells_by_region, rectangle
 
 
 @pytest.fixture
@@ -25,10 +25,12 @@ def test_j23_a_world_grid_of_half_a_degree_is_placed_on_a_map_in_mollweide(censu
 
 
 def test_j23_a_node_reserves_more_for_polygons_that_go_down_through_many_tiles(small, world):
-    """The projection tears at 180 degrees, so each level of tiles holds its own list of these polygons."""
+    """The polygon has nearly all its vertices at 180 degrees, where the projection tears, and a long tail. So each level of tiles
+    holds its own clipped copy. It lies between two rows of centres, so no cell need be asked, and placing it takes little time."""
     cluster = small()
     cluster.run("import", world, "--name", "world")
-    triangle = [[[179.99, 0], [180.01, 0], [180, 0.01], [179.99, 0]]]
-    regions = named_features([("crowd", {"type": "MultiPolygon", "coordinates": [triangle] * 150_000})])
+    arc = np.linspace(-2, 2, 2_000_000)
+    ring = [*np.c_[179.99 + 0.02 * np.cos(arc), 0.02 * np.sin(arc)].round(10).tolist(), [10, 0]]
+    regions = named_features([("comet", {"type": "Polygon", "coordinates": [ring + ring[:1]]}), ("plain", rectangle(0, 10, 10, 20))])
     answer = ask_slowly(cluster, "POST", "/v1/jobs", analyst(cluster), json={"raster": "world", "regions": regions, "metrics": ["np"]})
     assert end_of(cluster, answer) == "done", answer.text
