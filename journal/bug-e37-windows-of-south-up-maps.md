@@ -8,7 +8,7 @@ Found as we looked into a refusal that the fix of U1 had added.
 
 **Fix.** R crops the whole map, and asks the program for the mask of the same rows.
 
-**Tests.** `test_e37_*`.
+**Tests.** `test_e37_*`. They fail if that step is taken out.
 
 **Cost.** One more copy of the window.
 

@@ -8,6 +8,6 @@ Found by a tester of the fixes in the clients.
 
 **Fix.** The command line takes `W/` off the tag, as Python does.
 
-**Tests.** `test_t28_...` in `tests/regressions/test_broken_answers.py`.
+**Tests.** `test_t28_...` in `tests/regressions/test_broken_answers.py`. It fails if that line is undone.
 
 **Cost.** None.

@@ -41,6 +41,8 @@ std::atomic<bool> is_confined = false;
 constexpr const char* warnings_of_loss[] = {
     "IO error",                 // libtiff, of a tag that is cut off. That may be the no-data value.
     "Premature EOF",            // libtiff, of a fax.
+    "Premature EOL",            // Likewise, if the cut falls elsewhere within a row.
+    "Line length mismatch",     // Likewise.
     "Premature end of JPEG",    // libjpeg.
     "Can't inflate page",       // MRF, which then takes the deflated bytes for cells.
     "Maximum number of items",  // STACIT, if another driver opens it.

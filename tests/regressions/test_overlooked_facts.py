@@ -1,14 +1,17 @@
 """What is left over in a map, or stated where GDAL does not look."""
 
+import json
 import zipfile
 from pathlib import Path
 
+import numpy as np
 import pytest
 from cli.conftest import cli_of_wheel  # noqa: F401
 from osgeo import gdal
 
-from .small_maps import LAND, cells_by_class, counts_of, here, result_or_none, write_map
+from .small_maps import BLOBS, LAND, cells_by_class, counts_of, here, result_or_none, write_map
 from .test_facts_beside_a_map import METADATA, NEW_YORK, NO_DATA_1, area_of, program  # noqa: F401
+from .test_other_mosaics import as_stac
 from .test_r_and_qgis import in_r  # noqa: F401
 
 control = pytest.mark.control
@@ -26,7 +29,7 @@ def test_t52_a_leftover_missing_value_hides_no_class_once_no_data_is_unset(cli, 
     assert cells_by_class(cli.census("map.tif", "--nodata", nodata)) == counts_of(LAND - 1)
 
 
-@pytest.mark.parametrize("name, text", [pytest.param("MAP.TIF.xml", METADATA, marks=control, id="whole"),
+@pytest.mark.parametrize("name, text", [pytest.param("MAP.TIF.xml", METADATA, id="whole"),
                                         pytest.param("MAP.TIF.XML", METADATA, id="capitals"),
                                         pytest.param("MAP.TIF.xml", METADATA.decode().encode("utf-16"), id="UTF-16"),
                                         pytest.param("MAP.TIF.xml", METADATA[:-20], id="cut")])
@@ -88,3 +91,22 @@ def test_t59_a_derived_dataset_makes_no_class_of_no_data(program):  # noqa: F811
     result = result_or_none(program, name)
     assert result is None or cells_by_class(result) == counts_of(LAND[LAND != 1])
     assert cells_by_class(program.census(name, "--nodata=1")) == counts_of(LAND[LAND != 1])
+
+
+def test_e52_a_fax_is_refused_wherever_it_is_cut(cli):
+    gdal.Translate(here("map.cal"), write_map(here("map.tif"), (BLOBS[:200, :300] > 2).astype("uint8"), options=["NBITS=1"])).FlushCache()
+    whole, right = Path("map.cal").read_bytes(), cli.census("map.cal")["digest"]
+    for lost_bytes in range(28, 38):
+        Path("map.cal").write_bytes(whole[:-lost_bytes])
+        result = result_or_none(cli, "map.cal")
+        assert result is None or result["digest"] == right, lost_bytes
+
+
+@pytest.mark.parametrize("nodata", [pytest.param(None, marks=control), 255])
+def test_e53_an_older_item_shows_through_the_no_data_of_a_newer_one(program, nodata):  # noqa: F811
+    holed = np.where(LAND == 1, 255, LAND).astype("uint8")
+    tiles = [write_map(here(name), cells, nodata=nodata) for name, cells in (("old.tif", np.full_like(LAND, 7)), ("new.tif", holed))]
+    items = json.loads(Path(as_stac(tiles)).read_text())
+    items["features"][1]["properties"]["datetime"] = "2022-01-01T00:00:00Z"
+    Path("items.json").write_text(json.dumps(items | {"features": items["features"][::-1]}))
+    assert cells_by_class(program.census("items.json")) == counts_of(np.where(holed == nodata, 7, holed))

@@ -66,36 +66,8 @@ Dataset open_items(const std::string& path, const std::string& asset = "") {
   return open_path(path, drivers, options);
 }
 
-// The driver skips an asset that it cannot place. That is right for one that is never a map, such
-// as each item's licence. But it leaves a gap if other items have a map under that name, or
-// if the item has no other.
-Result<Dataset> open_every_item(const std::string& path) {
-  // Its name may also be as in STACIT:"items.json":asset=map, with or without the quotes.
-  const char ending = path.starts_with("STACIT:\"") ? '"' : ':';
-  const size_t first = path.starts_with("STACIT:") ? path.find(ending) + 1 : 0;
-  const std::string file = first == 0 ? path : path.substr(first, path.find(ending, first) - first);
-  TRY_ASSIGN(const std::string pages, join_stac_pages(file));
-  const std::string name =
-      pages.empty() ? path
-                    : std::string(path).replace(first, file.size(), keep_in_memory(pages, "json"));
-  const ErrorTrap trap;
-  Dataset items = open_items(name);
-  std::string loss = trap.sprung() || !items ? trap.reason() : "";
-  std::set<std::string> skipped;
-  for (const std::string& remark : trap.skipped_assets()) {
-    constexpr std::string_view start = "Skipping asset ";
-    if (!loss.empty()) break;
-    const size_t end = std::min(remark.rfind(" that lacks "), remark.rfind(" because "));
-    const std::string asset = remark.substr(start.size(), end - start.size());
-    const ErrorTrap ignored;
-    if (skipped.insert(asset).second && open_items(name, asset)) loss = remark;
-  }
-  if (loss.empty()) loss = item_left_out(pages.empty() ? text_in(file) : pages, skipped);
-  if (loss.empty()) return items;
-  return fail(
-      Problem::bad_input,
-      "Not every item of {} can be read ({}); mend that, or join the tiles with gdalbuildvrt.",
-      without_remote_prefix(path), loss);
+bool hides_cells(GDALDatasetH dataset) {
+  return GDAL(GDALGetRasterCount)(dataset) > 0 && marks_gaps(GDAL(GDALGetRasterBand)(dataset, 1));
 }
 
 // STAC's driver makes a VRT too, but gives every tile the no-data value of the first.
@@ -109,6 +81,54 @@ Names tiles_of_items(GDALDatasetH mosaic) {
     }
   }
   return tiles;
+}
+
+// A mosaic of another driver, and what it is made of.
+struct OtherMosaic {
+  Dataset dataset;
+  IndexedTiles parts;
+};
+
+// The driver skips an asset that it cannot place. That is right for one that is never a map, such
+// as each item's licence. But it leaves a gap if other items have a map under that name, or
+// if the item has no other.
+Result<OtherMosaic> open_every_item(const std::string& path) {
+  // Its name may also be as in STACIT:"items.json":asset=map, with or without the quotes.
+  const char ending = path.starts_with("STACIT:\"") ? '"' : ':';
+  const size_t first = path.starts_with("STACIT:") ? path.find(ending) + 1 : 0;
+  const std::string file = first == 0 ? path : path.substr(first, path.find(ending, first) - first);
+  TRY_ASSIGN(const std::string pages, join_stac_pages(file));
+  const auto name_with = [&](const std::string& text) {
+    return std::string(path).replace(first, file.size(), keep_in_memory(text, "json"));
+  };
+  const std::string name = pages.empty() ? path : name_with(pages);
+  const ErrorTrap trap;
+  Dataset items = open_items(name);
+  std::string loss = trap.sprung() || !items ? trap.reason() : "";
+  std::set<std::string> skipped;
+  for (const std::string& remark : trap.skipped_assets()) {
+    constexpr std::string_view start = "Skipping asset ";
+    if (!loss.empty()) break;
+    const size_t end = std::min(remark.rfind(" that lacks "), remark.rfind(" because "));
+    const std::string asset = remark.substr(start.size(), end - start.size());
+    const ErrorTrap ignored;
+    if (skipped.insert(asset).second && open_items(name, asset)) loss = remark;
+  }
+  const std::string collection = pages.empty() ? text_in(file) : pages;
+  if (loss.empty()) loss = item_left_out(collection, skipped);
+  if (!loss.empty()) {
+    return fail(
+        Problem::bad_input,
+        "Not every item of {} can be read ({}); mend that, or join the tiles with gdalbuildvrt.",
+        without_remote_prefix(path), loss);
+  }
+  Names tiles = tiles_of_items(items.get());
+  const std::string apart =
+      hides_cells(items.get()) ? moved_apart(collection, skipped, tiles.size()) : "";
+  if (const Dataset all = apart.empty() ? nullptr : open_items(name_with(apart))) {
+    tiles = tiles_of_items(all.get());
+  }
+  return OtherMosaic{std::move(items), {std::move(tiles)}};
 }
 
 std::vector<char*> as_list(Names& words) {
@@ -140,11 +160,17 @@ bool have_same_crs(GDALDatasetH one, GDALDatasetH other) {
   return first == nullptr || GDAL(OSRIsSameEx)(first, second, how) != 0;
 }
 
+tl::unexpected<Error> cannot_join(const std::string& path, const std::string& reason) {
+  return fail(Problem::bad_input,
+              "The tiles of {} cannot be joined as they are ({}); restore any that is missing, or "
+              "make one map of them with gdalwarp -dstnodata VALUE.",
+              without_remote_prefix(path), reason);
+}
+
 // The same tiles on the same grid. Those that GDAL's driver would warp or convert are refused.
-Result<Dataset> vrt_like(GDALDatasetH mosaic, const std::string& path) {
+Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles parts, const std::string& path) {
   const ErrorTrap trap;
-  auto [tiles, resampling] =
-      driver_of(mosaic) == "GTI" ? tiles_of_index(path) : IndexedTiles{tiles_of_items(mosaic)};
+  auto& [tiles, resampling] = parts;
   Names words = options_for_the_grid_of(mosaic);
   if (!resampling.empty()) words.insert(words.end(), {"-r", resampling});
   GDALBuildVRTOptions* options = GDAL(GDALBuildVRTOptionsNew)(as_list(words).data(), nullptr);
@@ -158,26 +184,19 @@ Result<Dataset> vrt_like(GDALDatasetH mosaic, const std::string& path) {
     }
     if (have_same_crs(mosaic, vrt.get())) return vrt;
   }
-  return fail(Problem::bad_input,
-              "The tiles of {} cannot be joined as they are ({}); restore any that is missing, or "
-              "make one map of them with gdalwarp -dstnodata VALUE.",
-              without_remote_prefix(path), trap.sprung() ? trap.reason() : "they have another CRS");
+  return cannot_join(path, trap.sprung() ? trap.reason() : "they have another CRS");
 }
 
-Result<Dataset> as_vrt(Dataset mosaic, const std::string& path) {
+Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
   // One with several subdatasets has no cells of its own.
-  if (!mosaic || GDAL(GDALGetRasterCount)(mosaic.get()) == 0) return mosaic;
-  TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.get(), path));
+  if (GDAL(GDALGetRasterCount)(mosaic.dataset.get()) == 0) return std::move(mosaic.dataset);
+  TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), std::move(mosaic.parts), path));
   const std::string text = *GDAL(GDALGetMetadata)(vrt.get(), "xml:VRT");
   {
     const std::lock_guard lock(vrts_mutex);
     if (!vrts.contains(path)) vrts[path] = keep_in_memory(text, "vrt");
   }
   return open_path(known_vrt_of(path));
-}
-
-bool hides_cells(GDALDatasetH dataset) {
-  return GDAL(GDALGetRasterCount)(dataset) > 0 && marks_gaps(GDAL(GDALGetRasterBand)(dataset, 1));
 }
 
 // GDAL reads an archive's members past our file system, which would have renamed this VRT's own.
@@ -244,7 +263,7 @@ Result<Dataset> open_with_any_driver(const std::string& path) {
     }
   }
   if (holds_stac_items(path)) {
-    TRY_ASSIGN(Dataset items, open_every_item(path));
+    TRY_ASSIGN(OtherMosaic items, open_every_item(path));
     return as_vrt(std::move(items), path);
   }
   if (constexpr std::string_view derived = "DERIVED_SUBDATASET:"; path.starts_with(derived)) {
@@ -267,7 +286,10 @@ Result<Dataset> open_with_any_driver(const std::string& path) {
   const std::string driver = dataset ? driver_of(dataset.get()) : "";
   if (driver == "VRT") return with_members_renamed(std::move(dataset), path);
   if (driver != "GTI") return dataset;
-  return as_vrt(std::move(dataset), path);
+  const ErrorTrap trap;
+  IndexedTiles parts = tiles_of_index(path);
+  if (trap.sprung()) return cannot_join(path, trap.reason());
+  return as_vrt({std::move(dataset), std::move(parts)}, path);
 }
 
 std::string with_our_paths(std::string_view vrt, const std::string& path) {

@@ -56,4 +56,21 @@ std::string item_left_out(const std::string& collection, const std::set<std::str
   return "";
 }
 
+std::string moved_apart(const std::string& collection, const std::set<std::string>& skipped,
+                        size_t tiles_found) {
+  Json root = parse_items(collection);
+  if (member_of(root, "features").size() <= tiles_found) return "";
+  int col = 0;
+  for (Json& item : root["features"]) {
+    for (const std::string& name : names_of_maps(item, skipped)) {
+      if (!item["assets"].is_object() || !item["assets"][name].is_object()) continue;
+      item["assets"][name].update({{"proj:shape", {1, 1}},
+                                   {"proj:transform", {1, 0, col, 0, -1, 1}},
+                                   {"proj:bbox", {col, 0, col + 1, 1}}});
+    }
+    ++col;
+  }
+  return root.dump();
+}
+
 }  // namespace patchcensus

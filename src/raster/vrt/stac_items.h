@@ -12,4 +12,10 @@ namespace patchcensus {
 [[nodiscard]] std::string item_left_out(const std::string& collection,
                                         const std::set<std::string>& skipped);
 
+// Older versions of GDAL drop an item that newer ones cover, even if those have cells of no-data.
+// So this gives the same items in places where none covers another, for GDAL to list their tiles.
+// Empty if the `tiles_found` leave no item out.
+[[nodiscard]] std::string moved_apart(const std::string& collection,
+                                      const std::set<std::string>& skipped, size_t tiles_found);
+
 }  // namespace patchcensus
