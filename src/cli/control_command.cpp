@@ -1,5 +1,6 @@
 // patchcensus control, patchcensus ledger backup|restore|take-over, and patchcensus store claim
 #include "cli/command.h"
+#include "cli/output_file.h"
 #include "node/backup.h"
 #include "node/control_node.h"
 #include "node/store_watch.h"
@@ -26,6 +27,16 @@ std::shared_ptr<Options> add_config_options(CLI::App& command) {
   return options;
 }
 
+// Even if nothing is there yet.
+std::filesystem::path behind_links(std::filesystem::path path) {
+  constexpr int most_links = 40;
+  std::error_code cause;
+  for (int links = 0; links < most_links && std::filesystem::is_symlink(path, cause); ++links) {
+    path = path.parent_path() / std::filesystem::read_symlink(path, cause);
+  }
+  return path;
+}
+
 void add_backup(CLI::App& ledger) {
   auto& command = *ledger.add_subcommand("backup", "Save the ledger of a running cluster");
   const auto options = add_config_options(command);
@@ -40,7 +51,13 @@ void add_backup(CLI::App& ledger) {
       return fail(Problem::bad_input, "{} exists; add --overwrite to replace it.",
                   options->backup_file);
     }
-    return back_up_ledger(config, options->backup_file);
+    if (is_stream(options->backup_file)) {
+      return fail(
+          Problem::bad_input,
+          "A backup is checked before it is kept, so it needs a plain file, which {} is not.",
+          options->backup_file);
+    }
+    return back_up_ledger(config, behind_links(options->backup_file));
   });
 }
 

@@ -70,13 +70,27 @@ Result<> Witnessed::wait_until_marked() {
 
 Result<> Witnessed::check_ownership(uint64_t generation) {
   TRY(witness_.refresh());
-  if (witness_.generation() == generation) return {};
+  if (witness_.generation() == generation) return check_nobody_goes_alone();
   if (witness_.generation() < generation) {
     return fail(Problem::unavailable,
                 "This node's store is from before the ledger's last restore; mount the real one.");
   }
   return fail(Problem::unavailable,
               "A newer ledger has taken over the store; use the control nodes that were restored.");
+}
+
+// That node writes its note, and then reads our marks. We write those, and then look for its note.
+// So nothing that we confirm is missing from the disk on which it goes on, whoever made it think
+// that we stand aside.
+Result<> Witnessed::check_nobody_goes_alone() const {
+  for (size_t node = 0; node < members_.size(); ++node) {
+    if (!witness_.is_going_alone(node)) continue;
+    return fail(Problem::unavailable,
+                "The ledger is about to go on from the disk of control node {}; try again, or "
+                "start that node if it is down.",
+                node);
+  }
+  return {};
 }
 
 void Witnessed::look_for(Revision revision) {

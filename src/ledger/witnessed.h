@@ -56,6 +56,8 @@ class Witnessed final : public OwningLedger {
   [[nodiscard]] Revision reached_by(size_t members, Revision Progress::* stage) const;
   [[nodiscard]] size_t majority() const { return members_.size() / 2 + 1; }
 
+  [[nodiscard]] Result<> check_nobody_goes_alone() const;
+
   void follow(size_t node);
   [[nodiscard]] bool is_of_our_generation(const MemberStatus& status);
   Result<> record_if_ours(const Marks& marks);

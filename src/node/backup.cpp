@@ -178,6 +178,22 @@ Result<> note_mark(const Config& restored) {
   return write_file(mark_file(restored), fmt::format("{} {}\n", mark.term, mark.index));
 }
 
+// `--dir` may be any folder, and a user may well keep a backup in one of that name.
+Result<> check_may_be_removed(const fs::path& folder, const std::optional<fs::path>& backup) {
+  std::error_code cause;
+  if (!fs::exists(folder, cause) || fs::is_empty(folder, cause)) return {};
+  const bool holds_backup =
+      backup && fs::weakly_canonical(*backup, cause)
+                    .native()
+                    .starts_with((fs::canonical(folder, cause) / "").native());
+  if (!holds_backup &&
+      (fs::exists(folder / "tls", cause) || fs::exists(folder / "ledger/member", cause)))
+    return {};
+  return fail(Problem::bad_input,
+              "A restore replaces the folder {}; move your files out of it first.",
+              folder.string());
+}
+
 }  // namespace
 
 Result<> back_up_ledger(const Config& config, const fs::path& file) {
@@ -198,11 +214,13 @@ Result<> restore_ledger(const Config& config, const std::optional<fs::path>& fil
   if (has_restored_ledger(config)) TRY(write_file(superseded_file(config), ""));
   TRY(check_etcd_version(config.settings));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
+  TRY(check_may_be_removed(with_restored_ledger(config).dir, file));
   TRY(remove_folder(with_restored_ledger(config).dir));
   const bool must_be_best = !file && must_have != DiskMustHave::nothing;
   if (must_be_best) TRY(check_no_disk_is_better(config, must_have));
   Config unchecked = with_restored_ledger(config);
   unchecked.dir += ".unchecked";
+  TRY(check_may_be_removed(unchecked.dir, file));
   TRY(remove_folder(unchecked.dir));
   TRY(write_tls_files(unchecked));
   const fs::path data = ledger_dir(unchecked);

@@ -221,13 +221,23 @@ Result<Command> LedgerMember::choose_command() {
   }
   if (vouched) return etcd_command(config_, node_);
   if (vouched.error().problem != Problem::damaged) return fail(vouched.error());
-  // The note that we stand aside is of use only to a running member. If none runs, this node may
-  // not belong to the store's cluster at all, so it writes nothing there.
-  if (other_running_member(config_, node_)) TRY(witness_.stand_aside(node_));
+  if (may_belong_to_the_stores_ledger()) TRY(witness_.stand_aside(node_));
   return fail(Problem::unavailable,
               "{} It will not vote before it has caught up, and waits for the other control nodes; "
               "start them, or if their disks are lost too, restore a backup.",
               vouched.error().message);
+}
+
+// The note that we stand aside is of use only to a running member of the store's ledger. Without
+// one, this node may be a former ledger's, and would speak for its namesake in the new one.
+bool LedgerMember::may_belong_to_the_stores_ledger() const {
+  for (size_t other = 0; other < members_.size(); ++other) {
+    if (other == node_ || !members_[other].is_running()) continue;
+    // A member that has had no quorum since its start answers nothing.
+    const auto status = members_[other].status();
+    if (!status || generation_of(status->applied) == generation_) return true;
+  }
+  return false;
 }
 
 Result<> LedgerMember::vouch_for_disk() {

@@ -47,6 +47,7 @@ class LedgerMember {
   [[nodiscard]] bool gives_up_on_etcd(std::chrono::nanoseconds ran_for);
   Result<> note_failure(const std::stop_token& stop);
   Result<Command> choose_command();
+  [[nodiscard]] bool may_belong_to_the_stores_ledger() const;
   Result<> vouch_for_disk();
   [[nodiscard]] Result<> check_for_damage() const;
   [[nodiscard]] Result<> check_nobody_goes_alone() const;

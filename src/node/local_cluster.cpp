@@ -20,9 +20,22 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// Other programs have files of that name too. Beside our configuration, it is ours and damaged.
+Result<> check_roster_is_ours(const fs::path& dir) {
+  std::error_code ignored;
+  if (!fs::exists(dir / "cluster.json", ignored) ||
+      fs::exists(config_file(dir, "control-0"), ignored) ||
+      !read_roster(dir).value_or(Roster{}).folder().empty()) {
+    return {};
+  }
+  return fail(Problem::bad_input, "{} is not that of a patchcensus cluster; use another --dir.",
+              (dir / "cluster.json").string());
+}
+
 // Processes are known by the path of their folder, so every command must spell it alike.
 Result<fs::path> existing_dir(const fs::path& dir) {
   TRY(read_roster(dir));
+  TRY(check_roster_is_ours(dir));
   return fs::canonical(dir);
 }
 
@@ -171,6 +184,7 @@ Result<> adopt_roster(const fs::path& dir, const Roster& before, Roster planned)
 Result<Roster> bring_cluster_up(const fs::path& given_dir, const LocalChoices& choices) {
   TRY(make_private_folder(given_dir));
   const fs::path dir = fs::canonical(given_dir);
+  TRY(check_roster_is_ours(dir));
   TRY_ASSIGN(const FileLock lock, wait_for_other_commands(dir));
   const Roster before = read_roster(dir).value_or(Roster{});
   const uint32_t workers =

@@ -22,10 +22,32 @@ constexpr const char* own_store = "../store";
 constexpr const char* own_cache = "../cache";
 constexpr const char* own_nodes = "../nodes";
 
+// DIR/store, however it is spelt. That may still be a link to elsewhere.
+bool names_own_store(const fs::path& dir, const StoreSettings& store) {
+  if (is_s3(store)) return false;
+  const fs::path location = (fs::path(store.location) / "").lexically_normal().parent_path();
+  std::error_code ignored;
+  return location.filename() == "store" && fs::equivalent(location.parent_path(), dir, ignored);
+}
+
+// A move leaves no files behind, or a link. A copy leaves a cluster that could start again.
+bool shares_store_with(const fs::path& former_dir, const fs::path& dir, const Config& config) {
+  std::error_code ignored;
+  const auto former = load_config(config_file(former_dir, "control-0"));
+  if (!former || former->cluster_id != config.cluster_id ||
+      fs::equivalent(former_dir, dir, ignored))
+    return false;
+  const StoreSettings& store = config.store;
+  if (!is_s3(store)) return fs::equivalent(store.location, former->store.location, ignored);
+  return store.endpoint == former->store.endpoint &&
+         is_same_location(store.location, former->store.location);
+}
+
 Result<Config> first_config(const fs::path& dir, const LocalChoices& choices) {
   const std::vector<std::string> hosts(choices.control_nodes.value_or(3), "127.0.0.1");
   TRY_ASSIGN(Config config, new_cluster(hosts, choices.cluster));
   if (config.store.location.empty()) config.store.location = dir / "store";
+  TRY(check_no_file_is_replaced(config, dir / "config"));
   if (!is_s3(config.store)) TRY(make_private_folder(config.store.location));
   return config;
 }
@@ -117,11 +139,18 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   const bool is_copy =
       (may_be_copy && !running_nodes(former_dir / "nodes").empty()) ||
       (resuming && std::ranges::any_of(ledger_members(common), &EtcdGateway::is_running));
-  if (is_copy && common.store.location != dir / "store") {
+  if (is_copy && (!names_own_store(dir, common.store) || fs::is_symlink(dir / "store", ignored))) {
     return fail(
         Problem::conflict,
         "This cluster is running from another folder, on the store {}; stop it there first.",
         common.store.location);
+  }
+  if (was_elsewhere && shares_store_with(former_dir, dir, common)) {
+    return fail(Problem::conflict,
+                "This folder is a copy of {0}, and both have the store {1}. To move the cluster, "
+                "rename or remove {0}. To keep both, copy the store too, and change its location "
+                "in {2}.",
+                former_dir.string(), common.store.location, first.string());
   }
   bool peers_moved = false;
   for (ControlAddress& address : common.control) {
@@ -136,7 +165,7 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   TRY(resuming ? check_store_of(common) : claim_store_of(common));
   if (resuming && peers_moved) TRY(move_ledger(dir, common, is_copy || may_be_copy));
   common.dir = own_nodes;
-  if (common.store.location == dir / "store") common.store.location = own_store;
+  if (names_own_store(dir, common.store)) common.store.location = own_store;
   TRY(write_configs(common, first.parent_path()));
   return common;
 }

@@ -61,6 +61,7 @@ bool is_same_location(const std::string& one, const std::string& other) {
 Result<NewCluster> set_up_cluster(const SetupRequest& request) {
   TRY(check(request));
   TRY_ASSIGN(Config common, new_cluster(request.hosts, request.choices));
+  TRY(check_no_file_is_replaced(common, request.out));
   common.listen = request.listen;
   common.allow_plain_text = request.allow_plain_text;
   TRY(check_listening(common));
@@ -100,6 +101,18 @@ Result<Config> new_cluster(const std::vector<std::string>& hosts, const ClusterC
   common.credentials.worker_access_key = choices.worker_access_key;
   common.credentials.worker_secret_key = choices.worker_secret_key;
   return common;
+}
+
+Result<> check_no_file_is_replaced(const Config& common, const fs::path& out) {
+  std::vector<std::string> names{"ca.pem", "worker.json"};
+  for (const ControlAddress& address : common.control) names.push_back(address.name + ".json");
+  for (const std::string& name : names) {
+    if (std::error_code ignored; !fs::exists(fs::symlink_status(out / name, ignored))) continue;
+    return fail(Problem::bad_input,
+                "A new cluster would replace {}; remove it, or use another folder.",
+                (out / name).string());
+  }
+  return {};
 }
 
 StoreSettings workers_store(const Config& common) {

@@ -54,6 +54,10 @@ struct NewCluster {
 
 [[nodiscard]] std::vector<uint16_t*> ports_of(ControlAddress& address);
 
+// By write_configs, for a new cluster.
+[[nodiscard]] Result<> check_no_file_is_replaced(const Config& common,
+                                                 const std::filesystem::path& out);
+
 // With the workers' own keys, if they have any.
 [[nodiscard]] StoreSettings workers_store(const Config& common);
 

@@ -6,6 +6,7 @@
 
 #include "store/files.h"
 #include "store/folder_store.h"
+#include "store/keys.h"
 #include "store/s3_store.h"
 
 namespace patchcensus {
@@ -264,8 +265,11 @@ Result<std::vector<ObjectInfo>> ClusterStore::list(const std::string& folder) {
   return between_checks([&] { return store_->list(folder); });
 }
 
+// Whoever else may write to the store can leave names that none of our calls would take.
 Result<std::vector<std::string>> ClusterStore::list_folders(const std::string& folder) {
-  return between_checks([&] { return store_->list_folders(folder); });
+  TRY_ASSIGN(auto names, between_checks([&] { return store_->list_folders(folder); }));
+  std::erase_if(names, [&](const std::string& name) { return !check_folder(folder + name + "/"); });
+  return names;
 }
 
 Result<std::shared_ptr<ClusterStore>> open_cluster_store(const StoreSettings& settings,

@@ -1,14 +1,17 @@
-"""A control node's old machine was only paused, and wakes after another has taken its place."""
+"""Two machines that both take themselves for one control node."""
 
 import json
+import os
 import signal
 import subprocess
 
+import pytest
 import requests
 from local_cluster import eventually
 from loopback_ports import reserved_port
 
-from .operator_steps import A, B, C, PORTS, SQUARE, answer
+from .operator_steps import A, B, C, PORTS, SQUARE, answer, back_up, ledger, successor_of, within
+from .test_proof import away, set_store
 
 
 def test_d50_a_machine_that_wakes_after_many_restarts_of_its_successor_does_not_stop_the_cluster(cluster, tmp_path):
@@ -45,3 +48,26 @@ def test_d50_a_machine_that_wakes_after_many_restarts_of_its_successor_does_not_
         former.wait()
     for node in A, B, C:
         assert eventually(lambda: (got := cluster.request("PUT", f"/v1/regions/{node}", node, json=SQUARE)).ok or "old copy" in got.text and got.text) is True
+
+
+def test_o58_nothing_is_confirmed_while_a_node_may_be_going_on_alone(cluster):
+    """A former ledger's nodes had told it, in the names of the two others, that those stand aside."""
+    cluster.kill(C)
+    cluster_id = json.loads(cluster.config_file(A).read_text())["cluster_id"]
+    (note := cluster.dir / "store/ledger" / cluster_id / "alone_2_0_5f3a9c0e").touch()
+    assert cluster.request("PUT", "/v1/regions/land", json=SQUARE).status_code == 503
+    cluster.start(C)
+    assert answer(cluster, "PUT", "/v1/regions/land", json=SQUARE).ok and not note.exists()
+
+
+def test_o58_a_former_ledgers_node_does_not_stand_aside_for_its_namesake(new_cluster, bucket, tmp_path):
+    former = new_cluster(*bucket.options, workers=1)
+    successor = successor_of(former, new_cluster, back_up(former, tmp_path / "ledger.db"), access_key="second")
+    former.kill(C)
+    set_store(former, C, access_key="third")
+    former.start(C)
+    former.wait_until_all_vote()
+    bucket.fault = lambda method, name, access_key: access_key == "third" and away()  # So its member runs on.
+    ledger(successor, "take-over")
+    eventually(lambda: all("disk is empty or old" in former.log(node) for node in (A, B)))
+    assert not [name for name in bucket.objects.copy() if "/aside_" in name]

@@ -1,0 +1,11 @@
+# O56: one object with a strange name blocked every take-over
+
+Found by a tester of the operator's tools.
+
+**How it showed.** A worker's key had put `maps/a<newline>b/c/d`, and `take-over` said that this cannot name a folder.
+
+**Cause.** It listed every folder that it found.
+
+**Fix.** A cluster's store leaves such names out of its lists of folders.
+
+**Test.** `test_o56_` in `tests/regressions/test_users_own_files.py`. The fix cost nothing.
