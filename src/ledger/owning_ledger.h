@@ -19,6 +19,11 @@ class OwningLedger : public KeyValue {
 
   // Reads the marks afresh, and fails unless the ledger of that generation still owns the store.
   [[nodiscard]] virtual Result<> check_ownership(uint64_t generation) = 0;
+
+  // See Witness::claim. The second knows of all claims before the last check_ownership() began.
+  // They do not block.
+  [[nodiscard]] virtual uint64_t own_claim() const = 0;
+  [[nodiscard]] virtual bool is_superseded(size_t node, uint64_t claim) const = 0;
 };
 
 }  // namespace patchcensus

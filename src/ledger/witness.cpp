@@ -50,6 +50,19 @@ Marks higher(Marks first, const Marks& second) {
   return first;
 }
 
+std::string claim_name(size_t node, uint64_t claim) {
+  return fmt::format("claim_{}_{}", node, claim);
+}
+
+void note_claim_in(const std::string& name, std::vector<uint64_t>& claims) {
+  size_t node = 0;
+  uint64_t claim = 0;
+  if (std::sscanf(name.c_str(), "claim_%zu_%" SCNu64, &node, &claim) == 2 && node < claims.size() &&
+      claim_name(node, claim) == name) {
+    claims[node] = std::max(claims[node], claim);
+  }
+}
+
 bool contains(const std::vector<std::string>& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
@@ -57,7 +70,10 @@ bool contains(const std::vector<std::string>& names, const std::string& name) {
 }  // namespace
 
 Witness::Witness(std::shared_ptr<Store> store, const std::string& cluster_id, size_t nodes)
-    : store_(std::move(store)), folder_(fmt::format("ledger/{}/", cluster_id)), marks_(nodes) {}
+    : store_(std::move(store)),
+      folder_(fmt::format("ledger/{}/", cluster_id)),
+      marks_(nodes),
+      claims_(nodes) {}
 
 Result<> Witness::refresh() {
   std::unique_lock lock(mutex_);
@@ -69,6 +85,7 @@ Result<> Witness::refresh() {
   for (const ObjectInfo& object : objects) {
     names.push_back(object.key.substr(folder_.size()));
     if (const auto marks = marks_in(names.back(), marks_.size())) marks_ = higher(marks_, *marks);
+    note_claim_in(names.back(), claims_);
   }
   if (listing > listing_of_names_) {
     listing_of_names_ = listing;
@@ -151,6 +168,41 @@ Result<> Witness::withdraw_going_alone(size_t node, const std::string& attempt) 
   return notes.empty() ? Result<>() : refresh();
 }
 
+// The time, so that it is also above the claims that a copy of the store lacks.
+Result<> Witness::claim(size_t node) {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  std::unique_lock lock(mutex_);
+  const uint64_t claim = std::max<uint64_t>(claims_[node] + 1 + std::random_device()() % 1'000'000,
+                                            now / std::chrono::microseconds(1));
+  claims_[node] = claim;  // A put that has failed may still land.
+  lock.unlock();
+  TRY(put(claim_name(node, claim)));
+  lock.lock();
+  own_node_ = node;
+  own_claim_ = claim;
+  return {};
+}
+
+void Witness::drop_claim() {
+  const std::lock_guard lock(mutex_);
+  own_claim_ = 0;
+}
+
+uint64_t Witness::own_claim() const {
+  const std::lock_guard lock(mutex_);
+  return own_claim_;
+}
+
+bool Witness::is_superseded(size_t node, uint64_t claim) const {
+  const std::lock_guard lock(mutex_);
+  return claim != 0 && claim < claims_[node];
+}
+
+bool Witness::has_lost_claim() const {
+  const std::lock_guard lock(mutex_);
+  return own_claim_ != 0 && own_claim_ < claims_[own_node_];
+}
+
 Result<> Witness::tidy(Duration budget) {
   TRY(refresh());
   TRY(remove_outdated(budget));
@@ -204,6 +256,7 @@ std::vector<std::string> Witness::outdated_names() const {
     if (marks && summed_up) return *marks == marks_;
     for (size_t node = 0; node < marks_.size(); ++node) {
       if (marks ? (*marks)[node] == marks_[node] : name == aside_name(node)) return true;
+      if (name == claim_name(node, claims_[node])) return true;
       if (name.starts_with(alone_prefix(node)) && !name.ends_with(".tmp")) return true;
     }
     return false;

@@ -10,6 +10,7 @@
 //     ledger/<cluster>/held_4.210_4.210_3.198    term.index for each node, or x for none yet
 //     ledger/<cluster>/aside_2_3.198             node 2 found its log short of that mark
 //     ledger/<cluster>/alone_1_0_5f3a9c0e        node 1 may be ending generation 0, to go on alone
+//     ledger/<cluster>/claim_2_1799000000000417  the latest process that votes as node 2
 //
 // The marks also say which ledger owns the store. A ledger that is founded anew from one disk or a
 // backup skips to the next *generation* of terms, and only members of the newest may run.
@@ -69,6 +70,15 @@ class Witness {
   [[nodiscard]] bool is_going_alone(size_t node, const std::string& attempt = "") const;
   [[nodiscard]] Result<> withdraw_going_alone(size_t node, const std::string& attempt = "");
 
+  // A disk can be cloned, and then two machines have one vote. So a process claims its node before
+  // it votes, and what an earlier one says no longer counts. A claim is a number that only rises.
+  // After an error this process has none, as in version 0.2.0. Requires: it has none yet.
+  [[nodiscard]] Result<> claim(size_t node);
+  void drop_claim();
+  [[nodiscard]] uint64_t own_claim() const;  // Zero for none, which nothing supersedes.
+  [[nodiscard]] bool is_superseded(size_t node, uint64_t claim) const;
+  [[nodiscard]] bool has_lost_claim() const;
+
   // Refreshes, and removes the objects that said nothing new at the last call already. The delay
   // keeps a listing by another node from missing both an object and its successor.
   // What it cannot remove within `budget` waits for the next call. Requires: one caller.
@@ -86,6 +96,9 @@ class Witness {
 
   mutable std::mutex mutex_;
   Marks marks_;
+  std::vector<uint64_t> claims_;  // The highest of each node that we have read or made.
+  size_t own_node_ = 0;
+  uint64_t own_claim_ = 0;
   bool refreshed_ = false;
   uint64_t listings_begun_ = 0;
   uint64_t listing_of_names_ = 0;   // A listing that began earlier may end later.

@@ -36,6 +36,10 @@ class Witnessed final : public OwningLedger {
   [[nodiscard]] Revision marked_revision(uint64_t generation) const override;
   [[nodiscard]] Result<> wait_until_marked() override;
   [[nodiscard]] Result<> check_ownership(uint64_t generation) override;
+  [[nodiscard]] uint64_t own_claim() const override { return witness_.own_claim(); }
+  [[nodiscard]] bool is_superseded(size_t node, uint64_t claim) const override {
+    return witness_.is_superseded(node, claim);
+  }
 
   // Starts to ask the members whether they have this revision, as an answer will soon need.
   void look_for(Revision revision);

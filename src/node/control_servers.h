@@ -30,6 +30,10 @@ class ControlServers final : public OwningLedger {
   [[nodiscard]] Result<> check_ownership(uint64_t generation) override {
     return witnessed_.check_ownership(generation);
   }
+  [[nodiscard]] uint64_t own_claim() const override { return witness_.own_claim(); }
+  [[nodiscard]] bool is_superseded(size_t node, uint64_t claim) const override {
+    return witness_.is_superseded(node, claim);
+  }
 
   [[nodiscard]] LedgerSpace ledger_space() const { return upkeep_.space(); }
 

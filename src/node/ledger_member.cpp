@@ -96,6 +96,7 @@ LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& sto
       spdlog::warn("A newer ledger has taken over the store; stopping this one.");
       return Ending::by_us;
     }
+    if (witness_.has_lost_claim()) return Ending::by_us;
     if (attend()) last_well = last_answer = Clock::now();
     if (Clock::now() - last_well < (learning_ ? quiet_time_of_learner : quiet_time)) continue;
     state_.set_waiting_for(why_no_quorum());
@@ -214,6 +215,10 @@ Result<Command> LedgerMember::choose_command() {
     spdlog::warn("{} It rejoins the ledger as a learner.",
                  vouched ? "etcd keeps failing on this node." : vouched.error().message);
     state_.set_waiting_for(still_starting);
+    witness_.drop_claim();
+    // A node may rejoin while the store is away, and must not wait for it then.
+    if (vouched || vouched.error().problem != Problem::unavailable)
+      std::ignore = witness_.claim(node_);
     learning_ = true;
     deadlocked_for_ = {};
     member_id_ = 0;
@@ -247,6 +252,12 @@ Result<> LedgerMember::vouch_for_disk() {
     return fail(Problem::unavailable, "{} needs the store to know that its disk is current. {}",
                 config_.name, refreshed.error().message);
   }
+  if (witness_.has_lost_claim()) {
+    return fail(
+        Problem::conflict,
+        "{} has been started on another machine, with a copy of this disk; stop one of the two.",
+        config_.name);
+  }
   TRY(finish_founding(config_, witness_));
   TRY(resume_going_alone(config_, node_, witness_));
   Marks marks = witness_.marks();
@@ -258,6 +269,7 @@ Result<> LedgerMember::vouch_for_disk() {
     // A node's first mark comes before its first start, so data without one means a wrong store.
     mark = end;
     TRY(witness_.record(marks));
+    std::ignore = witness_.claim(node_);
     // Founding members question each other before they answer, so together they stall for 2 s.
     std::this_thread::sleep_for(node_ * 100ms);
     return {};
@@ -280,10 +292,20 @@ Result<> LedgerMember::vouch_for_disk() {
                 "of term {}.",
                 config_.name, end.index, end.term, mark->index, mark->term);
   }
+  TRY(claim_node(end));
   // Before as well, or our note would come and go, and the other might never see it.
   TRY(check_nobody_goes_alone());
   TRY(witness_.step_back_in(node_));
   return check_nobody_goes_alone();
+}
+
+// A twin confirms a change by writing the marks and then reading the claims. We do it the other way
+// round, so one of us sees the other. A store that is too full for a claim must still be emptied.
+Result<> LedgerMember::claim_node(LogPosition end) {
+  if (witness_.own_claim() == 0 && !witness_.claim(node_)) return {};
+  if (!vouched_) TRY(witness_.refresh());
+  if (witness_.marks()[node_] <= end) return {};
+  return fail(Problem::damaged, "{}'s disk has just become old.", config_.name);
 }
 
 // Its new marks may already be on their way to the store, and would undo whatever we confirmed.

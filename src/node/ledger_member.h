@@ -49,6 +49,7 @@ class LedgerMember {
   Result<Command> choose_command();
   [[nodiscard]] bool may_belong_to_the_stores_ledger() const;
   Result<> vouch_for_disk();
+  Result<> claim_node(LogPosition end);
   [[nodiscard]] Result<> check_for_damage() const;
   [[nodiscard]] Result<> check_nobody_goes_alone() const;
 

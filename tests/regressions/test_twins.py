@@ -71,3 +71,26 @@ def test_o58_a_former_ledgers_node_does_not_stand_aside_for_its_namesake(new_clu
     ledger(successor, "take-over")
     eventually(lambda: all("disk is empty or old" in former.log(node) for node in (A, B)))
     assert not [name for name in bucket.objects.copy() if "/aside_" in name]
+
+
+def test_d51_a_node_that_was_cloned_with_its_disk_is_in_no_two_quorums(cluster, tmp_path):
+    """B and the clone of C are in a network of their own, with the same addresses and the same store."""
+    if subprocess.run(["unshare", "-rn", "true"]).returncode != 0:
+        pytest.skip("no network of our own can be made")
+    assert answer(cluster, "PUT", "/v1/regions/first", json=SQUARE).ok
+    cluster.kill(B)
+    cluster.freeze(C)
+    subprocess.run(["cp", "-a", cluster.node(C)["dir"], tmp_path / "clone"], check=True)
+    script = f"""ip link set lo up
+        {cluster.program} control --config {cluster.config_file(B)} &
+        {cluster.program} control --config {cluster.config_file(C)} --dir clone &
+        until {cluster.program} tokens create there; do sleep 0.1; done; touch confirmed; wait"""
+    environment = {**os.environ, "PATCHCENSUS_SERVER": cluster.roster["servers"][1], "PATCHCENSUS_TOKEN": cluster.roster["token"]}
+    site = subprocess.Popen(["unshare", "-rnp", "--kill-child", "sh", "-c", script], env=environment)
+    try:
+        eventually((tmp_path / "confirmed").exists, 120)
+        cluster.thaw(C)
+        assert not within(10, lambda: cluster.request("PUT", "/v1/regions/here", json=SQUARE).ok)
+    finally:
+        site.kill()
+        site.wait()

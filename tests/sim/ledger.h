@@ -49,6 +49,10 @@ class LedgerLink final : public OwningLedger {
   [[nodiscard]] Revision marked_revision(uint64_t /*generation*/) const override { return marked_; }
   Result<> wait_until_marked() override;
   Result<> check_ownership(uint64_t generation) override;
+  [[nodiscard]] uint64_t own_claim() const override { return 0; }
+  [[nodiscard]] bool is_superseded(size_t /*node*/, uint64_t /*claim*/) const override {
+    return false;
+  }
 
   LedgerDamage damage;
 

@@ -6,7 +6,7 @@ namespace patchcensus {
 namespace {
 
 constexpr FormatTag question_tag = "PCask001";
-constexpr FormatTag answer_tag = "PCsaw001";
+constexpr FormatTag answer_tag = "PCsaw002";
 
 // A question can pass the one before it on another lane. Ids start at random in each process, so
 // one that is a little lower than the last is from the same process, and is out of date.
@@ -56,8 +56,8 @@ bool Peers::take(Lane lane, std::string_view message) {
     if (in.finished()) on_question(lane, sender, question);
   } else {
     const uint64_t asker = in.number();
-    const bool agrees = in.number() == 1;
-    if (in.finished() && asker == settings_.node) hooks_.on_answer(sender, id, agrees);
+    const StoreAnswer answer{.agrees = in.number() == 1, .claim = in.number()};
+    if (in.finished() && asker == settings_.node) hooks_.on_answer(sender, id, answer);
   }
   return true;
 }
@@ -90,6 +90,7 @@ std::string Peers::answer_for(uint32_t asker) const {
   Writer out = message_from(settings_, asked.question.id);
   out.number(asker);
   out.number(asked.agrees == true ? 1 : 0);
+  out.number(hooks_.own_claim());
   return seal(answer_tag, out.take());
 }
 

@@ -30,11 +30,17 @@ struct StoreQuestion {
   uint64_t stamps_so_far = 0;
 };
 
+struct StoreAnswer {
+  bool agrees = false;
+  uint64_t claim = 0;  // Of the process that answers. See Witness::claim.
+};
+
 // Used from the loop's thread. A node whose store does not answer says nothing.
 class Peers {
  public:
   struct Hooks {
-    std::function<void(uint32_t node, uint64_t id, bool agrees)> on_answer;
+    std::function<void(uint32_t node, uint64_t id, StoreAnswer answer)> on_answer;
+    std::function<uint64_t()> own_claim;
     std::function<void()> on_missing_stamp;  // Then either the asker or this node has a copy.
   };
 

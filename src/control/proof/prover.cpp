@@ -30,6 +30,7 @@ Prover::Prover(Parts parts, const PeerSettings& settings)
       nodes_(settings.nodes),
       peers_(parts_.loop, parts_.engine, parts_.store, settings,
              {.on_answer = std::bind_front(&Prover::on_answer, this),
+              .own_claim = [this] { return parts_.ledger.own_claim(); },
               .on_missing_stamp = [this] { want_round(); }}),
       question_id_(parts_.random()),
       patience_(least_patience) {
@@ -153,9 +154,9 @@ void Prover::keep_asking(uint64_t id) {
   parts_.loop.after(ask_again_after, [this, id] { keep_asking(id); });
 }
 
-void Prover::on_answer(uint32_t node, uint64_t id, bool agrees) {
-  if (!is_asking(id)) return;
-  round_->answers[node] = agrees;
+void Prover::on_answer(uint32_t node, uint64_t id, StoreAnswer answer) {
+  if (!is_asking(id) || parts_.ledger.is_superseded(node, answer.claim)) return;
+  round_->answers[node] = answer;
   if (verdict_of_peers()) {
     patience_ = std::clamp(3 * (parts_.loop.now() - round_->asked), least_patience, most_patience);
   }
@@ -163,7 +164,8 @@ void Prover::on_answer(uint32_t node, uint64_t id, bool agrees) {
 }
 
 size_t Prover::answers_of(bool agrees) const {
-  return std::ranges::count_if(round_->answers, [&](auto& each) { return each.second == agrees; });
+  return std::ranges::count_if(round_->answers,
+                               [&](auto& each) { return each.second.agrees == agrees; });
 }
 
 // Problem::conflict if no majority can have our store.
@@ -185,9 +187,20 @@ std::optional<Result<>> Prover::verdict_of_peers() const {
               "one; check that they run, and that they reach the store and each other.");
 }
 
+Result<> Prover::check_claims() const {
+  const auto check = [this](uint32_t node, uint64_t claim) -> Result<> {
+    if (!parts_.ledger.is_superseded(node, claim)) return {};
+    return fail(Problem::unavailable,
+                "Control node {} has been started again; if it runs on two machines, stop one.",
+                node);
+  };
+  for (const auto& [node, answer] : round_->answers) TRY(check(node, answer.claim));
+  return check(node_, parts_.ledger.own_claim());
+}
+
 void Prover::end_round_if_decided() {
   if (round_->own_checks_left > 0) return;
-  const Result<> own = round_->own_checks;
+  const Result<> own = round_->own_checks.and_then([this] { return check_claims(); });
   if (!own) return end_round(own);
   if (const auto verdict = verdict_of_peers()) end_round(*verdict);
 }

@@ -5,6 +5,7 @@
 //        that a majority shares. No clock is involved, so a copy of any age is found out.
 //     3. Meanwhile, see that the store has all that any node has confirmed (stamped_ledger.h).
 //     4. Meanwhile too, wait for its marks, and then read from them that our ledger still owns it.
+//        That also shows whether any of these nodes has been replaced by a clone.
 //
 // After a round that failed, the store takes no data from this node until one succeeds. A node that
 // is shown to have a copy takes no work at all, and the others take over its jobs.
@@ -83,7 +84,7 @@ class Prover final : public Proof, public EngineListener {
     std::vector<Reply<std::string>> replies;
     std::optional<Prepared> prepared;
     Instant asked;
-    std::map<uint32_t, bool> answers;  // By node: whether it agrees.
+    std::map<uint32_t, StoreAnswer> answers;  // By node.
     int own_checks_left = 3;
     Result<> own_checks;
     bool has_waited_enough = false;
@@ -97,10 +98,11 @@ class Prover final : public Proof, public EngineListener {
   void on_own_check(const Result<>& checked);
   void on_prepared(const Prepared& prepared);
   void keep_asking(uint64_t id);
-  void on_answer(uint32_t node, uint64_t id, bool agrees);
+  void on_answer(uint32_t node, uint64_t id, StoreAnswer answer);
   [[nodiscard]] bool is_asking(uint64_t id) const;
   [[nodiscard]] size_t answers_of(bool agrees) const;
   [[nodiscard]] std::optional<Result<>> verdict_of_peers() const;
+  [[nodiscard]] Result<> check_claims() const;
   void end_round_if_decided();
   void end_round(const Result<>& trusted);
   void set_doubt(const Result<>& trusted);
