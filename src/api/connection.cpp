@@ -1,6 +1,7 @@
 #include "api/connection.h"
 
 #include <poll.h>
+#include <atomic>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
@@ -33,6 +34,12 @@ std::string head_text(const Response& response, bool keep_alive) {
   }
   if (!response.headers.contains("Cache-Control")) text += "Cache-Control: no-store\r\n";
   return text + "X-Content-Type-Options: nosniff\r\n\r\n";
+}
+
+// The second look is in case the socket was closed meanwhile, and its number went to another.
+bool has_hung_up(const std::atomic<int>& descriptor) {
+  pollfd socket{.fd = descriptor, .events = POLLRDHUP};
+  return poll(&socket, 1, 0) > 0 || descriptor < 0;
 }
 
 // What is being written. The body may be tens of megabytes, so it is not copied to join the rest.
@@ -79,6 +86,7 @@ class HttpConnection final : public Connection,
 
   void close() override {
     if (!is_open()) return;
+    *descriptor_ = -1;
     tcp().close();
     site_.connections.remove(place_);
   }
@@ -132,11 +140,6 @@ class HttpConnection final : public Connection,
  private:
   beast::tcp_stream& tcp() { return beast::get_lowest_layer(stream_); }
   [[nodiscard]] bool is_open() const { return place_.group != nullptr; }
-
-  [[nodiscard]] bool has_client_hung_up() {
-    pollfd socket{.fd = tcp().socket().native_handle(), .events = POLLRDHUP};
-    return poll(&socket, 1, 0) > 0;
-  }
 
   // HTTP/1.0 has no chunks, and takes the end of the connection for the end of the body. So until
   // the body is whole, the connection can only be reset, even if the process is killed.
@@ -198,6 +201,8 @@ class HttpConnection final : public Connection,
   void on_head(beast::error_code error) {
     if (error || !is_open()) return refuse_or_close(error);
     ConnectionTable::note_activity(place_);
+    *descriptor_ = tcp().socket().native_handle();
+    parser_->head.is_abandoned = [descriptor = descriptor_] { return has_hung_up(*descriptor); };
     site_.handler(
         relayed_exchange(parser_->head, answered_, this->weak_from_this(), site_.mailbox));
   }
@@ -210,10 +215,7 @@ class HttpConnection final : public Connection,
     }
     if (!is_open()) return;
     ConnectionTable::note_activity(place_);
-    if (parser_->is_done()) {
-      *parser_->head.is_abandoned = has_client_hung_up();
-      return then(std::move(body));
-    }
+    if (parser_->is_done()) return then(std::move(body));
     buffer_.reserve(std::min(read_step_bytes, parser_->content_length().value_or(0)));
     tcp().expires_after(site_.settings.idle_timeout);
     http::async_read_some(
@@ -278,6 +280,7 @@ class HttpConnection final : public Connection,
   Site& site_;
   Stream stream_;
   ConnectionTable::Place place_;
+  std::shared_ptr<std::atomic<int>> descriptor_ = std::make_shared<std::atomic<int>>(-1);
   beast::flat_buffer buffer_{2 * read_step_bytes};
   std::optional<RequestParser> parser_;
   std::optional<Outgoing> outgoing_;

@@ -1,7 +1,6 @@
 // One HTTP request and its answer, as the routes see them.
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -22,8 +21,8 @@ struct RequestHead {
   std::string if_range;
   std::string accept_encoding;
 
-  // Set as the body's end is read, if the client has hung up by then. All copies share it.
-  std::shared_ptr<std::atomic<bool>> is_abandoned = std::make_shared<std::atomic<bool>>(false);
+  // Whether the client has hung up by now. It may be called from any thread.
+  std::function<bool()> is_abandoned = [] { return false; };
 };
 
 struct Response {

@@ -41,10 +41,10 @@ Result<Terms> terms_of(const Call& call) {
   return Terms{change, overwrite};
 }
 
-// See control/freed_names.h. Requires: the body has been read.
+// See control/freed_names.h.
 Terms with_free_since(Terms terms, const Call& call, Revision arrival) {
   if (terms.change.if_revision == absent && terms.change.free_since == any_revision) {
-    terms.change.free_since = *call.exchange->head().is_abandoned ? absent : arrival;
+    terms.change.free_since = call.exchange->head().is_abandoned() ? absent : arrival;
   }
   return terms;
 }

@@ -22,7 +22,7 @@ void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nul
   if (!key) return call.refuse(key.error());
   const Submission submission{
       call.caller,  *key, is_import,       *call.body,
-      geojson_hash, {},   call.reserver(), *call.exchange->head().is_abandoned};
+      geojson_hash, {},   call.reserver(), call.exchange->head().is_abandoned};
   const auto reply = [call](const Result<JobStatus>& status) {
     const int code = status ? 202 : status_of(status.error().problem);
     call.context().meters.accepted += code == 202 ? 1 : 0;

@@ -62,11 +62,14 @@ class Overtaking {
     if (other_running_member(config_, node_) && check_no_twin_runs(config_, node_)) note();
   }
 
-  // A node that has never had a ledger may be about to replace one that still runs elsewhere.
+  // A new machine at a new address may be about to replace a ledger that still runs elsewhere.
   void look_at_store() {
+    is_a_stranger_ = is_a_stranger_ || !check_no_twin_runs(config_, node_);
     has_read_store_ = witness_.refresh().has_value();
     const LogPosition now = highest(witness_.marks());
-    if (generation_of(now) > generation_of(mark_) || (has_own_ledger_ && now > mark_)) note();
+    if (generation_of(now) > generation_of(restore_.mark) ||
+        (!is_a_stranger_ && now > restore_.mark))
+      note();
   }
 
   // Empty while the node may answer.
@@ -74,7 +77,8 @@ class Overtaking {
     if (has_happened_) {
       return fmt::format(
           "The cluster may have gone on since this node's restore, so the node answers nothing. To "
-          "let it vote again, delete {}. To look at the backup, start it with --rehearsal.",
+          "let it vote again, delete {}. To look at the backup before `patchcensus ledger "
+          "take-over`, start it with --rehearsal.",
           file_.parent_path().string());
     }
     return has_read_store_ ? ""
@@ -90,8 +94,9 @@ class Overtaking {
   const Config& config_;
   const size_t node_;
   Witness witness_;
-  const LogPosition mark_ = mark_at_restore(config_);
-  const bool has_own_ledger_ = end_of_raft_log(ledger_dir(config_)) != LogPosition{};
+  const RestoreNote restore_ = read_restore_note(config_);
+  bool is_a_stranger_ =
+      restore_.is_at_new_address && end_of_raft_log(ledger_dir(config_)) == LogPosition{};
   const std::filesystem::path file_ = with_restored_ledger(config_).dir + "/overtaken";
   std::atomic<bool> has_happened_ = read_file(file_).has_value();
   std::atomic<bool> has_read_store_ = false;

@@ -34,8 +34,7 @@ def test_d23_a_restore_that_the_cluster_has_overtaken_answers_nothing(cluster, t
     job = cluster.wait(cluster.submit_synth("land"))["id"]
     newer = back_up(cluster, tmp_path / "newer.db")
     cluster.down()
-    if meanwhile != "the others went on":
-        cluster.replace_disk(A)
+    cluster.replace_disk(A)
     on(cluster, A, "restore", older)
     cluster.start(A)
     assert answer(cluster, "GET", f"/v1/jobs/{job}").status_code == 404  # The operator looks at the backup.

@@ -164,7 +164,7 @@ void Admission::commit_if_still_free(const Shared& submission, const Proposal& p
   const auto on_read = [=, this](const Result<std::optional<Entry>>& freed) {
     if (!freed) return submission->reply(fail(freed.error()));
     const Revision stated = proposal.job.free_since;
-    const Revision since = stated == any_revision && submission->is_abandoned ? absent : stated;
+    const Revision since = stated == any_revision && submission->is_abandoned() ? absent : stated;
     const auto free = check_free_since(proposal.job.map_name, *freed, since);
     if (!free) return refuse_unless_repeated(submission, free.error());
     auto current = propose(*submission, /*caught_up=*/true);  // Others took room meanwhile.

@@ -26,7 +26,7 @@ struct Submission {
   std::string geojson_hash;           // Of the polygons that were taken out of the request.
   Result<StoredRegions> regions;      // Or why the job must be refused.
   Reserve reserve = reserve_nothing;  // For its polygons.
-  bool is_abandoned = false;          // Its client had hung up when it was read.
+  std::function<bool()> is_abandoned = [] { return false; };  // By its client, as of now.
 };
 
 class Admission {

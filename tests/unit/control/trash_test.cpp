@@ -137,6 +137,23 @@ TEST_F(TrashTest, ARefusedImportDoesNotCommitLateOnceItsNameIsFreeAgain) {
   EXPECT_FALSE(etcd.transact(late.value()).value().held);
 }
 
+TEST_F(TrashTest, AnImportWhoseClientHangsUpWhileItIsJudgedDoesNotUndoADelete) {
+  Node& node = add_node();
+  finish(node, submit_import(node));
+  delete_land(node);
+  const Json body = Json::parse(R"({"name": "land", "synth": {"size": [1, 1]}, "if_revision": 0})");
+  bool has_hung_up = false;
+  Submission import{admin, "", true, body};
+  import.is_abandoned = [&] { return has_hung_up; };
+  const auto late = await<JobStatus>([&](auto reply) {
+    node.control.admission.submit(import, reply);
+    has_hung_up = true;
+  });
+  EXPECT_EQ(late.error().problem, Problem::conflict);
+  has_hung_up = false;
+  EXPECT_TRUE(submit(node, import));
+}
+
 TEST_F(TrashTest, ALedgerThatIsTooLargeForOneAnswerIsStillCollected) {
   for (size_t i = 0; i < FaultyLine::most_entries; i += 100) {
     Transaction filling;
