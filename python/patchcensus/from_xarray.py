@@ -167,6 +167,8 @@ def _coordinate(array: Any, name: Any) -> dict[str, Any]:
         "down": values[:, 0].tolist(),
         "last": values[-1, -1].item(),
         "is_float32": values.dtype == np.float32,
+        # rioxarray makes the coordinates from the geotransform, and any computing drops the encoding.
+        "has_stored_cell_size": {"source", "rasterio_dtype"} <= array.encoding.keys(),
     }
 
 

@@ -64,13 +64,18 @@ const Coordinate* with_values(const Coordinate& own, const Coordinates& all,
   return other == all.end() ? nullptr : &*other;
 }
 
+double rounding_of(const Coordinate& coordinate) {
+  const double largest =
+      std::max({std::abs(coordinate.across[0]), std::abs(coordinate.across.back()),
+                std::abs(coordinate.down.back())});
+  return largest * (coordinate.is_float32 ? FLT_EPSILON : 4 * DBL_EPSILON);
+}
+
 // Half of a geotransform: the value at the map's corner, and the steps to the right and down.
 Result<std::array<double, 3>> fit(const Coordinate& coordinate, std::span<const double> stored) {
   const auto& [across, down] = std::tie(coordinate.across, coordinate.down);
   const double first = across[0];
-  const double largest =
-      std::max({std::abs(first), std::abs(across.back()), std::abs(down.back())});
-  const double rounding = largest * (coordinate.is_float32 ? FLT_EPSILON : 4 * DBL_EPSILON);
+  const double rounding = rounding_of(coordinate);
   const auto steps_of = [](const auto& line) { return static_cast<double>(line.size() - 1); };
   const auto step_along = [&](const std::vector<double>& line, double stored_step) {
     const double span = line.back() - first;
@@ -98,6 +103,24 @@ Result<std::array<double, 3>> fit(const Coordinate& coordinate, std::span<const 
   }
   const double corner = first - (right + lower) / 2;
   return std::array{std::abs(corner - stored[0]) <= rounding ? stored[0] : corner, right, lower};
+}
+
+// One row has no height but the stored one. That is not to be trusted if the stored width is stale,
+// or if the row lies elsewhere: it may be the mean of many. The same goes for one column.
+bool has_stale_size(const Coordinate& x, const Coordinate& y, const Geotransform& fitted,
+                    const Geotransform& stored) {
+  const auto differs = [&](size_t step) {
+    return std::abs(std::abs(fitted[step] / stored[step]) - 1) > tolerance_cells;
+  };
+  const auto has_moved = [&](const Coordinate& coordinate, size_t corner) {
+    const double cell = std::hypot(stored[corner + 1], stored[corner + 2]);
+    return !coordinate.has_stored_cell_size && std::abs(fitted[corner] - stored[corner]) >
+                                                   rounding_of(coordinate) + tolerance_cells * cell;
+  };
+  const bool is_one_row = y.down.size() == 1 && x.down.size() == 1;
+  const bool is_one_column = x.across.size() == 1 && y.across.size() == 1;
+  return (is_one_row && (differs(1) || has_moved(y, 3))) ||
+         (is_one_column && (differs(5) || has_moved(x, 0)));
 }
 
 std::optional<double> metres_in(std::string_view unit) {
@@ -163,20 +186,13 @@ Result<std::optional<CoordinateGrid>> fit_grid(Coordinates coordinates,
   const Geotransform hint = stored.value_or(Geotransform{});
   TRY_ASSIGN(const auto of_x, fit(*x, std::span(hint).first(3)));
   TRY_ASSIGN(const auto of_y, fit(*y, std::span(hint).last(3)));
-  // One row has no height but the stored one, and that is not to be trusted if the width is stale.
-  const bool is_one_row = y->down.size() == 1 && x->down.size() == 1;
-  const bool is_one_column = x->across.size() == 1 && y->across.size() == 1;
-  const auto differs = [](double step, double stored_step) {
-    return std::abs(std::abs(step / stored_step) - 1) > tolerance_cells;
-  };
-  const bool is_stale =
-      (is_one_row && differs(of_x[1], hint[1])) || (is_one_column && differs(of_y[2], hint[5]));
-  if (is_stale || of_x[1] * of_y[2] == of_x[2] * of_y[1]) {
+  const Geotransform fitted{of_x[0], of_x[1], of_x[2], of_y[0], of_y[1], of_y[2]};
+  if (fitted[1] * fitted[5] == fitted[2] * fitted[4] || has_stale_size(*x, *y, fitted, hint)) {
     return fail(Problem::bad_input,
                 "The map's coordinates give no cell size, as when it has only one row or column; "
-                "give it a geotransform that is up to date.");
+                "give it a geotransform that is up to date, as with .rio.write_transform().");
   }
-  return CoordinateGrid{.transform = {of_x[0], of_x[1], of_x[2], of_y[0], of_y[1], of_y[2]},
+  return CoordinateGrid{.transform = fitted,
                         .unit = x_unit.name.empty() ? y_unit : x_unit,
                         .is_lon_lat = is_longitude(*x) && is_latitude(*y)};
 }

@@ -34,6 +34,7 @@ struct Coordinate {
   std::vector<double> down;
   double last = 0;
   bool is_float32 = false;
+  bool has_stored_cell_size = false;  // The array is known to be no more than a slice of a file.
   bool is_of_bands = false;  // It is a further dimension, along which the raster's bands lie.
 
   [[nodiscard]] bool has_values() const { return !across.empty() && !down.empty(); }

@@ -27,14 +27,16 @@ bool has_other_coordinates(GDALDatasetH dataset) {
 Result<> add_facts_of_array(const char* text, Evidence& evidence) try {
   const Json facts = Json::parse(text);
   for (const Json& each : facts.at("coordinates")) {
-    evidence.coordinates.push_back({.name = each.at("name"),
-                                    .standard_name = each.value("standard_name", ""),
-                                    .axis = each.value("axis", ""),
-                                    .units = each.value("units", ""),
-                                    .across = each.value("across", std::vector<double>()),
-                                    .down = each.value("down", std::vector<double>()),
-                                    .last = each.value("last", 0.0),
-                                    .is_float32 = each.value("is_float32", false)});
+    evidence.coordinates.push_back(
+        {.name = each.at("name"),
+         .standard_name = each.value("standard_name", ""),
+         .axis = each.value("axis", ""),
+         .units = each.value("units", ""),
+         .across = each.value("across", std::vector<double>()),
+         .down = each.value("down", std::vector<double>()),
+         .last = each.value("last", 0.0),
+         .is_float32 = each.value("is_float32", false),
+         .has_stored_cell_size = each.value("has_stored_cell_size", false)});
   }
   evidence.read_by_gdal_from = facts.at("read_by_gdal_from");
   evidence.lacks_origin = facts.at("lacks_origin");

@@ -1,0 +1,27 @@
+"""An array of one row or column has no cell size but the stored one, which may be out of date."""
+
+from .small_maps import write_map
+
+
+def test_p50_a_coarsened_row_does_not_keep_the_old_height(in_python):
+    write_map("land.tif")
+    found = in_python("""
+        import rioxarray
+        from rasterio.transform import from_origin
+        from rasterio.windows import Window
+        land = rioxarray.open_rasterio("land.tif").isel(x=slice(40), y=slice(20))
+        row = land.coarsen(y=20).max()
+        arrays = {
+            "row": row,
+            "odd row": land.isel(y=slice(5)).coarsen(y=5).max(),
+            "column": land.coarsen(x=40).max(),
+            "cell": land.coarsen(x=40, y=20).max(),
+            "slice": land.isel(y=[5]),
+            "computed window": land.rio.isel_window(Window(0, 5, 40, 1)) + 1,
+            "placed row": row.rio.write_transform(from_origin(500_000, 5_800_000, 30, 600)),
+        }
+        answer = {name: unless_refused(lambda: round(patchcensus.run(array).landscape["ta"].item(), 6))
+                  for name, array in arrays.items()}
+    """)
+    assert found == {"row": None, "odd row": None, "column": None, "cell": None,
+                     "slice": 3.6, "computed window": 3.6, "placed row": 72}
