@@ -22,6 +22,9 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 CACHE = ROOT / "build-wheel"
 SERVERS = ["/usr/bin/etcd", "/usr/bin/etcdctl", "/usr/sbin/nats-server"]
+# rasterio brings no grids for changes of datum. These are the ones that Debian's PROJ uses, so that
+# polygons land on the same cells with either. They are in the public domain.
+DATUM_GRIDS = ["BETA2007.gsb", "ntf_r93.gsb", "nzgd2kgrid0005.gsb"]
 # Every system that the manylinux standard covers has these.
 SYSTEM_LIBRARIES = {"ld-linux-x86-64", "libc", "libgcc_s", "libm", "libstdc++", "libz"}
 
@@ -47,6 +50,8 @@ def add_gdal(bundle, scratch):
     shutil.copytree(scratch / "gdal/rasterio.libs", bundle)
     for data in ("gdal_data", "proj_data"):
         shutil.copytree(scratch / "gdal/rasterio" / data, bundle / data)
+    for grid in DATUM_GRIDS:
+        shutil.copy(Path("/usr/share/proj", grid), bundle / "proj_data")
     (gdal,) = bundle.glob("libgdal-*")
     gdal.rename(bundle / "libgdal.so")
 

@@ -28,6 +28,7 @@ def command(*words):
 JOB = {"regions": "districts.geojson", "region_field": "name"}
 result = patchcensus.run("land.tif", **JOB)
 command("run", "land.tif", "--patches", "patches.gpkg", "--labels", "labels.tif")
+shifted = patchcensus.run("fine.tif", regions="plot.geojson", region_field="name")
 
 command("cluster", "up", "--dir", "cluster", "--workers", "2")
 roster = json.loads(Path("cluster/cluster.json").read_text())
@@ -42,4 +43,5 @@ with subprocess.Popen([PROGRAM, "open", "land.tif", "--no-browser"], stdout=subp
     assert b"<title>" in urllib.request.urlopen(address).read()
     page.terminate()
 
-print(json.dumps({"regions": result.document["regions"], "digest": remote["digest"]}))
+print(json.dumps({"regions": result.document["regions"], "digest": remote["digest"],
+                  "shifted_cells": shifted.document["regions"][0]["landscape"]["cells"]}))

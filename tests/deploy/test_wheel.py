@@ -36,6 +36,19 @@ def write_map_and_districts(program, folder):
     (folder / "districts.geojson").write_text(json.dumps(districts))
 
 
+def write_map_and_plot_of_another_datum(folder):
+    """The plot is in Gauss-Kruger. Without PROJ's grid for Germany, its edges move by some cells."""
+    fine = gdal.GetDriverByName("GTiff").Create(str(folder / "fine.tif"), 1000, 1000)
+    fine.SetGeoTransform((547_700, 0.1, 0, 5_794_700, 0, -0.1))
+    fine.SetProjection("EPSG:32632")
+    del fine
+    ring = [[3_547_840, 5_796_530], [3_548_000, 5_796_530], [3_548_000, 5_796_700], [3_547_840, 5_796_700]]
+    plot = {"type": "Feature", "properties": {"name": "plot"},
+            "geometry": {"type": "Polygon", "coordinates": [ring + ring[:1]]}}
+    crs = {"type": "name", "properties": {"name": "EPSG:31467"}}
+    (folder / "plot.geojson").write_text(json.dumps({"type": "FeatureCollection", "crs": crs, "features": [plot]}))
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can make and enter a Debian root")
 def test_the_wheel_needs_nothing_but_python(patchcensus_path, venv_bin, tmp_path):
     root, wheels = tmp_path / "debian", tmp_path / "wheels"
@@ -57,6 +70,7 @@ def test_the_wheel_needs_nothing_but_python(patchcensus_path, venv_bin, tmp_path
     shutil.move(wheels, home)
     shutil.copy(Path(__file__).with_name("in_minimal_debian.py"), home)
     write_map_and_districts(patchcensus_path, home)
+    write_map_and_plot_of_another_datum(home)
     found = json.loads(run_inside(root, f"""
         python3 -m venv venv
         venv/bin/pip install --quiet --no-compile --no-index --find-links wheels wheels/{wheel.name}
@@ -66,4 +80,6 @@ def test_the_wheel_needs_nothing_but_python(patchcensus_path, venv_bin, tmp_path
     assert found["digest"] == json.loads(output_of(*census))["digest"]
     regions = json.loads(output_of(*census, "--regions", home / "districts.geojson"))["regions"]
     assert found["regions"] == regions and regions[0]["classes"]
+    shifted = output_of(patchcensus_path, "run", home / "fine.tif", "--regions", home / "plot.geojson", "--format=json")
+    assert 0 < found["shifted_cells"] == json.loads(shifted)["regions"][0]["landscape"]["cells"] < 1000 * 1000
     shutil.rmtree(root)

@@ -1,0 +1,13 @@
+# P52: the wheel lacked the datum grids
+
+Found by a tester of the clients.
+
+**How it showed.** Regions in EPSG:31467 differed by 2 ha in 25,400 between the wheel and a build on Debian, without a warning.
+
+**Cause.** The wheel takes PROJ's data from rasterio, which has no grids. PROJ then falls back on a formula, which was 0.2 to 0.5 m off in Germany and France, and 2 m in New Zealand.
+
+**Fix.** The wheel has the three grids that Debian's PROJ uses. Of 15 pairs of CRSs, five differed before, and none does now.
+
+**Tests.** `tests/deploy/test_wheel.py` compares a plot in Gauss-Kruger on cells of 10 cm.
+
+**Cost.** 0.7 MB before compression. Grids that Debian lacks too, such as Britain's, must still be installed by the user.
