@@ -1,7 +1,7 @@
 import "ol/ol.css";
 import { render } from "preact";
 import { useEffect, useErrorBoundary, useState } from "preact/hooks";
-import { get, getCatalogue, session, type Catalogue } from "./api/client";
+import { get, getCatalogue, session, signInByLink, type Catalogue } from "./api/client";
 import type { Caller } from "./api/types";
 import { href, param, setParams, useRoute } from "./route";
 import "./styles/base.css";
@@ -85,7 +85,6 @@ function App() {
 // `patchcensus open` signs in by a link. The token must not stay in an address that gets shared.
 const token = param("token");
 if (token) setParams({ token: undefined });
-// Elsewhere, a stranger's link could put the stranger's token in place of the reader's.
-if (token && ["127.0.0.1", "localhost"].includes(location.hostname)) session.begin(token, true);
-
-render(<App />, document.body);
+const isLocal = ["127.0.0.1", "localhost"].includes(location.hostname);
+const signingIn = token && isLocal ? signInByLink(token) : Promise.resolve();
+signingIn.finally(() => render(<App />, document.body));

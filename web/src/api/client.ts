@@ -1,5 +1,5 @@
 // Talks to the control node that served the page. Every failure becomes a sentence to show.
-import type { CensusRequest, Job, Metric, PageSettings } from "./types";
+import type { Caller, CensusRequest, Job, Metric, PageSettings } from "./types";
 
 const TOKEN_KEY = "patchcensus-token";
 const TRIES = 4;
@@ -64,6 +64,29 @@ export async function send(path: string, init: RequestInit = {}): Promise<Respon
 
 export async function get<T>(path: string): Promise<T> {
   return (await send(path)).json();
+}
+
+/** Null if the cluster refuses the token. That also signs the reader out. */
+async function callerWith(token: string, rounds = 5): Promise<Caller | null> {
+  try {
+    return await (await send("/v1/me", { headers: { Authorization: `Bearer ${token}` } })).json();
+  } catch (error) {
+    if (error instanceof Refusal && error.status === 401) return null;
+    // The link's token has left the address, so a reload could not try again.
+    if (error instanceof Refusal && error.mayPass && rounds > 1)
+      return callerWith(token, rounds - 1);
+    throw error;
+  }
+}
+
+/**
+ * A stranger can send a link too, and would own what the reader then adds. So a link replaces no
+ * token that works, and its own must be an admin's, who may see everything anyway.
+ */
+export async function signInByLink(token: string) {
+  const own = session.token();
+  if (own && (await callerWith(own))) return;
+  if ((await callerWith(token))?.role === "admin") session.begin(token, true);
 }
 
 export function jobPath(id: string): string {

@@ -24,6 +24,11 @@ function keyOf({ regions, ...rest }: CensusRequest): string {
   ]);
 }
 
+/** Files take room in the store, and a link may ask for any. So such a job waits for the button. */
+function keepsFiles({ kind = "census", patches, polygons, links, labels }: CensusRequest): boolean {
+  return kind !== "census" || !!(patches || polygons || links || labels);
+}
+
 /** `request` is undefined while the form is incomplete. */
 export function useLiveCensus(plane: Plane, request?: CensusRequest) {
   const key = request ? keyOf(request) : "";
@@ -38,8 +43,7 @@ export function useLiveCensus(plane: Plane, request?: CensusRequest) {
   const latest = useRef<{ job: Job; result: Result }>();
   const [asked, setAsked] = useState({ key: "", times: 0 });
 
-  // Files for download take room in the store, so those wait for the button too.
-  const quick = cols * rows <= quickCells.current && !request?.patches && !request?.labels;
+  const quick = cols * rows <= quickCells.current && !!request && !keepsFiles(request);
   const automatic = asked.key !== key;
   const wanted = !!request && (quick || !automatic || doneJobs.current.has(key));
   // While the cluster is out of reach, useLoad tries again, which must not make a second job.
