@@ -14,7 +14,7 @@ from urllib.parse import quote
 import pandas as pd
 
 from .changes import Change
-from .connection import Connection
+from .connection import OUTAGE_SECONDS, Connection
 from .errors import BadInput, Error, JobFailed, Unavailable
 from .options import FilePath, JobOptions, flags_of, request_of
 from .program import call_program
@@ -27,8 +27,6 @@ from .text import printable
 if TYPE_CHECKING:
     from typing_extensions import Unpack
 
-# An acknowledged job outlives any outage, so it is worth waiting for longer than a new one.
-OUTAGE_SECONDS = 300
 # A node that freezes under a poll is noticed only when the poll is overdue, so they are short while
 # the job may end soon.
 SHORT_POLL_SECONDS, LONG_POLL_SECONDS = 0.25, 2
@@ -202,7 +200,8 @@ class Job:
         return f"<Job {self.id}>"
 
     def _fetch_regions(self) -> dict[str, Any]:
-        return dict(self._connection.ask("GET", self._path + "/regions", takes_seconds=20).json())
+        answer = self._connection.ask("GET", self._path + "/regions", takes_seconds=20, retry_seconds=OUTAGE_SECONDS)
+        return dict(answer.json())
 
     def _wait(self, give_up: float | None, progress: bool | None) -> dict[str, Any]:
         with progress_bar(self.id, progress) as bar:

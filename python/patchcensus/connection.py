@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import random
+import threading
 import time
 import zlib
 from collections.abc import Iterator, Sequence
@@ -17,6 +18,12 @@ from .errors import BadInput, Denied, Error, NotFound, Unavailable
 FIRST_PATIENCE_SECONDS = 0.6
 MOST_PATIENCE_SECONDS = 30.0
 STAY_AFTER_FAILURE_SECONDS = 60
+# An acknowledged job outlives any outage, so it is worth waiting for longer than a new one.
+OUTAGE_SECONDS = 300
+SLOWEST_BYTES_PER_SECOND = 20_000
+QUICKLY_SENT_BYTES = 64 << 10
+MOST_BUFFERED_BYTES = 6 << 20
+PROBE_TIMEOUT = 5.0, 5.0
 ERRORS: dict[int, type[Error]] = {401: Denied, 403: Denied, 404: NotFound, 410: NotFound}
 
 # A job that a restore of the ledger has undone runs again, and its rows may come in another order.
@@ -39,9 +46,13 @@ class Connection:
         path: str,
         takes_seconds: float = 0,
         retry_seconds: float = 0,
+        unless: threading.Event | None = None,
         **more: Any,
     ) -> requests.Response:
-        """Stays with the node that answers, and grows more patient each time that all have failed."""
+        """Stays with the node that answers, and grows more patient each time that all have failed.
+
+        Another thread can end the retries by setting `unless`.
+        """
         give_up = time.monotonic() + max(retry_seconds, self._retry_seconds)
         patience = FIRST_PATIENCE_SECONDS
         refusal = ""  # A node's own words say more than another's silence.
@@ -53,9 +64,7 @@ class Connection:
                 if step > 0:
                     self._stay_until = time.monotonic() + STAY_AFTER_FAILURE_SECONDS
                 try:
-                    response = self._send(
-                        method, url + path, (patience, takes_seconds + patience), more
-                    )
+                    response = self._ask_node(method, url, path, (patience, takes_seconds + patience), more)
                 except requests.RequestException as error:
                     silence = f"No control node answers; check the address {url} ({error})."
                     continue
@@ -66,7 +75,7 @@ class Connection:
                 if response.status_code == 429:  # All nodes share one queue.
                     pause = _retry_after(response) * random.uniform(1, 1.5)
                     break
-            if time.monotonic() + pause > give_up:
+            if time.monotonic() + pause > give_up or (unless and unless.is_set()):
                 raise Unavailable(refusal or silence)
             time.sleep(pause)
             patience = min(2 * patience, MOST_PATIENCE_SECONDS)
@@ -88,7 +97,7 @@ class Connection:
         fruitless = itertools.count()
         while True:
             taken_before, seen, checksum = taken, 0, 0
-            with self.ask("GET", path, takes_seconds=10, stream=True) as response:
+            with self.ask("GET", path, takes_seconds=10, retry_seconds=OUTAGE_SECONDS, stream=True) as response:
                 try:
                     for piece in _whole_stream(response):
                         old, news = piece[: taken - seen], piece[taken - seen :]
@@ -114,17 +123,37 @@ class Connection:
                     f"The download keeps breaking off; try it again later ({broken})."
                 )
 
+    def _ask_node(
+        self, method: str, url: str, path: str, timeout: tuple[float, float], more: dict[str, Any]
+    ) -> requests.Response:
+        """We cannot see how much of a body has arrived, as the kernel or a tunnel may hold megabytes.
+        So if a large one fails on a node that answers a small request, the line is given its time."""
+        if "json" not in more:
+            return self._send(method, url + path, timeout, more)
+        try:
+            body = json.dumps(more["json"], allow_nan=False).encode()
+        except (TypeError, ValueError) as error:
+            raise _cannot_be_made(url + path, error) from error
+        headers = {"Content-Type": "application/json", **more.get("headers", {})}
+
+        def send_within(seconds: tuple[float, float]) -> requests.Response:
+            # As a file, the body is timed piece by piece, each with the time for connecting.
+            as_file = {"json": None, "data": io.BytesIO(body), "headers": headers}
+            return self._send(method, url + path, seconds, more | as_file)
+
+        try:
+            return send_within(timeout)
+        except requests.RequestException:
+            if len(body) <= QUICKLY_SENT_BYTES or not self._send("GET", url + "/v1/me", PROBE_TIMEOUT, {}).ok:
+                raise
+        seconds = timeout[1] + min(len(body), MOST_BUFFERED_BYTES) / SLOWEST_BYTES_PER_SECOND
+        return send_within((seconds, seconds))
+
     def _send(
         self, method: str, url: str, timeout: tuple[float, float], more: dict[str, Any]
     ) -> requests.Response:
         try:
             verify = self.ca_file or True
-            if "json" in more:
-                # As a file, the body is timed piece by piece. Otherwise all of it would have to
-                # be sent within the time for connecting.
-                body = io.BytesIO(json.dumps(more["json"], allow_nan=False).encode())
-                headers = {"Content-Type": "application/json", **more.get("headers", {})}
-                more = more | {"json": None, "data": body, "headers": headers}
             return self._session().request(method, url, timeout=timeout, verify=verify, **more)
         except requests.exceptions.SSLError as error:
             if "CERTIFICATE_VERIFY_FAILED" not in str(error):
@@ -133,8 +162,8 @@ class Connection:
                 f"The certificate of {url} is not trusted; give the cluster's ca.pem as ca_file, "
                 "and use the host's name as the cluster knows it."
             ) from error
-        except (TypeError, ValueError) as error:  # It can never be sent.
-            raise BadInput(f"The request to {url} cannot be made ({error}).") from error
+        except (TypeError, ValueError) as error:
+            raise _cannot_be_made(url, error) from error
 
     def _session(self) -> requests.Session:
         """One for each process. Forks that shared a socket would read each other's answers."""
@@ -148,6 +177,10 @@ class Connection:
     def _sign(self, request: requests.PreparedRequest) -> requests.PreparedRequest:
         request.headers["Authorization"] = f"Bearer {self.token}"
         return request
+
+
+def _cannot_be_made(url: str, error: Exception) -> BadInput:
+    return BadInput(f"The request to {url} cannot be made ({error}).")
 
 
 def _insist_on_length(response: requests.Response, **_: Any) -> None:

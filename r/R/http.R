@@ -5,6 +5,10 @@ usual_retry_seconds <- 30
 # An acknowledged job outlives any outage, so it is worth waiting for longer than a new one.
 outage_seconds <- 300
 
+slowest_bytes_per_second <- 20000
+quickly_sent_bytes <- 64 * 2^10
+most_buffered_bytes <- 6 * 2^20
+
 ask <- function(cluster, path, ...) {
   file <- tempfile()
   on.exit(unlink(file))
@@ -28,8 +32,7 @@ fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = usual_
   patience <- 2
   repeat {
     for (attempt in seq_along(cluster$servers)) {
-      url <- paste0(cluster$servers[1], path)
-      trouble <- try_node(url, new_request(cluster, takes_seconds + patience, ...), file)
+      trouble <- ask_first_node(cluster, path, file, takes_seconds + patience, ...)
       if (is.null(trouble)) return(invisible())
       cluster$servers <- c(cluster$servers[-1], cluster$servers[1])
       # The time that a download spends in getting further than before does not count.
@@ -43,6 +46,19 @@ fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = usual_
     Sys.sleep(trouble$pause)
     patience <- min(2 * patience, 30)
   }
+}
+
+# We cannot see how much of a body has arrived, as the kernel or a tunnel may hold megabytes. So if
+# a large one fails on a node that answers a small request, the line is given its time.
+ask_first_node <- function(cluster, path, file, silent_seconds, body = NULL, key = NULL) {
+  send <- function(path, seconds, ...) {
+    try_node(paste0(cluster$servers[1], path), new_request(cluster, seconds, ...), file)
+  }
+  trouble <- send(path, silent_seconds, body, key)
+  bytes <- sum(nchar(body, "bytes"))
+  if (is.null(trouble) || !is.null(trouble$is_refusal) || bytes <= quickly_sent_bytes) return(trouble)
+  if (!is.null(send("/v1/me", 5))) return(trouble)
+  send(path, silent_seconds + ceiling(min(bytes, most_buffered_bytes) / slowest_bytes_per_second), body, key)
 }
 
 # Each has a connection of its own. curl keeps one pool for the whole session, and processes that
