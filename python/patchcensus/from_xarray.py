@@ -130,7 +130,7 @@ def _shows_hidden_cells(layer: Any, file: Any, band: int) -> bool:
         if not (places.size and np.all((abs(places - places.round()) < 0.01) & (places > -0.5) & (places < size - 0.5))):
             return False
     cols, rows = cols.round().astype(int), rows.round().astype(int)
-    for row, values in zip(rows, layer.transpose("y", "x").values):
+    for row, values in zip(rows, layer.transpose("y", "x").values, strict=True):
         shown = file.read_masks(band, window=((row, row + 1), (cols.min(), cols.max() + 1)))[0, cols - cols.min()]
         if not np.isnan(values[shown == 0]).all():
             return True
