@@ -11,3 +11,5 @@ Found as we checked our own fixes.
 **Tests.** `test_e41_*`.
 
 **Cost.** The items are parsed once more. An item whose only asset is a web page is refused, unless the asset to count is named.
+
+**Attacked.** A tester added thumbnails and overviews, and took the map from one item; that held.

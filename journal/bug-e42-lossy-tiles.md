@@ -11,3 +11,5 @@ Found as we mended [E38](bug-e38-lossy-lerc.md).
 **Tests.** `test_e42_*`.
 
 **Cost.** None. A job that reads no lossy tile gets no warning.
+
+**Attacked.** A tester put a lossy tile beneath nested and warped VRTs, in a folder, through `focal` and on a cluster; each had the warning.

@@ -11,3 +11,5 @@ Found as we mended [E36](bug-e35-refused-without-need.md).
 **Tests.** `test_e43_*`. The test of U5 that asked for this refusal now asks for the right census or a refusal.
 
 **Cost.** One more small read of each member. On a server, a member that is named like a TIFF is still believed, and refused if it is something else.
+
+**Attacked.** A tester read a window of a mosaic of 100 GeoTIFFs on a server, with an unneeded one failing. It took no more requests than before, and held.

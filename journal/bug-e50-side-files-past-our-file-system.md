@@ -13,3 +13,5 @@ and so is an `.aux.xml` that only GDAL has fetched.
 **Tests.** `test_e50_*`.
 
 **Cost.** A VRT is parsed once more by each thread. A format such as OziExplorer's, whose image is on a server and has an `.aux.xml`, must be downloaded.
+
+**Attacked.** A tester read sound maps with side files under 18 names and both versions of GDAL; none was newly refused.

@@ -11,3 +11,5 @@ Found as we checked the fix of T27.
 **Tests.** `test_e51_*`.
 
 **Cost.** A result holds the names of its map's files.
+
+**Attacked.** A tester saved over unread tiles of nested VRTs and of a folder, also through a link; all were spared.

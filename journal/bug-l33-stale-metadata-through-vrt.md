@@ -12,3 +12,5 @@ Tiles without a CRS take that of their index or their STAC items, where they wer
 **Tests.** `test_l33_*`. One shows that JPEG 2000, whose driver heeds the same setting, keeps its place.
 
 **Cost.** None.
+
+**Attacked.** A tester read JPEG 2000 with its own place and with a world file, under both versions of GDAL; that held.

@@ -19,3 +19,5 @@ Its search keeps hidden runs, as in degrees, since its ends may overlap. A resul
 
 **Cost.** The manifest of such a map has a flag and a number that 0.2.0 cannot read. An earlier import lacks them, and keeps its old numbers until it is imported again.
 On such a map, `enn` of a landscape that is over half a turn wide takes the slower search: 0.44 core-seconds for 0.32 on 10 M cells, as medians of three turns on a busy machine. `prox` and the default metrics take as long as before.
+
+**Attacked.** A tester compared `enn` and the number of links in windows of about 200 random maps with brute force, and tried 17 projections and grids; that held. An earlier import kept its wrong numbers, so that `change` made up a difference (L51), and a `--bbox` across 180° lost one side (L52).

@@ -13,3 +13,5 @@ outputs had been replaced. GeoJSON of polygons in a CRS without a code held metr
 **Tests.** `tests/regressions/test_qgis_publishing.py`.
 
 **Cost.** A table's file passes through memory. The plug-in, and not the program, now keeps the program's layers from replacing an input. A table that is added to a database or appended to a layer is still written by QGIS alone. In a GeoPackage, its rows are counted afterwards.
+
+**Attacked.** A tester wrote every format that QGIS offers, twice. A second run was refused if QGIS completes the name, as with `classes.json` (L54).

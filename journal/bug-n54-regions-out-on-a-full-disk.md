@@ -11,3 +11,5 @@ Found by a tester who ran every command that writes files on a real full disk.
 **Tests.** `test_n54_*`.
 
 **Cost.** None.
+
+**Attacked.** A tester wrote to full disks of 17 sizes, and got an error and no file, or all the regions.

@@ -11,3 +11,5 @@ Found by a tester who looked for siblings of [I9](bug-i9-named-bbox.md).
 **Tests.** `test_n56_*`.
 
 **Cost.** None.
+
+**Attacked.** A tester tried rows of pandas, mappings and other names. Each was read rightly or refused. Names such as `x_min`, which used to work by their order, are refused.

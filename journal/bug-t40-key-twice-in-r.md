@@ -13,3 +13,5 @@ Found as we mended [T26](bug-t26-regions-by-any-name.md).
 **Tests.** `test_t40_*`.
 
 **Cost.** The file's size is not known, so it is read in rounds that grow fourfold. That reads it up to 2.4 times.
+
+**Attacked.** A tester read sound regions under ten names, in archives too; all were counted as before.

@@ -11,3 +11,5 @@ Found by a tester of [T23](bug-t23-qgis-replaces-files.md).
 **Tests.** `test_t51_*`.
 
 **Cost.** None.
+
+**Attacked.** A tester tried a name in capitals and two tables of one file; both held. A `spatialite:` destination still replaced the polygons (L55).

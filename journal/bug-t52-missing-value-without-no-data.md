@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_t52_*`.
 
 **Cost.** Such a file is refused even where the item was right.
+
+**Attacked.** A tester copied a netCDF file with only a `missing_value` to a GeoTIFF; it was counted as before.

@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_t54_*`.
 
 **Cost.** Such maps' areas change.
+
+**Attacked.** A tester tried a group, two variables, a second CRS and a server; all held.

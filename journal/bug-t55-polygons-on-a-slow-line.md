@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_t55_*`.
 
 **Cost.** Such a request may be given up as much as a second later than before.
+
+**Attacked.** A tester tried nodes that read nothing, answer nothing or drip their answer. The next node was asked within a second of when it was before.

@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_t56_*`.
 
 **Cost.** The mask of such a file is read once more. An array that has left its file's grid is still believed.
+
+**Attacked.** A tester sliced, clipped and reprojected masked arrays; that held. But after `array -= 1` on a decoded array, a class that equalled the old no-data value was left out in silence (L50).

@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_t57_*`.
 
 **Cost.** A page that links to itself is fetched twice.
+
+**Attacked.** A tester served a last page that links to itself and whose items vary. It was fetched without end (L56).

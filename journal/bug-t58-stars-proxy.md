@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_t58_*`.
 
 **Cost.** That part is held in memory. The tests need the package stars.
+
+**Attacked.** A tester tried indexes, bands and polygons; those held. A new CRS and `NA_value` were still ignored, and a crop counted masked cells and the gaps of a mosaic (L53).

@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_t59_*`.
 
 **Cost.** That refusal comes even if no cell is no-data.
+
+**Attacked.** A tester named the first image on a disk and on a server, under both versions of GDAL; that held.
