@@ -11,4 +11,6 @@ and a process holds three times that for all lanes together.
 
 **Tests.** `Message.ItsSentencesAreCutAndItsNamesAndListsAreBounded`, `Messages.ThatAreLongerThanTheReceiverAllowsAreDropped`, and `test_s16_` in `tests/regressions`.
 
-**Cost.** Past that ceiling the transfer that has stood still longest is dropped, and its task is done again. A thief of `worker.json` can still announce any number of workers.
+**Cost.** Past that ceiling the transfer that has stood still longest is dropped, and its task is done again.
+
+**Second reader.** Found that the number of workers, and of damaged objects that they report, had no bound ([J51](bug-j51-false-workers.md)).

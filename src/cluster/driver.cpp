@@ -230,15 +230,27 @@ void Driver::on_presence(Lane lane, const Presence& worker) {
     }
     return;
   }
+  if (!pools_.hear(worker)) return;
   workers_[lane][worker.name] = runtime_.loop.now();
-  pools_.hear(worker);
   if (worker.share.pools == 0 && !std::exchange(is_assignment_due_, true)) {
     runtime_.loop.after(timing::assign_new_workers_after, [this] { assign_pools(); });
   }
-  if (lane != best_lane() || worker.share.pools == 0 || !maps_.is_known) return;
-  if (worker.news_checksum != maps_checksum_ + pools_.checksum_of_partners(worker)) {
-    send_assignment(lane, worker.address, worker.share, worker.share);
-  }
+  if (lane != best_lane() || !maps_.is_known) return;
+  if (!worker.share.is_sound_for(seats_for(worker.cores))) return;
+  if_there_is_time_for_seating([&] {
+    if (worker.news_checksum != maps_checksum_ + pools_.checksum_of_partners(worker)) {
+      send_assignment(lane, worker.address, worker.share, worker.share);
+    }
+  });
+}
+
+// Work that seems to take very long is more likely a pause of this process.
+void Driver::if_there_is_time_for_seating(const std::function<void()>& work) {
+  const Instant began = runtime_.loop.now();
+  if (seating_paid_until_ > began + timing::longest_seating) return;
+  work();
+  const Duration took = std::min(runtime_.loop.now() - began, 2 * timing::longest_seating);
+  seating_paid_until_ = std::max(seating_paid_until_, began) + 2 * took;
 }
 
 void Driver::expect_jobs_on(const LiveMaps& maps) {
@@ -252,8 +264,10 @@ void Driver::assign_pools() {
   is_assignment_due_ = false;
   const auto lane = best_lane();
   if (!lane) return;
-  for (const auto& [address, from, to] : pools_.rebalance(has_heard_everyone())) {
-    send_assignment(*lane, address, from, to);
+  std::vector<Pools::Move> moves;
+  if_there_is_time_for_seating([&] { moves = pools_.rebalance(has_heard_everyone()); });
+  for (const Pools::Move& move : moves) {
+    if_there_is_time_for_seating([&] { send_assignment(*lane, move.address, move.from, move.to); });
   }
 }
 

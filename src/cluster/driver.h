@@ -84,6 +84,7 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] bool has_heard_everyone() const;
   void on_presence(Lane lane, const Presence& worker);
   void assign_pools();
+  void if_there_is_time_for_seating(const std::function<void()>& work);
   void send_assignment(Lane lane, const std::string& address, const PoolShare& from,
                        const PoolShare& to);
   [[nodiscard]] std::optional<Lane> best_lane() const;
@@ -110,6 +111,7 @@ class Driver final : public Runner, public EngineListener {
 
   Pools pools_;
   bool is_assignment_due_ = false;
+  Instant seating_paid_until_ = runtime_.loop.now();
   LiveMaps maps_;
   uint64_t maps_checksum_ = checksum_of(maps_);
 };

@@ -437,7 +437,8 @@ std::shared_ptr<Lead> Leads::start(Lane lane, const Order& order, const PlanSett
 // One damaged object can fail every part, so reports of it are counted across all parts and leads.
 // Any answer resets the count, because the fault may then be in the reporting workers.
 void Leads::count_damage(Message& message) {
-  if (std::holds_alternative<PartAnswer>(message)) damage_.clear();
+  constexpr size_t most_objects = 1024;  // Each slot also counts for itself.
+  if (std::holds_alternative<PartAnswer>(message) || damage_.size() > most_objects) damage_.clear();
   auto* failure = std::get_if<Failure>(&message);
   if (failure && failure->error.problem == Problem::damaged) {
     failure->is_final |= damage_[failure->error.message].add(failure->error, failure->worker);

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/bytes.h"
+#include "cluster/timing.h"
 
 namespace patchcensus {
 namespace {
@@ -14,6 +15,8 @@ namespace {
 // size hovers near a limit from moving its data back and forth.
 constexpr double size_to_split = 6;
 constexpr double size_to_merge = 2.5;
+
+constexpr auto most_warm_maps = static_cast<std::ptrdiff_t>(timing::most_preloaded_maps);
 
 // Consecutive workers fill the pools evenly, and keep half of their shards when the pools double,
 // because a seat's pool is some number modulo the number of pools. Each seat shuffles the worker's
@@ -148,26 +151,34 @@ class Pools::Seating {
   std::map<std::string, std::pair<PoolShare, const Member*>> moved_;  // With its share before.
 };
 
-void Pools::hear(const Presence& worker) {
+bool Pools::hear(const Presence& worker) {
+  const auto known = members_.find(worker.name);
+  const bool is_new = known == members_.end();
+  const size_t seats =
+      seat_count_ + seats_for(worker.cores) - (is_new ? 0 : seats_for(known->second.cores));
+  if (seats > max_seats || (is_new && members_.size() >= max_workers)) return false;
+  seat_count_ = seats;
   const bool is_sound = worker.share.is_sound_for(seats_for(worker.cores));
-  Member heard{worker.address, worker.number, worker.cores, is_sound ? worker.share : PoolShare(),
-               worker.warmth};
+  Member heard{worker.address,
+               worker.number,
+               worker.cores,
+               is_sound ? worker.share : PoolShare(),
+               {worker.warmth.begin(),
+                worker.warmth.begin() + std::min(std::ssize(worker.warmth), most_warm_maps)}};
   Member& member = members_[worker.name];
   if (member.address != heard.address || member.share != heard.share) {
     checksums_of_partners_.clear();
   }
   member = std::move(heard);
+  return true;
 }
 
 void Pools::keep_only(const std::function<bool(const std::string&)>& is_alive) {
   const auto is_dead = [&](const auto& member) { return !is_alive(member.first); };
-  if (std::erase_if(members_, is_dead) > 0) checksums_of_partners_.clear();
-}
-
-size_t Pools::seat_count() const {
-  size_t seats = 0;
-  for (const auto& [name, member] : members_) seats += seats_for(member.cores);
-  return seats;
+  if (std::erase_if(members_, is_dead) == 0) return;
+  checksums_of_partners_.clear();
+  seat_count_ = 0;
+  for (const auto& [name, member] : members_) seat_count_ += seats_for(member.cores);
 }
 
 uint32_t Pools::cores() const {
@@ -231,7 +242,7 @@ uint32_t Pools::best_count(bool may_shrink) const {
   const auto by_votes = [](const auto& entry) { return entry.second; };
   uint32_t count = std::ranges::max_element(believers, {}, by_votes)->first;
   count = std::min(std::bit_floor(count), max_automatic_pools);
-  const auto seats = static_cast<double>(seat_count());
+  const auto seats = static_cast<double>(seat_count_);
   while (count < max_automatic_pools && seats >= size_to_split * count) count *= 2;
   while (may_shrink && count > 1 && seats < size_to_merge * count) count /= 2;
   return count;

@@ -22,6 +22,10 @@ namespace patchcensus {
   return std::max(cores / 2, 1U);
 }
 
+// A cluster takes no more. Whoever has the workers' password can announce any number.
+inline constexpr size_t max_workers = 10'000;
+inline constexpr size_t max_seats = 65'536;
+
 class Pools {
  public:
   struct Move {
@@ -34,7 +38,8 @@ class Pools {
   explicit Pools(uint32_t fixed_count)
       : fixed_count_(fixed_count), count_(std::max(fixed_count, 1U)) {}
 
-  void hear(const Presence& worker);
+  // False, and it changes nothing, if there is no room for that worker.
+  bool hear(const Presence& worker);
 
   // Forgets the workers for whose names this is false.
   void keep_only(const std::function<bool(const std::string& name)>& is_alive);
@@ -69,12 +74,12 @@ class Pools {
   };
   class Seating;
 
-  [[nodiscard]] size_t seat_count() const;
   [[nodiscard]] uint32_t best_count(bool may_shrink) const;
   [[nodiscard]] std::vector<uint32_t> sizes() const;
 
   uint32_t fixed_count_;
   uint32_t count_;
+  size_t seat_count_ = 0;
   std::map<std::string, Member> members_;                  // By name.
   std::map<std::string, uint64_t> checksums_of_partners_;  // By name.
 };

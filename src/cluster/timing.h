@@ -188,6 +188,11 @@ inline constexpr Duration presence_timeout = 2 * presence_every + 1s;
 // Workers often start together, and assigning them together saves moving them between pools.
 inline constexpr Duration assign_new_workers_after = 10ms;
 
+// Seating workers, and telling each its partners, takes time in the square of their number, on the
+// thread that also answers users. A thousand false announcements held that for 10 s. So beyond this
+// much at a stretch it gets half of the time. What is left out is made up for at the next presence.
+inline constexpr Duration longest_seating = 1s;
+
 // A driver with this many large jobs cuts the next into as few leaves as it can. That took a burst
 // of 250 jobs from 7.0 s to 2.9 [fewer-messages].
 inline constexpr int jobs_of_a_busy_driver = 2;

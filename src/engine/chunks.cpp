@@ -30,12 +30,26 @@ void erase_stalled(Transfers& transfers, Instant now) {
                 [&](const auto& item) { return now - item.second.moved_at > longest_standstill; });
 }
 
+template <class Transfers>
+auto stillest_of(Transfers& transfers) {
+  return std::ranges::min_element(transfers, {},
+                                  [](const auto& item) { return item.second.moved_at; });
+}
+
 }  // namespace
 
 void ChunkSender::send(std::string subject, std::string message, Instant now) {
+  make_room_for(message.size());
   const std::string name = inbox_ + std::to_string(++transfers_begun_);
   Transfer transfer{.subject = std::move(subject), .message = std::move(message), .moved_at = now};
   send_up_to(transfers_.emplace(name, std::move(transfer)).first, window_bytes);
+}
+
+void ChunkSender::make_room_for(uint64_t size_bytes) {
+  for (const auto& [name, transfer] : transfers_) size_bytes += transfer.message.size();
+  while (!transfers_.empty() && size_bytes > largest_messages_at_once * most_bytes_) {
+    size_bytes -= transfers_.extract(stillest_of(transfers_)).mapped().message.size();
+  }
 }
 
 void ChunkSender::take_answer(const Incoming& answer, Instant now) {
@@ -153,8 +167,7 @@ void ChunkReceiver::forget_stalled(Instant now) {
 bool ChunkReceiver::make_room_for(uint64_t size_bytes) {
   while (unfinished_bytes + charge_for(size_bytes) > largest_messages_at_once * most_bytes_) {
     if (transfers_.empty()) return false;
-    transfers_.erase(std::ranges::min_element(
-        transfers_, {}, [](const auto& item) { return item.second.moved_at; }));
+    transfers_.erase(stillest_of(transfers_));
   }
   return true;
 }

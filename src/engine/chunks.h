@@ -28,9 +28,10 @@ inline constexpr size_t window_bytes = 2 << 20;
 
 class ChunkSender {
  public:
-  // Answers come to subjects that begin with `inbox`.
-  ChunkSender(NatsConnection& connection, std::string inbox)
-      : connection_(connection), inbox_(std::move(inbox)) {}
+  // Answers come to subjects that begin with `inbox`. Like a receiver, it holds three messages of
+  // `most_bytes`, and beyond that drops the one that has stood still longest.
+  ChunkSender(NatsConnection& connection, std::string inbox, uint64_t most_bytes = 1 << 30)
+      : connection_(connection), inbox_(std::move(inbox)), most_bytes_(most_bytes) {}
 
   void send(std::string subject, std::string message, Instant now);
   void take_answer(const Incoming& answer, Instant now);
@@ -46,10 +47,12 @@ class ChunkSender {
   };
   using Transfers = std::map<std::string, Transfer, std::less<>>;
 
+  void make_room_for(uint64_t size_bytes);
   void send_up_to(Transfers::iterator place, size_t end_bytes);
 
   NatsConnection& connection_;
   const std::string inbox_;
+  const uint64_t most_bytes_;
   uint64_t transfers_begun_ = 0;
   Transfers transfers_;
 };

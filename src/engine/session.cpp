@@ -34,7 +34,7 @@ Session::Session(NatsConnection& connection, const NatsSettings& settings, Lane 
       inbox_(inbox_of(name)),
       setup_(connection, settings, lane, inbox_ + "setup."),
       pulls_(connection, format_version_, inbox_ + "pull.", pull_expiry),
-      sender_(connection, inbox_ + "part."),
+      sender_(connection, inbox_ + "part.", settings.largest_message_bytes),
       receiver_(connection, settings.largest_message_bytes) {}
 
 void Session::obey(LaneCommand&& command, Instant now) {

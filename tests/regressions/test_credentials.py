@@ -114,6 +114,35 @@ def test_s16_a_workers_message_costs_a_control_node_little_more_than_its_size(sm
     assert cluster.peak_memory_bytes("control-0") < GIB
 
 
+def test_j51_a_control_node_takes_only_so_many_false_workers(small):
+    cluster = small()
+    with contextlib.closing(Thief(cluster)) as thief:
+        seats = number(64) + number(512) + bytes(range(64)) * 8
+        counts = []
+
+        def announce():
+            for each in range(300):  # Each claims 1,024 cores, in all 64 pools.
+                name = text(b"false-%d" % each)
+                thief.publish("to.control", thief.message(6, name + b"\0" + name + number(each) + seats + b"\0" + number(1024) + b"\0"))
+            counts.append(cluster.request("GET", "/readyz").json()["workers"])
+            return sum(count > 1 for count in counts) == 3
+
+        eventually(announce)
+    assert max(counts) <= 129  # They fill the seats.
+    assert cluster.wait(cluster.submit_synth())["state"] == "done"
+
+
+def test_j51_nor_do_reports_of_damage_fill_its_memory(small):
+    cluster = small()
+    before = cluster.peak_memory_bytes("control-0")
+    with contextlib.closing(Thief(cluster)) as thief:
+        for each in range(50_000):  # 200 MB, of failures of the kind "damaged".
+            thief.publish("to.control", thief.message(3, text(b"false") + bytes([1, 1, 6]) + text(b"%4000d" % each) + b"\0"))
+            if each % 1000 == 999:
+                assert cluster.request("GET", "/v1/maps").ok  # So that they do not pile up on their way.
+    assert cluster.peak_memory_bytes("control-0") - before < 100 * MIB
+
+
 def test_s18_open_puts_no_working_token_on_a_command_line(patchcensus_path, tmp_path):
     browser, shown = tmp_path / "browser", tmp_path / "shown"
     # Every user of the machine can read this file of /proc.
