@@ -16,7 +16,7 @@ from faults.hostile.periods import Hostile
 from faults.judge.verdict import judge
 from faults.reference import Reference
 from faults.rig.episode import FAULTS
-from faults.rig.injector import KINDS, PATIENCE_SECONDS, Injector, Stalled, wait_for_health
+from faults.rig.injector import KINDS, PATIENCE_SECONDS, Injector, Stalled, record_the_dead, wait_for_health
 from faults.rig.machine import isolating_prefix
 from faults.rig.rig import WHY_MISSING, Rig
 from faults.rig.strain_faults import STALL_SECONDS, TIGHT_TASK_BYTES
@@ -156,3 +156,4 @@ def _run_load(rig, shape, kinds, seed, recorder, reference):
         recorder.write("stall", what="A healthy cluster did not start a job.")
     finally:
         load.finish(PATIENCE_SECONDS)
+        record_the_dead(rig.cluster, recorder, disk_full=False)

@@ -147,12 +147,17 @@ def was_pending_at(job, moment):
     return datetime.fromisoformat(job["ended"]).timestamp() > moment
 
 
-def restart_the_dead(cluster, recorder, disk_full):
-    """As a service manager would. A death that was no fault's doing goes into the history."""
+def record_the_dead(cluster, recorder, disk_full):
+    """A death that was no fault's doing goes into the history."""
     for node in cluster.ended_unasked():
         recorder.write("exit", node=node.name, status=node.process.returncode,
                        disk_full=disk_full and node.process.returncode > 0)
         cluster.kill([node])
+
+
+def restart_the_dead(cluster, recorder, disk_full):
+    """As a service manager would."""
+    record_the_dead(cluster, recorder, disk_full)
     cluster.start(cluster.nodes)
 
 
