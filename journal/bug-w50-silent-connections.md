@@ -12,4 +12,4 @@ Found by a tester who attacked [the fix of X3](bug-k6-handshakes.md).
 
 **Cost.** Behind a proxy, a flood from elsewhere with very many addresses closes the proxy's anonymous connections first, down to eight.
 
-**Left.** Before a token is shown, nothing tells a user from a flood that has some hundreds of addresses, or the user's own. That still closes or delays new connections, as limits.md says. Open ones are not harmed.
+**Left.** In the tester's script, all users now get through beside silent connections, with or without hellos from 250 addresses. Beside hellos from 4,000, none did ([J52](bug-j52-flood-from-many-addresses.md)).

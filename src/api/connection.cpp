@@ -70,7 +70,9 @@ class HttpConnection final : public Connection,
     place_ = site_.connections.add(this->shared_from_this(), peer_of(tcp().socket()));
     if constexpr (std::is_same_v<Stream, TlsStream>) {
       tcp().expires_after(site_.settings.idle_timeout);
-      stream_.next_layer().begin_rationing(site_.handshakes);
+      stream_.next_layer().begin_rationing(site_.connections.knows(place_.address)
+                                               ? site_.handshakes_of_known_addresses
+                                               : site_.handshakes);
       stream_.async_handshake(asio::ssl::stream_base::server, on_success([this] {
                                 stream_.next_layer().end_rationing();
                                 read_head();

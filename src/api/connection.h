@@ -19,6 +19,7 @@ struct Site {
   HttpServer::Handler handler;
   ConnectionTable connections;
   HandshakeQueue handshakes;
+  HandshakeQueue handshakes_of_known_addresses;
   std::optional<boost::asio::ssl::context> tls;
   std::shared_ptr<Mailbox> mailbox;
 };

@@ -30,6 +30,7 @@ void ConnectionTable::assign(Place& place, const std::string& user) {
   if ((place.group == &anonymous_) != (&group == &anonymous_))
     set_anonymous(place, &group == &anonymous_);
   move_to_end(group, place);
+  if (&group != &anonymous_) known_.note(user, place.address);
 }
 
 void ConnectionTable::set_anonymous(const Place& place, bool is_anonymous) {
@@ -37,8 +38,10 @@ void ConnectionTable::set_anonymous(const Place& place, bool is_anonymous) {
   sizes_.erase({same_address.size(), place.address});
   if (is_anonymous) {
     same_address.emplace(place.number, *place.position);
+    if (knows(place.address)) anonymous_but_known_.insert(*place.position);
   } else {
     same_address.erase(place.number);
+    anonymous_but_known_.erase(*place.position);
   }
   if (same_address.empty()) {
     by_address_.erase(place.address);
@@ -72,10 +75,18 @@ void ConnectionTable::make_room() {
     const auto size_of = [](const auto& entry) { return entry.second.connections.size(); };
     victims = &std::ranges::max_element(groups_, {}, size_of)->second;
   }
-  if (victims == &anonymous_ && sizes_.rbegin()->first > usual_connections_per_address) {
-    return std::shared_ptr(by_address_.at(sizes_.rbegin()->second).begin()->second)->close();
+  const auto victim = victims == &anonymous_ ? anonymous_to_close() : victims->connections.front();
+  victim->close();
+}
+
+std::shared_ptr<Connection> ConnectionTable::anonymous_to_close() const {
+  if (const auto& [size, address] = *sizes_.rbegin(); size > usual_connections_per_address) {
+    return by_address_.at(address).begin()->second;
   }
-  std::shared_ptr(victims->connections.front())->close();
+  const auto& all = anonymous_.connections;
+  const auto stranger = std::ranges::find_if(
+      all, [&](const auto& each) { return !anonymous_but_known_.contains(each); });
+  return stranger != all.end() ? *stranger : all.front();
 }
 
 }  // namespace patchcensus

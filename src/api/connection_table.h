@@ -4,6 +4,7 @@
 // anonymous connections count as one user's, whatever their addresses: behind a proxy every client
 // has the same address, and elsewhere one client can have many. But when those are too many, an
 // address that floods loses its own first, or it could close the others' before they show a token.
+// If none floods, those from addresses that have shown a token go last.
 #pragma once
 
 #include <deque>
@@ -13,6 +14,7 @@
 #include <set>
 #include <string>
 
+#include "api/known_addresses.h"
 #include "api/relayed_exchange.h"
 
 namespace patchcensus {
@@ -42,6 +44,7 @@ class ConnectionTable {
 
   void remove(Place& place);
   void assign(Place& place, const std::string& user);
+  [[nodiscard]] bool knows(const std::string& address) const { return known_.contains(address); }
   static void note_activity(Place& place) { move_to_end(*place.group, place); }
 
   // Runs a connection's next read or write later. Users take turns, one step each, so a user with a
@@ -52,6 +55,7 @@ class ConnectionTable {
   static void move_to_end(Group& group, Place& place);
   void set_anonymous(const Place& place, bool is_anonymous);
   void make_room();
+  [[nodiscard]] std::shared_ptr<Connection> anonymous_to_close() const;
   void run_next_step(Group& group);
 
   size_t max_connections_;
@@ -64,6 +68,9 @@ class ConnectionTable {
   // The anonymous connections, by address and number. `sizes_` ranks those addresses.
   std::map<std::string, std::map<uint64_t, std::shared_ptr<Connection>>> by_address_;
   std::set<std::pair<size_t, std::string>> sizes_;
+
+  KnownAddresses known_;
+  std::set<std::shared_ptr<Connection>> anonymous_but_known_;
 };
 
 }  // namespace patchcensus

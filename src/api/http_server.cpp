@@ -42,9 +42,7 @@ class Listener final : public HttpServer {
   Listener(const HttpSettings& settings, Handler handler)
       : site_{settings, std::move(handler),
               ConnectionTable(affordable_connections(settings.max_connections), poster()),
-              HandshakeQueue(
-                  std::max<size_t>(1, affordable_connections(settings.max_connections) / 8),
-                  poster())} {
+              handshake_queue(settings), handshake_queue(settings)} {
     if (!settings.certificate.empty()) site_.tls = tls_context(settings);
     site_.mailbox = std::make_shared<Mailbox>(poster());
     listen(*tcp::resolver(io_).resolve(settings.host, std::to_string(settings.port)).begin());
@@ -63,6 +61,10 @@ class Listener final : public HttpServer {
  private:
   Mailbox::Post poster() {
     return [this](std::function<void()> call) { asio::post(io_, std::move(call)); };
+  }
+
+  [[nodiscard]] HandshakeQueue handshake_queue(const HttpSettings& settings) {
+    return {std::max<size_t>(1, affordable_connections(settings.max_connections) / 8), poster()};
   }
 
   void listen(const tcp::endpoint& endpoint) {

@@ -186,18 +186,42 @@ def test_c18_garbage_is_collected_however_many_legends_there_are(new_cluster):
     eventually(lambda: not stored_files(cluster, f"uploads/{upload}"))
 
 
-def test_w50_silent_connections_from_one_address_do_not_close_a_newcomers(small):
-    """With so few files, a node keeps some hundreds of connections that have shown no token."""
-    cluster = small()
+def far_address(number):
+    return f"127.1.{number // 250}.{1 + number % 250}"
+
+
+def restart_with_few_files(cluster):
+    """Its control node then keeps only some hundreds of connections that have shown no token. Returns its address."""
     cluster.kill("control-0")
     subprocess.run(["prlimit", "--nofile=4096", cluster.program, "cluster", "start", "--dir", cluster.dir, "control-0"], check=True)
     eventually(lambda: cluster.request("GET", "/v1/me").ok)
-    server = ("127.0.0.1", int(cluster.roster["servers"][0].rsplit(":", 1)[1]))
+    return "127.0.0.1", int(cluster.roster["servers"][0].rsplit(":", 1)[1])
+
+
+@pytest.mark.parametrize("own_address, addresses", [("127.0.0.3", 1), ("127.0.0.1", 800)], ids=["a new address", "a known one"])
+def test_w50_silent_connections_do_not_close_a_users_new_one(small, own_address, addresses):
+    server = restart_with_few_files(cluster := small())
     with contextlib.ExitStack() as stack:
-        user = stack.enter_context(contextlib.closing(http.client.HTTPConnection(*server, timeout=60)))
+        user = stack.enter_context(contextlib.closing(http.client.HTTPConnection(*server, timeout=60, source_address=(own_address, 0))))
         user.connect()
-        flood = [stack.enter_context(socket.create_connection(server, 20, ("127.0.0.2", 0))) for _ in range(800)]
+        flood = [stack.enter_context(socket.create_connection(server, 20, (far_address(each % addresses), 0))) for each in range(800)]
         with contextlib.suppress(ConnectionResetError):
             assert flood[0].recv(1) == b""  # There was no room for all.
         user.request("GET", "/v1/me", headers={"Authorization": f"Bearer {cluster.roster['token']}"})
         assert user.getresponse().status == 200
+
+
+def test_j52_handshakes_from_very_many_addresses_do_not_close_a_known_users(new_cluster):
+    cluster = new_cluster("--tls", "--control-nodes", 1, workers=1)
+    server = restart_with_few_files(cluster)
+    sources = [far_address(each) for each in range(450)]
+    sources[100] = "127.0.0.1"  # It has just shown a token.
+    with contextlib.ExitStack() as stack:
+        waiting = [stack.enter_context(socket.create_connection(server, 60, (source, 0))) for source in sources]
+        cluster.request("GET", "/v1/me")  # Once it is answered, the node has accepted all the others.
+        hello = client_hello()
+        cluster.freeze("control-0")
+        for each in waiting:
+            each.sendall(hello)
+        cluster.thaw("control-0")
+        assert waiting[100].recv(1) == b"\x16"  # The server's hello.
