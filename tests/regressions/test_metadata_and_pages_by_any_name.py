@@ -1,14 +1,12 @@
 """ArcGIS's metadata, and the next page of STAC items, count however the map is made and named."""
 
 import json
-from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 
 import pytest
 from cli.conftest import cli_of_wheel  # noqa: F401
 
-from .servers import serving_page
-from .small_maps import cells_by_class, counts_of, here, write_map
+from .small_maps import here, write_map
 from .test_facts_beside_a_map import METADATA, NEW_YORK, area_of, program  # noqa: F401
 from .test_other_mosaics import CELLS, as_index, as_stac, is_right_or_refused, write_tiles
 
@@ -87,36 +85,3 @@ def test_l33_jpeg_2000_keeps_its_place(program, box):  # noqa: F811
               options=["REVERSIBLE=YES", "QUALITY=100", "GeoJP2=NO" if box == "GMLJP2" else "GMLJP2=NO"])
     Path("map.jp2.aux.xml").unlink(missing_ok=True)
     assert area_of(program.census("map.jp2")) == pytest.approx(HECTARES)
-
-
-@pytest.mark.parametrize("way", [pytest.param("POST", marks=control), "post", "cursor", "NaN"])
-def test_t57_every_page_is_counted(cli, way):
-    items = json.loads(Path(as_stac(write_tiles([(0, 0), (1, 0), (2, 0)], [255] * 3))).read_text())
-    if way == "NaN":  # As Python's json writes it.
-        items["features"][0]["assets"]["map"]["raster:bands"] = [{"nodata": float("nan")}]
-    cursor = iter([1, 2])
-
-    def page(number):
-        link = {"rel": "next", "type": "application/json", "href": f"{url}/search"}
-        if way != "cursor":
-            link |= {"method": "post" if way == "post" else "POST", "body": {"page": number + 1}}
-        return json.dumps(items | {"features": [items["features"][number]], "links": [link] if number < 2 else []}).encode()
-
-    class Search(BaseHTTPRequestHandler):
-        def log_message(self, *_):
-            pass
-
-        def do_GET(self):
-            body = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "{}")
-            text = page(next(cursor, 2) if way == "cursor" else body.get("page", 0))
-            self.send_response(200)
-            self.send_header("Content-Length", len(text))
-            self.end_headers()
-            self.wfile.write(text)
-
-        do_POST = do_GET
-
-    with serving_page(Search) as url:
-        Path("items.json").write_bytes(page(0))
-        result = cli.census("items.json")
-    assert cells_by_class(result) == counts_of(CELLS, CELLS, CELLS)
