@@ -12,6 +12,6 @@ Found by a tester of the clients.
 
 **Tests.** `test_t53_*`.
 
-**Cost.** A VRT without a CRS opens its first member at the start. Other members are not compared with that one.
+**Cost.** A VRT without a CRS opens its first member at the start. For the others, see [L57](bug-l57-one-tiles-crs-for-all.md).
 
 **Attacked.** A tester tried metadata that was empty, padded or in Latin-1; that held. A VRT gave a tile the unit of the first tile in spite of its own metadata (L57). A warped VRT still warns that it has no CRS.

@@ -6,7 +6,7 @@ Found by a tester of the clients.
 
 **Cause.** rioxarray notes that value when it applies a mask, but users set it too.
 
-**Fix.** If the array lies on its file's grid, its cells are compared with the mask. Cells that still hold the encoded value are no-data.
+**Fix.** If the array lies on its file's grid, its cells are compared with the mask. Integers that still hold the encoded value are no-data. For floats, see [L50](bug-l50-decoded-array-edited.md).
 
 **Tests.** `test_t56_*`.
 

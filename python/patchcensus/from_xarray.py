@@ -36,7 +36,7 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
         crs=_crs_of(array, mapping),
         coordinates=[_coordinate(layer, name) for name in (cols, rows, *others)],
         read_by_gdal_from=source if may_be_misplaced else "",
-        nodata=_nodata_values(array, layer),
+        nodata=_nodata_values(array) + _encoded_nodata(array, layer, nodata),
         scale=float(array.attrs.get("scale_factor", 1)),
         offset=float(array.attrs.get("add_offset", 0)),
     )
@@ -101,7 +101,8 @@ def _with_the_files_mask(array: Any, layer: Any, file: Any, band: int, nodata: f
     is_masked = "_FillValue" in array.encoding or layer.dtype != array.encoding["rasterio_dtype"]
     if not is_masked and "dtype" in array.encoding and layer.dtype.kind == "f":
         is_masked = bool(np.isnan(layer.values).any())
-    is_masked = is_masked and not _shows_hidden_cells(layer, file, band)
+    if is_masked and layer.dtype == array.encoding["rasterio_dtype"]:
+        is_masked = not _shows_hidden_cells(layer, file, band)
     # GDAL's own mask overlooks an alpha band where there is a no-data value too.
     flags = {flag.name for flag in file.mask_flag_enums[band - 1]}
     if (is_masked and (not alpha or "alpha" in flags)) or not hides_data(file, band, alpha):
@@ -201,20 +202,34 @@ def _crs_of(array: Any, mapping: dict[str, Any]) -> Any:
     return pyproj.CRS.from_cf(mapping)
 
 
-def _nodata_values(array: Any, layer: Any) -> list[float]:
+def _nodata_values(array: Any) -> list[float]:
     """Those that xarray has not already replaced by NaN."""
     if array.dtype.kind == "b":  # No-data cannot be True or False, whatever it has inherited.
         return []
     keys = "_FillValue", "missing_value", "fill_value", "nodata", "nodatavals"
     declared = [array.attrs.get(key) for key in keys]
-    # rio.write_nodata(encoded=True) moves the value there, and replaces no cell.
-    if (encoded := array.encoding.get("_FillValue")) is None:
-        if hasattr(array, "rio"):
-            declared.insert(0, array.rio.nodata)
-    elif array.encoding.get("scale_factor", 1) == 1 and array.encoding.get("add_offset", 0) == 0:
-        declared += [encoded] if np.any(layer.values == encoded) else []
+    if hasattr(array, "rio") and array.encoding.get("_FillValue") is None:
+        declared.insert(0, array.rio.nodata)
     values = [value for each in declared for value in np.ravel(each) if value is not None]
     return list(dict.fromkeys(float(value) for value in values if not np.isnan(float(value))))
+
+
+def _encoded_nodata(array: Any, layer: Any, nodata: float | str | None) -> list[float]:
+    """xarray notes the fill value in the encoding when it makes NaN of it, and a cell that holds it later is a
+    class. But rio.write_nodata(encoded=True) puts it there too, and replaces no cell."""
+    encoding = array.encoding
+    fill = encoding.get("_FillValue")
+    is_scaled = encoding.get("scale_factor", 1) != 1 or encoding.get("add_offset", 0) != 0
+    if nodata is not None or fill is None or is_scaled or not np.any(layer.values == fill):
+        return []
+    if layer.dtype.kind != "f":
+        return [float(fill)] if layer.dtype.kind in "ui" else []
+    if np.dtype(encoding.get("rasterio_dtype", encoding.get("dtype", layer.dtype))).kind in "ui":
+        return []
+    raise BadInput(
+        f"The array holds {fill:g}, which its encoding declares as no-data; pass nodata={fill:g} to leave "
+        'that out, or nodata="none" to count it.'
+    )
 
 
 def _question_nodata(found: ArrayMap, is_computed: bool) -> None:

@@ -7,14 +7,26 @@ layers_of <- function(x) {
   if (is.character(x)) return(as.list(x))
   if (is.list(x) && !is.object(x)) return(do.call(c, lapply(unname(x), layers_of)))
   need_package("terra")
-  if (inherits(x, "stars_proxy") && !is_whole_file(x)) x <- stars::st_as_stars(x)
+  if (inherits(x, "stars_proxy")) x <- as_stars_means_it(x)
   if (!inherits(x, "SpatRaster")) x <- terra::rast(x)
   lapply(seq_len(terra::nlyr(x)), function(layer) x[[layer]])
 }
 
-# terra opens the file of a stars proxy, and overlooks its index and the steps that it has put off.
-is_whole_file <- function(proxy) {
-  length(attr(proxy, "call_list")) == 0 && prod(dim(proxy)) == prod(dim(terra::rast(proxy)))
+# terra opens the file of a stars proxy, and overlooks all that was done to the proxy since. stars
+# does not, but it reads what a mask hides, and a mosaic's gaps, as cells.
+as_stars_means_it <- function(proxy) {
+  files <- unlist(unclass(proxy), use.names = FALSE)
+  fresh <- stars::read_stars(files, proxy = TRUE, quiet = TRUE)
+  is_whole_file <- length(attr(proxy, "call_list")) == 0 && all(is.na(attr(proxy, "NA_value"))) &&
+    identical(stars::st_dimensions(proxy), stars::st_dimensions(fresh))
+  if (is_whole_file) return(proxy)
+  for (file in files) {
+    says <- function(pattern) any(grepl(pattern, terra::describe(file)))
+    if (says("Mask Flags:.*PER_DATASET") || (says("^Driver: (VRT|GTI|STAC)") && !says("NoData Value="))) {
+      refuse("stars cannot show the mask or the gaps of ", file, "; open it with terra::rast, or give its path.")
+    }
+  }
+  stars::st_as_stars(proxy)
 }
 
 # The program's last words for this map. A raster that no file holds is written into `folder`.

@@ -91,5 +91,6 @@ def test_t56_a_fill_value_in_the_encoding_proves_no_mask(in_python, kind, has_ma
 def test_t56_a_no_data_value_that_has_moved_to_the_encoding_is_no_class(in_python, kind):
     assert in_python(MAPS + f"""
         array = rioxarray.open_rasterio(write("map.tif", [CELLS])).astype("{kind}")
-        answer = classes(array.rio.write_nodata(4, encoded=True))
-    """) == [1, 2, 3, 5]
+        array = array.rio.write_nodata(4, encoded=True)
+        answer = unless_refused(lambda: classes(array)), classes(array, nodata=4)
+    """) == [[1, 2, 3, 5] if kind == "uint8" else None, [1, 2, 3, 5]]

@@ -178,7 +178,7 @@ std::optional<Coordinates> stored_coordinates(GDALDatasetH dataset) {
 std::string name_of_grid_mapping(const Array& array) {
   if (std::string name = attribute_of(array, "grid_mapping"); !name.empty()) return name;
   const std::string coordinates = " " + attribute_of(array, "coordinates") + " ";
-  for (const std::string name : {"spatial_ref", "crs"}) {
+  for (std::string name : {"spatial_ref", "crs"}) {
     if (coordinates.find(" " + name + " ") != coordinates.npos) return name;
   }
   return "";

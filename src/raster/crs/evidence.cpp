@@ -48,8 +48,8 @@ Result<> add_facts_of_array(const char* text, Evidence& evidence) try {
   return fail(Problem::bad_input, "The array's coordinates are not all finite; correct them.");
 }
 
-// A CRS that is stated where GDAL does not look. Then a VRT of such maps lacks it too. Its members
-// share one CRS, so we ask the first.
+// A CRS that is stated where GDAL does not look. A VRT of such maps then lacks it too. Its further
+// members are opened only if the first has one.
 Result<Crs> overlooked_crs_of(GDALDatasetH dataset, int depth = 0) {
   const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
   // ArcGIS leaves a local CRS in the file where it has written the true one beside it.
@@ -59,14 +59,24 @@ Result<Crs> overlooked_crs_of(GDALDatasetH dataset, int depth = 0) {
   if (!code.empty()) return crs_from(code);
   const Xml vrt = xml_of(dataset);
   if (!vrt) return own == nullptr ? crs_from(wkt_of_grid_mapping(dataset)) : nullptr;
+  Crs first;
   for (const CPLXMLNode* source : children_of(child_of(vrt.get(), "VRTRasterBand"))) {
     const CPLXMLNode* name = child_of(source, "SourceFilename");
     if (name == nullptr || depth == deepest_nesting) continue;
-    const auto member = open_dataset(source_path(name, folder_of(dataset)));
-    if (!member) break;  // If it is needed, reading it will say why.
-    return overlooked_crs_of(member->get(), depth + 1);
+    const std::string path = source_path(name, folder_of(dataset));
+    const auto member =
+        open_dataset(path);  // If that fails and it is needed, reading will say why.
+    TRY_ASSIGN(Crs crs, member ? overlooked_crs_of(member->get(), depth + 1) : Result<Crs>());
+    if (first && crs && GDAL(OSRIsSame)(first.get(), crs.get()) == 0) {
+      return fail(Problem::bad_input,
+                  "The CRS that is noted for {} is not that of the first member of its VRT; give "
+                  "each its CRS with gdal_edit.py -a_srs, and join them with gdalwarp.",
+                  without_remote_prefix(path));
+    }
+    if (!first) first = std::move(crs);
+    if (!first) break;
   }
-  return nullptr;
+  return first;
 }
 
 }  // namespace

@@ -168,7 +168,7 @@ tl::unexpected<Error> cannot_join(const std::string& path, const std::string& re
 }
 
 // The same tiles on the same grid. Those that GDAL's driver would warp or convert are refused.
-Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles parts, const std::string& path) {
+Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles& parts, const std::string& path) {
   const ErrorTrap trap;
   auto& [tiles, resampling] = parts;
   Names words = options_for_the_grid_of(mosaic);
@@ -190,7 +190,7 @@ Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles parts, const std::str
 Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
   // One with several subdatasets has no cells of its own.
   if (GDAL(GDALGetRasterCount)(mosaic.dataset.get()) == 0) return std::move(mosaic.dataset);
-  TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), std::move(mosaic.parts), path));
+  TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), mosaic.parts, path));
   const std::string text = *GDAL(GDALGetMetadata)(vrt.get(), "xml:VRT");
   {
     const std::lock_guard lock(vrts_mutex);

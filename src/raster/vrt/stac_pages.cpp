@@ -123,7 +123,10 @@ Result<std::string> join_stac_pages(const std::string& path) {
   // A server may keep the place itself and repeat its link. So only a page that comes again for the
   // same request ends a circle.
   const auto key_of = [](const Json& request, const Json& page) {
-    return std::pair(request.dump(), std::hash<std::string>()(page["features"].dump()));
+    std::string ids;  // The rest of an item may vary, as a signed address does.
+    for (const Json& item : page["features"])
+      ids += (item.contains("id") ? item["id"] : item).dump() + ',';
+    return std::pair(request.dump(), std::hash<std::string>()(ids));
   };
   const Json own = whole_request_of({{"href", without_remote_prefix(path)}}, nullptr).value();
   std::set seen{key_of(own, all)};

@@ -1,0 +1,13 @@
+# L56: a last page of STAC items that links to itself was fetched for ever
+
+Found by a tester of the fix of [T57](bug-t57-more-pages-of-stac.md), which caused it.
+
+**How it showed.** The job never ended if the items had signed addresses.
+
+**Cause.** A page was known again by its whole text.
+
+**Fix.** It is known by its items' ids.
+
+**Tests.** `test_l56_*`.
+
+**Cost.** None.
