@@ -1,4 +1,7 @@
 // patchcensus control, patchcensus ledger backup|restore|take-over, and patchcensus store claim
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "cli/command.h"
 #include "cli/output_file.h"
 #include "node/backup.h"
@@ -27,14 +30,21 @@ std::shared_ptr<Options> add_config_options(CLI::App& command) {
   return options;
 }
 
-// Even if nothing is there yet.
-std::filesystem::path behind_links(std::filesystem::path path) {
+// Even if nothing is there yet. Reading a link evades the kernel's guard against one that a
+// stranger has put in a shared folder, so only our own and root's are followed.
+Result<std::filesystem::path> behind_links(std::filesystem::path path) {
   constexpr int most_links = 40;
-  std::error_code cause;
-  for (int links = 0; links < most_links && std::filesystem::is_symlink(path, cause); ++links) {
-    path = path.parent_path() / std::filesystem::read_symlink(path, cause);
+  for (int links = 0; links < most_links; ++links) {
+    struct stat status{};
+    if (lstat(path.c_str(), &status) != 0 || !S_ISLNK(status.st_mode)) return path;
+    std::error_code cause;
+    const std::filesystem::path target = std::filesystem::read_symlink(path, cause);
+    if (cause || (status.st_uid != geteuid() && status.st_uid != 0)) break;
+    path = path.parent_path() / target;
   }
-  return path;
+  return fail(Problem::bad_input,
+              "{} is another user's link, or leads in a circle; name the file itself.",
+              path.string());
 }
 
 void add_backup(CLI::App& ledger) {
@@ -46,18 +56,18 @@ void add_backup(CLI::App& ledger) {
   command.add_flag("--overwrite", options->overwrite, "Replace FILE if it exists");
   on_run(command, [options]() -> Result<> {
     TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
-    if (std::error_code ignored;
-        !options->overwrite && std::filesystem::exists(options->backup_file, ignored)) {
-      return fail(Problem::bad_input, "{} exists; add --overwrite to replace it.",
-                  options->backup_file);
-    }
     if (is_stream(options->backup_file)) {
       return fail(
           Problem::bad_input,
           "A backup is checked before it is kept, so it needs a plain file, which {} is not.",
           options->backup_file);
     }
-    return back_up_ledger(config, behind_links(options->backup_file));
+    TRY_ASSIGN(const std::filesystem::path file, behind_links(options->backup_file));
+    if (std::error_code ignored; !options->overwrite && std::filesystem::exists(file, ignored)) {
+      return fail(Problem::bad_input, "{} exists; add --overwrite to replace it.",
+                  options->backup_file);
+    }
+    return back_up_ledger(config, file);
   });
 }
 

@@ -55,7 +55,8 @@ bool is_same_location(const std::string& one, const std::string& other) {
   const auto in_full = [](const fs::path& path) {
     return fs::absolute(path / "").lexically_normal();
   };
-  return in_full(one) == in_full(other);
+  std::error_code ignored;
+  return in_full(one) == in_full(other) || fs::equivalent(one, other, ignored);
 }
 
 Result<NewCluster> set_up_cluster(const SetupRequest& request) {

@@ -69,3 +69,22 @@ def test_o57_a_backup_replaces_neither_a_link_nor_a_pipe(shared_cluster, tmp_pat
         assert link.is_symlink() and link.stat().st_size > 0
     os.mkfifo(pipe := tmp_path / "pipe")
     assert ledger(shared_cluster, "backup", pipe, "--overwrite", check=False).returncode == 2 and pipe.is_fifo()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a link of another user's")
+@pytest.mark.parametrize("owner", [pytest.param(0, marks=pytest.mark.control), 4001])
+def test_g51_a_backup_follows_no_strangers_link(shared_cluster, tmp_path, owner):
+    (target := tmp_path / "thesis.tex").write_text("three years")
+    (link := tmp_path / "ledger.db").symlink_to(target)
+    os.lchown(link, owner, owner)
+    done = ledger(shared_cluster, "backup", link, "--overwrite", check=False)
+    is_strangers = owner != 0
+    assert (done.returncode != 0, target.read_bytes() == b"three years") == (is_strangers, is_strangers)
+
+
+def test_g50_the_same_up_works_again_behind_a_link(new_cluster, tmp_path):
+    cluster = new_cluster(up=False)
+    (tmp_path / "home").symlink_to(cluster.dir.parent)
+    folder = tmp_path / "home" / cluster.dir.name
+    for _ in range(2):
+        cluster.run("cluster", "up", "--dir", folder, "--store", folder / "store", "--control-nodes", 1, "--workers", 1)
