@@ -13,6 +13,6 @@ up to the user's share. A lack of memory never leads to the coarser tolerance, s
 
 **What failed.** The test on a cluster first had 150,000 triangles, which need all the processor time that placing may take, as in 0.2.0 (F52, found by a tester). It now has one long polygon.
 
-**Cost.** On a cluster such polygons are placed in part a few times. Their limit on processor time is unchanged, and a grid in Goode can pass it.
+**Cost.** On a cluster such polygons are placed in part a few times. Their limit on processor time is unchanged, and on a busy machine the grid in Goode and the one from 0 to 360 degrees passed it, as they did in 0.2.0.
 
 **Attacked.** A tester placed the grid on a cluster. Mollweide passed and Goode was refused, both as in 0.2.0. The second test came too near the limit on processor time (F52).

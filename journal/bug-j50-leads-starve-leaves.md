@@ -11,6 +11,8 @@ Twelve jobs that each take 3 s alone had not ended after two minutes.
 
 **Tests.** `test_j50_` in `tests/regressions/test_memory_queue.py`, and `LeadRoom`.
 
+The twelve jobs now end within a minute.
+
 **Cost.** An order carries the time at which its job was submitted, so the workers' format changed. A lead that is put aside loses its answers, and waits on that worker even if another has room.
 
 **Left.** The leads above one leaf always run. If those alone leave it no room on the only worker, the job still fails at its deadline, and says to add workers.
