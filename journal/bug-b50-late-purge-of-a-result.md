@@ -11,3 +11,5 @@ Found by a tester. It is a hole in the fix of [C28](bug-c28-late-purge.md).
 **Test.** `test_b50_` in `tests/regressions/test_late_trash_requests.py`.
 
 **Cost.** A purge is also refused if the result expires between the list and the request.
+
+**Attacked.** A tester purged results as soon as they were done, through each node, after a take-over, and with a client or a cluster of 0.2.0. None was refused.

@@ -11,3 +11,5 @@ Found by a tester. It is a hole in the fix of [C22](bug-c22-free-names.md).
 **Test.** `test_b51_` in `tests/regressions/test_late_trash_requests.py`.
 
 **Cost.** One read of the ledger for each restore.
+
+**Attacked.** A tester restored maps as soon as they were deleted, through each node, after a take-over, and with a client or a cluster of 0.2.0. None was refused.

@@ -9,3 +9,5 @@ Found by a tester.
 **Fix.** An import with any query gets 400.
 
 **Test.** `test_b52_` in `tests/regressions/test_late_trash_requests.py`. The fix cost nothing.
+
+**Attacked.** A tester read the change and ran the first case again. It held.

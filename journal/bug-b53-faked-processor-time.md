@@ -9,3 +9,5 @@ Found in [the third check of the promises](promise-check-3.md). It is a fault of
 **Fix.** `tests/faults/rig/true_timers.cpp` takes such clocks straight to the kernel. The wall clock jumps as before, and no limit, seed or workload has changed.
 
 **Test.** Under an offset of 172,800 s, a program that reads both clocks showed 172,800 s of processor time. It now shows none, and still the shifted date. That was tried by hand. A trial of 12 clock jumps (seed 9305) then held. The fix cost nothing.
+
+**Checked.** A second reader found the harness as strict as before. With the change, five ways of reading the wall clock still jump, and only another process's processor time differs.

@@ -17,3 +17,5 @@ A new machine at a new address may look at a backup while the cluster that it is
 **Attacked.** A tester looked twice at a restore, and restored while the store refused or hung; both held. A node with a new disk still answered from its backup after the others had gone on (F51).
 
 **What failed.** At first any node without a ledger of its own passed for such a new machine. A tester of the fixes replaced a node's disk, and it answered again (F51). Now the backup's list of members tells.
+
+A second tester found that this held, except for a backup from before the cluster had its present addresses (G54).

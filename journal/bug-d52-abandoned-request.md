@@ -16,3 +16,5 @@ What was left of [C22](bug-c22-free-names.md), which outside reviewers found.
 
 **What failed.** At first the socket was looked at only as the body ended. A tester of the fixes paused the node just after that, and an import undid the delete (F50).
 The test is `TrashTest.AnImportWhoseClientHangsUpWhileItIsJudgedDoesNotUndoADelete`.
+
+A second tester ran the case of F50 three times with that change, and it held.

@@ -11,3 +11,5 @@ Found by a tester of the fix of O55, which had caused it.
 **Test.** `test_g50_` in `tests/regressions/test_users_own_files.py`.
 
 **Cost.** None.
+
+**Attacked.** The tester's case passes, and so do moves and copies of a folder.

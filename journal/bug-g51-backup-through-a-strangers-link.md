@@ -11,3 +11,5 @@ Found by a tester of the fix of O57, which had caused it.
 **Test.** `test_g51_` in `tests/regressions/test_users_own_files.py`. A mount with `nosymfollow` was tried by hand.
 
 **Cost.** A trusted colleague's link is refused too, and its target must be named.
+
+**Attacked.** The tester's three cases pass.

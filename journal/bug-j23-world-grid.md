@@ -16,3 +16,5 @@ up to the user's share. A lack of memory never leads to the coarser tolerance, s
 **Cost.** On a cluster such polygons are placed in part a few times. Their limit on processor time is unchanged, and on a busy machine the grid in Goode and the one from 0 to 360 degrees passed it, as they did in 0.2.0.
 
 **Attacked.** A tester placed the grid on a cluster. Mollweide passed and Goode was refused, both as in 0.2.0. The second test came too near the limit on processor time (F52).
+
+**Checked.** A second reader found the new test as strict: without the fix, the long polygon is refused as too much work.

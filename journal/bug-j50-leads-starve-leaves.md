@@ -18,3 +18,5 @@ The twelve jobs now end within a minute.
 **Left.** The leads above one leaf always run. If those alone leave it no room on the only worker, the job still fails at its deadline, and says to add workers.
 
 **Attacked.** A tester ran four such jobs at once, with a cancel on one worker, and with a kill and a pause among three. The results equalled that of the job alone.
+
+**Checked.** The test's wait rose from 120 to 400 s (F52), which a second reader found to hide nothing. But without the fix it failed only one of three runs, and passed the others within 72 s (G55).

@@ -9,3 +9,5 @@ Found by a tester of the operator's tools.
 **Fix.** Each node's folder comes from `mktemp -d`.
 
 **Test.** `test_o50_` in `tests/deploy/test_slurm.py`. The fix cost nothing.
+
+**Attacked.** A tester read the change, and ran the first case again with three users on a real Slurm. It held.

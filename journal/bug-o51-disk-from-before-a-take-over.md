@@ -11,3 +11,5 @@ Found by a tester of the operator's tools. It is a hole in the fix of [O3](bug-o
 **Test.** `test_o51_` in `tests/regressions/test_later_restores.py`.
 
 **Cost.** One option. Four older tests that give a store back have it now, and are otherwise the same.
+
+**Attacked.** A tester restored from one disk three times in a row, which held. A take-over that failed just after it wrote the new marks could no longer be repeated (G52).

@@ -9,3 +9,5 @@ Found by a tester of the operator's tools. It is a hole in the fix of [D22](bug-
 **Fix.** A node does not start on such a restore either.
 
 **Test.** `test_o52_` in `tests/regressions/test_later_restores.py`. The fix cost nothing.
+
+**Attacked.** A tester mixed good, damaged and missing backups, and restored again after a refusal. It held.

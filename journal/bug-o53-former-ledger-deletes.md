@@ -15,3 +15,5 @@ So a new ledger sees each folder from which something may still go, and does not
 
 **Cost.** A put, a removal and a listing for each dead folder, and up to four listings a second while removing. An item whose removal was only announced is not offered after a restore, though it is whole.
 Its time in the trash was over, or it had been purged.
+
+**Attacked.** A tester paused the collector in a result and in a set of regions, which held, and a bucket that refused notices was still emptied. But after a notice that got 503, a restored map lost an object (G53).

@@ -11,3 +11,5 @@ Found by a tester of the operator's tools. It is a hole in the fix of [G21](bug-
 **Test.** `test_o54_` in `tests/regressions/test_proof_corners.py`.
 
 **Cost.** The first start after a move takes a listing for each such job.
+
+**Attacked.** A tester moved a whole store with pending imports, and with pending jobs whose map and regions had been purged. It was accepted, and all those jobs were done.

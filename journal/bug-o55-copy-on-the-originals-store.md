@@ -11,3 +11,5 @@ Found by a tester of the operator's tools. It is a hole in the fix of [O4](bug-o
 **Test.** `test_o55_` in `tests/regressions/test_users_own_files.py`.
 
 **Cost.** To move a cluster with an outside store by copying its folder, the original must be renamed or removed first.
+
+**Attacked.** A tester moved and copied a folder with an outside store, and followed the refusal's advice. That held, but a repeated `up` was refused behind a link ([G50](bug-g50-up-behind-a-link.md)).

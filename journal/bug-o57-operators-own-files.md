@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Tests.** `test_o57_` in `tests/regressions/test_users_own_files.py`.
 
 **Cost.** If a first `init` or `up` is cut off between its files, those must be removed by hand.
+
+**Attacked.** A tester ran `up` after five kinds of failed first start, which held. A backup followed a stranger's link ([G51](bug-g51-backup-through-a-strangers-link.md)).

@@ -13,3 +13,5 @@ A node also does not stand aside for a member that shows another generation than
 **Tests.** `test_o58_` in `tests/regressions/test_twins.py`.
 
 **Cost.** If a node dies with such a note in the store, changes are refused until it is back, even if the others have a quorum.
+
+**Attacked.** A tester read the change, and ran the first case again and the second test 24 times on a busy machine. It held.

@@ -11,3 +11,5 @@ Found by a tester of jobs and workers.
 **Test.** `test_w53_` in `tests/regressions/test_cache_limits.py`.
 
 **Cost.** A lock for each read of a cached file. If a cache's whole disk hangs and no worker has another, jobs still fail at their deadline, and say to check the disks.
+
+**Checked.** The test's wait rose from 100 to 200 s (F52). A second reader saw it still fail without the fix.

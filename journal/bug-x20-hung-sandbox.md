@@ -17,3 +17,5 @@ The first passed as it was, but its wait of 28 s depended on the machine's speed
 **Cost.** One more thread while an import reads. Beside a job whose reads go on hanging, another large import on a small worker may wait 15 s for each of its turns.
 
 **Attacked.** A tester let a read hang for 20 s and then return, beside another large import. Both maps were whole, and no sandbox was left.
+
+**Checked.** A second reader saw the changed test fail without the fix after all of its 200 s. It is as strict about the bug, but no longer shows that room comes within 28 s.
