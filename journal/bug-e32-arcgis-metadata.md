@@ -11,6 +11,6 @@ The new test showed worse: with the wheel, a stale `map.xml` outranked the GeoTI
 
 **Tests.** `test_e32_*` and `test_e31_e32_*`.
 
-**Cost.** Two more requests for a GeoTIFF without a CRS, and a sandbox may ask for those two names. The tiles of a folder are placed without it, in every build.
+**Cost.** Two more requests for a GeoTIFF without a CRS, and a sandbox may ask for those two names. The tiles of a folder were placed without it, which was [E54](bug-e54-metadata-of-tiles.md).
 
 **Second reader.** Tried both builds with archives, URLs, GDAL's prefixes, degrees and real headers. That found L30, L32 and L33.

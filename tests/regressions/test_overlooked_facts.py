@@ -110,3 +110,16 @@ def test_e53_an_older_item_shows_through_the_no_data_of_a_newer_one(program, nod
     items["features"][1]["properties"]["datetime"] = "2022-01-01T00:00:00Z"
     Path("items.json").write_text(json.dumps(items | {"features": items["features"][::-1]}))
     assert cells_by_class(program.census("items.json")) == counts_of(np.where(holed == nodata, 7, holed))
+
+
+def test_e54_the_tiles_of_a_folder_have_the_crs_in_their_metadata(cli, new_cluster):
+    Path("tiles").mkdir()
+    for number, name in enumerate(["0.tif.xml", "1.xml"]):
+        write_map(f"tiles/{number}.tif", transform=(NEW_YORK[0] + 12_000 * number, *NEW_YORK[1:]), crs=None)
+        Path("tiles", name).write_bytes(METADATA)
+    assert area_of(cli.census("tiles")) == pytest.approx(2 * HECTARES)
+    cluster = new_cluster("--control-nodes", 1, "--set", f'import_url_prefixes=["file://{here("tiles")}/"]', workers=1)
+    cluster.run("import", f"file://{here('tiles')}/", "--name", "map")
+    assert area_of(json.loads(cluster.run("submit", "map", "--wait", "--format=json").stdout)) == pytest.approx(2 * HECTARES)
+    Path("tiles/1.xml").write_bytes(METADATA.replace(b"2263", b"32118"))
+    assert result_or_none(cli, "tiles") is None

@@ -11,16 +11,20 @@ namespace {
 
 constexpr uint64_t most_bytes = 10 << 20;
 
-// It bypasses the snapshot's files, so GDAL's many readers of XML never see it.
-Result<std::string> strangers_text(Snapshot& snapshot, const std::string& name) {
+// For a stranger's map, where GDAL's many readers of XML must never see it. And for a folder, whose
+// snapshot knows only the files that most tiles need.
+Result<std::string> text_past_snapshot(Snapshot& snapshot, const std::string& name) {
+  const RasterOptions& options = snapshot.options();
   std::string text;
   const Result<> outcome = snapshot.patiently([&]() -> Result<> {
-    TRY_ASSIGN(const auto file, open_for_stranger(name, snapshot.options()));
+    TRY_ASSIGN(const auto file, options.untrusted
+                                    ? open_for_stranger(name, options)
+                                    : open_source_file(name, snapshot.name(), options));
     if (file->facts.is_folder || file->facts.size_bytes == 0) return {};
     text.resize(std::min(file->facts.size_bytes, most_bytes));
     TRY_ASSIGN(const std::string version, file->read(0, text));
     if (version != file->facts.version) return fail(Problem::unavailable, "it keeps changing");
-    return check_amount_of_metadata(text);
+    return options.untrusted ? check_amount_of_metadata(text) : Result<>();
   });
   if (outcome) return text;
   const Problem problem = outcome.error().problem;
@@ -82,8 +86,9 @@ std::string file_within(const std::string& name) {
 
 Result<std::string> first_code_in(const std::vector<std::string>& names, Snapshot& snapshot) {
   for (const std::string& name : names) {
-    TRY_ASSIGN(std::string text, snapshot.options().untrusted ? strangers_text(snapshot, name)
-                                                              : own_text(snapshot, name));
+    const bool is_own_file = !snapshot.options().untrusted && !snapshot.name().ends_with('/');
+    TRY_ASSIGN(std::string text,
+               is_own_file ? own_text(snapshot, name) : text_past_snapshot(snapshot, name));
     TRY_ASSIGN(std::string code, code_in(std::move(text), name));
     if (!code.empty()) return code;
   }
@@ -99,8 +104,10 @@ bool is_geotiff(const std::string& path) {
 
 Result<std::string> crs_in_arcgis_metadata(GDALDatasetH dataset) {
   Snapshot* snapshot = Snapshot::current();
-  if (snapshot == nullptr || snapshot->name().ends_with('/')) return "";
-  if (snapshot->options().untrusted) return first_code_in(snapshot->names_of_metadata(), *snapshot);
+  if (snapshot == nullptr) return "";
+  if (snapshot->options().untrusted && !snapshot->name().ends_with('/')) {
+    return first_code_in(snapshot->names_of_metadata(), *snapshot);
+  }
   const std::string file = without_remote_prefix(file_within(GDAL(GDALGetDescription)(dataset)));
   if (!is_geotiff(gdal_path_of(file))) return "";
   return first_code_in(names_of_metadata(file), *snapshot);

@@ -8,7 +8,7 @@
 
 namespace patchcensus {
 
-// Such as "EPSG:2263". Empty if there is none, or if the dataset is a tile of a folder.
+// Such as "EPSG:2263". Empty if there is none.
 [[nodiscard]] Result<std::string> crs_in_arcgis_metadata(GDALDatasetH dataset);
 
 }  // namespace patchcensus

@@ -48,9 +48,9 @@ Result<> add_facts_of_array(const char* text, Evidence& evidence) try {
   return fail(Problem::bad_input, "The array's coordinates are not all finite; correct them.");
 }
 
-// A CRS that is stated where GDAL does not look. A VRT of such maps then lacks it too. Its further
-// members are opened only if the first has one.
-Result<Crs> overlooked_crs_of(GDALDatasetH dataset, int depth = 0) {
+}  // namespace
+
+Result<Crs> overlooked_crs_of(GDALDatasetH dataset, int depth) {
   const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
   // ArcGIS leaves a local CRS in the file where it has written the true one beside it.
   OGRSpatialReferenceH own = GDAL(GDALGetSpatialRef)(dataset);
@@ -78,8 +78,6 @@ Result<Crs> overlooked_crs_of(GDALDatasetH dataset, int depth = 0) {
   }
   return first;
 }
-
-}  // namespace
 
 Result<Evidence> gather_evidence(GDALDatasetH dataset) {
   // This comes first, since a driver may free its CRS when it is asked for it again.

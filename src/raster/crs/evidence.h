@@ -40,6 +40,10 @@ struct Evidence {
   Remedies remedies = remedies_for_files();
 };
 
+// A CRS that is stated where GDAL does not look. A VRT of such maps then lacks it too. Its further
+// members are opened only if the first has one.
+[[nodiscard]] Result<Crs> overlooked_crs_of(GDALDatasetH dataset, int depth = 0);
+
 [[nodiscard]] Result<Evidence> gather_evidence(GDALDatasetH dataset);
 
 }  // namespace patchcensus

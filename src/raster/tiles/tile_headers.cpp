@@ -7,6 +7,7 @@
 #include "raster/band_choice.h"
 #include "raster/band_reader.h"
 #include "raster/blocks.h"
+#include "raster/crs/evidence.h"
 #include "raster/crs/georeference.h"
 #include "raster/files/side_files.h"
 #include "raster/layout.h"
@@ -57,7 +58,10 @@ Result<TileHeaders> read_header(const Snapshot& folder, const FileVersion& tile)
   TRY(check_transform(header.transform, "The tile " + name));
   std::vector<std::string> warnings;
   warn_of_ignored_properties(reader.band(), options, warnings);
-  return TileHeaders{.by_format = {{format_of(reader, options), {header}}},
+  TileFormat format = format_of(reader, options);
+  TRY_ASSIGN(const Crs overlooked, overlooked_crs_of(reader.dataset()));
+  if (overlooked) format.crs_wkt = wkt_of(overlooked.get());
+  return TileHeaders{.by_format = {{std::move(format), {header}}},
                      .legend = read_legend(reader.band()),
                      .nodata = reader.no_data_rule(),
                      .warnings = {warnings.begin(), warnings.end()}};

@@ -1,0 +1,13 @@
+# E54: the tiles of a folder lost the CRS in their ArcGIS metadata
+
+Found as we checked what the manual still excused.
+
+**How it showed.** Tiles in feet had 10.8 times their area, with the warning that the map has no CRS.
+
+**Cause.** The fix of [E32](bug-e32-arcgis-metadata.md) left folders out, since their listing keeps no `.xml`.
+
+**Fix.** A tile without a CRS asks for its metadata by name. Tiles whose CRSs then differ are refused like any others.
+
+**Tests.** `test_e54_*`, on one machine and on a cluster.
+
+**Cost.** Up to two more requests for each such tile. A sandbox may ask for any `.xml` within its folder. In a folder that file's version is not pinned, and its name must be in the tile's case and end in `.xml`.
