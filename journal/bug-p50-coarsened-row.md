@@ -12,4 +12,7 @@ Found by a tester of the clients.
 
 **Cost.** A slice of one row or column, other than the first, is refused too once it has been computed with, or if it comes from netCDF or Zarr without rioxarray. The refusal names `.rio.write_transform()`.
 
-**Not covered.** A row that `coarsen` was told to place at its first row (`coord_func`), and an array that has lost a coordinate, show no sign of the change.
+**An array that has lost a coordinate** is refused if the spacing of the other contradicts the stored geotransform.
+
+**What cannot be mended.** A row that `coarsen` was told to place at its first row (`coord_func`) has the very coordinates and attributes of a first row that was computed with.
+An array that was coarsened only along a coordinate that it has lost looks just like a slice, and gets the warning that nothing confirms its geotransform. Both are among [the limits](../docs/reference/limits.md#maps).

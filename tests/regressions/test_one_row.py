@@ -25,3 +25,16 @@ def test_p50_a_coarsened_row_does_not_keep_the_old_height(in_python):
     """)
     assert found == {"row": None, "odd row": None, "column": None, "cell": None,
                      "slice": 3.6, "computed window": 3.6, "placed row": 72}
+
+
+def test_p50_one_coordinate_that_is_left_shows_a_stale_geotransform(in_python):
+    write_map("land.tif")
+    assert in_python("""
+        import rioxarray
+        from rasterio.transform import from_origin
+        land = rioxarray.open_rasterio("land.tif")
+        coarse = land.coarsen(x=10, y=10).max()
+        placed = coarse.drop_vars("y").rio.write_transform(from_origin(500_000, 5_800_000, 300, 300))
+        arrays = land.drop_vars("y"), coarse.drop_vars("y"), coarse.drop_vars("x"), placed
+        answer = [unless_refused(lambda: round(patchcensus.run(array).landscape["ta"].item(), 6)) for array in arrays]
+    """) == [10_800, None, None, 10_800]

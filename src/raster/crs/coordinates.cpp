@@ -123,6 +123,19 @@ bool has_stale_size(const Coordinate& x, const Coordinate& y, const Geotransform
          (is_one_column && (differs(5) || has_moved(x, 0)));
 }
 
+// One coordinate gives no grid, but its spacing can show that the stored one is out of date.
+Result<> check_lone_coordinate(const Coordinate& coordinate, std::span<const double> stored) {
+  if (is_an_index(coordinate)) return {};
+  TRY_ASSIGN(const auto fitted, fit(coordinate, stored));
+  const double step = std::hypot(stored[1], stored[2]);
+  if (std::hypot(fitted[1] - stored[1], fitted[2] - stored[2]) <= tolerance_cells * step) return {};
+  return fail(Problem::bad_input,
+              "The map has only the coordinate {}, whose spacing is not that of its stored "
+              "geotransform; give it both coordinates, or a geotransform that is up to date, as "
+              "with .rio.write_transform().",
+              coordinate.name);
+}
+
 std::optional<double> metres_in(std::string_view unit) {
   if (Names{"m", "metre", "metres", "meter", "meters"}.contains(unit)) return 1;
   if (Names{"km", "kilometre", "kilometres", "kilometer", "kilometers"}.contains(unit)) return 1000;
@@ -171,6 +184,8 @@ Result<std::optional<CoordinateGrid>> fit_grid(Coordinates coordinates,
   }
   const Coordinate* const x = with_values(coordinates[0], coordinates, is_x);
   const Coordinate* const y = with_values(coordinates[1], coordinates, is_y);
+  if (stored && x && !y) TRY(check_lone_coordinate(*x, std::span(*stored).first(3)));
+  if (stored && y && !x) TRY(check_lone_coordinate(*y, std::span(*stored).last(3)));
   if (x == nullptr || y == nullptr || (is_an_index(*x) && is_an_index(*y))) return std::nullopt;
 
   const AxisUnit x_unit = AxisUnit::named(x->units);
