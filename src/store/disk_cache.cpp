@@ -31,9 +31,6 @@ constexpr int pause_per_count = 50;
 constexpr int64_t fastest_filling_bytes_per_ms = 1 << 20;
 constexpr auto shortest_pause_in_trimming = std::chrono::milliseconds(100);
 
-// For logs, and for whatever else lives on the disk. A small disk keeps a twentieth free.
-constexpr uint64_t most_reserve_bytes = uint64_t{2} << 30;
-
 constexpr size_t unwanted = SIZE_MAX;
 constexpr const char* draft_extension = ".tmp";
 
@@ -42,7 +39,7 @@ int64_t spare_bytes_at(const fs::path& folder) {
   std::error_code error;
   const fs::space_info disk = fs::space(folder, error);
   if (error) return 0;
-  return static_cast<int64_t>(disk.available - std::min(disk.capacity / 20, most_reserve_bytes));
+  return static_cast<int64_t>(disk.available - reserve_of_disk_bytes(disk.capacity));
 }
 
 }  // namespace
@@ -70,6 +67,10 @@ bool DiskCache::take_hung_reads_of(const std::string& key) const {
   return has_hung;
 }
 
+uint64_t reserve_of_disk_bytes(uint64_t capacity_bytes) {
+  return std::min(capacity_bytes / 20, uint64_t{2} << 30);
+}
+
 fs::path DiskCache::path_of(const std::string& key) const {
   std::string name = key;
   std::ranges::replace(name, '/', '+');
@@ -77,6 +78,8 @@ fs::path DiskCache::path_of(const std::string& key) const {
 }
 
 std::optional<uint64_t> DiskCache::size_of(const std::string& key) const {
+  if (calls_.one_hangs()) return std::nullopt;
+  const DiskCalls::Call call(calls_);
   if (take_hung_reads_of(key)) remove(key);
   const fs::path path = path_of(key);
   struct stat about{};
@@ -88,6 +91,7 @@ std::optional<uint64_t> DiskCache::size_of(const std::string& key) const {
 }
 
 void DiskCache::want(const std::vector<std::string>& keys) {
+  if (calls_.one_hangs()) return;  // That call may hold the mutex.
   const std::lock_guard lock(mutex_);
   places_.clear();
   for (const std::string& key : keys) places_.try_emplace(checksum(key), places_.size());
@@ -95,6 +99,8 @@ void DiskCache::want(const std::vector<std::string>& keys) {
 }
 
 bool DiskCache::put(const std::string& key, std::string_view bytes) {
+  if (calls_.one_hangs()) return false;
+  const DiskCalls::Call call(calls_);
   const FileCreation creation;
   std::error_code error;
   fs::create_directories(folder_, error);
@@ -108,11 +114,13 @@ bool DiskCache::put(const std::string& key, std::string_view bytes) {
 }
 
 void DiskCache::remove(const std::string& key) const {
+  const DiskCalls::Call call(calls_);
   std::error_code ignored;
   fs::remove(path_of(key), ignored);
 }
 
 void DiskCache::remove_if(const std::function<bool(const std::string&)>& condition) {
+  if (calls_.one_hangs()) return;
   for (const std::string& key : keys_on_disk()) {
     if (condition(key)) remove(key);
   }
@@ -163,6 +171,7 @@ uint64_t DiskCache::bytes_over_limit(uint64_t further_bytes) const {
 }
 
 std::chrono::milliseconds DiskCache::trim() {
+  const DiskCalls::Call call(calls_);
   std::error_code error;
   if (!fs::exists(folder_, error)) return std::chrono::seconds(1);
   const std::lock_guard lock(mutex_);

@@ -1,7 +1,8 @@
 // A folder of files that can be fetched or built again: copies of stored objects, and indexes.
 //
 // It promises nothing: a file may be missing, cut short or damaged, so the reader checks each one.
-// That is why it needs no fsync, and why a full or broken disk only makes it slower.
+// That is why it needs no fsync, and why a full or broken disk only makes it slower. While a call
+// to its disk hangs, it behaves as if it were empty and had no room.
 //
 // Its owner lists the files that it wants, the most important first. In a full cache, a file takes
 // the place only of those that come later in the list, or are not in it. So a map that does not fit
@@ -18,7 +19,12 @@
 #include <unordered_map>
 #include <vector>
 
+#include "store/disk_calls.h"
+
 namespace patchcensus {
+
+// What is left free on a disk of that size, for logs, the ledger and whatever else lives there.
+[[nodiscard]] uint64_t reserve_of_disk_bytes(uint64_t capacity_bytes);
 
 // The folder is its only record of what it holds, so many threads and many processes can share it.
 class DiskCache {
@@ -86,6 +92,7 @@ class DiskCache {
   mutable std::mutex readings_mutex_;
   mutable std::vector<Reading*> readings_;
 
+  mutable DiskCalls calls_;
   std::mutex mutex_;
   std::unordered_map<uint64_t, size_t> places_;  // By the checksum of the key.
 
