@@ -8,6 +8,8 @@
 
 namespace patchcensus {
 
+constexpr const char* import_prefix = "source of ";
+
 std::vector<std::string> folders_of_pass(const Order& order) {
   const auto analysis = std::ranges::find(all_analyses(), order.kind, &Analysis::name);
   if (analysis == all_analyses().end() || !analysis->maps_of_pass ||
@@ -26,7 +28,7 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
                                                         const TaskScope* scope) {
   if (order.kind == import_kind) {
     if (auto survey = survey_workload(order, store_, s3_, task_memory_bytes_)) return survey;
-    TRY_ASSIGN(auto source, sources_.get("source of " + order.output_folder + order.carried, [&] {
+    TRY_ASSIGN(auto source, sources_.get(import_prefix + order.output_folder + order.carried, [&] {
       return open_import_source(order, store_, s3_, task_memory_bytes_);
     }));
     return import_workload(order, std::move(source), store_, cache_);
@@ -37,6 +39,10 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
       destinations_in(*store_, inputs.folder, output_forms(inputs), inputs.map->info());
   const Analysis& analysis = analysis_of(inputs.job);
   return analysis.open_pass(std::move(inputs), order.carried);
+}
+
+void Workloads::close_idle_imports(int rounds) {
+  sources_.drop_idle(import_prefix, rounds);
 }
 
 Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {

@@ -41,6 +41,10 @@ class Workloads {
   [[nodiscard]] Result<Product> run_leaf(const Order& order, const PlanSettings& plan,
                                          const TaskScope& leaf, LeafWatch& watch);
 
+  // An import's source may hold a large temporary file, and a worker is not told when an import
+  // ends. So this closes those that no task has used during its last `rounds` calls.
+  void close_idle_imports(int rounds);
+
   [[nodiscard]] const WorkerCache& cache() const { return cache_; }
 
  private:

@@ -53,11 +53,25 @@ class Recent {
     return known;
   }
 
+  // Drops those whose keys begin with `prefix`, if nobody has held them or asked for them during
+  // the last `rounds` calls of this.
+  void drop_idle(std::string_view prefix, int rounds) {
+    std::list<Kept> idle;  // They are closed once the lock is released.
+    const std::lock_guard lock(mutex_);
+    for (auto next = kept_.begin(); next != kept_.end();) {
+      const auto each = next++;
+      if (!each->key.starts_with(prefix)) continue;
+      each->idle_rounds = each->thing.use_count() > 1 ? 0 : each->idle_rounds + 1;
+      if (each->idle_rounds > rounds) idle.splice(idle.end(), kept_, each);
+    }
+  }
+
  private:
   struct Kept {
     std::string key;
     Shared thing;
     int64_t bytes = 0;
+    int idle_rounds = 0;
   };
 
   void evict(size_t least_kept) {
@@ -74,6 +88,7 @@ class Recent {
     const auto known = std::ranges::find(kept_, key, &Kept::key);
     if (known == kept_.end()) return nullptr;
     kept_.splice(kept_.begin(), kept_, known);
+    known->idle_rounds = 0;
     return known->thing;
   }
 

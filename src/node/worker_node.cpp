@@ -14,6 +14,7 @@
 #include "node/last_words.h"
 #include "node/logging.h"
 #include "node/node_dir.h"
+#include "node/node_state.h"
 #include "node/process.h"
 #include "node/renewal.h"
 #include "node/store_watch.h"
@@ -51,6 +52,13 @@ RenewalSettings renewal_settings(const Config& config) {
   return {.most_lost_threads = std::min(12 * static_cast<int>(cores), 1024),
           .most_lost_bytes = budget_bytes / 4,
           .most_process_bytes = budget_bytes + cores * (uint64_t{320} << 20)};
+}
+
+// After 10 s. If a further task of the import comes then, it opens the source again.
+std::jthread keep_closing_idle_imports(Workloads& workloads) {
+  return std::jthread([&workloads](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); rest(stop, 2s)) workloads.close_idle_imports(/*rounds=*/5);
+  });
 }
 
 }  // namespace
@@ -100,6 +108,7 @@ Result<> run_worker_node(const Config& config) {
   const std::jthread store_watch =
       watch_store(store, config, on_change, [&] { return worker.has_tasks(); });
   const std::jthread trimming = keep_trimming(workloads.cache().files);
+  const std::jthread closing = keep_closing_idle_imports(workloads);
   const auto stop = [&] {
     worker.leave();
     loop.stop();

@@ -153,7 +153,8 @@ Result<std::unique_ptr<CellSource>> open_raster(const std::string& path,
 }
 
 Result<std::unique_ptr<CellSource>> open_raster(const std::shared_ptr<Snapshot>& files) {
-  return open_stored_raster(files).and_then(make_readable);
+  TRY_ASSIGN(StoredRaster stored, open_stored_raster(files));
+  return make_readable(std::move(stored), files->options());
 }
 
 Result<StoredRaster> open_stored_raster(const std::shared_ptr<Snapshot>& files) {
@@ -164,10 +165,11 @@ Result<StoredRaster> open_stored_raster(const std::shared_ptr<Snapshot>& files) 
   return stored;
 }
 
-Result<std::unique_ptr<CellSource>> make_readable(StoredRaster raster) {
+Result<std::unique_ptr<CellSource>> make_readable(StoredRaster raster,
+                                                  const RasterOptions& options) {
   const auto upright =
       raster.is_transposed ? transposed : [](std::unique_ptr<CellSource> same) { return same; };
-  if (raster.top_down_only) return spool(std::move(raster.cells)).map(upright);
+  if (raster.top_down_only) return spool(std::move(raster.cells), options.spool_bytes).map(upright);
   return upright(std::move(raster.cells));
 }
 

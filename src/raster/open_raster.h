@@ -52,6 +52,9 @@ struct RasterOptions {
   // The most that reading one block of an untrusted file may take.
   uint64_t memory_bytes = UINT64_MAX;
 
+  // The most that a temporary copy of an untrusted file may take (spool.h).
+  std::optional<uint64_t> spool_bytes;
+
   // Any "user:password@" of an untrusted web URL. It is kept out of the names that errors quote.
   std::string login;
 
@@ -95,6 +98,7 @@ struct StoredRaster {
   std::vector<Rect> tiles;  // Of a folder. All else is a gap.
 };
 [[nodiscard]] Result<StoredRaster> open_stored_raster(const std::shared_ptr<Snapshot>& files);
-[[nodiscard]] Result<std::unique_ptr<CellSource>> make_readable(StoredRaster raster);
+[[nodiscard]] Result<std::unique_ptr<CellSource>> make_readable(StoredRaster raster,
+                                                                const RasterOptions& options);
 
 }  // namespace patchcensus

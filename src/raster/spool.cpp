@@ -1,6 +1,7 @@
 #include "raster/spool.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <tbb/concurrent_vector.h>
 #include <unistd.h>
 #include <atomic>
@@ -8,10 +9,26 @@
 #include <mutex>
 
 #include "base/compression.h"
+#include "base/pulse.h"
 #include "grid/paste.h"
+#include "store/disk_cache.h"
 
 namespace patchcensus {
 namespace {
+
+// A band may be one row of 256 MiB. It is compressed in pieces, since the compressor keeps a buffer
+// as large as its largest input. zstd reads such pieces back as one.
+constexpr int64_t piece_bytes = 1 << 20;
+
+// A small copy is still made on a disk that something else has nearly filled.
+constexpr uint64_t harmless_bytes = 16 << 20;
+
+// A cache gives way at the whole reserve, and so makes room before this is true.
+bool is_nearly_full(int descriptor) {
+  struct statvfs disk{};
+  return fstatvfs(descriptor, &disk) == 0 &&
+         disk.f_bavail * disk.f_frsize < reserve_of_disk_bytes(disk.f_blocks * disk.f_frsize) / 2;
+}
 
 tl::unexpected<Error> spool_trouble() {
   return fail(Problem::failed,
@@ -22,9 +39,10 @@ tl::unexpected<Error> spool_trouble() {
 
 class Spool final : public CellSource {
  public:
-  Spool(std::unique_ptr<CellSource> source, int descriptor)
+  Spool(std::unique_ptr<CellSource> source, int descriptor, std::optional<uint64_t> most_bytes)
       : source_(std::move(source)),
         descriptor_(descriptor),
+        most_bytes_(most_bytes),
         band_rows_(source_->chunk_shape().rows) {}
   ~Spool() override { close(descriptor_); }
 
@@ -79,24 +97,47 @@ class Spool final : public CellSource {
 
   [[nodiscard]] Result<> spool_next(Cells& scratch) const {
     if (failure_) return fail(*failure_);
+    if (is_called_off()) return fail(Problem::unavailable, "Reading the raster was called off.");
+    TRY(check_room());
     if (auto outcome = source_->read(rect_of(spooled_), scratch); !outcome) {
       // Remember the failure, or each waiting thread would decode its way to it again. An outage is
       // not remembered, since it may be over by the next read.
       if (outcome.error().problem != Problem::unavailable) failure_ = outcome.error();
       return outcome;
     }
-    const std::string_view packed =
-        compressor_.compress(scratch.data(), scratch.rect().cell_count());
-    const ssize_t size_bytes = std::ssize(packed);
-    if (pwrite(descriptor_, packed.data(), size_bytes, end_) != size_bytes) return spool_trouble();
+    ssize_t size_bytes = 0;
+    const int64_t count = scratch.rect().cell_count();
+    for (int64_t at = 0; at < count; at += piece_bytes) {
+      const auto packed =
+          compressor_.compress(scratch.data() + at, std::min(piece_bytes, count - at));
+      errno = ENOSPC;  // A write that is cut short sets none.
+      if (pwrite(descriptor_, packed.data(), packed.size(), end_ + size_bytes) !=
+          std::ssize(packed)) {
+        return spool_trouble();
+      }
+      size_bytes += std::ssize(packed);
+    }
     bands_.push_back({end_, size_bytes, scratch.palette});
     end_ += size_bytes;
     ++spooled_;
     return {};
   }
 
+  [[nodiscard]] Result<> check_room() const {
+    const auto bytes = static_cast<uint64_t>(end_);
+    if (!most_bytes_ || bytes <= harmless_bytes) return {};
+    if (bytes <= *most_bytes_ && !is_nearly_full(descriptor_)) return {};
+    return fail(Problem::failed,
+                "This file can only be read from the top, and its temporary copy needs more than "
+                "the {} MiB that {}; export it again in tiles, or import it with the command line.",
+                std::min(bytes, *most_bytes_) >> 20,
+                bytes > *most_bytes_ ? "your share of max_map_bytes_per_user allows"
+                                     : "a worker's TMPDIR can spare");
+  }
+
   std::unique_ptr<CellSource> source_;
   int descriptor_;
+  std::optional<uint64_t> most_bytes_;
   int64_t band_rows_;
   mutable tbb::concurrent_vector<Band> bands_;  // The first `spooled_` need no lock.
   mutable std::atomic<int64_t> spooled_ = 0;
@@ -118,9 +159,10 @@ Result<int> open_nameless_file() {
   return descriptor;
 }
 
-Result<std::unique_ptr<CellSource>> spool(std::unique_ptr<CellSource> source) {
+Result<std::unique_ptr<CellSource>> spool(std::unique_ptr<CellSource> source,
+                                          std::optional<uint64_t> most_bytes) {
   TRY_ASSIGN(const int descriptor, open_nameless_file());
-  return std::make_unique<Spool>(std::move(source), descriptor);
+  return std::make_unique<Spool>(std::move(source), descriptor, most_bytes);
 }
 
 }  // namespace patchcensus

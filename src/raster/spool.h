@@ -10,8 +10,10 @@
 
 namespace patchcensus {
 
+// With `most_bytes`, reads fail once the file has passed that, or would fill its disk.
 // Requires: the chunks of `source` are full-width bands.
-[[nodiscard]] Result<std::unique_ptr<CellSource>> spool(std::unique_ptr<CellSource> source);
+[[nodiscard]] Result<std::unique_ptr<CellSource>> spool(std::unique_ptr<CellSource> source,
+                                                        std::optional<uint64_t> most_bytes);
 
 // The descriptor of a new file in TMPDIR, which is gone once that is closed.
 [[nodiscard]] Result<int> open_nameless_file();

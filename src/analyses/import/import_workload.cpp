@@ -19,12 +19,19 @@ constexpr double writing_over_counting = 2;
 // The whole earth at 10 m has 550,000. The list of this many takes about 50 MB of memory.
 constexpr size_t max_packs_on_a_cluster = 600'000;
 
-Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
-                                                      const std::string& survey_key,
+// A temporary copy is compressed less well than packs are, so it may be several times as large.
+uint64_t most_spool_bytes(const Order& order) {
+  return (64 << 20) + 16 * std::min(order.max_stored_bytes, UINT64_MAX / 32);
+}
+
+Result<std::shared_ptr<const CellSource>> open_source(const Order& order,
                                                       const std::shared_ptr<Store>& store,
                                                       const StoreSettings& s3,
                                                       uint64_t memory_bytes) {
-  if (source.contains("files")) return open_uploaded_geotiff(source, store, memory_bytes);
+  const Json source = Json::parse(order.request);
+  if (source.contains("files")) {
+    return open_uploaded_geotiff(source, store, memory_bytes, most_spool_bytes(order));
+  }
   if (source.contains("upload")) return PackedMap::open(store, source.at("upload"));
   if (source.contains("synth")) {
     const Json& synth = source.at("synth");
@@ -33,8 +40,9 @@ Result<std::shared_ptr<const CellSource>> open_source(const Json& source,
     spec.seed = synth.value("seed", spec.seed);
     return open_synthetic(spec);
   }
-  TRY_ASSIGN(const StrangersSource url, url_source_of(source, s3, memory_bytes));
-  return open_url_source(url, survey_key, *store);
+  TRY_ASSIGN(StrangersSource url, url_source_of(source, s3, memory_bytes));
+  url.options.spool_bytes = most_spool_bytes(order);
+  return open_url_source(url, order.carried, *store);
 }
 
 // Only an upload says at no cost where it is uniform. Other sources know only their gaps.
@@ -157,7 +165,7 @@ Result<std::shared_ptr<const CellSource>> open_import_source(const Order& order,
                                                              const StoreSettings& s3,
                                                              uint64_t memory_bytes) {
   try {
-    return open_source(Json::parse(order.request), order.carried, store, s3, memory_bytes);
+    return open_source(order, store, s3, memory_bytes);
   } catch (const Json::exception& error) {
     return fail(Problem::bad_input, "The source of the import is malformed: {}.", error.what());
   }

@@ -111,11 +111,13 @@ Result<> put_upload_piece(Store& store, const std::string& folder, const std::st
 
 Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(const Json& source,
                                                                 const std::shared_ptr<Store>& store,
-                                                                uint64_t memory_bytes) {
+                                                                uint64_t memory_bytes,
+                                                                uint64_t spool_bytes) {
   std::map<std::string, uint64_t> sizes;
   for (const Json& file : source.at("files")) sizes[file.at("name")] = file.at("bytes");
   const std::string folder = source.at("upload");
   TRY_ASSIGN(RasterOptions options, options_for_stranger(source, memory_bytes));
+  options.spool_bytes = spool_bytes;
   TRY_ASSIGN(PiecesByPlace listed, list_pieces(*store, folder));
   for (const auto& [name, size_bytes] : sizes)
     TRY(check_is_whole(listed, folder, name, size_bytes));

@@ -20,6 +20,7 @@ inline constexpr uint64_t upload_piece_bytes = 4 << 20;
 // From {"upload": its folder, "files": [{"name", "bytes"}], "band", "nodata"}. The first file is
 // the GeoTIFF, and any others are its side files.
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(
-    const Json& source, const std::shared_ptr<Store>& store, uint64_t memory_bytes);
+    const Json& source, const std::shared_ptr<Store>& store, uint64_t memory_bytes,
+    uint64_t spool_bytes);
 
 }  // namespace patchcensus

@@ -122,10 +122,13 @@ Result<> check_survey(const StrangersSource& source, const TileHeaders& survey) 
 Result<std::unique_ptr<CellSource>> open_strangers_source(const StrangersSource& source,
                                                           const std::optional<TileHeaders>& survey,
                                                           const std::string& import_id) {
-  if (!uses_sandboxes()) return open_here(source, survey).and_then(make_readable);
+  const auto readable = [&](StoredRaster raster) {
+    return make_readable(std::move(raster), source.options);
+  };
+  if (!uses_sandboxes()) return open_here(source, survey).and_then(readable);
   SandboxTerms terms = terms_for(source, survey ? &*survey : nullptr);
   terms.subject = "source of " + import_id;
-  return open_sandboxed_raster(std::move(terms)).and_then(make_readable);
+  return open_sandboxed_raster(std::move(terms)).and_then(readable);
 }
 
 // The source is opened by the first request that needs it, so that any sandbox can take any

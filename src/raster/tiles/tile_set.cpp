@@ -142,7 +142,8 @@ Result<StoredRaster> open_stored_tiles(std::shared_ptr<Snapshot> folder,
 
 Result<std::unique_ptr<CellSource>> open_tile_set(std::shared_ptr<Snapshot> folder,
                                                   const TileHeaders& headers) {
-  return open_stored_tiles(std::move(folder), headers).and_then(make_readable);
+  TRY_ASSIGN(StoredRaster stored, open_stored_tiles(folder, headers));
+  return make_readable(std::move(stored), folder->options());
 }
 
 }  // namespace patchcensus
