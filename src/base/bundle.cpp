@@ -4,11 +4,19 @@
 
 namespace patchcensus {
 
+const std::string& installed_program() {
+  static const auto* const path = [] {  // Threads may outlive main.
+    std::error_code ignored;
+    return new std::string(std::filesystem::read_symlink("/proc/self/exe", ignored));
+  }();
+  return *path;
+}
+
 std::string& bundle_folder() {
-  static auto* const folder = [] {  // Threads may outlive main.
-    std::error_code error;
-    const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
-    return new std::string(error ? "" : program.parent_path().parent_path() / "lib/patchcensus");
+  static auto* const folder = [] {
+    const std::filesystem::path program = installed_program();
+    return new std::string(
+        program.empty() ? "" : program.parent_path().parent_path() / "lib/patchcensus");
   }();
   return *folder;
 }

@@ -11,8 +11,11 @@ namespace patchcensus {
 // The full path of the file or folder, if this installation has its own copy.
 [[nodiscard]] std::optional<std::string> bundled(std::string_view name);
 
-// Where they are looked for. It is fixed by the first call, since pip moves a running program away
-// to upgrade it. A sandbox sets it to its node's.
+// Where the program was at the first call of any of these. pip moves a running program away to
+// upgrade it.
+[[nodiscard]] const std::string& installed_program();
+
+// Where those files are looked for. A sandbox sets it to its node's.
 [[nodiscard]] std::string& bundle_folder();
 
 }  // namespace patchcensus

@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/bundle.h"
 #include "base/hang_watch.h"
 #include "net/user_pool.h"
 #include "sandbox/sandbox.h"
@@ -78,6 +79,9 @@ void execute_anew() {
     const int descriptor = std::atoi(entry.path().filename().c_str());
     if (descriptor > STDERR_FILENO) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   }
+  // The wheel's program finds its libraries by its own path. So once pip has replaced it, only the
+  // new one can start.
+  if (bundled("libgdal.so")) execv(installed_program().c_str(), pointers.data());
   // The path keeps the process's name. It is gone if a new package has replaced the program.
   execv(std::filesystem::read_symlink("/proc/self/exe", ignored).c_str(), pointers.data());
   execv("/proc/self/exe", pointers.data());
