@@ -38,13 +38,13 @@ class FailureCount {
   // Whether there are now enough to give up. `worker` is empty for a step of this process's own.
   [[nodiscard]] bool add(const Error& error, const std::string& worker = "") {
     if (is_outage(error)) return false;
-    if (!worker.empty()) workers_.insert(worker);
+    if (!worker.empty() && workers_.size() < 2) workers_.insert(worker);
     return ++count_ >= failures_to_give_up * (workers_.size() == 1 ? 2 : 1);
   }
 
  private:
   uint32_t count_ = 0;
-  std::set<std::string> workers_;
+  std::set<std::string> workers_;  // Only whether there are several matters.
 };
 
 // How much memory a job may use, all of it derived from the setting `task_memory_bytes`.
