@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <unistd.h>
-#include <fstream>
 #include <random>
 #include <thread>
 
@@ -78,12 +77,24 @@ Result<FileLock> claim_node_dir(const Config& config) {
   return lock;
 }
 
+// The note is followed by a line break and by zeros. The file is overwritten in place, so that it
+// keeps its blocks when the disk fills up.
 void keep_note(const Config& config, const std::string& note) {
-  std::ofstream(config.dir + "/note", std::ios::binary) << note;
+  constexpr size_t room_bytes = 32 << 10;  // For over a hundred of a worker's tasks.
+  std::string bytes = note + '\n';
+  bytes.resize(std::max(room_bytes, bytes.size() + 1));
+  const int file = open((config.dir + "/note").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+  if (file < 0) return;
+  std::ignore = ::write(file, bytes.data(), bytes.size());
+  std::ignore = ftruncate(file, std::ssize(bytes));
+  close(file);
 }
 
 std::string read_note(const Config& config) {
-  return read_file(config.dir + "/note").value_or("");
+  std::string bytes = read_file(config.dir + "/note").value_or("");
+  if (!bytes.ends_with('\0')) return bytes;  // As 0.2.0 wrote it.
+  const size_t end = bytes.find_last_not_of('\0');
+  return end == std::string::npos ? "" : bytes.substr(0, end);
 }
 
 std::string take_note(const Config& config) {
