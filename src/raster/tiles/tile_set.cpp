@@ -140,7 +140,7 @@ Result<StoredRaster> open_stored_tiles(std::shared_ptr<Snapshot> folder,
   return stored;
 }
 
-Result<std::unique_ptr<CellSource>> open_tile_set(std::shared_ptr<Snapshot> folder,
+Result<std::unique_ptr<CellSource>> open_tile_set(const std::shared_ptr<Snapshot>& folder,
                                                   const TileHeaders& headers) {
   TRY_ASSIGN(StoredRaster stored, open_stored_tiles(folder, headers));
   return make_readable(std::move(stored), folder->options());

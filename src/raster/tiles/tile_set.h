@@ -9,8 +9,8 @@
 namespace patchcensus {
 
 // Opens no tile. Requires: `headers` were read from this folder, with the same options.
-[[nodiscard]] Result<std::unique_ptr<CellSource>> open_tile_set(std::shared_ptr<Snapshot> folder,
-                                                                const TileHeaders& headers);
+[[nodiscard]] Result<std::unique_ptr<CellSource>> open_tile_set(
+    const std::shared_ptr<Snapshot>& folder, const TileHeaders& headers);
 
 // Its first step, as in open_raster.h.
 [[nodiscard]] Result<StoredRaster> open_stored_tiles(std::shared_ptr<Snapshot> folder,
