@@ -26,14 +26,17 @@ for n in 1 3 4; do nsenter --mount --target $(cat slurm/node$n.pid) ls /mnt; don
 """
 
 
+def on_the_login_node(script, patchcensus_path, folder):
+    namespaces = ["unshare", "--net", "--mount", "--uts", "--pid", "--kill-child", "--mount-proc"]
+    output_of(*namespaces, Path(__file__).with_name("with_slurm.sh"), "sh", "-c", script, cwd=folder,
+              env={"PATH": f"{patchcensus_path.parent}:/usr/bin:/usr/sbin", "PATCHCENSUS_SCRATCH": "/mnt"})
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can make the nodes")
 def test_an_allocation_runs_a_cluster_outlives_a_node_and_leaves_only_logs(patchcensus_path, tmp_path):
     output_of(patchcensus_path, "synth", tmp_path / "land.tif", "--size", "5000x5000")
     (tmp_path / "study.sh").write_text(STUDY)
-    path = f"{patchcensus_path.parent}:/usr/bin:/usr/sbin"
-    namespaces = ["unshare", "--net", "--mount", "--uts", "--pid", "--kill-child", "--mount-proc"]
-    output_of(*namespaces, Path(__file__).with_name("with_slurm.sh"), "sh", "-c", LOGIN,
-              cwd=tmp_path, env={"PATH": path, "PATCHCENSUS_SCRATCH": "/mnt"})
+    on_the_login_node(LOGIN, patchcensus_path, tmp_path)
 
     assert (tmp_path / "status").read_text() == "7\n", (tmp_path / "job.log").read_text()
     for file, connectivity in [("whole.json", "8"), ("after.json", "4")]:
@@ -54,9 +57,7 @@ timeout 100 sh -c 'until [ -z "$(squeue --noheader)" ]; do scontrol update jobid
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can make the nodes")
 def test_a_requeued_job_runs_again(patchcensus_path, tmp_path):
     (tmp_path / "study.sh").write_text("[ -e ran ] || { touch ran; exec sleep 100; }\npatchcensus maps > again\n")
-    namespaces = ["unshare", "--net", "--mount", "--uts", "--pid", "--kill-child", "--mount-proc"]
-    output_of(*namespaces, Path(__file__).with_name("with_slurm.sh"), "sh", "-c", REQUEUE, cwd=tmp_path,
-              env={"PATH": f"{patchcensus_path.parent}:/usr/bin:/usr/sbin", "PATCHCENSUS_SCRATCH": "/mnt"})
+    on_the_login_node(REQUEUE, patchcensus_path, tmp_path)
 
     assert (tmp_path / "again").exists(), (tmp_path / "job.log").read_text()
     assert {each.name for each in tmp_path.glob("patchcensus-1*/*")} == {"logs"}
@@ -74,8 +75,6 @@ timeout 200 sbatch --wait --nodes=1 --output=job.log {ROOT}/deploy/slurm/cluster
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can make the nodes")
 def test_o50_a_folder_that_was_left_in_the_scratch_space_is_not_used(patchcensus_path, tmp_path):
     (tmp_path / "thesis.tex").write_text("three years of work")
-    namespaces = ["unshare", "--net", "--mount", "--uts", "--pid", "--kill-child", "--mount-proc"]
-    output_of(*namespaces, Path(__file__).with_name("with_slurm.sh"), "sh", "-c", PLANTED, cwd=tmp_path,
-              env={"PATH": f"{patchcensus_path.parent}:/usr/bin:/usr/sbin", "PATCHCENSUS_SCRATCH": "/mnt"})
+    on_the_login_node(PLANTED, patchcensus_path, tmp_path)
 
     assert (tmp_path / "thesis.tex").read_text() == "three years of work"
