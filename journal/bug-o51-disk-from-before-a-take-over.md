@@ -13,3 +13,5 @@ Found by a tester of the operator's tools. It is a hole in the fix of [O3](bug-o
 **Cost.** One option. Four older tests that give a store back have it now, and are otherwise the same.
 
 **Attacked.** A tester restored from one disk three times in a row, which held. A take-over that failed just after it wrote the new marks could no longer be repeated (G52).
+
+**What failed.** A take-over that was broken off after its new marks could not be repeated, since it took itself for a later one (G52, found by a tester of the fixes). The test is `test_g52_`.

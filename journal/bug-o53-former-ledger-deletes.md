@@ -9,7 +9,7 @@ Found by a tester of the operator's tools. It is a hole in the fix of [C1](bug-c
 **Fix.** It looks again whenever its last look began over 250 ms ago. Before it removes anything from a folder, it puts a notice there, and only then looks.
 So a new ledger sees each folder from which something may still go, and does not restore it from the trash.
 
-**Limits.** A store that refuses the notice is emptied without one, since it may be full.
+**Limits.** A store that may be full is emptied without a notice if it refuses one. That is any folder, and a bucket that says so or refuses stamps too.
 
 **Test.** `test_o53_` in `tests/regressions/test_former_collectors.py`.
 
@@ -17,3 +17,5 @@ So a new ledger sees each folder from which something may still go, and does not
 Its time in the trash was over, or it had been purged.
 
 **Attacked.** A tester paused the collector in a result and in a set of regions, which held, and a bucket that refused notices was still emptied. But after a notice that got 503, a restored map lost an object (G53).
+
+**What failed.** At first any refusal would do, also one for too many requests (G53, found by a tester of the fixes). The test is `test_g53_`.

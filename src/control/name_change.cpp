@@ -6,9 +6,13 @@
 namespace patchcensus {
 namespace {
 
-Result<Revision> repeated_answer(const Entry& entry, const std::string& request_hash) {
+Result<Revision> repeated_answer(const Entry& entry, const ReceiptRecord& repeat) {
   TRY_ASSIGN(const auto receipt, decode_record<ReceiptRecord>(entry));
-  if (receipt.record.request_hash == request_hash) return shown_revision(&receipt);
+  const ReceiptRecord& first = receipt.record;
+  if (first.request_hash == repeat.request_hash &&
+      (first.if_revision.empty() || first.if_revision == repeat.if_revision)) {
+    return shown_revision(&receipt);
+  }
   return fail(Problem::conflict,
               "That Idempotency-Key was used for a different change; use a new key.");
 }
@@ -23,7 +27,7 @@ void try_once(Context& context, const NameChange& change, const std::string& req
   const std::string user = change.caller.user;
   const std::string key = keys::receipts_of(user) + sha256_of(change.idempotency_key);
   const ReceiptRecord receipt{sha256_of(request), context.live().clock.record.clock_ms,
-                              context.live().generation};
+                              context.live().generation, std::to_string(change.if_revision)};
 
   // A refusal looks for the receipt too, because the first copy's success may be its cause.
   Transaction transaction = planned.value_or(Transaction());
@@ -39,7 +43,7 @@ void try_once(Context& context, const NameChange& change, const std::string& req
     const Stored<ReceiptRecord> made{receipt, answer->revision};
     if (answer->held) return planned ? reply(shown_revision(&made)) : reply(fail(planned.error()));
     const std::vector<Entry>& found = answer->found.front();
-    if (!found.empty()) return reply(repeated_answer(found.front(), receipt.request_hash));
+    if (!found.empty()) return reply(repeated_answer(found.front(), receipt));
     context.ledger.catch_up([again, reply](const Result<>& caught_up) {
       caught_up ? again() : reply(fail(caught_up.error()));
     });

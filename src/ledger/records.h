@@ -190,6 +190,7 @@ struct ReceiptRecord {
   std::string request_hash;
   uint64_t made_clock_ms = 0;
   uint64_t generation = 0;  // See shown_revision.
+  std::string if_revision;  // The request's. Version 0.2.0 wrote none, and compares only the hash.
 };
 
 // The last delete of a name. See control/freed_names.h.

@@ -6,7 +6,6 @@
 
 #include "control/garbage/hold.h"
 #include "control/garbage/kept_folders.h"
-#include "ledger/bolt_file.h"
 #include "ledger/comparison.h"
 #include "ledger/damage_check.h"
 #include "ledger/raft_log.h"
@@ -165,28 +164,18 @@ fs::path superseded_file(const Config& config) {
   return fs::path(with_restored_ledger(config).dir) / "superseded";
 }
 
-fs::path note_file(const Config& restored) {
+fs::path mark_file(const Config& restored) {
   return fs::path(restored.dir) / "mark";
 }
 
-bool has_member_at(const fs::path& backup, const std::string& url) {
-  bool has_it = false;
-  std::ignore = read_bolt_file(backup, [&](auto bucket, auto /*key*/, auto value) -> Result<> {
-    has_it |= bucket == "members" && value.find('"' + url + '"') != value.npos;
-    return {};
-  });
-  return has_it;
-}
-
 // A restore from a file must work while the store is away.
-Result<> write_restore_note(const Config& restored, bool is_at_new_address) {
-  LogPosition mark;
-  if (const auto store = open_cluster_store(restored.store, restored.cluster_id)) {
-    Witness witness(guarded_against_hangs(*store), restored.cluster_id, restored.control.size());
-    if (witness.refresh()) mark = highest(witness.marks());
-  }
-  return write_file(note_file(restored),
-                    fmt::format("{} {} {:d}\n", mark.term, mark.index, is_at_new_address));
+Result<> note_mark(const Config& restored) {
+  const auto store = open_cluster_store(restored.store, restored.cluster_id);
+  if (!store) return {};
+  Witness witness(guarded_against_hangs(*store), restored.cluster_id, restored.control.size());
+  if (!witness.refresh()) return {};
+  const LogPosition mark = highest(witness.marks());
+  return write_file(mark_file(restored), fmt::format("{} {}\n", mark.term, mark.index));
 }
 
 // `--dir` may be any folder, and a user may well keep a backup in one of that name.
@@ -243,7 +232,7 @@ Result<> restore_ledger(const Config& config, const std::optional<fs::path>& fil
     TRY(write_file(must_be_best_file(unchecked),
                    must_have == DiskMustHave::everything ? "" : among_former_disks));
   }
-  TRY(write_restore_note(unchecked, file && !has_member_at(*file, peer_url(config.control[node]))));
+  TRY(note_mark(unchecked));
   TRY(sync_tree(unchecked.dir));
   return move_folder(unchecked.dir, with_restored_ledger(config).dir);
 }
@@ -260,11 +249,11 @@ Result<> check_restore_is_the_latest(const Config& config) {
               config.dir);
 }
 
-RestoreNote read_restore_note(const Config& config) {
-  std::istringstream text(read_file(note_file(with_restored_ledger(config))).value_or(""));
-  RestoreNote note;
-  text >> note.mark.term >> note.mark.index >> note.is_at_new_address;
-  return note;
+LogPosition mark_at_restore(const Config& config) {
+  std::istringstream text(read_file(mark_file(with_restored_ledger(config))).value_or(""));
+  LogPosition mark;
+  text >> mark.term >> mark.index;
+  return mark;
 }
 
 Config with_restored_ledger(Config config) {
@@ -292,8 +281,12 @@ Result<> take_over_store(const Config& config) {
   TRY(witness.refresh());
   if (std::error_code ignored; fs::exists(must_be_best_file(restored), ignored)) {
     const bool gives_back = read_file(must_be_best_file(restored)) == among_former_disks;
-    const auto best = check_no_disk_is_better(
-        config, gives_back ? DiskMustHave::all_of_a_former_ledger : DiskMustHave::everything);
+    // Then the take-over that this disk has missed is our own, which was broken off.
+    const bool has_begun =
+        generation_of(end_of_raft_log(ledger_dir(restored))) == witness.generation();
+    const auto best = check_no_disk_is_better(config, gives_back || has_begun
+                                                          ? DiskMustHave::all_of_a_former_ledger
+                                                          : DiskMustHave::everything);
     if (!best) {
       return fail(best.error().problem,
                   "{} Either way, begin again with `patchcensus ledger restore`. To let this node "

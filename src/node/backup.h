@@ -35,12 +35,8 @@ enum class DiskMustHave : uint8_t {
 // Fails if a later restore was begun, and did not get to replace that one.
 [[nodiscard]] Result<> check_restore_is_the_latest(const Config& config);
 
-struct RestoreNote {
-  LogPosition mark;  // The store's highest at that restore. Zero if it could not be read then.
-  bool is_at_new_address = false;  // The backup's ledger had no member at this node's.
-};
-
-[[nodiscard]] RestoreNote read_restore_note(const Config& config);
+// The highest of the store's marks at that restore. Zero if the store could not be read then.
+[[nodiscard]] LogPosition mark_at_restore(const Config& config);
 
 // The same node, with the restored ledger's folder as its own.
 [[nodiscard]] Config with_restored_ledger(Config config);

@@ -6,7 +6,6 @@
 #include "api/api_server.h"
 #include "control/control.h"
 #include "ledger/etcd.h"
-#include "ledger/raft_log.h"
 #include "ledger/witness.h"
 #include "net/asio_loop.h"
 #include "node/backup.h"
@@ -62,14 +61,10 @@ class Overtaking {
     if (other_running_member(config_, node_) && check_no_twin_runs(config_, node_)) note();
   }
 
-  // A new machine at a new address may be about to replace a ledger that still runs elsewhere.
   void look_at_store() {
-    is_a_stranger_ = is_a_stranger_ || !check_no_twin_runs(config_, node_);
+    has_seen_twin_ = has_seen_twin_ || !check_no_twin_runs(config_, node_);
     has_read_store_ = witness_.refresh().has_value();
-    const LogPosition now = highest(witness_.marks());
-    if (generation_of(now) > generation_of(restore_.mark) ||
-        (!is_a_stranger_ && now > restore_.mark))
-      note();
+    if (!has_seen_twin_ && highest(witness_.marks()) > mark_) note();
   }
 
   // Empty while the node may answer.
@@ -94,9 +89,8 @@ class Overtaking {
   const Config& config_;
   const size_t node_;
   Witness witness_;
-  const RestoreNote restore_ = read_restore_note(config_);
-  bool is_a_stranger_ =
-      restore_.is_at_new_address && end_of_raft_log(ledger_dir(config_)) == LogPosition{};
+  const LogPosition mark_ = mark_at_restore(config_);
+  bool has_seen_twin_ = false;
   const std::filesystem::path file_ = with_restored_ledger(config_).dir + "/overtaken";
   std::atomic<bool> has_happened_ = read_file(file_).has_value();
   std::atomic<bool> has_read_store_ = false;

@@ -27,6 +27,8 @@ constexpr auto first_pause = 20ms;
 constexpr auto stall_timeout = 10s;
 constexpr auto request_timeout = 10min;
 
+constexpr std::string_view advice_if_full = "free some space in it";
+
 void pause_before(int attempt) {
   std::random_device random;
   const std::chrono::microseconds typical = first_pause * (1 << 2 * (attempt - 1));
@@ -43,7 +45,8 @@ Result<std::string> body_of(const HttpRequest& request, HttpResponse response) {
   // Our ranges begin at the first byte, so this one was asked of an empty object.
   if (code == "InvalidRange") return std::string();
   if (code == "NoSuchKey") return because(Problem::not_found, "it has no such object");
-  if (code == "QuotaExceeded") return because(Problem::unavailable, "free some space in it");
+  if (code == "QuotaExceeded" || response.status == 507)
+    return because(Problem::unavailable, advice_if_full);
   if (code == "RequestTimeTooSkewed") {
     return because(Problem::unavailable, "set this machine's clock");
   }
@@ -197,6 +200,10 @@ class S3Store final : public Store {
 };
 
 }  // namespace
+
+bool says_bucket_is_full(const Error& error) {
+  return error.message.find(advice_if_full) != std::string::npos;
+}
 
 Result<std::shared_ptr<Store>> open_s3_store(const StoreSettings& settings) {
   std::string path = settings.location.substr(std::string_view("s3://").size());

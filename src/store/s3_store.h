@@ -14,4 +14,7 @@ namespace patchcensus {
 // Checks the settings and sends nothing, so a process can start while the store is down.
 [[nodiscard]] Result<std::shared_ptr<Store>> open_s3_store(const StoreSettings& settings);
 
+// Whether the bucket has given that as its reason.
+[[nodiscard]] bool says_bucket_is_full(const Error& error);
+
 }  // namespace patchcensus

@@ -38,6 +38,7 @@ class Copy:
     def start(self):
         for name in (*CONTROL, "worker"):
             command = [self.cluster.program, name.split("-")[0], "--config", self.folder / f"{name}.json"]
+            command += ["--rehearsal"] * (self.folder / name / "restored").exists()
             with open(self.folder / f"{name}.log", "a") as log:
                 self.nodes.append(subprocess.Popen(command, stderr=log))
         eventually(lambda: self.request("GET", "/v1/maps").ok)

@@ -42,3 +42,20 @@ def test_o53_nothing_is_offered_or_begun_that_a_former_collector_could_still_rem
     assert restored.status_code == 404
     eventually(lambda: "Collecting garbage must wait" in former.log(A))
     assert len(set(removals)) == 1
+
+
+def test_g53_only_a_full_bucket_is_emptied_without_a_notice(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, *QUICK_COLLECTOR, "--control-nodes", 1, workers=1)
+    version = cluster.wait(cluster.submit_synth("land"))["id"]
+    cluster.run("maps", "delete", "land")
+    refusal = (503, "SlowDown")
+    bucket.fault = lambda method, name, _: method == "PUT" and "/removing/" in name and refusal
+
+    def is_there():
+        return any(name.startswith("maps/") for name in bucket.objects.copy())
+
+    cluster.run("trash", "purge", version)
+    eventually(lambda: "SlowDown" in cluster.log(A) or not is_there())
+    assert is_there()
+    refusal = (403, "QuotaExceeded")
+    eventually(lambda: not is_there())

@@ -54,3 +54,11 @@ def test_b51_a_late_restore_does_not_undo_a_newer_delete_of_its_name(shared_clus
 def test_b52_an_import_refuses_a_revision_in_its_query(shared_cluster):
     request = {"name": "land", "overwrite": True, "synth": {"size": [64, 64]}}
     assert answer(shared_cluster, "POST", "/v1/maps?if_revision=1", headers=key(), json=request).status_code == 400
+
+
+def test_d58_a_key_that_is_used_again_for_another_revision_gives_409(shared_cluster):
+    same, statuses = key(), []
+    for _ in range(2):
+        revision = answer(shared_cluster, "PUT", "/v1/regions/plots", headers=key(), json=SQUARE).json()["revision"]
+        statuses += [answer(shared_cluster, "DELETE", f"/v1/regions/plots?if_revision={revision}", headers=same).status_code for _ in range(2)]
+    assert statuses == [204, 204, 409, 409]

@@ -80,3 +80,14 @@ def test_o52_a_rehearsal_does_not_start_on_an_earlier_restore(new_cluster, tmp_p
     rehearsal = subprocess.run([cluster.program, "control", "--config", cluster.config_file(A), "--rehearsal"],
                                capture_output=True, text=True, timeout=60)
     assert rehearsal.returncode != 0 and "The last restore" in rehearsal.stderr
+
+
+def test_g52_a_take_over_that_was_broken_off_can_be_repeated(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, workers=1)
+    cluster.down()
+    ledger(cluster, "restore", "--from-disk")
+    bucket.fault = lambda method, name, _: method == "PUT" and "void_" in name and (403, "AccessDenied")
+    assert ledger(cluster, "take-over", check=False).returncode != 0
+    bucket.fault = lambda *_: None
+    ledger(cluster, "take-over")
+    cluster.up()

@@ -7,6 +7,7 @@
 #include "control/garbage/tombstones.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
+#include "store/s3_store.h"
 
 namespace patchcensus {
 namespace {
@@ -26,12 +27,14 @@ void warn(const Error& error) {
 
 // Gives the keys to remove, from the back. The notices go last.
 Result<std::vector<std::string>> announce_removal(Context& context, uint64_t generation,
-                                                  const std::vector<std::string>& folders) {
+                                                  const std::vector<std::string>& folders,
+                                                  bool may_be_full) {
   std::vector<std::string> keys;
   for (const std::string& folder : folders) {
     TRY(context.proof().check_ownership(generation));
     // A store that is too full even for this must still be emptied.
-    std::ignore = context.store.put(removal_notice(folder, generation), "");
+    const Result<> put = context.store.put(removal_notice(folder, generation), "");
+    if (!put && !may_be_full && !says_bucket_is_full(put.error())) return fail(put.error());
     TRY_ASSIGN(auto objects, context.store.list(folder));
     for (ObjectInfo& object : objects) keys.push_back(std::move(object.key));
   }
@@ -103,6 +106,8 @@ void Collector::begin_round() {
   if (std::exchange(generation_, generation) != generation) unconfirmed_.clear();
   context_.proof().prove([this](const Result<std::string>& proven) {
     collecting_ = proven || context_.proof().doubt().empty();
+    // A full disk still takes a stamp, which needs no new folder.
+    may_be_full_ = !proven || !context_.store.is_remote();
     collecting_ ? take_stock() : warn(proven.error());
   });
 }
@@ -150,8 +155,8 @@ void Collector::remove_if_confirmed(std::vector<std::string> dead_folders) {
   }
   if (confirmed.empty()) return remove({});
   calls_.offload_or_give_up(
-      [this, generation = generation_, confirmed] {
-        return announce_removal(context_, generation, confirmed);
+      [this, generation = generation_, confirmed, may_be_full = may_be_full_] {
+        return announce_removal(context_, generation, confirmed, may_be_full);
       },
       [this](Result<std::vector<std::string>> keys) {
         keys ? remove(std::move(*keys)) : skip_suspect(keys.error());

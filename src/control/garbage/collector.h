@@ -39,7 +39,8 @@ class Collector {
   Instant clock_seen_;
 
   bool collecting_ = false;
-  uint64_t generation_ = 0;  // Of the ledger, when the round began.
+  bool may_be_full_ = false;  // The store, in this round.
+  uint64_t generation_ = 0;   // Of the ledger, when the round began.
   std::shared_ptr<const Inventory> inventory_;
   Visits visits_;
   Instant visit_until_;           // At least, however soon the next round is due.
