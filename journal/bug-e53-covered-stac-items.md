@@ -10,4 +10,4 @@ Found as we mended [E41](bug-e41-stac-item-without-a-map.md).
 
 **Tests.** `test_e53_*`.
 
-**Cost.** Such a collection is opened twice, and its covered tiles are read.
+**Cost.** Such a collection is opened twice, and its covered tiles are read. So one of another type or cell size is now refused.

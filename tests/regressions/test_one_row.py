@@ -38,3 +38,18 @@ def test_p50_one_coordinate_that_is_left_shows_a_stale_geotransform(in_python):
         arrays = land.drop_vars("y"), coarse.drop_vars("y"), coarse.drop_vars("x"), placed
         answer = [unless_refused(lambda: round(patchcensus.run(array).landscape["ta"].item(), 6)) for array in arrays]
     """) == [10_800, None, None, 10_800]
+
+
+def test_u51_the_advice_for_one_row_gives_its_true_area(in_python):
+    write_map("land.tif")
+    assert in_python("""
+        import rioxarray
+        from affine import Affine
+        row = rioxarray.open_rasterio("land.tif").isel(x=slice(40), y=slice(20)).coarsen(y=20).max()
+        WIDTH, HEIGHT, WEST, NORTH = 30, 600, 500_000, 5_800_000
+        try:
+            patchcensus.run(row)
+        except patchcensus.BadInput as error:
+            advice = str(error).partition("as with ")[2].removesuffix(".")
+        answer = round(patchcensus.run(eval("row" + advice)).landscape["ta"].item(), 6)
+    """) == 72

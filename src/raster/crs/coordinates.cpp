@@ -131,8 +131,8 @@ Result<> check_lone_coordinate(const Coordinate& coordinate, std::span<const dou
   if (std::hypot(fitted[1] - stored[1], fitted[2] - stored[2]) <= tolerance_cells * step) return {};
   return fail(Problem::bad_input,
               "The map has only the coordinate {}, whose spacing is not that of its stored "
-              "geotransform; give it both coordinates, or a geotransform that is up to date, as "
-              "with .rio.write_transform().",
+              "geotransform; give it both coordinates, or state its true corner and cell size, as "
+              "with .rio.write_transform(Affine(WIDTH, 0, WEST, 0, -HEIGHT, NORTH)).",
               coordinate.name);
 }
 
@@ -205,7 +205,8 @@ Result<std::optional<CoordinateGrid>> fit_grid(Coordinates coordinates,
   if (fitted[1] * fitted[5] == fitted[2] * fitted[4] || has_stale_size(*x, *y, fitted, hint)) {
     return fail(Problem::bad_input,
                 "The map's coordinates give no cell size, as when it has only one row or column; "
-                "give it a geotransform that is up to date, as with .rio.write_transform().");
+                "state its true corner and cell size, as with "
+                ".rio.write_transform(Affine(WIDTH, 0, WEST, 0, -HEIGHT, NORTH)).");
   }
   return CoordinateGrid{.transform = fitted,
                         .unit = x_unit.name.empty() ? y_unit : x_unit,

@@ -3,6 +3,7 @@
 #include <gdal_utils.h>
 #include <ogr_srs_api.h>
 #include <atomic>
+#include <cmath>
 #include <cstring>
 #include <map>
 #include <mutex>
@@ -187,10 +188,31 @@ Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles& parts, const std::st
   return cannot_join(path, trap.sprung() ? trap.reason() : "they have another CRS");
 }
 
+// By half a cell or more, over the whole of any tile.
+bool resamples_a_tile(GDALDatasetH vrt) {
+  const Xml xml = xml_of(vrt);
+  for (const CPLXMLNode* source : children_of(child_of(xml.get(), "VRTRasterBand"))) {
+    const auto number = [&](const std::string& key) {
+      return GDAL(CPLAtof)(text_at(source, key.c_str()).data());
+    };
+    for (const std::string size : {"Rect.xSize", "Rect.ySize"}) {
+      if (std::abs(number("Src" + size) - number("Dst" + size)) >= 0.5) return true;
+    }
+  }
+  return false;
+}
+
 Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
   // One with several subdatasets has no cells of its own.
   if (GDAL(GDALGetRasterCount)(mosaic.dataset.get()) == 0) return std::move(mosaic.dataset);
   TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), mosaic.parts, path));
+  // Unlike a tile index, STAC items state no grid of their own. GDAL would take their mean.
+  if (driver_of(mosaic.dataset.get()) != "GTI" && resamples_a_tile(vrt.get())) {
+    return fail(Problem::bad_input,
+                "The items of {} have cells of different sizes; choose one size, and join their "
+                "tiles with gdalbuildvrt -tr WIDTH HEIGHT.",
+                without_remote_prefix(path));
+  }
   const std::string text = *GDAL(GDALGetMetadata)(vrt.get(), "xml:VRT");
   {
     const std::lock_guard lock(vrts_mutex);
