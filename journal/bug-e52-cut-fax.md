@@ -11,3 +11,5 @@ Found as we cut a file of each driver once more.
 **Tests.** `test_e52_*`.
 
 **Cost.** None.
+
+**Second reader.** A tester wrote 160 sound faxes, in each compression and layout. None was refused or miscounted.

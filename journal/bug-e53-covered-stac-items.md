@@ -11,3 +11,5 @@ Found as we mended [E41](bug-e41-stac-item-without-a-map.md).
 **Tests.** `test_e53_*`.
 
 **Cost.** Such a collection is opened twice, and its covered tiles are read. So one of another type or cell size is now refused.
+
+**Second reader.** Forty random stacks of items were counted rightly. Items of two cell sizes were not ([U52](bug-u52-stac-items-of-two-cell-sizes.md)).

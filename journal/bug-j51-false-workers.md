@@ -14,3 +14,5 @@ Long messages that wait for their receiver now have the same ceiling as those th
 **Cost.** While false workers fill the seats, real ones cannot join. A thief could already delay any job.
 
 **Left.** Nothing limits the rate of a worker's messages.
+
+**Second reader.** A tester restarted half of eight workers and froze the control node, four times. All were seated again, and the numbers held. The sender's ceiling was only read.

@@ -17,3 +17,5 @@ In the tester's script, where one user asks from 20 addresses, eight of them now
 **Cost.** During two floods, an open connection waits for two handshakes in each round, where it waited for one.
 
 **Left.** Nothing can tell the first connection from a new address from such a flood, since the token comes after the handshake. A node that restarts forgets the addresses.
+
+**Second reader.** Eight of one user's 20 addresses got through. A known address that opened 30 connections at once kept only nine (U50).

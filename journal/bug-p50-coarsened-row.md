@@ -16,3 +16,5 @@ Found by a tester of the clients.
 
 **What cannot be mended.** A row that `coarsen` was told to place at its first row (`coord_func`) has the very coordinates and attributes of a first row that was computed with.
 An array that was coarsened only along a coordinate that it has lost looks just like a slice, and gets the warning that nothing confirms its geotransform. Both are among [the limits](../docs/reference/limits.md#maps).
+
+**Second reader.** A tester tried 21 ways to make one row. The refusal's advice gave the wrong area ([U51](bug-u51-advice-for-one-row.md)). A coarsened row that is given its old `encoding` back, or a row out of a strided slice, keeps the stored height.

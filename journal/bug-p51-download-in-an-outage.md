@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_p51_` in `tests/regressions/test_slow_lines_and_links.py`. Three control nodes frozen for 70 s were also tried by hand.
 
 **Cost.** A download from a cluster that has been shut down fails after five minutes, in place of 30 s.
+
+**Second reader.** A tester damaged and removed a job's outputs. Python still said so at once.

@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `tests/deploy/test_wheel.py` compares a plot in Gauss-Kruger on cells of 10 cm.
 
 **Cost.** 0.7 MB before compression. Grids that Debian lacks too, such as Britain's, must still be installed by the user.
+
+**Second reader.** A tester read the change, and built no wheel.

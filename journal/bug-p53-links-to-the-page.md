@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_p53_` in `tests/regressions/test_slow_lines_and_links.py`.
 
 **Cost.** An analyst's token in a link no longer signs in. A link with a token takes up to two more requests.
+
+**Second reader.** A tester read the change and ran its tests, and found no fault.

@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_p54_` in `tests/regressions/test_slow_lines_and_links.py`. The first case was run again by hand, and took 91 s in Python and 179 s in R.
 
 **Cost.** With such a body, leaving a frozen node takes 5 s longer. If a node freezes during the second try, that takes up to six minutes.
+
+**Second reader.** In Python, 6 MB through 0.8 Mbit/s made one job, and so did a large body with the first node frozen. R was only read. Python's test shows the second try, but not its patience: that try reuses the probe's connection, which is not delayed.

@@ -11,3 +11,5 @@ Found by a tester of the fix of [E53](bug-e53-covered-stac-items.md).
 **Tests.** `test_u52_*`.
 
 **Cost.** Such a collection must be joined by hand.
+
+**Second reader.** The tester's cases are now refused. Tiles in degrees whose sizes differ by rounding give the same digest as before.

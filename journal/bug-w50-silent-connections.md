@@ -13,3 +13,5 @@ Found by a tester who attacked [the fix of X3](bug-k6-handshakes.md).
 **Cost.** Behind a proxy, a flood from elsewhere with very many addresses closes the proxy's anonymous connections first, down to eight.
 
 **Left.** In the tester's script, all users now get through beside silent connections, with or without hellos from 250 addresses. Beside hellos from 4,000, none did ([J52](bug-j52-flood-from-many-addresses.md)).
+
+**Second reader.** The tester's script gave the same. But idle connections from 500 addresses now closed 21 of a burst of 30 from one address, which 0.2.0 served (U50).

@@ -13,3 +13,5 @@ Found by a tester of jobs and workers.
 **Cost.** A lock for each read of a cached file. If a cache's whole disk hangs and no worker has another, jobs still fail at their deadline, and say to check the disks.
 
 **Checked.** The test's wait rose from 100 to 200 s (F52). A second reader saw it still fail without the fix.
+
+**Second reader.** A tester ran the first case again, with three workers: the job was done after 31 s.

@@ -11,3 +11,5 @@ Found by a tester who attacked [the fix of Y22](bug-y22-moved-program.md).
 **Test.** `test_w54_` in `tests/regressions/test_workers_disks.py`. It has the wheel's layout and checks which file runs; it builds no wheel.
 
 **Cost.** Such a node goes on as the new version, just as after a restart. One that starts anew in the seconds while pip has removed the old files and not yet written the new ones still ends.
+
+**Second reader.** A tester read the change and ran its test, but tried no real wheel.

@@ -12,3 +12,5 @@ The tester's worker now ends at 26 MiB.
 **Test.** `test_w55_` in `tests/regressions/test_leftovers.py`.
 
 **Cost.** None that was seen.
+
+**Second reader.** In the tester's script the worker stayed under 130 MiB. One-strip maps with rows of up to 3 million cells gave 0.2.0's digests, alone and on a cluster.

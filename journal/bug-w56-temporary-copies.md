@@ -14,3 +14,5 @@ what a cache leaves there, so a cache gives way first. A worker closes an import
 **Cost.** A one-strip file past either limit is refused, with the advice to export it in tiles or import it with the command line, which has neither limit.
 The copies of three real maps took 1.6 to 1.8 times their packs, and those of one enlarged 10 and 30 times took 6 to 7 times.
 A worker whose next task of the import comes after more than 10 s decodes the file from the top again. Each worker has one more thread, which wakes every 2 s.
+
+**Second reader.** The tester's script left no file. An import whose copies were closed half-way, while the control node was frozen, gave the right digest.

@@ -11,3 +11,5 @@ Found beside [J51](bug-j51-false-workers.md), which bounded the sentences of suc
 **Test.** `test_x50_` in `tests/regressions/test_leftovers.py`.
 
 **Cost.** None.
+
+**Second reader.** A tester read the change, and found no fault.

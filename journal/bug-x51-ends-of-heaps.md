@@ -11,3 +11,5 @@ Noticed by a tester who attacked [the fix of S12](bug-s12-huge-result-head.md).
 **Test.** `test_x51_` in `tests/regressions/test_leftovers.py`: the idle node had 819 to 1,068 MiB, and now has 82 to 139.
 
 **Cost.** More page faults. Three jobs with results of 23 MB took a control node 1.15 to 1.27 s of processor time, against 1.08 to 1.24 s, on a busy machine. Very large merges were not measured.
+
+**Second reader.** A tester read the change, and measured nothing.

@@ -11,3 +11,5 @@ Suspected by a tester of jobs and workers.
 **Test.** `test_x52_` in `tests/regressions/test_workers_disks.py`.
 
 **Cost.** The note is now followed by a line break and zeros; that of 0.2.0 is still read. A node whose disk was full at its very first start has no such room, and a file system that copies on write does not keep it.
+
+**Second reader.** A tester read the change and all readers of the note, and found no fault.

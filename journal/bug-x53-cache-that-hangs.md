@@ -11,3 +11,5 @@ Suspected by a tester of jobs and workers.
 **Test.** `test_x53_` in `tests/regressions/test_workers_disks.py`.
 
 **Cost.** The tasks that meet the hang first still lose 30 s and their threads. During one write that is slow but ends, jobs read the store.
+
+**Second reader.** A tester held one write for 25 s. Jobs went on with the same digest, and the cache filled afterwards.
