@@ -3,17 +3,23 @@
 import contextlib
 import os
 import re
+import uuid
 
 from osgeo import gdal
 from qgis.core import (
+    QgsCoordinateReferenceSystem,
     QgsDataSourceUri,
+    QgsFields,
     QgsProcessingException,
     QgsProcessingFeatureSourceDefinition,
     QgsProcessingOutputLayerDefinition,
+    QgsProcessingParameterFeatureSink,
     QgsProcessingParameterFeatureSource,
     QgsProcessingParameterRasterDestination,
     QgsProcessingParameterRasterLayer,
+    QgsProcessingUtils,
     QgsProviderRegistry,
+    QgsWkbTypes,
 )
 
 from .publication import files_of_layer
@@ -27,6 +33,8 @@ def check_destinations(algorithm, parameters, context):
     existing = []
     for each in algorithm.destinationParameterDefinitions():
         destination = file_of_destination(parameters.get(each.name()), context)
+        if destination and isinstance(each, QgsProcessingParameterFeatureSink):
+            destination = as_qgis_completes(destination, context)
         for path in files_of_layer(destination) if destination else []:
             if (other := owners.setdefault(os.path.realpath(path), each.name())) != each.name():
                 raise QgsProcessingException(f"{other} and {each.name()} would both write {path}; give each its own name.")
@@ -37,17 +45,17 @@ def check_destinations(algorithm, parameters, context):
     for path, name in existing:
         if any(os.path.samefile(path, file) for file in inputs):
             raise QgsProcessingException(f"{path} is a file of the input; choose another name for {name}.")
-    _check_tables_in_files(algorithm, parameters, context, owners)
+    _check_tables(algorithm, parameters, context, owners)
 
 
-def _check_tables_in_files(algorithm, parameters, context, owners):
-    """Saving to a GeoPackage replaces one table of a file. `owners` are the outputs that take whole files."""
+def _check_tables(algorithm, parameters, context, owners):
+    """Saving to a GeoPackage or another database replaces one table. `owners` are the outputs that take whole files."""
     taken = {}
     for each in algorithm.parameterDefinitions():
         if isinstance(each, QgsProcessingParameterFeatureSource):
             taken[_table_of_layer(_vector_layer(algorithm, each.name(), parameters, context))] = each.name()
     for each in algorithm.destinationParameterDefinitions():
-        if table := table_in_file(parameters.get(each.name()), context):
+        if table := table_of_destination(parameters.get(each.name()), context):
             other = owners.get(table[0]) or taken.setdefault(table, each.name())
             if other != each.name():
                 raise QgsProcessingException(f"{each.name()} and {other} are both in {table[0]}, and one would replace "
@@ -55,9 +63,11 @@ def _check_tables_in_files(algorithm, parameters, context, owners):
 
 
 def _table_of_layer(layer):
-    """As table_in_file gives it."""
-    if layer is None or layer.providerType() != "ogr":
+    """As table_of_destination gives it."""
+    if layer is None:
         return None
+    if layer.providerType() != "ogr":
+        return _table_at(layer.providerType(), QgsDataSourceUri(layer.source()))
     parts = QgsProviderRegistry.instance().decodeUri("ogr", layer.source())
     if not (name := parts.get("layerName")):
         file = gdal.OpenEx(parts["path"], gdal.OF_VECTOR) if os.path.isfile(parts["path"]) else None
@@ -65,27 +75,60 @@ def _table_of_layer(layer):
     return os.path.realpath(parts["path"]), name.lower()
 
 
-def _text_of_destination(value, context):
+def _table_at(provider, uri):
+    """SQLite ignores the case of names. A server's host is left out, since it has many spellings."""
+    if not uri.table():
+        return None
+    if provider in ("ogr", "spatialite"):
+        return os.path.realpath(uri.database()), uri.table().lower()
+    return f"the database {uri.database() or uri.service()}", uri.schema() or "public", uri.table()
+
+
+def provider_and_place(value, context):
+    """The provider is empty if the destination is only a path."""
     if isinstance(value, QgsProcessingOutputLayerDefinition):
         value = value.sink
     if hasattr(value, "valueAsString"):
         value = value.valueAsString(context.expressionContext())[0]
-    return str(value or "")
+    text = str(value or "")
+    provider, colon, place = text.partition(":")
+    if colon and provider in [*QgsProviderRegistry.instance().providerList(), "postgis"]:
+        return provider, place.removeprefix("//")
+    return "", text
 
 
-def table_in_file(value, context):
-    """The file and the table, if the destination names both. SQLite ignores the case of names."""
-    text = _text_of_destination(value, context)
-    uri = QgsDataSourceUri(text.removeprefix("ogr:"))
-    return (os.path.realpath(uri.database()), uri.table().lower()) if text.startswith("ogr:") and uri.table() else None
+def table_of_destination(value, context):
+    """The file or database, and the table, if the destination names both."""
+    provider, place = provider_and_place(value, context)
+    return _table_at(provider, QgsDataSourceUri(place)) if provider not in ("", "memory") else None
 
 
 def file_of_destination(value, context):
     """None if it replaces no file, as a temporary layer or one that is added to a database."""
-    path = _text_of_destination(value, context).removeprefix("ogr:")
-    if path in ("", "TEMPORARY_OUTPUT") or path.startswith("memory:") or re.search(r"\btable=[\"']", path):
+    provider, path = provider_and_place(value, context)
+    if provider not in ("", "ogr") or path in ("", "TEMPORARY_OUTPUT") or table_of_destination(value, context):
         return None
-    return path if os.path.splitext(path)[1] else f"{path}.gpkg"  # As QGIS completes it.
+    if provider:
+        return QgsDataSourceUri(path).database() or path
+    return path if os.path.splitext(path)[1] else f"{path}.gpkg"
+
+
+def as_qgis_completes(path, context):
+    """QGIS writes classes.json as classes.json.geojson, and plots.v2 as plots.v2.gpkg. Its rules differ
+    with the format and the version, so it is given an empty table to write in memory."""
+    trial = f"/vsimem/patchcensus-{uuid.uuid4().hex}/table{os.path.splitext(path)[1]}"
+    gdal.PushErrorHandler("CPLQuietErrorHandler")
+    try:
+        gdal.Mkdir(os.path.dirname(trial), 0o700)
+        written = QgsProcessingUtils.createFeatureSink(
+            trial, context, QgsFields(), QgsWkbTypes.Point, QgsCoordinateReferenceSystem("EPSG:4326")
+        )[1]
+    except QgsProcessingException:
+        written = trial  # If the real table fails too, QGIS says why then.
+    finally:
+        gdal.RmdirRecursive(os.path.dirname(trial))
+        gdal.PopErrorHandler()
+    return path + written.partition("|")[0][len(trial):]
 
 
 def _vector_layer(algorithm, name, parameters, context):

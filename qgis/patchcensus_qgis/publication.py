@@ -23,6 +23,8 @@ PARTS_OF_LAYERS = [
 def files_of_layer(path):
     """Its main file comes first."""
     stem, extension = os.path.splitext(path)
+    if extension.lower() == ".xml":  # QGIS writes PDS4, whose rows lie in a folder.
+        return [path, *(os.path.join(stem, os.path.basename(stem) + each) for each in (".csv", ".vrt"))]
     for own, others, endings in PARTS_OF_LAYERS:
         if extension.lower() in own.split():
             parts = [(stem, each) for each in others.split()] + [(path, "")] + [(path, each) for each in endings.split()]
@@ -89,8 +91,15 @@ class Publication:
     def _renames_for(self, path):
         """The main file leaves first and arrives last, so that no mixture can be opened."""
         new, old = (os.path.join(self._folders[path], inner) for inner in ("new", "old"))
-        names = [os.path.basename(each) for each in files_of_layer(path)]
-        made = sorted(os.listdir(new), key=lambda name: -names.index(name) if name in names else -len(names))
+        names = files_of_layer(os.path.basename(path))
+        made = []
+        for name in os.listdir(new):
+            if os.path.isdir(os.path.join(new, name)) and os.path.isdir(os.path.join(_folder_of(path), name)):
+                os.mkdir(os.path.join(old, name))  # The folder stays, with whatever else it holds.
+                made += [os.path.join(name, each) for each in os.listdir(os.path.join(new, name))]
+            else:
+                made.append(name)
+        made.sort(key=lambda name: -names.index(name) if name in names else -len(names))
         place = {name: os.path.join(_folder_of(path), name) for name in names + made}
         for name in made:
             if name not in names and os.path.lexists(place[name]):

@@ -15,7 +15,7 @@ from qgis.core import (
     QgsWkbTypes,
 )
 
-from .destinations import file_of_destination, table_in_file
+from .destinations import as_qgis_completes, file_of_destination, provider_and_place, table_of_destination
 
 # As in the program's src/base/csv.cpp.
 FORMULA = re.compile(r"""(?:^|(?<=;))(?=['" ]*[=+\-@])""")
@@ -30,8 +30,11 @@ class Sink:
         self._value = parameters.get(name)
         self._publication = publication
         is_appended = isinstance(self._value, QgsProcessingOutputLayerDefinition) and self._value.useRemapping()
-        path = None if is_appended else file_of_destination(self._value, context)
-        self._staged = path and not path.startswith("/vsi") and publication.stage(path)
+        # With a provider's name before it, a file is added to, and keeps its other tables.
+        is_added = is_appended or provider_and_place(self._value, context)[0]
+        self._path = None if is_added else file_of_destination(self._value, context)
+        is_on_disk = self._path and not self._path.startswith("/vsi")
+        self._staged = is_on_disk and publication.stage(as_qgis_completes(self._path, context))
 
     def write(self, features, fields, like=None):
         """`like` is a source whose kind of geometry and CRS they have. Returns where they go."""
@@ -39,12 +42,13 @@ class Sink:
         if not self._staged:
             written = self._fill(self._value, features, fields, kind, crs)
             # The rows are committed as the sink is closed, and QGIS says nothing if that fails.
-            if table_in_file(self._value, self._context) and QgsVectorLayer(written).featureCount() < len(features):
+            is_in_file = provider_and_place(self._value, self._context)[0] == "ogr"
+            if is_in_file and table_of_destination(self._value, self._context) and QgsVectorLayer(written).featureCount() < len(features):
                 raise QgsProcessingException(f"{written} could not be written whole; make room, or choose another place.")
             return written
         # QGIS does not notice every failed write, so it writes to memory, and we copy that.
         memory = f"/vsimem/patchcensus-{uuid.uuid4().hex}"
-        folder, file = os.path.split(self._staged)
+        folder, file = os.path.dirname(self._staged), os.path.basename(self._path)
         in_memory = QgsProcessingOutputLayerDefinition(f"{memory}/{file}")
         in_memory.createOptions = getattr(self._value, "createOptions", {})
         if file.lower().endswith((".shp", ".dbf")):  # In another encoding, names may become question marks.

@@ -87,3 +87,46 @@ def test_a_table_opens_in_the_project_from_its_final_place(in_qgis):
         layers = core.QgsProject.instance().mapLayers().values()
         answer = sorted(os.path.relpath(each.source().partition("|")[0]) for each in layers if each.featureCount() > 0)
     """) == ["out/all.gpkg", "out/classes.gpkg", "out/shapes.shp"]
+
+
+def test_l54_an_output_whose_name_qgis_completes_can_be_replaced(in_qgis):
+    answer = in_qgis("""
+        names = [f"out/classes.{each}" for each in ("json", "geojsonl", "dbf", "xml", "5km")]
+        names += ["ogr:dbname='out/all.gpkg' table=a"]
+        answer = {name: [succeeds("census", CLASSES=name, LANDSCAPE="memory:") for _ in range(2)] for name in names}
+    """)
+    assert answer == dict.fromkeys(answer, [True, True])
+
+
+def test_l54_a_completed_name_spares_the_input_and_the_other_outputs(in_qgis):
+    write_map("out/land.v2.gpkg", driver="GPKG", options=["TILE_FORMAT=PNG"])
+    assert in_qgis("""
+        before = files()
+        answer = [succeeds("census", INPUT="out/land.v2.gpkg", CLASSES="out/land.v2", LANDSCAPE="memory:"),
+                  succeeds("census", CLASSES="out/a.v2", LANDSCAPE="out/a.v2.gpkg"), files() == before]
+    """) == [False, False, True]
+
+
+def test_l55_a_table_in_spatialite_spares_the_polygons(in_qgis):
+    Path("plots.geojson").write_text(json.dumps(collection([(name, plot(i)) for i, name in enumerate("abc")])))
+    subprocess.run("ogr2ogr -f SQLite -dsco SPATIALITE=YES plots.sqlite plots.geojson -nln plots".split(), check=True)
+    assert in_qgis("""
+        path = os.path.abspath("plots.sqlite")
+        table = lambda name: f"dbname='{path}' table=\\"{name}\\" (geometry) sql="
+        layers = [core.QgsVectorLayer(f"{path}|layername=plots|subset=name='a'"),
+                  core.QgsVectorLayer(table("plots") + "name='a'", "", "spatialite")]
+        answer = [succeeds("metricsbypolygon", POLYGONS=layer, OUTPUT=f"{provider}:{table('plots')}")
+                  for layer in layers for provider in ("spatialite", "ogr")]
+        answer.append(succeeds("metricsbypolygon", POLYGONS=layers[0], OUTPUT=f"spatialite:{table('metrics')}"))
+    """) == [False, False, False, False, True]
+    file = ogr.Open("plots.sqlite")
+    assert [file.GetLayerByName(name).GetFeatureCount() for name in ("plots", "metrics")] == [3, 1]
+
+
+def test_n62_a_file_that_is_named_with_its_provider_keeps_its_other_tables(in_qgis):
+    Path("plots.geojson").write_text(json.dumps(collection([("a", plot(0))])))
+    subprocess.run(["ogr2ogr", "out/all.gpkg", "plots.geojson", "-nln", "plots"], check=True)
+    assert in_qgis("""
+        answer = succeeds("census", CLASSES="ogr:out/all.gpkg", LANDSCAPE="memory:")
+    """)
+    assert {layer.GetName() for layer in ogr.Open("out/all.gpkg")} == {"plots", "all"}
