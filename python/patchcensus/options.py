@@ -19,9 +19,20 @@ if TYPE_CHECKING:
 _NOT_IN_THE_REQUEST = ("regions", "points", "region_layer")
 
 # What each of the four numbers may be called, in the order in which the program takes them.
+# Case and underscores do not count.
 _NAMES_OF_NUMBERS = {
-    "bbox": ("xmin minx left west", "ymin miny bottom south", "xmax maxx right east", "ymax maxy top north"),
-    "window": ("col col_off", "row row_off", "cols width", "rows height"),
+    "bbox": (
+        "xmin minx left west w x0 x1 lonmin minlon llx",
+        "ymin miny bottom south s y0 y1 latmin minlat lly",
+        "xmax maxx right east e x2 lonmax maxlon urx",
+        "ymax maxy top north n y2 latmax maxlat ury",
+    ),
+    "window": (
+        "col column coloff x xoff x0 left",
+        "row rowoff y yoff y0 top",
+        "cols columns ncols width w xsize nx",
+        "rows nrows height h ysize ny",
+    ),
 }
 
 
@@ -81,10 +92,12 @@ def _in_order(option: str, value: Any) -> Any:
         return value
     wanted = [each.split() for each in _NAMES_OF_NUMBERS[option]]
     if hasattr(value, "_asdict"):
-        named = {name.lower(): each for name, each in value._asdict().items()}
-        found = [named[name] for names in wanted for name in names if name in named]
-        if len(found) == len(named) == len(wanted):
-            return found
+        named = {name.lower().replace("_", ""): each for name, each in value._asdict().items()}
+        if "x0" in named and option == "bbox":  # Then x1 is the second corner, and not the first.
+            named = {{"x1": "x2", "y1": "y2"}.get(name, name): each for name, each in named.items()}
+        found = [[named[name] for name in names if name in named] for names in wanted]
+        if len(named) == len(wanted) and all(len(each) == 1 for each in found):
+            return [each[0] for each in found]
     elif not isinstance(value, (set, frozenset)):
         return value
     raise BadInput(f"Give the {option} as a plain tuple: ({', '.join(names[0] for names in wanted)}).")

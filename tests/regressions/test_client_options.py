@@ -134,3 +134,17 @@ def test_n56_python_reads_a_named_rectangle_by_its_names(in_python):
                   window_of(window=namedtuple("Window", "a b c d")(1, 2, 3, 4)), window_of(window={1, 2, 30, 40}),
                   window_of(bbox=BoundingBox(*box)) == window_of(bbox=box) != None]
     """) == [[2, 1, 4, 3], None, None, True]
+
+
+def test_n60_python_takes_the_usual_names_of_a_rectangle(in_python):
+    write_map("land.tif")
+    assert in_python("""
+        from collections import namedtuple
+        window_of = lambda **options: unless_refused(lambda: patchcensus.run("land.tif", **options).document["run"]["job"]["window"])
+        named = lambda fields, numbers: namedtuple("Rectangle", fields)(*numbers)
+        box = 500_300, 5_799_100, 500_900, 5_799_700
+        answer = [window_of(window=named(each, (1, 2, 3, 4))) for each in ("x y width height", "y_off x_off y_size x_size")]
+        answer += [window_of(bbox=named(each, box)) == window_of(bbox=box) != None
+                   for each in ("x_min y_min x_max y_max", "x0 y0 x1 y1", "x1 y1 x2 y2", "min_lon min_lat max_lon max_lat")]
+        answer.append(window_of(bbox=named("x y width height", box)))
+    """) == [[1, 2, 3, 4], [2, 1, 4, 3], True, True, True, True, None]
