@@ -23,7 +23,19 @@ Result<> add_chips(const PackedMap& map, int threads) {
       if (progress) progress(map.manifest().grid().rect_of(*pack).cell_count());
     }
   });
-  return error.result();
+  // A worker would try again when it has more memory. Nobody does that here.
+  return error.result().map_error([](Error failure) {
+    if (failure.problem == Problem::unavailable) failure.problem = Problem::failed;
+    return failure;
+  });
+}
+
+// The cache does without a file for which the disk or the memory had no room.
+bool has_all(const PackedMap& map, PackFile file) {
+  for (size_t pack = 0; pack < map.manifest().packs.size(); ++pack) {
+    if (!map.has_cached(pack, file)) return false;
+  }
+  return true;
 }
 
 Result<Manifest> write_into(const CellSource& source, const std::string& folder, int threads) {
@@ -41,17 +53,23 @@ Result<> import_to_folder(const CellSource& source, const std::string& folder, i
   ImportFolder place(folder);
   TRY(as_bad_input(place.claim()));
   TRY_ASSIGN(const Manifest manifest, as_bad_input(write_into(source, folder, threads)));
-  if (for_regions) {
-    TRY_ASSIGN(auto store, open_store({.location = folder}));
-    TRY_ASSIGN(const auto map, PackedMap::open(std::move(store), "", cache_of_folder(folder)));
-    TRY(add_chips(*map, threads));
-  }
+  TRY_ASSIGN(auto store, open_store({.location = folder}));
+  TRY_ASSIGN(const auto map, PackedMap::open(std::move(store), "", cache_of_folder(folder)));
+  if (for_regions) TRY(add_chips(*map, threads));
   place.keep();
   print_warnings(all_warnings_of(source));
-  fmt::print(stderr, "Imported {} cells in {} classes to {}, in {} MB and an index.\n",
+  const bool has_index =
+      has_all(*map, PackFile::index) && (!for_regions || has_all(*map, PackFile::chips));
+  if (!has_index) {
+    print_warnings(
+        {"The disk or the memory had no room for the whole index, so jobs will be "
+         "slower; the map itself is whole."});
+  }
+  fmt::print(stderr, "Imported {} cells in {} classes to {}, in {} MB{}.\n",
              with_commas(static_cast<double>(source.info().rect().cell_count()), 0),
              manifest.classes.size(), folder,
-             with_commas(static_cast<double>(manifest.size_bytes()) / 1e6, 1));
+             with_commas(static_cast<double>(manifest.size_bytes()) / 1e6, 1),
+             has_index ? " and an index" : "");
   return {};
 }
 

@@ -6,6 +6,7 @@ import resource
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -162,3 +163,21 @@ def test_n54_regions_out_on_a_full_disk_is_an_error(invoke):
     for kibibytes in 8, 24, 48, 72, 96:
         done = invoke("run", "map.tif", "--grid", 10, "--regions-out", "out.gpkg", limit=(resource.RLIMIT_FSIZE, kibibytes << 10))
         assert (done.returncode, os.listdir()) == (2, ["map.tif"]), done.stderr
+
+
+def test_n63_an_import_claims_no_index_that_had_no_room(invoke):
+    job = ("synth", "--size", "1500x1500", "--to")
+    assert "and an index" in invoke(*job, "whole", check=True).stderr
+    cells, index = (next(Path("whole").glob(each)).stat().st_size for each in ("*.cells", "index/*.index*"))
+    assert cells < index
+    said = invoke(*job, "cramped", check=True, limit=(resource.RLIMIT_FSIZE, cells)).stderr
+    assert "and an index" not in said and "no room for the whole index" in said
+
+
+def test_n64_an_import_for_regions_that_lacks_memory_has_failed(invoke):
+    for megabytes in range(60, 250, 10):
+        done = invoke("synth", "--size", "4000x4000", "--to", f"map-{megabytes}", "--for-regions", "--threads", 1,
+                      limit=(resource.RLIMIT_AS, megabytes << 20))
+        assert done.returncode != 3, done.stderr
+        if done.returncode == 0:
+            break
