@@ -52,7 +52,8 @@ def test_t53_withheld_metadata_is_an_error(cli, site, forbidden):
     site.files = {"map.tif": Path(write_map("map.tif", transform=NEW_YORK, crs=None)).read_bytes(), "map.tif.xml": METADATA}
     site.forbidden = forbidden
     result = result_or_none(cli, site.url + "/map.tif")
-    assert result is None or area_of(result) == pytest.approx(HECTARES)
+    if result is not None or not forbidden:
+        assert result and area_of(result) == pytest.approx(HECTARES)
 
 
 @pytest.mark.parametrize("step", [pytest.param("land", marks=control), "land.where(land > 1)"])
