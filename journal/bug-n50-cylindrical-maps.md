@@ -17,7 +17,7 @@ Its search keeps hidden runs, as in degrees, since its ends may overlap. A resul
 
 **Tests.** `tests/regressions/test_cylindrical_maps.py`, and three more kinds of map in `tests/cluster/test_distances.py`. Of 672 random narrow or flat maps, 183 differed from brute force before. Of 1,259, none did afterwards.
 
-**Cost.** The manifest of such a map has a flag and a number that 0.2.0 cannot read. An earlier import lacks them, and keeps its old numbers until it is imported again.
+**Cost.** The manifest of such a map has a flag and a number that 0.2.0 cannot read. An earlier import lacks them, so [they are worked out](bug-l51-earlier-imports.md).
 On such a map, `enn` of a landscape that is over half a turn wide takes the slower search: 0.44 core-seconds for 0.32 on 10 M cells, as medians of three turns on a busy machine. `prox` and the default metrics take as long as before.
 
 **Attacked.** A tester compared `enn` and the number of links in windows of about 200 random maps with brute force, and tried 17 projections and grids; that held. An earlier import kept its wrong numbers, so that `change` made up a difference (L51), and a `--bbox` across 180° lost one side (L52).

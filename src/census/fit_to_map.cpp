@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "label/cores.h"
+#include "metrics/ruler.h"
 
 namespace patchcensus {
 namespace {
@@ -29,7 +30,7 @@ Result<Rect> window_of(const std::array<double, 4>& box, const MapInfo& map) {
   const auto [col, end_col] = span_of(box[0], box[2], t[0], t[1], map.shape.cols);
   const auto [row, end_row] = span_of(box[1], box[3], t[3], t[5], map.shape.rows);
   // Longitude repeats, so what lies beyond one edge of the map may be on it further along.
-  const double turn = map.wraps ? t[1] * static_cast<double>(map.shape.cols) : map.ground ? 360 : 0;
+  const double turn = std::isfinite(turn_cols_of(map)) ? t[1] * turn_cols_of(map) : 0;
   for (const double shift : {turn, -turn}) {
     const auto [first, end] = span_of(box[0] + shift, box[2] + shift, t[0], t[1], map.shape.cols);
     if (col < end_col && first < end && (first < col || end > end_col)) {

@@ -1,11 +1,15 @@
 """A map in a cylindrical projection goes round the Earth as one in degrees does, however narrow it is."""
 
+import os
+import tarfile
+
 import geopandas
 import numpy as np
 import patchcensus
 import pytest
 
 from .census_maps import rows_of, write_tiled_map
+from .small_maps import ROOT
 
 TURN_M = 2 * np.pi * 6378137
 
@@ -50,3 +54,43 @@ def test_n52_python_draws_a_link_the_short_way_round(turn_cols):
 def test_n55_a_world_map_of_one_column_takes_a_radius(census_of):
     write_tiled_map("map.tif", np.array([[1], [0], [1]], np.uint8), (-180, 360, 0, 3, 0, -1), 4326, nodata=0)
     assert census_of("map.tif", "--radius", "300km", "--metrics", "connect")["landscape"]["metrics"]["connect"] == 100
+
+
+def imported_by_020(name):
+    """A Mercator map of 3 x 400 cells with two patches, named for the columns of a turn."""
+    with tarfile.open(ROOT / "tests/data/cylinders-of-0.2.0.tar.xz") as archive:
+        archive.extractall()
+    return name
+
+
+@pytest.mark.parametrize("turn_cols", [pytest.param(400, marks=pytest.mark.control), 400.3, 402.5, 200])
+def test_l51_a_map_that_020_imported_has_the_numbers_of_its_file(census_of, turn_cols):
+    cells = np.zeros((3, 400))
+    cells[1, [0, 399]] = 1
+    old, new = (census_of(each, "--metrics=enn_mn,np") for each in (imported_by_020(f"turn-{turn_cols}"), in_mercator(cells, turn_cols)))
+    assert (old["landscape"], old["warnings"]) == (new["landscape"], new["warnings"])
+    cols_apart = {400: None, 400.3: None, 402.5: 3.5, 200: 1}[turn_cols]  # None if they are one patch.
+    assert old["landscape"]["metrics"]["enn_mn"] == (cols_apart and pytest.approx(cols_apart * TURN_M / turn_cols))
+    assert any("more than 360 degrees" in each for each in old["warnings"]) == (turn_cols == 200)
+
+
+@pytest.mark.parametrize("epsg, degree", [pytest.param(4326, 1, marks=pytest.mark.control), (3857, TURN_M / 360)])
+def test_l52_a_bbox_across_180_is_refused(cli, epsg, degree):
+    write_tiled_map("map.tif", np.ones((3, 358), np.uint8), (-179 * degree, degree, 0, 3 * degree, 0, -degree), epsg)
+    assert "enters it at the other" in cli.refusal("run", "map.tif", f"--bbox={170 * degree},0,{190 * degree},{3 * degree}")
+    assert cli.census("map.tif", f"--bbox={170 * degree},0,{181 * degree},{3 * degree}")["landscape"]["cells"] == 27
+
+
+@pytest.mark.parametrize("epsg, degree", [(4326, 1), (3857, TURN_M / 360)])
+@pytest.mark.parametrize("cols", [360, 355])
+def test_n61_a_map_whose_columns_go_round_the_earth_has_the_same_numbers(cli, epsg, degree, cols):
+    cells = np.random.default_rng(1).integers(1, 4, (5, cols), np.uint8)
+    write_tiled_map("map.tif", cells, (-180 * degree, degree, 0, 5 * degree, 0, -degree), epsg)
+    write_tiled_map("swapped.tif", cells.T, (-180 * degree, 0, degree, 5 * degree, -degree, 0), epsg)
+    os.mkdir("tiles")
+    for first in 0, 200:
+        write_tiled_map(f"tiles/{first}.tif", cells.T[first:first + 200], ((first - 180) * degree, 0, degree, 5 * degree, -degree, 0), epsg)
+    usual, *others = (cli.census(each, "--metrics=np,te,enn_mn") for each in ("map.tif", "swapped.tif", "tiles"))
+    for swapped in others:
+        assert swapped["landscape"] == usual["landscape"]
+        assert any("read as rows" in each for each in swapped["warnings"])

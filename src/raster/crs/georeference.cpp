@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "raster/crs/coordinate_arrays.h"
+#include "raster/crs/crs_pair.h"
 #include "raster/crs/crs_text.h"
 #include "raster/crs/evidence.h"
 #include "raster/crs/measure_cells.h"
@@ -50,6 +51,26 @@ void measure_unplaced(MapInfo& map, const Evidence& evidence) {
       "The map has no {}geotransform, so its cells are taken as 1 metre square; if they are not, "
       "assign its corners with: {}",
       map.crs_wkt.empty() ? "CRS and no " : "", evidence.remedies.declare_cell_size));
+}
+
+// Only rows can go round the Earth, so a map whose columns do is read with the two exchanged.
+void turn_if_columns_go_round(Georeference& found, OGRSpatialReferenceH crs) {
+  MapInfo& map = found.map;
+  auto& t = map.transform;
+  const auto cols = static_cast<double>(map.shape.cols);
+  const auto rows = static_cast<double>(map.shape.rows);
+  const bool is_swapped = std::abs(t[1]) * cols < 1e-3 * std::abs(t[2]) &&
+                          std::abs(t[5]) * rows < 1e-3 * std::abs(t[4]);
+  if (!is_swapped || !(is_geographic(crs) || is_projected(crs))) return;
+  const double period = plane_of(crs).period;
+  if (period == 0 || 2 * std::abs(t[2]) * rows <= period) return;
+  std::swap(t[1], t[2]);
+  std::swap(t[4], t[5]);
+  std::swap(map.shape.cols, map.shape.rows);
+  found.is_transposed = !found.is_transposed;
+  map.warnings.emplace_back(
+      "The file's columns go round the Earth, so they are read as rows; in a window, a table or "
+      "an output, 'col' counts the file's rows and 'row' its columns.");
 }
 
 Result<Georeference> interpret(const Evidence& evidence, const std::string& path) {
@@ -116,6 +137,7 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
         remedies_for_file_with_unit(proj_string_of(map.crs_wkt).value_or(""),
                                     is_converted ? corners_of(map.shape, map.transform) : "");
   }
+  turn_if_columns_go_round(found, crs.get());
   measure_cells(map, reference);
   return found;
 }
@@ -233,16 +255,18 @@ Result<std::optional<UnitDoubt>> doubt_about_gdals_unit(GDALDatasetH dataset) {
                      *evidence.transform);
 }
 
-MapInfo describe_grid(Shape shape, const Geotransform& transform, const std::string& crs_wkt) {
-  MapInfo map{.shape = shape, .transform = transform, .crs_wkt = crs_wkt};
+Georeference describe_grid(Shape shape, const Geotransform& transform, const std::string& crs_wkt) {
+  Georeference found{.map = {.shape = shape, .transform = transform, .crs_wkt = crs_wkt}};
+  MapInfo& map = found.map;
   const Crs crs = crs_from(crs_wkt);
   if (crs || crs_wkt.empty()) {
+    turn_if_columns_go_round(found, crs.get());
     measure_cells(map, {crs.get()});
   } else {
     give_up_on_sizes(map, "The map's CRS names a file or cannot be understood",
                      "check its CRS and geotransform.");
   }
-  return map;
+  return found;
 }
 
 Crs crs_from(const std::string& text) {

@@ -46,8 +46,8 @@ enum class GdalsPlacement : uint8_t {
 [[nodiscard]] Result<std::optional<UnitDoubt>> doubt_about_gdals_unit(GDALDatasetH dataset);
 
 // Like read_georeference, for a grid that no one file describes. `crs_wkt` may be empty.
-[[nodiscard]] MapInfo describe_grid(Shape shape, const Geotransform& transform,
-                                    const std::string& crs_wkt);
+[[nodiscard]] Georeference describe_grid(Shape shape, const Geotransform& transform,
+                                         const std::string& crs_wkt);
 
 // With x before y, as in a geotransform. Null unless `text` is WKT, or a code such as "EPSG:5070".
 // It may be a stranger's, and GDAL would take other text for a file to read or a URL to fetch.

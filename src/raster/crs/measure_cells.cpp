@@ -5,6 +5,8 @@
 #include <cstring>
 #include <numbers>
 
+#include "grid/projection_period.h"
+#include "grid/way_round.h"
 #include "raster/crs/crs_pair.h"
 #include "raster/crs/distortion.h"
 #include "raster/gdal.h"
@@ -66,16 +68,6 @@ LonLatGrid lon_lat_grid(const MapInfo& map, OGRSpatialReferenceH crs) {
           .col_step_deg = std::abs(map.transform[1]) * degrees};
 }
 
-// A global grid whose cells are centred on both -180 and 180 holds that meridian twice.
-void warn_of_repeated_columns(MapInfo& map, double turn_cols) {
-  const int64_t turn = std::llround(turn_cols);
-  if (map.shape.cols <= turn) return;
-  map.warnings.push_back(fmt::format(
-      "The map spans more than 360 degrees, so some ground is counted twice and patches are cut at "
-      "its edges; to avoid both, keep only its first {} columns.",
-      turn));
-}
-
 void warn_of_distortion(MapInfo& map, const Reference& reference) {
   const double distortion = worst_area_distortion(map, reference.crs);
   if (distortion <= tolerated_distortion) return;
@@ -135,20 +127,13 @@ void doubt_units(MapInfo& map, std::string_view because, const Remedies& remedie
                                remedies.declare_metres, remedies.declare_degrees));
 }
 
-// In a cylindrical projection x repeats, as longitude does, and the same rules hold as in degrees.
 void find_way_round(MapInfo& map, OGRSpatialReferenceH crs) {
-  const auto& t = map.transform;
-  const auto cols = static_cast<double>(map.shape.cols);
-  const bool follows_x = std::abs(t[4]) * cols < 1e-3 * std::abs(t[5]);
-  double turn = follows_x ? plane_of(crs).period / std::abs(t[1]) : 0;
-  map.turn_cols = 0;
-  map.wraps = turn == 0 ? edges_meet(map, crs) : std::abs(turn - cols) < 0.5;
-  if (!(turn > 0.5 && turn < 2 * cols)) return;
-  warn_of_repeated_columns(map, turn);
-  // Files give a cell's width only to so many digits.
-  if (std::abs(turn - std::round(turn)) < 1e-9 * turn) turn = std::round(turn);
-  const double turns = cols / turn;
-  if (turns != 1 && turns > 0.5 && turns <= max_projected_turns) map.turn_cols = turn;
+  // To its last digit, the period should be the one that an earlier import of the map is given.
+  const double measured = plane_of(crs).period;
+  const double stated = period_in_wkt(map.crs_wkt);
+  if (!set_way_round(map, std::abs(stated - measured) < 1e-12 * measured ? stated : measured)) {
+    map.wraps = edges_meet(map, crs);
+  }
 }
 
 void measure_projected(MapInfo& map, const Reference& reference) {

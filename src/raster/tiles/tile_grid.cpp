@@ -200,7 +200,10 @@ Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& h
       transformed(tiles[west].header->transform, 0, -static_cast<double>(rects[west].row))[0];
   transform[3] =
       transformed(tiles[north].header->transform, -static_cast<double>(rects[north].col), 0)[1];
-  grid.info_ = describe_grid(shape, transform, placement.standard.format->crs_wkt);
+  Georeference found = describe_grid(shape, transform, placement.standard.format->crs_wkt);
+  grid.is_transposed_ = found.is_transposed;
+  grid.info_ = std::move(found.map);
+  grid.info_.shape = shape;  // As stored: see transposed.h.
   grid.info_.legend = headers.legend;
   grid.info_.nodata = headers.nodata;
   const std::string& type = headers.by_format.begin()->first.type;

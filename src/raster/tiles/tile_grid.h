@@ -37,6 +37,7 @@ class TileGrid {
                                               const TileHeaders& headers);
 
   [[nodiscard]] const MapInfo& info() const { return info_; }
+  [[nodiscard]] bool is_transposed() const { return is_transposed_; }
   [[nodiscard]] Shape chunk_shape() const { return chunk_; }
   [[nodiscard]] const std::vector<PlacedTile>& tiles() const { return tiles_; }
 
@@ -49,6 +50,7 @@ class TileGrid {
   [[nodiscard]] Result<> check_overlaps(const std::string& folder) const;
 
   MapInfo info_;
+  bool is_transposed_ = false;
   Shape chunk_;
   std::vector<PlacedTile> tiles_;
   TileIndex index_{std::vector<Rect>()};

@@ -134,7 +134,7 @@ Result<StoredRaster> open_stored_tiles(std::shared_ptr<Snapshot> folder,
   TRY_ASSIGN(TileGrid grid, TileGrid::place(folder->name(), headers));
   std::vector<FileVersion> listed = headers.files();
   folder->pin_all(listed);
-  StoredRaster stored;
+  StoredRaster stored{.is_transposed = grid.is_transposed()};
   for (const PlacedTile& tile : grid.tiles()) stored.tiles.push_back(tile.rect);
   stored.cells = std::make_unique<TileSet>(std::move(folder), std::move(listed), std::move(grid));
   return stored;

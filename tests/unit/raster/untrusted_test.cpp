@@ -225,7 +225,7 @@ TEST_F(Untrusted, NoAuthorityOfACrsIsFetchedOrOpened) {
              of_base + R"(],PROJECTION["Mercator_1SP"],UNIT["metre",1])" + own + "]";
     };
     for (const std::string& text : {mercator(authority, ""), mercator("", authority)}) {
-      const MapInfo map = describe_grid({2, 2}, {1e6, 30, 0, 6e6, 0, -30}, text);
+      const MapInfo map = describe_grid({2, 2}, {1e6, 30, 0, 6e6, 0, -30}, text).map;
       EXPECT_TRUE(map.cell.known);
       EXPECT_TRUE(reproject({"EPSG:4326", {square}}, map));
       EXPECT_TRUE(reproject({text, {square}}, {.shape = {2, 2}, .crs_wkt = "EPSG:4326"}));
