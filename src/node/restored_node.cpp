@@ -64,7 +64,9 @@ class Overtaking {
   void look_at_store() {
     has_seen_twin_ = has_seen_twin_ || !check_no_twin_runs(config_, node_);
     has_read_store_ = witness_.refresh().has_value();
-    if (!has_seen_twin_ && highest(witness_.marks()) > mark_) note();
+    // Beside its twin this is a rehearsal, which only another ledger puts out of date.
+    const LogPosition now = highest(witness_.marks());
+    if (has_seen_twin_ ? generation_of(now) > generation_of(mark_) : now > mark_) note();
   }
 
   // Empty while the node may answer.
