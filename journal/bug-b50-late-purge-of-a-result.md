@@ -13,3 +13,5 @@ Found by a tester. It is a hole in the fix of [C28](bug-c28-late-purge.md).
 **Cost.** A purge is also refused if the result expires between the list and the request.
 
 **Attacked.** A tester purged results as soon as they were done, through each node, after a take-over, and with a client or a cluster of 0.2.0. None was refused.
+
+**Checked.** A test in `test_trash.py` now leaves out the list's new `revision`. A second reader found it as strict: a stranger must still see no item.

@@ -18,3 +18,6 @@ What the node has found stays on its disk, and so does the sight of another cont
 
 **What failed.** At first there was an exception for a new machine that looks at a backup while the cluster runs elsewhere. Testers of the fixes made a member pass for one,
 with a new disk (F51) and with a backup from before a move (G54). So that look now takes `--rehearsal`, as it does in `test_restore_rehearsal.py`.
+
+**Checked.** A second reader found `test_restore_rehearsal.py` as strict about a rehearsal. It no longer shows that a node without `--rehearsal` writes nothing to the store, so `test_d23_` now does.
+`test_d23_` now always has a new disk; its former cases, with the node's own disk, were run and passed. So did G54's case, and two looks from a new machine once the cluster had stopped.

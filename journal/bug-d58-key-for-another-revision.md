@@ -11,3 +11,5 @@ Suspected by a check of the promises, and then reproduced.
 **Test.** `test_d58_` in `tests/regressions/test_late_trash_requests.py`.
 
 **Cost.** About 30 bytes for each receipt.
+
+**Attacked.** A tester repeated five kinds of change through each node, and some after a restart and between this version and 0.2.0, both ways. It held.

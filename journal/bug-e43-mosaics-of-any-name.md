@@ -13,3 +13,5 @@ Found as we mended [E36](bug-e35-refused-without-need.md).
 **Cost.** One more small read of each member. On a server, a member that is named like a TIFF is still believed, and refused if it is something else.
 
 **Attacked.** A tester read a window of a mosaic of 100 GeoTIFFs on a server, with an unneeded one failing. It took no more requests than before, and held.
+
+**Checked.** A second reader found the changed test of U5 as strict about its bug: a gap that is counted still fails it. That mosaic is still refused, now for its gaps.

@@ -11,3 +11,5 @@ Found by a tester of the fixes. It is a hole in the fix of [O53](bug-o53-former-
 **Test.** `test_g53_` in `tests/regressions/test_former_collectors.py`.
 
 **Cost.** Such a folder of the bucket waits for a later round.
+
+**Attacked again.** A tester filled the bucket in three ways, and it was emptied. But one that throttled every write passed for full, and a restored map lost an object (Q53).

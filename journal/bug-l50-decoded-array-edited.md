@@ -11,3 +11,5 @@ Found by a tester of the fix of [T56](bug-t56-encoded-fill-value.md), which caus
 **Tests.** `test_l50_*`.
 
 **Cost.** An array from a file of floats with a mask is refused if its hidden cells were filled in place.
+
+**Attacked.** A tester tried 22 ways to open and edit an array. New integer classes in a decoded array still lost one in silence (Q50).

@@ -11,3 +11,5 @@ Found by a tester of [N51](bug-n50-cylindrical-maps.md).
 **Tests.** `test_l52_*`.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change and ran the first case again. It held.

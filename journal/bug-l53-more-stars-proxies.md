@@ -11,3 +11,5 @@ Found by a tester of the fix of [T58](bug-t58-stars-proxy.md).
 **Tests.** `test_l53_*`.
 
 **Cost.** That refusal comes even if the part has no hidden cell.
+
+**Attacked.** A tester compared 24 kinds of proxy before and after. Files that were stacked along a third dimension had come to fail (Q51); the rest held.

@@ -13,3 +13,5 @@ The folder of a PDS4 table (`.xml`) stays, and only its two files are replaced. 
 **Tests.** `test_l54_*` and `test_n62_*`.
 
 **Cost.** Two empty tables in memory for each output. Like any table that is added to a database, `ogr:all.gpkg` is outside the step that publishes all files together.
+
+**Attacked.** A tester ran twice into each of 26 destinations, before and after. It held, except that `.sqlite` had come to be refused (Q54).

@@ -11,3 +11,5 @@ Found by a tester of [T51](bug-t51-tables-in-a-geopackage.md).
 **Tests.** `test_l55_*`. No test has a database server.
 
 **Cost.** A table on another host is refused if its database, schema and name are those of the input.
+
+**Attacked.** A tester named the polygons' own file in nine ways. A table within a shapefile deleted it (Q52); the rest spared it.

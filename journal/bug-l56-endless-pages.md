@@ -11,3 +11,5 @@ Found by a tester of the fix of [T57](bug-t57-more-pages-of-stac.md), which caus
 **Tests.** `test_l56_*`.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change and ran the first case again. It held.

@@ -11,3 +11,5 @@ Found by a tester of the fix of [T53](bug-t53-arcgis-metadata-as-a-side-file.md)
 **Tests.** `test_l57_*`.
 
 **Cost.** Such a VRT opens all its members at the start.
+
+**Attacked.** A tester tried damaged metadata, a missing member and 1,500 members, which took half a second longer. It held.

@@ -11,3 +11,5 @@ Found by a tester of [N56](bug-n56-named-tuples.md), whose fix caused it.
 **Tests.** `test_n60_*`.
 
 **Cost.** None.
+
+**Attacked.** A tester tried nine sets of names for a `bbox`, in several orders. It held.

@@ -11,3 +11,5 @@ Found by a tester of the outputs.
 **Tests.** `test_n63_*` and `test_n64_*`.
 
 **Cost.** One look at the disk for each pack.
+
+**Attacked.** A tester imported empty, uniform, sparse and noisy maps, and none got the warning falsely. N64 was only read.

@@ -19,3 +19,5 @@ Its time in the trash was over, or it had been purged.
 **Attacked.** A tester paused the collector in a result and in a set of regions, which held, and a bucket that refused notices was still emptied. But after a notice that got 503, a restored map lost an object (G53).
 
 **What failed.** At first any refusal would do, also one for too many requests (G53, found by a tester of the fixes). The test is `test_g53_`.
+
+**Checked.** The simulator's judge no longer poisons the collector's notice as if a job wrote it. A second reader found that as strict: no check changed, and a notice that stays behind still counts as garbage.

@@ -11,3 +11,5 @@ Found by a tester of the fix of P50.
 **Tests.** `test_u51_*`, which follows the advice word for word.
 
 **Cost.** None.
+
+**Attacked.** A tester followed the advice for a row, a column and a single cell. It held.

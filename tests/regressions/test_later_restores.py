@@ -3,6 +3,7 @@
 import subprocess
 
 import pytest
+from api_checks import stored_files
 from local_cluster import eventually
 
 from .operator_steps import A, B, C, answer, back_up, ledger
@@ -36,8 +37,10 @@ def test_d23_a_restore_that_the_cluster_has_overtaken_answers_nothing(cluster, t
     cluster.down()
     cluster.replace_disk(A)
     on(cluster, A, "restore", older)
+    files = stored_files(cluster, "")
     cluster.start(A)
     assert answer(cluster, "GET", f"/v1/jobs/{job}").status_code == 404  # The operator looks at the backup.
+    assert stored_files(cluster, "") == files
     if meanwhile != "it ran beside them":
         cluster.kill(A)
     if meanwhile == "another took over":
