@@ -29,6 +29,16 @@ bool belongs_under(const std::string& key, const Record& record) {
   return true;
 }
 
+// For a record that cannot be read. Empty if there is none.
+std::string_view command_that_removes(const std::string& key) {
+  if (key.starts_with(keys::maps)) return "maps delete";
+  if (key.starts_with(keys::region_sets)) return "regions delete";
+  for (const std::string& prefix : {keys::pending, keys::tokens, keys::uploads, keys::trash}) {
+    if (key.starts_with(prefix)) return "trash purge";
+  }
+  return "";
+}
+
 template <class Record>
 bool decode_into(Stored<Record>& target, const Entry& entry, LiveRecords& live) {
   auto decoded = decode_record<Record>(entry);
@@ -37,9 +47,8 @@ bool decode_into(Stored<Record>& target, const Entry& entry, LiveRecords& live) 
   }
   if (!decoded) {
     Error error = decoded.error();
-    if (std::is_same_v<Record, MapRecord> || std::is_same_v<Record, RegionSetRecord>) {
-      error.message += fmt::format(" Or an admin can give it up with `patchcensus {} delete {}`.",
-                                   std::is_same_v<Record, MapRecord> ? "maps" : "regions",
+    if (const std::string_view command = command_that_removes(entry.key); !command.empty()) {
+      error.message += fmt::format(" Or an admin can give it up with `patchcensus {} {}`.", command,
                                    entry.key.substr(entry.key.rfind('/') + 1));
     }
     live.undecodable[entry.key] = {std::move(error), entry.revision};

@@ -225,3 +225,7 @@ def test_j52_handshakes_from_very_many_addresses_do_not_close_a_known_users(new_
             each.sendall(hello)
         cluster.thaw("control-0")
         assert waiting[100].recv(1) == b"\x16"  # The server's hello.
+
+
+def test_j61_a_flood_from_very_many_addresses_does_not_close_a_users_first_connection_from_a_new_one(small):
+    test_w50_silent_connections_do_not_close_a_users_new_one(small, own_address="127.0.0.3", addresses=800)

@@ -53,10 +53,12 @@ std::string key_of_slice(const std::string& key, size_t slice) {
 }
 
 template <class Decode>
-Result<RegionSet> fetch(Store& store, const std::string& key, Decode decode) {
+Result<RegionSet> fetch(Store& store, const std::string& key, Decode decode,
+                        const Reserve& reserve = reserve_nothing) {
   std::string bytes;
   for (size_t slice = 0; bytes.size() == slice * slice_bytes; ++slice) {
     TRY_ASSIGN(const auto more, get_promised(store, key_of_slice(key, slice), submit_again));
+    TRY(reserve(2 * (bytes.size() + more.size())));  // They are held twice while they are decoded.
     bytes += more;
   }
   auto set = key.ends_with(region_set_key("", seal_of(bytes)))
@@ -113,8 +115,10 @@ std::string key_of_copy(const std::string& key, const std::string& folder) {
   return folder + key.substr(key.rfind('/') + 1);
 }
 
-Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const Rect& window) {
-  return fetch(store, key, [&](const auto& sealed) { return decode_region_set(sealed, window); });
+Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const Rect& window,
+                                   const Reserve& reserve) {
+  const auto decode = [&](const auto& sealed) { return decode_region_set(sealed, window); };
+  return fetch(store, key, decode, reserve);
 }
 
 // Polygons are seldom spread evenly, so every lead may attach as much as one task can carry.

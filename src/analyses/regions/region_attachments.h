@@ -6,6 +6,7 @@
 // for its lead to hold and send, or if it is for a lead and not small.
 #pragma once
 
+#include "base/reserve.h"
 #include "exec/plan.h"
 #include "grid/frame.h"
 #include "regions/region_set.h"
@@ -23,7 +24,8 @@ namespace patchcensus {
 [[nodiscard]] std::string key_of_copy(const std::string& key, const std::string& folder);
 
 [[nodiscard]] Result<RegionSet> fetch_region_set(Store& store, const std::string& key,
-                                                 const Rect& window);
+                                                 const Rect& window,
+                                                 const Reserve& reserve = reserve_nothing);
 
 // How many bytes these parts may carry together, which their lead holds until they are done.
 [[nodiscard]] size_t attachment_budget(const RegionSet& set, const std::vector<Part>& parts);

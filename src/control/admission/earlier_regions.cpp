@@ -36,7 +36,8 @@ std::optional<std::string> job_with_regions(const Json& request) {
 }
 
 Result<RegionSet> read_earlier_regions(Store& store, const JobRecord& earlier, const Job& job,
-                                       const MapInfo& map, const std::string& version) {
+                                       const MapInfo& map, const std::string& version,
+                                       const Reserve& reserve) {
   if (earlier.regions_key.empty()) {
     return fail(Problem::bad_input, "The job {} had no polygons; send some.", earlier.id);
   }
@@ -49,11 +50,12 @@ Result<RegionSet> read_earlier_regions(Store& store, const JobRecord& earlier, c
       earlier.state == JobState::done
           ? key_of_copy(earlier.regions_key, result_folder(earlier.id, earlier.attempt))
           : earlier.regions_key;
-  return fetch_region_set(store, key, job.frame(map).bounds).map_error([&](const Error& error) {
-    return unless_passing(
-        error, fmt::format("The regions of job {} are no longer kept; send their file again.",
-                           earlier.id));
-  });
+  return fetch_region_set(store, key, job.frame(map).bounds, reserve)
+      .map_error([&](const Error& error) {
+        return unless_passing(
+            error, fmt::format("The regions of job {} are no longer kept; send their file again.",
+                               earlier.id));
+      });
 }
 
 }  // namespace patchcensus

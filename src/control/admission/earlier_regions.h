@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "base/reserve.h"
 #include "census/job.h"
 #include "ledger/records.h"
 #include "regions/region_set.h"
@@ -20,6 +21,7 @@ namespace patchcensus {
 // This blocks. `job` is the new one, fitted to `map`, whose version that is.
 [[nodiscard]] Result<RegionSet> read_earlier_regions(Store& store, const JobRecord& earlier,
                                                      const Job& job, const MapInfo& map,
-                                                     const std::string& version);
+                                                     const std::string& version,
+                                                     const Reserve& reserve);
 
 }  // namespace patchcensus

@@ -81,8 +81,8 @@ Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job, 
     return reserve(text_bytes + copies_of_polygons * memory_bytes_of(regions));
   };
   if (placing.earlier) {
-    TRY_ASSIGN(RegionSet set,
-               read_earlier_regions(store, *placing.earlier, job, map, placing.map.version));
+    TRY_ASSIGN(RegionSet set, read_earlier_regions(store, *placing.earlier, job, map,
+                                                   placing.map.version, reserve));
     TRY(reserve_for(set.regions()));
     return set;
   }

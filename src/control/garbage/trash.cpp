@@ -258,6 +258,15 @@ void restore_from_trash(Context& context, const NameChange& change, const std::s
 void purge_from_trash(Context& context, const NameChange& change, const std::string& id,
                       const Reply<>& reply) {
   const Caller& caller = change.caller;
+  // One record that cannot be read stops the collector, and no other request can remove these.
+  for (const std::string& prefix : {keys::pending, keys::tokens, keys::uploads, keys::trash}) {
+    const std::string key = prefix + id;
+    if (!context.live().undecodable.contains(key)) continue;
+    const auto plan = [&context, change, key, id] {
+      return removal_of_unreadable(context.live(), change, key).value_or(changed_meanwhile(id));
+    };
+    return update_for(context, caller, plan, reply);
+  }
   // A map has the id of its import, whose upload may still be there once the map is gone.
   const auto* listed = find_in(context.live().trash, id);
   const bool is_listed = listed && time_left_ms(context.live(), listed->record.due_clock_ms) > 0;
