@@ -16,6 +16,6 @@ In the tester's script, where one user asks from 20 addresses, eight of them now
 
 **Cost.** During two floods, an open connection waits for two handshakes in each round, where it waited for one.
 
-**Left.** Nothing can tell the first connection from a new address from such a flood, since the token comes after the handshake. A node that restarts forgets the addresses.
+**Left.** Nothing can tell the first connection from a new address from such a flood, since the token comes after the handshake. A node that restarts forgets the addresses. That is [J61](bug-j61-first-connection-in-a-flood.md).
 
-**Second reader.** Eight of one user's 20 addresses got through. A known address that opened 30 connections at once kept only nine (U50).
+**Second reader.** Eight of one user's 20 addresses got through. A known address that opened 30 connections at once kept only nine ([U50](bug-u50-burst-from-a-known-address.md), since mended).

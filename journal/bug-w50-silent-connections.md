@@ -10,7 +10,7 @@ Found by a tester who attacked [the fix of X3](bug-k6-handshakes.md).
 
 **Tests.** `test_w50_` in `tests/regressions/test_hostile_requests.py`, and `HandshakeQueue.AmongEqualAddressesTheOldestIsLost`.
 
-**Cost.** Behind a proxy, a flood from elsewhere with very many addresses closes the proxy's anonymous connections first, down to eight.
+**Cost.** Behind a proxy, a flood from elsewhere with very many addresses closes the proxy's anonymous connections first, down to eight. [U50](bug-u50-burst-from-a-known-address.md) ended that for a proxy that has shown a token.
 
 **Left.** In the tester's script, all users now get through beside silent connections, with or without hellos from 250 addresses. Beside hellos from 4,000, none did ([J52](bug-j52-flood-from-many-addresses.md)).
 

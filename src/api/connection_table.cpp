@@ -80,10 +80,14 @@ void ConnectionTable::make_room() {
 }
 
 std::shared_ptr<Connection> ConnectionTable::anonymous_to_close() const {
-  if (const auto& [size, address] = *sizes_.rbegin(); size > usual_connections_per_address) {
-    return by_address_.at(address).begin()->second;
-  }
   const auto& all = anonymous_.connections;
+  // A proxy may open many at once. But a flood through it must leave room for strangers.
+  const bool spares_known = anonymous_but_known_.size() <= all.size() / 2;
+  for (auto fullest = sizes_.rbegin(); fullest != sizes_.rend(); ++fullest) {
+    const auto& [size, address] = *fullest;
+    if (size <= usual_connections_per_address) break;
+    if (!spares_known || !knows(address)) return by_address_.at(address).begin()->second;
+  }
   const auto stranger = std::ranges::find_if(
       all, [&](const auto& each) { return !anonymous_but_known_.contains(each); });
   return stranger != all.end() ? *stranger : all.front();

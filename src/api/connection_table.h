@@ -4,7 +4,7 @@
 // anonymous connections count as one user's, whatever their addresses: behind a proxy every client
 // has the same address, and elsewhere one client can have many. But when those are too many, an
 // address that floods loses its own first, or it could close the others' before they show a token.
-// If none floods, those from addresses that have shown a token go last.
+// Those from addresses that have shown a token go last, unless they flood and hold over half.
 #pragma once
 
 #include <deque>

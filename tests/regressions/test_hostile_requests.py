@@ -198,9 +198,8 @@ def restart_with_few_files(cluster):
     return "127.0.0.1", int(cluster.roster["servers"][0].rsplit(":", 1)[1])
 
 
-@pytest.mark.parametrize("own_address, addresses", [("127.0.0.3", 1), ("127.0.0.1", 800)], ids=["a new address", "a known one"])
-def test_w50_silent_connections_do_not_close_a_users_new_one(small, own_address, addresses):
-    server = restart_with_few_files(cluster := small())
+def check_a_new_connection_outlives_a_flood(cluster, own_address, addresses):
+    server = restart_with_few_files(cluster)
     with contextlib.ExitStack() as stack:
         user = stack.enter_context(contextlib.closing(http.client.HTTPConnection(*server, timeout=60, source_address=(own_address, 0))))
         user.connect()
@@ -209,6 +208,25 @@ def test_w50_silent_connections_do_not_close_a_users_new_one(small, own_address,
             assert flood[0].recv(1) == b""  # There was no room for all.
         user.request("GET", "/v1/me", headers={"Authorization": f"Bearer {cluster.roster['token']}"})
         assert user.getresponse().status == 200
+
+
+@pytest.mark.parametrize("own_address, addresses", [("127.0.0.3", 1), ("127.0.0.1", 800)], ids=["a new address", "a known one"])
+def test_w50_silent_connections_do_not_close_a_users_new_one(small, own_address, addresses):
+    check_a_new_connection_outlives_a_flood(small(), own_address, addresses)
+
+
+def test_u50_idle_strangers_do_not_close_a_burst_from_a_known_address(small):
+    server = restart_with_few_files(cluster := small())
+    with contextlib.ExitStack() as stack:
+        idle = [stack.enter_context(socket.create_connection(server, 20, (far_address(each), 0))) for each in range(800)]
+        with contextlib.suppress(ConnectionResetError):
+            assert idle[0].recv(1) == b""  # There was no room for all.
+        burst = [stack.enter_context(contextlib.closing(http.client.HTTPConnection(*server, timeout=60))) for _ in range(30)]
+        for each in burst:
+            each.connect()
+        for each in reversed(burst):  # Once the last is answered, the node has accepted them all.
+            each.request("GET", "/v1/me", headers={"Authorization": f"Bearer {cluster.roster['token']}"})
+            assert each.getresponse().status == 200
 
 
 def test_j52_handshakes_from_very_many_addresses_do_not_close_a_known_users(new_cluster):
@@ -228,4 +246,4 @@ def test_j52_handshakes_from_very_many_addresses_do_not_close_a_known_users(new_
 
 
 def test_j61_a_flood_from_very_many_addresses_does_not_close_a_users_first_connection_from_a_new_one(small):
-    test_w50_silent_connections_do_not_close_a_users_new_one(small, own_address="127.0.0.3", addresses=800)
+    check_a_new_connection_outlives_a_flood(small(), own_address="127.0.0.3", addresses=800)
