@@ -15,8 +15,8 @@ The twelve jobs now end within a minute.
 
 **Cost.** An order carries the time at which its job was submitted, so the workers' format changed. A lead that is put aside loses its answers, and waits on that worker even if another has room.
 
-**Left.** The leads above one leaf always run. If those alone leave it no room on the only worker, the job still fails at its deadline, and says to add workers.
+**Left.** The leads above one leaf always run. If those alone leave it no room on the only worker, the job still fails at its deadline, and says to add workers ([J60](bug-j60-leads-above-one-leaf.md)).
 
 **Attacked.** A tester ran four such jobs at once, with a cancel on one worker, and with a kill and a pause among three. The results equalled that of the job alone.
 
-**Checked.** The test's wait rose from 120 to 400 s (F52), which a second reader found to hide nothing. But without the fix it failed only one of three runs, and passed the others within 72 s (G55).
+**Checked.** The test's wait rose from 120 to 400 s (F52), which a second reader found to hide nothing. But without the fix it failed only one of three runs, and passed the others within 72 s (G55). So it now submits three such jobs, which take about 90 s with the fix. Without it, they had not ended after 130 s in three runs of three.

@@ -18,14 +18,29 @@ def test_b5_waiting_for_room_in_a_workers_memory_does_not_count_against_a_job(sm
     assert {cluster.wait(each).get("reason") for each in jobs} == {None}
 
 
-def test_j50_leads_that_wait_leave_room_for_their_own_leaves(small, tmp_path):
-    """Every region crosses the whole map, so each of the job's leads holds all of them, and so does each leaf."""
-    cluster = small(*NO_CACHES, "--set", f"task_memory_bytes={96 * MIB}", "--set", "fan_in=2", "--set", "pools=4",
-                    "--set", "grain_side=64", "--set", "job_stall_seconds=10")
+def add_strip_and_comb(cluster, tmp_path, vertices):
+    """The comb crosses the whole map, so each of a job's leads holds all of it, and so does each leaf. Returns that job."""
     cluster.run("import", save_in_tiles(tmp_path / "strip.tif", speckles(2, 16, 2)[:4]), "--name", "strip")
-    teeth = [[30 * 4096 * (number % 2), -number / 10_000] for number in range(1_000_000)]
+    teeth = [[30 * 4096 * (number % 2), -number * 100 / vertices] for number in range(vertices)]
     ring = [*teeth, [30 * 4096 + 1, -120], [-1, -120], [-1, 0], teeth[0]]
     comb = named_features([("comb", {"type": "Polygon", "coordinates": [ring]})], "map")
     assert cluster.request("PUT", "/v1/regions/comb", json=comb).ok
-    status = cluster.wait(cluster.submit({"raster": "strip", "regions": "comb", "metrics": ["np"]}), seconds=400)
+    return {"raster": "strip", "regions": "comb", "metrics": ["np"]}
+
+
+def test_j50_leads_that_wait_leave_room_for_their_own_leaves(small, tmp_path):
+    """Without the fix, one job alone often got through."""
+    cluster = small(*NO_CACHES, "--set", f"task_memory_bytes={96 * MIB}", "--set", "fan_in=2", "--set", "pools=4",
+                    "--set", "grain_side=64", "--set", "job_stall_seconds=10")
+    job = add_strip_and_comb(cluster, tmp_path, vertices=1_000_000)
+    for each in [cluster.submit(job) for _ in range(3)]:
+        status = cluster.wait(each, seconds=400)
+        assert status["state"] == "done", status["reason"]
+
+
+def test_j60_the_leads_above_one_leaf_leave_room_for_it(small, tmp_path):
+    """With a flat tree, the same worker ends this job within seconds."""
+    cluster = small(*NO_CACHES, "--set", f"task_memory_bytes={64 * MIB}", "--set", "fan_in=2", "--set", "pools=64",
+                    "--set", "grain_side=2", "--set", "job_stall_seconds=10")
+    status = cluster.wait(cluster.submit(add_strip_and_comb(cluster, tmp_path, vertices=1_200_000)))
     assert status["state"] == "done", status["reason"]
