@@ -101,7 +101,8 @@ def _with_the_files_mask(array: Any, layer: Any, file: Any, band: int, nodata: f
     is_masked = "_FillValue" in array.encoding or layer.dtype != array.encoding["rasterio_dtype"]
     if not is_masked and "dtype" in array.encoding and layer.dtype.kind == "f":
         is_masked = bool(np.isnan(layer.values).any())
-    if is_masked and layer.dtype == array.encoding["rasterio_dtype"]:
+    is_decoded = layer.dtype.kind == "f" and "dtype" in array.encoding
+    if is_masked and (not is_decoded or layer.dtype == array.encoding["rasterio_dtype"]):
         is_masked = not _shows_hidden_cells(layer, file, band)
     # GDAL's own mask overlooks an alpha band where there is a no-data value too.
     flags = {flag.name for flag in file.mask_flag_enums[band - 1]}
@@ -222,14 +223,25 @@ def _encoded_nodata(array: Any, layer: Any, nodata: float | str | None) -> list[
     is_scaled = encoding.get("scale_factor", 1) != 1 or encoding.get("add_offset", 0) != 0
     if nodata is not None or fill is None or is_scaled or not np.any(layer.values == fill):
         return []
+    stored_type = encoding.get("rasterio_dtype", encoding.get("dtype"))
+    if layer.dtype.kind not in "uif":
+        return []
     if layer.dtype.kind != "f":
-        return [float(fill)] if layer.dtype.kind in "ui" else []
-    if np.dtype(encoding.get("rasterio_dtype", encoding.get("dtype", layer.dtype))).kind in "ui":
+        if stored_type is None:  # No file's value was decoded, so the user has declared this one.
+            return [float(fill)]
+    elif stored_type is not None and np.dtype(stored_type).kind in "ui" and not _file_lacks_nodata(encoding, fill):
         return []
     raise BadInput(
         f"The array holds {fill:g}, which its encoding declares as no-data; pass nodata={fill:g} to leave "
         'that out, or nodata="none" to count it.'
     )
+
+
+def _file_lacks_nodata(encoding: Any, fill: float) -> bool:
+    if "rasterio_dtype" in encoding and "source" in encoding:
+        with contextlib.suppress(OSError), _open(str(encoding["source"])) as file:  # The file may be gone.
+            return file.count > 0 and fill not in file.nodatavals
+    return False
 
 
 def _question_nodata(found: ArrayMap, is_computed: bool) -> None:

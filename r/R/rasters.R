@@ -17,16 +17,28 @@ layers_of <- function(x) {
 as_stars_means_it <- function(proxy) {
   files <- unlist(unclass(proxy), use.names = FALSE)
   fresh <- stars::read_stars(files, proxy = TRUE, quiet = TRUE)
-  is_whole_file <- length(attr(proxy, "call_list")) == 0 && all(is.na(attr(proxy, "NA_value"))) &&
-    identical(stars::st_dimensions(proxy), stars::st_dimensions(fresh))
-  if (is_whole_file) return(proxy)
+  has_files_values <- length(attr(proxy, "call_list")) == 0 && all(is.na(attr(proxy, "NA_value")))
+  if (has_files_values && identical(stars::st_dimensions(proxy), stars::st_dimensions(fresh))) return(proxy)
+  if (has_files_values && is_stack_of(proxy, fresh)) return(terra::rast(files))
   for (file in files) {
     says <- function(pattern) any(grepl(pattern, terra::describe(file)))
     if (says("Mask Flags:.*PER_DATASET") || (says("^Driver: (VRT|GTI|STAC)") && !says("NoData Value="))) {
-      refuse("stars cannot show the mask or the gaps of ", file, "; open it with terra::rast, or give its path.")
+      refuse("stars cannot show the mask or the gaps of ", file, "; give its path, and for a part of it window or bbox.")
     }
   }
-  stars::st_as_stars(proxy)
+  cells <- stars::st_as_stars(proxy)
+  axes <- names(dim(cells))
+  # terra fails on a third dimension of any other name.
+  if (length(axes) == 3 && identical(axes[1:2], c("x", "y"))) cells <- stars::st_set_dimensions(cells, names = c("x", "y", "band"))
+  cells
+}
+
+# Whether it has whole files, all of them and in their order, along one more dimension, such as years.
+is_stack_of <- function(proxy, fresh) {
+  own <- unclass(stars::st_dimensions(proxy))
+  last <- own[[length(own)]]
+  length(proxy) == 1 && last$from == 1 && last$to == length(fresh) &&
+    identical(own[-length(own)], unclass(stars::st_dimensions(fresh))[TRUE])
 }
 
 # The program's last words for this map. A raster that no file holds is written into `folder`.
