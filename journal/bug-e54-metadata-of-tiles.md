@@ -10,6 +10,6 @@ Found as we checked what the manual still excused.
 
 **Tests.** `test_e54_*`, on one machine and on a cluster.
 
-**Cost.** Up to two more requests for each such tile. A sandbox may ask for any `.xml` within its folder. In a folder that file's version is not pinned, and its name must be in the tile's case and end in `.xml`.
+**Cost.** Up to two more requests for each such tile. A sandbox may ask for any `.xml` within its folder. That file's version was not pinned, and its name had to be in the tile's case, which was [E61](bug-e61-listed-metadata-of-tiles.md).
 
 **Attacked.** A tester tried 13 mixtures of tiles with their own CRS and with sound, missing or damaged metadata, and 1,500 tiles. It held. A folder in which only some tiles have such metadata is now refused.

@@ -6,7 +6,7 @@ Found by a tester of the fix of [T56](bug-t56-encoded-fill-value.md), which caus
 
 **Cause.** Any cell that held the encoded fill value was taken for no-data.
 
-**Fix.** That holds only for integers. Floats that were decoded from integers keep the class. For other floats nothing shows which is meant, so `nodata=` must say.
+**Fix.** That holds only for integers, and since [Q50](bug-q50-decoded-array-with-new-integers.md) only for some. Floats that were decoded from integers keep the class. For other floats nothing shows which is meant, so `nodata=` must say.
 
 **Tests.** `test_l50_*`.
 

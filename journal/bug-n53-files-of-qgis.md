@@ -1,6 +1,6 @@
-# N53, T50: QGIS's tables were cut short, or replaced by a job that failed
+# N53: QGIS's tables were cut short, or replaced by a job that failed
 
-Found by a tester who tried [A4](bug-a4-full-disk.md), [A5](bug-a5-geojson-crs.md) and [A9](bug-a9-outputs-together.md) in QGIS, and by a tester of the clients (T50).
+Found by a tester who tried [A4](bug-a4-full-disk.md), [A5](bug-a5-geojson-crs.md) and [A9](bug-a9-outputs-together.md) in QGIS, and by a tester of the clients ([T50](bug-t50-tables-of-qgis-on-a-full-disk.md)).
 
 **How it showed.** On a full disk, a `.geojson`, `.dbf`, `.xlsx` or `.gml` that was cut short replaced the good table, and the algorithm succeeded. A slip in one table's path was noticed after the other
 outputs had been replaced. GeoJSON of polygons in a CRS without a code held metres that read as degrees, and a `.fgb` of a table had no rows.

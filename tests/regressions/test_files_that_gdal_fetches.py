@@ -66,17 +66,31 @@ def test_e50_a_side_file_that_cannot_be_fetched_is_not_absent(program, site, wra
     assert (fault and result is None) or cells_by_class(result) == counts_of(np.where(LAND == 1, 7, LAND))
 
 
+def write_ozi_map(image):
+    Path("land.map").write_text("\n".join([
+        "OziExplorer Map Data File Version 2.2", "land", image, "1 ,Map Code,", "WGS 84,WGS 84,0,0,WGS 84",
+        "Reserved 1", "Reserved 2", "Magnetic Variation,,,E", "Map Projection,Latitude/Longitude,PolyCal,No", *["MMPNUM,4"] * 20]))
+
+
 @pytest.mark.parametrize("fault", ["refused", "every body"])
 def test_e50_nor_if_another_driver_names_the_file(cli, site, fault):
     serve_map(site, fault)
-    Path("land.map").write_text("\n".join([
-        "OziExplorer Map Data File Version 2.2", "land", f"/vsicurl/{site.url}/map.tif", "1 ,Map Code,", "WGS 84,WGS 84,0,0,WGS 84",
-        "Reserved 1", "Reserved 2", "Magnetic Variation,,,E", "Map Projection,Latitude/Longitude,PolyCal,No", *["MMPNUM,4"] * 20]))
+    write_ozi_map(f"/vsicurl/{site.url}/map.tif")
     result = result_or_none(cli, "land.map")
     assert result is None or 1 not in cells_by_class(result)
     del site.files["map.tif.aux.xml"]
     site.RequestHandlerClass = Ranges
     assert cells_by_class(cli.census("land.map")) == counts_of(LAND)
+
+
+def test_e50_the_advice_gives_the_true_counts(cli, site):
+    serve_map(site, None)
+    write_ozi_map(f"/vsicurl/{site.url}/map.tif")
+    assert "download the map with its side files" in cli.refusal("run", "land.map")
+    for name, content in site.files.items():
+        Path(name).write_bytes(content)
+    write_ozi_map("map.tif")
+    assert cells_by_class(cli.census("land.map")) == counts_of(LAND[LAND != 1])
 
 
 @control

@@ -11,26 +11,32 @@ namespace {
 
 constexpr uint64_t most_bytes = 10 << 20;
 
-// For a stranger's map, where GDAL's many readers of XML must never see it. And for a folder, whose
-// snapshot knows only the files that most tiles need.
-Result<std::string> text_past_snapshot(Snapshot& snapshot, const std::string& name) {
+// For a stranger's map, where GDAL's many readers of XML must never see it. And for a folder, where
+// `listed` is the file's version: there it must be found, and be unchanged.
+Result<std::string> text_past_snapshot(Snapshot& snapshot, const std::string& name,
+                                       const std::optional<std::string>& listed) {
   const RasterOptions& options = snapshot.options();
   std::string text;
+  bool has_changed = false;
   const Result<> outcome = snapshot.patiently([&]() -> Result<> {
     TRY_ASSIGN(const auto file, options.untrusted
                                     ? open_for_stranger(name, options)
                                     : open_source_file(name, snapshot.name(), options));
-    if (file->facts.is_folder || file->facts.size_bytes == 0) return {};
+    has_changed = listed && !listed->empty() && *listed != file->facts.version;
+    if (has_changed || file->facts.is_folder || file->facts.size_bytes == 0) return {};
     text.resize(std::min(file->facts.size_bytes, most_bytes));
     TRY_ASSIGN(const std::string version, file->read(0, text));
     if (version != file->facts.version) return fail(Problem::unavailable, "it keeps changing");
     return options.untrusted ? check_amount_of_metadata(text) : Result<>();
   });
+  if (has_changed) return changed(name);
   if (outcome) return text;
   const Problem problem = outcome.error().problem;
+  const Error error = explain(name, outcome.error());
+  if (problem != Problem::not_found && problem != Problem::denied) return fail(error);
+  if (listed) return fail(Error{Problem::bad_input, error.message});
   if (problem == Problem::denied) TRY(snapshot.judge_absence(name, /*is_denied=*/true));
-  if (problem == Problem::not_found || problem == Problem::denied) return "";
-  return fail(explain(name, outcome.error()));
+  return "";
 }
 
 // On a disk, the snapshot finds the name in any case.
@@ -39,6 +45,18 @@ Result<std::string> own_text(Snapshot& snapshot, const std::string& name) {
   if (snapshot.was_denied(name)) TRY(snapshot.judge_absence(name, /*is_denied=*/true));
   if (!text.empty() || !is_in_archive(name)) return text;
   return text_in(gdal_path_of(name.substr(0, name.size() - 3) + "XML"));
+}
+
+Result<std::string> text_of_metadata(Snapshot& snapshot, const std::string& name) {
+  if (snapshot.name().ends_with('/')) {
+    const auto file = snapshot.listed_metadata(name);
+    if (!file) return "";
+    const bool is_packed = !snapshot.options().untrusted && is_in_archive(name);
+    return is_packed ? own_text(snapshot, file->name)
+                     : text_past_snapshot(snapshot, file->name, file->version);
+  }
+  return snapshot.options().untrusted ? text_past_snapshot(snapshot, name, std::nullopt)
+                                      : own_text(snapshot, name);
 }
 
 Result<std::string> code_in(std::string text, const std::string& name) {
@@ -86,9 +104,7 @@ std::string file_within(const std::string& name) {
 
 Result<std::string> first_code_in(const std::vector<std::string>& names, Snapshot& snapshot) {
   for (const std::string& name : names) {
-    const bool is_own_file = !snapshot.options().untrusted && !snapshot.name().ends_with('/');
-    TRY_ASSIGN(std::string text,
-               is_own_file ? own_text(snapshot, name) : text_past_snapshot(snapshot, name));
+    TRY_ASSIGN(std::string text, text_of_metadata(snapshot, name));
     TRY_ASSIGN(std::string code, code_in(std::move(text), name));
     if (!code.empty()) return code;
   }

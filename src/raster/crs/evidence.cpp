@@ -68,10 +68,11 @@ Result<Crs> overlooked_crs_of(GDALDatasetH dataset, int depth) {
         open_dataset(path);  // If that fails and it is needed, reading will say why.
     TRY_ASSIGN(Crs crs, member ? overlooked_crs_of(member->get(), depth + 1) : Result<Crs>());
     if (first && crs && GDAL(OSRIsSame)(first.get(), crs.get()) == 0) {
-      return fail(Problem::bad_input,
-                  "The CRS that is noted for {} is not that of the first member of its VRT; give "
-                  "each its CRS with gdal_edit.py -a_srs, and join them with gdalwarp.",
-                  without_remote_prefix(path));
+      return fail(
+          Problem::bad_input,
+          "The CRS that is noted for {} is not that of the first member of its VRT; give "
+          "each its CRS with gdal_edit.py -a_srs, and join them with gdalwarp -dstnodata VALUE.",
+          without_remote_prefix(path));
     }
     if (!first) first = std::move(crs);
     if (!first) break;

@@ -180,7 +180,7 @@ bool may_be_fetched_for(std::string name, const std::string& source, const Raste
   const std::string own = file_name_of(source, options);
   if (name == own || std::ranges::count(names_of_metadata(source), name) > 0) return true;
   const size_t folder = own.rfind('/') + 1;
-  const bool describes_a_tile = source.ends_with('/') && name.ends_with(".xml");
+  const bool describes_a_tile = source.ends_with('/') && is_metadata(name);
   if (!name.starts_with(own.substr(0, folder)) ||
       !(describes_a_tile || is_shown_to_strangers(name, source, options))) {
     return false;

@@ -142,8 +142,12 @@ bool is_mask(std::string_view name) {
   return ending_of(name)->kind == Kind::mask;
 }
 
+bool is_metadata(std::string_view name) {
+  return is_side_file(name) && ending_of(name)->text == ".xml";
+}
+
 bool may_differ_in_case(std::string_view name) {
-  return is_side_file(name) && (side_file_matters(name) || ending_of(name)->text == ".xml");
+  return is_side_file(name) && (side_file_matters(name) || is_metadata(name));
 }
 
 bool is_sought_in_any_case(std::string_view name) {

@@ -20,6 +20,9 @@ namespace patchcensus {
 
 [[nodiscard]] bool is_mask(std::string_view name);
 
+// Whether it is named like ArcGIS's metadata, as "a.tif.xml" and "a.XML" are.
+[[nodiscard]] bool is_metadata(std::string_view name);
+
 // Whether it is a side file that matters, or ArcGIS's metadata. Such a one is also found under a
 // name in another case.
 [[nodiscard]] bool may_differ_in_case(std::string_view name);

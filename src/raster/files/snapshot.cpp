@@ -5,6 +5,7 @@
 
 #include "base/first_error.h"
 #include "base/in_parallel.h"
+#include "base/text.h"
 #include "raster/files/locations.h"
 #include "raster/files/side_files.h"
 #include "raster/gdal.h"
@@ -61,8 +62,26 @@ void Snapshot::pin_all(const std::vector<FileVersion>& files) {
   // GDAL's listings word a version differently. An empty one is filled in at the first opening.
   const bool is_comparable = options_.untrusted || !gdal_path_of(folder_).starts_with("/vsi");
   for (const auto& [name, version] : files) {
-    pins_.try_emplace(folder_ + name, is_comparable ? version : "");
+    const FileVersion file{folder_ + name, is_comparable ? version : ""};
+    if (name_.ends_with('/') && is_metadata(name)) {
+      metadata_[in_lower_case(file.name)].insert(file);
+    } else {
+      pins_.try_emplace(file.name, file.version);
+    }
   }
+}
+
+std::optional<FileVersion> Snapshot::listed_metadata(const std::string& name) const {
+  const auto spellings = metadata_.find(in_lower_case(name));
+  if (spellings == metadata_.end()) return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  std::optional<FileVersion> found;
+  for (const FileVersion& file : spellings->second) {
+    const std::string owner(owner_of(file.name));
+    if (owner == owner_of(name)) return file;
+    if (!pins_.contains(owner)) found = file;  // Land.tif and land.tif may be two tiles.
+  }
+  return found;
 }
 
 std::vector<FileVersion> Snapshot::files() const {

@@ -45,6 +45,10 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   // a snapshot of their own, all read the same versions.
   void pin_all(const std::vector<FileVersion>& files);
 
+  // ArcGIS's metadata among those, under `name` in any case. GDAL is not shown these files. The
+  // name is whole, and the version is empty if the listing's cannot be compared with a file's.
+  [[nodiscard]] std::optional<FileVersion> listed_metadata(const std::string& name) const;
+
   // The files in the source's folder that have been found so far.
   [[nodiscard]] std::vector<FileVersion> files() const;
 
@@ -157,6 +161,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   std::string name_;
   std::string folder_;
   bool folder_is_listed_ = false;
+  std::map<std::string, std::set<FileVersion>> metadata_;  // By name, in lower case.
   std::atomic<std::chrono::milliseconds> patience_;
   std::atomic<uint64_t> failures_ = 0;
 

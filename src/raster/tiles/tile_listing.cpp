@@ -127,7 +127,7 @@ void spell_side_files_like_their_tiles(Files& files,
   std::set<std::string> names;
   for (const FileVersion& file : files) names.insert(file.name);
   for (auto& [name, version] : files) {
-    if (!may_differ_in_case(name)) continue;
+    if (!may_differ_in_case(name) || is_metadata(name)) continue;  // GDAL is not shown metadata.
     const std::string own(owner_of(name));
     const std::string ending = name.substr(own.size());
     const auto owner = spellings.find(in_lower_case(own));
@@ -152,10 +152,14 @@ Listing sort_out(Files files) {
     if (is_tile(name)) owners.insert({name, name.substr(0, name.rfind('.'))});
   }
   spell_side_files_like_their_tiles(files, owners);
+  std::set<std::string> owners_in_lower_case;
+  for (const std::string& owner : owners) owners_in_lower_case.insert(in_lower_case(owner));
   Listing listing;
   for (FileVersion& file : files) {
     const bool has_owner = is_side_file(file.name) && owners.contains(owner_of(file.name));
-    if (is_tile(file.name) || (has_owner && side_file_matters(file.name))) {
+    const bool describes_a_tile =
+        is_metadata(file.name) && owners_in_lower_case.contains(in_lower_case(owner_of(file.name)));
+    if (is_tile(file.name) || describes_a_tile || (has_owner && side_file_matters(file.name))) {
       listing.files.push_back(std::move(file));
     } else if (!has_owner) {
       listing.skipped.push_back(std::move(file.name));

@@ -171,9 +171,9 @@ tl::unexpected<Error> cannot_join(const std::string& path, const std::string& re
 // The same tiles on the same grid. Those that GDAL's driver would warp or convert are refused.
 Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles& parts, const std::string& path) {
   const ErrorTrap trap;
-  auto& [tiles, resampling] = parts;
+  Names& tiles = parts.tiles;
   Names words = options_for_the_grid_of(mosaic);
-  if (!resampling.empty()) words.insert(words.end(), {"-r", resampling});
+  if (!parts.resampling.empty()) words.insert(words.end(), {"-r", parts.resampling});
   GDALBuildVRTOptions* options = GDAL(GDALBuildVRTOptionsNew)(as_list(words).data(), nullptr);
   Dataset vrt(tiles.empty() ? nullptr
                             : GDAL(GDALBuildVRT)("", static_cast<int>(tiles.size()), nullptr,
@@ -206,11 +206,11 @@ Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
   // One with several subdatasets has no cells of its own.
   if (GDAL(GDALGetRasterCount)(mosaic.dataset.get()) == 0) return std::move(mosaic.dataset);
   TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), mosaic.parts, path));
-  // Unlike a tile index, STAC items state no grid of their own. GDAL would take their mean.
-  if (driver_of(mosaic.dataset.get()) != "GTI" && resamples_a_tile(vrt.get())) {
+  // GDAL would take the mean size of STAC items, and that of the first tile of an index.
+  if (!mosaic.parts.states_cell_size && resamples_a_tile(vrt.get())) {
     return fail(Problem::bad_input,
-                "The items of {} have cells of different sizes; choose one size, and join their "
-                "tiles with gdalbuildvrt -tr WIDTH HEIGHT.",
+                "The tiles of {} have cells of different sizes; choose one size, and join them "
+                "with gdalbuildvrt -tr WIDTH HEIGHT.",
                 without_remote_prefix(path));
   }
   const std::string text = *GDAL(GDALGetMetadata)(vrt.get(), "xml:VRT");

@@ -64,7 +64,9 @@ IndexedTiles tiles_in(const std::string& path) {
     tiles.push_back(path_of(GDAL(OGR_F_GetFieldAsString)(row.get(), 0), path));
   }
   GDAL(GDALDatasetReleaseResultSet)(index.get(), rows);
-  return {tiles, setting("Resampling", layer, "RESAMPLING")};
+  const std::string size =
+      setting("ResX", layer, "RESX") + setting("GeoTransform", layer, "GEOTRANSFORM");
+  return {tiles, setting("Resampling", layer, "RESAMPLING"), !size.empty()};
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ namespace patchcensus {
 struct IndexedTiles {
   std::vector<std::string> tiles;
   std::string resampling;  // Empty unless it names a method.
+  bool states_cell_size = false;
 };
 
 // Paths for GDAL, from the lowest tile to the uppermost. Empty if the index cannot be read.

@@ -66,6 +66,11 @@ TEST_P(TileSetTest, NamesATileThatIsReplacedOrAdded) {
   EXPECT_THAT(import_error(), HasSubstr("0-100.tif changed"));
 }
 
+TEST_P(TileSetTest, NamesArcGisMetadataThatIsAdded) {
+  fs::copy_file(folder_ / "0-0.tif", folder_ / "0-0.TIF.XML");
+  EXPECT_THAT(import_error(), HasSubstr("0-0.TIF.XML was added"));
+}
+
 TEST_P(TileSetTest, ReadsNoTileThatIsSwappedInForAMoment) {
   fs::rename(folder_, scratch_.path() / "away");
   fs::create_directory(folder_);

@@ -1,0 +1,13 @@
+# Q51: R failed on a stars proxy that stacks files
+
+Found by a tester of the fix of [T58](bug-t58-stars-proxy.md), which caused it.
+
+**How it showed.** `census(read_stars(files, along = "year", proxy = TRUE))` stopped with "NA/NaN argument".
+
+**Cause.** Such a proxy counted as changed, so stars read it. terra fails on a result whose third dimension is not called `band`.
+
+**Fix.** A stack of whole files is read from those files. In a changed stack, the third dimension is renamed.
+
+**Tests.** `test_q51_*`.
+
+**Cost.** None.
