@@ -142,6 +142,10 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [B4: on the only control node, a job's own call to the store that hung was never begun again](bug-b4-hung-step-of-a-job.md)
 - [B5: waiting for room in a worker's memory counted against a job](bug-b5-queue-for-memory.md)
 - [B6: during an upgrade, a node of 0.2.0 can still undo a delete](bug-b6-old-node-in-an-upgrade.md)
+- [B50: a late purge destroyed a result that had been restored](bug-b50-late-purge-of-a-result.md)
+- [B51: a late restore undid a newer delete of its name](bug-b51-late-restore.md)
+- [B52: an import ignored `if_revision` in its query](bug-b52-query-of-an-import.md)
+- [B53: the fault tests' clock jumps also moved a sandbox's processor time](bug-b53-faked-processor-time.md)
 - [C27: good disks that returned as the last node went on alone confirmed jobs that were then lost](bug-c27-two-ledgers.md)
 - [C28: a late purge gave up a map that had been restored and deleted again](bug-c28-late-purge.md)
 - [C29: the repeat of a successful `PUT` of regions could get 429](bug-c29-repeated-regions.md)
@@ -154,7 +158,16 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [D5: one call to the store that hung stopped a part of a node for good](bug-d5-hung-calls.md)
 - [D6: a copy of a local cluster took a dead node's ports if the original was paused](bug-d6-copy-of-a-paused-cluster.md)
 - [D22: a restore that is refused left the earlier one](bug-d22-refused-restore.md)
-- [D23: a left-over restore answers if its node starts first (open)](bug-d23-restore-starts-first.md)
+- [D23: a left-over restore answered if its node started first](bug-d23-restore-starts-first.md)
+- [D50: a machine that woke after it had been replaced made the cluster refuse its own store](bug-d50-stamp-of-a-paused-machine.md)
+- [D51: a control node and its clone were in two quorums](bug-d51-cloned-node.md)
+- [D52: a late request of an older client undid a delete](bug-d52-abandoned-request.md)
+- [D53 (open): a request that a proxy has held back can undo a delete](bug-d53-request-held-by-a-proxy.md)
+- [D54: `cluster up` replaced good S3 keys with wrong ones](bug-d54-untried-s3-keys.md)
+- [D55: a renewal moved a relative `shared_cache`](bug-d55-relative-cache-in-a-renewal.md)
+- [D56: failed imports added up past their owner's quota](bug-d56-failed-imports-add-up.md)
+- [D57: an incomplete copy of a bucket passed beneath running nodes](bug-d57-incomplete-bucket.md)
+- [D58: a key that was used again for another revision succeeded, and changed nothing](bug-d58-key-for-another-revision.md)
 - [E1: the gaps of a remote VRT named .tif still became class 0 beneath a warp](bug-e1-vrt-beneath-a-warp.md)
 - [E2: a listing that a proxy broke off was taken for the whole set of tiles](bug-e2-broken-listing.md)
 - [E3: a Location or a second Date in an answer made its first 16 kB pass for the file](bug-e3-headers-of-one-answer.md)
@@ -178,6 +191,17 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [E35, E36, E39, E40: sound maps were refused](bug-e35-refused-without-need.md)
 - [E37: in R, a window of a map whose rows run north had other cells](bug-e37-windows-of-south-up-maps.md)
 - [E38, P22: lossy LERC, and JPEG beneath a mosaic, got no warning](bug-e38-lossy-lerc.md)
+- [E41: a STAC item whose only map GDAL skips was a gap](bug-e41-stac-item-without-a-map.md)
+- [E42: a lossy tile among many, or on a server, got no warning](bug-e42-lossy-tiles.md)
+- [E43: beneath a VRT, a tile index or STAC items were refused unless their name showed what they are](bug-e43-mosaics-of-any-name.md)
+- [E50: a side file that GDAL failed to fetch by itself still counted as absent](bug-e50-side-files-past-our-file-system.md)
+- [E51: Python's save replaced a tile of the job's tile index or STAC items](bug-e51-save-over-a-tile.md)
+- [E52: a fax that was cut at some lengths was counted](bug-e52-cut-fax.md)
+- [E53: with Debian's GDAL, an older STAC item did not show through the no-data of a newer one](bug-e53-covered-stac-items.md)
+- [E54: the tiles of a folder lost the CRS in their ArcGIS metadata](bug-e54-metadata-of-tiles.md)
+- [E60: a tile index resampled its tiles to the cell size of the first](bug-e60-tile-index-of-two-cell-sizes.md)
+- [E61: a tile's ArcGIS metadata was missed in another case, and could change unnoticed](bug-e61-listed-metadata-of-tiles.md)
+- [E62: following the advice of two refusals made class 0 of gaps](bug-e62-advice-that-made-zeros.md)
 - [F20: a STAC item that GDAL could not place was a gap](bug-f20-skipped-stac-assets.md)
 - [F21: a warp by the mode merged class 0 into class 1](bug-f21-warp-by-the-mode.md)
 - [F22: a tile's `.AUX.XML` was passed over](bug-f22-endings-in-capitals.md)
@@ -185,6 +209,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [F24: the text of a 426 became cells](bug-f24-status-426.md)
 - [F25: a link that started on 180° went round the Earth in GeoJSON](bug-f25-link-that-starts-on-180.md)
 - [F26: a setting for one folder hid side files](bug-f26-settings-for-one-folder.md)
+- [F50: an import that was read just before a pause undid a delete](bug-f50-import-read-before-a-pause.md)
+- [F51: a left-over restore on a new disk still answered](bug-f51-restore-on-a-new-disk.md)
 - [G2: a job that ended while the store was away moved back after two old disks](bug-g2-unmarked-ending.md)
 - [G4: a worker on a replica that is kept up to date failed large jobs](bug-g4-worker-on-a-replica.md)
 - [G20 (open): a job that fails at its deadline while the store is away can run again](bug-g20-deadline-in-an-outage.md)
@@ -193,9 +219,22 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [G23: a damaged leader's snapshot made the sound member leave](bug-g23-damaged-snapshot.md)
 - [G24: a restarted node removed the stamp that the ledger held, and the cluster refused its own store](bug-g24-proven-stamp-removed.md)
 - [G25: a node that had missed very much never caught up](bug-g25-missed-too-much.md)
+- [G50: the same `cluster up` was refused the second time behind a link](bug-g50-up-behind-a-link.md)
+- [G51: a backup followed a stranger's link](bug-g51-backup-through-a-strangers-link.md)
+- [G52: a take-over that was broken off could not be repeated](bug-g52-repeated-take-over.md)
+- [G53: the collector removed a map although its notice had been throttled](bug-g53-throttled-notice.md)
+- [G54: a left-over restore of a backup from before a move still answered](bug-g54-backup-from-before-a-move.md)
 - [J20: a node whose reads of maps all hung kept its queue](bug-j20-queue-behind-stuck-jobs.md)
 - [J21, J22: `run` and `verify` disagreed where a turn is no whole number of columns](bug-j21-turns-in-verify.md)
-- [J23: a world grid of half a degree is refused on a map in Mollweide (open)](bug-j23-world-grid.md)
+- [J23: a world grid of half a degree was refused on a map in Mollweide](bug-j23-world-grid.md)
+- [J50: leads that waited left no room for their own leaves](bug-j50-leads-starve-leaves.md)
+- [J51: false workers kept a control node from its users](bug-j51-false-workers.md)
+- [J52: a flood from very many addresses closed users' new connections](bug-j52-flood-from-many-addresses.md)
+- [J60: the leads above one leaf can leave it no room (open)](bug-j60-leads-above-one-leaf.md)
+- [J61: a flood from very many addresses closes a user's first connection from a new one (open)](bug-j61-first-connection-in-a-flood.md)
+- [J62: an admin could not remove an unreadable job, token, upload or item of the trash](bug-j62-unreadable-records.md)
+- [J63: the vertices that another CRS adds are not reserved first (open)](bug-j63-added-vertices.md)
+- [J64: an earlier job's regions were read before their memory was reserved](bug-j64-earlier-regions.md)
 - [L1: forked processes got the results of each other's jobs](bug-l1-forked-clients.md)
 - [L2: QGIS dropped any option that came as a list](bug-l2-lists-in-qgis.md)
 - [L3: R lost the names of regions that were not UTF-8](bug-l3-latin-1-names-in-r.md)
@@ -218,14 +257,29 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [L30: the CRS in ArcGIS's metadata was still overlooked in three cases](bug-l30-metadata-overlooked.md)
 - [L31: the wheel counts one page of STAC items under a name without quotes](bug-l31-stac-name-without-quotes.md)
 - [L32: map.xml outranks map.tif.xml](bug-l32-two-files-of-metadata.md)
-- [L33: through vrt://, stale metadata still outranks a GeoTIFF's own CRS (open)](bug-l33-stale-metadata-through-vrt.md)
+- [L33: through vrt://, stale metadata outranked a GeoTIFF's own CRS](bug-l33-stale-metadata-through-vrt.md)
 - [L34: pages of STAC items that need a POST or headers are left out](bug-l34-stac-pages-by-post.md)
+- [L50: a decoded array lost a class that equals its file's no-data value](bug-l50-decoded-array-edited.md)
+- [L51: a cylindrical map that 0.2.0 imported kept its wrong numbers](bug-l51-earlier-imports.md)
+- [L52: a `--bbox` across 180° lost one side of a cylindrical map](bug-l52-bbox-across-180.md)
+- [L53: a stars proxy lost its new CRS or NA_value, and a cropped one its file's mask](bug-l53-more-stars-proxies.md)
+- [L54, N62: QGIS's destinations were not read as QGIS reads them](bug-l54-names-that-qgis-completes.md)
+- [L55: in QGIS, a table in SpatiaLite replaced the job's polygons](bug-l55-tables-in-spatialite.md)
+- [L56: a last page of STAC items that links to itself was fetched for ever](bug-l56-endless-pages.md)
+- [L57: a VRT gave all its tiles the CRS in the first tile's metadata](bug-l57-one-tiles-crs-for-all.md)
 - [M1: a buffer was displaced if its point lay in a row that a pole cuts short](bug-m1-buffer-at-a-pole.md)
 - [M2: enn between two far shores took quadratic time](bug-m2-far-shores.md)
 - [M3: the pairs within a radius filled the memory](bug-m3-waiting-links.md)
 - [M4: of two mirror images across the equator, enn_id was the higher](bug-m4-mirror-images.md)
 - [M5: on a map of over 540 degrees, distances went the long way](bug-m5-several-turns.md)
 - [M6: a polygon round the world in Robinson's projection lost cells on 180°](bug-m6-robinson.md)
+- [N50, N51, N52, N55: cylindrical maps did not go round the Earth as maps in degrees do](bug-n50-cylindrical-maps.md)
+- [N53: QGIS's tables were cut short, or replaced by a job that failed](bug-n53-files-of-qgis.md)
+- [N54: `--regions-out` aborted on a full disk](bug-n54-regions-out-on-a-full-disk.md)
+- [N56: Python ignored the names of a `window` or a `bbox`](bug-n56-named-tuples.md)
+- [N60: Python refused named tuples that used to work](bug-n60-usual-names-of-a-rectangle.md)
+- [N61: a world map with its axes swapped did not wrap](bug-n61-columns-round-the-earth.md)
+- [N63, N64: an import that lacked room misreported it](bug-n63-import-without-room.md)
 - [O1: a young backup lacked the deleted map of its pending job](bug-o1-map-of-a-pending-job.md)
 - [O3: a restore from a disk that lagged destroyed acknowledged jobs](bug-o3-lagging-disk.md)
 - [O4: a copy of a local cluster took the place of the original's dead node](bug-o4-copied-folder.md)
@@ -234,6 +288,15 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [O7: two backups at once spoiled each other, and `up --store ./s` could not be repeated](bug-o7-repeated-commands.md)
 - [O8: a large worker ran out of file descriptors](bug-o8-open-files.md)
 - [O9: a requeued Slurm job stopped at once](bug-o9-requeued-job.md)
+- [O50: another user of a Slurm node could overwrite the submitter's files](bug-o50-slurm-scratch.md)
+- [O51: `restore --from-disk` took a disk from before the last take-over](bug-o51-disk-from-before-a-take-over.md)
+- [O52: after a restore that was refused, a rehearsal served the earlier one](bug-o52-rehearsal-of-an-earlier-restore.md)
+- [O53: a former ledger removed a map that its successor had restored from the trash](bug-o53-former-ledger-deletes.md)
+- [O54: a copy of the store without `uploads/` passed, and pending jobs failed](bug-o54-copy-without-uploads.md)
+- [O55: a copy of a local cluster's folder worked on the original's store](bug-o55-copy-on-the-originals-store.md)
+- [O56: one object with a strange name blocked every take-over](bug-o56-strange-name-in-the-store.md)
+- [O57: the operator's commands replaced files that were not theirs](bug-o57-operators-own-files.md)
+- [O58: a former ledger's nodes stood aside in the names of the new ones](bug-o58-notes-of-a-former-ledger.md)
 - [P1: a control node that could end no job kept them all while clients used it](bug-p1-unfit-node-keeps-jobs.md)
 - [P2: after a purge, other control nodes still charged for the result](bug-p2-purge-on-other-nodes.md)
 - [P3: a task never left a pool whose workers had all lost the store](bug-p3-pool-without-store.md)
@@ -243,6 +306,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [P25: two submissions that hung stopped a user's jobs with regions for good](bug-p25-hung-submissions.md)
 - [P26: a control node whose writes of results hung kept its jobs ever longer](bug-p26-calls-of-dropped-attempts.md)
 - [P27: on the only control node, a job waited for minutes after a hang was mended](bug-p27-mended-hang.md)
+- [P50: an array that was coarsened to one row kept its old cell height](bug-p50-coarsened-row.md)
+- [P51: Python gave up a download during an outage](bug-p51-download-in-an-outage.md)
+- [P52: the wheel lacked the datum grids](bug-p52-datum-grids-of-the-wheel.md)
+- [P53: a link to the page could store files, and replace the reader's token](bug-p53-links-to-the-page.md)
+- [P54: Python and R could not send polygons through a slow tunnel](bug-p54-polygons-through-a-tunnel.md)
 - [Q1: R, and Python on a cluster, counted a file of regions that was cut short](bug-q1-cut-regions.md)
 - [Q2: a DataArray whose bands were renamed crashed, or lost its file's mask](bug-q2-renamed-bands.md)
 - [Q3: a float map was refused though it was opened with its mask](bug-q3-masked-floats.md)
@@ -255,6 +323,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Q10: a key that JSON gave twice lost one of its values](bug-q10-repeated-keys.md)
 - [Q20: `--regions-out` joined metrics to the attributes of a later file](bug-q20-regions-out-read-twice.md)
 - [Q22: `enn` seemed to hang on a map that touches a pole](bug-q22-enn-at-a-pole.md)
+- [Q50: a decoded array lost a class when it was given new integers](bug-q50-decoded-array-with-new-integers.md)
+- [Q51: R failed on a stars proxy that stacks files](bug-q51-stack-of-stars-proxies.md)
 - [R1: an import that had been refused could still run](bug-r1-refused-import-runs.md)
 - [R20: a restore that was only looked at answered the cluster's clients](bug-r20-leftover-restore.md)
 - [R21: `restore --from-disk` took a lagging disk if the better nodes had once stood aside](bug-r21-better-disk-aside.md)
@@ -277,6 +347,17 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [T27: Python's save replaced the file behind an array of a WarpedVRT](bug-t27-file-within-a-name.md)
 - [T28: behind a proxy that weakens ETags, the command line could not download a table](bug-t28-weak-etags.md)
 - [T29: a large warped VRT was counted from a new ERDAS source of the same name](bug-t29-sources-in-other-formats.md)
+- [T40: R missed a repeated key in regions that only GDAL can open](bug-t40-key-twice-in-r.md)
+- [T50: on a full disk, QGIS's tables were cut short and the algorithm succeeded](bug-t50-tables-of-qgis-on-a-full-disk.md)
+- [T51: in QGIS, a table in a GeoPackage replaced the job's polygons, or another output](bug-t51-tables-in-a-geopackage.md)
+- [T52: a leftover missing_value hid a class once the no-data value was unset](bug-t52-missing-value-without-no-data.md)
+- [T53: ArcGIS's metadata was passed over if it was in capitals, damaged or withheld](bug-t53-arcgis-metadata-as-a-side-file.md)
+- [T54: a netCDF or Zarr file of a computed array lost its CRS](bug-t54-crs-of-a-saved-array.md)
+- [T55: the command line could not send polygons over a slow line](bug-t55-polygons-on-a-slow-line.md)
+- [T56: a fill value in an array's encoding passed for its file's mask](bug-t56-encoded-fill-value.md)
+- [T57: later pages of STAC items were lost in three more cases](bug-t57-more-pages-of-stac.md)
+- [T58: R counted the whole file of an indexed stars proxy](bug-t58-stars-proxy.md)
+- [T59: a GeoTIFF lost its no-data value under two of GDAL's names](bug-t59-no-data-under-another-name.md)
 - [U1, U4: R counted what terra had made up](bug-u1-changed-spatraster.md)
 - [U2, U3: Python counted a file's gaps and its missing end as class 0](bug-u2-files-behind-arrays.md)
 - [U5: the gaps of a tile index or of STAC items were counted as class 0](bug-u5-other-mosaics.md)
@@ -287,6 +368,9 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [U12: with fiona, Python sent part of a file of regions to a cluster](bug-u12-fiona.md)
 - [U13, U14, U15: a field in another case, impatience after a job's end, and foreign exceptions](bug-u13-small-faults-of-clients.md)
 - [U16: a mask whose name differed in case was passed over](bug-u16-side-files-in-another-case.md)
+- [U50: idle strangers closed a burst of connections from a known address](bug-u50-burst-from-a-known-address.md)
+- [U51: the advice for one coarsened row gave the old wrong area](bug-u51-advice-for-one-row.md)
+- [U52: STAC items of two cell sizes were resampled to their mean](bug-u52-stac-items-of-two-cell-sizes.md)
 - [V1: the range of an answer from a bucket was not checked](bug-v1-range-from-a-bucket.md)
 - [W9: a worker never raised its limit of open files](bug-w9-open-files.md)
 - [W10: a task that was repeated on a new thread named no job](bug-w10-crash-on-a-new-thread.md)
@@ -297,9 +381,20 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [W21: polygons in another CRS took more memory than they reserved](bug-w21-polygons-in-another-crs.md)
 - [W22: one odd answer to a job's last write failed the job](bug-w22-last-write.md)
 - [W30: a worker's death could count twice against a job](bug-w30-death-counted-twice.md)
+- [W50: a flood without a token still closed other users' new connections](bug-w50-silent-connections.md)
+- [W51: workers that shared a cache each spent all of its room](bug-w51-shared-cache.md)
+- [W52: a cache did not give way to the store on its disk](bug-w52-cache-on-a-full-disk.md)
+- [W53: one cached file whose read hung failed a job](bug-w53-hung-cache-file.md)
+- [W54: after pip had replaced the wheel, a node that started anew died](bug-w54-renewal-after-pip.md)
+- [W55: imports that had ended kept 100 MiB each in a worker](bug-w55-sources-of-ended-imports.md)
+- [W56: a small upload could fill a worker's TMPDIR, and the file stayed](bug-w56-temporary-copies.md)
 - [X1: a file's name could follow the null grid](bug-x1-after-the-null-grid.md)
 - [X4: the new limits refused legal maps](bug-x4-legal-maps-refused.md)
-- [X20: a read that hangs under a large sandbox keeps a worker's memory (open)](bug-x20-hung-sandbox.md)
+- [X20: a read that hung under a large sandbox kept a worker's memory](bug-x20-hung-sandbox.md)
+- [X50: the names on forged reports of damage piled up on a control node](bug-x50-forged-reports-of-damage.md)
+- [X51: a control node kept up to 1 GB that its requests had freed](bug-x51-ends-of-heaps.md)
+- [X52: on a full disk, a job could have its workers killed for ever](bug-x52-note-on-a-full-disk.md)
+- [X53: a cache whose writes hung stopped every job on a bucket](bug-x53-cache-that-hangs.md)
 - [Y2: side files of 200 kB took a worker to 4.4 GB](bug-y2-table-of-empty-cells.md)
 - [Y20: the sandbox's limit refused a legal folder of tiles](bug-y20-idle-tiles.md)
 - [Y21: sandboxes ignored `PROJ_AUX_DB`](bug-y21-proj-settings.md)

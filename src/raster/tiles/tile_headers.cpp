@@ -61,7 +61,7 @@ Result<TileHeaders> read_header(const Snapshot& folder, const FileVersion& tile)
   TileFormat format = format_of(reader, options);
   TRY_ASSIGN(const Crs overlooked, overlooked_crs_of(reader.dataset()));
   if (overlooked) format.crs_wkt = wkt_of(overlooked.get());
-  return TileHeaders{.by_format = {{std::move(format), {header}}},
+  return TileHeaders{.by_format = {{format, {header}}},
                      .legend = read_legend(reader.band()),
                      .nodata = reader.no_data_rule(),
                      .warnings = {warnings.begin(), warnings.end()}};
