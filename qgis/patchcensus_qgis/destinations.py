@@ -35,6 +35,7 @@ def check_destinations(algorithm, parameters, context):
         destination = file_of_destination(parameters.get(each.name()), context)
         if destination and isinstance(each, QgsProcessingParameterFeatureSink):
             destination = as_qgis_completes(destination, context)
+        destination = destination or _file_lost_to_table(parameters.get(each.name()), context)
         for path in files_of_layer(destination) if destination else []:
             if (other := owners.setdefault(os.path.realpath(path), each.name())) != each.name():
                 raise QgsProcessingException(f"{other} and {each.name()} would both write {path}; give each its own name.")
@@ -46,6 +47,15 @@ def check_destinations(algorithm, parameters, context):
         if any(os.path.samefile(path, file) for file in inputs):
             raise QgsProcessingException(f"{path} is a file of the input; choose another name for {name}.")
     _check_tables(algorithm, parameters, context, owners)
+
+
+def _file_lost_to_table(value, context):
+    """Before QGIS writes a table into a file that is no database, it deletes that file."""
+    table = table_of_destination(value, context)
+    if not table or not os.path.isfile(table[0]):
+        return None
+    with open(table[0], "rb") as file:
+        return None if file.read(16) == b"SQLite format 3\0" else table[0]
 
 
 def _check_tables(algorithm, parameters, context, owners):

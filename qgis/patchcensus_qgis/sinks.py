@@ -83,9 +83,10 @@ class Sink:
 
 def _what_is_lost(path, features, crs):
     """None also for a format that GDAL cannot read back."""
+    options = ["LIST_ALL_TABLES=YES"] if path.lower().endswith(".sqlite") else []  # Else one without shapes is hidden.
     gdal.PushErrorHandler("CPLQuietErrorHandler")
     try:
-        dataset = gdal.OpenEx(path, gdal.OF_VECTOR) if gdal.IdentifyDriverEx(path, gdal.OF_VECTOR) else None
+        dataset = gdal.OpenEx(path, gdal.OF_VECTOR, open_options=options) if gdal.IdentifyDriverEx(path, gdal.OF_VECTOR) else None
         rows = list(dataset.GetLayer(0)) if dataset and dataset.GetLayerCount() else []
     except RuntimeError:
         return None

@@ -2,6 +2,7 @@
 
 import json
 import os
+import sqlite3
 import subprocess
 from pathlib import Path
 
@@ -130,3 +131,20 @@ def test_n62_a_file_that_is_named_with_its_provider_keeps_its_other_tables(in_qg
         answer = succeeds("census", CLASSES="ogr:out/all.gpkg", LANDSCAPE="memory:")
     """)
     assert {layer.GetName() for layer in ogr.Open("out/all.gpkg")} == {"plots", "all"}
+
+
+def test_q52_a_table_in_a_file_that_is_no_database_spares_the_polygons(in_qgis):
+    Path("plots.geojson").write_text(json.dumps(collection([("a", plot(0))])))
+    subprocess.run(["ogr2ogr", "plots.shp", "plots.geojson"], check=True)
+    before = Path("plots.shp").read_bytes()
+    assert not in_qgis("""
+        answer = succeeds("metricsbypolygon", POLYGONS="plots.shp", OUTPUT=f"ogr:dbname='{os.path.abspath('plots.shp')}' table=\\"metrics\\"")
+    """)
+    assert Path("plots.shp").read_bytes() == before
+
+
+def test_q54_a_table_without_shapes_can_go_to_sqlite(in_qgis):
+    assert in_qgis("""
+        answer = succeeds("census", CLASSES="out/classes.sqlite", LANDSCAPE="memory:")
+    """)
+    assert sqlite3.connect("out/classes.sqlite").execute("select count(*) from classes").fetchall() == [(5,)]
