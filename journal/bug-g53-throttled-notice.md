@@ -6,7 +6,7 @@ Found by a tester of the fixes. It is a hole in the fix of [O53](bug-o53-former-
 
 **Cause.** Any refusal was taken for a full store.
 
-**Fix.** A bucket is emptied without a notice only if it says that it is full, or refuses stamps too. In a folder, any failure of the notice is still passed over.
+**Fix.** A bucket is emptied without a notice only if it says that it is full, or refuses stamps too. That left [Q53](bug-q53-every-write-throttled.md) and [R50](bug-r50-failed-notice-in-a-folder.md).
 
 **Test.** `test_g53_` in `tests/regressions/test_former_collectors.py`.
 

@@ -18,6 +18,8 @@ namespace {
 // So that a large file on a slow mount gives signs of life on its way.
 constexpr size_t most_bytes_per_call = 256 << 10;
 
+constexpr std::string_view advice_if_full = "free some space on that disk";
+
 class OpenFile {
  public:
   OpenFile(const fs::path& path, int flags, mode_t mode = 0)
@@ -126,10 +128,14 @@ tl::unexpected<Error> file_error(std::string_view verb, const fs::path& path,
       return because(Problem::denied, "check its owner and permissions");
     case ENOSPC:
     case EDQUOT:
-      return because(Problem::unavailable, "free some space on that disk");
+      return because(Problem::unavailable, advice_if_full);
     default:
       return because(Problem::unavailable, "check that disk");
   }
+}
+
+bool says_disk_is_full(const Error& error) {
+  return error.message.find(advice_if_full) != std::string::npos;
 }
 
 }  // namespace patchcensus

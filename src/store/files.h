@@ -34,4 +34,7 @@ namespace patchcensus {
                                                const std::filesystem::path& path,
                                                std::error_code cause);
 
+// Whether such an error is for lack of room, on the disk or within a quota.
+[[nodiscard]] bool says_disk_is_full(const Error& error);
+
 }  // namespace patchcensus

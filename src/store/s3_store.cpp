@@ -28,6 +28,7 @@ constexpr auto stall_timeout = 10s;
 constexpr auto request_timeout = 10min;
 
 constexpr std::string_view advice_if_full = "free some space in it";
+constexpr std::string_view advice_if_busy = "try again when it is less busy or has recovered";
 
 void pause_before(int attempt) {
   std::random_device random;
@@ -53,7 +54,9 @@ Result<std::string> body_of(const HttpRequest& request, HttpResponse response) {
   if (response.status == 401 || response.status == 403) {
     return because(Problem::denied, "check the access key, the secret key and their rights");
   }
-  if (response.status < 500 && response.status != 429) {
+  if (response.status == 429 || response.status == 503)
+    return because(Problem::unavailable, advice_if_busy);
+  if (response.status < 500) {
     return because(Problem::unavailable, "check the endpoint, the region and the bucket's name");
   }
   return because(Problem::unavailable, "try again when it has recovered");
@@ -203,6 +206,10 @@ class S3Store final : public Store {
 
 bool says_bucket_is_full(const Error& error) {
   return error.message.find(advice_if_full) != std::string::npos;
+}
+
+bool says_bucket_is_busy(const Error& error) {
+  return error.message.find(advice_if_busy) != std::string::npos;
 }
 
 Result<std::shared_ptr<Store>> open_s3_store(const StoreSettings& settings) {

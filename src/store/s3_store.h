@@ -17,4 +17,7 @@ namespace patchcensus {
 // Whether the bucket has given that as its reason.
 [[nodiscard]] bool says_bucket_is_full(const Error& error);
 
+// Whether it has asked for fewer requests, with 429 or 503.
+[[nodiscard]] bool says_bucket_is_busy(const Error& error);
+
 }  // namespace patchcensus

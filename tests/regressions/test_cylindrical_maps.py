@@ -9,6 +9,7 @@ import patchcensus
 import pytest
 
 from .census_maps import rows_of, write_tiled_map
+from .output_files import write_bytes_map
 from .small_maps import ROOT
 
 TURN_M = 2 * np.pi * 6378137
@@ -57,7 +58,7 @@ def test_n55_a_world_map_of_one_column_takes_a_radius(census_of):
 
 
 def imported_by_020(name):
-    """A Mercator map of 3 x 400 cells with two patches, named for the columns of a turn."""
+    """A map of 3 x 400 cells with two patches, one at either end of its middle row. One in Mercator is named for the columns of a turn."""
     with tarfile.open(ROOT / "tests/data/cylinders-of-0.2.0.tar.xz") as archive:
         archive.extractall()
     return name
@@ -94,3 +95,24 @@ def test_n61_a_map_whose_columns_go_round_the_earth_has_the_same_numbers(cli, ep
     for swapped in others:
         assert swapped["landscape"] == usual["landscape"]
         assert any("read as rows" in each for each in swapped["warnings"])
+
+
+@pytest.mark.parametrize("cols, patches", [pytest.param(359, 2, marks=pytest.mark.control), (360, 1)])
+def test_r52_a_world_map_with_a_rotated_pole_wraps(census_of, cols, patches):
+    cells = np.zeros((3, cols))
+    cells[1, [0, -1]] = 1
+    write_bytes_map("map.tif", cells, (-180, 1, 0, 3, 0, -1), "+proj=ob_tran +o_proj=longlat +o_lat_p=40 +datum=WGS84", nodata=0)
+    assert census_of("map.tif", "--tile", 64)["landscape"]["patches"] == patches
+
+
+@pytest.mark.parametrize("name, metric, of_its_file", [
+    ("gall", "enn_mn", 230608.834),  # +proj=gall +ellps=WGS84 +R_a
+    ("oblique", "enn_mn", 348088.466),  # +proj=ocea +R=6371000 +lonc=0 +alpha=90
+    ("rotated-pole", "np", 1),
+])
+def test_r53_an_import_by_020_in_an_unusual_crs_goes_round_the_earth(census_of, name, metric, of_its_file):
+    assert census_of(imported_by_020(name), "--metrics", metric)["landscape"]["metrics"][metric] == pytest.approx(of_its_file)
+
+
+def test_q55_an_import_by_020_with_swapped_axes_wraps(census_of):
+    assert census_of(imported_by_020("swapped"))["landscape"]["patches"] == 1

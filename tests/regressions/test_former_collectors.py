@@ -59,3 +59,77 @@ def test_g53_only_a_full_bucket_is_emptied_without_a_notice(new_cluster, bucket)
     assert is_there()
     refusal = (403, "QuotaExceeded")
     eventually(lambda: not is_there())
+
+
+def refuse_writes_from_the_first_notice(bucket, refusal, before_removal):
+    """Until the first removal, which makes room. Gives the list of the removals."""
+    notices, removals = [], []
+
+    def fault(method, name, access_key):
+        if method == "DELETE" and name.startswith("maps/"):
+            removals.append(name)
+            before_removal(access_key)
+        if method == "PUT" and name.startswith("maps/") and "/removing/" in name:
+            notices.append(name)
+        return method == "PUT" and notices and not removals and refusal
+
+    bucket.fault = fault
+    return removals
+
+
+@pytest.mark.parametrize("refusal, is_emptied", [((503, "SlowDown"), False), ((400, "BucketQuotaExceeded"), True)])
+def test_q53_a_bucket_that_throttles_every_write_is_not_taken_for_full(new_cluster, bucket, refusal, is_emptied):
+    cluster = new_cluster(*bucket.options, *QUICK_COLLECTOR, "--control-nodes", 1, workers=1)
+    version = cluster.wait(cluster.submit_synth("land"))["id"]
+    cluster.run("maps", "delete", "land")
+    removals = refuse_writes_from_the_first_notice(bucket, refusal, lambda _: None)
+    cluster.request("DELETE", f"/v1/trash/{version}")
+    # The first round may still have had its proof.
+    eventually(lambda: removals or not is_emptied and cluster.log(A).count("/removing/") >= 3)
+    assert bool(removals) == is_emptied
+
+
+def test_r50_a_folder_is_not_emptied_if_its_notice_fails_with_room_to_spare(new_cluster):
+    cluster = new_cluster(*QUICK_COLLECTOR, "--control-nodes", 1, workers=1)
+    version = cluster.wait(cluster.submit_synth("land"))["id"]
+    (manifest,) = cluster.dir.glob(f"store/maps/{version}/*/manifest")
+    obstacles = [folder / "removing" for folder in manifest.parents[:2]]
+    for each in obstacles:
+        each.symlink_to("nowhere")
+    cluster.run("maps", "delete", "land")
+    cluster.run("trash", "purge", version)
+    eventually(lambda: "/removing/" in cluster.log(A) or not manifest.exists())
+    assert manifest.exists()
+    for each in obstacles:
+        each.unlink()
+    eventually(lambda: not manifest.exists())
+
+
+@pytest.mark.control
+def test_r50_an_upload_is_collected_whatever_its_files_are_called(new_cluster):
+    cluster = new_cluster(*QUICK_COLLECTOR, "--control-nodes", 1, workers=1)
+    upload = answer(cluster, "POST", "/v1/uploads").json()["id"]
+    assert answer(cluster, "PUT", f"/v1/uploads/{upload}/removing", data=b"no map").ok
+    file = cluster.dir / "store/uploads" / upload / "removing"
+    assert file.is_file()
+    assert answer(cluster, "DELETE", f"/v1/uploads/{upload}").ok
+    eventually(lambda: not file.exists())
+
+
+def test_r51_a_map_that_a_former_collector_removes_from_a_full_bucket_is_not_restored(new_cluster, bucket, tmp_path):
+    former = new_cluster(*bucket.options, *QUICK_COLLECTOR, "--control-nodes", 1, "--set", "trash_expiry_seconds=3600", workers=1)
+    version = former.wait(former.submit_synth("land"))["id"]
+    former.run("maps", "delete", "land")
+    successor = successor_of(former, new_cluster, back_up(former, tmp_path / "ledger.db"), access_key="second")
+    may_go_on = threading.Event()
+    removals = refuse_writes_from_the_first_notice(bucket, (403, "QuotaExceeded"), lambda who: who == "first" and may_go_on.wait(100))
+    try:
+        former.request("DELETE", f"/v1/trash/{version}")
+        eventually(lambda: removals)
+        former.freeze(A)
+        ledger(successor, "take-over")
+        successor.up("--workers", 1)
+        assert answer(successor, "POST", f"/v1/trash/{version}/restore", headers=key()).status_code == 404
+    finally:
+        may_go_on.set()
+        former.thaw(A)

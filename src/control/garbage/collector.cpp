@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "control/garbage/tombstones.h"
+#include "control/store_layout.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
+#include "store/files.h"
 #include "store/s3_store.h"
 
 namespace patchcensus {
@@ -25,6 +27,19 @@ void warn(const Error& error) {
   spdlog::warn("Collecting garbage must wait for the next round: {}", error.message);
 }
 
+// Some buckets give no reason when they are full, but then they refuse stamps too.
+bool is_for_lack_of_room(const Error& refusal, bool refuses_stamps) {
+  return says_disk_is_full(refusal) || says_bucket_is_full(refusal) ||
+         (refuses_stamps && !says_bucket_is_busy(refusal));
+}
+
+// An uploaded file can have the name of the notice's folder. The trash holds no such upload.
+bool is_in_the_way(const std::vector<ObjectInfo>& objects, const std::string& notice) {
+  return notice.starts_with(uploads_area) &&
+         std::ranges::binary_search(objects, notice.substr(0, notice.rfind('/')), {},
+                                    &ObjectInfo::key);
+}
+
 // Gives the keys to remove, from the back. The notices go last.
 Result<std::vector<std::string>> announce_removal(Context& context, uint64_t generation,
                                                   const std::vector<std::string>& folders,
@@ -33,9 +48,11 @@ Result<std::vector<std::string>> announce_removal(Context& context, uint64_t gen
   for (const std::string& folder : folders) {
     TRY(context.proof().check_ownership(generation));
     // A store that is too full even for this must still be emptied.
-    const Result<> put = context.store.put(removal_notice(folder, generation), "");
-    if (!put && !may_be_full && !says_bucket_is_full(put.error())) return fail(put.error());
+    const std::string notice = removal_notice(folder, generation);
+    const Result<> put = context.store.put(notice, "");
     TRY_ASSIGN(auto objects, context.store.list(folder));
+    if (!put && !is_for_lack_of_room(put.error(), may_be_full) && !is_in_the_way(objects, notice))
+      return fail(put.error());
     for (ObjectInfo& object : objects) keys.push_back(std::move(object.key));
   }
   std::ranges::stable_sort(keys, std::greater(), is_removal_notice);
@@ -106,8 +123,7 @@ void Collector::begin_round() {
   if (std::exchange(generation_, generation) != generation) unconfirmed_.clear();
   context_.proof().prove([this](const Result<std::string>& proven) {
     collecting_ = proven || context_.proof().doubt().empty();
-    // A full disk still takes a stamp, which needs no new folder.
-    may_be_full_ = !proven || !context_.store.is_remote();
+    may_be_full_ = !proven && context_.store.is_remote();
     collecting_ ? take_stock() : warn(proven.error());
   });
 }

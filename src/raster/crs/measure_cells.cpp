@@ -82,6 +82,12 @@ void measure_in_degrees(MapInfo& map, const Reference& reference) {
   if (rows_follow_parallels(map, reference.crs) && map.lay_on(lon_lat_grid(map, reference.crs))) {
     return warn_of_repeated_columns(map, 360 / map.ground->grid().col_step_deg);
   }
+  // The rows of a map with a pole of its own still go round the Earth.
+  if (map.transform[2] == 0 && map.transform[4] == 0 &&
+      GDAL(OSRIsDerivedGeographic)(reference.crs) != 0) {
+    const double turn_cols = plane_of(reference.crs).period / std::abs(map.transform[1]);
+    map.wraps = std::abs(turn_cols - static_cast<double>(map.shape.cols)) < 0.5;
+  }
   give_up_on_sizes(map, "The map is in degrees, but not in rows of latitude between the poles",
                    advice_to_reproject(map, reference));
 }

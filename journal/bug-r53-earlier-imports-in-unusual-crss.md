@@ -1,0 +1,12 @@
+# R53: an import by 0.2.0 in an unusual CRS keeps its wrong numbers (open)
+
+Left by the fixes of [L51](bug-l51-earlier-imports.md) and [R52](bug-r52-rotated-pole-did-not-wrap.md).
+
+**How it showed.** In `+proj=gall +R_a`, `enn_mn` is 28,059 km on the old import and 231 km on its file. In `+proj=ocea` it is 39,682 km and 348 km. With a rotated pole, one patch counts as two.
+Mercator with `+R_A +k` and Miller with `+R_V` agreed with their files, since a GeoTIFF does not keep those options.
+
+**Cause.** A node cannot load PROJ, and `period_in_wkt` knows only the usual projections.
+
+**Why it is open.** More formulas would shorten the list but not end it. A whole mend must ask PROJ, in a sandbox, and write the answer into a new manifest. It was not tried, for lack of time.
+
+**Test.** `test_r53_` in `tests/regressions/test_cylindrical_maps.py`, on folders that 0.2.0 wrote.
