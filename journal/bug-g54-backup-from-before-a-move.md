@@ -8,6 +8,6 @@ Found by a tester of the fixes. It is a hole in the fix of [F51](bug-f51-restore
 
 **Fix.** The exception is gone. Any later mark in the store silences the node, unless it is a rehearsal.
 
-**Test.** `test_d23_` covers the one rule that is left. No test has a backup from before a move.
+**Test.** `test_g54_` in `tests/regressions/test_later_restores.py`.
 
 **Cost.** A look at a backup while the cluster runs elsewhere takes `--rehearsal`.

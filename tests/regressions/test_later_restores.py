@@ -6,7 +6,7 @@ import pytest
 from api_checks import stored_files
 from local_cluster import eventually
 
-from .operator_steps import A, B, C, answer, back_up, ledger
+from .operator_steps import A, B, C, answer, back_up, ledger, successor_of
 from .test_unfinished_restores import control, on
 
 
@@ -94,3 +94,20 @@ def test_g52_a_take_over_that_was_broken_off_can_be_repeated(new_cluster, bucket
     bucket.fault = lambda *_: None
     ledger(cluster, "take-over")
     cluster.up()
+
+
+def test_g54_a_restore_of_a_backup_from_before_a_move_answers_nothing_once_overtaken(cluster, new_cluster, tmp_path):
+    backup = back_up(cluster, tmp_path / "old.db")
+    moved = successor_of(cluster, new_cluster, backup)
+    cluster.down()
+    ledger(moved, "take-over")
+    moved.up("--workers", 1)
+    moved.wait_until_all_vote()
+    moved.down()
+    moved.replace_disk(A)
+    ledger(moved, "restore", backup)
+    moved.start(B, C, "worker-0")
+    job = moved.wait(moved.submit_synth("land", via=B), B)["id"]
+    moved.down()
+    moved.start(A)
+    assert eventually(lambda: [moved.request("GET", f"/v1/jobs/{job}")])[0].status_code == 503
