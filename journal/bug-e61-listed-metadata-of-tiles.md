@@ -11,3 +11,5 @@ Left by the fix of [E54](bug-e54-metadata-of-tiles.md).
 **Tests.** `test_e61_*`, and the unit test `NamesArcGisMetadataThatIsAdded`.
 
 **Cost.** A run or an import fails if such a file changes meanwhile, even if its tile has a CRS of its own. So does an import of such a folder that is under way during the upgrade. A tile without metadata costs no request any more.
+
+**Attacked.** A tester ran 13 mixtures of tiles and metadata, a name in capitals and 1,500 tiles, on a disk. It held.

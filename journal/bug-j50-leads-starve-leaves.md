@@ -20,3 +20,5 @@ The twelve jobs now end within a minute.
 **Attacked.** A tester ran four such jobs at once, with a cancel on one worker, and with a kill and a pause among three. The results equalled that of the job alone.
 
 **Checked.** The test's wait rose from 120 to 400 s (F52), which a second reader found to hide nothing. But without the fix it failed only one of three runs, and passed the others within 72 s (G55). So it now submits three such jobs, which take about 90 s with the fix. Without it, they had not ended after 130 s in three runs of three, nor after the full 400 s in two more.
+
+A second reader found that as strict, by reading: the polygon, the settings and each job's wait are the same.

@@ -11,3 +11,5 @@ Found by a tester of the fix of [L50](bug-l50-decoded-array-edited.md). The fix 
 **Tests.** `test_q50_*`.
 
 **Cost.** Those arrays need `nodata=`. An array of integers is refused if it has values where its file's mask hides cells.
+
+**Attacked.** A tester ran 22 ways to open and edit an array again. It held, and none of the sound ones was newly refused, except `write_nodata(encoded=True)` on a file's integers, which now takes `nodata=`.

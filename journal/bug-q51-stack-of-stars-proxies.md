@@ -11,3 +11,5 @@ Found by a tester of the fix of [T58](bug-t58-stars-proxy.md), which caused it.
 **Tests.** `test_q51_*`.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the proxies again, and a stack of files of two bands. It held. The same stack in memory still failed (Q56).

@@ -11,3 +11,5 @@ Found by a tester of the fixes. It is a hole in the fix of [L55](bug-l55-tables-
 **Test.** `test_q52_` in `tests/regressions/test_qgis_publishing.py`.
 
 **Cost.** A table cannot be added to an input in another format, even if that format could hold both.
+
+**Attacked.** A tester read the change and ran the first case again. It held.

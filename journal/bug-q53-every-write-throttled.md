@@ -11,3 +11,5 @@ Found by a tester of the fixes. It is a hole in the fix of [G53](bug-g53-throttl
 **Test.** `test_q53_` in `tests/regressions/test_former_collectors.py`.
 
 **Cost.** A bucket that answers 503 when it is full must be given room by hand.
+
+**Attacked.** A tester ran the first case again, and it held. A bucket that was full in three ways was still emptied.

@@ -11,3 +11,5 @@ Found by a tester of the fixes. The fix of N53 caused it.
 **Test.** `test_q54_` in `tests/regressions/test_qgis_publishing.py`.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change and ran the first case again. It held.

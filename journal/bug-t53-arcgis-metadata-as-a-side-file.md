@@ -15,3 +15,5 @@ Found by a tester of the clients.
 **Cost.** A VRT without a CRS opens its first member at the start. For the others, see [L57](bug-l57-one-tiles-crs-for-all.md).
 
 **Attacked.** A tester tried metadata that was empty, padded or in Latin-1; that held. A VRT gave a tile the unit of the first tile in spite of its own metadata (L57). A warped VRT still warns that it has no CRS.
+
+**Checked.** The test's control may no longer be refused. A second reader found that stricter, and the other case unchanged.
