@@ -6,7 +6,7 @@ Found by a tester of the fix of [T58](bug-t58-stars-proxy.md), which caused it.
 
 **Cause.** Such a proxy counted as changed, so stars read it. terra fails on a result whose third dimension is not called `band`.
 
-**Fix.** A stack of whole files is read from those files. In a changed stack, the third dimension is renamed.
+**Fix.** A stack of whole files is read from those files. In a changed stack, or one in memory (Q56), the third dimension is renamed.
 
 **Tests.** `test_q51_*`.
 

@@ -8,6 +8,7 @@ layers_of <- function(x) {
   if (is.list(x) && !is.object(x)) return(do.call(c, lapply(unname(x), layers_of)))
   need_package("terra")
   if (inherits(x, "stars_proxy")) x <- as_stars_means_it(x)
+  if (inherits(x, "stars") && !inherits(x, "stars_proxy")) x <- with_layers_as_bands(x)
   if (!inherits(x, "SpatRaster")) x <- terra::rast(x)
   lapply(seq_len(terra::nlyr(x)), function(layer) x[[layer]])
 }
@@ -26,11 +27,13 @@ as_stars_means_it <- function(proxy) {
       refuse("stars cannot show the mask or the gaps of ", file, "; give its path, and for a part of it window or bbox.")
     }
   }
-  cells <- stars::st_as_stars(proxy)
-  axes <- names(dim(cells))
-  # terra fails on a third dimension of any other name.
-  if (length(axes) == 3 && identical(axes[1:2], c("x", "y"))) cells <- stars::st_set_dimensions(cells, names = c("x", "y", "band"))
-  cells
+  stars::st_as_stars(proxy)
+}
+
+# terra fails on a third dimension of any other name.
+with_layers_as_bands <- function(x) {
+  axes <- names(dim(x))
+  if (length(axes) == 3 && identical(axes[1:2], c("x", "y"))) stars::st_set_dimensions(x, names = c("x", "y", "band")) else x
 }
 
 # Whether it has whole files, all of them and in their order, along one more dimension, such as years.

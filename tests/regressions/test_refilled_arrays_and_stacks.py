@@ -44,6 +44,6 @@ def test_q51_r_counts_a_stars_proxy_that_stacks_files(in_r):  # noqa: F811
         open <- function(...) stars::read_stars(..., proxy = TRUE)
         years <- open(c("a.tif", "b.tif"), along = "year")
         stacks <- list(open(c("a.tif", "b.tif")), years, open(c("a.tif", "b.tif"), along = "time"),
-          c(open("b.tif"), open("a.tif"), along = 3), years + 1)
+          c(open("b.tif"), open("a.tif"), along = 3), years + 1, stars::st_as_stars(years))
         answer <- unlist(lapply(stacks, function(x) { found <- census(x, metrics = "ca"); tapply(found$class, found$layer, max) }), use.names = FALSE)
-    """) == [5, 2, 5, 2, 5, 2, 2, 5, 6, 3]
+    """) == [5, 2, 5, 2, 5, 2, 2, 5, 6, 3, 5, 2]
