@@ -13,3 +13,5 @@ Found by a tester of the fix of [T58](bug-t58-stars-proxy.md), which caused it.
 **Cost.** None.
 
 **Attacked.** A tester ran the proxies again, and a stack of files of two bands. It held. The same stack in memory still failed (Q56).
+
+**Attacked again.** A tester tried seven stars objects in memory, among them a cropped stack and one with dates. It held.

@@ -11,3 +11,5 @@ Left by the fix of [O53](bug-o53-former-ledger-deletes.md), and found by a reade
 **Test.** `test_r50_` in `tests/regressions/test_former_collectors.py`.
 
 **Cost.** Such a folder stays until its notice can be written.
+
+**Attacked.** A tester only read the change, and found no fault.

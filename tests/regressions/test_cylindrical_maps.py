@@ -10,7 +10,7 @@ import pytest
 
 from .census_maps import rows_of, write_tiled_map
 from .output_files import write_bytes_map
-from .small_maps import ROOT
+from .small_maps import ROOT, result_or_none, write_map
 
 TURN_M = 2 * np.pi * 6378137
 
@@ -116,3 +116,11 @@ def test_r53_an_import_by_020_in_an_unusual_crs_goes_round_the_earth(census_of, 
 
 def test_q55_an_import_by_020_with_swapped_axes_wraps(census_of):
     assert census_of(imported_by_020("swapped"))["landscape"]["patches"] == 1
+
+
+@pytest.mark.parametrize("cols", [pytest.param(360, marks=pytest.mark.control), 359])
+def test_q57_a_bbox_across_180_of_a_map_with_a_rotated_pole_is_whole_or_refused(cli, cols):
+    rotated = "+proj=ob_tran +o_proj=longlat +o_lat_p=40 +o_lon_p=0 +lon_0=10 +datum=WGS84"
+    write_map("map.tif", np.ones((3, cols), np.uint8), (-180, 1, 0, 3, 0, -1), rotated)
+    result = result_or_none(cli, "map.tif", "--bbox=170,0,190,3")
+    assert result is None or result["landscape"]["cells"] == 3 * (cols - 340)
