@@ -325,6 +325,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Q22: `enn` seemed to hang on a map that touches a pole](bug-q22-enn-at-a-pole.md)
 - [Q50: a decoded array lost a class when it was given new integers](bug-q50-decoded-array-with-new-integers.md)
 - [Q51: R failed on a stars proxy that stacks files](bug-q51-stack-of-stars-proxies.md)
+- [Q52: a table that QGIS was told to write into a shapefile deleted the polygons](bug-q52-table-in-a-shapefile.md)
+- [Q53: a bucket that throttled every write was taken for full](bug-q53-every-write-throttled.md)
+- [Q54: QGIS refused to save a table without shapes to SQLite](bug-q54-table-in-sqlite.md)
+- [Q55: an import by 0.2.0 of a world map with swapped axes does not wrap (open)](bug-q55-earlier-import-with-swapped-axes.md)
+- [Q57: a `--bbox` across 180° loses one side of a map with a rotated pole (open)](bug-q57-bbox-and-a-rotated-pole.md)
 - [R1: an import that had been refused could still run](bug-r1-refused-import-runs.md)
 - [R20: a restore that was only looked at answered the cluster's clients](bug-r20-leftover-restore.md)
 - [R21: `restore --from-disk` took a lagging disk if the better nodes had once stood aside](bug-r21-better-disk-aside.md)
@@ -333,6 +338,12 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [R24: a renewal with the first `init`'s options undid an edited setting](bug-r24-set-in-a-renewal.md)
 - [R25: an etcd that hung was not restarted unless the others had a quorum](bug-r25-mute-etcd.md)
 - [R26: `cluster up` kept new ports although it could not move the ledger](bug-r26-ports-without-a-ledger.md)
+- [R50: a folder store was emptied whatever had made the notice fail](bug-r50-failed-notice-in-a-folder.md)
+- [R51: a full store is emptied without a notice (open)](bug-r51-full-store-without-notice.md)
+- [R52: a world map with a rotated pole did not wrap](bug-r52-rotated-pole-did-not-wrap.md)
+- [R53: an import by 0.2.0 in an unusual CRS keeps its wrong numbers (open)](bug-r53-earlier-imports-in-unusual-crss.md)
+- [R54: a store that is moved in the same stop as the upgrade is not checked (open)](bug-r54-move-with-the-upgrade.md)
+- [R55: a copy of the store that lacks a part of a result or an upload passes (open)](bug-r55-parts-of-results-and-uploads.md)
 - [S20: a small GeoTIFF could fill the store](bug-s20-import-past-the-quota.md)
 - [S21: GDAL and PROJ handled a stranger's bytes inside a node](bug-s21-libraries-in-the-node.md)
 - [S22: lengths in a worker's answer were not checked](bug-s22-lengths-from-a-worker.md)
