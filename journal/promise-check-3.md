@@ -18,6 +18,7 @@ Each ran once, unless the table has it twice. "Load" is the machine's load avera
 | 30e0b1a0 | `trial --shape clocks`, with the harness mended | 9305 | 12 | 383 | 3,803 | over 200 | none |
 | 103927c8 | The sweep's `restores`, which had not been judged | 9301032 | 2 | 186 | 4,717 | under 135 | none |
 | 103927c8 | `check.py --seconds 120 --earlier` 0.2.0: all eight trials, without five kinds of fault | 93002 | 38 | 2,915 | 28,009 | 52 to 134 | none |
+| f0ee0911 | `check.py`: `main`, `copy`, `requests` and `hard`. It was started later, by someone who has written fixes | 94001 | 46 | 3,846 | 31,535 | 17 to 60 | none |
 
 Later commits were not checked here. The harness now also records how a node ended if that happens during the audit. The second check's unexplained death did not come again.
 
