@@ -11,3 +11,5 @@ Found as we tested the advice of [L53](bug-l53-more-stars-proxies.md), L57 and E
 **Tests.** `test_l53_the_advice_*`, `test_l57_the_advice_*` and `test_e50_the_advice_*`.
 
 **Cost.** None.
+
+**Attacked.** A tester followed the `gdalwarp` advice with a gap, a tile with no-data of its own and a masked tile. The counts were right. The advice for R was not tried again.

@@ -15,3 +15,4 @@ The folder of a PDS4 table (`.xml`) stays, and only its two files are replaced. 
 **Cost.** Two empty tables in memory for each output. Like any table that is added to a database, `ogr:all.gpkg` is outside the step that publishes all files together.
 
 **Attacked.** A tester ran twice into each of 26 destinations, before and after. It held, except that `.sqlite` had come to be refused (Q54).
+N62 did not hold: the other table stays, but gets the new rows ([Y50](bug-y50-rows-in-another-table.md)). Inputs and other outputs in that file were spared.

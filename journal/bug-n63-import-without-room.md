@@ -12,4 +12,4 @@ Found by a tester of the outputs.
 
 **Cost.** One look at the disk for each pack.
 
-**Attacked.** A tester imported empty, uniform, sparse and noisy maps, and none got the warning falsely. N64 was only read.
+**Attacked.** A tester imported empty, uniform, sparse and noisy maps, and none got the warning falsely. For N64, `import --for-regions` under rising limits on memory ended with status 1 and left nothing, until it succeeded.

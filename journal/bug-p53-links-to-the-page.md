@@ -13,3 +13,4 @@ Found by a tester of the clients.
 **Cost.** An analyst's token in a link no longer signs in. A link with a token takes up to two more requests.
 
 **Second reader.** A tester read the change and ran its tests, and found no fault.
+Another opened 12 links in Chromium, most with odd or ill-typed outputs. None started a job that keeps files. The tokens were not tried again.

@@ -12,4 +12,4 @@ Left by the fix of [O53](bug-o53-former-ledger-deletes.md), and found by a reade
 
 **Cost.** Such a folder stays until its notice can be written.
 
-**Attacked.** A tester only read the change, and found no fault.
+**Attacked.** A tester put the maps on a tmpfs. Without free blocks or inodes, a purged map was removed. On a read-only one, it was removed once that was writable again.

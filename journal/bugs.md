@@ -411,6 +411,10 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Y21: sandboxes ignored `PROJ_AUX_DB`](bug-y21-proj-settings.md)
 - [Y22: after pip had upgraded the wheel, a running node could start no sandbox](bug-y22-moved-program.md)
 - [Y23: one user's idle sandbox starved another's import](bug-y23-starved-import.md)
+- [Y50: `ogr:all.gpkg` in QGIS appends the rows to another table (open)](bug-y50-rows-in-another-table.md)
+- [Y51: QGIS counts the new file behind an open layer (open)](bug-y51-replaced-file-of-an-open-layer.md)
+- [Y52: R takes a full disk for an outage of the cluster (open)](bug-y52-r-blames-the-cluster.md)
+- [Y53: a style that finds no room is lost in silence (open)](bug-y53-style-without-room.md)
 - [Z1: raising `task_memory_bytes` as the manual said did nothing](bug-z1-settings-of-workers.md)
 - [Z2: under the documented S3 policy, control nodes could not read what workers wrote](bug-z2-workers-objects.md)
 - [Z3: with a proxy in the environment, no ledger formed](bug-z3-proxy.md)

@@ -1,0 +1,12 @@
+# Y53: a style that finds no room is lost in silence (open)
+
+Found by a tester who saved every kind of map from R onto a full tmpfs. Version 0.2.0 also writes such a map without its style.
+
+**How it shows.** With room for a labelled map of 13 kB but not for its style of 58 kB, `run --labels` ends with status 0, no `.qml` and no warning. With `--overwrite`, the program's old style is gone too.
+The map is whole. R does the same for a map on this machine. Python's `save` fails instead, and replaces nothing.
+
+**Cause.** `stage_style` drops a style that it cannot write, and `put_style_in_place` removes the old one all the same.
+
+**Why it is open.** It was found too late to try a fix.
+
+**Test.** `test_y53_` in `tests/regressions/test_full_disks_and_open_layers.py`.

@@ -1,0 +1,72 @@
+"""Outputs that find no room are reported as such, and QGIS reads and writes the layers that were meant."""
+
+import json
+import os
+import resource
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from osgeo import ogr
+
+from .small_maps import collection, plot, write_map
+from .test_qgis_publishing import in_qgis  # noqa: F401
+from .test_r_and_qgis import in_r  # noqa: F401
+
+control = pytest.mark.control
+
+
+@pytest.mark.parametrize("place", [pytest.param("ogr:dbname='all.gpkg' table=\"all\"", marks=control), "ogr:all.gpkg"],
+                         ids=["table", "file"])
+def test_y50_the_rows_of_a_table_go_into_no_other_table(in_qgis, place):  # noqa: F811
+    Path("plots.geojson").write_text(json.dumps(collection([("a", plot(0))])))
+    subprocess.run(["ogr2ogr", "all.gpkg", "plots.geojson", "-nln", "plots"], check=True)
+    has_succeeded = in_qgis(f"""
+        answer = succeeds("census", CLASSES={place!r}, LANDSCAPE="memory:")
+    """)
+    rows = {layer.GetName(): layer.GetFeatureCount() for layer in ogr.Open("all.gpkg")}
+    assert rows == ({"plots": 1, "all": 5} if has_succeeded else {"plots": 1})
+
+
+@pytest.mark.parametrize("is_reloaded", [pytest.param(True, marks=control), False])
+def test_y51_a_layer_whose_file_was_replaced_is_counted_as_it_is_held(in_qgis, is_reloaded):  # noqa: F811
+    write_map("open.tif", np.full((30, 40), 1, "uint8"))
+    write_map("new.tif", np.full((30, 40), 2, "uint8"))
+    held, counted = in_qgis(f"""
+        layer = core.QgsRasterLayer(os.path.abspath("open.tif"))
+        os.replace("new.tif", "open.tif")
+        if {is_reloaded}:
+            layer.reload()
+        has_succeeded = succeeds("census", INPUT=layer, CLASSES="out/classes.csv", LANDSCAPE="memory:")
+        counted = [int(row["class"]) for row in core.QgsVectorLayer("out/classes.csv").getFeatures()] if has_succeeded else None
+        answer = [layer.dataProvider().sample(layer.extent().center(), 1)[0], counted]
+    """)
+    assert counted == [held] or (counted is None and not is_reloaded)
+
+
+@pytest.mark.parametrize("is_full", [pytest.param(False, marks=control), True])
+def test_y52_r_blames_no_node_for_a_full_disk(shared_cluster, in_r, is_full):  # noqa: F811
+    """It calls `fetch`, as the public functions would first try again for up to five minutes."""
+    job = shared_cluster.wait(shared_cluster.submit({"raster": "land", "labels": "id"}))["id"]
+    if is_full:
+        os.symlink("/dev/full", "ids.qml")
+    (said,) = in_r(f"""
+        cluster <- cluster_map("land", "{shared_cluster.roster["servers"][0]}", "{shared_cluster.roster["token"]}")$cluster
+        answer <- tryCatch({{
+          patchcensus:::fetch(cluster, "/v1/jobs/{job}/outputs/labels.qml", "ids.qml", takes_seconds = 60,
+                              retry_seconds = {0 if is_full else 60})
+          "saved"
+        }}, patchcensus_error = conditionMessage)
+    """)
+    assert (said == "saved") == (not is_full)
+    assert "No control node answers" not in said
+
+
+@pytest.mark.parametrize("most_bytes", [pytest.param(1 << 20, marks=control), 40_000])
+def test_y53_a_style_that_finds_no_room_is_not_lost_in_silence(invoke, most_bytes):
+    """The map has 13 kB, and its style 58 kB."""
+    write_map("land.tif")
+    invoke("run", "land.tif", "--labels", "ids.tif", check=True)
+    done = invoke("run", "land.tif", "--labels", "ids.tif", "--overwrite", limit=(resource.RLIMIT_FSIZE, most_bytes))
+    assert os.path.exists("ids.qml") or "ids.qml" in done.stderr
