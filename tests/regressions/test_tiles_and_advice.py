@@ -89,3 +89,12 @@ def test_l53_the_advice_gives_the_true_area(in_r):  # noqa: F811
     """)
     assert "give its path, and for a part of it window or bbox" in str(said)  # terra::crop() would make zeros too.
     assert np.ravel(found) == pytest.approx([0.09 * (LAND[:5] != 1).sum(), 9] * 2)
+
+
+@pytest.mark.parametrize("shift", [pytest.param(0, marks=control), 10])
+def test_y54_a_tile_beside_the_grid_of_its_index_gains_no_cells(cli_of_wheel, shift):  # noqa: F811
+    tiles = [write_map(here("west.tif"), nodata=255),
+             write_map(here("east.tif"), transform=(512_000 + shift, 30, 0, 5_800_000, 0, -30), nodata=255)]
+    done = subprocess.run([cli_of_wheel.path, "run", as_index(tiles), "--format=json"], capture_output=True, text=True)
+    is_refused = shift > 0 and done.returncode == 2
+    assert is_refused or cells_by_class(json.loads(done.stdout)) == counts_of(LAND, LAND)
