@@ -6,6 +6,12 @@ Found by a tester of the fixes. It is what the fix of [N61](bug-n61-columns-roun
 
 **Cause.** Only rows can go round the Earth, and the packs of that import hold the cells untransposed.
 
-**Why it is open.** The packs would have to be written anew, which is an import. Refusing the map would also refuse the jobs that it answers rightly, such as those on a small window. Neither was tried.
+**What was mended.** The manifest shows such a map (`turn_rows_of`). `check_way_round` refuses a job on all its rows if they make one turn, and one with distances or buffers on over half a turn.
+Other jobs run as before, and a map with the usual axes is never refused.
 
-**Test.** `test_q55_` in `tests/regressions/test_cylindrical_maps.py`, on a folder that 0.2.0 wrote.
+**Cost.** Those jobs need a new import of the file, even where no patch touches the antimeridian.
+
+**Why it is open.** The right answer needs the packs and the index written anew, which is an import. Reading them transposed was not tried.
+The refusal also misses a moving window on a part of the map, which looks past that part (seen in the code, not run), and the projections of [R53](bug-r53-earlier-imports-in-unusual-crss.md).
+
+**Tests.** `test_q55_` asks for the right answer, and `test_n61_an_import_by_020_` shows the refusal. Both are in `tests/regressions/test_cylindrical_maps.py`, on a folder that 0.2.0 wrote.

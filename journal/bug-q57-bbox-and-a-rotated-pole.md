@@ -1,11 +1,14 @@
-# Q57: a `--bbox` across 180° loses one side of a map with a rotated pole (open)
+# Q57: a `--bbox` across 180° loses one side of a map with a rotated pole
 
 Found by a tester of [R52](bug-r52-rotated-pole-did-not-wrap.md). It is what the fix of [L52](bug-l52-bbox-across-180.md) left.
 
-**How it shows.** On such a map from -180° to 179°, a box from 170° to 190° counts 27 cells of 57, with no warning of that. In ordinary degrees it is refused, and so it is if the map wraps.
+**How it showed.** On such a map from -180° to 179°, a box from 170° to 190° counted 27 cells of 57, with no warning of that. A map with rows beyond a pole did the same.
 
-**Cause.** `window_of` asks `turn_cols_of`, which knows no turn for a map whose cells cannot be measured, unless it wraps.
+**Cause.** `window_of` asked `turn_cols_of`, which knows no turn for a map whose cells cannot be measured, unless it wraps.
 
-**Why it is open.** It was found too late to try a fix.
+**Fix.** It then reads the turn from the unit in the text of the CRS, so imports need no new field. The box is refused, as in ordinary degrees.
+A map that cannot be measured, is wider than the Earth and has no pole of its own is left alone: it is more likely in metres.
 
-**Test.** `test_q57_` in `tests/regressions/test_cylindrical_maps.py`.
+**Tests.** `test_q57_*` in `tests/regressions/test_cylindrical_maps.py`.
+
+**Cost.** None.

@@ -10,6 +10,6 @@ Found by a reader of [N61](bug-n61-columns-round-the-earth.md).
 
 **Test.** `test_r52_` in `tests/regressions/test_cylindrical_maps.py`.
 
-**Cost.** None. An earlier import keeps its numbers ([R53](bug-r53-earlier-imports-in-unusual-crss.md)).
+**Cost.** None. An earlier import kept its numbers at first, and now wraps too ([R53](bug-r53-earlier-imports-in-unusual-crss.md)).
 
-**Attacked.** A tester compared six widths and directions with the same cells in ordinary degrees, also as imports. It held. A `--bbox` across 180° of such a map that does not wrap loses one side ([Q57](bug-q57-bbox-and-a-rotated-pole.md)).
+**Attacked.** A tester compared six widths and directions with the same cells in ordinary degrees, also as imports. It held. A `--bbox` across 180° of such a map that does not wrap lost one side ([Q57](bug-q57-bbox-and-a-rotated-pole.md)).

@@ -7,6 +7,12 @@ Mercator with `+R_A +k` and Miller with `+R_V` agreed with their files, since a 
 
 **Cause.** A node cannot load PROJ, and `period_in_wkt` knows only the usual projections.
 
-**Why it is open.** More formulas would shorten the list but not end it. A whole mend must ask PROJ, in a sandbox, and write the answer into a new manifest. It was not tried, for lack of time.
+**What was mended.** The rotated pole. Its turn is in the unit of its CRS, so reading the manifest now finds that it wraps. That costs nothing.
 
-**Test.** `test_r53_` in `tests/regressions/test_cylindrical_maps.py`, on folders that 0.2.0 wrote.
+**Why the rest is open.** These ways were weighed, and none was built:
+
+- More formulas would shorten the list but not end it, and a wrong one would also change new imports. `ocea` is cylindrical only in some aspects.
+- A refusal cannot be aimed. Such a manifest looks like that of a new import in a projection with no way round, so it would hit ordinary world maps.
+- A whole mend must ask PROJ, in a sandbox, and write the answer into a new manifest. That was too large to do safely in the time left.
+
+**Tests.** `test_r53_`, and `test_r52_` for the mended part, in `tests/regressions/test_cylindrical_maps.py`, on folders that 0.2.0 wrote.

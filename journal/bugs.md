@@ -329,7 +329,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Q53: a bucket that throttled every write was taken for full](bug-q53-every-write-throttled.md)
 - [Q54: QGIS refused to save a table without shapes to SQLite](bug-q54-table-in-sqlite.md)
 - [Q55: an import by 0.2.0 of a world map with swapped axes does not wrap (open)](bug-q55-earlier-import-with-swapped-axes.md)
-- [Q57: a `--bbox` across 180° loses one side of a map with a rotated pole (open)](bug-q57-bbox-and-a-rotated-pole.md)
+- [Q57: a `--bbox` across 180° loses one side of a map with a rotated pole](bug-q57-bbox-and-a-rotated-pole.md)
 - [R1: an import that had been refused could still run](bug-r1-refused-import-runs.md)
 - [R20: a restore that was only looked at answered the cluster's clients](bug-r20-leftover-restore.md)
 - [R21: `restore --from-disk` took a lagging disk if the better nodes had once stood aside](bug-r21-better-disk-aside.md)

@@ -78,6 +78,12 @@ double scale_of_cylinder(Elements method, double e2) {
   return std::ranges::any_of(at_the_equator, is) ? 1 : 0;
 }
 
+// Whether the element comes before the first axes. What follows those belongs to another CRS, such
+// as the target of a datum shift.
+bool first_crs_has(Elements all, std::string_view keyword) {
+  return from(all, keyword).size() > from(all, "CS").size();
+}
+
 }  // namespace
 
 double period_in_wkt(std::string_view wkt) {
@@ -103,6 +109,20 @@ double period_in_wkt(std::string_view wkt) {
                         scale_of_cylinder(method, is_sphere ? 0 : e2) /
                         number_of(from(from(method, "CS"), "LENGTHUNIT"));
   return std::isfinite(period) && period > 0 ? period : 0;
+}
+
+double angular_period_in_wkt(std::string_view wkt) {
+  const std::vector<Element> all = elements_of(wkt);
+  if (!first_crs_has(all, "GEOGCRS")) return 0;
+  const double period = 2 * std::numbers::pi / number_of(from(from(all, "CS"), "ANGLEUNIT"));
+  if (!std::isfinite(period) || period <= 0) return 0;
+  // Files spell out the size of a degree to differing numbers of digits.
+  return std::abs(period - std::round(period)) < 1e-6 ? std::round(period) : period;
+}
+
+bool is_derived_geographic(std::string_view wkt) {
+  const std::vector<Element> all = elements_of(wkt);
+  return first_crs_has(all, "GEOGCRS") && first_crs_has(all, "DERIVINGCONVERSION");
 }
 
 }  // namespace patchcensus

@@ -17,4 +17,11 @@ bool set_way_round(MapInfo& map, double period);
 // CRS and the grid. A map of a later version stays as it is.
 void update_way_round(MapInfo& map);
 
+// Whether x runs down the columns, and y along the rows.
+[[nodiscard]] bool has_swapped_axes(const MapInfo& map);
+
+// The rows of one turn, on a map whose columns go over half way round the Earth. Zero on any other.
+// Only an import by 0.2.0 is such a map, since later versions read its file transposed.
+[[nodiscard]] double turn_rows_of(const MapInfo& map);
+
 }  // namespace patchcensus

@@ -105,13 +105,24 @@ def test_r52_a_world_map_with_a_rotated_pole_wraps(census_of, cols, patches):
     assert census_of("map.tif", "--tile", 64)["landscape"]["patches"] == patches
 
 
+def test_r52_a_world_map_with_a_rotated_pole_that_020_imported_wraps(census_of):
+    assert census_of(imported_by_020("rotated-pole"), "--metrics", "np")["landscape"]["metrics"]["np"] == 1
+
+
 @pytest.mark.parametrize("name, metric, of_its_file", [
     ("gall", "enn_mn", 230608.834),  # +proj=gall +ellps=WGS84 +R_a
     ("oblique", "enn_mn", 348088.466),  # +proj=ocea +R=6371000 +lonc=0 +alpha=90
-    ("rotated-pole", "np", 1),
 ])
 def test_r53_an_import_by_020_in_an_unusual_crs_goes_round_the_earth(census_of, name, metric, of_its_file):
     assert census_of(imported_by_020(name), "--metrics", metric)["landscape"]["metrics"][metric] == pytest.approx(of_its_file)
+
+
+def test_n61_an_import_by_020_with_swapped_axes_refuses_only_jobs_that_go_round_the_earth(cli):
+    old = imported_by_020("swapped")
+    assert "import its file again" in cli.refusal("run", old)
+    assert "at most 200 rows" in cli.refusal("run", old, "--window=0,0,3,399", "--metrics=enn_mn")
+    assert cli.census(old, "--window=0,0,3,399", "--metrics=np")["landscape"]["patches"] == 1
+    assert cli.census(old, "--window=0,0,3,200", "--metrics=enn_mn")["landscape"]["patches"] == 1
 
 
 def test_q55_an_import_by_020_with_swapped_axes_wraps(census_of):
@@ -124,3 +135,16 @@ def test_q57_a_bbox_across_180_of_a_map_with_a_rotated_pole_is_whole_or_refused(
     write_map("map.tif", np.ones((3, cols), np.uint8), (-180, 1, 0, 3, 0, -1), rotated)
     result = result_or_none(cli, "map.tif", "--bbox=170,0,190,3")
     assert result is None or result["landscape"]["cells"] == 3 * (cols - 340)
+
+
+@pytest.mark.parametrize("top, crs", [(3, "+proj=ob_tran +o_proj=longlat +o_lat_p=40 +datum=WGS84"), (95, "EPSG:4326")])
+def test_q57_a_map_in_degrees_that_cannot_be_measured_refuses_only_a_bbox_on_both_its_sides(cli, top, crs):
+    write_map("map.tif", np.ones((3, 358), np.uint8), (-179, 1, 0, top, 0, -1), crs)
+    assert "enters it at the other" in cli.refusal("run", "map.tif", f"--bbox=170,0,190,{top}")
+    assert cli.census("map.tif", f"--bbox=170,0,181,{top}")["landscape"]["cells"] == 27
+
+
+@pytest.mark.control
+def test_q57_a_map_in_metres_that_claims_to_be_in_degrees_takes_a_bbox(cli):
+    write_map("map.tif", np.ones((3, 100), np.uint8), (400000, 30, 0, 5000090, 0, -30), "EPSG:4326")
+    assert cli.census("map.tif", "--bbox=400600,5000000,400900,5000090")["landscape"]["cells"] == 30

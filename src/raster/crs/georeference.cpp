@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "grid/way_round.h"
 #include "raster/crs/coordinate_arrays.h"
 #include "raster/crs/crs_pair.h"
 #include "raster/crs/crs_text.h"
@@ -57,11 +58,8 @@ void measure_unplaced(MapInfo& map, const Evidence& evidence) {
 void turn_if_columns_go_round(Georeference& found, OGRSpatialReferenceH crs) {
   MapInfo& map = found.map;
   auto& t = map.transform;
-  const auto cols = static_cast<double>(map.shape.cols);
   const auto rows = static_cast<double>(map.shape.rows);
-  const bool is_swapped = std::abs(t[1]) * cols < 1e-3 * std::abs(t[2]) &&
-                          std::abs(t[5]) * rows < 1e-3 * std::abs(t[4]);
-  if (!is_swapped || !(is_geographic(crs) || is_projected(crs))) return;
+  if (!has_swapped_axes(map) || !(is_geographic(crs) || is_projected(crs))) return;
   const double period = plane_of(crs).period;
   if (period == 0 || 2 * std::abs(t[2]) * rows <= period) return;
   std::swap(t[1], t[2]);
