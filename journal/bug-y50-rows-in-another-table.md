@@ -1,4 +1,4 @@
-# Y50: `ogr:all.gpkg` in QGIS appends the rows to another table (open)
+# Y50: `ogr:all.gpkg` in QGIS appends the rows to another table
 
 Found by a tester of [N62](bug-l54-names-that-qgis-completes.md). Version 0.2.0 has it too.
 
@@ -8,6 +8,11 @@ Each further run adds 5 more. A `.sqlite` file fares alike. A new file, and a de
 **Cause.** Such a destination is left to QGIS, and QGIS 3.22 then writes to the file's first table. Its own algorithms do the same.
 `Sink.write` counts the rows afterwards only if a table was named, and `test_n62_` compares only the tables' names.
 
-**Why it is open.** It was found too late to try a fix.
+**Fix.** If the file is a database, the plug-in names the table after the file. A file of another kind, such as a workbook, is refused before the census if its first table has another name.
+A second run then doubled the rows of a table without shapes in a `.sqlite` file, as it always had if the table was named. Such a table is now dropped just before it is written.
 
-**Test.** `test_y50_` in `tests/regressions/test_full_disks_and_open_layers.py`.
+**Test.** `test_y50_*` in `tests/regressions/test_full_disks_and_open_layers.py`.
+
+**Cost.** `ogr:FILE.xlsx`, `.ods` and `.kml` cannot be added to such a file. They used to spoil its first table.
+
+**What failed.** With a sheet named, QGIS 3.22 cannot open the sheet that it has just made. The layer option `OVERWRITE=YES` did not replace the table in `.sqlite`.

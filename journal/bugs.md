@@ -411,7 +411,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Y21: sandboxes ignored `PROJ_AUX_DB`](bug-y21-proj-settings.md)
 - [Y22: after pip had upgraded the wheel, a running node could start no sandbox](bug-y22-moved-program.md)
 - [Y23: one user's idle sandbox starved another's import](bug-y23-starved-import.md)
-- [Y50: `ogr:all.gpkg` in QGIS appends the rows to another table (open)](bug-y50-rows-in-another-table.md)
+- [Y50: `ogr:all.gpkg` in QGIS appends the rows to another table](bug-y50-rows-in-another-table.md)
 - [Y51: QGIS counts the new file behind an open layer (open)](bug-y51-replaced-file-of-an-open-layer.md)
 - [Y52: R takes a full disk for an outage of the cluster (open)](bug-y52-r-blames-the-cluster.md)
 - [Y53: a style that finds no room is lost in silence (open)](bug-y53-style-without-room.md)

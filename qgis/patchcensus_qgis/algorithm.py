@@ -15,7 +15,13 @@ from qgis.core import (
 from qgis.PyQt.QtCore import QVariant
 
 from .destinations import check_destinations
-from .options import OPTIONS, check_all_are_offered, flags_for, parameter_for, whole_number
+from .options import (
+    OPTIONS,
+    check_all_are_offered,
+    flags_for,
+    parameter_for,
+    whole_number,
+)
 from .program import run_program
 
 # Each algorithm deals with regions and outputs in its own way.

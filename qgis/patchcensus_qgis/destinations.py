@@ -18,6 +18,7 @@ from qgis.core import (
     QgsProcessingParameterRasterDestination,
     QgsProcessingParameterRasterLayer,
     QgsProcessingUtils,
+    QgsProperty,
     QgsProviderRegistry,
     QgsWkbTypes,
 )
@@ -52,10 +53,12 @@ def check_destinations(algorithm, parameters, context):
 def _file_lost_to_table(value, context):
     """Before QGIS writes a table into a file that is no database, it deletes that file."""
     table = table_of_destination(value, context)
-    if not table or not os.path.isfile(table[0]):
-        return None
-    with open(table[0], "rb") as file:
-        return None if file.read(16) == b"SQLite format 3\0" else table[0]
+    return table[0] if table and os.path.isfile(table[0]) and not _is_database(table[0]) else None
+
+
+def _is_database(path):
+    with open(path, "rb") as file:
+        return file.read(16) == b"SQLite format 3\0"
 
 
 def _check_tables(algorithm, parameters, context, owners):
@@ -121,6 +124,32 @@ def file_of_destination(value, context):
     if provider:
         return QgsDataSourceUri(path).database() or path
     return path if os.path.splitext(path)[1] else f"{path}.gpkg"
+
+
+def with_table_named(value, context):
+    """For ogr:all.gpkg, QGIS makes the table `all`, but puts the rows into the file's first table."""
+    path = file_of_destination(value, context) if provider_and_place(value, context)[0] else None
+    if not path or not os.path.isfile(path):
+        return value
+    table, extension = os.path.splitext(os.path.basename(path))
+    if not _is_database(path):  # In a workbook, QGIS cannot open the table that it has just made.
+        if (first := _first_table(path)) and first.lower() != table.lower():
+            raise QgsProcessingException(f"QGIS would add the rows to the table {first} of {path}; choose a new file, or a GeoPackage.")
+        return value
+    if extension.lower() == ".sqlite":  # GDAL would change these characters, and QGIS then miss the table.
+        table = re.sub(r"[A-Z]", lambda letter: letter[0].lower(), re.sub(r"['#-]", "_", table))
+    uri = QgsDataSourceUri()
+    uri.setDatabase(path)
+    uri.setTable(table)
+    named = QgsProcessingOutputLayerDefinition(value)
+    named.sink = QgsProperty.fromValue(f"ogr:{uri.uri()}")
+    return named
+
+
+def _first_table(path):
+    with contextlib.suppress(RuntimeError):
+        file = gdal.OpenEx(path, gdal.OF_VECTOR)
+        return file.GetLayer(0).GetName() if file and file.GetLayerCount() else None
 
 
 def as_qgis_completes(path, context):

@@ -1,5 +1,6 @@
 """The tables that QGIS writes for us, with the care that the program takes over its own."""
 
+import contextlib
 import os
 import re
 import uuid
@@ -15,7 +16,13 @@ from qgis.core import (
     QgsWkbTypes,
 )
 
-from .destinations import as_qgis_completes, file_of_destination, provider_and_place, table_of_destination
+from .destinations import (
+    as_qgis_completes,
+    file_of_destination,
+    provider_and_place,
+    table_of_destination,
+    with_table_named,
+)
 
 # As in the program's src/base/csv.cpp.
 FORMULA = re.compile(r"""(?:^|(?<=;))(?=['" ]*[=+\-@])""")
@@ -30,6 +37,9 @@ class Sink:
         self._value = parameters.get(name)
         self._publication = publication
         is_appended = isinstance(self._value, QgsProcessingOutputLayerDefinition) and self._value.useRemapping()
+        self._is_appended = is_appended
+        if not is_appended:
+            self._value = with_table_named(self._value, context)
         # With a provider's name before it, a file is added to, and keeps its other tables.
         is_added = is_appended or provider_and_place(self._value, context)[0]
         self._path = None if is_added else file_of_destination(self._value, context)
@@ -40,10 +50,13 @@ class Sink:
         """`like` is a source whose kind of geometry and CRS they have. Returns where they go."""
         kind, crs = (like.wkbType(), like.sourceCrs()) if like else (QgsWkbTypes.NoGeometry, QgsCoordinateReferenceSystem())
         if not self._staged:
+            is_in_file = provider_and_place(self._value, self._context)[0] == "ogr"
+            table = is_in_file and table_of_destination(self._value, self._context)
+            if table and not self._is_appended:
+                _drop_hidden_table(*table)
             written = self._fill(self._value, features, fields, kind, crs)
             # The rows are committed as the sink is closed, and QGIS says nothing if that fails.
-            is_in_file = provider_and_place(self._value, self._context)[0] == "ogr"
-            if is_in_file and table_of_destination(self._value, self._context) and QgsVectorLayer(written).featureCount() < len(features):
+            if table and QgsVectorLayer(written).featureCount() < len(features):
                 raise QgsProcessingException(f"{written} could not be written whole; make room, or choose another place.")
             return written
         # QGIS does not notice every failed write, so it writes to memory, and we copy that.
@@ -79,6 +92,19 @@ class Sink:
             if not sink.addFeature(feature):
                 raise QgsProcessingException(self._algorithm.writeFeatureError(sink, parameters, self._name))
         return destination
+
+
+def _drop_hidden_table(path, table):
+    """In a .sqlite file, GDAL hides a table without shapes, so QGIS adds to it where it should replace it."""
+    if not path.lower().endswith(".sqlite") or not os.path.isfile(path):
+        return
+    with contextlib.suppress(RuntimeError):  # QGIS then says why it cannot write there.
+        file = gdal.OpenEx(path, gdal.OF_VECTOR | gdal.OF_UPDATE, ["SQLite"], ["LIST_ALL_TABLES=YES"])
+        for index in range(file.GetLayerCount() if file else 0):
+            layer = file.GetLayer(index)
+            if layer.GetName().lower() == table and not layer.GetGeometryColumn():
+                file.DeleteLayer(index)
+                return
 
 
 def _what_is_lost(path, features, crs):

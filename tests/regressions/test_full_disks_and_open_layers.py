@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import sqlite3
 import subprocess
 from pathlib import Path
 
@@ -27,6 +28,27 @@ def test_y50_the_rows_of_a_table_go_into_no_other_table(in_qgis, place):  # noqa
     """)
     rows = {layer.GetName(): layer.GetFeatureCount() for layer in ogr.Open("all.gpkg")}
     assert rows == ({"plots": 1, "all": 5} if has_succeeded else {"plots": 1})
+
+
+@pytest.mark.parametrize("place", ["ogr:All-1.sqlite", "ogr:dbname='All-1.sqlite' table=\"all_1\""], ids=["file", "table"])
+def test_y50_a_second_run_replaces_its_own_table_in_sqlite(in_qgis, place):  # noqa: F811
+    Path("plots.geojson").write_text(json.dumps(collection([("a", plot(0))])))
+    subprocess.run(["ogr2ogr", "All-1.sqlite", "plots.geojson", "-nln", "plots"], check=True)
+    assert in_qgis(f"""
+        answer = all(succeeds("census", CLASSES={place!r}, LANDSCAPE="memory:") for _ in range(2))
+    """)
+    counts = "SELECT (SELECT count(*) FROM plots), (SELECT count(*) FROM all_1)"
+    assert sqlite3.connect("All-1.sqlite").execute(counts).fetchall() == [(1, 5)]
+
+
+def test_y50_the_rows_go_into_no_other_sheet(in_qgis):  # noqa: F811
+    Path("plots.geojson").write_text(json.dumps(collection([("a", plot(0))])))
+    subprocess.run(["ogr2ogr", "all.xlsx", "plots.geojson", "-nln", "plots"], check=True)
+    before = Path("all.xlsx").read_bytes()
+    assert not in_qgis("""
+        answer = succeeds("census", CLASSES="ogr:all.xlsx", LANDSCAPE="memory:")
+    """)
+    assert Path("all.xlsx").read_bytes() == before
 
 
 @pytest.mark.parametrize("is_reloaded", [pytest.param(True, marks=control), False])
