@@ -1,4 +1,4 @@
-# Y52: R takes a full disk for an outage of the cluster (open)
+# Y52: R takes a full disk for an outage of the cluster
 
 Found by a tester who saved every kind of map from R onto a full tmpfs.
 
@@ -7,6 +7,8 @@ With no room at all, it was still trying after 50 s; the code allows 300. The ol
 
 **Cause.** `try_node` takes nearly every error of curl for the node's, a failed write included. If only the last buffered write fails, curl reports nothing, and the short file looks like a broken download.
 
-**Why it is open.** It was found too late to try a fix.
+**Fix.** R fails at once, and names the folder, if curl reports a failed write, or if a short file cannot take one more byte.
+
+**Cost.** R no longer waits for someone to make room.
 
 **Test.** `test_y52_` in `tests/regressions/test_full_disks_and_open_layers.py`.

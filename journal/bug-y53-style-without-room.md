@@ -1,4 +1,4 @@
-# Y53: a style that finds no room is lost in silence (open)
+# Y53: a style that finds no room is lost in silence
 
 Found by a tester who saved every kind of map from R onto a full tmpfs. Version 0.2.0 also writes such a map without its style.
 
@@ -7,6 +7,8 @@ The map is whole. R does the same for a map on this machine. Python's `save` fai
 
 **Cause.** `stage_style` drops a style that it cannot write, and `put_style_in_place` removes the old one all the same.
 
-**Why it is open.** It was found too late to try a fix.
+**Fix.** A style that cannot be written or flushed fails the job before anything is replaced, as in Python's `save`.
+
+**Cost.** A job fails if the disk has room for its map alone, even where a style of the user's own would have been kept. A style whose final rename fails is still left out.
 
 **Test.** `test_y53_` in `tests/regressions/test_full_disks_and_open_layers.py`.

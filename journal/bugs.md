@@ -413,8 +413,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Y23: one user's idle sandbox starved another's import](bug-y23-starved-import.md)
 - [Y50: `ogr:all.gpkg` in QGIS appends the rows to another table](bug-y50-rows-in-another-table.md)
 - [Y51: QGIS counts the new file behind an open layer (open)](bug-y51-replaced-file-of-an-open-layer.md)
-- [Y52: R takes a full disk for an outage of the cluster (open)](bug-y52-r-blames-the-cluster.md)
-- [Y53: a style that finds no room is lost in silence (open)](bug-y53-style-without-room.md)
+- [Y52: R takes a full disk for an outage of the cluster](bug-y52-r-blames-the-cluster.md)
+- [Y53: a style that finds no room is lost in silence](bug-y53-style-without-room.md)
 - [Y54: a tile beside the grid of its index gains cells (open)](bug-y54-tile-beside-the-grid.md)
 - [Z1: raising `task_memory_bytes` as the manual said did nothing](bug-z1-settings-of-workers.md)
 - [Z2: under the documented S3 policy, control nodes could not read what workers wrote](bug-z2-workers-objects.md)

@@ -84,6 +84,7 @@ try_node <- function(url, handle, file) {
   }
   if (is.character(answer)) {
     if (grepl("aborted by an application callback", answer)) interrupt_again()
+    if (grepl("Fail(ed|ure) writing (body|output|received data)", answer)) refuse_full_disk(file)
     if (grepl("certificate", answer)) {
       refuse("The certificate of ", url, " is not trusted; give the cluster's ca.pem as ca_file, ",
              "and use the host's name as the cluster knows it.")
@@ -94,6 +95,7 @@ try_node <- function(url, handle, file) {
   headers <- curl::parse_headers_list(answer$headers)
   if (answer$status_code %in% 200:299) {
     if (is_whole(file, headers)) return(NULL)
+    if (!can_grow(file)) refuse_full_disk(file)
     return(list(sentence = paste0("The download of ", url, " keeps breaking off."), pause = 1))
   }
   detail <- tryCatch(jsonlite::read_json(file)[["detail"]], error = function(...) NULL)
@@ -101,6 +103,18 @@ try_node <- function(url, handle, file) {
   if (!answer$status_code %in% c(429, 502:504)) refuse(sentence)
   pause <- suppressWarnings(as.numeric(headers[["retry-after"]]))
   list(sentence = sentence, pause = max(pause, 0.2, na.rm = TRUE), is_refusal = TRUE)
+}
+
+refuse_full_disk <- function(file) refuse("Cannot write in ", dirname(file), "; is the disk full?")
+
+# curl does not report it if only its last write fails, and the file then looks as if it broke off.
+can_grow <- function(file) {
+  bytes <- file.size(file)
+  try(suppressWarnings(cat("x", file = file, append = TRUE)), silent = TRUE)
+  has_grown <- isTRUE(file.size(file) > bytes)
+  # An empty file must stay so, as `fetch` tells an outage by it.
+  if (isTRUE(bytes == 0)) file.create(file, showWarnings = FALSE)
+  has_grown
 }
 
 # curl takes an interrupt for itself, and reports it as an error.

@@ -85,6 +85,21 @@ def test_y52_r_blames_no_node_for_a_full_disk(shared_cluster, in_r, is_full):  #
     assert "No control node answers" not in said
 
 
+def test_y52_r_notices_that_only_the_last_byte_found_no_room(shared_cluster, in_r):  # noqa: F811
+    """A second R runs under the limit, as only its parent can keep the limit's signal from ending it."""
+    job = shared_cluster.wait(shared_cluster.submit({"raster": "land", "labels": "id"}))["id"]
+    Path("save.R").write_text(f"""
+        library(patchcensus)
+        cluster <- cluster_map("land", "{shared_cluster.roster["servers"][0]}", "{shared_cluster.roster["token"]}")$cluster
+        save <- function() patchcensus:::download(cluster, "/v1/jobs/{job}/outputs/labels.qml", "ids.qml")
+        save()
+        system2("prlimit", c("--pid", Sys.getpid(), paste0("--fsize=", file.size("ids.qml") - 1)))
+        cat(tryCatch(save(), patchcensus_error = conditionMessage), "\\n")
+    """)
+    (said,) = in_r('answer <- system("trap \'\' XFSZ; Rscript save.R", intern = TRUE)')
+    assert "is the disk full" in said
+
+
 @pytest.mark.parametrize("most_bytes", [pytest.param(1 << 20, marks=control), 40_000])
 def test_y53_a_style_that_finds_no_room_is_not_lost_in_silence(invoke, most_bytes):
     """The map has 13 kB, and its style 58 kB."""

@@ -55,10 +55,12 @@ Result<> flush_new_files(const StagedOutput& output) {
   return {};
 }
 
-void stage_style(const StagedOutput& output, const std::string& style) {
+Result<> stage_style(const StagedOutput& output, const std::string& style) {
+  if (style.empty()) return {};
   const fs::path path = output.scratch(staged_style);
-  const bool is_written = !style.empty() && std::ofstream(path) << style << std::flush;
-  if (std::error_code ignored; !is_written || flush_to_disk(path)) fs::remove(path, ignored);
+  if (std::ofstream(path) << style << std::flush && !flush_to_disk(path)) return {};
+  return output.cannot_write(fmt::format("its style {} could not be saved",
+                                         style_beside(output.destination()).filename().string()));
 }
 
 void put_style_in_place(const StagedOutput& output, Renames& renames) {
@@ -117,7 +119,7 @@ Result<> Publication::publish() {
   for (const auto& output : outputs_) {
     TRY(flush_new_files(*output));
     const auto style = styles_.find(output->destination());
-    if (style != styles_.end()) stage_style(*output, style->second);
+    if (style != styles_.end()) TRY(stage_style(*output, style->second));
     folders.insert(folder_of(*output));
   }
   const std::deque<FolderLock> locks(folders.begin(), folders.end());
