@@ -15,3 +15,5 @@ Other jobs run as before, and a map with the usual axes is never refused.
 The refusal also misses a moving window on a part of the map, which looks past that part (seen in the code, not run), and the projections of [R53](bug-r53-earlier-imports-in-unusual-crss.md).
 
 **Tests.** `test_q55_` asks for the right answer, and `test_n61_an_import_by_020_` shows the refusal. Both are in `tests/regressions/test_cylindrical_maps.py`, on a folder that 0.2.0 wrote.
+
+**Attacked.** A tester read the change and ran its tests. Three files with swapped axes, one of just half a turn, still ran. No further import by 0.2.0 was tried.

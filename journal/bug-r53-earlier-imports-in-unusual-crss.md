@@ -16,3 +16,5 @@ Mercator with `+R_A +k` and Miller with `+R_V` agreed with their files, since a 
 - A whole mend must ask PROJ, in a sandbox, and write the answer into a new manifest. That was too large to do safely in the time left.
 
 **Tests.** `test_r53_`, and `test_r52_` for the mended part, in `tests/regressions/test_cylindrical_maps.py`, on folders that 0.2.0 wrote.
+
+**Attacked.** A tester read the change and ran its tests. The case that moved to `test_r52_` asks the same of the same import, exactly, and may no longer fail.

@@ -16,3 +16,5 @@ A second run then doubled the rows of a table without shapes in a `.sqlite` file
 **Cost.** `ogr:FILE.xlsx`, `.ods` and `.kml` cannot be added to such a file. They used to spoil its first table.
 
 **What failed.** With a sheet named, QGIS 3.22 cannot open the sheet that it has just made. The layer option `OVERWRITE=YES` did not replace the table in `.sqlite`.
+
+**Attacked.** A tester wrote twice to each of 18 names, before and after the fix. It held. Two older bugs showed ([Z51](bug-z51-rows-lost-in-flatgeobuf.md), [Z52](bug-z52-new-sqlite-file.md)).

@@ -12,3 +12,5 @@ With no room at all, it was still trying after 50 s; the code allows 300. The ol
 **Cost.** R no longer waits for someone to make room.
 
 **Test.** `test_y52_` in `tests/regressions/test_full_disks_and_open_layers.py`.
+
+**Attacked.** A tester saved a cluster's maps onto a tmpfs with four amounts of room. It held: each try asked whether the disk is full, and left no map or style.

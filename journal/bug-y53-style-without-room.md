@@ -12,3 +12,5 @@ The map is whole. R does the same for a map on this machine. Python's `save` fai
 **Cost.** A job fails if the disk has room for its map alone, even where a style of the user's own would have been kept. A style whose final rename fails is still left out.
 
 **Test.** `test_y53_` in `tests/regressions/test_full_disks_and_open_layers.py`.
+
+**Attacked.** A tester saved four kinds of map from R onto a tmpfs with up to five amounts of room. It held: either all files were new, or all were old.

@@ -425,6 +425,9 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Z7: `cluster up` ignored new S3 keys](bug-z7-new-s3-keys.md)
 - [Z8: the versioning that the manual advised made every change ever slower](bug-z8-versioned-bucket.md)
 - [Z9: a machine that had been replaced and its successor threw each other out of the ledger](bug-z9-twin-machines.md)
+- [Z50: a `--bbox` past the edge of a narrow map with a wrong CRS is refused (open)](bug-z50-narrow-map-in-metres.md)
+- [Z51: `ogr:all.fgb` in QGIS loses a table's rows (open)](bug-z51-rows-lost-in-flatgeobuf.md)
+- [Z52: `ogr:all.sqlite` in QGIS fails if the file is new (open)](bug-z52-new-sqlite-file.md)
 - [Four unlikely misreadings](bug-small-misreadings.md)
 - [Five suspected bugs of the outputs](bug-suspected-in-outputs.md)
 - [A password in an import's URL was shown to every analyst](bug-url-password.md)

@@ -148,3 +148,9 @@ def test_q57_a_map_in_degrees_that_cannot_be_measured_refuses_only_a_bbox_on_bot
 def test_q57_a_map_in_metres_that_claims_to_be_in_degrees_takes_a_bbox(cli):
     write_map("map.tif", np.ones((3, 100), np.uint8), (400000, 30, 0, 5000090, 0, -30), "EPSG:4326")
     assert cli.census("map.tif", "--bbox=400600,5000000,400900,5000090")["landscape"]["cells"] == 30
+
+
+@pytest.mark.parametrize("east", [pytest.param(400300, marks=pytest.mark.control), 400600])
+def test_z50_a_narrow_map_in_metres_that_claims_to_be_in_degrees_takes_a_bbox_past_its_edge(cli, east):
+    write_map("map.tif", np.ones((10, 10), np.uint8), (400000, 30, 0, 5000300, 0, -30), "EPSG:4326")
+    assert cli.census("map.tif", f"--bbox=400150,5000000,{east},5000300")["landscape"]["cells"] == 50

@@ -107,3 +107,17 @@ def test_y53_a_style_that_finds_no_room_is_not_lost_in_silence(invoke, most_byte
     invoke("run", "land.tif", "--labels", "ids.tif", check=True)
     done = invoke("run", "land.tif", "--labels", "ids.tif", "--overwrite", limit=(resource.RLIMIT_FSIZE, most_bytes))
     assert os.path.exists("ids.qml") or "ids.qml" in done.stderr
+
+
+@pytest.mark.parametrize("place", [pytest.param("all.fgb", marks=control), "ogr:all.fgb"])
+def test_z51_a_format_that_drops_rows_without_shapes_is_refused(in_qgis, place):  # noqa: F811
+    assert not in_qgis(f"""
+        answer = succeeds("census", CLASSES={place!r}, LANDSCAPE="memory:")
+    """)
+
+
+@pytest.mark.parametrize("place", [pytest.param("all.sqlite", marks=control), "ogr:all.sqlite"])
+def test_z52_a_table_goes_into_a_new_sqlite_file(in_qgis, place):  # noqa: F811
+    assert in_qgis(f"""
+        answer = succeeds("census", CLASSES={place!r}, LANDSCAPE="memory:")
+    """)
