@@ -18,3 +18,5 @@ A second run then doubled the rows of a table without shapes in a `.sqlite` file
 **What failed.** With a sheet named, QGIS 3.22 cannot open the sheet that it has just made. The layer option `OVERWRITE=YES` did not replace the table in `.sqlite`.
 
 **Attacked.** A tester wrote twice to each of 18 names, before and after the fix. It held. Two older bugs showed ([Z51](bug-z51-rows-lost-in-flatgeobuf.md), [Z52](bug-z52-new-sqlite-file.md)).
+
+**Replaced since.** [Y70](bug-y70-one-way-for-qgis-tables.md) does without QGIS's way of writing these files.

@@ -1,4 +1,4 @@
-# Y51: QGIS counts the new file behind an open layer (open)
+# Y51: QGIS counts the new file behind an open layer
 
 Found by a tester of the rule that a client counts the object that the user holds.
 
@@ -7,8 +7,14 @@ The census counted 480,000 cells of class 2, with no warning. After `reload()` t
 
 **Cause.** `read_layer` passes on the layer's source, without looking whether that is still the file that the layer opened.
 
-**Why it is open.** No safe fix was found in the time left. In QGIS 3.22 the provider's `timestamp()` and `dataTimestamp()` are empty, and its `clone()` already reads the new file.
-Only the layer's own provider holds the old one, and an algorithm's thread may not read from that. Comparing sizes would miss a map on the same grid.
-Not tried: comparing that provider's cells with a clone's in `prepareAlgorithm`, only when `/proc/self/fd` shows the file as deleted, and refusing if they differ.
+**Fix.** Before the job, `open_layers.py` compares the layer with a new reader of its file: grid, CRS, type, no-data value and cells. If they differ, the job is refused, with the advice to add the layer again.
+The old map cannot be counted, since only QGIS still holds it. A map that is given by its path means the file, and is not compared.
 
-**Test.** `test_y51_` in `tests/regressions/test_full_disks_and_open_layers.py`.
+**Tests.** `test_y51_*` in `tests/regressions/test_full_disks_and_open_layers.py`. By hand: seven formats, each replaced in eight ways.
+
+**Cost.** Nothing is read for a file that is older than the running QGIS and still the layer's. Otherwise QGIS waits while about 16 million cells are compared, for some 0.2 s.
+If the layer holds another file than the one under its name, all cells are compared up to the first difference: up to 4 s for 400 million.
+
+**What it misses.** In a larger map that was changed in place, or whose VRT was, a change outside the 16 sampled strips. The layer then reads the new cells too, except those that it has cached. Maps on a server are not compared.
+
+**What failed.** In QGIS 3.22 the provider's `timestamp()` is empty, and its `clone()` already reads the new file. GDAL's netCDF driver gave the new reader the old file, until its name was spelt in another way.

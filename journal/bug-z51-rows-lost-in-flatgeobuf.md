@@ -1,4 +1,4 @@
-# Z51: `ogr:all.fgb` in QGIS loses a table's rows (open)
+# Z51: `ogr:all.fgb` in QGIS loses a table's rows
 
 Found by a tester of [Y50](bug-y50-rows-in-another-table.md). It is older than that fix.
 
@@ -6,6 +6,6 @@ Found by a tester of [Y50](bug-y50-rows-in-another-table.md). It is older than t
 
 **Cause.** FlatGeobuf drops rows without shapes. With a provider's name before it, a file is not staged, and `Sink.write` counts its rows only if a table was named.
 
-**Why it is open.** It was found too late to try a fix.
+**Fix.** [Y70](bug-y70-one-way-for-qgis-tables.md): such a file is checked like any other, and so refused.
 
 **Test.** `test_z51_` in `tests/regressions/test_full_disks_and_open_layers.py`.

@@ -1,11 +1,11 @@
-# Z52: `ogr:all.sqlite` in QGIS fails if the file is new (open)
+# Z52: `ogr:all.sqlite` in QGIS fails if the file is new
 
 Found by a tester of [Y50](bug-y50-rows-in-another-table.md). New files failed before that fix too.
 
 **How it shows.** A census fails with "Loading of layer failed", and leaves an empty table. A second run succeeds, and so does a first one without `ogr:`.
 
-**Cause.** Not traced. Probably QGIS cannot open the table that it has just made, since GDAL hides one without shapes. `with_table_named` names the table only if the file exists.
+**Cause.** QGIS makes the table and then opens the file again without naming it, and GDAL hides a table without shapes.
 
-**Why it is open.** It was found too late to try a fix.
+**Fix.** [Y70](bug-y70-one-way-for-qgis-tables.md): QGIS no longer writes there.
 
 **Test.** `test_z52_` in `tests/regressions/test_full_disks_and_open_layers.py`.

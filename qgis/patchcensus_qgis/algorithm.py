@@ -1,5 +1,7 @@
 """What the algorithms share: a raster, the options of a census, and tables of metrics."""
 
+import os
+
 from osgeo import gdal
 from qgis.core import (
     QgsCoordinateReferenceSystem,
@@ -15,6 +17,7 @@ from qgis.core import (
 from qgis.PyQt.QtCore import QVariant
 
 from .destinations import check_destinations
+from .open_layers import differs_from_its_file
 from .options import (
     OPTIONS,
     check_all_are_offered,
@@ -44,6 +47,19 @@ class Algorithm(QgsProcessingAlgorithm):
 
     def createInstance(self):
         return type(self)()
+
+    def prepareAlgorithm(self, parameters, context, _feedback):
+        """Only here may a layer's cells be read. A map that is given by its path means the file, even if that is open."""
+        self._outdated = set()
+        for each in self.parameterDefinitions():
+            if isinstance(each, QgsProcessingParameterBand):
+                name = each.parentLayerParameterName()
+                layer = self.parameterAsRasterLayer(parameters, name, context)
+                is_path = isinstance(parameters.get(name), str) and os.path.exists(parameters[name])
+                band = max(self.parameterAsInt(parameters, each.name(), context), 1)
+                if layer is not None and layer.providerType() == "gdal" and not is_path and differs_from_its_file(layer, band):
+                    self._outdated.add(name)
+        return True
 
     def add_raster(self):
         self.addParameter(QgsProcessingParameterRasterLayer("INPUT", "Land-cover map"))
@@ -84,6 +100,8 @@ class Algorithm(QgsProcessingAlgorithm):
                 "give them under Reclass instead, as in 0=nodata."
             )
         source = layer.source()
+        if name in self._outdated:
+            raise QgsProcessingException(f"{source} has changed since its layer was opened; remove the layer and add it again.")
         if layer.crs().isValid() and layer.crs() != file.crs():
             source = QgsProcessingUtils.generateTempFilename("map.vrt")
             crs = layer.crs().toWkt(QgsCoordinateReferenceSystem.WKT_PREFERRED_GDAL)

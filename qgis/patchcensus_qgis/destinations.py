@@ -18,11 +18,11 @@ from qgis.core import (
     QgsProcessingParameterRasterDestination,
     QgsProcessingParameterRasterLayer,
     QgsProcessingUtils,
-    QgsProperty,
     QgsProviderRegistry,
     QgsWkbTypes,
 )
 
+from .databases import is_database
 from .publication import files_of_layer
 
 REMOTE = re.compile(r"/vsi(curl|s3|gs|az|adls|oss|swift)|https?://")
@@ -34,7 +34,10 @@ def check_destinations(algorithm, parameters, context):
     existing = []
     for each in algorithm.destinationParameterDefinitions():
         destination = file_of_destination(parameters.get(each.name()), context)
-        if destination and isinstance(each, QgsProcessingParameterFeatureSink):
+        if not isinstance(each, QgsProcessingParameterFeatureSink):
+            if provider := provider_and_place(parameters.get(each.name()), context)[0]:
+                raise QgsProcessingException(f"{each.name()} needs a file of its own; give its name without {provider}:.")
+        elif destination:
             destination = as_qgis_completes(destination, context)
         destination = destination or _file_lost_to_table(parameters.get(each.name()), context)
         for path in files_of_layer(destination) if destination else []:
@@ -53,12 +56,7 @@ def check_destinations(algorithm, parameters, context):
 def _file_lost_to_table(value, context):
     """Before QGIS writes a table into a file that is no database, it deletes that file."""
     table = table_of_destination(value, context)
-    return table[0] if table and os.path.isfile(table[0]) and not _is_database(table[0]) else None
-
-
-def _is_database(path):
-    with open(path, "rb") as file:
-        return file.read(16) == b"SQLite format 3\0"
+    return table[0] if table and os.path.isfile(table[0]) and not is_database(table[0]) else None
 
 
 def _check_tables(algorithm, parameters, context, owners):
@@ -69,7 +67,8 @@ def _check_tables(algorithm, parameters, context, owners):
             taken[_table_of_layer(_vector_layer(algorithm, each.name(), parameters, context))] = each.name()
     for each in algorithm.destinationParameterDefinitions():
         if table := table_of_destination(parameters.get(each.name()), context):
-            other = owners.get(table[0]) or taken.setdefault(table, each.name())
+            replaces = not is_appended(parameters.get(each.name()))
+            other = owners.get(table[0]) or (taken.setdefault(table, each.name()) if replaces else each.name())
             if other != each.name():
                 raise QgsProcessingException(f"{each.name()} and {other} are both in {table[0]}, and one would replace "
                                              "the other; give each its own name.")
@@ -92,7 +91,7 @@ def _table_at(provider, uri):
     """SQLite ignores the case of names. A server's host is left out, since it has many spellings."""
     if not uri.table():
         return None
-    if provider in ("ogr", "spatialite"):
+    if provider == "spatialite":
         return os.path.realpath(uri.database()), uri.table().lower()
     return f"the database {uri.database() or uri.service()}", uri.schema() or "public", uri.table()
 
@@ -110,9 +109,23 @@ def provider_and_place(value, context):
     return "", text
 
 
+def is_appended(value):
+    return isinstance(value, QgsProcessingOutputLayerDefinition) and value.useRemapping()
+
+
+def file_and_table(place):
+    """Of what follows `ogr:`. The table is empty if none is named."""
+    uri, parts = QgsDataSourceUri(place), QgsProviderRegistry.instance().decodeUri("ogr", place)
+    path, table = (uri.database(), uri.table()) if uri.database() else (parts["path"], parts.get("layerName") or "")
+    return path, table or (os.path.splitext(os.path.basename(path))[0] if is_database(path) else "")
+
+
 def table_of_destination(value, context):
-    """The file or database, and the table, if the destination names both."""
+    """The database and the table, if the destination is a table among others."""
     provider, place = provider_and_place(value, context)
+    if provider == "ogr":
+        path, table = file_and_table(place)
+        return (os.path.realpath(path), table.lower()) if is_database(path) else None
     return _table_at(provider, QgsDataSourceUri(place)) if provider not in ("", "memory") else None
 
 
@@ -122,34 +135,8 @@ def file_of_destination(value, context):
     if provider not in ("", "ogr") or path in ("", "TEMPORARY_OUTPUT") or table_of_destination(value, context):
         return None
     if provider:
-        return QgsDataSourceUri(path).database() or path
+        return file_and_table(path)[0]
     return path if os.path.splitext(path)[1] else f"{path}.gpkg"
-
-
-def with_table_named(value, context):
-    """For ogr:all.gpkg, QGIS makes the table `all`, but puts the rows into the file's first table."""
-    path = file_of_destination(value, context) if provider_and_place(value, context)[0] else None
-    if not path or not os.path.isfile(path):
-        return value
-    table, extension = os.path.splitext(os.path.basename(path))
-    if not _is_database(path):  # In a workbook, QGIS cannot open the table that it has just made.
-        if (first := _first_table(path)) and first.lower() != table.lower():
-            raise QgsProcessingException(f"QGIS would add the rows to the table {first} of {path}; choose a new file, or a GeoPackage.")
-        return value
-    if extension.lower() == ".sqlite":  # GDAL would change these characters, and QGIS then miss the table.
-        table = re.sub(r"[A-Z]", lambda letter: letter[0].lower(), re.sub(r"['#-]", "_", table))
-    uri = QgsDataSourceUri()
-    uri.setDatabase(path)
-    uri.setTable(table)
-    named = QgsProcessingOutputLayerDefinition(value)
-    named.sink = QgsProperty.fromValue(f"ogr:{uri.uri()}")
-    return named
-
-
-def _first_table(path):
-    with contextlib.suppress(RuntimeError):
-        file = gdal.OpenEx(path, gdal.OF_VECTOR)
-        return file.GetLayer(0).GetName() if file and file.GetLayerCount() else None
 
 
 def as_qgis_completes(path, context):

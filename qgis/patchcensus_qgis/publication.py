@@ -9,6 +9,8 @@ import tempfile
 
 from qgis.core import QgsProcessingException
 
+from .databases import Database
+
 # The files that make up one layer, as in the program's src/raster/publishing/output_names.cpp.
 # Each row has its extensions, those that take their place, and the endings that follow the name.
 PARTS_OF_LAYERS = [
@@ -37,6 +39,7 @@ class Publication:
 
     def __init__(self):
         self._folders = {}  # A hidden one beside each output.
+        self._databases = {}
 
     def __enter__(self):
         return self
@@ -48,6 +51,8 @@ class Publication:
         except OSError as failure:
             error = failure
         finally:
+            for database in self._databases.values():
+                database.abandon()
             for folder in self._folders.values():
                 shutil.rmtree(folder, ignore_errors=True)
         if isinstance(error, OSError):
@@ -67,6 +72,9 @@ class Publication:
                 os.mkdir(os.path.join(self._folders[path], inner))
         return os.path.join(self._folders[path], "new", os.path.basename(path))
 
+    def database(self, path):
+        return self._databases.setdefault(os.path.realpath(path), Database(path))
+
     def with_final_names(self, text):
         for path, folder in self._folders.items():
             text = text.replace(os.path.join(folder, "new"), _folder_of(path))
@@ -79,6 +87,8 @@ class Publication:
             for move, source, target in renames:
                 move(source, target)
                 done.append((source, target))
+            for database in self._databases.values():  # Last, since a commit cannot be taken back.
+                database.commit()
         except BaseException:
             folders, self._folders = self._folders, {}  # They stay if the old files cannot leave them.
             for source, target in reversed(done):

@@ -1,4 +1,8 @@
-"""The tables that QGIS writes for us, with the care that the program takes over its own."""
+"""The tables that QGIS writes for us, with the care that the program takes over its own.
+
+QGIS writes no file itself, however the destination is spelt: it misses failed writes, and with `ogr:` it may choose the wrong
+format or table. It writes into memory, and that is checked and published. Only appended rows and other providers are left to it.
+"""
 
 import contextlib
 import os
@@ -12,16 +16,16 @@ from qgis.core import (
     QgsProcessingContext,
     QgsProcessingException,
     QgsProcessingOutputLayerDefinition,
-    QgsVectorLayer,
     QgsWkbTypes,
 )
 
+from .databases import is_database, names_of_tables, open_tables
 from .destinations import (
     as_qgis_completes,
+    file_and_table,
     file_of_destination,
+    is_appended,
     provider_and_place,
-    table_of_destination,
-    with_table_named,
 )
 
 # As in the program's src/base/csv.cpp.
@@ -36,48 +40,77 @@ class Sink:
         self._algorithm, self._name, self._context = algorithm, name, context
         self._value = parameters.get(name)
         self._publication = publication
-        is_appended = isinstance(self._value, QgsProcessingOutputLayerDefinition) and self._value.useRemapping()
-        self._is_appended = is_appended
-        if not is_appended:
-            self._value = with_table_named(self._value, context)
-        # With a provider's name before it, a file is added to, and keeps its other tables.
-        is_added = is_appended or provider_and_place(self._value, context)[0]
-        self._path = None if is_added else file_of_destination(self._value, context)
-        is_on_disk = self._path and not self._path.startswith("/vsi")
-        self._staged = is_on_disk and publication.stage(as_qgis_completes(self._path, context))
+        self._provider, self._place = provider_and_place(self._value, context)
+        self._path = self._table = self._staged = None
+        if is_appended(self._value):
+            return
+        if self._provider == "ogr":
+            self._path, self._table = file_and_table(self._place)
+            if not os.path.splitext(self._path)[1] and not is_database(self._path):
+                raise QgsProcessingException(f"ogr:{self._place} names no file of a known format; end the name with .gpkg.")
+        if path := file_of_destination(self._value, context):
+            self._path = path
+            self._staged = not path.startswith("/vsi") and publication.stage(as_qgis_completes(path, context))
 
     def write(self, features, fields, like=None):
         """`like` is a source whose kind of geometry and CRS they have. Returns where they go."""
         kind, crs = (like.wkbType(), like.sourceCrs()) if like else (QgsWkbTypes.NoGeometry, QgsCoordinateReferenceSystem())
-        if not self._staged:
-            is_in_file = provider_and_place(self._value, self._context)[0] == "ogr"
-            table = is_in_file and table_of_destination(self._value, self._context)
-            if table and not self._is_appended:
-                _drop_hidden_table(*table)
-            written = self._fill(self._value, features, fields, kind, crs)
-            # The rows are committed as the sink is closed, and QGIS says nothing if that fails.
-            if table and QgsVectorLayer(written).featureCount() < len(features):
-                raise QgsProcessingException(f"{written} could not be written whole; make room, or choose another place.")
-            return written
-        # QGIS does not notice every failed write, so it writes to memory, and we copy that.
-        memory = f"/vsimem/patchcensus-{uuid.uuid4().hex}"
-        folder, file = os.path.dirname(self._staged), os.path.basename(self._path)
-        in_memory = QgsProcessingOutputLayerDefinition(f"{memory}/{file}")
-        in_memory.createOptions = getattr(self._value, "createOptions", {})
-        if file.lower().endswith((".shp", ".dbf")):  # In another encoding, names may become question marks.
-            in_memory.createOptions = in_memory.createOptions | {"fileEncoding": "UTF-8"}
-        gdal.Mkdir(memory, 0o700)
-        try:
-            written = self._fill(in_memory, features, fields, kind, crs)
-            if lost := _what_is_lost(written.partition("|")[0], features, crs):
-                raise QgsProcessingException(f"The format of {file} would lose {lost}; end the name with .gpkg.")
-            _copy_out(memory, folder)
-        finally:
-            gdal.RmdirRecursive(memory)
-        destination = self._publication.with_final_names(written.replace(memory, folder))
+        if self._staged:
+            destination = self._write_file(features, fields, kind, crs)
+        elif self._table and is_database(self._path):
+            with self._in_memory("table.gpkg", features, fields, kind, crs) as written:
+                self._publication.database(self._path).replace_table(self._table, written.partition("|")[0])
+            destination = f"{self._path}|layername={self._table}"
+        else:
+            return self._leave_to_qgis(features, fields, kind, crs)
         if project := getattr(self._value, "destinationProject", None):
             title = self._value.destinationName or self._algorithm.parameterDefinition(self._name).description()
             self._context.addLayerToLoadOnCompletion(destination, QgsProcessingContext.LayerDetails(title, project, self._name))
+        return destination
+
+    def _write_file(self, features, fields, kind, crs):
+        folder = os.path.dirname(self._staged)
+        with self._in_memory(os.path.basename(self._path), features, fields, kind, crs) as written:
+            path = written.partition("|")[0]
+            if self._provider:
+                self._check_names(path, self._publication.with_final_names(self._staged))
+            _copy_out(os.path.dirname(path), folder)
+        return self._publication.with_final_names(written.replace(os.path.dirname(path), folder))
+
+    def _check_names(self, new, old):
+        """`ogr:` asks for one table to be replaced, but only in a database can the others stay."""
+        names = names_of_tables(open_tables(new))
+        if self._table and self._table.lower() not in names:
+            raise QgsProcessingException(f"{old} cannot hold a table named {self._table}; choose a GeoPackage.")
+        if others := [name for name in names_of_tables(open_tables(old)) if name not in names]:
+            raise QgsProcessingException(f"{old} would lose its table {others[0]}; choose a new file, or a GeoPackage.")
+
+    @contextlib.contextmanager
+    def _in_memory(self, file, features, fields, kind, crs):
+        memory = f"/vsimem/patchcensus-{uuid.uuid4().hex}"
+        value = QgsProcessingOutputLayerDefinition(f"{memory}/{file}")
+        options = getattr(self._value, "createOptions", {})
+        if file.lower().endswith((".shp", ".dbf")):  # In another encoding, names may become question marks.
+            options = options | {"fileEncoding": "UTF-8"}
+        value.createOptions = options | ({"layerName": self._table} if self._table and self._staged else {})
+        gdal.Mkdir(memory, 0o700)
+        try:
+            written = self._fill(value, features, fields, kind, crs)
+            if written.endswith(".shp") and not gdal.VSIStatL(written):  # Without shapes, there is only the table.
+                written = written.removesuffix(".shp") + ".dbf"
+            if lost := _what_is_lost(written.partition("|")[0], features, crs):
+                raise QgsProcessingException(f"The format of {os.path.basename(self._path)} would lose {lost}; end the name with .gpkg.")
+            yield written
+        finally:
+            gdal.RmdirRecursive(memory)
+
+    def _leave_to_qgis(self, features, fields, kind, crs):
+        """It does not always say that rows which it appends to a file were lost."""
+        if not is_appended(self._value) or self._provider not in ("", "ogr") or (before := _rows_in(self._place)) is None:
+            return self._fill(self._value, features, fields, kind, crs)
+        destination = self._fill(self._value, features, fields, kind, crs)
+        if (_rows_in(self._place) or 0) < before + len(features):
+            raise QgsProcessingException(f"Not all rows could be added to {self._place}; make room, or choose another place.")
         return destination
 
     def _fill(self, value, features, fields, kind, crs):
@@ -94,25 +127,18 @@ class Sink:
         return destination
 
 
-def _drop_hidden_table(path, table):
-    """In a .sqlite file, GDAL hides a table without shapes, so QGIS adds to it where it should replace it."""
-    if not path.lower().endswith(".sqlite") or not os.path.isfile(path):
-        return
-    with contextlib.suppress(RuntimeError):  # QGIS then says why it cannot write there.
-        file = gdal.OpenEx(path, gdal.OF_VECTOR | gdal.OF_UPDATE, ["SQLite"], ["LIST_ALL_TABLES=YES"])
-        for index in range(file.GetLayerCount() if file else 0):
-            layer = file.GetLayer(index)
-            if layer.GetName().lower() == table and not layer.GetGeometryColumn():
-                file.DeleteLayer(index)
-                return
+def _rows_in(place):
+    path, table = file_and_table(place)
+    file = open_tables(path)
+    layer = file and (file.GetLayerByName(table) if table else file.GetLayer(0))
+    return None if layer is None else layer.GetFeatureCount()
 
 
 def _what_is_lost(path, features, crs):
     """None also for a format that GDAL cannot read back."""
-    options = ["LIST_ALL_TABLES=YES"] if path.lower().endswith(".sqlite") else []  # Else one without shapes is hidden.
+    dataset = open_tables(path)
     gdal.PushErrorHandler("CPLQuietErrorHandler")
     try:
-        dataset = gdal.OpenEx(path, gdal.OF_VECTOR, open_options=options) if gdal.IdentifyDriverEx(path, gdal.OF_VECTOR) else None
         rows = list(dataset.GetLayer(0)) if dataset and dataset.GetLayerCount() else []
     except RuntimeError:
         return None

@@ -30,14 +30,14 @@ def test_y50_the_rows_of_a_table_go_into_no_other_table(in_qgis, place):  # noqa
     assert rows == ({"plots": 1, "all": 5} if has_succeeded else {"plots": 1})
 
 
-@pytest.mark.parametrize("place", ["ogr:All-1.sqlite", "ogr:dbname='All-1.sqlite' table=\"all_1\""], ids=["file", "table"])
+@pytest.mark.parametrize("place", ["ogr:All-1.sqlite", "ogr:dbname='All-1.sqlite' table=\"All-1\""], ids=["file", "table"])
 def test_y50_a_second_run_replaces_its_own_table_in_sqlite(in_qgis, place):  # noqa: F811
     Path("plots.geojson").write_text(json.dumps(collection([("a", plot(0))])))
     subprocess.run(["ogr2ogr", "All-1.sqlite", "plots.geojson", "-nln", "plots"], check=True)
     assert in_qgis(f"""
         answer = all(succeeds("census", CLASSES={place!r}, LANDSCAPE="memory:") for _ in range(2))
     """)
-    counts = "SELECT (SELECT count(*) FROM plots), (SELECT count(*) FROM all_1)"
+    counts = 'SELECT (SELECT count(*) FROM plots), (SELECT count(*) FROM "All-1")'
     assert sqlite3.connect("All-1.sqlite").execute(counts).fetchall() == [(1, 5)]
 
 
@@ -65,6 +65,25 @@ def test_y51_a_layer_whose_file_was_replaced_is_counted_as_it_is_held(in_qgis, i
         answer = [layer.dataProvider().sample(layer.extent().center(), 1)[0], counted]
     """)
     assert counted == [held] or (counted is None and not is_reloaded)
+
+
+def test_y51_a_layer_is_refused_only_if_it_differs_from_its_file(in_qgis):  # noqa: F811
+    ones = np.ones((30, 40), "uint8")
+    edited = ones.copy()
+    edited[-1, -1] = 2
+    files = {"same.tif": {}, "cells.tif": {"cells": edited}, "cells.nc": {"cells": edited, "driver": "netCDF"},
+             "grid.tif": {"transform": (0, 10, 0, 0, 0, -10)}, "crs.tif": {"crs": "EPSG:2263"}, "nodata.tif": {"nodata": 1}}
+    for name, change in files.items():
+        write_map(name, ones, driver=change.get("driver", "GTiff"))
+        write_map(f"out/{name}", **{"cells": ones} | change)
+    assert in_qgis(f"""
+        answer, tables = {{}}, dict(CLASSES="memory:", LANDSCAPE="memory:")
+        for name in {list(files)}:
+            layer = core.QgsProject.instance().addMapLayer(core.QgsRasterLayer(os.path.abspath(name)))
+            os.rename(name, f"{{name}}.old")
+            os.rename(f"out/{{name}}", name)
+            answer[name] = [succeeds("census", INPUT=each, **tables) for each in (layer.id(), layer.source())]
+    """) == {name: [name == "same.tif", True] for name in files}
 
 
 @pytest.mark.parametrize("is_full", [pytest.param(False, marks=control), True])
@@ -120,4 +139,30 @@ def test_z51_a_format_that_drops_rows_without_shapes_is_refused(in_qgis, place):
 def test_z52_a_table_goes_into_a_new_sqlite_file(in_qgis, place):  # noqa: F811
     assert in_qgis(f"""
         answer = succeeds("census", CLASSES={place!r}, LANDSCAPE="memory:")
+    """)
+
+
+def test_y70_a_file_that_is_named_with_its_provider_can_be_written_twice(in_qgis):  # noqa: F811
+    names = [f"ogr:out/all.{each}" for each in "v2.gpkg csv geojson ods gml shp".split()]
+    names += [f"ogr:dbname='out/{each}' table=\"My-Classes\"" for each in ("my.sqlite", "my.xlsx")]
+    assert in_qgis(f"""
+        run = lambda name: processing.run("patchcensus:census", dict(INPUT="land.tif", CLASSES=name, LANDSCAPE="memory:"))
+        rows = lambda name: len(list(core.QgsVectorLayer(run(name)["CLASSES"]).getFeatures()))
+        answer = {{name: [rows(name), rows(name)] for name in {names}}}
+    """) == dict.fromkeys(names, [5, 5])
+
+
+def test_y70_a_job_that_fails_replaces_no_table_of_a_geopackage(in_qgis):  # noqa: F811
+    assert in_qgis("""
+        old, new = (f"ogr:dbname='out/{each}.gpkg' table=classes" for each in ("old", "new"))
+        assert succeeds("census", CLASSES=old, LANDSCAPE="memory:", RECLASS="1=2")
+        answer = [succeeds("census", CLASSES=each, LANDSCAPE="out/all.fgb") for each in (old, new)]
+        answer += [core.QgsVectorLayer("out/old.gpkg|layername=classes").featureCount(), list(files())]
+    """) == [False, False, 4, ["old.gpkg"]]
+
+
+def test_y70_a_layer_of_the_program_takes_no_provider(in_qgis):  # noqa: F811
+    """It used to make a file named ogr:patches.gpkg."""
+    assert not in_qgis("""
+        answer = succeeds("census", CLASSES="memory:", LANDSCAPE="memory:", PATCHES="ogr:patches.gpkg")
     """)

@@ -1,0 +1,135 @@
+"""Tables that go into a file of several tables, such as a GeoPackage. Its other tables stay as they are."""
+
+import contextlib
+import errno
+import os
+import tempfile
+
+from osgeo import gdal, ogr
+from qgis.core import QgsProcessingException
+
+DRIVERS = {".gpkg": "GPKG", ".sqlite": "SQLite", ".db": "SQLite", ".gdb": "OpenFileGDB"}
+
+
+def is_database(path):
+    """Or will be, once it is made."""
+    if not os.path.isfile(path) or not os.path.getsize(path):
+        return os.path.splitext(path)[1].lower() in DRIVERS
+    with open(path, "rb") as file:
+        return file.read(16) == b"SQLite format 3\0"
+
+
+def open_tables(path, flags=0):
+    """None if GDAL cannot. In a plain SQLite file, it would hide the tables that have no shapes."""
+    gdal.PushErrorHandler("CPLQuietErrorHandler")
+    try:
+        driver = gdal.IdentifyDriverEx(path, gdal.OF_VECTOR)
+        options = ["LIST_ALL_TABLES=YES"] if driver and driver.GetDescription() == "SQLite" else []
+        return driver and gdal.OpenEx(path, gdal.OF_VECTOR | flags, open_options=options)
+    except RuntimeError:
+        return None
+    finally:
+        gdal.PopErrorHandler()
+
+
+def names_of_tables(file):
+    """In small letters, since most formats ignore the case."""
+    return [file.GetLayer(index).GetName().lower() for index in range(file.GetLayerCount() if file else 0)]
+
+
+class Database:
+    """Nothing in it changes until commit()."""
+
+    def __init__(self, path):
+        self._path, self._file, self._is_new = path, None, False
+        self._added_bytes = 0
+
+    def replace_table(self, name, source):
+        """`source` is the path of a file with one table."""
+        self._added_bytes += gdal.VSIStatL(source).size
+        self._check_room()
+        with self._noticing_failures():
+            if self._file is None:
+                self._begin()
+            if name.lower() in (names := names_of_tables(self._file)):
+                _check(self._file.DeleteLayer(names.index(name.lower())) == ogr.OGRERR_NONE)
+            file = open_tables(source)
+            self._copy(file.GetLayer(0), name)
+
+    def commit(self):
+        with self._noticing_failures():
+            _check(self._file.CommitTransaction() == ogr.OGRERR_NONE)
+        self._file, self._is_new = None, False
+
+    def abandon(self):
+        """Does nothing after commit()."""
+        with contextlib.suppress(RuntimeError):
+            if self._file is not None:
+                self._file.RollbackTransaction()
+        self._file = None
+        if self._is_new:
+            with contextlib.suppress(RuntimeError):
+                (gdal.RmdirRecursive if os.path.isdir(self._path) else gdal.Unlink)(self._path)
+
+    def _check_room(self):
+        """On a full disk SQLite ends the transaction, but GDAL goes on without one. There must be room for the journal too."""
+        if self._path.startswith("/vsi"):
+            return
+        try:
+            with tempfile.TemporaryFile(dir=os.path.dirname(os.path.realpath(self._path))) as trial:
+                os.posix_fallocate(trial.fileno(), 0, 3 * self._added_bytes)
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+                raise self._cannot_write(error.strerror) from error
+
+    def _begin(self):
+        status = gdal.VSIStatL(self._path)
+        if status and (status.size or status.IsDirectory()):
+            self._file = open_tables(self._path, gdal.OF_UPDATE | gdal.OF_VERBOSE_ERROR)
+        else:
+            if status:
+                gdal.Unlink(self._path)
+            self._is_new = True
+            driver = gdal.GetDriverByName(DRIVERS[os.path.splitext(self._path)[1].lower()])
+            self._file = driver.Create(self._path, 0, 0, 0, gdal.GDT_Unknown)
+        _check(self._file is not None)
+        if self._file.GetDriver().GetDescription() in ("GPKG", "SQLite"):  # Else the journal gets all of the old table.
+            self._file.ReleaseResultSet(self._file.ExecuteSQL("PRAGMA secure_delete = FAST"))
+        _check(self._file.StartTransaction(True) == ogr.OGRERR_NONE)
+
+    def _copy(self, rows, name):
+        offered = self._file.GetDriver().GetMetadataItem("DS_LAYER_CREATIONOPTIONLIST")
+        options = [f"FID={rows.GetFIDColumn()}", *(["LAUNDER=NO"] if "LAUNDER" in offered else [])]
+        table = self._file.CreateLayer(name, rows.GetSpatialRef(), rows.GetGeomType(), options)
+        _check(table is not None)
+        if table.GetName() != name:
+            raise RuntimeError(f"its format cannot name a table {name}")
+        for field in rows.schema:
+            _check(table.CreateField(field) == ogr.OGRERR_NONE)
+        for row in rows:
+            copy = ogr.Feature(table.GetLayerDefn())
+            copy.SetFromWithMap(row, True, list(range(row.GetFieldCount())))
+            _check(table.CreateFeature(copy) == ogr.OGRERR_NONE)
+        _check(table.SyncToDisk() == ogr.OGRERR_NONE)  # Its spatial index would otherwise be made after the commit.
+
+    @contextlib.contextmanager
+    def _noticing_failures(self):
+        """GDAL raises only if another plug-in has asked for that, and some failures it only reports."""
+        failures = []
+        gdal.PushErrorHandler(lambda level, _number, text: failures.append(text) if level >= gdal.CE_Failure else None)
+        try:
+            yield
+        except RuntimeError as error:
+            failures.append(str(error))
+        finally:
+            gdal.PopErrorHandler()
+        if failures:
+            raise self._cannot_write(failures[0].rpartition(") failed: ")[2])
+
+    def _cannot_write(self, reason):
+        return QgsProcessingException(f"{self._path} cannot be written ({reason}); mend that, or choose another place.")
+
+
+def _check(has_worked):
+    if not has_worked:
+        raise RuntimeError(gdal.GetLastErrorMsg() or "it may be read-only, damaged or in use")
