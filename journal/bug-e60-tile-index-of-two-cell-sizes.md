@@ -12,5 +12,5 @@ Found as we looked for siblings of [U52](bug-u52-stac-items-of-two-cell-sizes.md
 
 **Cost.** Such an index must state its resolution, or its tiles must be joined by hand.
 
-**Attacked.** A tester tried sizes that differ slightly or in one direction, `GTI:`, a filter and a VRT over the index, and followed the advice. It held, but a tile beside the grid gains cells ([Y54](bug-y54-tile-beside-the-grid.md)).
+**Attacked.** A tester tried sizes that differ slightly or in one direction, `GTI:`, a filter and a VRT over the index, and followed the advice. It held, but a tile beside the grid gained cells ([Y54](bug-y54-tile-beside-the-grid.md)).
 An index whose extent leaves the odd tile out is refused too.

@@ -1,12 +1,17 @@
-# Y54: a tile beside the grid of its index gains cells (open)
+# Y54, B72: a tile beside the grid of its index gained cells
 
-Found by a tester of [E60](bug-e60-tile-index-of-two-cell-sizes.md).
+Found by testers of [E60](bug-e60-tile-index-of-two-cell-sizes.md) and [U52](bug-u52-stac-items-of-two-cell-sizes.md).
 
-**How it shows.** With the wheel's GDAL, an index of two tiles of 30 m, of which one is shifted by 10 m or 15 m, has 300 cells too many: 21,627 ha for 21,600, with no warning.
-A tile of one cell of 40 m becomes four cells of 30 m. A folder of the shifted tiles is refused, and a VRT of them gives 21,600 ha with Debian's GDAL.
+**How it showed.** An index of two tiles of 30 m, of which one was shifted by 10 m, gave 21,627 ha for 21,600, with no warning. STAC items did the same with either GDAL.
+Items of 30 m and 30.1 m were measured with their mean size, and a tile of one cell of 40 m became four of 30 m.
 
-**Cause.** `resamples_a_tile` compares only sizes, to half a cell, and not where a tile begins. It seems that GDAL then fills every cell that the tile touches; that was not traced.
+**Cause.** In a VRT, GDAL fills every cell that a member touches. Sizes were compared only to half a cell over a whole tile.
 
-**Why it is open.** It was found too late to try a fix.
+**Fix.** In the VRT that stands for the mosaic, each tile moves to the nearest whole cells, so each of its cells counts once. That is resampling by nearest neighbour.
+Cells that differ by over a part in 100,000 are refused, unless the index states its resolution.
 
-**Test.** `test_y54_` in `tests/regressions/test_tiles_and_advice.py`.
+**Tests.** `test_y54_*` and `test_b72_*`. The first no longer accepts a refusal.
+
+**Cost.** Tiles whose cells differ that slightly must be joined by hand. Tiles that overlap by half a cell share a column.
+
+**Left as it is.** A VRT that the user made is counted as GDAL shows it, with such a row or column. So is a tile that an index resamples to its stated resolution.

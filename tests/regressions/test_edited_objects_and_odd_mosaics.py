@@ -89,3 +89,28 @@ def test_l57_a_vrt_does_not_give_one_tile_the_crs_of_another(cli, code):
     gdal.BuildVRT(here("all.vrt"), [here("first.tif"), here("second.tif")]).FlushCache()
     found = result_or_none(cli, "all.vrt")
     assert (found is None and code != b"2263") or area_of(found) == pytest.approx(sum(area_of(cli.census(f"{each}.tif")) for each in ("first", "second")))
+
+
+@pytest.mark.parametrize("repeats_the_last", [False, True])
+def test_t75_pages_that_link_on_for_ever_end_but_not_at_the_first_empty_one(cli, repeats_the_last):
+    items = json.loads(Path(as_stac(write_tiles([(0, 0), (1, 0)], [255] * 2))).read_text())
+    first, second = items["features"]
+
+    def page(number):
+        found = [first] if number == 0 else [second] if number == 3 or (number > 3 and repeats_the_last) else []
+        return json.dumps(items | {"features": found, "links": [{"rel": "next", "href": f"{url}/{number + 1}"}]}).encode()
+
+    class Pages(BaseHTTPRequestHandler):
+        def log_message(self, *_):
+            pass
+
+        def do_GET(self):
+            text = page(number) if (number := int(self.path[1:])) < 200 else b""  # A reader that loops gets an error.
+            self.send_response(200)
+            self.send_header("Content-Length", len(text))
+            self.end_headers()
+            self.wfile.write(text)
+
+    with serving_page(Pages) as url:
+        Path("items.json").write_bytes(page(0))
+        assert cli.census("items.json")["landscape"]["cells"] == 200

@@ -12,7 +12,7 @@ from osgeo import gdal
 
 from .small_maps import LAND, cells_by_class, counts_of, here, write_map
 from .test_facts_beside_a_map import METADATA, NEW_YORK, area_of
-from .test_other_mosaics import as_index, write_tiles
+from .test_other_mosaics import CELLS, as_index, as_stac, beneath_a_vrt, write_tiles
 from .test_r_and_qgis import in_r  # noqa: F401
 
 control = pytest.mark.control
@@ -95,6 +95,35 @@ def test_l53_the_advice_gives_the_true_area(in_r):  # noqa: F811
 def test_y54_a_tile_beside_the_grid_of_its_index_gains_no_cells(cli_of_wheel, shift):  # noqa: F811
     tiles = [write_map(here("west.tif"), nodata=255),
              write_map(here("east.tif"), transform=(512_000 + shift, 30, 0, 5_800_000, 0, -30), nodata=255)]
-    done = subprocess.run([cli_of_wheel.path, "run", as_index(tiles), "--format=json"], capture_output=True, text=True)
-    is_refused = shift > 0 and done.returncode == 2
-    assert is_refused or cells_by_class(json.loads(done.stdout)) == counts_of(LAND, LAND)
+    assert cells_by_class(cli_of_wheel.census(as_index(tiles))) == counts_of(LAND, LAND)
+
+
+@pytest.mark.parametrize("program, join", [("cli", as_stac), ("cli_of_wheel", as_stac), ("cli_of_wheel", as_index)])
+@pytest.mark.parametrize("shift", [-10, 15, 20])
+def test_y54_nor_does_one_between_gaps(request, program, join, shift):
+    corners = (500_000, 5_800_000), (500_900 + shift, 5_799_100 + shift), (501_800, 5_798_200)
+    tiles = [write_map(here(f"{x}.tif"), CELLS, (x, 30, 0, y, 0, -30), nodata=255) for x, y in corners]
+    assert cells_by_class(request.getfixturevalue(program).census(join(tiles))) == counts_of(CELLS, CELLS, CELLS)
+
+
+def test_y54_a_tiny_tile_of_larger_cells_is_refused(cli_of_wheel):  # noqa: F811
+    tiles = [write_map(here("west.tif"), nodata=255),
+             write_map(here("east.tif"), LAND[:1, :1].copy(), (512_000, 40, 0, 5_800_000, 0, -40), nodata=255)]
+    assert "different sizes" in cli_of_wheel.refusal("run", as_index(tiles))
+
+
+@pytest.mark.parametrize("side, is_refused", [pytest.param(30.0001, False, marks=control), (30.1, True)])
+def test_b72_items_whose_cells_differ_by_more_than_rounding_are_refused(cli, side, is_refused):
+    tiles = [write_map(here(f"{x}.tif"), CELLS, (x, size, 0, 5_800_000, 0, -size), nodata=255) for x, size in ((499_700, 30), (500_000, side))]
+    if is_refused:
+        assert "different sizes" in cli.refusal("run", as_stac(tiles))
+    else:
+        assert cells_by_class(cli.census(as_stac(tiles))) == counts_of(CELLS, CELLS)
+
+
+def test_n72_a_refusal_names_the_items_beneath_a_vrt_and_its_advice_holds(cli):
+    tiles = write_tiles([(0, 0), (1, 1)], [None, None])
+    said = cli.refusal("run", beneath_a_vrt(as_stac(tiles)))
+    assert "since items.json has no no-data value; join its tiles with gdalbuildvrt -vrtnodata" in said
+    gdal.BuildVRT(here("joined.vrt"), tiles, options="-vrtnodata 255").FlushCache()
+    assert cells_by_class(cli.census(beneath_a_vrt("joined.vrt"))) == counts_of(CELLS, CELLS)

@@ -10,6 +10,7 @@
 #include "raster/files/snapshot.h"
 #include "raster/layout.h"
 #include "raster/open_dataset.h"
+#include "raster/vrt/other_mosaics.h"
 #include "raster/whole_file.h"
 
 namespace patchcensus {
@@ -19,7 +20,7 @@ namespace {
 class Passage {
  public:
   Passage(const MosaicMember& member, GDALRasterBandH band)
-      : path_(without_remote_prefix(member.path)),
+      : path_(shown_name_of(member.path)),
         into_(member.conversion),
         type_(GDAL(GDALGetRasterDataType)(band)),
         has_signed_bytes_(type_ == GDT_Byte && is_signed(band)),
@@ -114,7 +115,7 @@ Result<> check_cells(const MosaicMember& member, GDALRasterBandH band, GDALRaste
   const ErrorTrap trap;
   if (!read_values(band, rect, stored.data(), rect.cols) ||
       (mask != nullptr && !read_mask(mask, rect, valid.data())) || trap.sprung()) {
-    return unreadable(member.path, trap);
+    return unreadable(shown_name_of(member.path), trap);
   }
   std::vector<double> row(rect.cols);
   std::array<double, 256> passed{};  // Some values that need not be followed again.
@@ -164,7 +165,7 @@ Result<> check_is_as_named(const MosaicMember& member, GDALDatasetH dataset) {
     return fail(Problem::bad_input,
                 "{} is named like a GeoTIFF but is a VRT, so its gaps cannot be found; give it a "
                 "name that ends in .vrt.",
-                without_remote_prefix(member.path));
+                shown_name_of(member.path));
   }
   return {};
 }
@@ -180,7 +181,7 @@ Result<> check_header(const MosaicMember& member, GDALDatasetH dataset) {
   TRY_ASSIGN(const auto doubt, doubt_about_gdals_unit(dataset));
   if (!doubt || (member.crs_unit_m && is_same_length(doubt->stated_m, *member.crs_unit_m)))
     return {};
-  return fail(refusal_of(*doubt, without_remote_prefix(member.path)));
+  return fail(refusal_of(*doubt, shown_name_of(member.path)));
 }
 
 }  // namespace patchcensus

@@ -9,6 +9,7 @@
 #include "raster/blocks.h"
 #include "raster/crs/stated_unit.h"
 #include "raster/open_dataset.h"
+#include "raster/vrt/other_mosaics.h"
 #include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
@@ -306,7 +307,7 @@ Result<> check_size(const MosaicMember& member, GDALDatasetH dataset) {
   return fail(Problem::bad_input,
               "{} is smaller than its place in the mosaic, and the rest would count as class 0; "
               "build the VRT again.",
-              without_remote_prefix(member.path));
+              shown_name_of(member.path));
 }
 
 Result<> check_is_as_built(const MosaicMember& member, GDALDatasetH dataset) {
@@ -321,7 +322,7 @@ Result<> check_is_as_built(const MosaicMember& member, GDALDatasetH dataset) {
   if (now == member.built_from) return {};
   return fail(Problem::bad_input,
               "{} has {}, but had {} when its VRT was built; build the VRT again.",
-              without_remote_prefix(member.path), now, member.built_from);
+              shown_name_of(member.path), now, member.built_from);
 }
 
 MosaicView view_of(const Rect& rect, const std::vector<MosaicMember>& members) {

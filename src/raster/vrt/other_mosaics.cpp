@@ -16,6 +16,7 @@
 #include "raster/vrt/stac_items.h"
 #include "raster/vrt/stac_pages.h"
 #include "raster/vrt/tile_index.h"
+#include "raster/vrt/tile_places.h"
 #include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
@@ -188,32 +189,22 @@ Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles& parts, const std::st
   return cannot_join(path, trap.sprung() ? trap.reason() : "they have another CRS");
 }
 
-// By half a cell or more, over the whole of any tile.
-bool resamples_a_tile(GDALDatasetH vrt) {
-  const Xml xml = xml_of(vrt);
-  for (const CPLXMLNode* source : children_of(child_of(xml.get(), "VRTRasterBand"))) {
-    const auto number = [&](const std::string& key) {
-      return GDAL(CPLAtof)(text_at(source, key.c_str()).data());
-    };
-    for (const std::string size : {"Rect.xSize", "Rect.ySize"}) {
-      if (std::abs(number("Src" + size) - number("Dst" + size)) >= 0.5) return true;
-    }
-  }
-  return false;
-}
-
 Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
   // One with several subdatasets has no cells of its own.
   if (GDAL(GDALGetRasterCount)(mosaic.dataset.get()) == 0) return std::move(mosaic.dataset);
   TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), mosaic.parts, path));
+  Xml xml = xml_of(vrt.get());
   // GDAL would take the mean size of STAC items, and that of the first tile of an index.
-  if (!mosaic.parts.states_cell_size && resamples_a_tile(vrt.get())) {
+  if (!mosaic.parts.states_cell_size && resamples_a_tile(xml)) {
     return fail(Problem::bad_input,
                 "The tiles of {} have cells of different sizes; choose one size, and join them "
                 "with gdalbuildvrt -tr WIDTH HEIGHT.",
                 without_remote_prefix(path));
   }
-  const std::string text = *GDAL(GDALGetMetadata)(vrt.get(), "xml:VRT");
+  snap_tiles_to_grid(xml);
+  char* const serialized = GDAL(CPLSerializeXMLTree)(xml.get());
+  const std::string text = text_of(serialized);
+  GDAL(VSIFree)(serialized);
   {
     const std::lock_guard lock(vrts_mutex);
     if (!vrts.contains(path)) vrts[path] = keep_in_memory(text, "vrt");
@@ -321,9 +312,21 @@ std::string with_our_paths(std::string_view vrt, const std::string& path) {
   });
 }
 
+bool stands_in_for_a_mosaic(const std::string& path) {
+  return path.starts_with(vrt_prefix);
+}
+
+std::string shown_name_of(const std::string& member) {
+  const std::lock_guard lock(vrts_mutex);
+  const auto found = !stands_in_for_a_mosaic(member)
+                         ? vrts.end()
+                         : std::ranges::find(vrts, member, &decltype(vrts)::value_type::second);
+  return without_remote_prefix(found == vrts.end() ? member : found->first);
+}
+
 Result<> check_is_no_other_mosaic(GDALDatasetH member, const std::string& path) {
-  if (path.starts_with(vrt_prefix)) return {};
-  if (!text_of(GDAL(GDALGetDescription)(member)).starts_with(vrt_prefix)) return {};
+  if (stands_in_for_a_mosaic(path)) return {};
+  if (!stands_in_for_a_mosaic(text_of(GDAL(GDALGetDescription)(member)))) return {};
   return fail(Problem::bad_input,
               "{} lists tiles in a way that cannot be checked beneath a VRT; name it in place of "
               "the VRT, or join its tiles with gdalbuildvrt.",

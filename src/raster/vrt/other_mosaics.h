@@ -18,6 +18,12 @@ namespace patchcensus {
 // of such a mosaic, which GDAL would read with its own driver, it names our VRT.
 [[nodiscard]] std::string with_our_paths(std::string_view vrt, const std::string& path);
 
+// Whether `path` is that of one of our VRTs.
+[[nodiscard]] bool stands_in_for_a_mosaic(const std::string& path);
+
+// The name by which the user knows a member, which may be one of those.
+[[nodiscard]] std::string shown_name_of(const std::string& member);
+
 // Refuses a member that is such a mosaic, although no VRT stands in for it.
 [[nodiscard]] Result<> check_is_no_other_mosaic(GDALDatasetH member, const std::string& path);
 

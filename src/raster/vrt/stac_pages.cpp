@@ -130,13 +130,22 @@ Result<std::string> join_stac_pages(const std::string& path) {
   };
   const Json own = whole_request_of({{"href", without_remote_prefix(path)}}, nullptr).value();
   std::set seen{key_of(own, all)};
-  for (Json request; !next.is_null();) {
+  // Some servers link on for ever, with nothing new. But one that filters its items late may have
+  // empty pages in between, so the first such page is not yet the end.
+  constexpr int most_idle_pages = 50;
+  int idle_pages = 0;
+  Json last_items;
+  for (Json request; !next.is_null() && idle_pages < most_idle_pages;) {
     TRY_ASSIGN(request, whole_request_of(next, request));
     if (text_at_key(request, "href").empty()) break;
     TRY_ASSIGN(Json page, page_at(request));
     if (!seen.insert(key_of(request, page)).second) break;
-    for (Json& item : page["features"]) all["features"].push_back(std::move(item));
     next = next_link_of(page);
+    const bool is_idle = page["features"].empty() || page["features"] == last_items;
+    idle_pages = is_idle ? idle_pages + 1 : 0;
+    if (is_idle) continue;
+    last_items = std::move(page["features"]);
+    for (const Json& item : last_items) all["features"].push_back(item);
   }
   return all.dump();
 }

@@ -7,6 +7,7 @@
 #include "raster/blocks.h"
 #include "raster/open_dataset.h"
 #include "raster/vrt/member_values.h"
+#include "raster/vrt/other_mosaics.h"
 
 namespace patchcensus {
 namespace {
@@ -23,12 +24,12 @@ struct Nesting {
 // file has no no-data value of its own, which --nodata would turn into a class.
 tl::unexpected<Error> unmarked_gaps(GDALRasterBandH band, const Nesting& nesting,
                                     std::string_view option) {
+  const std::string path = text_of(GDAL(GDALGetDescription)(GDAL(GDALGetBandDataset)(band)));
   return fail(Problem::bad_input,
-              "The gaps of {} would count as class 0, since {} has no no-data value; make that "
-              "again with {} VALUE, where VALUE fits the cells' type and is not a class{}.",
-              nesting.file_name,
-              nesting.depth == 0 ? "it" : GDAL(GDALGetDescription)(GDAL(GDALGetBandDataset)(band)),
-              option,
+              "The gaps of {} would count as class 0, since {} has no no-data value; {} "
+              "with {} VALUE, where VALUE fits the cells' type and is not a class{}.",
+              nesting.file_name, nesting.depth == 0 ? "it" : shown_name_of(path),
+              stands_in_for_a_mosaic(path) ? "join its tiles" : "make that again", option,
               nesting.has_no_data ? ""
                                   : ", or pass --nodata 0 if 0 is no class, or --nodata none if "
                                     "there are no gaps");
