@@ -10,7 +10,7 @@ Found by a tester of the clients.
 
 **Tests.** `test_p50_` in `tests/regressions/test_one_row.py`.
 
-**Cost.** A slice of one row or column, other than the first, is refused too once it has been computed with, or if it comes from netCDF or Zarr without rioxarray. The refusal names `.rio.write_transform()`.
+**Cost.** A slice of one row or column, other than the first, is refused too once it has been computed with, or if it comes from Zarr without rioxarray ([N71](bug-n70-sound-maps-refused.md)). The refusal names `.rio.write_transform()`.
 
 **An array that has lost a coordinate** is refused if the spacing of the other contradicts the stored geotransform.
 

@@ -24,6 +24,7 @@ def is_data_array(raster: Any) -> bool:
 
 def read_data_array(array: Any, band: int | None, nodata: float | str | None) -> ArrayMap:
     mapping = _grid_mapping(array)
+    stored = _stored_transform(array, mapping)
     layer = _one_layer(array, band)
     rows, cols = layer.dims
     others = [name for name in layer.coords if layer[name].ndim and name not in layer.dims]
@@ -32,9 +33,9 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
     may_be_misplaced = "rasterio_dtype" in array.encoding and array.name is not None
     found = ArrayMap(
         layer.values,
-        transform=_stored_transform(array, mapping),
+        transform=stored,
         crs=_crs_of(array, mapping),
-        coordinates=[_coordinate(layer, name) for name in (cols, rows, *others)],
+        coordinates=[_coordinate(layer, name, stored) for name in (cols, rows, *others)],
         read_by_gdal_from=source if may_be_misplaced else "",
         nodata=_nodata_values(array) + _encoded_nodata(array, layer, nodata),
         scale=float(array.attrs.get("scale_factor", 1)),
@@ -155,7 +156,7 @@ def _one_layer(array: Any, band: int | None) -> Any:
     return array
 
 
-def _coordinate(array: Any, name: Any) -> dict[str, Any]:
+def _coordinate(array: Any, name: Any, stored: tuple[float, ...] | None) -> dict[str, Any]:
     """As `Coordinate` in the program's src/raster/crs/coordinates.h."""
     if name not in array.coords or array[name].dtype.kind not in "uif" or array.size == 0:
         return {"name": str(name)}
@@ -170,8 +171,29 @@ def _coordinate(array: Any, name: Any) -> dict[str, Any]:
         "last": values[-1, -1].item(),
         "is_float32": values.dtype == np.float32,
         # rioxarray makes the coordinates from the geotransform, and any computing drops the encoding.
-        "has_stored_cell_size": {"source", "rasterio_dtype"} <= array.encoding.keys(),
+        "has_stored_cell_size": {"source", "rasterio_dtype"} <= array.encoding.keys()
+        or (coordinate.size == 1 and _is_cut_from_the_stored_grid(array, coordinate, stored)),
     }
+
+
+def _is_cut_from_the_stored_grid(array: Any, coordinate: Any, stored: tuple[float, ...] | None) -> bool:
+    """Whether it is a plain slice of a netCDF file that the stored geotransform describes along this axis.
+    A coordinate keeps its own encoding even through coarsen, so that shows nothing."""
+    if not stored or "source" not in array.encoding:
+        return False
+    import xarray
+
+    # The file may be gone, or have it in a group.
+    with contextlib.suppress(OSError, KeyError, ValueError):
+        with xarray.open_dataset(array.encoding["source"], decode_times=False) as file:
+            whole = file[coordinate.name].values
+        if whole.ndim == 1 and whole.size > 1 and coordinate.item() in whole:
+            centres = np.arange(whole.size) + 0.5
+            return any(
+                np.allclose(np.sort(whole), np.sort(corner + step * centres), rtol=0, atol=abs(step) / 20)
+                for corner, step in ((stored[0], stored[1]), (stored[3], stored[5]))
+            )
+    return False
 
 
 def _grid_mapping(array: Any) -> dict[str, Any]:

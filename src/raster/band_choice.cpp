@@ -171,6 +171,10 @@ std::vector<double> leftover_markers(GDALRasterBandH band, const RasterOptions& 
     return {};
   }
   std::vector<double> markers = numbers_in(band, "missing_value");
+  // A copy that still has the no-data value that it got from netCDF means what that file meant.
+  std::vector<double> first = numbers_in(band, "_FillValue");
+  if (first.empty()) first = markers;
+  if (!first.empty() && first.front() == nodata_of(band)) return {};
   // Nobody numbers a class -9999.
   std::erase_if(markers, [&](double value) {
     return value == nodata_of(band) || value < 0 || value > UINT8_MAX;

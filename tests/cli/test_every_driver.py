@@ -41,12 +41,19 @@ def write_with(driver):
     return None
 
 
-def cells_or_none(cli, name):
-    done = cli.attempt("run", name, "--band=1", "--metrics=np", "--threads=1", "--format=json")
+def cells_or_none(cli, name, band=("--band=1",)):
+    done = cli.attempt("run", name, *band, "--metrics=np", "--threads=1", "--format=json")
     assert done.returncode in (0, 2), done.stderr
     if done.returncode != 0:
         return None
     return {each["class"]: (each["cells"], each["metrics"]["np"]) for each in json.loads(done.stdout)["classes"]}
+
+
+def cells_of_import_or_none(cli, name):
+    shutil.rmtree("imported", ignore_errors=True)
+    done = cli.attempt("import", name, "--band=1", "--threads=1", "--to", "imported")
+    assert done.returncode in (0, 2), done.stderr
+    return cells_or_none(cli, "imported", band=()) if done.returncode == 0 else None
 
 
 def counts_by_gdal(name):
@@ -62,6 +69,7 @@ def test_a_damaged_file_gives_the_right_cells_or_an_error(cli, driver):
         pytest.skip("the driver takes no such map")
     right = cells_or_none(cli, name)
     assert {code: cells for code, (cells, _) in right.items()} == counts_by_gdal(name)
+    assert cells_of_import_or_none(cli, name) == right
     holder = max((each for each in Path("map").rglob("*") if each.is_file()), key=lambda each: each.stat().st_size)
     whole = holder.read_bytes()
     damaged = {}
@@ -75,3 +83,5 @@ def test_a_damaged_file_gives_the_right_cells_or_an_error(cli, driver):
     for how, content in damaged.items():
         holder.write_bytes(content)
         assert cells_or_none(cli, name) in (None, right), f"{holder} {how}"
+    if damaged:  # An import reads as a census does, so one case is enough.
+        assert cells_of_import_or_none(cli, name) in (None, right), f"{holder} {how}"

@@ -53,3 +53,27 @@ def test_u51_the_advice_for_one_row_gives_its_true_area(in_python):
             advice = str(error).partition("as with ")[2].removesuffix(".")
         answer = round(patchcensus.run(eval("row" + advice)).landscape["ta"].item(), 6)
     """) == 72
+
+
+def test_n71_a_row_that_is_cut_from_netcdf_keeps_its_height(in_python):
+    write_map("land.tif")
+    found = in_python("""
+        import rioxarray, xarray
+        first = rioxarray.open_rasterio("land.tif").isel(band=0, x=slice(40), y=slice(20)).rename("land")
+        first.to_netcdf("land.nc")
+        first.coarsen(y=5).max().to_netcdf("stale.nc")
+        land, stale = (xarray.open_dataset(name, decode_coords="all")["land"] for name in ("land.nc", "stale.nc"))
+        arrays = {
+            "row": land.isel(y=[5]),
+            "computed row": land.isel(y=[5]) + 1,  # It looks just like the odd row.
+            "column": land.isel(x=[7]),
+            "cell": land.isel(x=[7], y=[5]),
+            "odd row": land.isel(y=slice(5)).coarsen(y=5).max(),
+            "lowest of five rows": land.isel(y=slice(5)).coarsen(y=5, coord_func="min").max(),
+            "row of a stale file": stale.isel(y=[1]),
+        }
+        answer = {name: unless_refused(lambda: round(patchcensus.run(array).landscape["ta"].item(), 6))
+                  for name, array in arrays.items()}
+    """)
+    assert found == {"row": 3.6, "computed row": None, "column": 1.8, "cell": 0.09,
+                     "odd row": None, "lowest of five rows": None, "row of a stale file": None}

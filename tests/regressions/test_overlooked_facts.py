@@ -29,6 +29,16 @@ def test_t52_a_leftover_missing_value_hides_no_class_once_no_data_is_unset(cli, 
     assert cells_by_class(cli.census("map.tif", "--nodata", nodata)) == counts_of(LAND - 1)
 
 
+@pytest.mark.parametrize("items", [{"_FillValue": "4", "missing_value": "5"}, {"missing_value": "{4,5}"}])
+def test_n70_a_copy_of_a_netcdf_file_keeps_both_its_markers(cli, items):
+    file = gdal.Open(write_map("map.tif", nodata=4), gdal.GA_Update)
+    file.GetRasterBand(1).SetMetadata(items)  # As gdal_translate and gdalwarp leave them.
+    del file
+    assert cells_by_class(cli.census("map.tif")) == counts_of(LAND[LAND < 4])
+    gdal.Translate("other.tif", "map.tif", options="-a_nodata 255").FlushCache()
+    assert "missing_value" in cli.refusal("run", "other.tif")
+
+
 @pytest.mark.parametrize("name, text", [pytest.param("MAP.TIF.xml", METADATA, id="whole"),
                                         pytest.param("MAP.TIF.XML", METADATA, id="capitals"),
                                         pytest.param("MAP.TIF.xml", METADATA.decode().encode("utf-16"), id="UTF-16"),
