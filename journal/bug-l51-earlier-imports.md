@@ -11,6 +11,6 @@ Of 2,142 CRSs that were tried, 584 are cylindrical. The formulas agree with PROJ
 
 **Tests.** `test_l51_*`, on folders that 0.2.0 wrote, and `ProjectionPeriod.*`.
 
-**Cost.** A list of projections to keep. An old import stays as it was if its projection is not on the list, or its PROJ string picks a sphere by an option such as `+R_V`, or has both `+R_A` and `+k` ([R53](bug-r53-earlier-imports-in-unusual-crss.md)).
+**Cost.** A list of projections to keep. PROJ must be asked if the projection is not on the list, or its PROJ string picks a sphere by an option such as `+R_V`, or has both `+R_A` and `+k` ([R53](bug-r53-earlier-imports-in-unusual-crss.md)).
 
 **Attacked.** A tester compared files with their old and new imports in four projections, at twelve widths and with three jobs each. It held.

@@ -10,6 +10,6 @@ Found by a tester of [N50](bug-n50-cylindrical-maps.md).
 
 **Tests.** `test_n61_*`.
 
-**Cost.** On such a map, `col` and `row` change places in windows, tables and outputs. A warning says so. An earlier import refuses jobs that go round the Earth until it is imported again ([Q55](bug-q55-earlier-import-with-swapped-axes.md)).
+**Cost.** On such a map, `col` and `row` change places in windows, tables and outputs. A warning says so. An earlier import is read transposed too ([Q55](bug-q55-earlier-import-with-swapped-axes.md)).
 
 **Attacked.** A tester compared such a file, VRT, folder and import with the usual map, under windows, boxes, grids and polygons, and on a cluster. It held. An import by 0.2.0 kept its wrong numbers in silence (Q55).

@@ -1,19 +1,24 @@
-# Q55: an import by 0.2.0 of a world map with swapped axes does not wrap (open)
+# Q55: an import by 0.2.0 of a world map with swapped axes did not wrap
 
 Found by a tester of the fixes. It is what the fix of [N61](bug-n61-columns-round-the-earth.md) left.
 
-**How it showed.** One patch across the antimeridian counts as two, 39,975 km apart, with no warning. Its file gives one.
+**How it showed.** One patch across the antimeridian counted as two, 39,975 km apart, with no warning. Its file gives one.
 
 **Cause.** Only rows can go round the Earth, and the packs of that import hold the cells untransposed.
 
-**What was mended.** The manifest shows such a map (`turn_rows_of`). `check_way_round` refuses a job on all its rows if they make one turn, and one with distances or buffers on over half a turn.
-Other jobs run as before, and a map with the usual axes is never refused.
+**Fix.** `PackedMap` reads such a map transposed, so it is in every way the map of its file, with the same warning. Nothing in the store is rewritten.
 
-**Cost.** Those jobs need a new import of the file, even where no patch touches the antimeridian.
+- Its indexes are built anew, and its pictures are transposed as they are read.
+- A control node corrects the map's size in the ledger (`control/transposed_maps.h`).
+- Regions that 0.2.0 placed on it, for a waiting job or for `job:ID`, are transposed too. The key of newer ones begins with `transposed-`.
 
-**Why it is open.** The right answer needs the packs and the index written anew, which is an import. Reading them transposed was not tried.
-The refusal also misses a moving window on a part of the map, which looks past that part (seen in the code, not run), and the projections of [R53](bug-r53-earlier-imports-in-unusual-crss.md).
+**Tests.** `test_q55_*`, on folders, a store and a ledger that 0.2.0 wrote. They compare with the file, or with a new import of it.
 
-**Tests.** `test_q55_` asks for the right answer, and `test_n61_an_import_by_020_` shows the refusal. Both are in `tests/regressions/test_cylindrical_maps.py`, on a folder that 0.2.0 wrote.
+**Cost.** As for the file, `col` and `row` change places, also in the window of a job that waits through the upgrade. The map's `revision` changes once.
+Until then, a moment after the upgrade, a window is also checked against the old size. Its cells are copied once more as they are read.
+Each control node reads the manifest of every map with swapped axes once.
 
-**Attacked.** A tester read the change and ran its tests. Three files with swapped axes, one of just half a turn, still ran. No further import by 0.2.0 was tried.
+**What failed.** The first answer was to refuse jobs that go round the Earth. That turned away legal jobs, and missed a moving window on a part of the map.
+Its test, `test_n61_an_import_by_020_*`, went with it.
+
+**Checked.** 126 maps in 14 CRSs, swapped or not, as files and as old and new imports. All agree, though a swapped map in grads differs from its file in the 15th digit.

@@ -13,4 +13,4 @@ A map that cannot be measured, is wider than the Earth and has no pole of its ow
 
 **Cost.** None.
 
-**Attacked.** A tester compared boxes on five maps with 0.2.0. It held, but a narrow map in metres with a wrong CRS is now refused too ([Z50](bug-z50-narrow-map-in-metres.md)).
+**Attacked.** A tester compared boxes on five maps with 0.2.0. It held, but a narrow map in metres with a wrong CRS was then refused too ([Z50](bug-z50-narrow-map-in-metres.md)).

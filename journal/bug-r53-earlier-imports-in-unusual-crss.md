@@ -1,20 +1,16 @@
-# R53: an import by 0.2.0 in an unusual CRS keeps its wrong numbers (open)
+# R53: an import by 0.2.0 in an unusual CRS kept its wrong numbers
 
 Left by the fixes of [L51](bug-l51-earlier-imports.md) and [R52](bug-r52-rotated-pole-did-not-wrap.md).
 
-**How it showed.** In `+proj=gall +R_a`, `enn_mn` is 28,059 km on the old import and 231 km on its file. In `+proj=ocea` it is 39,682 km and 348 km. With a rotated pole, one patch counts as two.
-Mercator with `+R_A +k` and Miller with `+R_V` agreed with their files, since a GeoTIFF does not keep those options.
+**How it showed.** In `+proj=gall +R_a`, `enn_mn` was 28,059 km on the old import and 231 km on its file. In `+proj=ocea` it was 39,682 km and 348 km.
 
-**Cause.** A node cannot load PROJ, and `period_in_wkt` knows only the usual projections.
+**Cause.** The way round was worked out from the text of the CRS, and `period_in_wkt` knows only the usual projections.
 
-**What was mended.** The rotated pole. Its turn is in the unit of its CRS, so reading the manifest now finds that it wraps. That costs nothing.
+**Fix.** Opening an import now asks PROJ where the text does not tell, as reading a file does. A node asks a sandbox, and remembers the answer.
+It does not ask about a projection that is never cylindrical, such as UTM or Albers, or about a map that spans under a tenth of the Earth's radius.
 
-**Why the rest is open.** These ways were weighed, and none was built:
+**Tests.** `test_r53_*`, on folders that 0.2.0 wrote. `test_q55_a_clusters_*` has such a map on a cluster.
 
-- More formulas would shorten the list but not end it, and a wrong one would also change new imports. `ocea` is cylindrical only in some aspects.
-- A refusal cannot be aimed. Such a manifest looks like that of a new import in a projection with no way round, so it would hit ordinary world maps.
-- A whole mend must ask PROJ, in a sandbox, and write the answer into a new manifest. That was too large to do safely in the time left.
+**Cost.** A wide map in any other projection, old or new, needs GDAL when it is opened, which takes about 0.1 s and 33 MB once in each process. If no sandbox can start, its jobs wait.
 
-**Tests.** `test_r53_`, and `test_r52_` for the mended part, in `tests/regressions/test_cylindrical_maps.py`, on folders that 0.2.0 wrote.
-
-**Attacked.** A tester read the change and ran its tests. The case that moved to `test_r52_` asks the same of the same import, exactly, and may no longer fail.
+**What failed.** More formulas would have shortened the list but not ended it. A refusal could not be aimed, since such a manifest looks like any other.

@@ -4,6 +4,7 @@
 #include "analyses/import/survey_workload.h"
 #include "analyses/regions/region_workload.h"
 #include "census/absent_classes.h"
+#include "census/imported_map.h"
 #include "exec/within_memory.h"
 
 namespace patchcensus {
@@ -81,7 +82,7 @@ void Workloads::keep_regions(const std::string& key, std::shared_ptr<const Regio
 Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& folder) {
   TRY_ASSIGN(const auto map,
              sources_.get(folder, [&]() -> Result<std::shared_ptr<const CellSource>> {
-               return PackedMap::open(store_, folder, cache_.files);
+               return open_imported_map(store_, folder, cache_.files);
              }));
   return std::static_pointer_cast<const PackedMap>(map);
 }

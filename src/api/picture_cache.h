@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/recent.h"
+#include "census/imported_map.h"
 #include "packed/map_pictures.h"
 
 namespace patchcensus {
@@ -13,7 +14,7 @@ class PictureCache {
   // It blocks.
   [[nodiscard]] Result<std::shared_ptr<const MapPictures>> open(const std::string& folder) {
     return open_.get(folder, [&]() -> Result<std::shared_ptr<const MapPictures>> {
-      TRY_ASSIGN(auto map, PackedMap::open(store_, folder));
+      TRY_ASSIGN(auto map, open_imported_map(store_, folder));
       return std::make_shared<MapPictures>(store_, folder, std::move(map));
     });
   }

@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "grid/projection_period.h"
-#include "grid/way_round.h"
 #include "label/cores.h"
 #include "metrics/ruler.h"
 
@@ -26,9 +25,14 @@ double turn_along_x(const MapInfo& map) {
   const double step = std::abs(map.transform[1]);
   if (const double turn_cols = turn_cols_of(map); std::isfinite(turn_cols)) return step * turn_cols;
   // A map in degrees whose cells cannot be measured. Unless it has a pole of its own, one that is
-  // wider than the Earth is more likely in metres, with a wrong CRS.
+  // wider than the Earth, or lies far off it, is more likely in metres, with a wrong CRS.
   const double period = angular_period_in_wkt(map.crs_wkt);
-  const bool fits_the_earth = step * static_cast<double>(map.shape.cols - 1) <= period;
+  const auto is_near_the_earth = [&](const std::array<double, 2>& place) {
+    return std::abs(place[0]) <= 2 * period && std::abs(place[1]) <= period / 2;
+  };
+  const bool fits_the_earth = step * static_cast<double>(map.shape.cols - 1) <= period &&
+                              is_near_the_earth(map.centre_of(0, 0)) &&
+                              is_near_the_earth(map.centre_of(0, map.shape.rows - 1));
   return fits_the_earth || is_derived_geographic(map.crs_wkt) ? period : 0;
 }
 
@@ -60,23 +64,6 @@ Result<Rect> window_of(const std::array<double, 4>& box, const MapInfo& map) {
               "The bbox holds no cell of the map; give it in the map's own coordinates, within "
               "{:.10g},{:.10g},{:.10g},{:.10g}.",
               std::min(t[0], x), std::min(t[3], y), std::max(t[0], x), std::max(t[3], y));
-}
-
-// Only rows can go round the Earth. If the columns do, refuses a job that would have to follow
-// them.
-Result<> check_way_round(const Job& job, const MapInfo& map) {
-  const double turn = turn_rows_of(map);
-  if (turn == 0) return {};
-  const int64_t rows = job.window.value_or(map.rect()).rows;
-  const bool edges_meet =
-      rows == map.shape.rows && std::abs(turn - static_cast<double>(rows)) < 0.5;
-  const bool has_distances =
-      map.cell.gives_metres() && (job.measures.needs.compares_patches() || !job.radii.empty());
-  if (!edges_meet && !(has_distances && 2 * static_cast<double>(rows) > turn)) return {};
-  return fail(Problem::bad_input,
-              "This map's columns go round the Earth, and version 0.2.0 imported it in a way that "
-              "cannot follow them; import its file again, or choose a window of at most {} rows.",
-              static_cast<int64_t>(turn / 2));
 }
 
 // The width and the height of a cell in metres. Requires: the map gives metres.
@@ -118,7 +105,6 @@ Result<> fit_to_map(Job& job, const MapInfo& map) {
   if (const Option& bbox = census_option("bbox"); job.has(bbox)) {
     TRY_ASSIGN(job.window, window_of(job.get<std::array<double, 4>>(bbox), map));
   }
-  TRY(check_way_round(job, map));
   if (const Option& depth = census_option("edge_depth"); job.has(depth)) {
     TRY_ASSIGN(job.edge_depth, cells_along(distance_from(job.get(depth)), "edge depth", job, map));
   }

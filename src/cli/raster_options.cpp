@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/text.h"
+#include "census/imported_map.h"
 #include "cli/output_file.h"
 #include "cli/reclassed_source.h"
 #include "grid/fill_of_zeros.h"
@@ -117,7 +118,7 @@ Result<std::unique_ptr<CellSource>> RasterArgument::open(
         path);
   }
   TRY_ASSIGN(auto store, open_store({.location = path}));
-  return PackedMap::open(std::move(store), "", cache_of_folder(path), MissingIndex::build);
+  return open_imported_map(std::move(store), "", cache_of_folder(path), MissingIndex::build);
 }
 
 void add_threads_option(CLI::App& command, int& threads) {

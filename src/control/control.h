@@ -13,6 +13,7 @@
 #include "control/ledger_while_fit.h"
 #include "control/scheduling/scheduler.h"
 #include "control/tokens.h"
+#include "control/transposed_maps.h"
 
 namespace patchcensus {
 
@@ -21,7 +22,7 @@ struct Control {
   static constexpr int offload_threads =
       26 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
       Admission::offload_threads + RegionAdmission::offload_threads +
-      MarkedChanges::offload_threads;
+      MarkedChanges::offload_threads + TransposedMaps::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
@@ -40,6 +41,7 @@ struct Control {
   RegionAdmission region_admission{context, jobs, admission};
   Collector collector{context};
   TrashReview trash_review{context};
+  TransposedMaps transposed_maps{context};
 };
 
 }  // namespace patchcensus

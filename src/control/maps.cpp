@@ -74,6 +74,20 @@ Result<Stored<MapRecord>> find_map(const LiveRecords& live, const std::string& n
   return fail(Problem::not_found, "There is no map named {}; `patchcensus maps` lists them.", name);
 }
 
+void describe_grid(MapRecord& record, const MapInfo& map) {
+  record.shape = map.shape;
+  record.cell = map.cell;
+  record.transform = map.transform;
+  record.lon_lat = map.ground ? map.ground->grid() : LonLatGrid();
+}
+
+Transaction rewriting_of(const LiveRecords& live, Stored<MapRecord> map) {
+  if (map.record.named == absent) map.record.named = map.revision;
+  map.record.generation = live.generation;
+  const std::string key = keys::maps + map.record.name;
+  return {.conditions = {{key, map.revision}}, .puts = {{key, encode_record(map.record)}}};
+}
+
 Result<> check_room_for_map(const Context& context, const std::string& user,
                             const std::string& name, uint64_t reserved_bytes) {
   size_t others = 0;
@@ -148,10 +162,7 @@ void set_legend(Context& context, const NameChange& change, const std::string& n
     TRY(context.ledger_quota.check(change.caller.user));
     context.ledger_quota.add_rewrite(change.caller.user, text.size());
     map.record.legend = text;
-    if (map.record.named == absent) map.record.named = map.revision;
-    map.record.generation = context.live().generation;
-    return Transaction{.conditions = {{keys::maps + name, map.revision}},
-                       .puts = {{keys::maps + name, encode_record(map.record)}}};
+    return rewriting_of(context.live(), std::move(map));
   };
   context.ledger_quota.prepare(change.caller.user, [=, &context](const Result<>& prepared) {
     if (!prepared) return reply(fail(prepared.error()));

@@ -49,4 +49,10 @@ void begin_brief_upload(Context& context, const Caller& caller, const Reply<std:
 // Tidies up after one, unless something has taken it over.
 void abandon_if_open(Context& context, const Caller& caller, const std::string& upload_id);
 
+// Sets what the record says of the map's grid.
+void describe_grid(MapRecord& record, const MapInfo& map);
+
+// Stores a changed record of the same version of a map, unless another change came first.
+[[nodiscard]] Transaction rewriting_of(const LiveRecords& live, Stored<MapRecord> map);
+
 }  // namespace patchcensus

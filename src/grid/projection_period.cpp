@@ -111,6 +111,36 @@ double period_in_wkt(std::string_view wkt) {
   return std::isfinite(period) && period > 0 ? period : 0;
 }
 
+bool may_span_an_unusual_cylinder(std::string_view wkt, double extent) {
+  // These only spare common maps the question. A projection that is missing here loses no truth.
+  constexpr std::array never_cylindrical{"Transverse Mercator",
+                                         "Lambert Azimuthal",
+                                         "Albers",
+                                         "Lambert Conic",
+                                         "Polar Stereographic",
+                                         "Mollweide",
+                                         "Sinusoidal",
+                                         "Robinson",
+                                         "Equal Earth",
+                                         "Eckert",
+                                         "Interrupted Goode"};
+  const std::vector<Element> all = elements_of(wkt);
+  const Elements method = from(all, "METHOD");
+  if (method.empty() || first_crs_has(all, "GEOGCRS") || period_in_wkt(wkt) > 0) return false;
+  const auto is = [&](std::string_view name) { return method[0].name.starts_with(name); };
+  // That is half a turn of a cylinder that cuts the Earth at 88 degrees of latitude.
+  const double least_extent_m = ellipsoid_in_wkt(wkt).radius_m / 10;
+  return std::ranges::none_of(never_cylindrical, is) &&
+         extent * number_of(from(from(method, "CS"), "LENGTHUNIT")) > least_extent_m;
+}
+
+Ellipsoid ellipsoid_in_wkt(std::string_view wkt) {
+  const std::vector<Element> all = elements_of(wkt);
+  const Elements ellipsoid = from(all, "ELLIPSOID");
+  const double inverse_flattening = number_of(ellipsoid, 1);
+  return {amount_of(ellipsoid, NAN), inverse_flattening == 0 ? 0 : 1 / inverse_flattening};
+}
+
 double angular_period_in_wkt(std::string_view wkt) {
   const std::vector<Element> all = elements_of(wkt);
   if (!first_crs_has(all, "GEOGCRS")) return 0;

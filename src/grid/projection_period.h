@@ -1,7 +1,7 @@
 // How far x runs in one turn round the Earth, read from the text of a CRS.
 //
-// PROJ knows this for any projection (raster/crs/crs_pair.h), but a node cannot load it, and every
-// process that opens an imported map must come to the same answer.
+// PROJ knows this for any projection (raster/crs/crs_pair.h), but it is slow to load, and a node
+// must ask it in a sandbox. So opening an imported map asks it only where the text does not tell.
 #pragma once
 
 #include <string_view>
@@ -10,6 +10,17 @@ namespace patchcensus {
 
 // In the unit of the CRS. Zero unless it is one of the usual cylindrical projections, in WKT 2.
 [[nodiscard]] double period_in_wkt(std::string_view wkt);
+
+// Whether a map whose longer side is `extent`, in the unit of the CRS, could reach half way round
+// a cylinder that period_in_wkt does not know.
+[[nodiscard]] bool may_span_an_unusual_cylinder(std::string_view wkt, double extent);
+
+struct Ellipsoid {
+  double radius_m = 0;  // Of the equator.
+  double flattening = 0;
+};
+
+[[nodiscard]] Ellipsoid ellipsoid_in_wkt(std::string_view wkt);
 
 // A full turn in the unit of a geographic CRS in WKT 2. Zero for any other CRS.
 [[nodiscard]] double angular_period_in_wkt(std::string_view wkt);

@@ -6,6 +6,47 @@
 #include "grid/projection_period.h"
 
 namespace patchcensus {
+namespace {
+
+Result<double> period_of(const MapInfo& map, const AskForPeriod& ask) {
+  const auto& t = map.transform;
+  const double extent = std::max(std::abs(t[1]) * static_cast<double>(map.shape.cols),
+                                 std::abs(t[2]) * static_cast<double>(map.shape.rows));
+  if (ask && may_span_an_unusual_cylinder(map.crs_wkt, extent)) return ask(map.crs_wkt);
+  return period_in_wkt(map.crs_wkt);
+}
+
+// While its columns followed the parallels, the map had no sizes, and a warning that said so.
+void measure_transposed_degrees(MapInfo& map, double period) {
+  auto& t = map.transform;
+  const double degrees = 360 / period;
+  const auto [radius_m, flattening] = ellipsoid_in_wkt(map.crs_wkt);
+  if (!map.lay_on({.radius_m = radius_m,
+                   .flattening = flattening,
+                   .top_deg = t[3] * degrees,
+                   .row_step_deg = t[5] * degrees,
+                   .col_step_deg = std::abs(t[1]) * degrees})) {
+    return;
+  }
+  std::erase_if(map.warnings, [](const std::string& warning) {
+    return warning.starts_with("The map is in degrees, but not in rows of latitude");
+  });
+  warn_of_repeated_columns(map, 360 / map.ground->grid().col_step_deg);
+}
+
+bool update_in_degrees(MapInfo& map, double period) {
+  auto& t = map.transform;
+  const bool is_transposed = transpose_if_columns_go_round(map, period);
+  if (is_transposed) t[2] = t[4] = 0;  // What was left of them is rounding.
+  if (!is_derived_geographic(map.crs_wkt)) {
+    if (is_transposed) measure_transposed_degrees(map, period);
+  } else if (t[2] == 0 && t[4] == 0) {
+    map.wraps |= std::abs(period / std::abs(t[1]) - static_cast<double>(map.shape.cols)) < 0.5;
+  }
+  return is_transposed;
+}
+
+}  // namespace
 
 void warn_of_repeated_columns(MapInfo& map, double turn_cols) {
   const int64_t turn = std::llround(turn_cols);
@@ -34,32 +75,40 @@ bool set_way_round(MapInfo& map, double period) {
   return true;
 }
 
-void update_way_round(MapInfo& map) {
-  if (map.ground || map.turn_cols > 0) return;
-  if (const auto& t = map.transform; t[2] == 0 && t[4] == 0 && is_derived_geographic(map.crs_wkt)) {
-    const double turn = angular_period_in_wkt(map.crs_wkt) / std::abs(t[1]);
-    map.wraps = map.wraps || std::abs(turn - static_cast<double>(map.shape.cols)) < 0.5;
-    return;
-  }
-  const double period = period_in_wkt(map.crs_wkt);
-  // PROJ has seen the edges of such a map meet. If our period denies that, PROJ is right.
-  const double turn = period / std::abs(map.transform[1]);
-  if (map.wraps && std::abs(std::remainder(static_cast<double>(map.shape.cols), turn)) > 1) return;
-  set_way_round(map, period);
-}
-
 bool has_swapped_axes(const MapInfo& map) {
   const auto& t = map.transform;
   return std::abs(t[1]) * static_cast<double>(map.shape.cols) < 1e-3 * std::abs(t[2]) &&
          std::abs(t[5]) * static_cast<double>(map.shape.rows) < 1e-3 * std::abs(t[4]);
 }
 
-double turn_rows_of(const MapInfo& map) {
-  if (!has_swapped_axes(map)) return 0;
-  const double period = std::max(period_in_wkt(map.crs_wkt), angular_period_in_wkt(map.crs_wkt));
-  const double turn = period / std::abs(map.transform[2]);
-  // The margin spares a file of just half a turn, which is not transposed.
-  return 2 * static_cast<double>(map.shape.rows) > turn * (1 + 1e-9) ? turn : 0;
+bool transpose_if_columns_go_round(MapInfo& map, double period) {
+  auto& t = map.transform;
+  const double span = std::abs(t[2]) * static_cast<double>(map.shape.rows);
+  // The margin keeps rounding from deciding about a map of just half a turn.
+  if (period == 0 || !has_swapped_axes(map) || 2 * span <= period * (1 + 1e-9)) return false;
+  std::swap(t[1], t[2]);
+  std::swap(t[4], t[5]);
+  std::swap(map.shape.cols, map.shape.rows);
+  std::swap(map.cell.width_m, map.cell.height_m);
+  map.warnings.emplace_back(
+      "The file's columns go round the Earth, so they are read as rows; in a window, a table or "
+      "an output, 'col' counts the file's rows and 'row' its columns.");
+  return true;
+}
+
+Result<bool> update_way_round(MapInfo& map, const AskForPeriod& ask) {
+  if (map.ground || map.turn_cols > 0) return false;
+  if (const double period = angular_period_in_wkt(map.crs_wkt); period > 0) {
+    return update_in_degrees(map, period);
+  }
+  TRY_ASSIGN(const double period, period_of(map, ask));
+  const bool is_transposed = transpose_if_columns_go_round(map, period);
+  // PROJ has seen the edges of such a map meet. If our period denies that, PROJ is right.
+  const double turn = period / std::abs(map.transform[1]);
+  const bool is_denied =
+      map.wraps && std::abs(std::remainder(static_cast<double>(map.shape.cols), turn)) > 1;
+  if (is_transposed || !is_denied) set_way_round(map, period);
+  return is_transposed;
 }
 
 }  // namespace patchcensus

@@ -2,6 +2,8 @@
 // the same rules hold as in degrees.
 #pragma once
 
+#include <functional>
+
 #include "grid/map_info.h"
 
 namespace patchcensus {
@@ -13,15 +15,20 @@ void warn_of_repeated_columns(MapInfo& map, double turn_cols);
 // returns false if that is zero, or if the rows do not run along x.
 bool set_way_round(MapInfo& map, double period);
 
-// Version 0.2.0 stored no `turn_cols`, and `wraps` by another rule. This works both out from the
-// CRS and the grid. A map of a later version stays as it is.
-void update_way_round(MapInfo& map);
-
 // Whether x runs down the columns, and y along the rows.
 [[nodiscard]] bool has_swapped_axes(const MapInfo& map);
 
-// The rows of one turn, on a map whose columns go over half way round the Earth. Zero on any other.
-// Only an import by 0.2.0 is such a map, since later versions read its file transposed.
-[[nodiscard]] double turn_rows_of(const MapInfo& map);
+// Only rows can go round the Earth. So if the columns go over half way, this exchanges the two in
+// the shape and the geotransform, adds a warning, and returns true.
+bool transpose_if_columns_go_round(MapInfo& map, double period);
+
+// Gives PROJ's answer for the period of a projection. It blocks.
+using AskForPeriod = std::function<Result<double>(const std::string& crs_wkt)>;
+
+// Makes a map that version 0.2.0 imported what its file is today. That version stored no
+// `turn_cols`, set `wraps` by another rule, and transposed no map. A later import stays as it is.
+// Returns whether the stored cells must be read transposed. Without `ask`, only the usual
+// projections are known.
+[[nodiscard]] Result<bool> update_way_round(MapInfo& map, const AskForPeriod& ask);
 
 }  // namespace patchcensus

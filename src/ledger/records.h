@@ -99,7 +99,7 @@ struct MapRecord {
   // The revision at which the ledger accepted the import that gave it this name, if one did.
   Revision accepted = std::numeric_limits<Revision>::max();
 
-  // The revision at which this version got its name, once a legend has been set since.
+  // The revision at which this version got its name, once its record has been changed since.
   Revision named = absent;
 
   uint64_t generation = 0;  // See shown_revision.

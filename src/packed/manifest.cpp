@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "grid/grid_bytes.h"
-#include "grid/way_round.h"
 #include "index/chips/build_chips.h"
 #include "index/fold.h"
 
@@ -145,7 +144,6 @@ Result<Manifest> decode_manifest(std::string_view bytes) {
   if (!in.finished() || manifest.packs.size() != manifest.grid().count()) {
     return fail(Problem::damaged, "is not a well-formed manifest");
   }
-  update_way_round(manifest.info);
   return manifest;
 }
 

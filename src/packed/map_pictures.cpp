@@ -1,11 +1,23 @@
 #include "packed/map_pictures.h"
 
 #include "grid/paste.h"
+#include "grid/transpose.h"
 #include "packed/overview.h"
 #include "packed/shrink.h"
 #include "store/promised.h"
 
 namespace patchcensus {
+namespace {
+
+// Views and overviews lie as the map's cells are stored.
+Cells upright(Cells stored, const PackedMap& map) {
+  if (!map.is_transposed()) return stored;
+  Cells picture;
+  transpose(stored, picture);
+  return picture;
+}
+
+}  // namespace
 
 int MapPictures::top_level() const {
   const Shape shape = map_->info().shape;
@@ -44,19 +56,24 @@ Result<Cells> MapPictures::draw(int level, int64_t across, int64_t down) const {
 
 Result<Cells> MapPictures::view_of(size_t index) const {
   const PackEntry& pack = manifest().packs[index];
-  const Rect rect = shrunk(manifest().grid().rect_of(index), view_level);
-  if (pack.uniform) return filled_with(*pack.uniform, rect);
-  return read_promised(*store_, folder_ + view_name(index, pack), import_again,
-                       [&](std::string_view bytes) { return decode_view(bytes, rect, pack); });
+  const size_t number = map_->stored_number(index);
+  const Rect rect = shrunk(map_->as_stored().grid().rect_of(number), view_level);
+  if (pack.uniform) return upright(filled_with(*pack.uniform, rect), *map_);
+  const auto decode = [&](std::string_view bytes) { return decode_view(bytes, rect, pack); };
+  TRY_ASSIGN(Cells view,
+             read_promised(*store_, folder_ + view_name(number, pack), import_again, decode));
+  return upright(std::move(view), *map_);
 }
 
 Result<const Cells*> MapPictures::overview_at(int level) const {
   const std::lock_guard lock(mutex_);
   const int first = thumbnail_level(map_->info().shape);
   if (overviews_.empty()) {
-    const auto decode = [&](std::string_view bytes) { return decode_overview(bytes, manifest()); };
+    const auto decode = [&](std::string_view bytes) {
+      return decode_overview(bytes, map_->as_stored());
+    };
     TRY_ASSIGN(Cells whole, read_promised(*store_, folder_ + overview_name, import_again, decode));
-    overviews_[first] = std::move(whole);
+    overviews_[first] = upright(std::move(whole), *map_);
   }
   if (!overviews_.contains(level)) overviews_[level] = shrink(overviews_[first], level - first);
   return &overviews_.at(level);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 
+#include "grid/transpose.h"
 #include "index/chips/pack_chips.h"
 #include "index/load.h"
 #include "packed/build_index.h"
@@ -57,11 +58,20 @@ ReadAt reader_of(const FileReader& file) {
 
 Result<std::unique_ptr<PackedMap>> PackedMap::open(std::shared_ptr<Store> store, std::string folder,
                                                    std::shared_ptr<DiskCache> cache,
-                                                   MissingIndex missing_index) {
+                                                   MissingIndex missing_index,
+                                                   const AskForPeriod& ask) {
   TRY_ASSIGN(Manifest manifest,
              read_promised(*store, folder + manifest_name, import_again, decode_manifest));
-  return std::unique_ptr<PackedMap>(new PackedMap(
+  MapInfo info = manifest.info;
+  TRY_ASSIGN(const bool is_transposed, update_way_round(info, ask));
+  std::unique_ptr<PackedMap> map(new PackedMap(
       std::move(store), std::move(cache), std::move(folder), std::move(manifest), missing_index));
+  if (is_transposed) map->as_stored_ = map->manifest_;
+  map->manifest_.info = std::move(info);
+  for (size_t pack = 0; is_transposed && pack < map->manifest_.packs.size(); ++pack) {
+    map->manifest_.packs[pack] = map->as_stored().packs[map->stored_number(pack)];
+  }
+  return map;
 }
 
 PackedMap::PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache,
@@ -75,11 +85,30 @@ PackedMap::PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> ca
       missing_index_(missing_index),
       serial_(++maps_opened) {}
 
+Rect PackedMap::stored_rect(size_t pack) const {
+  const Rect rect = manifest_.grid().rect_of(pack);
+  return is_transposed() ? transposed(rect) : rect;
+}
+
+size_t PackedMap::stored_number(size_t pack) const {
+  if (!is_transposed()) return pack;
+  const Rect rect = stored_rect(pack);
+  return as_stored().grid().index_at(rect.col, rect.row);
+}
+
+// An index of the cells as they are stored must not pass for one of the transposed cells.
+uint64_t PackedMap::identity_of_index(size_t pack) const {
+  const uint64_t identity =
+      index_identity(info(), manifest_.grid().rect_of(pack), manifest_.packs[pack]);
+  return is_transposed() ? ~identity : identity;
+}
+
 std::string PackedMap::key_of(size_t pack, PackFile file) const {
   const PackEntry& entry = manifest_.packs[pack];
-  if (file == PackFile::index) return folder_ + index_name(pack, entry);
-  if (file == PackFile::chips) return folder_ + chips_name(pack, entry);
-  return folder_ + pack_name(pack, entry.checksum) + (file == PackFile::border ? ".border" : "");
+  const size_t number = stored_number(pack);
+  if (file == PackFile::index) return folder_ + index_name(number, entry);
+  if (file == PackFile::chips) return folder_ + chips_name(number, entry);
+  return folder_ + pack_name(number, entry.checksum) + (file == PackFile::border ? ".border" : "");
 }
 
 std::optional<Code> PackedMap::uniform_code(const Rect& rect) const {
@@ -95,18 +124,23 @@ Result<> PackedMap::read(const Rect& rect, Cells& cells) const {
 
 Result<> PackedMap::read_regrouped(const Rect& rect, const Reclass& reclass, Cells& cells) const {
   const PackGrid grid = manifest_.grid();
-  BlockDecoder decoder(rect, cells, reclass);
+  const auto as_stored = [&](const Rect& each) {
+    return is_transposed() ? transposed(each) : each;
+  };
+  thread_local Cells stored_cells;
+  BlockDecoder decoder(as_stored(rect), is_transposed() ? stored_cells : cells, reclass);
   for (const size_t number : grid.touching(rect)) {
-    const Rect part = intersect(grid.rect_of(number), rect);
+    const Rect part = as_stored(intersect(grid.rect_of(number), rect));
     if (const auto code = manifest_.packs[number].uniform) {
       if (!decoder.fill(*code, part)) return too_many_classes();
       continue;
     }
-    TRY_ASSIGN(const Pack* pack, held_pack(number, needs_interior(grid.rect_of(number), part)));
+    TRY_ASSIGN(const Pack* pack, held_pack(number, needs_interior(stored_rect(number), part)));
     if (!pack->read(part, decoder)) {
       return damaged_object(key_of(number), "holds a block that cannot be decoded", import_again);
     }
   }
+  if (is_transposed()) transpose(stored_cells, cells);
   return {};
 }
 
@@ -136,7 +170,7 @@ Result<const Pack*> PackedMap::held_pack(size_t pack, bool with_interior) const 
 // Tries the files on this machine, and then the store. A cached copy that proves bad is replaced.
 Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const {
   const PackEntry& entry = manifest_.packs[pack];
-  const Rect rect = manifest_.grid().rect_of(pack);
+  const Rect rect = stored_rect(pack);
   const uint64_t size_bytes = with_interior ? entry.size_bytes : entry.border_bytes;
   const auto read_file = [&](const std::filesystem::path& path, uint64_t& count) {
     if (into.bytes.capacity() < size_bytes) {  // The next pack should not move it again.
@@ -188,8 +222,7 @@ bool PackedMap::load_fold_of(const Rect& rect, const FoldQuery& query, LoadedFol
   if (const std::string key = key_of(pack, PackFile::index); cache_->size_of(key)) {
     const DiskCache::Reading reading(*cache_, key);
     const FileReader file(cache_->path_of(key));
-    const FoldState state =
-        load_fold(reader_of(file), index_identity(info(), rect, entry), query, fold);
+    const FoldState state = load_fold(reader_of(file), identity_of_index(pack), query, fold);
     if (state != FoldState::damaged) return state == FoldState::loaded;
     cache_->remove(key);
   }
@@ -213,8 +246,7 @@ const PackChips* PackedMap::chips_of(const Rect& rect) const {
     const DiskCache::Reading reading(*cache_, key);
     if (!is_held) file.emplace(cache_->path_of(key));
     const ReadAt read_at = reader_of(file.value());
-    if ((is_held ||
-         chips.open(read_at, *size_bytes, index_identity(info(), whole, entry), whole)) &&
+    if ((is_held || chips.open(read_at, *size_bytes, identity_of_index(pack), whole)) &&
         chips.load_strips(read_at, rect)) {
       id = {serial_, pack};
       return chips.is_noise() ? nullptr : &chips;
@@ -266,12 +298,11 @@ Result<bool> PackedMap::add_to_cache(size_t pack, PackFile file) const {
 }
 
 Result<> PackedMap::build_file(size_t pack, PackFile file) const {
-  const PackEntry& entry = manifest_.packs[pack];
   const Rect rect = manifest_.grid().rect_of(pack);
   Cells cells;
   TRY(read(rect, cells));
   if (std::ranges::count(cells.palette, no_data) == 0) return too_many_classes();
-  const uint64_t identity = index_identity(info(), rect, entry);
+  const uint64_t identity = identity_of_index(pack);
   TRY_ASSIGN(const std::string bytes, file == PackFile::index
                                           ? fold_within_limit(std::move(cells), info(), identity)
                                           : chips_within_limit(cells, info(), identity));

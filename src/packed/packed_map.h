@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "grid/source.h"
+#include "grid/way_round.h"
 #include "index/map_index.h"
 #include "packed/manifest.h"
 #include "store/disk_cache.h"
@@ -39,14 +40,22 @@ enum class PackFile : uint8_t { cells, border, index, chips };
 // An object of the store that is damaged or missing is Problem::damaged, and the sentence names it.
 class PackedMap final : public CellSource, public MapIndex {
  public:
-  // `folder` is empty or ends in a slash. Without a cache there are no indexes.
+  // `folder` is empty or ends in a slash. Without a cache there are no indexes. To open a map
+  // that a user imported, call open_imported_map (census/imported_map.h), which can ask PROJ.
   [[nodiscard]] static Result<std::unique_ptr<PackedMap>> open(
       std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache = {},
-      MissingIndex missing_index = MissingIndex::use_cells);
+      MissingIndex missing_index = MissingIndex::use_cells, const AskForPeriod& ask = {});
 
   [[nodiscard]] const std::string& folder() const { return folder_; }
   [[nodiscard]] bool is_remote() const { return store_->is_remote(); }
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
+
+  // Whether the stored columns are read as rows (see update_way_round). Only these three then tell
+  // of the map as it is stored. In all else, even the numbers of its packs are the transposed
+  // map's.
+  [[nodiscard]] bool is_transposed() const { return as_stored_.has_value(); }
+  [[nodiscard]] const Manifest& as_stored() const { return as_stored_ ? *as_stored_ : manifest_; }
+  [[nodiscard]] size_t stored_number(size_t pack) const;
 
   [[nodiscard]] const MapInfo& info() const override { return manifest_.info; }
   [[nodiscard]] Shape chunk_shape() const override { return {1024, 1024}; }
@@ -83,6 +92,9 @@ class PackedMap final : public CellSource, public MapIndex {
   PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache, std::string folder,
             Manifest manifest, MissingIndex missing_index);
 
+  [[nodiscard]] Rect stored_rect(size_t pack) const;
+  [[nodiscard]] uint64_t identity_of_index(size_t pack) const;
+
   [[nodiscard]] Result<> build_file(size_t pack, PackFile file) const;
 
   // It lasts until this thread asks again.
@@ -93,6 +105,7 @@ class PackedMap final : public CellSource, public MapIndex {
   std::shared_ptr<DiskCache> cache_;  // May be null.
   std::string folder_;
   Manifest manifest_;
+  std::optional<Manifest> as_stored_;  // If that differs.
   size_t stored_packs_;
   mutable std::atomic<MissingIndex> missing_index_;
   mutable std::atomic<int64_t> cut_less_whole_cells_ = 0;  // Of the packs under regions.

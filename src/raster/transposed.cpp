@@ -1,11 +1,9 @@
 #include "raster/transposed.h"
 
+#include "grid/transpose.h"
+
 namespace patchcensus {
 namespace {
-
-Rect swapped(const Rect& rect) {
-  return {rect.row, rect.col, rect.rows, rect.cols};
-}
 
 class Transposed final : public CellSource {
  public:
@@ -23,12 +21,8 @@ class Transposed final : public CellSource {
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
     thread_local Cells as_stored;
-    TRY(stored_->read(swapped(rect), as_stored));
-    cells.reset(rect);
-    cells.palette = as_stored.palette;
-    for (int64_t y = rect.row; y < rect.end_row(); ++y) {
-      for (int64_t x = rect.col; x < rect.end_col(); ++x) *cells.at(x, y) = *as_stored.at(y, x);
-    }
+    TRY(stored_->read(transposed(rect), as_stored));
+    transpose(as_stored, cells);
     return {};
   }
 

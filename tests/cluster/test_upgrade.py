@@ -62,6 +62,21 @@ def ledger(cluster, verb, *words):
     cluster.run("ledger", verb, "--config", cluster.config_file("control-0"), *words)
 
 
+def restart_on(cluster, kept, token):
+    """Gives the cluster the store and the ledger in that folder."""
+    cluster.down()
+    shutil.rmtree(cluster.dir / "store")
+    shutil.copytree(kept / "store", cluster.dir / "store")
+    (identity,) = (kept / "store" / "identity").iterdir()
+    for file in (cluster.dir / "config").glob("*.json"):
+        config = {**json.loads(file.read_text()), "cluster_id": identity.name}
+        config["credentials"]["first_admin_token"] = token
+        file.write_text(json.dumps(config))
+    ledger(cluster, "restore", kept / "ledger.db")
+    ledger(cluster, "take-over")
+    cluster.up()
+
+
 def keep_release(cluster, folder):
     for name, (preset, size) in {**MAPS, "marsh": MAPS["land"]}.items():
         cluster.wait(cluster.submit_synth(name, size, preset))
@@ -94,17 +109,7 @@ def test_a_releases_store_and_backup_are_read(cluster, tmp_path, release):
     expected = json.loads((tmp_path / "expected.json").read_text())
     assert count_folder(cluster, tmp_path / "imported") == expected["imported"]
 
-    cluster.down()
-    shutil.rmtree(cluster.dir / "store")
-    shutil.copytree(tmp_path / "store", cluster.dir / "store")
-    (identity,) = (tmp_path / "store" / "identity").iterdir()
-    for file in (cluster.dir / "config").glob("*.json"):
-        config = {**json.loads(file.read_text()), "cluster_id": identity.name}
-        config["credentials"]["first_admin_token"] = expected["token"]
-        file.write_text(json.dumps(config))
-    ledger(cluster, "restore", tmp_path / "ledger.db")
-    ledger(cluster, "take-over")
-    cluster.up()
+    restart_on(cluster, tmp_path, expected["token"])
 
     assert get(cluster, "/v1/maps/land").json()["legend"] == LEGEND
     cluster.run("trash", "restore", expected["trashed"])

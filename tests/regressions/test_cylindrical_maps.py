@@ -117,14 +117,6 @@ def test_r53_an_import_by_020_in_an_unusual_crs_goes_round_the_earth(census_of, 
     assert census_of(imported_by_020(name), "--metrics", metric)["landscape"]["metrics"][metric] == pytest.approx(of_its_file)
 
 
-def test_n61_an_import_by_020_with_swapped_axes_refuses_only_jobs_that_go_round_the_earth(cli):
-    old = imported_by_020("swapped")
-    assert "import its file again" in cli.refusal("run", old)
-    assert "at most 200 rows" in cli.refusal("run", old, "--window=0,0,3,399", "--metrics=enn_mn")
-    assert cli.census(old, "--window=0,0,3,399", "--metrics=np")["landscape"]["patches"] == 1
-    assert cli.census(old, "--window=0,0,3,200", "--metrics=enn_mn")["landscape"]["patches"] == 1
-
-
 def test_q55_an_import_by_020_with_swapped_axes_wraps(census_of):
     assert census_of(imported_by_020("swapped"))["landscape"]["patches"] == 1
 
@@ -154,3 +146,8 @@ def test_q57_a_map_in_metres_that_claims_to_be_in_degrees_takes_a_bbox(cli):
 def test_z50_a_narrow_map_in_metres_that_claims_to_be_in_degrees_takes_a_bbox_past_its_edge(cli, east):
     write_map("map.tif", np.ones((10, 10), np.uint8), (400000, 30, 0, 5000300, 0, -30), "EPSG:4326")
     assert cli.census("map.tif", f"--bbox=400150,5000000,{east},5000300")["landscape"]["cells"] == 50
+
+
+def test_z50_so_does_one_beside_the_origin(cli):
+    write_map("map.tif", np.ones((10, 10), np.uint8), (0, 30, 0, 300, 0, -30), "EPSG:4326")
+    assert cli.census("map.tif", "--bbox=150,0,600,300")["landscape"]["cells"] == 50

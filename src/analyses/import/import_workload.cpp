@@ -4,6 +4,7 @@
 #include "analyses/import/description_limits.h"
 #include "analyses/import/uploaded_geotiff.h"
 #include "analyses/import/url_source.h"
+#include "census/imported_map.h"
 #include "grid/fill_of_zeros.h"
 #include "packed/write_map.h"
 #include "synth/synth.h"
@@ -32,7 +33,7 @@ Result<std::shared_ptr<const CellSource>> open_source(const Order& order,
   if (source.contains("files")) {
     return open_uploaded_geotiff(source, store, memory_bytes, most_spool_bytes(order));
   }
-  if (source.contains("upload")) return PackedMap::open(store, source.at("upload"));
+  if (source.contains("upload")) return open_imported_map(store, source.at("upload"));
   if (source.contains("synth")) {
     const Json& synth = source.at("synth");
     SynthSpec spec{.shape = {synth.at("size").at(0), synth.at("size").at(1)}};

@@ -3,6 +3,7 @@
 #include "base/bytes.h"
 #include "base/first_error.h"
 #include "base/in_parallel.h"
+#include "regions/discs.h"
 #include "regions/region_subset.h"
 #include "regions/threads_for_vertices.h"
 #include "store/promised.h"
@@ -43,6 +44,8 @@ constexpr char is_stored = 1;
 // sooner than one large one. So they are cut into slices, of which only the last is shorter.
 constexpr size_t slice_bytes = 1 << 20;
 constexpr size_t slices_at_once = 12;
+
+constexpr const char* transposed_prefix = "transposed-";
 
 std::string region_set_key(const std::string& folder, uint64_t checksum) {
   return fmt::format("{}{:016x}.regions", folder, checksum);
@@ -90,10 +93,11 @@ Result<std::string> store_subset(std::string_view subset, Store& store, const st
 
 }  // namespace
 
-Result<std::string> store_region_set(Store& store, const std::string& folder,
-                                     const RegionSet& set) {
+Result<std::string> store_region_set(Store& store, const std::string& folder, const RegionSet& set,
+                                     bool is_transposed) {
   const std::string sealed = encode(set);
-  std::string key = region_set_key(folder, seal_of(sealed));
+  std::string key =
+      region_set_key(folder + (is_transposed ? transposed_prefix : ""), seal_of(sealed));
   TRY(store_sliced(store, key, sealed, slices_at_once));
   return key;
 }
@@ -119,6 +123,25 @@ Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const R
                                    const Reserve& reserve) {
   const auto decode = [&](const auto& sealed) { return decode_region_set(sealed, window); };
   return fetch(store, key, decode, reserve);
+}
+
+Result<RegionSet> fetch_transposed_region_set(Store& store, const std::string& key,
+                                              const MapInfo& map, const Rect& window,
+                                              const Reserve& reserve) {
+  TRY_ASSIGN(RegionSet set, fetch_region_set(store, key, window, reserve));
+  if (key_of_copy(key, "").starts_with(transposed_prefix)) return set;
+  TRY(reserve(2 * set.memory_bytes()));
+  std::vector<Region> regions = set.regions();
+  const Ruler ruler(map, map.cell);
+  for (Region& region : regions) {
+    for (Polygon& polygon : region.polygons) {
+      for (Ring& ring : polygon) transform_ring({0, 0, 1, 0, 1, 0}, ring);
+    }
+    if (!region.disc || region.disc->box.rows == 0) continue;
+    const auto [x, y] = transformed(map.transform, region.disc->centre.y, region.disc->centre.x);
+    region.disc = placed({.centre = {x, y}, .radius_m = region.disc->radius_m}, map, ruler);
+  }
+  return RegionSet(std::move(regions), window);
 }
 
 // Polygons are seldom spread evenly, so every lead may attach as much as one task can carry.

@@ -14,9 +14,11 @@
 
 namespace patchcensus {
 
-// Returns their key, which holds their checksum.
+// Returns their key, which holds their checksum, and says if they lie on a map that is read
+// transposed (packed/packed_map.h).
 [[nodiscard]] Result<std::string> store_region_set(Store& store, const std::string& folder,
-                                                   const RegionSet& set);
+                                                   const RegionSet& set,
+                                                   bool is_transposed = false);
 
 // A job's own polygons go when it ends, so its result's folder gets a copy under the same name.
 [[nodiscard]] Result<> copy_region_set(Store& store, const std::string& key,
@@ -26,6 +28,12 @@ namespace patchcensus {
 [[nodiscard]] Result<RegionSet> fetch_region_set(Store& store, const std::string& key,
                                                  const Rect& window,
                                                  const Reserve& reserve = reserve_nothing);
+
+// The same for a job on `map`, if they were placed on a map that is read transposed. Version 0.2.0
+// placed them on its cells as they are stored.
+[[nodiscard]] Result<RegionSet> fetch_transposed_region_set(
+    Store& store, const std::string& key, const MapInfo& map, const Rect& window,
+    const Reserve& reserve = reserve_nothing);
 
 // How many bytes these parts may carry together, which their lead holds until they are done.
 [[nodiscard]] size_t attachment_budget(const RegionSet& set, const std::vector<Part>& parts);

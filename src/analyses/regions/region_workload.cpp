@@ -221,15 +221,18 @@ class RegionCensus final : public Pass<RegionAnswer> {
 
 // Each task makes its own squares of a grid, which is quicker than being sent them.
 Result<RegionSet> regions_for(const TaskScope* scope, const Order& order, const Job& job,
-                              const MapInfo& map, Store& store) {
+                              const PackedMap& packed, Store& store) {
+  const MapInfo& map = packed.info();
   const Rect window = job.frame(map).bounds;
   if (job.grid) {
     TRY_ASSIGN(const int64_t side, grid_side_cells(job, map));
     return RegionSet::grid(side, window,
                            scope != nullptr ? intersect(scope->rect, window) : window);
   }
-  if (scope == nullptr) return fetch_region_set(store, order.regions_key, window);
-  return attached_regions(scope->attachment, window, store, order.output_folder);
+  if (scope != nullptr)
+    return attached_regions(scope->attachment, window, store, order.output_folder);
+  return packed.is_transposed() ? fetch_transposed_region_set(store, order.regions_key, map, window)
+                                : fetch_region_set(store, order.regions_key, window);
 }
 
 // An open region reaches into `rect` and beyond it, and is listed once.
@@ -295,7 +298,7 @@ Result<std::shared_ptr<const RegionSet>> load_regions(const Order& order, const 
                                                       const Job& job, const PackedMap& map,
                                                       Store& store) {
   if (!kept) {
-    TRY_ASSIGN(RegionSet set, regions_for(scope, order, job, map.info(), store));
+    TRY_ASSIGN(RegionSet set, regions_for(scope, order, job, map, store));
     kept = std::make_shared<const RegionSet>(std::move(set));
   }
   TRY(scope != nullptr ? check_memory_limit()

@@ -1,6 +1,7 @@
 #include "control/admission/earlier_regions.h"
 
 #include "analyses/regions/region_attachments.h"
+#include "census/imported_map.h"
 #include "control/store_layout.h"
 #include "packed/packed_map.h"
 
@@ -13,14 +14,15 @@ Error unless_passing(const Error& error, std::string sentence) {
   return is_gone ? Error{Problem::not_found, std::move(sentence)} : error;
 }
 
-Result<> check_same_grid(Store& store, const JobRecord& earlier, const MapInfo& map) {
+// Returns whether the earlier job's map is read transposed.
+Result<bool> check_same_grid(Store& store, const JobRecord& earlier, const MapInfo& map) {
   const std::string sentence = fmt::format(
       "The regions of job {} were placed on another map; send their file again.", earlier.id);
-  const auto theirs = PackedMap::open(borrowed(store), earlier.maps.front().folder);
+  const auto theirs = open_imported_map(borrowed(store), earlier.maps.front().folder);
   if (!theirs) return fail(unless_passing(theirs.error(), sentence));
   const MapInfo& info = (*theirs)->info();
   if (info.rect() == map.rect() && info.transform == map.transform && info.crs_wkt == map.crs_wkt) {
-    return {};
+    return (*theirs)->is_transposed();
   }
   return fail(Error{Problem::bad_input, sentence});
 }
@@ -36,7 +38,7 @@ std::optional<std::string> job_with_regions(const Json& request) {
 }
 
 Result<RegionSet> read_earlier_regions(Store& store, const JobRecord& earlier, const Job& job,
-                                       const MapInfo& map, const std::string& version,
+                                       const MapFacts& map, const std::string& version,
                                        const Reserve& reserve) {
   if (earlier.regions_key.empty()) {
     return fail(Problem::bad_input, "The job {} had no polygons; send some.", earlier.id);
@@ -45,17 +47,21 @@ Result<RegionSet> read_earlier_regions(Store& store, const JobRecord& earlier, c
     return fail(Problem::bad_input,
                 "A job's regions are no longer points; leave out \"radii\", or send the points.");
   }
-  if (earlier.maps.front().version != version) TRY(check_same_grid(store, earlier, map));
+  const bool is_same_map = earlier.maps.front().version == version;
+  TRY_ASSIGN(const bool is_transposed,
+             is_same_map ? map.is_transposed : check_same_grid(store, earlier, map.info));
   const std::string key =
       earlier.state == JobState::done
           ? key_of_copy(earlier.regions_key, result_folder(earlier.id, earlier.attempt))
           : earlier.regions_key;
-  return fetch_region_set(store, key, job.frame(map).bounds, reserve)
-      .map_error([&](const Error& error) {
-        return unless_passing(
-            error, fmt::format("The regions of job {} are no longer kept; send their file again.",
-                               earlier.id));
-      });
+  const Rect window = job.frame(map.info).bounds;
+  auto set = is_transposed ? fetch_transposed_region_set(store, key, map.info, window, reserve)
+                           : fetch_region_set(store, key, window, reserve);
+  return std::move(set).map_error([&](const Error& error) {
+    return unless_passing(
+        error, fmt::format("The regions of job {} are no longer kept; send their file again.",
+                           earlier.id));
+  });
 }
 
 }  // namespace patchcensus

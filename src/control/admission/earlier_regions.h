@@ -15,12 +15,19 @@
 
 namespace patchcensus {
 
+// What placing needs of a map's manifest, which for the planet has megabytes.
+struct MapFacts {
+  MapInfo info;
+  std::vector<Code> classes;
+  bool is_transposed = false;  // As in PackedMap.
+};
+
 // The ID, if the request's regions are those of a job. No set of regions can have such a name.
 [[nodiscard]] std::optional<std::string> job_with_regions(const Json& request);
 
 // This blocks. `job` is the new one, fitted to `map`, whose version that is.
 [[nodiscard]] Result<RegionSet> read_earlier_regions(Store& store, const JobRecord& earlier,
-                                                     const Job& job, const MapInfo& map,
+                                                     const Job& job, const MapFacts& map,
                                                      const std::string& version,
                                                      const Reserve& reserve);
 

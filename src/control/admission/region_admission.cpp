@@ -4,6 +4,7 @@
 
 #include "analyses/regions/region_attachments.h"
 #include "census/fit_to_map.h"
+#include "census/imported_map.h"
 #include "census/region_job.h"
 #include "control/admission/earlier_regions.h"
 #include "control/maps.h"
@@ -74,14 +75,15 @@ Result<RegionLayer> layer_for(Store& store, const Placing& placing, const Reserv
   return read_region_set(store, placing.set).and_then(parse);
 }
 
-Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job, const MapInfo& map,
-                          const Reserve& reserve) {
+Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job,
+                          const MapFacts& facts, const Reserve& reserve) {
+  const MapInfo& map = facts.info;
   const uint64_t text_bytes = placing.geojson ? placing.geojson->size() : 0;
   const auto reserve_for = [&](const std::vector<Region>& regions) {
     return reserve(text_bytes + copies_of_polygons * memory_bytes_of(regions));
   };
   if (placing.earlier) {
-    TRY_ASSIGN(RegionSet set, read_earlier_regions(store, *placing.earlier, job, map,
+    TRY_ASSIGN(RegionSet set, read_earlier_regions(store, *placing.earlier, job, facts,
                                                    placing.map.version, reserve));
     TRY(reserve_for(set.regions()));
     return set;
@@ -100,8 +102,9 @@ Result<RegionSet> set_for(Store& store, const Placing& placing, const Job& job, 
 }
 
 Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::string& folder) {
-  TRY_ASSIGN(const auto map, PackedMap::open(borrowed(store), folder));
-  return std::make_shared<const MapFacts>(MapFacts{map->info(), map->manifest().classes});
+  TRY_ASSIGN(const auto map, open_imported_map(borrowed(store), folder));
+  return std::make_shared<const MapFacts>(
+      MapFacts{map->info(), map->manifest().classes, map->is_transposed()});
 }
 
 Result<Placed> place_and_store(Store& store, Recent<MapFacts>& maps, const Placing& placing,
@@ -113,14 +116,17 @@ Result<Placed> place_and_store(Store& store, Recent<MapFacts>& maps, const Placi
   TRY(fit_to_map(job, map));
   TRY(check_job(job, map));
   // Polygons that are refused have taken their memory too.
-  TRY_ASSIGN(RegionSet set, set_for(store, placing, job, map, reserve).map_error([&](Error error) {
-    const size_t text_bytes = placing.geojson ? placing.geojson->size() : placing.set.size_bytes;
-    if (text_bytes > bytes_worth_a_trim) malloc_trim(0);
-    return error;
-  }));
+  TRY_ASSIGN(RegionSet set,
+             set_for(store, placing, job, *facts, reserve).map_error([&](Error error) {
+               const size_t text_bytes =
+                   placing.geojson ? placing.geojson->size() : placing.set.size_bytes;
+               if (text_bytes > bytes_worth_a_trim) malloc_trim(0);
+               return error;
+             }));
   TRY(check_regions(set, job, map));
   TRY(check_largest_result(set, job, facts->classes));
-  TRY_ASSIGN(const std::string key, store_region_set(store, upload_folder(upload_id), set));
+  TRY_ASSIGN(const std::string key,
+             store_region_set(store, upload_folder(upload_id), set, facts->is_transposed));
   if (set.memory_bytes() > bytes_worth_a_trim) malloc_trim(0);
   StoredRegions stored{upload_id, key, placing.map.version,
                        static_cast<uint64_t>(set.covered_cells()), set.size()};

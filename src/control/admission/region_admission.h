@@ -10,18 +10,13 @@
 
 #include "base/recent.h"
 #include "control/admission/admission.h"
+#include "control/admission/earlier_regions.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
 
 // A JSON object that has been checked.
 using SharedGeoJson = std::shared_ptr<const std::string>;
-
-// What placing needs of a map's manifest, which for the planet has megabytes.
-struct MapFacts {
-  MapInfo info;
-  std::vector<Code> classes;
-};
 
 class RegionAdmission {
  public:

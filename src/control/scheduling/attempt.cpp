@@ -295,16 +295,14 @@ void Attempt::end_import(const MapRecord& map) {
 }
 
 MapRecord Attempt::imported_map(const Manifest& manifest) const {
-  return {.name = job_.record.map_name,
-          .owner = job_.record.user,
-          .version = job_.record.id,
-          .folder = map_folder(job_.record.id, name_),
-          .shape = manifest.info.shape,
-          .cell = manifest.info.cell,
-          .transform = manifest.info.transform,
-          .lon_lat = manifest.info.ground ? manifest.info.ground->grid() : LonLatGrid(),
-          .size_bytes = manifest.size_bytes(),
-          .imported_ms = context_.surroundings.wall_clock_ms()};
+  MapRecord map{.name = job_.record.map_name,
+                .owner = job_.record.user,
+                .version = job_.record.id,
+                .folder = map_folder(job_.record.id, name_),
+                .size_bytes = manifest.size_bytes(),
+                .imported_ms = context_.surroundings.wall_clock_ms()};
+  describe_grid(map, manifest.info);
+  return map;
 }
 
 // An object also seems missing on a copy of the store that is younger than the job's stamp. So

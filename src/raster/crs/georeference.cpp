@@ -54,21 +54,9 @@ void measure_unplaced(MapInfo& map, const Evidence& evidence) {
       map.crs_wkt.empty() ? "CRS and no " : "", evidence.remedies.declare_cell_size));
 }
 
-// Only rows can go round the Earth, so a map whose columns do is read with the two exchanged.
 void turn_if_columns_go_round(Georeference& found, OGRSpatialReferenceH crs) {
-  MapInfo& map = found.map;
-  auto& t = map.transform;
-  const auto rows = static_cast<double>(map.shape.rows);
-  if (!has_swapped_axes(map) || !(is_geographic(crs) || is_projected(crs))) return;
-  const double period = plane_of(crs).period;
-  if (period == 0 || 2 * std::abs(t[2]) * rows <= period) return;
-  std::swap(t[1], t[2]);
-  std::swap(t[4], t[5]);
-  std::swap(map.shape.cols, map.shape.rows);
-  found.is_transposed = !found.is_transposed;
-  map.warnings.emplace_back(
-      "The file's columns go round the Earth, so they are read as rows; in a window, a table or "
-      "an output, 'col' counts the file's rows and 'row' its columns.");
+  if (!has_swapped_axes(found.map) || !(is_geographic(crs) || is_projected(crs))) return;
+  found.is_transposed ^= transpose_if_columns_go_round(found.map, plane_of(crs).period);
 }
 
 Result<Georeference> interpret(const Evidence& evidence, const std::string& path) {

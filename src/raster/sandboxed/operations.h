@@ -16,6 +16,7 @@ enum class Operation : uint8_t {
   proj_string,
   projjson,
   sample_geotiff,
+  period,
   // placing.h
   check_and_reproject,
   // strangers_source.h

@@ -1,0 +1,17 @@
+// Opens an imported map, whichever version imported it.
+#pragma once
+
+#include "packed/packed_map.h"
+#include "raster/crs/period.h"
+
+namespace patchcensus {
+
+// As PackedMap::open, which lies below PROJ and so cannot know every way round the Earth.
+[[nodiscard]] inline Result<std::unique_ptr<PackedMap>> open_imported_map(
+    std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache = {},
+    MissingIndex missing_index = MissingIndex::use_cells) {
+  return PackedMap::open(std::move(store), std::move(folder), std::move(cache), missing_index,
+                         period_by_proj);
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,30 @@
+// Corrects the ledger's record of a map that 0.2.0 imported and that is now read transposed
+// (grid/way_round.h). Jobs are admitted by the record's grid, and clients are told its size.
+//
+// The record has no CRS, so the manifest of each map with swapped axes is read once. Until then a
+// job's window may be judged by the old shape, but the job itself always runs on the new one.
+#pragma once
+
+#include <set>
+
+#include "control/context.h"
+
+namespace patchcensus {
+
+class TransposedMaps {
+ public:
+  static constexpr int offload_threads = 1;
+
+  explicit TransposedMaps(Context& context) : context_(context) {}
+
+  void on_poll();
+
+ private:
+  void correct(const MapRecord& map, const Reply<>& reply);
+
+  Context& context_;
+  Gate gate_{context_.loop, offload_threads};
+  std::set<std::string> looked_at_;  // The folders of live maps.
+};
+
+}  // namespace patchcensus

@@ -1,0 +1,78 @@
+"""A world map that 0.2.0 imported gives what its file gives today."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from local_cluster import eventually
+from test_upgrade import get, restart_on
+
+from .earlier_world_maps import MAPS, REGIONS, write_world
+from .small_maps import ROOT
+
+METRICS = ["np", "ta", "te", "enn_mn", "tca"]
+
+
+@pytest.fixture
+def kept(tmp_path):
+    shutil.unpack_archive(ROOT / "tests/data/worlds-of-0.2.0.tar.xz", tmp_path / "kept")
+    return tmp_path / "kept"
+
+
+def facts_of(result):
+    """Some warnings have advice that names the file."""
+    warnings = sorted(each.partition(";")[0] for each in result["warnings"])
+    return warnings, [(each["digest"], each["landscape"], each["classes"]) for each in result.get("regions", [result])]
+
+
+def check_folder(cli, kept, name):
+    file = write_world(name)
+    cli("import", kept / name, "--to", "again")
+    # The default metrics come from the index, first as 0.2.0 built it and then as it is built anew.
+    for options in [], [], ["--window=150,5,200,30", "--metrics", ",".join(METRICS)], ["--metrics=enn_mn"]:
+        right = facts_of(cli.census(file, *options))
+        assert [facts_of(cli.census(each, *options)) for each in (kept / name, "again")] == [right] * 2
+
+
+def test_r53_a_folder_in_an_unusual_projection(cli, kept):
+    check_folder(cli, kept, "oblique")
+
+
+@pytest.mark.parametrize("name", ["metres", "degrees", "swapped-oblique"])
+def test_q55_a_folder_with_swapped_axes(cli, kept, name):
+    check_folder(cli, kept, name)
+
+
+def test_q55_a_clusters_maps_pictures_and_regions(new_cluster, kept):
+    cluster, expected = new_cluster(workers=1), json.loads(Path(kept, "expected.json").read_text())
+    restart_on(cluster, kept, expected["token"])
+
+    def finished(raster, **request):
+        job = cluster.submit({"raster": raster, **request})
+        assert cluster.wait(job)["state"] == "done"
+        return job
+
+    def facts(raster, **request):
+        return facts_of(get(cluster, f"/v1/jobs/{finished(raster, **request)}/result").json())
+
+    def described(name):
+        found = get(cluster, f"/v1/maps/{name}").json()
+        return found["size"], found["cell_size_m"]
+
+    for name in MAPS:
+        cluster.run("import", write_world(name), "--name", f"new-{name}")
+        eventually(lambda: described(name) == described(f"new-{name}"))  # noqa: B023
+        assert facts(name, metrics=METRICS) == facts(f"new-{name}", metrics=METRICS)
+    part = {"window": [9000, 10, 8000, 500], "grid": "2000km"}
+    assert facts("degrees", **part) == facts("new-degrees", **part)
+
+    def pictures(name):
+        version = get(cluster, f"/v1/maps/{name}").json()["version"]
+        return [get(cluster, f"/v1/maps/{name}/{version}/pictures/{place}").content for place in ("0/20/8", "3/1/0", "4/1/0", "6/0/0")]
+
+    assert pictures("degrees") == pictures("new-degrees")
+    for kind, request in REGIONS.items():
+        right = facts("new-metres", **request)[1]
+        for job in expected["jobs"][kind], finished("metres", **request):
+            assert [facts(name, regions=f"job:{job}")[1] for name in ("metres", "new-metres")] == [right] * 2
