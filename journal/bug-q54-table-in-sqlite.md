@@ -12,4 +12,4 @@ Found by a tester of the fixes. The fix of N53 caused it.
 
 **Cost.** None.
 
-**Attacked.** A tester read the change and ran the first case again. It held.
+**Attacked.** A tester read the change and ran the first case again. It held, but only for some names ([T74](bug-t74-sqlite-by-any-name.md)).

@@ -170,8 +170,8 @@ def _run(
             flags |= its_flags
             warnings += [sentence for sentence in its_warnings if sentence not in warnings]
         if regions := Regions.of_job(options):
-            flags["regions"] = regions.path or _regions_file(regions, Path(inputs))
-            flags["region_layer"] = options.get("region_layer") if regions.path else None
+            own_file = {"regions": regions.path, "region_layer": options.get("region_layer")}
+            flags |= own_file if regions.path else _regions_as_file(regions, Path(inputs))
         behind = [file for each in maps for file in each.files_behind()]
         names = [str(each) for each in [*paths, *behind, flags.get("regions")] if each]
         kept.inputs = [path for name in names for path in paths_in(name)]
@@ -214,11 +214,14 @@ def _about_the_array(error: BadInput, path: str) -> BadInput:
     return BadInput(sentence.replace(path, "The array"))
 
 
-def _regions_file(regions: Regions, folder: Path) -> FilePath:
+def _regions_as_file(regions: Regions, folder: Path) -> dict[str, Any]:
+    """The program's flags. The file has a dummy CRS, since geopandas would guess at a datum, or fail."""
     path = folder / "regions.gpkg"
     if (polygons := regions.named_polygons()).empty:
         raise BadInput("The regions have no rows; give at least one polygon.")
     # A GeoPackage's own columns are "fid" and "geom", which may also be the name of the field.
     field = polygons.columns[0]
-    polygons.to_file(path, driver="GPKG", FID=f"{field}_key", GEOMETRY_NAME=f"{field}_shape")
-    return path
+    crs = None if polygons.crs is None else polygons.crs.to_wkt()
+    written = polygons.set_crs("EPSG:3857", allow_override=True) if crs else polygons
+    written.to_file(path, driver="GPKG", FID=f"{field}_key", GEOMETRY_NAME=f"{field}_shape")
+    return {"regions": path, "region_crs": crs}

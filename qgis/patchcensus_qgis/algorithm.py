@@ -103,13 +103,25 @@ class Algorithm(QgsProcessingAlgorithm):
         if name in self._outdated:
             raise QgsProcessingException(f"{source} has changed since its layer was opened; remove the layer and add it again.")
         if layer.crs().isValid() and layer.crs() != file.crs():
-            source = QgsProcessingUtils.generateTempFilename("map.vrt")
-            crs = layer.crs().toWkt(QgsCoordinateReferenceSystem.WKT_PREFERRED_GDAL)
-            gdal.Translate(source, layer.source(), outputSRS=crs)
+            source = _with_crs(source, layer.crs())
         words = [f"{flag_prefix}band={band}"] if chosen_band > 0 else []
         if file.sourceHasNoDataValue(band) and not file.useSourceNoDataValue(band):
             words.append(f"{flag_prefix}nodata=none")
         return words, source
+
+
+def _with_crs(source, crs):
+    """A VRT notes the type of its member's cells, so GDAL must find the one that it finds for the program.
+    QGIS has told it to read every ASCII grid as Float64. It warns of an empty setting, and then ignores it."""
+    path = QgsProcessingUtils.generateTempFilename("map.vrt")
+    gdal.SetThreadLocalConfigOption("AAIGRID_DATATYPE", os.environ.get("AAIGRID_DATATYPE", ""))
+    gdal.PushErrorHandler("CPLQuietErrorHandler")
+    try:
+        gdal.Translate(path, source, outputSRS=crs.toWkt(QgsCoordinateReferenceSystem.WKT_PREFERRED_GDAL))
+    finally:
+        gdal.PopErrorHandler()
+        gdal.SetThreadLocalConfigOption("AAIGRID_DATATYPE", None)
+    return path
 
 
 def write_table(sink, rows):

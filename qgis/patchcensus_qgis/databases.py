@@ -19,12 +19,12 @@ def is_database(path):
         return file.read(16) == b"SQLite format 3\0"
 
 
-def open_tables(path, flags=0):
-    """None if GDAL cannot. In a plain SQLite file, it would hide the tables that have no shapes."""
+def open_tables(path, flags=0, with_hidden=True):
+    """None if GDAL cannot. In a plain SQLite file, it hides its own tables and those that have no shapes."""
     gdal.PushErrorHandler("CPLQuietErrorHandler")
     try:
         driver = gdal.IdentifyDriverEx(path, gdal.OF_VECTOR)
-        options = ["LIST_ALL_TABLES=YES"] if driver and driver.GetDescription() == "SQLite" else []
+        options = ["LIST_ALL_TABLES=YES"] if with_hidden and driver and driver.GetDescription() == "SQLite" else []
         return driver and gdal.OpenEx(path, gdal.OF_VECTOR | flags, open_options=options)
     except RuntimeError:
         return None

@@ -106,7 +106,8 @@ def provider_and_place(value, context):
     provider, colon, place = text.partition(":")
     if colon and provider in [*QgsProviderRegistry.instance().providerList(), "postgis"]:
         return provider, place.removeprefix("//")
-    return "", text
+    # An old geodatabase is a folder, which cannot be replaced as a file can.
+    return "ogr" if text.lower().endswith(".gdb") and os.path.isdir(text) else "", text
 
 
 def is_appended(value):
@@ -117,7 +118,10 @@ def file_and_table(place):
     """Of what follows `ogr:`. The table is empty if none is named."""
     uri, parts = QgsDataSourceUri(place), QgsProviderRegistry.instance().decodeUri("ogr", place)
     path, table = (uri.database(), uri.table()) if uri.database() else (parts["path"], parts.get("layerName") or "")
-    return path, table or (os.path.splitext(os.path.basename(path))[0] if is_database(path) else "")
+    if not table and is_database(path):
+        table, extension = os.path.splitext(os.path.basename(path))
+        table = re.sub(r"\W|^(?=\d)", "_", table) if extension.lower() == ".gdb" else table
+    return path, table
 
 
 def table_of_destination(value, context):

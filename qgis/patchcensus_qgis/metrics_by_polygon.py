@@ -1,4 +1,5 @@
 from qgis.core import (
+    QgsCoordinateReferenceSystem,
     QgsFeature,
     QgsProcessing,
     QgsProcessingException,
@@ -43,7 +44,10 @@ class MetricsByPolygon(Algorithm):
         # By their places, since the ids in a GeoJSON file or a virtual layer may repeat.
         features = {f"feature {place}": each for place, each in enumerate(source.getFeatures(), 1)}
         file = _write_regions(features, source.sourceCrs(), context)
-        result = self.take_census([f"--regions={file}"], parameters, context, feedback)
+        flags = [f"--regions={file}"]
+        if source.sourceCrs().isValid():  # The file's driver may have guessed at another.
+            flags.append(f"--region-crs={source.sourceCrs().toWkt(QgsCoordinateReferenceSystem.WKT_PREFERRED_GDAL)}")
+        result = self.take_census(flags, parameters, context, feedback)
         regions = result["regions"]
         for region in regions:
             for sentence in region.get("warnings", []):

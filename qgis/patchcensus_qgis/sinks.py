@@ -5,11 +5,12 @@ format or table. It writes into memory, and that is checked and published. Only 
 """
 
 import contextlib
+import math
 import os
 import re
 import uuid
 
-from osgeo import gdal
+from osgeo import gdal, osr
 from qgis.core import (
     QgsCoordinateReferenceSystem,
     QgsFeatureSink,
@@ -99,7 +100,8 @@ class Sink:
             if written.endswith(".shp") and not gdal.VSIStatL(written):  # Without shapes, there is only the table.
                 written = written.removesuffix(".shp") + ".dbf"
             if lost := _what_is_lost(written.partition("|")[0], features, crs):
-                raise QgsProcessingException(f"The format of {os.path.basename(self._path)} would lose {lost}; end the name with .gpkg.")
+                advice = "reproject the polygons to a CRS that has a code" if file.lower().endswith(".gpkg") else "end the name with .gpkg"
+                raise QgsProcessingException(f"The format of {os.path.basename(self._path)} would lose {lost}; {advice}.")
             yield written
         finally:
             gdal.RmdirRecursive(memory)
@@ -136,7 +138,9 @@ def _rows_in(place):
 
 def _what_is_lost(path, features, crs):
     """None also for a format that GDAL cannot read back."""
-    dataset = open_tables(path)
+    dataset = open_tables(path, with_hidden=False)
+    if dataset and dataset.GetDriver().GetDescription() == "SQLite" and not dataset.GetLayerCount():
+        return None
     gdal.PushErrorHandler("CPLQuietErrorHandler")
     try:
         rows = list(dataset.GetLayer(0)) if dataset and dataset.GetLayerCount() else []
@@ -153,7 +157,15 @@ def _what_is_lost(path, features, crs):
     stated = dataset.GetLayer(0).GetSpatialRef()
     own_west = min(each.geometry().boundingBox().xMinimum() for each in features if not each.geometry().isEmpty())
     is_unmoved = abs(min(shape.GetEnvelope()[0] for shape in shapes) - own_west) < 1e-5
-    return "the polygons' CRS" if not stated or (stated.IsGeographic() and not crs.isGeographic() and is_unmoved) else None
+    return "the polygons' CRS" if not stated or (is_unmoved and _has_other_unit(stated, crs)) else None
+
+
+def _has_other_unit(stated, crs):
+    """Some drivers give a UTM zone in feet the code of that zone in metres."""
+    if stated.IsGeographic():
+        return not crs.isGeographic()
+    own = osr.SpatialReference(crs.toWkt(QgsCoordinateReferenceSystem.WKT_PREFERRED_GDAL))
+    return bool(own.IsProjected()) and not math.isclose(own.GetLinearUnits(), stated.GetLinearUnits(), rel_tol=1e-7)
 
 
 def _copy_out(memory, folder):

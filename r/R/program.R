@@ -13,7 +13,11 @@ run_here <- function(map, options, polygons, files, overwrite) {
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
   of_program <- names(options) %in% c("band", "nodata", "threads")
-  if (!is.null(polygons)) files["regions"] <- write_polygons(polygons, folder)
+  if (!is.null(polygons)) {
+    files["regions"] <- write_polygons(polygons, folder)
+    # The file's driver may have guessed at another.
+    if (!is.na(sf::st_crs(polygons))) files["region-crs"] <- sf::st_crs(polygons)$wkt
+  }
   last_words <- if (inherits(map, "map_pair")) pair_words else raster_words
   words <- c("run", "--format=json", if (overwrite) "--overwrite",
              flags_of(c(options[of_program], files)),

@@ -5,6 +5,7 @@
 #include "census/class_rows.h"
 #include "raster/qgis_style.h"
 #include "raster/vector/feature.h"
+#include "raster/vector/layer_formats.h"
 #include "raster/vector/region_geometry.h"
 
 namespace patchcensus {
@@ -99,7 +100,8 @@ class PackageWriter {
 
   bool write(const RegionLayer& layer, const ErrorTrap& trap) {
     const auto create = GDAL(GDALDatasetCreateLayer);
-    regions_ = create(package_, "regions", crs_from(layer.crs).get(), wkbMultiPolygon, nullptr);
+    const Crs crs = crs_for_geopackage(crs_from(layer.crs).get());
+    regions_ = create(package_, "regions", crs.get(), wkbMultiPolygon, nullptr);
     if (has_classes()) classes_ = create(package_, "classes", nullptr, wkbNone, nullptr);
     if (regions_ == nullptr || (has_classes() && classes_ == nullptr)) return false;
     const Json first = Json::parse(result_.regions.front());

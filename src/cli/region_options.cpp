@@ -2,6 +2,7 @@
 
 #include "census/region_job.h"
 #include "census/region_package.h"
+#include "regions/geojson.h"
 
 namespace patchcensus {
 
@@ -16,6 +17,8 @@ void RegionOptions::add_to(CLI::App& command, bool on_a_cluster) {
     add("--region-set", set_name_, "NAME", "Or a set that `regions` lists")->excludes(file);
   }
   add("--region-layer", layer_, "NAME", "If the file has several")->needs(file);
+  // For the clients, which write the file themselves. Its driver may guess at another CRS.
+  add("--region-crs", crs_, "WKT", "In place of the file's own")->needs(file)->group("");
   add("--regions-out", output_path_, "FILE.gpkg", "Also write the polygons with their metrics");
 }
 
@@ -55,6 +58,7 @@ Result<GivenRegions> RegionOptions::load(const Job& job, const MapInfo& map,
   if (has_file()) {
     TRY_ASSIGN(given.layer, read_regions(path_, job.region_field, layer_, job.features(), outputs,
                                          has_output() ? &given.attributes : nullptr));
+    if (!crs_.empty()) given.layer.crs = is_stand_in_for_no_crs(crs_) ? "" : crs_;
     return given;
   }
   if (!job.grid) return fail(Problem::bad_input, "Name a file of polygons with --regions.");

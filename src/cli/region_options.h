@@ -44,6 +44,7 @@ class RegionOptions {
   std::string path_;
   std::string set_name_;
   std::string layer_;
+  std::string crs_;
   std::string output_path_;
 };
 

@@ -29,9 +29,8 @@ std::string without_heights(const std::string& name) {
 Result<std::string> crs_named_in(JsonView crs) {
   std::string name = crs["properties"]["name"].string();
   if (name == "map") return "";
-  if (const size_t open = name.find('['); open != name.npos && name.size() <= max_crs_bytes) {
-    // That is how a GeoPackage says that it has none.
-    return name.substr(open).starts_with("[\"Undefined ") ? "" : name;
+  if (name.find('[') != name.npos && name.size() <= max_crs_bytes) {
+    return is_stand_in_for_no_crs(name) ? "" : name;
   }
   name = without_heights(name);
   if (crs.is_null() || name.ends_with("CRS84")) return std::string(lon_lat_crs);
@@ -189,6 +188,10 @@ void append_feature(const std::string& field, const Region& region, Geometries f
 }
 
 }  // namespace
+
+bool is_stand_in_for_no_crs(std::string_view wkt) {
+  return wkt.substr(wkt.find('[') + 1).starts_with("\"Undefined ");
+}
 
 Result<RegionLayer> regions_from_geojson(JsonView geojson, const std::string& field,
                                          Features kind) {

@@ -26,4 +26,7 @@ enum class Geometries { standard, wkb };
 [[nodiscard]] std::string to_geojson(const RegionLayer& layer, const std::string& field,
                                      Geometries form = Geometries::standard);
 
+// A GeoPackage that has no CRS names one such as "Undefined Cartesian SRS".
+[[nodiscard]] bool is_stand_in_for_no_crs(std::string_view wkt);
+
 }  // namespace patchcensus

@@ -148,3 +148,13 @@ def test_q54_a_table_without_shapes_can_go_to_sqlite(in_qgis):
         answer = succeeds("census", CLASSES="out/classes.sqlite", LANDSCAPE="memory:")
     """)
     assert sqlite3.connect("out/classes.sqlite").execute("select count(*) from classes").fetchall() == [(5,)]
+
+
+def test_t74_sqlite_takes_any_name_and_a_geodatabase_a_second_run(in_qgis):
+    Path("plots.geojson").write_text(json.dumps(collection([("a", plot(0))])))
+    assert in_qgis("""
+        answer = [succeeds("census", CLASSES="out/metrics.sqlite", LANDSCAPE="memory:")]
+        answer += [succeeds("metricsbypolygon", POLYGONS="plots.geojson", OUTPUT="out/2-plots.gdb") for _ in range(2)]
+    """) == [True] * 3
+    assert sqlite3.connect("out/metrics.sqlite").execute("select count(*) from metrics").fetchall() == [(5,)]
+    assert [layer.GetFeatureCount() for layer in ogr.Open("out/2-plots.gdb")] == [1]

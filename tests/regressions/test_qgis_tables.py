@@ -62,3 +62,14 @@ def test_q21_an_option_that_an_algorithm_cannot_use_is_refused(in_qgis):
     parameters = "INPUT='land.tif', POLYGONS='points.geojson', RADII='500m', CLASS=2, OUTPUT='out.gpkg'"
     assert in_qgis("metricsbypolygon", "OUTPUT", parameters) is None
     assert in_qgis("census", "CLASSES", "INPUT='land.tif', GRID='1km', CLASSES='classes.csv', LANDSCAPE='all.csv'") is None
+
+
+def test_t73_an_ascii_grid_whose_crs_was_set_is_counted(tmp_path):
+    write_map("land.asc", crs=None, driver="AAIGrid")
+    assert run_in_qgis(tmp_path, """
+        land = core.QgsRasterLayer("land.asc")
+        land.setCrs(core.QgsCoordinateReferenceSystem("EPSG:32632"))
+        out = processing.run("patchcensus:census", {"INPUT": land, "CLASSES": "memory:", "LANDSCAPE": "memory:"})
+        print(json.dumps(next(out["LANDSCAPE"].getFeatures())["ta"]), flush=True)
+        os._exit(0)
+    """) == 10_800

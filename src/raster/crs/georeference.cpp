@@ -22,6 +22,23 @@ bool is_code_of_crs(std::string_view text) {
   return text == lon_lat_crs || (has_authority && parse_number<uint32_t>(text.substr(5)));
 }
 
+// PROJ 9.2 gave this projection a new name and number, and a client may have a newer PROJ than
+// ours.
+std::string in_words_of_our_proj(std::string wkt) {
+  int major = 0;
+  int minor = 0;
+  GDAL(OSRGetPROJVersion)(&major, &minor, nullptr);
+  if (std::pair(major, minor) >= std::pair(9, 2)) return wkt;
+  constexpr std::string_view name = R"(METHOD["Azimuthal Equidistant",)";
+  constexpr std::string_view id = R"(ID["EPSG",1125])";
+  const size_t start = wkt.find(name);
+  if (start == std::string::npos) return wkt;
+  const size_t next = wkt.find_first_not_of(" \n", start + name.size());
+  if (next == std::string::npos || wkt.compare(next, id.size(), id) != 0) return wkt;
+  return wkt.replace(start, next + id.size() - start,
+                     R"(METHOD["Modified Azimuthal Equidistant",ID["EPSG",9832])");
+}
+
 // A geotransform always has x before y, but some drivers claim the order of the CRS's own axes.
 Crs with_x_first(OGRSpatialReferenceH crs) {
   Crs copy(crs == nullptr ? nullptr : GDAL(OSRClone)(crs));
@@ -256,7 +273,7 @@ Georeference describe_grid(Shape shape, const Geotransform& transform, const std
 }
 
 Crs crs_from(const std::string& text) {
-  const auto wkt = with_sound_areas_of_use(text);
+  const auto wkt = with_sound_areas_of_use(in_words_of_our_proj(text));
   if (!wkt || crs_names_a_file(text)) return nullptr;
   Crs crs(GDAL(OSRNewSpatialReference)(is_code_of_crs(text) ? nullptr : wkt->c_str()));
   if (!crs || text.empty()) return nullptr;

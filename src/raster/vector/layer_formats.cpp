@@ -83,6 +83,21 @@ bool keeps_place(OGRLayerH layer, const MapInfo& map, OGRSpatialReferenceH crs) 
 
 }  // namespace
 
+Crs crs_for_geopackage(OGRSpatialReferenceH crs) {
+  if (crs == nullptr) return nullptr;
+  const ErrorTrap ignored;
+  Crs copy(GDAL(OSRClone)(crs));
+  if (GDAL(OSRIsProjected)(crs) == 0 || GDAL(OSRGetAuthorityName)(crs, nullptr)) return copy;
+  const Crs guess(GDAL(OSRClone)(crs));
+  GDAL(OSRAutoIdentifyEPSG)(guess.get());
+  if (!has_epsg_code(guess.get())) return copy;
+  const Crs coded = crs_from("EPSG:" + text_of(GDAL(OSRGetAuthorityCode)(guess.get(), nullptr)));
+  if (coded && GDAL(OSRIsSame)(coded.get(), crs) == 0) {
+    GDAL(OSRSetAuthority)(copy.get(), "PROJCS", "NONE", 100'000);
+  }
+  return copy;
+}
+
 void complete_prj(const std::string& path, const MapInfo& map, OGRSpatialReferenceH crs) {
   const ErrorTrap ignored;
   const Dataset dataset = crs != nullptr ? open_layers(path) : nullptr;

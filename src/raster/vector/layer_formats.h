@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "grid/map_info.h"
+#include "raster/crs/georeference.h"
 #include "raster/gdal.h"
 #include "raster/vector/field_tallies.h"
 
@@ -19,6 +20,10 @@ struct LayerForm {
 
 // Here and below, `crs` is null if the map has no place on the Earth.
 [[nodiscard]] LayerForm layer_form(GDALDriverH driver, OGRSpatialReferenceH crs, bool is_empty);
+
+// The GeoPackage driver gives a UTM zone that has no code the code of that zone in metres, whatever
+// its unit and axes. This then gives a copy with a private code, and otherwise a plain copy.
+[[nodiscard]] Crs crs_for_geopackage(OGRSpatialReferenceH crs);
 
 // A shapefile's .prj is in Esri's dialect, which has no words for a datum's shift or for some
 // parameters. If the finished layer would lie elsewhere for that, this writes GDAL's dialect there.

@@ -108,6 +108,7 @@ struct LayerWriter::State {
     const ErrorTrap trap;
     dataset.reset(GDAL(GDALCreate)(driver, output.path().c_str(), 0, 0, 0, GDT_Unknown, nullptr));
     if (!dataset) return failure(trap);
+    if (driver == GDAL(GDALGetDriverByName)("GPKG")) crs = crs_for_geopackage(crs.get());
     layer = create_layer(dataset.get(), output.destination().stem(), crs.get(), schema,
                          geometry.type, form);
     if (layer == nullptr) return failure(trap);

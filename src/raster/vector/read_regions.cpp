@@ -11,6 +11,7 @@
 #include "raster/vector/feature.h"
 #include "raster/vector/region_file.h"
 #include "raster/vector/region_geometry.h"
+#include "regions/geojson.h"
 
 namespace patchcensus {
 namespace {
@@ -36,11 +37,10 @@ Result<OGRLayerH> choose_layer(GDALDatasetH dataset, const std::string& path,
               fmt::join(names, ", "));
 }
 
-// GeoPackage's stand-ins for "no CRS" count as none.
 std::string crs_of_layer(OGRLayerH layer) {
   OGRSpatialReferenceH crs = GDAL(OGR_L_GetSpatialRef)(layer);
-  if (crs == nullptr || text_of(GDAL(OSRGetName)(crs)).starts_with("Undefined ")) return "";
-  return wkt_of(crs);
+  const std::string wkt = crs != nullptr ? wkt_of(crs) : "";
+  return is_stand_in_for_no_crs(wkt) ? "" : wkt;
 }
 
 // OGR ignores case, but GeoJSON may have both NAME and name. Negative if there is none.
