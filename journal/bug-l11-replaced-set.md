@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Tests.** `test_l11_...` in `tests/regressions/test_patient_clients.py`.
 
 **Cost.** Going back to such a form runs its job again.
+
+**Attacked.** On a cluster and in Chromium, a set was replaced, and the form was then changed and changed back slowly and quickly, switched to a grid and back, made to keep a table, or reloaded. Each result was the new set's, so it held. The form's count of features stays the old one until the set is chosen again.

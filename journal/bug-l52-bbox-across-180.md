@@ -13,3 +13,4 @@ Found by a tester of [N51](bug-n50-cylindrical-maps.md).
 **Cost.** None.
 
 **Attacked.** A tester read the change and ran the first case again. It held.
+On 140 random world maps in nine CRSs, some mirrored or short of a turn, 560 random boxes were compared with a count of the cells' centres, with `run` and on a cluster. Each was right or rightly refused, so it held.

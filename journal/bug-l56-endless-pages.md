@@ -13,3 +13,4 @@ Found by a tester of the fix of [T57](bug-t57-more-pages-of-stac.md), which caus
 **Cost.** None.
 
 **Attacked.** A tester read the change and ran the first case again. It held.
+Against a server on loopback, a circle of three pages, an empty page that links to itself and a repeated link all ended with every item. Empty pages that go on counting, and a last page whose link has a new token each time, never ended (T75).

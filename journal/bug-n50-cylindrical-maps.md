@@ -21,3 +21,4 @@ Its search keeps hidden runs, as in degrees, since its ends may overlap. A resul
 On such a map, `enn` of a landscape that is over half a turn wide takes the slower search: 0.44 core-seconds for 0.32 on 10 M cells, as medians of three turns on a busy machine. `prox` and the default metrics take as long as before.
 
 **Attacked.** A tester compared `enn` and the number of links in windows of about 200 random maps with brute force, and tried 17 projections and grids; that held. An earlier import kept its wrong numbers, so that `change` made up a difference (L51), and a `--bbox` across 180° lost one side (L52).
+For N52, Python's 9,354 lines on 140 random world maps in nine CRSs all had the short way's length, 339 of them across the map's edge. For N55, the links of 30 world maps of one to three columns matched pyproj's distances to 1%. Both held.

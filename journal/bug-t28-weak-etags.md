@@ -11,3 +11,5 @@ Found by a tester of the fixes in the clients.
 **Tests.** `test_t28_...` in `tests/regressions/test_broken_answers.py`. It fails if that line is undone.
 
 **Cost.** None.
+
+**Attacked.** Tables and maps came whole through proxies that weaken or strip the tag, or compress the answer. Behind one that adds a suffix to the tag, or weakens it and judges `If-Range` itself, the command line still refused a table (T78).

@@ -8,3 +8,5 @@ Found by a tester of the operator's manual.
 
 **Fix.** The advice was wrong, and [is replaced](../docs/operations/operations.md#a-bucket-with-versioning): lifecycle rules, and no versioning on a busy cluster. The program is unchanged, so there is no test.
 Deleting by version would keep such a bucket fast, but needs a further right and was not built.
+
+**Attacked.** A cluster ran 40 jobs on a test bucket that counted its calls. Every delete was under `ledger/`, about ten for each job, so the advice names the right prefix and rate. No bucket with versioning or lifecycle rules was tried.
