@@ -16,3 +16,5 @@ and the watch of the store's identity on every node.
 **Second reader.** Found O23: a listing of a folder that was slow but steady was given up in every round, so nothing was collected.
 
 **What failed.** A folder's listing showed no life, so one that took over 15 s was given up in every round (O23, found by a tester of the fixes). Now each entry is a sign. The test is `FolderStore.ALongListingIsNotTakenToHang`.
+
+**Attacked (O23).** A tester slowed the listing of 16,000 folders to over 20 s, with `strace`. It held: a purged map went after 27 s.

@@ -15,3 +15,5 @@ That was not tried. Raft cannot be made safe against two voters of one name, and
 **Test.** `test_d51_` in `tests/regressions/test_twins.py`.
 
 **Cost.** A put and a listing at each start, and one empty object for each control node. The answers between control nodes have a new tag.
+
+**Attacked.** A tester cut two sites apart, and let the old machine's side hold more elections. It did not hold: if the clone was down when the sites met, that log won and acknowledged jobs were lost (O72). An old disk does the same.

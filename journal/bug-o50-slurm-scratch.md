@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Test.** `test_o50_` in `tests/deploy/test_slurm.py`. The fix cost nothing.
 
 **Attacked.** A tester read the change, and ran the first case again with three users on a real Slurm. It held.
+
+**Attacked again,** with links and a folder at every name in the scratch space that can be guessed, and with a cancel. It held, and the nodes left nothing behind.

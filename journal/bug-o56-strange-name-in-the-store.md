@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Test.** `test_o56_` in `tests/regressions/test_users_own_files.py`. The fix cost nothing.
 
 **Attacked.** A tester read the change and ran the first case again. It held.
+
+**Attacked again,** on Ceph, with 28 objects whose names were long, marked up, unprintable or had empty parts. Every take-over went through. But such a name inside a map's folder kept that from being collected (O73).

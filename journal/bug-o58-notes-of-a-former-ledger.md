@@ -15,3 +15,5 @@ A node also does not stand aside for a member that shows another generation than
 **Cost.** If a node dies with such a note in the store, changes are refused until it is back, even if the others have a quorum.
 
 **Attacked.** A tester read the change, and ran the first case again and the second test 24 times on a busy machine. It held.
+
+**Attacked again,** with forged notes of standing aside, so that a node went on alone 38 times under load. None of 4,669 acknowledged jobs was lost or changed. By the code, a job's end is shown without a later look for the note; that was shown only for a take-over (O76).

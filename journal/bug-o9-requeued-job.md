@@ -9,3 +9,5 @@ Found by a tester of the operator's procedures.
 **Fix.** The name also has Slurm's count of restarts, and a later run removes the stores and secrets of the earlier ones.
 
 **Test.** `test_a_requeued_job_runs_again`, under a real Slurm. The fix cost nothing.
+
+**Attacked.** A tester requeued a job on three nodes of a real Slurm, and it ran again. But the removal also took `store` from a user's own `patchcensus-ID-saved`, and followed a link of such a name (O71).
