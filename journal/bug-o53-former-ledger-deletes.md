@@ -9,7 +9,7 @@ Found by a tester of the operator's tools. It is a hole in the fix of [C1](bug-c
 **Fix.** It looks again whenever its last look began over 250 ms ago. Before it removes anything from a folder, it puts a notice there, and only then looks.
 So a new ledger sees each folder from which something may still go, and does not restore it from the trash.
 
-**Limits.** A store that may be full is emptied without a notice if it refuses one. That is [R51](bug-r51-full-store-without-notice.md).
+**Limits.** A store that may be full is emptied without a notice if it refuses one. That was [R51](bug-r51-full-store-without-notice.md).
 
 **Test.** `test_o53_` in `tests/regressions/test_former_collectors.py`.
 

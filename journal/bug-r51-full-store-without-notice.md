@@ -1,11 +1,17 @@
-# R51: a full store is emptied without a notice (open)
+# R51: a former collector on a full store could destroy what its successor had restored
 
-Left by the fix of [O53](bug-o53-former-ledger-deletes.md).
+Left by the fix of [O53](bug-o53-former-ledger-deletes.md), and noticed by its developer.
 
-**How it showed.** A full bucket refused the notice, and the collector was paused in its first removal. A new ledger then restored that map from its trash, though the removal could still land.
+**How it showed.** A full bucket refused the notice, and the collector was paused in its first removal. A new ledger then restored that map from its trash, and the removal landed in it.
 
-**Cause.** A full store must be emptied, or it stays full. A bucket that fails stamps and notices with anything but 429 or 503 counts as full too, since not all give the reason.
+**Cause.** A full store must be emptied even without a notice, and no look at its owner can stop a removal that has been sent.
 
-**Why it is open.** A mend needs a notice that takes no room, such as the removal of a marker that each folder was given beforehand. That changes the format, and folders of 0.2.0 have no marker. It was not tried, for lack of time.
+**Fix.** The collector removes a folder's head first: the manifest, the result's head or the GeoJSON. Only once that is done does it look at the owner again, and remove the rest.
+So if a new ledger still finds the head, nothing else can go. It copies the head to a *spare* before it restores the item, and readers use the spare if the head is missing (`control/whole.h`).
 
-**Test.** `test_r51_` in `tests/regressions/test_former_collectors.py`.
+**Test.** `test_r51_` in `tests/regressions/test_former_collectors.py`, for a map, a set of regions and a result. Each fails without the fix.
+The first test demanded a 404, which no ledger can give without a notice. This one lets the removal land, and then demands a whole result.
+
+**Cost.** One more listing for each dead folder, and for each object that is found missing. After a take-over, restoring an earlier item takes a copy of its head, and so needs room for it.
+
+**What failed.** A marker whose removal serves as the notice was weighed, but folders of 0.2.0 have none. Room that is kept for notices is no help in a bucket that is far over its quota.

@@ -14,7 +14,7 @@ Result<std::string> fetch(Store& store, const std::string& key, const Reserve& r
   constexpr uint64_t copies = 2;  // As it is stored, and decoded.
   for (uint64_t most_bytes = usual_bytes;; most_bytes *= 2) {
     if (most_bytes > usual_bytes) TRY(reserve(copies * most_bytes));
-    auto bytes = promised(store.get_prefix(key, most_bytes), key, submit_again);
+    auto bytes = get_promised(store, key, submit_again, most_bytes);
     if (!bytes || bytes->size() < most_bytes) return bytes;
   }
 }

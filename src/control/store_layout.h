@@ -19,6 +19,7 @@ namespace patchcensus {
 inline const std::string maps_area = "maps/";
 inline const std::string results_area = "results/";
 inline const std::string uploads_area = "uploads/";
+inline const std::string geojson_name = "geojson";
 
 [[nodiscard]] inline std::string map_folder(const std::string& job_id, const std::string& attempt) {
   return maps_area + job_id + "/" + attempt + "/";
@@ -40,7 +41,7 @@ inline const std::string uploads_area = "uploads/";
 }
 
 [[nodiscard]] inline std::string geojson_key(const std::string& upload_id) {
-  return upload_folder(upload_id) + "geojson";
+  return upload_folder(upload_id) + geojson_name;
 }
 
 [[nodiscard]] inline std::string request_key(const std::string& upload_id) {

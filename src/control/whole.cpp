@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "control/store_layout.h"
 #include "store/promised.h"
+#include "store/stamps.h"
 
 namespace patchcensus {
 namespace {
@@ -22,9 +23,7 @@ Result<Manifest> read_whole_map(Store& store, const std::string& folder) {
 }
 
 Result<> check_whole(Store& store, const TrashRecord& item) {
-  if (!item.is_map()) {
-    return check_present(store, item.folder, {geojson_key(item.region_set.upload_id)});
-  }
+  if (!item.is_map()) return check_present(store, item.folder, {head_of(item)});
   TRY(read_whole_map(store, item.folder));
   return {};
 }
@@ -57,6 +56,23 @@ Result<> check_no_removal_began(Store& store, const std::string& folder,
       return fail(Problem::damaged, "A former ledger has begun to remove {}.", folder);
   }
   return {};
+}
+
+std::string head_of(const TrashRecord& item) {
+  return item.is_map() ? item.folder + manifest_name : geojson_key(item.region_set.upload_id);
+}
+
+bool is_head_or_its_spare(const std::string& key) {
+  const std::string name = key.substr(key.rfind('/') + 1);
+  return name == manifest_name || name == result_key("") || name == geojson_name || is_spare(key);
+}
+
+// An object that may not be read, such as an archived one, does not stop a restore.
+Result<> secure_head(Store& store, const std::string& head, uint64_t since_generation) {
+  TRY_ASSIGN(const uint64_t taken_over_by, first_generation_with_stamps(store));
+  if (taken_over_by <= since_generation) return {};
+  auto made = make_spare(store, head, taken_over_by);
+  return made || made.error().problem == Problem::denied ? Result<>() : made;
 }
 
 }  // namespace patchcensus

@@ -28,4 +28,15 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_no_removal_began(Store& store, const std::string& folder,
                                               uint64_t since_generation);
 
+// A full store takes no notice. So a collector also removes a folder's *head* first, which is the
+// object that every reader begins with, and then sees again that its ledger owns the store. If a
+// newer ledger still finds the head, nothing else there can go, and a spare (store/promised.h)
+// makes up for that one.
+[[nodiscard]] std::string head_of(const TrashRecord& item);
+[[nodiscard]] bool is_head_or_its_spare(const std::string& key);
+
+// Makes that spare, if the store has been taken over since that generation.
+[[nodiscard]] Result<> secure_head(Store& store, const std::string& head,
+                                   uint64_t since_generation);
+
 }  // namespace patchcensus

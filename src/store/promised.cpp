@@ -3,6 +3,22 @@
 #include <algorithm>
 
 namespace patchcensus {
+namespace {
+
+const std::string spares_ending = ".spare/";
+
+// `call` is given the key, and then that of a spare if the object is missing.
+template <class Call>
+auto on_object_or_spare(Store& store, const std::string& key, Call call) -> decltype(call(key)) {
+  auto outcome = call(key);
+  if (outcome || outcome.error().problem != Problem::not_found) return outcome;
+  const auto spares = store.list(key + spares_ending);
+  if (!spares && spares.error().problem == Problem::unavailable) return fail(spares.error());
+  const ObjectInfo* spare = spares ? find_promised(*spares, key) : nullptr;
+  return spare ? call(spare->key) : outcome;
+}
+
+}  // namespace
 
 tl::unexpected<Error> damaged_object(std::string_view key, std::string_view flaw,
                                      std::string_view remedy) {
@@ -15,8 +31,36 @@ Result<std::string> promised(Result<std::string> outcome, std::string_view key,
   return damaged_object(key, "is missing", remedy);
 }
 
-Result<std::string> get_promised(Store& store, const std::string& key, std::string_view remedy) {
-  return promised(store.get(key), key, remedy);
+Result<std::string> get_promised(Store& store, const std::string& key, std::string_view remedy,
+                                 std::optional<uint64_t> prefix_bytes) {
+  const auto get = [&](const std::string& each) {
+    return prefix_bytes ? store.get_prefix(each, *prefix_bytes) : store.get(each);
+  };
+  return promised(on_object_or_spare(store, key, get), key, remedy);
+}
+
+Result<> make_spare(Store& store, const std::string& key, uint64_t generation) {
+  const std::string spare = key + spares_ending + std::to_string(generation);
+  auto copied = on_object_or_spare(store, key, [&](const std::string& from) {
+    return from == spare ? Result<>() : store.copy(from, spare);
+  });
+  if (copied || copied.error().problem != Problem::not_found) return copied;
+  return damaged_object(key, "is missing", "restore it");
+}
+
+bool is_spare(const std::string& key) {
+  return key.find(spares_ending) != std::string::npos && !key.ends_with(".tmp");
+}
+
+const ObjectInfo* find_promised(const std::vector<ObjectInfo>& objects, const std::string& key) {
+  auto at = std::ranges::lower_bound(objects, key, {}, &ObjectInfo::key);
+  if (at != objects.end() && at->key == key) return &*at;
+  const std::string spares = key + spares_ending;
+  for (at = std::ranges::lower_bound(objects, spares, {}, &ObjectInfo::key);
+       at != objects.end() && at->key.starts_with(spares); ++at) {
+    if (is_spare(at->key)) return &*at;
+  }
+  return nullptr;
 }
 
 Result<> check_present(Store& store, const std::string& folder,
@@ -24,7 +68,7 @@ Result<> check_present(Store& store, const std::string& folder,
   if (keys.empty()) return {};
   TRY_ASSIGN(const auto objects, store.list(folder));
   for (const std::string& key : keys) {
-    if (std::ranges::binary_search(objects, key, {}, &ObjectInfo::key)) continue;
+    if (find_promised(objects, key)) continue;
     return damaged_object(key, "was written, but is not there",
                           "check that every node has the store itself and not a copy of it");
   }

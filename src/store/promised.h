@@ -1,5 +1,8 @@
 // Objects that a record or a manifest says are in the store. For one of those to be missing is
 // damage, as it is for it to be altered, and the sentence names the object.
+//
+// An object that a former ledger may yet remove gets a *spare*, "<key>.spare/<generation>", which
+// stands in for it once it is missing. control/whole.h says when.
 #pragma once
 
 #include <string>
@@ -21,8 +24,17 @@ inline constexpr std::string_view submit_again = "submit the job again";
 [[nodiscard]] Result<std::string> promised(Result<std::string> outcome, std::string_view key,
                                            std::string_view remedy);
 
+// With `prefix_bytes`, as Store::get_prefix.
 [[nodiscard]] Result<std::string> get_promised(Store& store, const std::string& key,
-                                               std::string_view remedy);
+                                               std::string_view remedy,
+                                               std::optional<uint64_t> prefix_bytes = {});
+
+[[nodiscard]] Result<> make_spare(Store& store, const std::string& key, uint64_t generation);
+[[nodiscard]] bool is_spare(const std::string& key);
+
+// That object or a spare of it in a listing, or null.
+[[nodiscard]] const ObjectInfo* find_promised(const std::vector<ObjectInfo>& objects,
+                                              const std::string& key);
 
 // Sees, by one listing, that the objects which other nodes have written are all there.
 // Requires: each key lies below `folder`.

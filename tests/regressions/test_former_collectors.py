@@ -5,7 +5,7 @@ import threading
 import pytest
 from local_cluster import eventually
 
-from .operator_steps import A, QUICK_COLLECTOR, answer, back_up, key, ledger, successor_of
+from .operator_steps import A, QUICK_COLLECTOR, SQUARE, answer, back_up, key, ledger, successor_of
 
 
 @pytest.fixture
@@ -61,15 +61,15 @@ def test_g53_only_a_full_bucket_is_emptied_without_a_notice(new_cluster, bucket)
     eventually(lambda: not is_there())
 
 
-def refuse_writes_from_the_first_notice(bucket, refusal, before_removal):
+def refuse_writes_from_the_first_notice(bucket, refusal, before_removal, folder="maps/"):
     """Until the first removal, which makes room. Gives the list of the removals."""
     notices, removals = [], []
 
     def fault(method, name, access_key):
-        if method == "DELETE" and name.startswith("maps/"):
+        if method == "DELETE" and name.startswith(folder):
             removals.append(name)
             before_removal(access_key)
-        if method == "PUT" and name.startswith("maps/") and "/removing/" in name:
+        if method == "PUT" and name.startswith(folder) and "/removing/" in name:
             notices.append(name)
         return method == "PUT" and notices and not removals and refusal
 
@@ -116,20 +116,38 @@ def test_r50_an_upload_is_collected_whatever_its_files_are_called(new_cluster):
     eventually(lambda: not file.exists())
 
 
-def test_r51_a_map_that_a_former_collector_removes_from_a_full_bucket_is_not_restored(new_cluster, bucket, tmp_path):
-    former = new_cluster(*bucket.options, *QUICK_COLLECTOR, "--control-nodes", 1, "--set", "trash_expiry_seconds=3600", workers=1)
-    version = former.wait(former.submit_synth("land"))["id"]
-    former.run("maps", "delete", "land")
+@pytest.mark.parametrize("kind", ["maps", "uploads", "results"])
+def test_r51_what_is_restored_loses_nothing_to_a_former_collector_on_a_full_bucket(new_cluster, bucket, tmp_path, kind):
+    """The first removal is on its way during the take-over, and lands after the restore."""
+    expiry = ("--set", "result_expiry_seconds=1") if kind == "results" else ()
+    former = new_cluster(*bucket.options, *QUICK_COLLECTOR, *expiry, "--control-nodes", 1, "--set", "trash_expiry_seconds=3600", workers=1)
+    item = former.wait(former.submit_synth("land"))["id"]
+    assert answer(former, "PUT", "/v1/regions/square", json=SQUARE).ok
+    request = {"raster": "land", "regions": "square", "patches": True}
+    job = former.wait(former.submit(request))["id"]
+    if kind == "results":
+        item = job
+        eventually(lambda: former.request("GET", f"/v1/jobs/{job}/result").status_code == 410)
+    else:
+        assert answer(former, "DELETE", "/v1/maps/land" if kind == "maps" else "/v1/regions/square").ok
+        item = answer(former, "GET", "/v1/trash").json()["trash"][0]["id"]
     successor = successor_of(former, new_cluster, back_up(former, tmp_path / "ledger.db"), access_key="second")
     may_go_on = threading.Event()
-    removals = refuse_writes_from_the_first_notice(bucket, (403, "QuotaExceeded"), lambda who: who == "first" and may_go_on.wait(100))
+    removals = refuse_writes_from_the_first_notice(
+        bucket, (403, "QuotaExceeded"), lambda who: who == "first" and may_go_on.wait(100), f"{kind}/{item}/")
     try:
-        former.request("DELETE", f"/v1/trash/{version}")
+        former.request("DELETE", f"/v1/trash/{item}")
         eventually(lambda: removals)
         former.freeze(A)
         ledger(successor, "take-over")
-        successor.up("--workers", 1)
-        assert answer(successor, "POST", f"/v1/trash/{version}/restore", headers=key()).status_code == 404
+        successor.up("--workers", 1, "--set", "result_expiry_seconds=3600")
+        assert answer(successor, "POST", f"/v1/trash/{item}/restore", headers=key()).ok
     finally:
         may_go_on.set()
         former.thaw(A)
+    eventually(lambda: removals[0] not in bucket.objects and "A newer ledger has taken over" in former.log(A))
+    former.kill()
+    assert len(set(removals)) == 1
+    if kind != "results":
+        job = successor.wait(successor.submit(request))["id"]
+    assert answer(successor, "GET", f"/v1/jobs/{job}/result").ok and answer(successor, "GET", f"/v1/jobs/{job}/patches").ok

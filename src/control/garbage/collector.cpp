@@ -40,7 +40,7 @@ bool is_in_the_way(const std::vector<ObjectInfo>& objects, const std::string& no
                                     &ObjectInfo::key);
 }
 
-// Gives the keys to remove, from the back. The notices go last.
+// Gives the keys to remove, from the back. The heads go first, and the notices last.
 Result<std::vector<std::string>> announce_removal(Context& context, uint64_t generation,
                                                   const std::vector<std::string>& folders,
                                                   bool may_be_full) {
@@ -55,7 +55,9 @@ Result<std::vector<std::string>> announce_removal(Context& context, uint64_t gen
       return fail(put.error());
     for (ObjectInfo& object : objects) keys.push_back(std::move(object.key));
   }
-  std::ranges::stable_sort(keys, std::greater(), is_removal_notice);
+  std::ranges::stable_sort(keys, {}, [](const std::string& key) {
+    return std::pair(!is_removal_notice(key), is_head_or_its_spare(key));
+  });
   return keys;
 }
 
@@ -67,6 +69,7 @@ Result<> remove_all(Context& context, uint64_t generation, const std::vector<std
       TRY(context.proof().check_ownership(generation));
     }
     TRY(context.store.remove(*key));
+    if (is_head_or_its_spare(*key)) checked.reset();
   }
   return {};
 }

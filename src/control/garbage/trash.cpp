@@ -102,15 +102,30 @@ Result<JobRecord> job_to_restore(const LiveRecords& live, const Caller& caller,
   return job;
 }
 
-Result<> check_not_collected(Store& store, const JobRecord& job) {
-  const std::string folder = result_folder(job.id, job.attempt);
-  auto whole = [&]() -> Result<> {
-    TRY(check_no_removal_began(store, folder, 0));
-    TRY_ASSIGN(const ResultFile result, read_result(store, folder));
-    return check_whole(store, folder, result.outputs, result.entries);
-  }();
+Result<> unless_gone(const std::string& id, const Result<>& whole) {
   if (whole || whole.error().problem != Problem::damaged) return whole;
-  return fail(Problem::not_found, "The files of {} are gone, so it cannot be restored.", job.id);
+  return fail(Problem::not_found, "The files of {} are gone, so it cannot be restored.", id);
+}
+
+Result<> secure_result(Store& store, const JobRecord& job) {
+  const std::string folder = result_folder(job.id, job.attempt);
+  TRY(check_no_removal_began(store, folder, 0));
+  TRY_ASSIGN(const ResultFile result, read_result(store, folder));
+  TRY(check_whole(store, folder, result.outputs, result.entries));
+  return secure_head(store, result_key(folder), 0);
+}
+
+// The review of the trash has seen it whole, but a former ledger may be removing its head.
+void secure_item(Context& context, const Caller& caller, const std::string& id,
+                 const Reply<>& reply) {
+  const auto item = find_item(context.live(), caller, id, any_revision);
+  if (!item || item->record.generation >= context.proof().generation()) return reply({});
+  context.trash_gate.offload_or_give_up(
+      caller.user,
+      [&context, id, record = item->record] {
+        return unless_gone(id, secure_head(context.store, head_of(record), record.generation));
+      },
+      reply);
 }
 
 // The result's time begins again.
@@ -140,7 +155,8 @@ void restore_result(Context& context, const NameChange& change, const std::strin
     const auto job = job_to_restore(context.live(), change.caller, id, *ended);
     if (!job) return commit(fail(job.error()));
     context.trash_gate.offload_or_give_up(
-        change.caller.user, [&context, job] { return check_not_collected(context.store, *job); },
+        change.caller.user,
+        [&context, job] { return unless_gone(job->id, secure_result(context.store, *job)); },
         commit);
   });
 }
@@ -249,9 +265,12 @@ void restore_from_trash(Context& context, const NameChange& change, const std::s
     if (restored || restored.error().problem != Problem::not_found) return done(restored);
     restore_result(context, change, request, id, done);
   };
+  const auto commit = [=, &context](const Result<>& secured) {
+    secured ? commit_name_change(context, change, request, key, plan, or_else_a_result)
+            : reply(secured);
+  };
   context.ledger_quota.prepare(caller.user, [=, &context](const Result<>& prepared) {
-    prepared ? commit_name_change(context, change, request, key, plan, or_else_a_result)
-             : reply(prepared);
+    prepared ? secure_item(context, caller, id, commit) : reply(prepared);
   });
 }
 
