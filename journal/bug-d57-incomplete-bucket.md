@@ -6,7 +6,7 @@ What was left of O24 ([G21](bug-g21-incomplete-copy.md)), which a tester of the 
 
 **Cause.** To save a request, only a node that had just started, or was in doubt, looked at when the bucket's identity was written.
 
-**Fix.** Every round of the proof does, beside its other checks. A replica that keeps the objects' times still looks like the original.
+**Fix.** Every round of the proof does, beside its other checks. A replica that keeps the objects' times is [R70](bug-r70-replica-with-the-same-times.md).
 
 **Test.** `test_d57_` in `tests/regressions/test_proof_corners.py`.
 

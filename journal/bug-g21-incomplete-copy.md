@@ -9,8 +9,8 @@ Suspected by a reader of the fix of [H1](bug-h1-copy-of-the-store.md), and then 
 **Fix.** With each stamp, the ledger records when the store's identity object was made. A node that starts on a store with another such time first looks for the maps, regions and results that the ledger names
 (`control/proof/moved_store.h`). It refuses the copy until they are there. Looking at every start would let one lost object stop a cluster.
 
-**Limits.** Of a result or a pending import's upload ([O54](bug-o54-copy-without-uploads.md)), only its folder is looked for ([R55](bug-r55-parts-of-results-and-uploads.md)), and no bytes are compared. Nothing is compared if the store is moved in the same stop as the upgrade from 0.2.0,
-which recorded no time (O24, now [R54](bug-r54-move-with-the-upgrade.md)): that copy is the same as a store that has lost an object, which must still be used. The time is looked at in every proof ([D57](bug-d57-incomplete-bucket.md)).
+**Limits.** No bytes are compared. At first the check also missed uploads ([O54](bug-o54-copy-without-uploads.md)), the files of results ([R55](bug-r55-parts-of-results-and-uploads.md)),
+and a move in the same stop as the upgrade from 0.2.0 (O24, later [R54](bug-r54-move-with-the-upgrade.md)). The time is looked at in every proof ([D57](bug-d57-incomplete-bucket.md)).
 
 **Tests.** `test_g21_` in `tests/regressions/test_proof_corners.py`.
 

@@ -6,7 +6,7 @@ Found by a tester of the operator's tools. It is a hole in the fix of [G21](bug-
 
 **Cause.** The inputs of pending jobs were not looked for.
 
-**Fix.** Their polygons, long requests and maps are. An import's upload must have some file, but its files are not compared ([R55](bug-r55-parts-of-results-and-uploads.md)).
+**Fix.** Their polygons, long requests and maps are. An import's upload had to have some file, but its files were not compared ([R55](bug-r55-parts-of-results-and-uploads.md)).
 
 **Test.** `test_o54_` in `tests/regressions/test_proof_corners.py`.
 

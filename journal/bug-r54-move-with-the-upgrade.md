@@ -1,11 +1,15 @@
-# R54: a store that is moved in the same stop as the upgrade is not checked (open)
+# R54: a store that was moved in the same stop as the upgrade was not checked
 
 Left by the fix of [G21](bug-g21-incomplete-copy.md), and found by its second reader as a part of O24.
 
 **How it showed.** The copy lacked an object of a map, and the cluster took it.
 
-**Cause.** Version 0.2.0 did not record which store was its own, so nothing shows that this is another.
+**Cause.** Version 0.2.0 did not record which store was its own. Checking at every upgrade would stop a whole cluster for one lost object.
 
-**Why it is open.** Such a copy looks just like a store that has lost an object. Checking at every upgrade would stop a whole cluster for one lost object.
+**Fix.** A store's identity object is written before any job. If it is younger than a record of the ledger, the store is a copy, and is checked.
 
-**Test.** `test_r54_` in `tests/regressions/test_unchecked_copies.py`. It deletes the records that 0.2.0 never wrote.
+**Tests.** `test_r54_` in `tests/regressions/test_unchecked_copies.py`, which deletes the records that 0.2.0 never wrote. It fails without the fix. Its control shows that a store which was never moved may still lack an object.
+
+**Cost.** A store that was moved at any time under 0.2.0 is checked once in the upgrade. If it has lost an object, that takes a `take-over`. A wrong clock can cause the same check.
+
+**Limits.** A copy that keeps even the time of birth, such as a bucket's replica, looks like the original in every respect while nothing is recorded. So does one whose clock is behind by the whole age of the cluster.

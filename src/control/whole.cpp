@@ -38,6 +38,15 @@ Result<> check_whole(Store& store, const std::string& folder,
   return check_present(store, folder, keys);
 }
 
+Result<uint64_t> stored_bytes_in(Store& store, const std::string& folder) {
+  TRY_ASSIGN(const auto objects, store.list(folder));
+  uint64_t bytes = 0;
+  for (const ObjectInfo& object : objects) {
+    if (!object.key.ends_with(".tmp")) bytes += object.size_bytes;
+  }
+  return bytes;
+}
+
 std::string removal_notice(const std::string& folder, uint64_t generation) {
   return folder + notices_folder + std::to_string(generation);
 }

@@ -18,6 +18,9 @@ namespace patchcensus {
                                    const std::vector<StoredOutput>& outputs,
                                    const RegionEntries& entries);
 
+// Of the objects below `folder`, without what interrupted puts have left.
+[[nodiscard]] Result<uint64_t> stored_bytes_in(Store& store, const std::string& folder);
+
 // A collector puts this empty object into a folder, then sees that its ledger still owns the store,
 // and only then removes anything there. So a newer ledger can tell what may still go, however long
 // that collector is paused.

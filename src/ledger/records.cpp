@@ -25,7 +25,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, analy
                                                 takeovers, state, ended_ms, ended_clock_ms, attempt,
                                                 expired, due_clock_ms, error, cancelled, retry_key,
                                                 upload_bytes, regions_key, crashes, reserved_bytes,
-                                                if_revision, free_since, crash_ids, passed_deadline)
+                                                if_revision, free_since, crash_ids, passed_deadline,
+                                                stored_upload_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, transform, lon_lat, size_bytes, imported_ms,
                                                 accepted, legend, generation, named)

@@ -52,8 +52,9 @@ struct JobRecord {
 
   std::string input_folder;  // An import's upload. It is kept while it is pending.
   uint64_t upload_bytes = 0;
-  uint64_t reserved_bytes = 0;  // Of its user's room for maps, while an import is pending.
-  std::string regions_key;      // A census's polygons, in an upload that is kept likewise.
+  uint64_t stored_upload_bytes = 0;  // Of its objects, as it closed. Version 0.2.0 wrote none.
+  uint64_t reserved_bytes = 0;       // Of its user's room for maps, while an import is pending.
+  std::string regions_key;           // A census's polygons, in an upload that is kept likewise.
   Replaces replaces = Replaces::nothing;
   Revision if_revision = any_revision;  // The one that an import's name must still have at its end.
   Revision free_since = any_revision;   // If that is `absent`. See control/freed_names.h.

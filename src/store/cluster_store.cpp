@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <algorithm>
 
+#include "base/timestamp.h"
 #include "store/files.h"
 #include "store/folder_store.h"
 #include "store/keys.h"
@@ -57,6 +58,13 @@ Result<> check_owner(Store& store, const std::string& location, const std::strin
               location, owners.front(), cluster_id);
 }
 
+Result<struct statx> facts_of(const std::filesystem::path& file) {
+  struct statx facts{};
+  if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &facts) == 0)
+    return facts;
+  return file_error("look at", file, {errno, std::generic_category()});
+}
+
 }  // namespace
 
 // Of two clusters that claim a store at once, at least one sees the other and withdraws.
@@ -74,12 +82,14 @@ Result<> claim_store(Store& store, const std::string& location, const std::strin
 }
 
 ClusterStore::ClusterStore(std::shared_ptr<Store> store, Kind kind, std::string location,
-                           std::string cluster_id, std::function<Instant()> now)
+                           std::string cluster_id, std::function<Instant()> now,
+                           std::string endpoint)
     : store_(std::move(store)),
       kind_(kind),
       location_(std::move(location)),
       cluster_id_(std::move(cluster_id)),
-      now_(std::move(now)) {}
+      now_(std::move(now)),
+      endpoint_(std::move(endpoint)) {}
 
 Result<> ClusterStore::check() {
   const Result<> owned = breaker_.probe([&] {
@@ -179,20 +189,34 @@ bool ClusterStore::is_wrong() const {
 }
 
 // No copy keeps a file's time of birth or its inode, and a change of its rights alters neither. A
-// folder's location is left out, since each node may have it mounted elsewhere.
+// folder's location is left out, since each node may have it mounted elsewhere. A bucket's replica
+// on another server can have both its name and its times.
 Result<std::string> ClusterStore::instance() {
-  const std::string key = identity_folder + cluster_id_;
-  if (const auto file = file_of(key)) {
-    struct statx facts{};
-    if (statx(AT_FDCWD, file->c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0) {
-      return file_error("look at", *file, {errno, std::generic_category()});
-    }
+  if (const auto file = file_of(identity_folder + cluster_id_)) {
+    TRY_ASSIGN(const auto facts, facts_of(*file));
     if ((facts.stx_mask & STATX_BTIME) == 0) return std::to_string(facts.stx_ino);
     return fmt::format("{}.{}", facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec);
   }
+  TRY_ASSIGN(const std::string version, version_of_identity());
+  return fmt::format("{} {} {}", endpoint_, location_, version);
+}
+
+// A bucket's times may be whole seconds, so within one second the answer is yes.
+Result<bool> ClusterStore::was_made_after(int64_t since_1970_ms) {
+  if (const auto file = file_of(identity_folder + cluster_id_)) {
+    TRY_ASSIGN(const auto facts, facts_of(*file));
+    const auto made = (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime : facts.stx_ctime;
+    return made.tv_sec * 1000 + made.tv_nsec / 1'000'000 > since_1970_ms;
+  }
+  TRY_ASSIGN(const std::string version, version_of_identity());
+  const std::string time = rfc3339(since_1970_ms);
+  return version.substr(version.rfind(' ') + 1) >= time.substr(0, time.find('.'));
+}
+
+Result<std::string> ClusterStore::version_of_identity() {
   TRY_ASSIGN(const auto objects, list(identity_folder));
-  const auto identity = std::ranges::find(objects, key, &ObjectInfo::key);
-  return fmt::format("{} {}", location_, identity == objects.end() ? "" : identity->version);
+  const auto identity = std::ranges::find(objects, identity_folder + cluster_id_, &ObjectInfo::key);
+  return identity == objects.end() ? "" : identity->version;
 }
 
 // The second check catches a folder that was covered during the call.
@@ -282,7 +306,7 @@ Result<std::shared_ptr<ClusterStore>> open_cluster_store(const StoreSettings& se
   }
   TRY_ASSIGN(auto bucket, open_s3_store(settings));
   return std::make_shared<ClusterStore>(std::move(bucket), ClusterStore::Kind::bucket,
-                                        settings.location, cluster_id, now);
+                                        settings.location, cluster_id, now, settings.endpoint);
 }
 
 }  // namespace patchcensus

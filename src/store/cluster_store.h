@@ -31,7 +31,7 @@ class ClusterStore final : public Store {
   enum class Kind { folder, bucket };
 
   ClusterStore(std::shared_ptr<Store> store, Kind kind, std::string location,
-               std::string cluster_id, std::function<Instant()> now);
+               std::string cluster_id, std::function<Instant()> now, std::string endpoint = "");
 
   // Reads the identity now, and the expected stamps that it has not yet found.
   [[nodiscard]] Result<> check();
@@ -56,6 +56,9 @@ class ClusterStore final : public Store {
 
   // Tells the store from any copy that was made object by object. It blocks.
   [[nodiscard]] Result<std::string> instance();
+
+  // Whether its identity object is younger than that wall-clock time, as a copy's is. It blocks.
+  [[nodiscard]] Result<bool> was_made_after(int64_t since_1970_ms);
 
   // The store without any of these checks, for finding out what it is.
   [[nodiscard]] Store& unchecked() const { return *store_; }
@@ -88,6 +91,7 @@ class ClusterStore final : public Store {
     bool is_found = false;
   };
 
+  [[nodiscard]] Result<std::string> version_of_identity();
   [[nodiscard]] Result<> check_stamps();
   [[nodiscard]] std::vector<Stamp> stamps_to_find() const;
   [[nodiscard]] Result<> check_no_doubt(const std::string& key) const;
@@ -103,6 +107,7 @@ class ClusterStore final : public Store {
   const std::string location_;
   const std::string cluster_id_;
   const std::function<Instant()> now_;
+  const std::string endpoint_;  // Of a bucket.
   CircuitBreaker breaker_{now_};
 
   mutable std::mutex mutex_;

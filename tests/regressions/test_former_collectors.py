@@ -121,7 +121,7 @@ def test_r51_what_is_restored_loses_nothing_to_a_former_collector_on_a_full_buck
     """The first removal is on its way during the take-over, and lands after the restore."""
     expiry = ("--set", "result_expiry_seconds=1") if kind == "results" else ()
     former = new_cluster(*bucket.options, *QUICK_COLLECTOR, *expiry, "--control-nodes", 1, "--set", "trash_expiry_seconds=3600", workers=1)
-    item = former.wait(former.submit_synth("land"))["id"]
+    item = former.wait(former.submit_synth("land", size=(20000, 64)))["id"]
     assert answer(former, "PUT", "/v1/regions/square", json=SQUARE).ok
     request = {"raster": "land", "regions": "square", "patches": True}
     job = former.wait(former.submit(request))["id"]
@@ -148,6 +148,8 @@ def test_r51_what_is_restored_loses_nothing_to_a_former_collector_on_a_full_buck
     eventually(lambda: removals[0] not in bucket.objects and "A newer ledger has taken over" in former.log(A))
     former.kill()
     assert len(set(removals)) == 1
+    if kind == "maps":
+        assert [answer(successor, "GET", f"/v1/maps/land/{item}/pictures/{level}/0/0").status_code for level in (0, 3, 6)] == [200] * 3
     if kind != "results":
         job = successor.wait(successor.submit(request))["id"]
     assert answer(successor, "GET", f"/v1/jobs/{job}/result").ok and answer(successor, "GET", f"/v1/jobs/{job}/patches").ok

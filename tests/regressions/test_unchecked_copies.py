@@ -1,36 +1,60 @@
-"""Copies of the store that were broken off where the comparison with the ledger does not look."""
+"""Copies of the store that were broken off at a place that is easily overlooked."""
 
 import shutil
 
+import pytest
 from cluster.test_keeping_disks import etcdctl
 from local_cluster import eventually
 
-from .attacker import analyst, import_geotiff, tiff
-from .operator_steps import A
+from .attacker import analyst, tiff, upload
+from .operator_steps import A, SQUARE, answer
+from .servers import Bucket
+from .test_proof import data_in, set_store
+
+
+def verdict(cluster):
+    def once():
+        got = cluster.request("DELETE", "/v1/maps/none")
+        return "accepted" if got.status_code == 404 else "incomplete copy" in got.text and "refused"
+
+    return eventually(once)
 
 
 def is_refused_after_a_move_without(cluster, tmp_path, pattern):
+    """It must be accepted once that file is there too."""
     cluster.kill()
     store = cluster.dir / "store"
     original = store.rename(tmp_path / "original")
     left_out = next(each for each in original.glob(pattern) if each.is_file())
     shutil.copytree(original, store)
-    (store / left_out.relative_to(original)).unlink()
+    copy = store / left_out.relative_to(original)
+    copy.unlink()
     cluster.start(A)
-
-    def verdict():
-        got = cluster.request("DELETE", "/v1/maps/none")
-        return "accepted" if got.status_code == 404 else "incomplete copy" in got.text and "refused"
-
-    return eventually(verdict) == "refused"
+    first = verdict(cluster)
+    shutil.copy(left_out, copy)
+    eventually(lambda: verdict(cluster) == "accepted")
+    return first == "refused"
 
 
-def test_r54_a_copy_is_checked_if_the_ledger_has_recorded_no_store_yet(new_cluster, tmp_path):
-    """Version 0.2.0 recorded none."""
+@pytest.fixture
+def as_of_0_2_0(new_cluster):
+    """That version recorded no store."""
     cluster = new_cluster("--control-nodes", 1, workers=1)
     cluster.wait(cluster.submit_synth("land"))
     assert int(etcdctl(cluster, A, "del", "--prefix", "stamps/")) > 0
-    assert is_refused_after_a_move_without(cluster, tmp_path, "maps/*/*/*.cells")
+    return cluster
+
+
+def test_r54_a_copy_is_checked_if_the_ledger_has_recorded_no_store_yet(as_of_0_2_0, tmp_path):
+    assert is_refused_after_a_move_without(as_of_0_2_0, tmp_path, "maps/*/*/*.cells")
+
+
+@pytest.mark.control
+def test_r54_a_lost_object_does_not_stop_the_upgrade_of_a_store_that_was_never_moved(as_of_0_2_0):
+    as_of_0_2_0.kill()
+    next(as_of_0_2_0.dir.glob("store/maps/*/*/*.cells")).unlink()
+    as_of_0_2_0.start(A)
+    assert verdict(as_of_0_2_0) == "accepted"
 
 
 def test_r55_a_copy_that_lacks_a_part_of_a_result_is_refused(new_cluster, tmp_path):
@@ -41,7 +65,50 @@ def test_r55_a_copy_that_lacks_a_part_of_a_result_is_refused(new_cluster, tmp_pa
 
 
 def test_r55_a_copy_that_lacks_a_file_of_a_pending_import_is_refused(new_cluster, tmp_path):
+    """Its user has left out another one, which no copy can have."""
     cluster = new_cluster("--control-nodes", 1, workers=1)
     cluster.kill("worker-0")
-    assert import_geotiff(cluster, analyst(cluster), "sea", {"sea.tif": tiff(), "sea.tfw": b"30\n0\n0\n-30\n0\n0\n"}).ok
+    who = analyst(cluster)
+    request = upload(cluster, who, "sea", {"sea.tif": tiff(), "sea.tfw": b"30\n0\n0\n-30\n0\n0\n"})
+    request["files"].append({"name": "sea.prj", "bytes": 100})
+    assert cluster.request("POST", "/v1/maps", headers=who, json=request).ok
     assert is_refused_after_a_move_without(cluster, tmp_path, "uploads/**/sea.tif*")
+
+
+def test_r55_every_file_that_is_read_later_is_missed_and_so_is_the_end_of_most(new_cluster, tmp_path):
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    assert answer(cluster, "PUT", "/v1/regions/square", json=SQUARE).ok
+    job = cluster.wait(cluster.submit({"raster": "land", "regions": "square", "patches": True}))["id"]
+    cluster.kill()
+    store = cluster.dir / "store"
+    original = store.rename(tmp_path / "original")
+    shutil.copytree(original, store)
+    missing = [next(store.glob(each)) for each in ("maps/*/*/overview", "maps/*/*/*.view", f"results/{job}/*/*.regions")]
+    short = [next(store.glob(each)) for each in ("maps/*/*/*.cells", "uploads/*/geojson", f"results/{job}/*/*.patches")]
+    for file in missing:
+        file.unlink()
+    for file in short:
+        file.write_bytes(file.read_bytes()[:-1])
+    cluster.start(A)
+    left = {str(file.relative_to(store)) for file in missing + short}
+    while left:
+        got = eventually(lambda: (got := cluster.request("DELETE", "/v1/maps/none")).status_code == 404 or [key for key in left if key in got.text])
+        assert got is not True, left
+        shutil.copy(original / got[0], store / got[0])
+        left.remove(got[0])
+    eventually(lambda: verdict(cluster) == "accepted")
+
+
+def test_r70_a_replica_of_a_bucket_is_checked_though_it_has_the_same_name_and_times(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.kill()
+    replica = Bucket()
+    (left_out,) = [name for name in data_in(bucket) if name.endswith(".cells")]
+    replica.objects = {name: content for name, content in bucket.objects.items() if name != left_out}
+    set_store(cluster, A, endpoint=f"http://127.0.0.1:{replica.server.server_port}")
+    cluster.start(A)
+    assert verdict(cluster) == "refused"
+    replica.objects[left_out] = bucket.objects[left_out]
+    eventually(lambda: verdict(cluster) == "accepted")

@@ -119,6 +119,16 @@ std::string key_of_copy(const std::string& key, const std::string& folder) {
   return folder + key.substr(key.rfind('/') + 1);
 }
 
+std::vector<std::string> slices_of_region_set(const std::string& key,
+                                              const std::vector<ObjectInfo>& listed) {
+  std::vector<std::string> keys;
+  while (true) {
+    const ObjectInfo* slice =
+        find_promised(listed, keys.emplace_back(key_of_slice(key, keys.size())));
+    if (slice == nullptr || slice->size_bytes < slice_bytes) return keys;
+  }
+}
+
 Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const Rect& window,
                                    const Reserve& reserve) {
   const auto decode = [&](const auto& sealed) { return decode_region_set(sealed, window); };

@@ -25,6 +25,11 @@ namespace patchcensus {
                                        const std::string& folder);
 [[nodiscard]] std::string key_of_copy(const std::string& key, const std::string& folder);
 
+// The keys of its slices, as far as a sorted listing of their folder tells. A copy of the store
+// that lacks some of those polygons lacks one of these keys.
+[[nodiscard]] std::vector<std::string> slices_of_region_set(const std::string& key,
+                                                            const std::vector<ObjectInfo>& listed);
+
 [[nodiscard]] Result<RegionSet> fetch_region_set(Store& store, const std::string& key,
                                                  const Rect& window,
                                                  const Reserve& reserve = reserve_nothing);

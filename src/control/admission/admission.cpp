@@ -7,6 +7,7 @@
 #include "control/maps.h"
 #include "control/proof/confirming.h"
 #include "control/store_layout.h"
+#include "control/whole.h"
 #include "ledger/keys.h"
 #include "net/sha256.h"
 
@@ -33,8 +34,9 @@ struct Admission::Case : Submission {
   std::string retry_key;     // Empty without an idempotency key.
   std::string request_hash;  // These two as in a RetryRecord.
   std::string ordered_hash;
-  std::string request_upload;  // Once a long request has been stored.
-  std::string stored_request;  // What that upload holds.
+  std::string request_upload;                   // Once a long request has been stored.
+  std::string stored_request;                   // What that upload holds.
+  std::optional<uint64_t> stored_upload_bytes;  // Of an import, once that has been listed.
   Reply<JobStatus> reply;
 };
 
@@ -70,6 +72,8 @@ void Admission::judge(const Shared& submission, bool caught_up) {
   const Result<Proposal> proposal = propose(*submission, caught_up);
   if (proposal && has_long_request(proposal->job))
     return store_request(submission, proposal->job.request);
+  if (proposal && !proposal->job.input_folder.empty() && !submission->stored_upload_bytes)
+    return measure_upload(submission, proposal->job.input_folder);
   if (proposal && proposal->job.if_revision == absent)
     return commit_if_still_free(submission, *proposal);
   if (proposal) return commit(submission, *proposal);
@@ -104,6 +108,7 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
   proposal.job.user = caller.user;
   proposal.job.submitted_ms = context_.surroundings.wall_clock_ms();
   proposal.job.retry_key = submission.retry_key;
+  proposal.job.stored_upload_bytes = submission.stored_upload_bytes.value_or(0);
   proposal.job.driver = context_.settings.node_name;
   return proposal;
 }
@@ -156,6 +161,20 @@ void Admission::store_request(const Shared& submission, const std::string& reque
                        });
         });
   });
+}
+
+// So that a copy of the store which lacks some of it can be told from an upload that always did.
+void Admission::measure_upload(const Shared& submission, const std::string& folder) {
+  store_gate_.offload_or_give_up(
+      submission->caller.user,
+      [folder, &store = context_.store] { return stored_bytes_in(store, folder); },
+      [this, submission](const Result<uint64_t>& bytes) {
+        if (!bytes)
+          return refuse_unless_repeated(submission, {Problem::unavailable, bytes.error().message});
+        const auto measured = std::make_shared<Case>(*submission);
+        measured->stored_upload_bytes = *bytes;
+        judge(measured, false);
+      });
 }
 
 // This spares a late request its work. The import's end checks it again.

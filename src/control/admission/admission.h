@@ -52,6 +52,7 @@ class Admission {
   [[nodiscard]] Result<Proposal> propose(const Case& submission, bool caught_up) const;
   [[nodiscard]] Result<> check_ceilings(const std::string& user, uint32_t margin) const;
   void store_request(const Shared& submission, const std::string& request);
+  void measure_upload(const Shared& submission, const std::string& folder);
   void commit_if_still_free(const Shared& submission, const Proposal& proposal);
   void commit(const Shared& submission, const Proposal& proposal);
   void on_answer(const Shared& submission, const Result<Answer>& answer);

@@ -3,12 +3,14 @@
 #include <limits>
 #include <set>
 
+#include "base/first_error.h"
+#include "base/in_parallel.h"
+#include "control/admission/long_requests.h"
 #include "control/garbage/hold.h"
+#include "control/proof/copied_folders.h"
 #include "control/store_layout.h"
-#include "control/whole.h"
 #include "ledger/keys.h"
 #include "ledger/live_records.h"
-#include "store/promised.h"
 
 namespace patchcensus {
 namespace {
@@ -43,39 +45,40 @@ Result<GoneBeforeTakeOver> read_last_take_over(KeyValue& ledger, Store& store) {
                             is_noted ? hold->revision : std::numeric_limits<Revision>::max()};
 }
 
-// Nothing says which files an import's upload had, so only its folder is looked for.
 Result<> check_inputs(Store& store, const Stored<JobRecord>& pending,
                       const GoneBeforeTakeOver& gone, std::set<std::string>& maps_seen) {
   const JobRecord& job = pending.record;
   if (job.cancelled) return {};
-  for (const std::string& key : {job.regions_key, job.request_key}) {
-    if (key.empty() || gone.has(key, pending.created)) continue;
-    TRY(check_present(store, key.substr(0, key.rfind('/') + 1), {key}));
-  }
+  const auto needs = [&](const std::string& key) {
+    return !key.empty() && !gone.has(key, pending.created);
+  };
+  if (needs(job.regions_key)) TRY(check_copied_polygons(store, job));
+  if (needs(job.request_key)) TRY(unless_denied(read_long_request(store, job)));
+  if (needs(job.input_folder)) TRY(check_copied_upload(store, job));
   for (const BoundMap& map : job.maps) {
-    if (gone.has(map.folder, pending.created) || !maps_seen.insert(map.folder).second) continue;
-    TRY(unless_denied(read_whole_map(store, map.folder)));
+    if (needs(map.folder) && maps_seen.insert(map.folder).second)
+      TRY(unless_denied(check_copied_map(store, map.folder)));
   }
-  if (job.upload_bytes == 0 || gone.has(job.input_folder, pending.created)) return {};
-  TRY_ASSIGN(const auto files, store.list(job.input_folder));
-  if (!files.empty()) return {};
-  return fail(Problem::damaged, "The upload {} of the job {} is missing.", job.input_folder,
-              job.id);
+  return {};
 }
 
-Result<> check_live_data(KeyValue& ledger, Store& store, const GoneBeforeTakeOver& gone) {
+Result<LiveRecords> read_live(KeyValue& ledger) {
   TRY_ASSIGN(const auto entries, ledger.list(keys::live));
   LiveRecords live;
   for (const Entry& entry : entries) live.put(entry);
+  return live;
+}
+
+Result<> check_live_data(const LiveRecords& live, Store& store, const GoneBeforeTakeOver& gone) {
   for (const auto& [name, map] : live.maps) {
     const Revision named = map.record.named == absent ? map.revision : map.record.named;
     if (gone.has(map.record.folder, named)) continue;
-    TRY(unless_denied(read_whole_map(store, map.record.folder)));
+    TRY(unless_denied(check_copied_map(store, map.record.folder)));
   }
   for (const auto& [name, set] : live.region_sets) {
     const std::string& id = set.record.upload_id;
     if (gone.has(upload_folder(id), set.revision)) continue;
-    TRY(check_present(store, upload_folder(id), {geojson_key(id)}));
+    TRY(check_copied_set(store, set.record));
   }
   std::set<std::string> maps_seen;
   for (const auto& [name, map] : live.maps) maps_seen.insert(map.record.folder);
@@ -86,38 +89,62 @@ Result<> check_live_data(KeyValue& ledger, Store& store, const GoneBeforeTakeOve
     if (item.record.due_clock_ms <= live.clock.record.clock_ms ||
         gone.has(item.record.folder, made))
       continue;
-    TRY(unless_denied(check_whole(store, item.record)));
+    TRY(unless_denied(item.record.is_map() ? check_copied_map(store, item.record.folder)
+                                           : check_copied_set(store, item.record.region_set)));
   }
   return {};
 }
 
-// There may be millions, so they share one listing. One that it lacks may just be newer.
-Result<> check_results(KeyValue& ledger, Store& store, const GoneBeforeTakeOver& gone) {
-  TRY_ASSIGN(const auto ids, store.list_folders(results_area));
-  const std::set<std::string> listed(ids.begin(), ids.end());
-  Read page{.key = keys::ended, .prefix = true, .limit = jobs_per_page};
+// There may be millions, so a check that fails does not begin again with the first.
+Result<> check_results(KeyValue& ledger, Store& store, const GoneBeforeTakeOver& gone,
+                       uint64_t clock_ms, std::string& last_checked) {
+  const auto check = [&](const Entry& entry) -> Result<> {
+    const auto stored = decode_record<JobRecord>(entry);
+    if (!stored) return {};
+    const JobRecord& job = stored->record;
+    if (job.state != JobState::done || (job.expired && job.due_clock_ms <= clock_ms) ||
+        gone.has(result_folder(job.id, job.attempt), entry.created))
+      return {};
+    return unless_denied(check_copied_result(store, job));
+  };
   while (true) {
+    const Read page{
+        .key = keys::ended, .prefix = true, .after = last_checked, .limit = jobs_per_page};
     TRY_ASSIGN(const Answer answer, ledger.transact({.reads = {page}, .may_be_slow = true}));
     const std::vector<Entry>& entries = answer.found.front();
-    for (const Entry& entry : entries) {
-      const auto stored = decode_record<JobRecord>(entry);
-      if (!stored || listed.contains(stored->record.id)) continue;
-      const JobRecord& job = stored->record;
-      const std::string folder = result_folder(job.id, job.attempt);
-      if (job.state != JobState::done || job.expired || gone.has(folder, entry.created)) continue;
-      TRY(check_whole(store, folder, {}, {}));
-    }
+    FirstError error;
+    in_parallel(store.puts_at_once(), entries.size(), [&](const auto& next) {
+      for (auto i = next(); i && !error.failed(); i = next()) error.note(check(entries[*i]));
+    });
+    TRY(error.result());
     if (entries.size() < page.limit) return {};
-    page.after = entries.back().key;
+    last_checked = entries.back().key;
   }
 }
 
 }  // namespace
 
-Result<> check_copy_is_complete(KeyValue& ledger, Store& store) {
+// One page of the ended jobs will do, since a move with the upgrade is later than them all.
+Result<bool> was_ever_moved(KeyValue& ledger, ClusterStore& store) {
+  TRY_ASSIGN(const LiveRecords live, read_live(ledger));
+  const Read page{.key = keys::ended, .prefix = true, .limit = jobs_per_page};
+  TRY_ASSIGN(const Answer ended, ledger.transact({.reads = {page}, .may_be_slow = true}));
+  std::vector<int64_t> times_ms;
+  for (const auto& [name, map] : live.maps) times_ms.push_back(map.record.imported_ms);
+  for (const auto& [name, set] : live.region_sets) times_ms.push_back(set.record.stored_ms);
+  for (const auto& [id, job] : live.pending) times_ms.push_back(job.record.submitted_ms);
+  for (const auto& [id, item] : live.trash) times_ms.push_back(item.record.deleted_ms);
+  for (const Entry& entry : ended.found.front()) {
+    if (const auto job = decode_record<JobRecord>(entry)) times_ms.push_back(job->record.ended_ms);
+  }
+  return times_ms.empty() ? false : store.was_made_after(std::ranges::min(times_ms));
+}
+
+Result<> check_copy_is_complete(KeyValue& ledger, Store& store, std::string& last_checked) {
   Result<> whole = read_last_take_over(ledger, store).and_then([&](const auto& gone) -> Result<> {
-    TRY(check_results(ledger, store, gone));
-    return check_live_data(ledger, store, gone);
+    TRY_ASSIGN(const LiveRecords live, read_live(ledger));
+    TRY(check_live_data(live, store, gone));
+    return check_results(ledger, store, gone, live.clock.record.clock_ms, last_checked);
   });
   if (whole || whole.error().problem != Problem::damaged) return whole;
   return fail(Problem::conflict,

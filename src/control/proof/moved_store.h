@@ -5,12 +5,18 @@
 #pragma once
 
 #include "ledger/key_value.h"
-#include "store/store.h"
+#include "store/cluster_store.h"
 
 namespace patchcensus {
 
-// Problem::conflict if the store lacks an object of a map or a set of regions, also in the trash,
-// or the folder of a result. It blocks.
-[[nodiscard]] Result<> check_copy_is_complete(KeyValue& ledger, Store& store);
+// Version 0.2.0 recorded no store. But one that is younger than a record of the ledger is a copy.
+// If a clock is wrong, a store may be compared without need. It blocks.
+[[nodiscard]] Result<bool> was_ever_moved(KeyValue& ledger, ClusterStore& store);
+
+// Problem::conflict if the store lacks an object of a map, a set of regions or a result, also in
+// the trash, or of what a pending job needs. `last_checked` is empty at first, and lets the next
+// call for the same store go on where this one failed. It blocks.
+[[nodiscard]] Result<> check_copy_is_complete(KeyValue& ledger, Store& store,
+                                              std::string& last_checked);
 
 }  // namespace patchcensus

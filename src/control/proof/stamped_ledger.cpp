@@ -86,12 +86,25 @@ Result<> StampedLedger::check_complete_if_moved() {
       recorded.insert(stored->record.store);
     }
   }
-  if (!recorded.empty() && !recorded.contains(instance)) {
-    TRY(check_copy_is_complete(ledger_, store_.unchecked()));
+  bool is_moved = !recorded.empty() && !recorded.contains(instance);
+  if (recorded.empty() && first_generation == 0) {
+    TRY_ASSIGN(is_moved, was_ever_moved(ledger_, store_));
   }
+  if (is_moved) TRY(compare_with_ledger(instance));
   const std::lock_guard lock(mutex_);
   instance_ = instance;
+  last_checked_.clear();
   return {};
+}
+
+Result<> StampedLedger::compare_with_ledger(const std::string& instance) {
+  std::unique_lock lock(mutex_);
+  std::string last_checked = last_checked_[instance];
+  lock.unlock();
+  auto complete = check_copy_is_complete(ledger_, store_.unchecked(), last_checked);
+  lock.lock();
+  last_checked_[instance] = last_checked;
+  return complete;
 }
 
 bool StampedLedger::has_recorded_a_stamp() const {

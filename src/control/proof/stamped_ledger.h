@@ -38,6 +38,8 @@ class StampedLedger final : public KeyValue {
   [[nodiscard]] Result<> check_complete_if_moved();
 
  private:
+  [[nodiscard]] Result<> compare_with_ledger(const std::string& instance);
+
   OwningLedger& ledger_;
   ClusterStore& store_;
 
@@ -46,6 +48,7 @@ class StampedLedger final : public KeyValue {
   uint64_t generation_ = 0;  // When that was proven.
   std::optional<Stamp> recorded_;
   std::string instance_;  // Of the store that last passed check_complete_if_moved().
+  std::map<std::string, std::string> last_checked_;  // By instance, for those that have not.
 };
 
 }  // namespace patchcensus
