@@ -12,5 +12,7 @@ Found by a tester of the clients.
 
 **Cost.** With such a body, leaving a frozen node takes 5 s longer. If a node freezes during the second try, that takes up to six minutes.
 
-**Second reader.** In Python, 6 MB through 0.8 Mbit/s made one job, and so did a large body with the first node frozen. R was only read. Python's test shows the second try, but not its patience: that try reuses the probe's connection, which is not delayed.
+**Second reader.** In Python, 6 MB through 0.8 Mbit/s made one job, and so did a large body with the first node frozen. R was only read.
 Later, R sent 50 polygons of 1,000 vertices through a proxy of 0.4 Mbit/s. That made one job, with the numbers of a direct one.
+
+**Mended since.** Python's test did not delay the second try. Once it did, it showed [Y71](bug-y71-patience-on-a-kept-connection.md).

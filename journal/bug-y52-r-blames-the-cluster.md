@@ -7,7 +7,7 @@ With no room at all, it was still trying after 50 s; the code allows 300. The ol
 
 **Cause.** `try_node` takes nearly every error of curl for the node's, a failed write included. If only the last buffered write fails, curl reports nothing, and the short file looks like a broken download.
 
-**Fix.** R fails at once, and names the folder, if curl reports a failed write, or if a short file cannot take one more byte.
+**Fix.** R fails at once, and names the user's folder (at first the hidden one in it), if curl reports a failed write, or if a short file cannot take one more byte.
 
 **Cost.** R no longer waits for someone to make room.
 

@@ -9,7 +9,7 @@ The map is whole. R does the same for a map on this machine. Python's `save` fai
 
 **Fix.** A style that cannot be written or flushed fails the job before anything is replaced, as in Python's `save`.
 
-**Cost.** A job fails if the disk has room for its map alone, even where a style of the user's own would have been kept. A style whose final rename fails is still left out.
+**Cost.** A job fails if the disk has room for its map alone, even where a style of the user's own would have been kept. A style whose final rename failed was still left out ([Y72](bug-y72-last-rename-of-a-style.md)).
 
 **Test.** `test_y53_` in `tests/regressions/test_full_disks_and_open_layers.py`.
 

@@ -144,8 +144,12 @@ class Connection:
         try:
             return send_within(timeout)
         except requests.RequestException:
-            if len(body) <= QUICKLY_SENT_BYTES or not self._send("GET", url + "/v1/me", PROBE_TIMEOUT, {}).ok:
+            if len(body) <= QUICKLY_SENT_BYTES:
                 raise
+            # Left unread, it closes its connection. On that one, urllib3 1.x would send with the probe's timeout.
+            with self._send("GET", url + "/v1/me", PROBE_TIMEOUT, {"stream": True}) as probe:
+                if not probe.ok:
+                    raise
         seconds = timeout[1] + min(len(body), MOST_BUFFERED_BYTES) / SLOWEST_BYTES_PER_SECOND
         return send_within((seconds, seconds))
 

@@ -105,7 +105,11 @@ try_node <- function(url, handle, file) {
   list(sentence = sentence, pause = max(pause, 0.2, na.rm = TRUE), is_refusal = TRUE)
 }
 
-refuse_full_disk <- function(file) refuse("Cannot write in ", dirname(file), "; is the disk full?")
+# The user does not know the hidden folder in which a map is staged.
+refuse_full_disk <- function(file) {
+  folder <- sub("/[.]patchcensus-partial-[^/]*$", "", dirname(file))
+  refuse("Cannot write in ", folder, "; is the disk full?")
+}
 
 # curl does not report it if only its last write fails, and the file then looks as if it broke off.
 can_grow <- function(file) {

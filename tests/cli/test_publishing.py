@@ -149,7 +149,7 @@ def with_fault_at_rename(cli):
                 status = subprocess.run(tracer + cli.command(*jobs[1]), capture_output=True).returncode
                 if status == 0 and "INJECTED" not in Path("trace").read_text():
                     break
-                yield status, {name: text for name, text in contents("out").items() if name != "ids.qml"}
+                yield status, contents("out")
 
     return outcomes
 
@@ -166,8 +166,7 @@ def test_a_kill_between_two_renames_leaves_no_mixture(with_fault_at_rename):
 
 def test_a_rename_that_fails_takes_back_the_others(with_fault_at_rename):
     for status, found in with_fault_at_rename("error=EIO"):
-        assert found.items() <= contents("new" if status == 0 else "old").items()
-        assert len(found) == len(contents("new" if status == 0 else "old")) - 1
+        assert found == contents("new" if status == 0 else "old")
         assert not list(Path("out").glob(".*"))
 
 

@@ -88,7 +88,10 @@ class Link(socketserver.ThreadingTCPServer):
                 for side in select.select([near, far], [], [], 0.05)[0]:
                     if self.is_cut or not (data := side.recv(1 << 16)):
                         return
-                    (far if side is near else near).sendall(data)
+                    self.pass_on(data, far if side is near else near)
+
+    def pass_on(self, data, to):
+        to.sendall(data)
 
 
 @contextlib.contextmanager

@@ -110,13 +110,14 @@ def test_y52_r_notices_that_only_the_last_byte_found_no_room(shared_cluster, in_
     Path("save.R").write_text(f"""
         library(patchcensus)
         cluster <- cluster_map("land", "{shared_cluster.roster["servers"][0]}", "{shared_cluster.roster["token"]}")$cluster
-        save <- function() patchcensus:::download(cluster, "/v1/jobs/{job}/outputs/labels.qml", "ids.qml")
-        save()
-        system2("prlimit", c("--pid", Sys.getpid(), paste0("--fsize=", file.size("ids.qml") - 1)))
+        save <- function() patchcensus:::download_map(cluster, "/v1/jobs/{job}/outputs/labels", "out/ids.tif", TRUE)
+        dir.create("out")
+        invisible(save())
+        system2("prlimit", c("--pid", Sys.getpid(), paste0("--fsize=", file.size("out/ids.qml") - 1)))
         cat(tryCatch(save(), patchcensus_error = conditionMessage), "\\n")
     """)
     (said,) = in_r('answer <- system("trap \'\' XFSZ; Rscript save.R", intern = TRUE)')
-    assert "is the disk full" in said
+    assert said.strip() == "Cannot write in out; is the disk full?"
 
 
 @pytest.mark.parametrize("most_bytes", [pytest.param(1 << 20, marks=control), 40_000])

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import socket
 import threading
 import time
 from urllib.parse import quote
@@ -39,10 +38,11 @@ class Tunnel(Link):
 
     delay_seconds = 0
 
-    def finish_request(self, near, address):
-        if near.recv(4, socket.MSG_PEEK) == b"POST":
+    def pass_on(self, data, to):
+        """A request may also follow another on its connection."""
+        if data.startswith(b"POST "):
             time.sleep(self.delay_seconds)
-        super().finish_request(near, address)
+        super().pass_on(data, to)
 
 
 def test_p54_python_sends_polygons_through_a_slow_tunnel(shared_cluster):
@@ -51,7 +51,7 @@ def test_p54_python_sends_polygons_through_a_slow_tunnel(shared_cluster):
 
     regions = geopandas.GeoSeries([Point(500_500 + i, 5_795_000).buffer(300, 250) for i in range(300)], crs=32632)
     with link_to(shared_cluster, Tunnel) as (link, url):
-        link.delay_seconds = 3  # The 6 MB do not fit in the buffers, and the first try may stall for 0.6 s.
+        link.delay_seconds = 7  # The 6 MB do not fit in the buffers. The first try may stall for 0.6 s, and the probe for 5.
         job = patchcensus.Client(url, shared_cluster.roster["token"], retry_seconds=0).submit("land", regions=regions, metrics="ta")
     assert shared_cluster.wait(job.id)["state"] == "done"
 

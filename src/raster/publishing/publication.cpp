@@ -63,12 +63,18 @@ Result<> stage_style(const StagedOutput& output, const std::string& style) {
                                          style_beside(output.destination()).filename().string()));
 }
 
-void put_style_in_place(const StagedOutput& output, Renames& renames) {
+Result<> put_style_in_place(const StagedOutput& output, Renames& renames) {
   const fs::path style = style_beside(output.destination());
+  std::error_code error;
   if (is_unchanged_style_of_ours(style)) {
-    std::ignore = renames.move(style, output.old_files() / style.filename());
+    error = renames.move(style, output.old_files() / style.filename());
   }
-  std::ignore = renames.move(output.scratch(staged_style), style);
+  if (!error && is_there(output.scratch(staged_style))) {
+    error = renames.move(output.scratch(staged_style), style);
+  }
+  if (!error || error == std::errc::file_exists || error == std::errc::filename_too_long) return {};
+  return output.cannot_write(fmt::format("its style {} could not be saved: {}",
+                                         style.filename().string(), error.message()));
 }
 
 // Two jobs that replace one shapefile at once must take turns. But a file system may have no locks,
@@ -138,7 +144,7 @@ Result<> Publication::put_all_in_place(Renames& renames) const {
   for (const auto& output : outputs_) TRY(check_names(output->destination()));
   for (const auto& output : outputs_) {
     TRY(put_in_place(*output, renames));
-    if (styles_.contains(output->destination())) put_style_in_place(*output, renames);
+    if (styles_.contains(output->destination())) TRY(put_style_in_place(*output, renames));
   }
   for (const auto& output : outputs_) {
     if (const auto error = flush_to_disk(folder_of(*output))) {

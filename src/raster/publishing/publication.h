@@ -26,8 +26,8 @@ class Publication {
   [[nodiscard]] Result<const StagedOutput*> add(const std::filesystem::path& destination);
 
   // QGIS reads no style from inside a GeoTIFF, so NAME.qml goes beside NAME.tif. It replaces only a
-  // style of ours that nobody has changed, and an empty `style` removes that. If it finds no
-  // room, nothing is published. If only its name cannot be taken, the raster goes without it.
+  // style of ours that nobody has changed, and an empty `style` removes that. If it cannot be
+  // saved, nothing is published. If its name is taken or too long, the raster goes without it.
   void add_style(const std::filesystem::path& raster, std::string style);
 
   // Requires: every output is complete and closed.
