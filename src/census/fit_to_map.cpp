@@ -20,22 +20,6 @@ std::pair<int64_t, int64_t> span_of(double a, double b, double origin, double st
           within(std::floor(high + 0.5 + tolerance_cells))};
 }
 
-// How far x runs in one turn round the Earth. Zero if the map has no way round.
-double turn_along_x(const MapInfo& map) {
-  const double step = std::abs(map.transform[1]);
-  if (const double turn_cols = turn_cols_of(map); std::isfinite(turn_cols)) return step * turn_cols;
-  // A map in degrees whose cells cannot be measured. Unless it has a pole of its own, one that is
-  // wider than the Earth, or lies far off it, is more likely in metres, with a wrong CRS.
-  const double period = angular_period_in_wkt(map.crs_wkt);
-  const auto is_near_the_earth = [&](const std::array<double, 2>& place) {
-    return std::abs(place[0]) <= 2 * period && std::abs(place[1]) <= period / 2;
-  };
-  const bool fits_the_earth = step * static_cast<double>(map.shape.cols - 1) <= period &&
-                              is_near_the_earth(map.centre_of(0, 0)) &&
-                              is_near_the_earth(map.centre_of(0, map.shape.rows - 1));
-  return fits_the_earth || is_derived_geographic(map.crs_wkt) ? period : 0;
-}
-
 Result<Rect> window_of(const std::array<double, 4>& box, const MapInfo& map) {
   const Geotransform& t = map.transform;
   if (t[2] != 0 || t[4] != 0 || !std::isnormal(t[1]) || !std::isnormal(t[5]) ||
@@ -76,6 +60,21 @@ std::pair<double, double> cell_in_the_middle(const Rect& window, const MapInfo& 
 }
 
 }  // namespace
+
+double turn_along_x(const MapInfo& map) {
+  const double step = std::abs(map.transform[1]);
+  if (const double turn_cols = turn_cols_of(map); std::isfinite(turn_cols)) return step * turn_cols;
+  // A map in degrees whose cells cannot be measured. Unless it has a pole of its own, one that is
+  // wider than the Earth, or lies far off it, is more likely in metres, with a wrong CRS.
+  const double period = angular_period_in_wkt(map.crs_wkt);
+  const auto is_near_the_earth = [&](const std::array<double, 2>& place) {
+    return std::abs(place[0]) <= 2 * period && std::abs(place[1]) <= period / 2;
+  };
+  const bool fits_the_earth = step * static_cast<double>(map.shape.cols - 1) <= period &&
+                              is_near_the_earth(map.centre_of(0, 0)) &&
+                              is_near_the_earth(map.centre_of(0, map.shape.rows - 1));
+  return fits_the_earth || is_derived_geographic(map.crs_wkt) ? period : 0;
+}
 
 Result<int64_t> cells_along(const Distance& length, std::string_view what, Job& job,
                             const MapInfo& map) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "census/class_options.h"
+#include "census/fit_to_map.h"
 #include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
 #include "ledger/keys.h"
@@ -79,6 +80,22 @@ void describe_grid(MapRecord& record, const MapInfo& map) {
   record.cell = map.cell;
   record.transform = map.transform;
   record.lon_lat = map.ground ? map.ground->grid() : LonLatGrid();
+  record.wraps = map.wraps;
+  // The record has no CRS, so it also keeps a turn that only the CRS shows.
+  const double turn_cols = turn_along_x(map) / std::abs(map.transform[1]);
+  const bool needs_turn =
+      !map.ground && !map.wraps && turn_cols >= 2 && turn_cols <= max_side_cells;
+  record.turn_cols = needs_turn ? turn_cols : 0;
+}
+
+MapInfo grid_of(const MapRecord& record) {
+  MapInfo map{.shape = record.shape,
+              .cell = record.cell,
+              .transform = record.transform,
+              .wraps = record.wraps,
+              .turn_cols = record.turn_cols};
+  if (record.cell.varies_by_row()) map.lay_on(record.lon_lat);
+  return map;
 }
 
 Transaction rewriting_of(const LiveRecords& live, Stored<MapRecord> map) {

@@ -52,6 +52,9 @@ void abandon_if_open(Context& context, const Caller& caller, const std::string& 
 // Sets what the record says of the map's grid.
 void describe_grid(MapRecord& record, const MapInfo& map);
 
+// Enough of the map to judge a request by.
+[[nodiscard]] MapInfo grid_of(const MapRecord& record);
+
 // Stores a changed record of the same version of a map, unless another change came first.
 [[nodiscard]] Transaction rewriting_of(const LiveRecords& live, Stored<MapRecord> map);
 

@@ -91,6 +91,11 @@ struct MapRecord {
   CellSize cell;
   Geotransform transform{0, 1, 0, 0, 0, 1};
   LonLatGrid lon_lat;  // If its cells vary by row.
+
+  // If they do not, these say how it goes round the Earth. Version 0.2.0 set neither.
+  bool wraps = false;
+  double turn_cols = 0;
+
   uint64_t size_bytes = 0;
   int64_t imported_ms = 0;
 

@@ -151,3 +151,14 @@ def test_z50_a_narrow_map_in_metres_that_claims_to_be_in_degrees_takes_a_bbox_pa
 def test_z50_so_does_one_beside_the_origin(cli):
     write_map("map.tif", np.ones((10, 10), np.uint8), (0, 30, 0, 300, 0, -30), "EPSG:4326")
     assert cli.census("map.tif", "--bbox=150,0,600,300")["landscape"]["cells"] == 50
+
+
+def test_b74_a_cluster_refuses_a_bbox_across_180_when_it_is_submitted(small):
+    cluster, rotated = small(), "+proj=ob_tran +o_proj=longlat +o_lat_p=40 +datum=WGS84"
+    for name, crs, degree, cols in ("whole", "EPSG:3857", TURN_M / 360, 360), ("short", "EPSG:3857", TURN_M / 360, 358), ("rotated", rotated, 1, 358):
+        write_map("map.tif", np.ones((3, cols), np.uint8), (-179 * degree, degree, 0, 3 * degree, 0, -degree), crs)
+        cluster.run("import", "map.tif", "--name", name)
+        across, within = (cluster.request("POST", "/v1/jobs", json={"raster": name, "bbox": [170 * degree, 0, east * degree, 3 * degree]})
+                          for east in (190, 181))
+        assert across.status_code == 400 and "enters it at the other" in across.text
+        assert cluster.wait(within.json()["id"])["state"] == "done"

@@ -167,8 +167,7 @@ Result<Proposal> propose_census(const Context& context, Json request,
   Proposal proposal;
   std::vector<MapInfo> maps;
   for (const auto& [record, revision, created] : asked.maps) {
-    maps.push_back({record.shape, record.cell, record.transform});
-    if (record.cell.varies_by_row()) maps.back().lay_on(record.lon_lat);
+    maps.push_back(grid_of(record));
     proposal.job.maps.push_back({record.name, record.version, record.folder});
     proposal.transaction.conditions.push_back({keys::maps + record.name, revision});
   }
