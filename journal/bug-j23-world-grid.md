@@ -8,6 +8,7 @@ Found by a tester of [the fix of W21](bug-w21-polygons-in-another-crs.md), which
 
 **Fix.** The limit on vertices is that of 0.2.0 again, and memory has a limit of its own. A node that meets it reserves 128 MiB more for the request and places the polygons again, then twice that, and so on
 up to the user's share. A lack of memory never leads to the coarser tolerance, so the result does not depend on it. `run` has no such limit, as in 0.2.0.
+Since [J63](bug-j63-added-vertices.md), the sandbox asks for that memory as it goes, and places them once.
 
 **Tests.** The two `test_j23_` in `tests/regressions/test_world_grid.py`. Grids of a half and a quarter of a degree gave the numbers of 0.2.0 in Mollweide, as did one of half a degree in Goode, also from 0 to 360 degrees.
 

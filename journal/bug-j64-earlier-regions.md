@@ -12,4 +12,4 @@ Noticed by a developer.
 
 **Cost.** A refusal names the memory that was needed so far, and not the whole.
 
-**Left.** A vertex that repeats another is stored in a few bytes, and the rest of its 16 is still reserved late ([J63](bug-j63-added-vertices.md)).
+**Left.** A vertex that repeats another is stored in a few bytes, and the rest of its 16 was still reserved late ([J63](bug-j63-added-vertices.md), since mended).

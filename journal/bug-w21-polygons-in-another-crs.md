@@ -13,6 +13,6 @@ and polygons that name a CRS reserve a fourth copy, for the request that both si
 
 **Test.** `test_w21_` in `tests/regressions/test_hostile_requests.py`, which adds up the node and its children.
 
-**Cost.** By default a job may have 3 million triangles in a named CRS, where it could have 3.9. Very many polygons that crowd at a tear are refused sooner, with the advice to give them in the map's CRS. The limit's fixed part, 128 MB for any job, is still not reserved ([J63](bug-j63-added-vertices.md)).
+**Cost.** By default a job may have 3 million triangles in a named CRS, where it could have 3.9. Very many polygons that crowd at a tear are refused sooner, with the advice to give them in the map's CRS. The limit's fixed part, 128 MB for any job, was still not reserved ([J63](bug-j63-added-vertices.md), since mended).
 
 **Second reader.** A world grid of one degree gave the numbers of 0.2.0 on maps in two projections that tear. Found that one of half a degree is now refused ([J23](bug-j23-world-grid.md), since mended).

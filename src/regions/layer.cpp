@@ -32,9 +32,15 @@ size_t count_vertices(const std::vector<Region>& regions) {
   return count;
 }
 
-uint64_t memory_bytes_of(const Polygon& polygon) {
+uint64_t memory_bytes_of_ring(size_t vertices) {
   constexpr uint64_t bytes_per_ring = 100;
-  return polygon.size() * bytes_per_ring + count_vertices(polygon) * sizeof(Vertex);
+  return bytes_per_ring + vertices * sizeof(Vertex);
+}
+
+uint64_t memory_bytes_of(const Polygon& polygon) {
+  uint64_t bytes = 0;
+  for (const Ring& ring : polygon) bytes += memory_bytes_of_ring(ring.size());
+  return bytes;
 }
 
 uint64_t memory_bytes_of(const std::vector<Region>& regions) {

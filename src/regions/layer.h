@@ -64,6 +64,7 @@ struct RegionLayer {
 [[nodiscard]] size_t count_vertices(const std::vector<Region>& regions);
 
 // Roughly. A small ring's lists and heap blocks outweigh its vertices.
+[[nodiscard]] uint64_t memory_bytes_of_ring(size_t vertices);
 [[nodiscard]] uint64_t memory_bytes_of(const Polygon& polygon);
 [[nodiscard]] uint64_t memory_bytes_of(const std::vector<Region>& regions);
 

@@ -67,6 +67,7 @@ Polygon PolygonReader::read(Reader& in, size_t least_vertices) {
   for (size_t rings = in.count(); rings > 0 && in.ok(); --rings) {
     const size_t vertices = in.count();
     if (!in.require(vertices >= least_vertices)) break;
+    if (may_hold_ && !in.require(may_hold_(memory_bytes_of_ring(vertices)))) break;
     Ring& ring = polygon.emplace_back(vertices);
     for (Vertex& v : ring) v = read_vertex(in);
     in.require(ring.front() == ring.back() && std::ranges::all_of(ring, is_in_reach));

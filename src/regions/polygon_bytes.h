@@ -5,6 +5,8 @@
 // halves a set of districts, and loses nothing.
 #pragma once
 
+#include <functional>
+
 #include "base/bytes.h"
 #include "regions/layer.h"
 
@@ -31,12 +33,18 @@ class PolygonWriter {
 
 class PolygonReader {
  public:
+  // A vertex may be stored in one byte. So before each ring, `may_hold` is asked about the memory
+  // that it takes. If it says no, `in` fails.
+  explicit PolygonReader(std::function<bool(uint64_t bytes)> may_hold = nullptr)
+      : may_hold_(std::move(may_hold)) {}
+
   // Each ring must be closed, and have that many vertices.
   [[nodiscard]] Polygon read(Reader& in, size_t least_vertices);
 
  private:
   Vertex read_vertex(Reader& in);
 
+  std::function<bool(uint64_t bytes)> may_hold_;
   std::vector<Vertex> known_;
   int64_t last_repeat_ = -1;
 };

@@ -19,6 +19,9 @@ constexpr double max_added_vertices = 8e6;  // 128 MB.
 constexpr uint64_t spare_bytes_for_copies = 128 << 20;
 constexpr size_t polygons_worth_a_trim = 100'000;
 
+// A sandbox and its node each hold them as polygons and as a message.
+constexpr uint64_t copies_of_results = 4;
+
 std::vector<Region> regroup(std::vector<Region> regions, std::vector<Projected> projected) {
   auto next = projected.begin();
   for (Region& region : regions) {
@@ -40,18 +43,23 @@ const Region& owner_of(size_t polygon, const std::vector<Region>& regions) {
 
 Result<std::vector<Region>> project_regions(std::vector<Region> regions, const CrsPair& crs,
                                             const MapInfo& map, const TimeLimit& limit,
-                                            uint64_t extra_bytes) {
+                                            const Reserve& reserve_extra) {
   const Geotransform& t = map.transform;
   const double cell = std::min(std::hypot(t[1], t[4]), std::hypot(t[2], t[5]));
   const double coarsest = coarsest_tolerance_cells * cell;
   const double side = cell * static_cast<double>(std::max(map.shape.cols, map.shape.rows));
   const double wanted = std::max(tolerance_m / crs.map.metres_per_unit, tolerance_sides * side);
   const double vertices = 2 * static_cast<double>(count_vertices(regions)) + max_added_vertices;
+  const auto reserve = [&, drawn_bytes = memory_bytes_of(regions)](uint64_t result_bytes,
+                                                                   uint64_t fragment_bytes) {
+    const uint64_t added_bytes = std::max(result_bytes, drawn_bytes) - drawn_bytes;
+    return reserve_extra(copies_of_results * added_bytes + fragment_bytes);
+  };
   ProjectionLimits limits{std::clamp(wanted, finest_tolerance_cells * cell, coarsest), vertices,
-                          vertices * sizeof(Vertex) + static_cast<double>(extra_bytes), limit};
+                          limit, reserve};
   std::vector<Fragment> fragments = take_fragments(regions, crs.drawn);
   auto projected = TileProjector(crs, map, limits).project(fragments);
-  if (!projected && !projected.error().lacks_only_memory && limits.tolerance < coarsest) {
+  if (!projected && !projected.error().refusal && limits.tolerance < coarsest) {
     limits.tolerance = coarsest;
     projected = TileProjector(crs, map, limits).project(fragments);
   }
@@ -59,18 +67,15 @@ Result<std::vector<Region>> project_regions(std::vector<Region> regions, const C
   const size_t count = std::exchange(fragments, std::vector<Fragment>()).size();
   if (count > polygons_worth_a_trim) malloc_trim(0);
   if (projected) return regroup(std::move(regions), std::move(*projected));
-  if (projected.error().lacks_only_memory) {
-    return fail(Problem::overloaded,
-                "Moving the regions into the map's CRS takes too much memory; give fewer regions, "
-                "or give them in the map's CRS.");
-  }
+  if (const auto& refusal = projected.error().refusal) return fail(*refusal);
   return fail(Problem::bad_input,
               "The region '{}' cannot be placed on the map, because following its edges into the "
               "map's CRS takes too much work; give fewer regions, or give them in the map's CRS.",
               owner_of(projected.error().polygon, regions).name);
 }
 
-Result<> wrap_regions(std::vector<Region>& regions, const Plane& plane, const MapInfo& map) {
+Result<> wrap_regions(std::vector<Region>& regions, const Plane& plane, const MapInfo& map,
+                      const Reserve& reserve_extra) {
   // On a map that goes round the Earth once, even a polygon on its edge needs only one copy.
   const uint64_t most_copied_bytes = memory_bytes_of(regions) + spare_bytes_for_copies;
   uint64_t copied_bytes = 0;
@@ -87,6 +92,7 @@ Result<> wrap_regions(std::vector<Region>& regions, const Plane& plane, const Ma
               "The regions lie on this map several times over, since it spans more than 360 "
               "degrees, and their copies take too much memory; give fewer at a time.");
         }
+        TRY(reserve_extra(copies_of_results * copied_bytes));
         region.polygons.push_back(region.polygons[i]);
         shift(region.polygons.back(), shifts[k]);
       }

@@ -13,6 +13,7 @@
 // Usually the third holds at once for the whole map. No rule is about any one projection.
 #pragma once
 
+#include "base/reserve.h"
 #include "grid/map_info.h"
 #include "regions/plane.h"
 #include "regions/time_limit.h"
@@ -23,16 +24,17 @@ namespace patchcensus {
 // the map. Edges are true to a hundredth of a cell or better. A region that would take too many
 // vertices or too long is refused by name.
 //
-// Polygons that go down through many tiles are held once for each. If that takes `extra_bytes` more
-// than the results alone may, the error is Problem::overloaded. No result depends on that number.
+// `reserve_extra` is asked for the memory that this takes beyond what polygons of their size always
+// do: for the vertices that they gain, and for their copies in each tile that they go down through.
+// Its refusal ends the work, so no result depends on it.
 [[nodiscard]] Result<std::vector<Region>> project_regions(std::vector<Region> regions,
                                                           const CrsPair& crs, const MapInfo& map,
                                                           const TimeLimit& limit,
-                                                          uint64_t extra_bytes);
+                                                          const Reserve& reserve_extra);
 
 // For regions that are in the map's CRS already: puts a copy of each polygon at every multiple of
 // the period at which it meets the map.
 [[nodiscard]] Result<> wrap_regions(std::vector<Region>& regions, const Plane& plane,
-                                    const MapInfo& map);
+                                    const MapInfo& map, const Reserve& reserve_extra);
 
 }  // namespace patchcensus

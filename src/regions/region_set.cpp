@@ -88,8 +88,7 @@ std::string encode_group(const Group& group) {
   return out.take();
 }
 
-void read_group(Reader& in, std::vector<Region>& regions) {
-  PolygonReader reader;
+void read_group(Reader& in, PolygonReader reader, std::vector<Region>& regions) {
   for (size_t left = in.number_up_to(max_regions - regions.size()); left > 0 && in.ok(); --left) {
     Region& region = regions.emplace_back(Region{std::string(in.text())});
     region.is_merged = in.number_up_to(1) == 1;
@@ -270,11 +269,19 @@ std::string encode(const RegionSet& set) {
   return seal_in_place(out.take());
 }
 
-Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window) {
+Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window,
+                                    const Reserve& reserve) {
   TRY_ASSIGN(const std::string_view body, unseal(set_tag, sealed));
   Reader in(body);
   std::vector<Region> regions;
-  while (!in.at_end()) read_group(in, regions);
+  uint64_t held_bytes = 0;
+  Result<> reserved;
+  const auto may_hold = [&](uint64_t bytes) {
+    reserved = reserve(held_bytes += bytes);
+    return reserved.has_value();
+  };
+  while (!in.at_end()) read_group(in, PolygonReader(may_hold), regions);
+  TRY(reserved);
   in.require(!regions.empty());
   if (!in.finished()) return fail(Problem::damaged, "is not a well-formed set of regions");
   return RegionSet(std::move(regions), window);

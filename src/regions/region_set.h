@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "base/reserve.h"
 #include "grid/map_info.h"
 #include "regions/layer.h"
 
@@ -100,7 +101,9 @@ void write_disc(Writer& out, const std::optional<Disc>& disc);
 // A whole set as a sealed object. docs/internals/formats.md gives the layout.
 [[nodiscard]] std::string encode(const RegionSet& set);
 
-// An error's message is a phrase that can follow the object's name.
-[[nodiscard]] Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window);
+// If it is damaged, the error's message is a phrase that can follow the object's name. `reserve` is
+// asked for the memory of the polygons, as memory_bytes_of counts it.
+[[nodiscard]] Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window,
+                                                  const Reserve& reserve = reserve_nothing);
 
 }  // namespace patchcensus

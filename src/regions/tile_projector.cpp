@@ -128,8 +128,8 @@ Box box_on_the_map(const Rect& cells, const MapInfo& map) {
   return box_around(corners);
 }
 
-TileProjector::TileProjector(const CrsPair& crs, const MapInfo& map, const ProjectionLimits& limits)
-    : crs_(crs), map_(map), limits_(limits) {}
+TileProjector::TileProjector(const CrsPair& crs, const MapInfo& map, ProjectionLimits limits)
+    : crs_(crs), map_(map), limits_(std::move(limits)) {}
 
 tl::expected<std::vector<Projected>, ProjectionStop> TileProjector::project(
     std::span<Fragment> polygons) && {
@@ -162,7 +162,7 @@ void TileProjector::visit(const Rect& tile, std::span<const Fragment> near_paren
         continue;
       }
       const uint64_t copied = fragment.rings == parent.rings ? 0 : memory_bytes_of(*fragment.rings);
-      if (!spend(fragment, 0, bytes_per_fragment + copied)) return;
+      if (!spend(fragment, 0) || !hold(0, bytes_per_fragment + copied)) return;
       held_bytes += bytes_per_fragment + copied;
       near.push_back(std::move(fragment));
     }
@@ -170,7 +170,7 @@ void TileProjector::visit(const Rect& tile, std::span<const Fragment> near_paren
   if (!near.empty() && !try_to_move(near, tile, from_tile)) {
     for (const Rect& half : halves_of(tile)) visit(half, near);
   }
-  limits_.memory_bytes += static_cast<double>(held_bytes);
+  fragment_bytes_ -= held_bytes;
 }
 
 // It looks a little beyond the tile, so that ground which reaches in between two samples is seen.
@@ -226,9 +226,12 @@ bool TileProjector::move(std::span<const Fragment> fragments, const Lattice& to_
   double all_vertices = 0;
   for (const Fragment& fragment : fragments) {
     const double vertices = vertices_when_densified(*fragment.rings, to_map);
-    if (!spend(fragment, vertices, bytes_per_result)) return true;
+    if (!spend(fragment, vertices)) return true;
     all_vertices += vertices;
   }
+  const uint64_t moved_bytes =
+      static_cast<uint64_t>(all_vertices) * sizeof(Vertex) + fragments.size() * bytes_per_result;
+  if (!hold(moved_bytes)) return true;
   std::vector<Estimates> estimates;
   std::vector<Polygon> polygons;
   polygons.reserve(fragments.size());
@@ -239,7 +242,10 @@ bool TileProjector::move(std::span<const Fragment> fragments, const Lattice& to_
       estimates = estimates_for(fragments.subspan(i, count), to_map, all_vertices);
     }
     auto polygon = moved(*fragments[i].rings, to_map, std::move(estimates[place]));
-    if (!polygon) return false;
+    if (!polygon) {
+      result_bytes_ -= moved_bytes;
+      return false;
+    }
     polygons.push_back(std::move(*polygon));
   }
   for (size_t i = 0; i < fragments.size(); ++i) {
@@ -255,10 +261,11 @@ void TileProjector::add_moved(const Fragment& fragment, const Polygon& polygon, 
   if (fragment.is_whole) result = {.is_finished = true};
   const Box target = box_on_the_map(fragment.is_whole ? map_.rect() : tile, map_);
   const auto shifts = crs_.map.shifts_onto(box_around(polygon.front()), target);
-  // Only a map that spans several turns of longitude needs more than two copies.
-  if (shifts.size() > 2) {
+  if (shifts.size() > 1) {
     const uint64_t bytes = (shifts.size() - 1) * memory_bytes_of(polygon);
-    if (!spend(fragment, static_cast<double>(bytes) / sizeof(Vertex))) return;
+    // Only a map that spans several turns of longitude needs more than two copies.
+    if (shifts.size() > 2 && !spend(fragment, static_cast<double>(bytes) / sizeof(Vertex))) return;
+    if (!hold(bytes)) return;
   }
   for (const double x : shifts) {
     Polygon copy = polygon;
@@ -298,22 +305,28 @@ void TileProjector::ask_each_cell(const Rect& tile, std::span<const Fragment> fr
 
 void TileProjector::add_from_cells(const Fragment& fragment, Polygon polygon) {
   // With its share of the lists that hold it, a rectangle takes the memory of ten vertices.
-  constexpr double overhead_vertices = 10;
+  constexpr uint32_t overhead_vertices = 10;
   Projected& result = results_[fragment.polygon];
   if (polygon.empty() || result.is_finished || !spend(fragment, overhead_vertices)) return;
+  if (!hold(overhead_vertices * sizeof(Vertex))) return;
   for (Ring& ring : polygon) transform_ring(map_.transform, ring);
   result.polygons.push_back(std::move(polygon));
 }
 
 // Returns whether the work may go on.
-bool TileProjector::spend(const Fragment& fragment, double vertices, uint64_t further_bytes) {
+bool TileProjector::spend(const Fragment& fragment, double vertices) {
   if (stopped_at_) return false;
   limits_.vertices -= vertices;
-  limits_.memory_bytes -= vertices * sizeof(Vertex) + static_cast<double>(further_bytes);
-  const bool is_too_much_work = !(limits_.vertices >= 0) || limits_.time.has_passed();
-  if (is_too_much_work || limits_.memory_bytes < 0) {
-    stopped_at_ = {fragment.polygon, !is_too_much_work};
-  }
+  if (!(limits_.vertices >= 0) || limits_.time.has_passed()) stopped_at_ = {fragment.polygon};
+  return !stopped_at_;
+}
+
+// Likewise, before it takes so much more memory.
+bool TileProjector::hold(uint64_t result_bytes, uint64_t fragment_bytes) {
+  if (stopped_at_) return false;
+  const Result<> reserved =
+      limits_.reserve(result_bytes_ += result_bytes, fragment_bytes_ += fragment_bytes);
+  if (!reserved) stopped_at_ = {.refusal = reserved.error()};
   return !stopped_at_;
 }
 

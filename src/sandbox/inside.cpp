@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/bundle.h"
+#include "base/bytes.h"
 #include "base/text.h"
 #include "sandbox/channel.h"
 #include "sandbox/confinement.h"
@@ -71,6 +72,13 @@ Result<std::string> ask_node(std::string_view request) {
   const std::lock_guard turn(mutex);
   end_unless(channel_to_node().send(Channel::Kind::request, request));
   return next_message().outcome();
+}
+
+Result<> reserve_in_node(uint64_t bytes) {
+  Writer out;
+  out.number(bytes);
+  TRY(ask_node(out.take()));
+  return {};
 }
 
 }  // namespace patchcensus

@@ -31,4 +31,7 @@ using RequestHandler = std::function<Result<std::string>(std::string_view reques
 // While a request is being handled. Threads take turns.
 [[nodiscard]] Result<std::string> ask_node(std::string_view request);
 
+// A Reserve that leads to the call's SandboxTerms::reserve_extra.
+[[nodiscard]] Result<> reserve_in_node(uint64_t bytes);
+
 }  // namespace patchcensus

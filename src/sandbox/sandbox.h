@@ -15,6 +15,7 @@
 #pragma once
 
 #include "base/loop.h"
+#include "base/reserve.h"
 #include "sandbox/inside.h"
 
 namespace patchcensus {
@@ -46,6 +47,10 @@ struct SandboxTerms {
 
   // Makes what answers the requests of one sandbox. Without it, they are refused.
   std::function<RequestHandler()> new_handler;
+
+  // If set, this call's requests are those of reserve_in_node instead. What it grants is added to
+  // `memory_bytes`.
+  Reserve reserve_extra;
 };
 
 // It may be sent again to a new sandbox, so a request must have no effect but its reply.

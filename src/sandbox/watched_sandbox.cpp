@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/bytes.h"
 #include "base/hang_watch.h"
 #include "base/memory_ceiling.h"
 #include "base/sanitizers.h"
@@ -91,6 +92,7 @@ WatchedSandbox::Reply WatchedSandbox::call(const SandboxTerms& terms, std::strin
                                            uint64_t most_reply_bytes, MemoryTurn& turn) {
   allowance_ = {.time_left = time_to_start,
                 .memory_bytes = sanitizer_factor * terms.memory_bytes,
+                .terms = &terms,
                 .turn = &turn};
   last_look_ = now();
   hold(held_bytes_);
@@ -99,10 +101,15 @@ WatchedSandbox::Reply WatchedSandbox::call(const SandboxTerms& terms, std::strin
   }
   allowance_.time_left = sanitizer_factor * terms.processor_time;
   allowance_.time_to_earn = Pulse::longest_loop;
+  limit_memory(terms.memory_bytes);
+  return exchange(request, most_reply_bytes);
+}
+
+void WatchedSandbox::limit_memory(uint64_t bytes) {
+  allowance_.memory_bytes = sanitizer_factor * bytes;
   // This is only for a node that is late to look. It lies far above the limit, since a library that
   // is refused memory may go on without a part of the file.
-  if (!is_sanitized) process_->limit_data(2 * terms.memory_bytes + (256 << 20));
-  return exchange(request, most_reply_bytes);
+  if (!is_sanitized) process_->limit_data(2 * bytes + (256 << 20));
 }
 
 WatchedSandbox::Reply WatchedSandbox::greet(const SandboxTerms& terms) {
@@ -133,6 +140,10 @@ WatchedSandbox::Reply WatchedSandbox::await_reply(uint64_t most_reply_bytes) {
       fault_.reset();
       return Reply(tl::in_place, std::move(*message).outcome());
     }
+    if (allowance_.terms->reserve_extra) {  // Such a request earns no time.
+      if (channel_.send(grant_memory(message->body))) continue;
+      break;
+    }
     const Result<std::string> answer = answer_to(message->body);
     if (fault_) break;
     hold(held_bytes_);  // It may have rested meanwhile.
@@ -152,6 +163,14 @@ Result<std::string> WatchedSandbox::answer_to(std::string_view request) {
   if (errand.pulse == nullptr) return handler_(request);
   const StandIn stand_in([&] { look_during(errand); });
   return handler_(request);
+}
+
+Result<std::string> WatchedSandbox::grant_memory(std::string_view request) {
+  constexpr uint64_t most_bytes = uint64_t{1} << 50;  // So that no sum overflows.
+  const uint64_t bytes = std::min(Reader(request).number(), most_bytes);
+  TRY(allowance_.terms->reserve_extra(bytes));
+  limit_memory(allowance_.terms->memory_bytes + bytes);
+  return "";
 }
 
 // A read that hangs must cost no more than its thread. So a large sandbox then gives way to others

@@ -45,6 +45,7 @@ class WatchedSandbox {
     Duration time_left{};
     Duration time_to_earn{};
     uint64_t memory_bytes = 0;
+    const SandboxTerms* terms = nullptr;
     MemoryTurn* turn = nullptr;
     Duration silence{};
     Duration called_off_for{};
@@ -63,6 +64,8 @@ class WatchedSandbox {
   [[nodiscard]] Reply await_reply(uint64_t most_reply_bytes);
   [[nodiscard]] tl::unexpected<Fault> end();
   [[nodiscard]] Result<std::string> answer_to(std::string_view request);
+  [[nodiscard]] Result<std::string> grant_memory(std::string_view request);
+  void limit_memory(uint64_t bytes);
   void look_during(Errand& errand);
 
   [[nodiscard]] bool may_go_on();

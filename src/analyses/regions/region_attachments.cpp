@@ -67,7 +67,7 @@ Result<RegionSet> fetch(Store& store, const std::string& key, Decode decode,
   auto set = key.ends_with(region_set_key("", seal_of(bytes)))
                  ? decode(bytes)
                  : fail(Problem::damaged, "does not match its checksum");
-  if (set) return set;
+  if (set || set.error().problem != Problem::damaged) return set;
   return damaged_object(key, set.error().message, submit_again);
 }
 
@@ -131,7 +131,12 @@ std::vector<std::string> slices_of_region_set(const std::string& key,
 
 Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const Rect& window,
                                    const Reserve& reserve) {
-  const auto decode = [&](const auto& sealed) { return decode_region_set(sealed, window); };
+  const auto decode = [&](const auto& sealed) {
+    // The stored bytes stay meanwhile, and the reader keeps each vertex that it may meet again.
+    return decode_region_set(sealed, window, in_steps([&](uint64_t bytes) {
+                               return reserve(bytes + 2 * std::min<uint64_t>(sealed.size(), bytes));
+                             }));
+  };
   return fetch(store, key, decode, reserve);
 }
 

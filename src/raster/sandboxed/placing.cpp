@@ -16,8 +16,6 @@ constexpr uint64_t most_added_bytes = 512 << 20;
 constexpr uint64_t copies_in_reply = 4;
 constexpr uint64_t copies_in_memory = 2 * copies_in_reply;
 
-constexpr uint64_t least_extra_bytes = 128 << 20;
-
 void write_polygon(Writer& out, const Polygon& polygon) {
   out.number(polygon.size());
   for (const Ring& ring : polygon) {
@@ -82,35 +80,14 @@ std::string request_to_place(const RegionLayer& layer, MapInfo map, double check
     out.number(region.disc ? 1 : 0);
   }
   write_places(out, layer.regions);
-  out.fixed<uint64_t>(0);  // See set_extra_bytes.
   return out.take();
-}
-
-// A request ends with its extra bytes, so that it can be sent again with more.
-void set_extra_bytes(std::string& request, uint64_t bytes) {
-  Writer out;
-  out.fixed(bytes);
-  request.replace(request.size() - sizeof bytes, sizeof bytes, out.take());
-}
-
-Result<std::string> call_with_enough_memory(SandboxTerms terms, std::string request,
-                                            uint64_t most_reply_bytes,
-                                            const Reserve& reserve_extra) {
-  const uint64_t usual_bytes = terms.memory_bytes;
-  for (uint64_t extra_bytes = least_extra_bytes;; extra_bytes *= 2) {
-    Result<std::string> reply = call_sandbox(terms, request, most_reply_bytes);
-    if (reply || reply.error().problem != Problem::overloaded) return reply;
-    TRY(reserve_extra(extra_bytes));
-    set_extra_bytes(request, extra_bytes);
-    terms.memory_bytes = usual_bytes + extra_bytes;
-  }
 }
 
 Result<std::vector<Region>> place_here(RegionLayer layer, const MapInfo& map,
                                        double checking_seconds, double placing_seconds,
-                                       uint64_t extra_bytes) {
+                                       const Reserve& reserve_extra) {
   TRY(check_polygons(layer.regions, TimeLimit(checking_seconds)));
-  return reproject(std::move(layer), map, TimeLimit(placing_seconds), extra_bytes);
+  return reproject(std::move(layer), map, TimeLimit(placing_seconds), in_steps(reserve_extra));
 }
 
 }  // namespace
@@ -119,7 +96,7 @@ Result<std::vector<Region>> check_and_reproject(RegionLayer layer, const MapInfo
                                                 double checking_seconds, double placing_seconds,
                                                 const Reserve& reserve_extra) {
   if (!uses_sandboxes()) {
-    return place_here(std::move(layer), map, checking_seconds, placing_seconds, UINT64_MAX);
+    return place_here(std::move(layer), map, checking_seconds, placing_seconds, reserve_extra);
   }
   // The two steps keep to their own limits where they can, and then name the region at fault.
   const std::chrono::duration<double> seconds(2 * (checking_seconds + placing_seconds));
@@ -128,12 +105,12 @@ Result<std::vector<Region>> check_and_reproject(RegionLayer layer, const MapInfo
                            .activity = "Placing the regions on the map",
                            .advice = "check their CRS and the map's, or give fewer at a time",
                            .processor_time = std::chrono::duration_cast<Duration>(seconds),
-                           .memory_bytes = 2 * most_added_bytes + copies_in_memory * bytes};
+                           .memory_bytes = 2 * most_added_bytes + copies_in_memory * bytes,
+                           .reserve_extra = reserve_extra};
   std::string request = request_to_place(layer, map, checking_seconds, placing_seconds);
   for (Region& region : layer.regions) region.polygons = std::vector<Polygon>();
-  TRY_ASSIGN(const std::string reply,
-             call_with_enough_memory(terms, std::move(request),
-                                     most_added_bytes + copies_in_reply * bytes, reserve_extra));
+  TRY_ASSIGN(const std::string reply, call_sandbox(terms, std::exchange(request, {}),
+                                                   most_added_bytes + copies_in_reply * bytes));
   Reader in(reply);
   read_places(in, layer.regions);
   if (!in.finished()) return malformed_reply(terms);
@@ -150,10 +127,9 @@ Result<std::string> answer_about_regions(Reader& in) {
     if (in.number() == 1) region.disc = Disc();
   }
   read_places(in, layer.regions);
-  const auto extra_bytes = in.fixed<uint64_t>();
   if (!in.finished()) return fail(Problem::bad_input, "The regions are malformed; check them.");
   TRY_ASSIGN(const auto regions,
-             place_here(std::move(layer), map, checking_seconds, placing_seconds, extra_bytes));
+             place_here(std::move(layer), map, checking_seconds, placing_seconds, reserve_in_node));
   Writer out;
   write_places(out, regions);
   return out.take();

@@ -63,10 +63,10 @@ Result<> check_on_the_earth(const std::vector<Region>& regions, OGRSpatialRefere
 
 // For regions that are in the map's CRS already.
 Result<std::vector<Region>> place_as_drawn(std::vector<Region> regions, const Plane& plane,
-                                           const MapInfo& map) {
+                                           const MapInfo& map, const Reserve& reserve_extra) {
   const Transform unmoved = [](std::span<Vertex> /*points*/) {};
   mark_regions_partly_off(regions, {plane, plane, unmoved, unmoved}, map);
-  if (plane.period > 0) TRY(wrap_regions(regions, plane, map));
+  if (plane.period > 0) TRY(wrap_regions(regions, plane, map, reserve_extra));
   for (Region& region : regions) {
     if (region.disc) region.disc->turn = plane.period;
   }
@@ -112,20 +112,21 @@ std::optional<std::string> code_of_crs(const std::string& wkt) {
 }
 
 Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map, const TimeLimit& limit,
-                                      uint64_t extra_bytes) {
-  if (map.crs_wkt.empty()) return place_as_drawn(std::move(layer.regions), {}, map);
+                                      const Reserve& reserve_extra) {
+  if (map.crs_wkt.empty()) return place_as_drawn(std::move(layer.regions), {}, map, reserve_extra);
   TRY(load_gdal());
   const ErrorTrap trap;
   if (layer.crs.empty()) {
     const Crs crs = crs_from(map.crs_wkt);
-    return place_as_drawn(std::move(layer.regions), crs ? plane_of(crs.get()) : Plane(), map);
+    return place_as_drawn(std::move(layer.regions), crs ? plane_of(crs.get()) : Plane(), map,
+                          reserve_extra);
   }
   TRY_ASSIGN(const Crs from, read_crs(layer.crs, "regions"));
   TRY_ASSIGN(const Crs to, read_crs(map.crs_wkt, "map"));
   if (GDAL(OSRIsSame)(from.get(), to.get()) != 0) {
     const Plane plane = plane_of(to.get());
     TRY(check_degrees(layer.regions, plane));
-    return place_as_drawn(std::move(layer.regions), plane, map);
+    return place_as_drawn(std::move(layer.regions), plane, map, reserve_extra);
   }
   const auto pair = crs_pair(from.get(), to.get());
   if (!pair) {
@@ -143,7 +144,7 @@ Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map, con
     return std::move(layer.regions);
   }
   mark_regions_partly_off(layer.regions, *pair, map, limit);
-  return project_regions(std::move(layer.regions), *pair, map, limit, extra_bytes);
+  return project_regions(std::move(layer.regions), *pair, map, limit, reserve_extra);
 }
 
 }  // namespace patchcensus

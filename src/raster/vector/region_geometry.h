@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "base/reserve.h"
 #include "raster/crs/georeference.h"
 #include "regions/layer.h"
 #include "regions/time_limit.h"
@@ -26,6 +27,6 @@ using Geometry = std::unique_ptr<void, DestroyGeometry>;
 // Regions without a CRS are taken to be in the map's. If the map has none, nothing moves.
 [[nodiscard]] Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
                                                     const TimeLimit& limit = {},
-                                                    uint64_t extra_bytes = UINT64_MAX);
+                                                    const Reserve& reserve_extra = reserve_nothing);
 
 }  // namespace patchcensus
