@@ -9,10 +9,10 @@ Found by a second reader of [S16](bug-s16-long-lists.md). It needs `worker.json`
 **Fix.** A cluster takes 10,000 workers and 65,536 seats. After a second at a stretch, seating gets half of the thread's time. The table of damage holds 1,024 sentences.
 Long messages that wait for their receiver now have the same ceiling as those that are arriving.
 
-**Tests.** The two `test_j51_` in `tests/regressions/test_credentials.py`. The floods above, and three just within the bounds, then held a request for 0.6 s at most. No test in the suite reaches the share of time or the sender's ceiling.
+**Tests.** The two `test_j51_` in `tests/regressions/test_credentials.py`. The floods above, and three just within the bounds, then held a request for 0.6 s at most. The share of time has a script in `driver.txt`. No test reaches the sender's ceiling.
 
 **Cost.** While false workers fill the seats, real ones cannot join. A thief could already delay any job.
 
-**Left.** Nothing limits the rate of a worker's messages.
+**Left.** Nothing limited the backlog of a worker's messages ([J70](bug-j70-backlog-of-messages.md), since mended).
 
 **Second reader.** A tester restarted half of eight workers and froze the control node, four times. All were seated again, and the numbers held. The sender's ceiling was only read.

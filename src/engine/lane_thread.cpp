@@ -21,6 +21,17 @@ constexpr Duration first_pause = 20ms;
 constexpr Duration longest_pause = 400ms;
 constexpr Duration typical_pull_expiry = 60s;
 
+// The loop handles events in the order of their coming, so a user's request waits behind these.
+// The costliest messages take it 25 ms for each MiB. Further ones wait in the lane's server, which
+// has a ceiling and slows their senders.
+constexpr uint64_t most_unhandled_bytes = 2 << 20;
+
+uint64_t bytes_of(const std::vector<LaneEvent>& events) {
+  uint64_t bytes = events.size() * sizeof(LaneEvent);
+  for (const LaneEvent& event : events) bytes += event.bytes.size() + event.delivery.task.size();
+  return bytes;
+}
+
 Instant clock_now() {
   return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
 }
@@ -70,6 +81,10 @@ void LaneThread::start(Report report) {
   thread_ = std::thread([this] { run(); });
 }
 
+void LaneThread::on_handled(uint64_t bytes) {
+  if (unhandled_bytes_.fetch_sub(bytes) > most_unhandled_bytes) eventfd_write(wake_descriptor_, 1);
+}
+
 void LaneThread::submit(uint64_t session, LaneCommand command) {
   std::unique_lock lock(mutex_);
   if (session != session_ || socket_ < 0) return;
@@ -104,14 +119,14 @@ void LaneThread::run() {
     const Result<> outcome = connect_and_serve();
     if (outcome || stopping_) return;
     if (std::exchange(up_, false)) {
-      report_(session_, {{.kind = LaneEvent::Kind::down}});
+      report_(session_, {{.kind = LaneEvent::Kind::down}}, 0);
       pause = first_pause;
       last_reason.clear();
     }
     if (std::exchange(last_reason, outcome.error().message) != outcome.error().message) {
       spdlog::warn("The lane at {} is down ({}); trying it again.", url_, last_reason);
     }
-    std::ignore = wait(-1, false, clock_now() + jittered(pause, random_));
+    std::ignore = wait(-1, false, false, clock_now() + jittered(pause, random_));
     pause = std::min(2 * pause, longest_pause);
   }
 }
@@ -158,7 +173,9 @@ Result<> LaneThread::serve(NatsConnection& connection, Session& session) {
     const Instant due = std::min(session.advance(now), ping_at);
     unechoed_bytes_ = connection.published_bytes() - echoed_bytes_;
     TRY(connection.write());
-    if (wait(connection.socket(), connection.has_unwritten(), due))
+    const bool may_read = was_last || unhandled_bytes_ <= most_unhandled_bytes;
+    if (!may_read) ++signs_of_life_;  // That silence is not the server's.
+    if (wait(connection.socket(), may_read, connection.has_unwritten(), due))
       TRY(listen(connection, session));
   }
 }
@@ -183,7 +200,9 @@ Result<> LaneThread::listen(NatsConnection& connection, Session& session) {
   ++signs_of_life_;
   if (!events.empty()) {
     up_ = true;  // A session's first event says so.
-    report_(session_, std::move(events));
+    const uint64_t bytes = bytes_of(events);
+    unhandled_bytes_ += bytes;
+    report_(session_, std::move(events), bytes);
   }
   return outcome;
 }
@@ -196,10 +215,10 @@ void LaneThread::on_echo(Instant now) {
 }
 
 // Whether there is something to read, be it only the connection's end.
-bool LaneThread::wait(int socket, bool to_write, Instant until) {
-  std::array<pollfd, 2> watched = {
-      pollfd{.fd = wake_descriptor_, .events = POLLIN},
-      pollfd{.fd = socket, .events = static_cast<short>(to_write ? POLLIN | POLLOUT : POLLIN)}};
+bool LaneThread::wait(int socket, bool to_read, bool to_write, Instant until) {
+  const auto awaited = static_cast<short>((to_read ? POLLIN : 0) | (to_write ? POLLOUT : 0));
+  std::array<pollfd, 2> watched = {pollfd{.fd = wake_descriptor_, .events = POLLIN},
+                                   pollfd{.fd = socket, .events = awaited}};
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(until - clock_now());
   poll(watched.data(), watched.size(), static_cast<int>(std::max(timeout, 0ms).count()));
   eventfd_t wakes = 0;

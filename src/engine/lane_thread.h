@@ -20,8 +20,10 @@ namespace patchcensus {
 
 class LaneThread {
  public:
-  // Called on the lane's thread. `session` counts the lane's connections, from 1.
-  using Report = std::function<void(uint64_t session, std::vector<LaneEvent> events)>;
+  // Called on the lane's thread. `session` counts the lane's connections, from 1. Once the
+  // events are dealt with, `bytes` must be passed to on_handled.
+  using Report =
+      std::function<void(uint64_t session, std::vector<LaneEvent> events, uint64_t bytes)>;
 
   LaneThread(const NatsSettings& settings, Lane lane, std::unique_ptr<NatsDialer> dialer);
   LaneThread(const LaneThread&) = delete;
@@ -29,6 +31,9 @@ class LaneThread {
   ~LaneThread();
 
   void start(Report report);
+
+  // While too much that it has reported is not handled yet, the thread reads nothing more.
+  void on_handled(uint64_t bytes);
 
   // Dropped if that session has ended.
   void submit(uint64_t session, LaneCommand command);
@@ -56,7 +61,7 @@ class LaneThread {
   [[nodiscard]] bool obey_commands(Session& session, Instant now);
   [[nodiscard]] Result<> listen(NatsConnection& connection, Session& session);
   void on_echo(Instant now);
-  [[nodiscard]] bool wait(int socket, bool to_write, Instant until);
+  [[nodiscard]] bool wait(int socket, bool to_read, bool to_write, Instant until);
   void set_socket(int socket);
 
   const NatsSettings& settings_;
@@ -66,6 +71,7 @@ class LaneThread {
   const int wake_descriptor_;
   std::atomic<uint64_t> signs_of_life_ = 0;
   std::atomic<uint64_t> unechoed_bytes_ = 0;
+  std::atomic<uint64_t> unhandled_bytes_ = 0;
   std::atomic<bool> stopping_ = false;
   Instant stop_deadline_;
   LagMeter lag_meter_;

@@ -72,13 +72,15 @@ class ThreadedEngine final : public NatsEngine {
   }
 
   LaneThread::Report reporter(Lane lane) {
-    return [this, lane, &loop = loop_, alive = alive_](uint64_t session, auto events) {
-      loop.after({}, [this, lane, alive, session, events = std::move(events)]() mutable {
-        for (LaneEvent& event : events) {
-          if (*alive) tell_listener(lane, session, std::move(event));
-        }
-      });
-    };
+    return
+        [this, lane, &loop = loop_, alive = alive_](uint64_t session, auto events, uint64_t bytes) {
+          loop.after({}, [this, lane, alive, session, bytes, events = std::move(events)]() mutable {
+            for (LaneEvent& event : events) {
+              if (*alive) tell_listener(lane, session, std::move(event));
+            }
+            if (*alive) lanes_[lane].thread->on_handled(bytes);
+          });
+        };
   }
 
   void tell_listener(Lane lane, uint64_t session, LaneEvent event) {

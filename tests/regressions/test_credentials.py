@@ -143,6 +143,22 @@ def test_j51_nor_do_reports_of_damage_fill_its_memory(small):
     assert cluster.peak_memory_bytes("control-0") - before < 100 * MIB
 
 
+def test_j70_a_workers_messages_do_not_pile_up_in_a_control_node(small):
+    cluster = small()
+    before = cluster.peak_memory_bytes("control-0")
+    with contextlib.closing(Thief(cluster)) as thief:
+        costly = thief.message(7, bytes(8) + number(30_000) + bytes(90_000))  # An Assignment with so many partners.
+        for _ in range(2000):  # 180 MB, which arrive far sooner than they are decoded.
+            thief.publish("to.control", costly)
+
+        def is_through():
+            thief.publish("to.control", thief.message(6, text(b"last") + bytes(1) + text(b"last-1") + bytes([9, 0, 0, 0, 1, 0])))
+            return cluster.request("GET", "/readyz").json()["workers"] == 2
+
+        eventually(is_through, seconds=300)
+    assert cluster.peak_memory_bytes("control-0") - before < 32 * MIB
+
+
 def test_s18_open_puts_no_working_token_on_a_command_line(patchcensus_path, tmp_path):
     browser, shown = tmp_path / "browser", tmp_path / "shown"
     # Every user of the machine can read this file of /proc.

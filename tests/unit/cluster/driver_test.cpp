@@ -8,6 +8,7 @@
 //     progress JOB          Records how much of it is done.
 //     maps MAP...           The maps that workers should have ready.
 //     status JOB            Records how many workers are alive, and what the job waits for.
+//     assigning-takes TIME  Each assignment from now on moves the driver's clock on by so much.
 #include "cluster/driver.h"
 
 #include "script.h"
@@ -42,7 +43,10 @@ class DriverStage final : public Stage {
       record(fmt::format("status {} alive, waiting for \"{}\"", driver_.live_workers().size(),
                          driver_.waiting_for(in[0])));
     };
+    commands["assigning-takes"] = [this](const Arguments& in) { assigning_time_ = in.duration(0); };
   }
+
+  [[nodiscard]] Instant now() const override { return Stage::now() + time_spent_; }
 
  private:
   struct Attempt {
@@ -76,6 +80,7 @@ class DriverStage final : public Stage {
 
   void on_sent(std::string_view address, const Message& message) override {
     const auto& assignment = std::get<Assignment>(message);
+    time_spent_ += assigning_time_;
     Presence& worker = workers_.at(std::string(address));
     worker.share = assignment.share;
     worker.news_checksum = checksum_of(assignment.maps) + checksum_of(assignment.partners);
@@ -95,6 +100,8 @@ class DriverStage final : public Stage {
     record("queue a task on " + name_of(queue));
   }
 
+  Duration assigning_time_{};
+  Duration time_spent_{};
   std::map<Lane, uint32_t> counts_;
   std::map<Lane, uint64_t> turns_;  // How often each count has been set.
   std::map<std::string, Presence> workers_;
