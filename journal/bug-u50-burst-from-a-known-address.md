@@ -12,6 +12,6 @@ Found by a tester of [the fix of W50](bug-w50-silent-connections.md), which had 
 
 **Cost.** A flood through a known proxy can take half of the room for anonymous connections from other addresses.
 
-**Left.** An address that has shown no token yet still keeps only about eight in a full table ([J61](bug-j61-first-connection-in-a-flood.md)).
+**Left.** An address that has shown no token yet still kept only about eight in a full table ([J72](bug-j72-burst-from-a-new-address.md), since mended).
 
 **Second reader.** The tester's burst of 30 is now served whole, and the floods of W50 give what they gave before.

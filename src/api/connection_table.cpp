@@ -4,9 +4,16 @@
 #include <utility>
 
 namespace patchcensus {
+namespace {
 
 // A browser opens six connections at once. An address with no more than this is not taken to flood.
 constexpr size_t usual_connections_per_address = 8;
+
+size_t beyond_usual(size_t connections) {
+  return connections - std::min(connections, usual_connections_per_address);
+}
+
+}  // namespace
 
 ConnectionTable::Place ConnectionTable::add(std::shared_ptr<Connection> connection,
                                             const std::string& address) {
@@ -36,6 +43,7 @@ void ConnectionTable::assign(Place& place, const std::string& user) {
 void ConnectionTable::set_anonymous(const Place& place, bool is_anonymous) {
   auto& same_address = by_address_[place.address];
   sizes_.erase({same_address.size(), place.address});
+  connections_in_bursts_ -= beyond_usual(same_address.size());
   if (is_anonymous) {
     same_address.emplace(place.number, *place.position);
     if (knows(place.address)) anonymous_but_known_.insert(*place.position);
@@ -43,6 +51,7 @@ void ConnectionTable::set_anonymous(const Place& place, bool is_anonymous) {
     same_address.erase(place.number);
     anonymous_but_known_.erase(*place.position);
   }
+  connections_in_bursts_ += beyond_usual(same_address.size());
   if (same_address.empty()) {
     by_address_.erase(place.address);
   } else {
@@ -83,7 +92,9 @@ std::shared_ptr<Connection> ConnectionTable::anonymous_to_close() const {
   const auto& all = anonymous_.connections;
   // A proxy may open many at once. But a flood through it must leave room for strangers.
   const bool spares_known = anonymous_but_known_.size() <= all.size() / 2;
-  for (auto fullest = sizes_.rbegin(); fullest != sizes_.rend(); ++fullest) {
+  // So may one that is not known yet, as long as such bursts are a small part of all.
+  const bool spares_bursts = connections_in_bursts_ <= all.size() / 4;
+  for (auto fullest = sizes_.rbegin(); !spares_bursts && fullest != sizes_.rend(); ++fullest) {
     const auto& [size, address] = *fullest;
     if (size <= usual_connections_per_address) break;
     if (!spares_known || !knows(address)) return by_address_.at(address).begin()->second;

@@ -68,6 +68,7 @@ class ConnectionTable {
   // The anonymous connections, by address and number. `sizes_` ranks those addresses.
   std::map<std::string, std::map<uint64_t, std::shared_ptr<Connection>>> by_address_;
   std::set<std::pair<size_t, std::string>> sizes_;
+  size_t connections_in_bursts_ = 0;  // Beyond the first few of each address.
 
   KnownAddresses known_;
   std::set<std::shared_ptr<Connection>> anonymous_but_known_;

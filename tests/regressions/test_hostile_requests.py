@@ -215,18 +215,27 @@ def test_w50_silent_connections_do_not_close_a_users_new_one(small, own_address,
     check_a_new_connection_outlives_a_flood(small(), own_address, addresses)
 
 
-def test_u50_idle_strangers_do_not_close_a_burst_from_a_known_address(small):
-    server = restart_with_few_files(cluster := small())
+def check_that_idle_strangers_do_not_close_a_burst(cluster, own_address):
+    server = restart_with_few_files(cluster)
     with contextlib.ExitStack() as stack:
         idle = [stack.enter_context(socket.create_connection(server, 20, (far_address(each), 0))) for each in range(800)]
         with contextlib.suppress(ConnectionResetError):
             assert idle[0].recv(1) == b""  # There was no room for all.
-        burst = [stack.enter_context(contextlib.closing(http.client.HTTPConnection(*server, timeout=60))) for _ in range(30)]
+        burst = [stack.enter_context(contextlib.closing(http.client.HTTPConnection(*server, timeout=60, source_address=(own_address, 0))))
+                 for _ in range(30)]
         for each in burst:
             each.connect()
         for each in reversed(burst):  # Once the last is answered, the node has accepted them all.
             each.request("GET", "/v1/me", headers={"Authorization": f"Bearer {cluster.roster['token']}"})
             assert each.getresponse().status == 200
+
+
+def test_u50_idle_strangers_do_not_close_a_burst_from_a_known_address(small):
+    check_that_idle_strangers_do_not_close_a_burst(small(), "127.0.0.1")
+
+
+def test_j72_nor_one_from_a_new_address(small):
+    check_that_idle_strangers_do_not_close_a_burst(small(), "127.0.0.3")
 
 
 def test_j52_handshakes_from_very_many_addresses_do_not_close_a_known_users(new_cluster):
