@@ -15,7 +15,7 @@ The twelve jobs now end within a minute.
 
 **Cost.** An order carries the time at which its job was submitted, so the workers' format changed. A lead that is put aside loses its answers, and waits on that worker even if another has room.
 
-**Left.** The leads above one leaf always run. If those alone leave it no room on the only worker, the job still fails at its deadline, and says to add workers ([J60](bug-j60-leads-above-one-leaf.md)).
+**Left.** The leads above one leaf always run. If those alone left it no room on the only worker, the job still failed at its deadline ([J60](bug-j60-leads-above-one-leaf.md), since mended).
 
 **Attacked.** A tester ran four such jobs at once, with a cancel on one worker, and with a kill and a pause among three. The results equalled that of the job alone.
 

@@ -86,12 +86,11 @@ void Lead::persist(uint64_t answer_bytes, const Work& work, const Then& then, ui
 }
 
 void Lead::start(std::string attachment) {
-  const auto scope =
-      branch_ ? std::make_shared<const TaskScope>(TaskScope{branch_->rect, std::move(attachment)})
-              : nullptr;
+  if (branch_)
+    scope_ = std::make_shared<const TaskScope>(TaskScope{branch_->rect, std::move(attachment)});
   persist(/*answer_bytes=*/0,
           [&workloads = runtime_.workloads, order = order_, plan = plan_, branch = branch_,
-           scope]() -> Result<Layout> {
+           scope = scope_]() -> Result<Layout> {
             TRY_ASSIGN(auto workload, workloads.open(order, plan, scope.get()));
             const WorkArea work_area = workload->work_area(plan);
             const Plan cuts(work_area, plan);
@@ -350,7 +349,9 @@ uint64_t Lead::bytes_of_answers(size_t end) const {
 void Lead::combine() {
   persist(
       bytes_of_answers(slots_.size()),
-      [workload = layout_.workload, parts = layout_.parts, answers = answers_] {
+      [&workloads = runtime_.workloads, order = order_, plan = plan_, scope = scope_,
+       kept = layout_.workload, parts = layout_.parts, answers = answers_]() -> Result<Product> {
+        TRY_ASSIGN(const auto workload, kept ? kept : workloads.open(order, plan, scope.get()));
         return metered([&] { return workload->combine(parts, *answers); });
       },
       [this](Product product) {
@@ -373,6 +374,16 @@ void Lead::finish(Result<Product> outcome) {
 uint64_t Lead::waiting_bytes() const {
   if (!done_ || is_computing() || run_times_.size() == slots_.size()) return 0;
   return std::max<int64_t>(meter_->held_bytes, 0) + answers_meter_.held_bytes;
+}
+
+bool Lead::release_polygons() {
+  const bool has_polygons = layout_.workload && !order_.regions_key.empty();
+  if (!has_polygons || waits_to_merge_ || waiting_bytes() == 0) return false;
+  bytes_before_merging_ = 0;
+  for (const std::string& each : layout_.attachments) bytes_before_merging_ += std::ssize(each);
+  give_up_early_merge();
+  layout_.workload = nullptr;
+  return true;
 }
 
 uint64_t Lead::cells_of(size_t part) const {

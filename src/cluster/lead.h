@@ -69,6 +69,9 @@ class Lead : public std::enable_shared_from_this<Lead> {
   // What it holds while it waits for its parts. Zero while it has a step of its own to do.
   [[nodiscard]] uint64_t waiting_bytes() const;
 
+  // Frees its polygons while it waits, and reads them again to merge. Says whether it had any.
+  [[nodiscard]] bool release_polygons();
+
   // For how long the step of its own that is under way has given no sign of life.
   [[nodiscard]] Duration silence() const {
     return step_ ? runtime_.steps.silence_of(*step_) : Duration{};
@@ -83,7 +86,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
                                [](const Slot& slot) { return slot.hopeless().has_value(); });
   }
 
-  // Null until the parts are published.
+  // Null until the parts are published, and after release_polygons.
   [[nodiscard]] std::shared_ptr<const Workload> workload() const { return layout_.workload; }
 
  private:
@@ -125,6 +128,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   Order order_;
   PlanSettings plan_;
   std::optional<Branch> branch_;
+  std::shared_ptr<const TaskScope> scope_;  // Null for a root.
   Done done_;
 
   LivePools pools_;

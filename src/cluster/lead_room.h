@@ -7,6 +7,7 @@
 // All workers use one order: older jobs first, and within a job, a walk down its tree from left to
 // right. The first lead in that order always runs, and so do the next ones for as long as each lies
 // within the one before. So the cluster's first unfinished leaf always has all its leads.
+// Those alone may be too many for one worker, so the leads that stay release their polygons.
 #pragma once
 
 #include <vector>

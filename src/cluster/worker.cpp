@@ -324,6 +324,7 @@ void Worker::carry_on() {
     if (!write_check_.lets_start(held.task.order)) continue;
     if (held.task.branch.is_leaf()) {
       if (jobs_awaiting_memory_.contains(held.task.order.job_id)) continue;
+      if (settings_.is_behind_with_sending()) continue;  // We look again at its next heartbeat.
       if (has_turn(held.task.order, running_leaves_, settings_.cores)) run_leaf(held);
       continue;
     }
@@ -359,11 +360,16 @@ std::vector<std::pair<Worker::Held*, bool>> Worker::leads_and_whether_they_fit()
   return leads;
 }
 
-// They lose their work, so this is done only once a task has found no room. Says whether any were.
+// They lose their work, so this is done only once a task has found no room. Those that stay release
+// their polygons. Says whether that has made any room.
 bool Worker::put_leads_aside() {
   bool has_made_room = false;
   for (const auto& [held, fits] : leads_and_whether_they_fit()) {
-    if (fits || !held->lead || held->lead->waiting_bytes() == 0) continue;
+    if (!held->lead || held->lead->waiting_bytes() == 0) continue;
+    if (fits) {
+      has_made_room |= held->lead->release_polygons();
+      continue;
+    }
     held->lead.reset();
     held->is_put_aside = has_made_room = true;
   }

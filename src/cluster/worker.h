@@ -37,6 +37,9 @@ struct WorkerSettings {
   std::function<uint64_t()> memory_bytes = [] { return 0; };  // What this process has in use.
   MemoryBudget memory;
 
+  // While this is true it starts no leaf, since earlier answers take too much of its memory.
+  std::function<bool()> is_behind_with_sending = [] { return false; };
+
   // See death_note.h. Keeping a note replaces the one before.
   std::string last_lifes_note;
   std::function<void(const std::string&)> keep_note = [](const std::string& /*note*/) {};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -10,14 +11,16 @@ namespace patchcensus {
 namespace {
 
 constexpr auto longest_standstill = std::chrono::seconds(60);
+constexpr auto longest_standstill_if_behind = std::chrono::seconds(5);
 constexpr uint64_t largest_messages_at_once = 3;
 
 // On one lane. A message that is larger goes alone.
 constexpr uint64_t most_moving_bytes = 64 << 20;
 constexpr auto longest_pause_in_a_turn = std::chrono::seconds(1);
-constexpr auto reassure_every = longest_standstill / 6;
+constexpr auto reassure_every = longest_standstill_if_behind / 5;
 
 std::atomic<uint64_t> unfinished_bytes = 0;  // On all lanes.
+std::atomic<uint64_t> unsent_bytes = 0;      // Likewise.
 
 // So that the number of transfers has a limit too.
 uint64_t charge_for(uint64_t size_bytes) {
@@ -25,9 +28,8 @@ uint64_t charge_for(uint64_t size_bytes) {
 }
 
 template <class Transfers>
-void erase_stalled(Transfers& transfers, Instant now) {
-  std::erase_if(transfers,
-                [&](const auto& item) { return now - item.second.moved_at > longest_standstill; });
+void erase_stalled(Transfers& transfers, Instant now, Duration longest) {
+  std::erase_if(transfers, [&](const auto& item) { return now - item.second.moved_at > longest; });
 }
 
 template <class Transfers>
@@ -38,6 +40,10 @@ auto stillest_of(Transfers& transfers) {
 
 }  // namespace
 
+bool is_behind_with_sending() {
+  return unsent_bytes > limit_of_all_tasks_bytes() / 4;
+}
+
 void ChunkSender::send(std::string subject, std::string message, Instant now) {
   make_room_for(message.size());
   const std::string name = inbox_ + std::to_string(++transfers_begun_);
@@ -45,8 +51,19 @@ void ChunkSender::send(std::string subject, std::string message, Instant now) {
   send_up_to(transfers_.emplace(name, std::move(transfer)).first, window_bytes);
 }
 
+uint64_t ChunkSender::held_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [name, transfer] : transfers_) bytes += transfer.message.size();
+  return bytes;
+}
+
+void ChunkSender::count_as_unsent(uint64_t bytes) {
+  unsent_bytes += bytes - std::exchange(counted_bytes_, bytes);
+  part_.set(static_cast<int64_t>(bytes));
+}
+
 void ChunkSender::make_room_for(uint64_t size_bytes) {
-  for (const auto& [name, transfer] : transfers_) size_bytes += transfer.message.size();
+  size_bytes += held_bytes();
   while (!transfers_.empty() && size_bytes > largest_messages_at_once * most_bytes_) {
     size_bytes -= transfers_.extract(stillest_of(transfers_)).mapped().message.size();
   }
@@ -66,7 +83,9 @@ void ChunkSender::take_answer(const Incoming& answer, Instant now) {
 }
 
 void ChunkSender::forget_stalled(Instant now) {
-  erase_stalled(transfers_, now);
+  erase_stalled(transfers_, now,
+                is_behind_with_sending() ? longest_standstill_if_behind : longest_standstill);
+  count_as_unsent(held_bytes());
 }
 
 void ChunkSender::send_up_to(Transfers::iterator place, size_t end_bytes) {
@@ -160,7 +179,7 @@ void ChunkReceiver::give_turns(Instant now) {
 }
 
 void ChunkReceiver::forget_stalled(Instant now) {
-  erase_stalled(transfers_, now);
+  erase_stalled(transfers_, now, longest_standstill);
 }
 
 // Past the ceiling, the transfer that has stood still longest is the likeliest to be dead.

@@ -16,6 +16,7 @@
 #include <optional>
 #include <string>
 
+#include "base/memory_meter.h"
 #include "engine/nats_connection.h"
 
 namespace patchcensus {
@@ -26,16 +27,24 @@ inline constexpr std::string_view inbox_prefix = "in.";
 inline constexpr size_t chunk_bytes = 128 << 10;
 inline constexpr size_t window_bytes = 2 << 20;
 
+// Messages that wait for their receivers count with the tasks' memory (base/memory_meter.h). This
+// says whether they hold over a quarter of its limit. A process should then make no more of them,
+// and a transfer is forgotten once its receiver has been silent for a few seconds.
+[[nodiscard]] bool is_behind_with_sending();
+
 class ChunkSender {
  public:
   // Answers come to subjects that begin with `inbox`. Like a receiver, it holds three messages of
   // `most_bytes`, and beyond that drops the one that has stood still longest.
   ChunkSender(NatsConnection& connection, std::string inbox, uint64_t most_bytes = 1 << 30)
       : connection_(connection), inbox_(std::move(inbox)), most_bytes_(most_bytes) {}
+  ChunkSender(const ChunkSender&) = delete;
+  ChunkSender& operator=(const ChunkSender&) = delete;
+  ~ChunkSender() { count_as_unsent(0); }
 
   void send(std::string subject, std::string message, Instant now);
   void take_answer(const Incoming& answer, Instant now);
-  void forget_stalled(Instant now);
+  void forget_stalled(Instant now);  // Call it after the two above, and often.
   [[nodiscard]] bool idle() const { return transfers_.empty(); }
 
  private:
@@ -47,6 +56,8 @@ class ChunkSender {
   };
   using Transfers = std::map<std::string, Transfer, std::less<>>;
 
+  [[nodiscard]] uint64_t held_bytes() const;
+  void count_as_unsent(uint64_t bytes);
   void make_room_for(uint64_t size_bytes);
   void send_up_to(Transfers::iterator place, size_t end_bytes);
 
@@ -55,6 +66,8 @@ class ChunkSender {
   const uint64_t most_bytes_;
   uint64_t transfers_begun_ = 0;
   Transfers transfers_;
+  uint64_t counted_bytes_ = 0;
+  MemoryMeter::Part part_;
 };
 
 class ChunkReceiver {

@@ -49,7 +49,8 @@ class Engine {
   virtual ~Engine() = default;
 
   // Sends a message as long as any task's answer. It arrives whole or not at all, and is lost only
-  // if a connection breaks, nobody has that address, or gigabytes of others are on their way there.
+  // if a connection breaks, nobody has that address, gigabytes of others are on their way there, or
+  // its receiver falls silent (chunks.h).
   // Messages of up to 2 MiB keep their order; a larger one goes at its receiver's pace, and later
   // ones may pass it.
   virtual void send(Lane lane, std::string_view address, std::string message) = 0;

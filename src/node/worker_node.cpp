@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "cluster/worker.h"
 #include "control/store_layout.h"
+#include "engine/chunks.h"
 #include "net/asio_loop.h"
 #include "net/time_account.h"
 #include "node/last_words.h"
@@ -97,6 +98,7 @@ Result<> run_worker_node(const Config& config) {
                  .job_that_crashed = job_that_crashed,
                  .memory_bytes = memory_with_sandboxes_bytes,
                  .memory = config.settings.memory,
+                 .is_behind_with_sending = is_behind_with_sending,
                  .last_lifes_note = take_note(config),
                  .keep_note = [&config](const std::string& note) { keep_note(config, note); }});
   // The worker takes no work until the store has shown that it is this cluster's.

@@ -18,10 +18,10 @@ def test_b5_waiting_for_room_in_a_workers_memory_does_not_count_against_a_job(sm
     assert {cluster.wait(each).get("reason") for each in jobs} == {None}
 
 
-def add_strip_and_comb(cluster, tmp_path, vertices):
-    """The comb crosses the whole map, so each of a job's leads holds all of it, and so does each leaf. Returns that job."""
+def add_strip_and_comb(cluster, tmp_path, vertices, teeth_cols=4096):
+    """The comb crosses the whole map. Each of a job's leads and leaves that meets its teeth holds all of it. Returns that job."""
     cluster.run("import", save_in_tiles(tmp_path / "strip.tif", speckles(2, 16, 2)[:4]), "--name", "strip")
-    teeth = [[30 * 4096 * (number % 2), -number * 100 / vertices] for number in range(vertices)]
+    teeth = [[30 * teeth_cols * (number % 2), -number * 100 / vertices] for number in range(vertices)]
     ring = [*teeth, [30 * 4096 + 1, -120], [-1, -120], [-1, 0], teeth[0]]
     comb = named_features([("comb", {"type": "Polygon", "coordinates": [ring]})], "map")
     assert cluster.request("PUT", "/v1/regions/comb", json=comb).ok
@@ -39,8 +39,8 @@ def test_j50_leads_that_wait_leave_room_for_their_own_leaves(small, tmp_path):
 
 
 def test_j60_the_leads_above_one_leaf_leave_room_for_it(small, tmp_path):
-    """With a flat tree, the same worker ends this job within seconds."""
+    """The teeth lie in the first leaf, so only the leads above that one are large."""
     cluster = small(*NO_CACHES, "--set", f"task_memory_bytes={64 * MIB}", "--set", "fan_in=2", "--set", "pools=64",
                     "--set", "grain_side=2", "--set", "job_stall_seconds=10")
-    status = cluster.wait(cluster.submit(add_strip_and_comb(cluster, tmp_path, vertices=1_200_000)))
+    status = cluster.wait(cluster.submit(add_strip_and_comb(cluster, tmp_path, vertices=1_200_000, teeth_cols=2)))
     assert status["state"] == "done", status["reason"]

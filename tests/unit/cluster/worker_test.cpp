@@ -12,6 +12,7 @@
 //     leads-answer              From now on, every lead confirms whenever it is asked.
 //     crash [job=N], fill-memory, leave, lane-down
 //     store-silent-for TIME
+//     behind yes|no             Whether too many of its answers wait to be sent.
 //     cache, wipe-cache         List the cache's files, or remove them.
 #include "cluster/worker.h"
 
@@ -42,6 +43,7 @@ class WorkerStage final : public Stage {
     commands["leave"] = [this](const Arguments&) { worker_.leave(); };
     commands["lane-down"] = [this](const Arguments&) { worker_.on_lane_down(0); };
     commands["store-silent-for"] = [this](const Arguments& in) { store_silence_ = in.duration(0); };
+    commands["behind"] = [this](const Arguments& in) { is_behind_ = in.has("yes"); };
     commands["cache"] = [this](const Arguments&) { list_cache(); };
     commands["wipe-cache"] = [this](const Arguments&) {
       for (const auto& file : cached_files()) std::filesystem::remove(file);
@@ -171,6 +173,7 @@ class WorkerStage final : public Stage {
   std::map<uint32_t, std::string> flags_;
   bool leads_answer_ = false;
   bool is_crashing_ = false;
+  bool is_behind_ = false;
   uint64_t memory_bytes_ = 0;
   Duration store_silence_{};
   Worker worker_{runtime,
@@ -180,6 +183,7 @@ class WorkerStage final : public Stage {
                   .is_crashing = [this] { return is_crashing_; },
                   .job_that_crashed = [this] { return crashed_job_; },
                   .memory_bytes = [this] { return memory_bytes_; },
+                  .is_behind_with_sending = [this] { return is_behind_; },
                   .keep_note =
                       [this](const std::string& note) {
                         record(fmt::format("note {} failures", decode_death_note(note).size()));

@@ -82,6 +82,24 @@ TEST_F(Messages, ToAFrozenClientDoNotStallTheirSender) {
   EXPECT_EQ(control.downs, 0);
 }
 
+TEST_F(Messages, ThatWaitCountAsMemoryAndTooManyDoNotWaitLong) {
+  join("control-0");
+  Peer& worker = join("worker");
+  LoopbackSocket frozen;
+  ASSERT_TRUE(frozen.connect(servers[0].port()));
+  frozen.write(fmt::format(R"(CONNECT {{"user":"{}","pass":"{}"}})", NatsServer::user,
+                           NatsServer::password) +
+               "\r\nSUB to.frozen 1\r\nPING\r\n");
+  frozen.read_through("PONG\r\n");
+
+  limit_memory_of_all_tasks(40 << 20);
+  for (int count = 0; count < 3; ++count) worker.engine->send(0, "frozen", noise(4 << 20));
+  EXPECT_TRUE(
+      eventually([] { return is_behind_with_sending() && bytes_of_all_tasks() == 12 << 20; }));
+  EXPECT_TRUE(eventually([] { return !is_behind_with_sending(); }, 40s));
+  limit_memory_of_all_tasks(UINT64_MAX);
+}
+
 TEST_F(Messages, ThatAreLargeTakeTurnsAndADeadSenderLosesItsTurn) {
   join("control-0");
   LoopbackSocket senders;
