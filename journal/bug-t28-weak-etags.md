@@ -8,8 +8,8 @@ Found by a tester of the fixes in the clients.
 
 **Fix.** The command line takes `W/` off the tag, as Python does.
 
-**Tests.** `test_t28_...` in `tests/regressions/test_broken_answers.py`. It fails if that line is undone.
+**Tests.** `test_t28_...` in `tests/regressions/test_broken_answers.py`.
 
 **Cost.** None.
 
-**Attacked.** Tables and maps came whole through proxies that weaken or strip the tag, or compress the answer. Behind one that adds a suffix to the tag, or weakens it and judges `If-Range` itself, the command line still refused a table (T78).
+**Attacked.** Tables and maps came whole through proxies that weaken or strip the tag, or compress the answer. Behind one that adds a suffix to the tag, or weakens it and judges `If-Range` itself, the command line still refused a table ([T78](bug-t78-reworded-etags.md)).

@@ -25,7 +25,7 @@ def is_data_array(raster: Any) -> bool:
 def read_data_array(array: Any, band: int | None, nodata: float | str | None) -> ArrayMap:
     mapping = _grid_mapping(array)
     stored = _stored_transform(array, mapping)
-    layer = _one_layer(array, band)
+    array, layer = _with_declared_sign(array, _one_layer(array, band))
     rows, cols = layer.dims
     others = [name for name in layer.coords if layer[name].ndim and name not in layer.dims]
     source = str(array.encoding.get("source", ""))
@@ -52,6 +52,27 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
         else:
             check_not_cut_short(source)
     return found
+
+
+def _with_declared_sign(array: Any, layer: Any) -> tuple[Any, Any]:
+    """Classic netCDF stores 190 as the byte -66. The attribute that says so stays until xarray has heeded it."""
+    kind = {"true": "u", "false": "i"}.get(str(array.attrs.get("_Unsigned")).lower())
+    if kind is None or layer.dtype.kind == kind:
+        return array, layer
+    stored_type = array.encoding.get("rasterio_dtype", array.encoding.get("dtype"))
+    if layer.dtype.kind not in "ui" or stored_type is None or layer.dtype != stored_type:
+        if kind == "u" and not np.isin(layer.values[layer.values < 0], _nodata_values(array)).all():
+            raise BadInput(
+                "The array has negative cells, but says that they are unsigned; open its file with "
+                'mask_and_scale=True. To count it as it is, delete its attrs["_Unsigned"].'
+            )
+        return array, layer
+    meant = f"{kind}{layer.dtype.itemsize}"
+    layer = layer.copy(data=layer.values.astype(meant))
+    for key in {"_FillValue", "missing_value", "valid_min", "valid_max", "valid_range"} & array.attrs.keys():
+        if (number := np.asarray(array.attrs[key])).dtype == array.dtype:
+            layer.attrs[key] = number.astype(meant)[()]
+    return layer, layer
 
 
 def _open(source: str) -> Any:

@@ -12,6 +12,7 @@ import uuid
 
 from osgeo import gdal, osr
 from qgis.core import (
+    NULL,
     QgsCoordinateReferenceSystem,
     QgsFeatureSink,
     QgsProcessingContext,
@@ -99,7 +100,7 @@ class Sink:
             written = self._fill(value, features, fields, kind, crs)
             if written.endswith(".shp") and not gdal.VSIStatL(written):  # Without shapes, there is only the table.
                 written = written.removesuffix(".shp") + ".dbf"
-            if lost := _what_is_lost(written.partition("|")[0], features, crs):
+            if lost := _what_is_lost(written.partition("|")[0], features, fields, crs):
                 advice = "reproject the polygons to a CRS that has a code" if file.lower().endswith(".gpkg") else "end the name with .gpkg"
                 raise QgsProcessingException(f"The format of {os.path.basename(self._path)} would lose {lost}; {advice}.")
             yield written
@@ -136,7 +137,7 @@ def _rows_in(place):
     return None if layer is None else layer.GetFeatureCount()
 
 
-def _what_is_lost(path, features, crs):
+def _what_is_lost(path, features, fields, crs):
     """None also for a format that GDAL cannot read back."""
     dataset = open_tables(path, with_hidden=False)
     if dataset and dataset.GetDriver().GetDescription() == "SQLite" and not dataset.GetLayerCount():
@@ -150,6 +151,8 @@ def _what_is_lost(path, features, crs):
         gdal.PopErrorHandler()
     if dataset and len(rows) < len(features):
         return "rows"
+    if rows and (column := _column_with_nulls_filled(rows, features, fields)):
+        return f"the nulls in {column}"
     shapes = [shape for row in rows if (shape := row.GetGeometryRef()) and not shape.IsEmpty()]
     if not shapes or not crs.isValid() or path.lower().endswith(".csv"):
         return None
@@ -158,6 +161,17 @@ def _what_is_lost(path, features, crs):
     own_west = min(each.geometry().boundingBox().xMinimum() for each in features if not each.geometry().isEmpty())
     is_unmoved = abs(min(shape.GetEnvelope()[0] for shape in shapes) - own_west) < 1e-5
     return "the polygons' CRS" if not stated or (is_unmoved and _has_other_unit(stated, crs)) else None
+
+
+def _column_with_nulls_filled(rows, features, fields):
+    """MapInfo has 0 for an undefined number. Some formats sort the rows, so the nulls are only counted."""
+    for place, field in enumerate(fields):
+        index = rows[0].GetFieldIndex(field.name())
+        if field.isNumeric() and index >= 0 and field.name().lower() != "fid":
+            nulls = sum(each[place] in (None, NULL) for each in features)
+            if nulls and sum(row.GetFieldAsString(index) in ("", "nan") for row in rows) < nulls:
+                return field.name()
+    return None
 
 
 def _has_other_unit(stated, crs):

@@ -72,6 +72,10 @@ struct Resumable {
   }
 };
 
+std::string_view without_weakness(std::string_view tag) {
+  return tag.substr(tag.starts_with("W/") ? 2 : 0);
+}
+
 }  // namespace
 
 std::string output_path(const std::string& job_id, const std::string& name) {
@@ -249,12 +253,12 @@ Result<HttpResponse> ApiClient::fetch_range(const std::string& path, ByteRange r
       bytes.reserve(range.size());
       return bytes.append(more).size() <= range.size();
     };
-    if (version.empty()) return http_call(request);
-    request.headers.push_back("If-Range: " + version);
     auto response = http_call(request);
-    // It fails like that if the whole file comes, and a range has come from there before.
-    const bool is_other_file = !response && response.error().problem == Problem::failed;
-    if (is_other_file) return changed_meanwhile();
+    // A proxy may reword the tag, which then never matches in If-Range. So we compare the answers.
+    if (response && response->status == 206 && !version.empty() &&
+        without_weakness(response->headers["etag"]) != without_weakness(version)) {
+      return changed_meanwhile();
+    }
     return response;
   };
   while (true) {

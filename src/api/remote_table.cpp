@@ -85,9 +85,7 @@ Result<RemoteTable> RemoteTable::open(ApiClient& client, const std::string& job_
   const uint64_t end = parse_number<uint64_t>(opening.headers["file-bytes"]).value_or(0);
   if (opening.body != parquet_magic || end < parquet_tail_bytes) return damaged("is not Parquet");
 
-  // A proxy may mark the tag as weak, but only the node's own tag matches in If-Range.
-  const std::string& tag = opening.headers["etag"];
-  table.version_ = tag.substr(tag.starts_with("W/") ? 2 : 0);
+  table.version_ = opening.headers["etag"];
   TRY_ASSIGN(const auto tail,
              client.fetch_range(table.path_, {end - parquet_tail_bytes, end}, table.version_));
   const auto size = footer_bytes(tail.body);

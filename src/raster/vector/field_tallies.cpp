@@ -6,6 +6,13 @@
 #include "raster/vector/feature.h"
 
 namespace patchcensus {
+namespace {
+
+bool is_blank(OGRFeatureH feature, int field) {
+  return *GDAL(OGR_F_GetFieldAsString)(feature, field) == '\0';
+}
+
+}  // namespace
 
 FieldTallies::FieldTallies(OGRLayerH layer, const TableSchema& schema) {
   for (const TableColumn& column : schema) {
@@ -35,6 +42,9 @@ void FieldTallies::Tally::add(OGRFeatureH feature) {
   } else if (std::isfinite(value)) {
     sizes += std::abs(value);
   }
+  if (type == ColumnType::real && (std::isnan(value) || (value == 0 && is_blank(feature, field)))) {
+    ++blanks;
+  }
 }
 
 void FieldTallies::add(OGRFeatureH feature) {
@@ -57,7 +67,8 @@ std::optional<std::string> FieldTallies::first_changed_in(OGRLayerH layer) const
   for (size_t i = 0; i < found.size(); ++i) {
     const Tally& written = tallies_[i];
     const double rounding = 1e-6 * written.sizes + 1e-12 * rows;
-    if (found[i].hashes != written.hashes || std::abs(found[i].sizes - written.sizes) > rounding) {
+    if (found[i].hashes != written.hashes || found[i].blanks < written.blanks ||
+        std::abs(found[i].sizes - written.sizes) > rounding) {
       return written.column;
     }
   }

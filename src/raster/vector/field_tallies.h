@@ -32,6 +32,7 @@ class FieldTallies {
     int field = 0;
     uint64_t hashes = 0;  // Of texts and whole numbers, which must come back exactly.
     double sizes = 0;     // Of other numbers, which a format may round.
+    int64_t blanks = 0;   // Undefined numbers, for which a format without nulls has 0.
 
     void add(OGRFeatureH feature);
   };

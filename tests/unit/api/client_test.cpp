@@ -79,9 +79,7 @@ TEST(ApiClient, DoesNotResumeAStreamWithAnotherFile) {
 
 TEST(ApiClient, TakesNoRangeOfAnotherVersionOfAFile) {
   const auto server = HttpServer::start({}, [&](const SharedExchange& exchange) {
-                        const std::string& version = exchange->head().if_range;
-                        exchange->respond(version == "\"old\"" ? Response{200, {}, "01234567"}
-                                                               : Response{206, {}, "4567"});
+                        exchange->respond(Response{206, {{"ETag", "\"new\""}}, "4567"});
                       }).value();
   ApiClient client({.servers = {url_of(*server)}, .download_persistence = {}});
   EXPECT_TRUE(client.fetch_range("/file", {4, 8}, "\"new\""));

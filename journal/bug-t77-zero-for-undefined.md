@@ -1,0 +1,13 @@
+# T77: a format without nulls had 0 for an undefined metric
+
+Found by a tester of the clients. Version 0.2.0 has it too.
+
+**How it showed.** QGIS's `out.tab` had `enn_mn = 0` for an absent class. `--patches x.gmt` and `x.nc` had `enn = 0` for a patch without a neighbour.
+
+**Cause.** Reading the layer back, the program took a null for 0, and the plug-in compared no values.
+
+**Fix.** Both count the nulls of each column of numbers, and refuse the format if some are gone.
+
+**Tests.** `test_t77_*` in `tests/regressions/test_signs_nulls_and_tags.py`.
+
+**Cost.** In QGIS that also goes for a null among the polygons' own numbers. PDS4 (`.xml`) is refused too, since QGIS reads its blanks as 0, so L54's test now asks for a metric that is always defined.

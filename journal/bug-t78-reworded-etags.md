@@ -1,0 +1,13 @@
+# T78: behind a proxy that rewords ETags, the command line could not download a table
+
+Found by a tester of [T28](bug-t28-weak-etags.md). The fix of [Z4](bug-z4-spliced-download.md) caused it.
+
+**How it showed.** `download` always said that the job's file had changed.
+
+**Cause.** The proxy's tag went back in `If-Range`, where it never matches.
+
+**Fix.** The command line sends no `If-Range`, and compares the tags of the answers, as Python does.
+
+**Tests.** `test_t78_` in `tests/regressions/test_signs_nulls_and_tags.py`. `ApiClient.TakesNoRangeOfAnotherVersionOfAFile` now has its server send another tag.
+
+**Cost.** One range of a changed file is fetched before it is refused.

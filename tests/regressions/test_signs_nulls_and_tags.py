@@ -1,0 +1,76 @@
+"""Unsigned bytes keep their classes, an undefined metric does not become 0, and a proxy may reword an ETag."""
+
+import json
+import os
+from http.server import BaseHTTPRequestHandler
+
+import numpy as np
+import pytest
+import requests
+from osgeo import ogr
+
+from .qgis_scripts import run_in_qgis
+from .servers import serving_page
+from .small_maps import collection, plot, run_program, write_map
+
+CONTROL = pytest.mark.control
+
+
+@pytest.mark.parametrize("is_decoded", [pytest.param(True, marks=CONTROL), False])
+def test_t76_an_array_of_unsigned_bytes_has_its_files_classes(in_python, is_decoded):
+    of_array, of_computed, of_file = in_python(f"""
+        import xarray
+        cells = np.array([[10, 190], [210, 50]], np.uint8).view(np.int8)
+        places = {{"lat": ("lat", [52.1, 52.0], {{"units": "degrees_north"}}), "lon": ("lon", [9.0, 9.1], {{"units": "degrees_east"}})}}
+        xarray.DataArray(cells, places, name="lccs_class", attrs={{"_Unsigned": "true", "_FillValue": np.int8(-46)}}).to_netcdf("cci.nc", format="NETCDF4_CLASSIC")
+        array = xarray.open_dataarray("cci.nc", mask_and_scale={is_decoded})
+        answer = [unless_refused(lambda: patchcensus.run(each).classes.index.tolist()) for each in (array, array.astype("f4"), "cci.nc")]
+    """)
+    assert of_array == of_file == [10, 50, 190] and of_computed in (of_file, None)
+
+
+@pytest.mark.parametrize("name", [pytest.param("out.gpkg", marks=CONTROL), "out.tab"])
+def test_t77_qgis_writes_no_zero_for_an_undefined_metric(tmp_path, name):
+    write_map("land.tif")
+    (tmp_path / "plots.geojson").write_text(json.dumps(collection([("a", plot(0))])))
+    is_written = run_in_qgis(tmp_path, f"""
+        try:
+            processing.run("patchcensus:metricsbypolygon", {{"INPUT": "land.tif", "POLYGONS": "plots.geojson", "CLASS": 9,
+                                                            "METRICS": "enn_mn", "OUTPUT": {name!r}}})
+            print("true", flush=True)
+        except core.QgsProcessingException:
+            print("false", flush=True)
+        os._exit(0)
+    """)
+    file = ogr.Open(name) if is_written else None
+    assert not file or [row["enn_mn"] for row in file.GetLayer(0)] == [None]
+
+
+@pytest.mark.parametrize("name", [pytest.param("out.shp", marks=CONTROL), "out.gmt", "out.nc"])
+def test_t77_a_layer_has_no_zero_for_an_undefined_metric(name):
+    done = run_program("run", write_map("land.tif", np.array([[1, 2]], np.uint8)), "--patches", name, "--patch-metrics=enn")
+    assert done.returncode == 0 if name == "out.shp" else "every value of the column 'enn'" in done.stderr
+
+
+@pytest.mark.parametrize("ending", [pytest.param("", marks=CONTROL), "-gzip"])
+def test_t78_a_table_comes_through_a_proxy_that_rewords_etags(shared_cluster, ending):
+    class Proxy(BaseHTTPRequestHandler):
+        def log_message(self, *_):
+            pass
+
+        def do_GET(self):
+            answer = requests.get(shared_cluster.roster["servers"][0] + self.path, headers=dict(self.headers))
+            self.send_response(answer.status_code)
+            for key, value in answer.headers.items():
+                if key.lower() not in ("transfer-encoding", "content-encoding", "content-length", "connection"):
+                    self.send_header(key, f'{value[:-1]}{ending}"' if key.lower() == "etag" else value)
+            self.send_header("Content-Length", len(answer.content))
+            self.end_headers()
+            self.wfile.write(answer.content)
+
+    job = shared_cluster.submit({"raster": "land", "patches": True})
+    shared_cluster.wait(job)
+    with serving_page(Proxy) as url:
+        settings = {"PATCHCENSUS_SERVER": url, "PATCHCENSUS_TOKEN": shared_cluster.roster["token"]}
+        done = run_program("download", job, "patches", "patches.csv", env=os.environ | settings)
+    assert done.returncode == 0, done.stderr
