@@ -86,21 +86,40 @@ as_its_file_is_read <- function(map, source, folder, nodata) {
   }
   is_mosaic <- grepl("^Driver: (VRT|GTI|STAC)", terra::describe(source$source)[1])
   corner <- c(terra::xmin(map) - terra::xmin(whole), terra::ymax(whole) - terra::ymax(map))
-  if (facts$transform[[6]] > 0 && terra::window(map)) {
-    # The rows run from south to north. terra gives such a window the cells of its mirror image.
+  rows_run_north <- facts$transform[[6]] > 0
+  if (rows_run_north && (terra::window(map) || keeps_row_order(stored))) {
+    # terra gives a window of such a file the cells of its mirror image.
     corner[2] <- terra::ymin(map) - terra::ymin(whole)
     terra::crs(whole) <- terra::crs(map)
-    map <- terra::crop(whole, terra::ext(map), datatype = "FLT8S", progress = 0)
+    map <- crop_north_up(whole, terra::ext(map), keeps_row_order(stored))
   }
   if (!facts$mask && !is_mosaic) return(map)
   corner <- round(corner / terra::res(map))
   file <- file.path(folder, "shown.tif")
   ask(window = paste(sprintf("%.0f", c(corner, dim(map)[2:1])), collapse = ","), labels = file)
   shown <- suppressWarnings(terra::rast(file))
+  if (rows_run_north && keeps_row_order(shown)) shown <- terra::flip(shown, datatype = "FLT8S", progress = 0)
   terra::ext(shown) <- terra::ext(map)
   terra::crs(shown) <- terra::crs(map)
   levels(map) <- NULL
   terra::mask(map, shown, datatype = "FLT8S", progress = 0)
+}
+
+# For a file whose rows run from south to north. terra 1.7 turns them over, but 1.8.29 does not, and
+# so has the map upside down.
+keeps_row_order <- function(stored) {
+  is_flipped <- get0("is.flipped", asNamespace("terra"), inherits = FALSE)
+  !is.null(is_flipped) && !any(is_flipped(stored))
+}
+
+crop_north_up <- function(whole, box, is_upside_down) {
+  if (!is_upside_down) return(terra::crop(whole, box, datatype = "FLT8S", progress = 0))
+  mirrored <- as.vector(box)
+  mirrored[3:4] <- terra::ymin(whole) + terra::ymax(whole) - mirrored[4:3]
+  part <- terra::crop(whole, terra::ext(mirrored), datatype = "FLT8S", progress = 0)
+  part <- terra::flip(part, datatype = "FLT8S", progress = 0)
+  terra::ext(part) <- box
+  part
 }
 
 # terra gives longitude and latitude to any raster without a CRS whose extent would fit them, in a

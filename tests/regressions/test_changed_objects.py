@@ -147,3 +147,14 @@ def test_e37_a_window_of_a_map_whose_rows_run_north_has_its_own_cells(in_r, is_m
         patches <- patch_table(x)
         answer <- as.list(tapply(patches$cells, patches$class, sum))
     """) == {str(code): [count] for code, count in expected.items()}
+
+
+def test_x70_a_changed_map_whose_rows_run_north_is_not_turned_upside_down(in_r):  # noqa: F811
+    write_map("map.tif", LAND, (500_000, 30, 0, 5_791_000, 0, 30))
+    expected = cells_by_class(census_or_none("map.tif", "--window=30,20,100,80"))
+    assert in_r("""
+        x <- terra::rast("map.tif")
+        terra::NAflag(x) <- 200
+        patches <- patch_table(x, bbox = c(500900, 5791600, 503900, 5794000))
+        answer <- as.list(tapply(patches$cells, patches$class, sum))
+    """) == {str(code): [count] for code, count in expected.items()}
