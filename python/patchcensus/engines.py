@@ -18,6 +18,7 @@ from typing import Any
 from .shapes import import_geopandas
 
 _CE_FAILURE = 3
+_GDAL_OF_VECTOR = 4
 _ErrorHandler = ctypes.CFUNCTYPE(None, ctypes.c_int, ctypes.c_int, ctypes.c_char_p)
 
 
@@ -32,7 +33,25 @@ def read_every_feature(path: str, **options: str) -> Any:
         table = import_geopandas().read_file(path, engine=engine, **options)
     if errors := [each for each in errors if "PROJ" not in each]:
         raise OSError(errors[0])
+    # Without a code, the engines give the CRS in old WKT, which has only the Krovak that runs south and west.
+    if getattr(table, "crs", None) and 'PROJECTION["Krovak"]' in table.crs.srs:
+        table = table.set_crs(_crs_of_layer(path, options["layer"]) or table.crs, allow_override=True)
     return table
+
+
+def _crs_of_layer(path: str, layer: str) -> str:
+    gdal, wkt = _library(_engine()), ctypes.c_char_p()
+    for function in gdal.GDALOpenEx, gdal.GDALDatasetGetLayerByName, gdal.OGR_L_GetSpatialRef:
+        function.restype = ctypes.c_void_p
+    with _errors_of_gdal():
+        file = ctypes.c_void_p(gdal.GDALOpenEx(os.fsencode(gdal_name(path)), _GDAL_OF_VECTOR, None, None, None))
+        rows = file and ctypes.c_void_p(gdal.GDALDatasetGetLayerByName(file, layer.encode()))
+        if crs := rows and ctypes.c_void_p(gdal.OGR_L_GetSpatialRef(rows)):
+            gdal.OSRExportToWktEx(crs, ctypes.byref(wkt), (ctypes.c_char_p * 2)(b"FORMAT=WKT2_2019", None))
+        text = (wkt.value or b"").decode(errors="replace")
+        gdal.VSIFree(wkt)
+        gdal.GDALClose(file)
+    return text
 
 
 @contextlib.contextmanager

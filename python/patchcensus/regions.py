@@ -31,8 +31,10 @@ class Regions:
             try:
                 # Now, because the file may be replaced before the result is joined to it.
                 self._given = _read(self.path, layer)
+                own = _own_spelling(self._field, self._given)
+                self._given = self._given.rename(columns={own: self._field})
                 if may_be_rewritten(self.path, self._names()):
-                    self._given = _read(self.path, layer, text_field=self._field)
+                    self._given = _read(self.path, layer, text_field=own).rename(columns={own: self._field})
                     if not self._names().dropna().map(type).eq(str).all():
                         raise BadInput(
                             f"GDAL takes the regions' names in {self._field!r} for dates, and would rewrite "
@@ -99,6 +101,12 @@ class Regions:
                 f"The regions have no column {field}; set region_field to one of: {columns}."
             )
         return table
+
+
+def _own_spelling(field: str, table: Any) -> str:
+    """The program ignores the case of a file's field, such as KML's Name, unless one matches exactly."""
+    alike = [name for name in table.columns if name.lower() == field.lower()]
+    return str(alike[0]) if alike and field not in alike else field
 
 
 def _fetch(fetch_geojson: Callable[[], dict[str, Any]]) -> Any:

@@ -67,14 +67,13 @@ class Result:
         size = " x ".join("?" if side is None else f"{side:g}" for side in facts["cell_size"])
         unit = f"{facts['unit']}s" if facts["unit"] else "in an unknown unit"
         nodata = " and ".join(f"{value:.10g}" for value in facts["nodata"]) or "none"
+        stated = f"Cells of {size} {unit}; no-data value {nodata}; {'with a' if facts['mask'] else 'no'} mask"
+        if self._kind:
+            return stated
         shares = self.landscape["left_out"].dropna()
         ends = dict.fromkeys(f"{share:.1%}" for share in (shares.min(), shares.max()))
         cells = "a region's cells" if self.has_regions else "cells"
-        return (
-            f"Cells of {size} {unit}; no-data value {nodata}; "
-            f"{'with a' if facts['mask'] else 'no'} mask; "
-            f"{' to '.join(ends) if len(shares) else 'n/a'} of {cells} left out"
-        )
+        return f"{stated}; {' to '.join(ends) if len(shares) else 'n/a'} of {cells} left out"
 
     @property
     def metrics(self) -> list[str]:
@@ -86,6 +85,8 @@ class Result:
     @property
     def digest(self) -> "str | pd.Series[str]":
         """Runs with equal digests found the same patches. With regions, a Series by region."""
+        if "digest" not in self._landscapes[0]:
+            raise BadInput(f"A job of the kind {self._kind} has no digest; compare its metrics.")
         if not self.has_regions:
             return str(self.document["digest"])
         digests = {each["region"]: each["digest"] for each in self._landscapes}

@@ -60,11 +60,16 @@ read_polygons <- function(file, field) {
     refuse("R cannot fetch the text of ", file, " to check it; copy the file to a disk, or read it ",
            "with sf::read_sf and pass that.")
   }
-  if (length(layers$name) > 1) {
+  # As the program, which also passes over the layers in which --regions-out repeats its regions.
+  names <- layers$name[!vapply(layers$geomtype, function(type) all(is.na(type)), NA)]
+  if (identical(names[1], "regions")) names <- names[!startsWith(names, "class_")]
+  if (length(names) == 0) names <- layers$name
+  if (length(names) > 1) {
     refuse(file, " has several layers; read one with sf::read_sf, and pass that.")
   }
+  read_layer <- function(...) if (length(layers$name) > 1) sf::read_sf(source, names, ...) else sf::read_sf(source, ...)
   # sf only warns of a shape that GDAL cannot read, and leaves it empty.
-  read <- function(...) withCallingHandlers(sf::read_sf(source, ...), warning = function(said) {
+  read <- function(...) withCallingHandlers(read_layer(...), warning = function(said) {
     text <- conditionMessage(said)
     if (startsWith(text, "GDAL Error") && !grepl("PROJ", text)) refuse(file, " cannot be read (", text, ").")
     invokeRestart("muffleWarning")

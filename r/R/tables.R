@@ -62,12 +62,21 @@ with_outlines <- function(table, crs) {
 with_region_values <- function(table, values) {
   if (is.null(values)) return(table)
   rows <- match(table$region, names_of(values))
+  rows[is.na(rows)] <- match(table$region[is.na(rows)], if (anyNA(rows)) printable(names_of(values)))
   if (anyNA(rows)) {
     refuse("The result's region '", table$region[is.na(rows)][1], "' is none of yours; ",
            "name the regions by plain text or by numbers.")
   }
   table$region <- values[rows]
   table
+}
+
+# As the program's CSV has the marks that turn the direction of text, and other control characters.
+printable <- function(texts) {
+  for (code in c(0x7f:0x9f, 0x2028:0x202e, 0x2066:0x2069)) {
+    texts <- gsub(intToUtf8(code), sprintf("\\u%04x", code), texts, fixed = TRUE)
+  }
+  texts
 }
 
 warn_about <- function(result) {

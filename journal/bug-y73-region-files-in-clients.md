@@ -1,0 +1,18 @@
+# Y73: Python and R misread or refused some regions that the command line takes
+
+Noticed by a tester of the clients.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| For a cluster, Python gave an empty region, with its warning, for a shapefile in `+proj=krovak` without a datum. | geopandas gets a CRS without a code in old WKT, which reverses Krovak's axes. | GDAL is asked for that CRS in WKT 2. |
+| Python refused KML's field `Name`. | It heeded the case of a file's field. | It ignores that, as the program does. |
+| R refused a GeoPackage that also holds a table without shapes. | It counted all tables. | It chooses the layer as the program does. |
+| R's patch tables failed on a name with a mark that turns the text's direction. | CSV has such a mark as an escape. | R also matches the escaped names. |
+| `measured` and `digest` of a density raised `KeyError`. | Only a census has a share left out, and a digest. | The share is left out, and `digest` raises `BadInput`. |
+
+**Tests.** `test_y73_*` in `tests/regressions/test_region_files_in_clients.py`.
+
+**Cost.** In `Result.regions`, such a field is spelt as it was asked for.
+
+**Left as it is.** GDAL 3.6 writes a FlatGeobuf file in UTM feet with both the right WKT and the code for metres. A newer GDAL reads the code, so the region is empty, with its warning.
+If the regions' field is named `region`, `Result.regions.to_file` needs `index=False`.

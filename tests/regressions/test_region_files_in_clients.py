@@ -1,0 +1,44 @@
+"""Python and R take the files and names of regions that the command line takes."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from .small_maps import collection, plot, write_map
+from .test_r_and_qgis import in_r  # noqa: F401
+
+
+@pytest.fixture(autouse=True)
+def plots(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    write_map("land.tif")
+    Path("plots.geojson").write_text(json.dumps(collection([("a\u202e", plot(0))])))
+
+
+@pytest.mark.parametrize("words", [["plots.shp", "-t_srs", "+proj=krovak +ellps=bessel"], ["plots.kml"]], ids=["krovak", "kml"])
+def test_y73_python_reads_a_file_for_a_cluster_as_the_program_does(in_python, shared_cluster, words):
+    subprocess.run(["ogr2ogr", words[0], "plots.geojson", *words[1:]], check=True)
+    here, there = in_python(f"""
+        cluster = patchcensus.Client({shared_cluster.roster["servers"]!r}, {shared_cluster.roster["token"]!r})
+        results = patchcensus.run("land.tif", regions={words[0]!r}), cluster.run("land", regions={words[0]!r})
+        answer = [each.regions.cells.tolist() for each in results]
+    """)
+    assert here == there == [10_000]
+
+
+def test_y73_r_passes_over_a_table_without_shapes_and_keeps_a_name_that_turns(in_r):  # noqa: F811
+    subprocess.run(["ogr2ogr", "plots.gpkg", "plots.geojson", "-nln", "notes", "-nlt", "NONE"], check=True)
+    subprocess.run(["ogr2ogr", "plots.gpkg", "plots.geojson", "-update"], check=True)
+    assert in_r("""
+        answer <- utf8ToInt(unique(patch_table("land.tif", regions = "plots.gpkg")$region))
+    """, LC_ALL="C.UTF-8") == [ord("a"), 0x202E]
+
+
+def test_y73_a_density_says_what_it_measured(in_python):
+    measured, digest = in_python("""
+        result = patchcensus.run("land.tif", kind="density", forest=[1], side=5)
+        answer = [result.measured, unless_refused(lambda: result.digest)]
+    """)
+    assert measured.startswith("Cells of 30 x 30") and digest is None
