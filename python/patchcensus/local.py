@@ -23,7 +23,7 @@ from .declared import DEFAULT_OUTPUTS, OUTPUTS
 from .errors import BadInput
 from .from_rasterio import is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
-from .options import FilePath, JobOptions, flags_of, request_of
+from .options import JobOptions, flags_of, request_of
 from .patch_table import has_pyarrow
 from .program import call_program
 from .regions import Regions
