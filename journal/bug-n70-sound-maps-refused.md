@@ -19,3 +19,5 @@ N72: the refusal of STAC items with gaps beneath a VRT named `/vsimem/mosaic-0.v
 **Cost.** For N71, Python opens the file once more.
 
 **What failed.** A coordinate's own `encoding` seemed to show that it was only selected from, but `coarsen` keeps it. So the array's is asked, which any computing drops.
+
+**Attacked.** A tester tried copies of a netCDF file as GeoTIFF, COG and VRT, and seven kinds of row or column. Each was right or refused. N72 was only read.

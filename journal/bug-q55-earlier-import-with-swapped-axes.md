@@ -22,3 +22,5 @@ Each control node reads the manifest of every map with swapped axes once.
 Its test, `test_n61_an_import_by_020_*`, went with it.
 
 **Checked.** 126 maps in 14 CRSs, swapped or not, as files and as old and new imports. All agree, though a swapped map in grads differs from its file in the 15th digit.
+
+**Attacked.** A tester compared four swapped maps with their files under windows, grids and changes, and upgraded a cluster of 0.2.0. It held, but a job with a window that waited through the upgrade counted other ground, or failed (F73). The removed test asked only for the refusal, and those that remain ask for more.

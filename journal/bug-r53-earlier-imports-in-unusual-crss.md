@@ -14,3 +14,5 @@ It does not ask about a projection that is never cylindrical, such as UTM or Alb
 **Cost.** A wide map in any other projection, old or new, needs GDAL when it is opened, which takes about 0.1 s and 33 MB once in each process. If no sandbox can start, its jobs wait.
 
 **What failed.** More formulas would have shortened the list but not ended it. A refusal could not be aimed, since such a manifest looks like any other.
+
+**Attacked.** A tester compared old and new imports in `ocea` and Winkel tripel with their files. It held. A sandbox that cannot start was not tried.

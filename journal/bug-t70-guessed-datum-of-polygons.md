@@ -11,3 +11,5 @@ Found by a tester of the clients. Version 0.2.0 has it too.
 **Test.** `test_t70_` in `tests/regressions/test_crs_of_regions.py`.
 
 **Cost.** With regions, these clients need a program that knows the flag.
+
+**Attacked.** A tester compared polygons in 137 CRSs with the code before, in Python, and tried nine each in R and QGIS. None got worse.

@@ -14,3 +14,5 @@ QGIS refuses to save polygons in a format that changes their unit, and says to r
 **Cost.** That refusal. A temporary layer still takes such polygons.
 
 **What failed.** QGIS takes a CRS with a private code for an invalid one.
+
+**Attacked.** A tester ran the first cases again, and tried UTM in kilometres in R and QGIS. It held.

@@ -11,3 +11,5 @@ Found by a tester of the clients. Version 0.2.0 has it too.
 **Test.** `test_t72_` in `tests/regressions/test_crs_of_regions.py`.
 
 **Cost.** None. Any other method that the program's PROJ does not know is still refused.
+
+**Attacked.** A tester ran the first case again. It held.

@@ -11,3 +11,5 @@ Found by a tester of the clients.
 **Test.** `test_t73_` in `tests/regressions/test_qgis_tables.py`.
 
 **Cost.** None.
+
+**Attacked.** A tester set the CRS of layers in eight formats. It held.

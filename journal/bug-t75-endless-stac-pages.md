@@ -12,3 +12,5 @@ Found by a tester of [L56](bug-l56-endless-pages.md).
 
 **Cost.** Such a server is asked 50 times in vain. Items after that many empty pages would be missed; pystac-client stops at the first.
 A server that both renews its link and alters its last items on every page is still followed for ever.
+
+**Attacked.** A tester read the change and ran the first case again. It held.

@@ -18,3 +18,5 @@ If the layer holds another file than the one under its name, all cells are compa
 **What it misses.** In a larger map that was changed in place, or whose VRT was, a change outside the 16 sampled strips. The layer then reads the new cells too, except those that it has cached. Maps on a server are not compared.
 
 **What failed.** In QGIS 3.22 the provider's `timestamp()` is empty, and its `clone()` already reads the new file. GDAL's netCDF driver gave the new reader the old file, until its name was spelt in another way.
+
+**Attacked.** A tester tried eight formats, rotated maps, pyramids and reloading. It held, but an unchanged layer with early resampling was refused (F72).

@@ -15,3 +15,5 @@ Cells that differ by over a part in 100,000 are refused, unless the index states
 **Cost.** Tiles whose cells differ that slightly must be joined by hand. Tiles that overlap by half a cell share a column.
 
 **Left as it is.** A VRT that the user made is counted as GDAL shows it, with such a row or column. So is a tile that an index resamples to its stated resolution.
+
+**Attacked.** A tester tried shifts of a third and a half of a cell, and rounded sizes. It held, but tiles of 30.1 m in an index that states 30 m got seams of no-data (F74).

@@ -16,3 +16,5 @@ Any other file is published as if it had no `ogr:`, and refused if it would lose
 If a job writes to two databases and the second commit fails, the first stays. Other providers, such as PostgreSQL, are still left to QGIS.
 
 **What failed.** A transaction alone did not protect the old table: on a full disk SQLite ends it, and GDAL goes on writing. So the room is tried first. Another program can still fill the disk in between.
+
+**Attacked.** A tester wrote into files that were open, edited or locked. That held, but a second run into SpatiaLite failed (F70), and SQLite and geodatabases lost the polygons' `fid` (F71).

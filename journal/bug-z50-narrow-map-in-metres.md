@@ -11,3 +11,5 @@ Found by a tester of [Q57](bug-q57-bbox-and-a-rotated-pole.md), whose fix caused
 **Tests.** `test_z50_*`.
 
 **Cost.** None.
+
+**Attacked.** A tester compared boxes on four maps with 0.2.0. It held, except for a map in metres that lies wholly within 180 m of y = 0 and near x = 0, which looks like one in degrees.

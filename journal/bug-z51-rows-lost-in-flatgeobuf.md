@@ -9,3 +9,5 @@ Found by a tester of [Y50](bug-y50-rows-in-another-table.md). It is older than t
 **Fix.** [Y70](bug-y70-one-way-for-qgis-tables.md): such a file is checked like any other, and so refused.
 
 **Test.** `test_z51_` in `tests/regressions/test_full_disks_and_open_layers.py`.
+
+**Attacked.** A tester ran the case again. It held.

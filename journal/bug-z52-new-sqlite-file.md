@@ -9,3 +9,5 @@ Found by a tester of [Y50](bug-y50-rows-in-another-table.md). New files failed b
 **Fix.** [Y70](bug-y70-one-way-for-qgis-tables.md): QGIS no longer writes there.
 
 **Test.** `test_z52_` in `tests/regressions/test_full_disks_and_open_layers.py`.
+
+**Attacked.** A tester wrote one and two tables into a new file, twice. It held.
