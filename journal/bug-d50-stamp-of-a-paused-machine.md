@@ -12,4 +12,6 @@ Suspected by a reader of the fix of [Z9](bug-z9-twin-machines.md), and then repr
 
 **Cost.** One or two empty objects stay in the store for each start of a control node.
 
-**Attacked.** A tester read the change and ran its test on a busy machine, and found no fault.
+**Second reader.** A tester read the change and ran its test on a busy machine, and found no fault.
+
+**Attacked.** A tester rolled the store back after the old machine had woken. The stamp that it wrote had replaced its successor's, so the old copy was taken (B71). A store that was copied anew was refused.

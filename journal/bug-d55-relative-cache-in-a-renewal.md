@@ -10,4 +10,6 @@ Noticed by the second reader of [R24](bug-r24-set-in-a-renewal.md).
 
 **Test.** `test_d55_` in `tests/regressions/test_operator_commands.py`. The fix cost nothing.
 
-**Attacked.** A tester read the change and ran its test, and found no fault.
+**Second reader.** A tester read the change and ran its test, and found no fault.
+
+**Attacked.** A tester renewed twice, from a copy in another folder, with five spellings of the path and a relative `etcd_program`. It held: only the credentials changed.

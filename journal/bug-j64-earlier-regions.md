@@ -13,3 +13,5 @@ Noticed by a developer.
 **Cost.** A refusal names the memory that was needed so far, and not the whole.
 
 **Left.** A vertex that repeats another is stored in a few bytes, and the rest of its 16 was still reserved late ([J63](bug-j63-added-vertices.md), since mended).
+
+**Attacked.** Six users sent 90 such requests, 18 at a time, with a `request_memory_bytes` of 32 MiB. It held: all got 429, the node's peak did not rise, and smaller regions then gave the earlier job's numbers.

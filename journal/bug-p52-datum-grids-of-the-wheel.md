@@ -13,3 +13,5 @@ Found by a tester of the clients.
 **Cost.** 0.7 MB before compression. Grids that Debian lacks too, such as Britain's, must still be installed by the user.
 
 **Second reader.** A tester read the change, and built no wheel.
+
+**Attacked.** A tester built the wheel, and placed a plot on cells of 10 cm in 17 pairs of CRSs. It held: `run` and a cluster of the wheel counted the same cells as Debian's build.

@@ -15,3 +15,5 @@ Found by a tester of backups and restores.
 **What failed.** With the files cut down to one control node there was no other to name, and the lagging disk was taken (D21, found by another tester). It is refused then too. The test is `test_d21_`.
 
 **Second reader.** Cut the cluster down to one control node before the restore, and found D21: the lagging disk was taken without a word.
+
+**Attacked (D21).** A tester cut clusters of three and five nodes down, or reordered them, in seven ways. It held: no lagging disk was taken, and a good one was. But the refusal can name a disk that lags too (B73).

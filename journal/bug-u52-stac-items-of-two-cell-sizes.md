@@ -13,3 +13,5 @@ Found by a tester of the fix of [E53](bug-e53-covered-stac-items.md).
 **Cost.** Such a collection must be joined by hand.
 
 **Second reader.** The tester's cases are now refused. Tiles in degrees whose sizes differ by rounding give the same digest as before.
+
+**Attacked.** A tester tried ten pairs of items, in both builds. Another width or height alone is refused. But cells of 30 m and 30.1 m still got the mean size, and an item beside the grid gained cells (B72).

@@ -9,3 +9,5 @@ Suspected by an outside reviewer of 0.2.0.
 **Fix.** `on_new_thread` passes on both, and the signs of life. It costs nothing.
 
 **Test.** `LastWords.WorkThatMovesToANewThreadStillNamesItsJob`.
+
+**Attacked.** A tester had tasks repeated by a `task_memory_bytes` of 12 and 24 MiB, and sent SIGSEGV to the new thread. It held: the report named the job, and nine jobs that were repeated without a crash equalled `run`.

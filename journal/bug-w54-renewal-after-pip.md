@@ -13,3 +13,5 @@ Found by a tester who attacked [the fix of Y22](bug-y22-moved-program.md).
 **Cost.** Such a node goes on as the new version, just as after a restart. One that starts anew in the seconds while pip has removed the old files and not yet written the new ones still ends.
 
 **Second reader.** A tester read the change and ran its test, but tried no real wheel.
+
+**Attacked.** A tester started a worker of a real wheel through a relative link, had pip replace the wheel twice, and made it start anew. It held: its jobs ended, and it imported a GeoTIFF.

@@ -13,3 +13,5 @@ Found beside [J51](bug-j51-false-workers.md), which bounded the sentences of suc
 **Cost.** None.
 
 **Second reader.** A tester read the change, and found no fault.
+
+**Attacked.** A tester forged 90,000 reports with the longest names and sentences, on up to 5,000 objects. It held: the node grew by 7 MiB, and true damage still failed its job.

@@ -13,3 +13,5 @@ Noticed by a tester who attacked [the fix of S12](bug-s12-huge-result-head.md).
 **Cost.** More page faults. Three jobs with results of 23 MB took a control node 1.15 to 1.27 s of processor time, against 1.08 to 1.24 s, on a busy machine. Very large merges were not measured.
 
 **Second reader.** A tester read the change, and measured nothing.
+
+**Attacked.** A tester made 90 downloads of tables and of results of 40 MB, 24 at a time. It held: with the default `request_memory_bytes` the node peaked at 973 MiB, and its heap had 173 MiB 8 s later.

@@ -13,3 +13,5 @@ Suspected by a tester of jobs and workers.
 **Cost.** The note is now followed by a line break and zeros; that of 0.2.0 is still read. A node whose disk was full at its very first start has no such room, and a file system that copies on write does not keep it.
 
 **Second reader.** A tester read the change and all readers of the note, and found no fault.
+
+**Attacked.** A tester began with an empty note, one of zeros and 63 kB of rubbish, and filled the disk. It held: eight innocent kills did not fail the job, and kills over the budget did.
