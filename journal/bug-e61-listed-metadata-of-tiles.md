@@ -8,7 +8,7 @@ Left by the fix of [E54](bug-e54-metadata-of-tiles.md).
 
 **Fix.** The listing keeps it. It is found there in any case, must have the listed version, and is checked again with the tiles at the end.
 
-**Tests.** `test_e61_*`, and the unit test `NamesArcGisMetadataThatIsAdded`.
+**Tests.** `test_e61_*`, and the unit test `NamesArcGisMetadataThatIsAdded`. With the fix taken out of the listing, the unit test fails.
 
 **Cost.** A run or an import fails if such a file changes meanwhile, even if its tile has a CRS of its own. So does an import of such a folder that is under way during the upgrade. A tile without metadata costs no request any more.
 

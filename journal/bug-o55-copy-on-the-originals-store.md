@@ -8,7 +8,7 @@ Found by a tester of the operator's tools. It is a hole in the fix of [O4](bug-o
 
 **Fix.** `DIR/store` is kept as a relative path however it is spelt. And `up` refuses a folder if its former place still holds that cluster, with the same store or bucket.
 
-**Test.** `test_o55_` in `tests/regressions/test_users_own_files.py`.
+**Test.** `test_o55_` in `tests/regressions/test_users_own_files.py`. Both cases fail with the fix taken out.
 
 **Cost.** To move a cluster with an outside store by copying its folder, the original must be renamed or removed first.
 

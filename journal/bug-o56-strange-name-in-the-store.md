@@ -8,7 +8,7 @@ Found by a tester of the operator's tools.
 
 **Fix.** A cluster's store leaves such names out of its lists of folders.
 
-**Test.** `test_o56_` in `tests/regressions/test_users_own_files.py`. The fix cost nothing.
+**Test.** `test_o56_` in `tests/regressions/test_users_own_files.py`. It fails with the fix taken out. The fix cost nothing.
 
 **Attacked.** A tester read the change and ran the first case again. It held.
 

@@ -8,7 +8,7 @@ Found by a tester of the operator's tools.
 
 **Fix.** A new cluster refuses a folder that has any file which it would write. A restore refuses to remove a folder that it has not filled, or that holds the backup. A backup follows links, and refuses a pipe or a device.
 
-**Tests.** `test_o57_` in `tests/regressions/test_users_own_files.py`.
+**Tests.** `test_o57_` in `tests/regressions/test_users_own_files.py`. All six cases fail with the fix taken out.
 
 **Cost.** If a first `init` or `up` is cut off between its files, those must be removed by hand.
 

@@ -10,7 +10,7 @@ The two woke and acknowledged a job, which was lost.
 **Fix.** No proof succeeds while a note says that a node goes on alone. Each side writes first and looks second, so the notes of standing aside no longer bear on safety.
 A node also does not stand aside for a member that shows another generation than the store's.
 
-**Tests.** `test_o58_` in `tests/regressions/test_twins.py`.
+**Tests.** `test_o58_` in `tests/regressions/test_twins.py`. Both fail with the fix taken out.
 
 **Cost.** If a node dies with such a note in the store, changes are refused until it is back, even if the others have a quorum.
 

@@ -8,7 +8,7 @@ Found by a tester of the clients.
 
 **Fix.** The wheel has the three grids that Debian's PROJ uses. Of 15 pairs of CRSs, five differed before, and none does now.
 
-**Tests.** `tests/deploy/test_wheel.py` compares a plot in Gauss-Kruger on cells of 10 cm.
+**Tests.** `tests/deploy/test_wheel.py` compares a plot in Gauss-Kruger on cells of 10 cm. Without the grids it fails, by 536 cells.
 
 **Cost.** 0.7 MB before compression. Grids that Debian lacks too, such as Britain's, must still be installed by the user.
 

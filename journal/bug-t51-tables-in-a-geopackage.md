@@ -8,7 +8,7 @@ Found by a tester of [T23](bug-t23-qgis-replaces-files.md).
 
 **Fix.** `destinations.py` compares each such table with the input's layer, the other tables, and the outputs that take whole files.
 
-**Tests.** `test_t51_*`.
+**Tests.** `test_t51_*`. All three cases fail with the plug-in from before the fix.
 
 **Cost.** None.
 

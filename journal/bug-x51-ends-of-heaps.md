@@ -8,7 +8,7 @@ Noticed by a tester who attacked [the fix of S12](bug-s12-huge-result-head.md).
 
 **Fix.** A heap keeps 1 MiB. The same requests now peak at 690 MiB.
 
-**Test.** `test_x51_` in `tests/regressions/test_leftovers.py`: the idle node had 819 to 1,068 MiB, and now has 82 to 139.
+**Test.** `test_x51_` in `tests/regressions/test_leftovers.py`: the idle node had 819 to 1,068 MiB, and now has 82 to 139. It fails with the fix taken out.
 
 **Cost.** More page faults. Three jobs with results of 23 MB took a control node 1.15 to 1.27 s of processor time, against 1.08 to 1.24 s, on a busy machine. Very large merges were not measured.
 
