@@ -10,4 +10,4 @@ Found by a tester of the fix of [E32](bug-e32-arcgis-metadata.md).
 
 **Tests.** `test_l32_*`.
 
-**Attacked.** With another CRS in each file, the map was read as a file, a folder, a zip, a VRT, a URL and an upload, also with the name in capitals. It held, except in a zip whose `MAP.TIF.XML` differs in case from `map.tif`, which the manual does not promise.
+**Attacked.** With another CRS in each file, the map was read as a file, a folder, a zip, a VRT, a URL and an upload, also with the name in capitals. It held, except in a zip whose `MAP.TIF.XML` differs in case from `map.tif` ([N73](bug-n73-metadata-in-an-archive.md)).

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import zipfile
 from pathlib import Path
 from urllib.parse import quote
 from xml.sax.saxutils import escape
@@ -154,3 +155,34 @@ def test_e20_the_wheel_uses_its_own_data_whatever_the_environment_says(cli_of_wh
     write_map("map.tif")
     monkeypatch.setenv(variable, "/absent")
     cli_of_wheel("run", "map.tif", "--patches=patches.gpkg", "--labels=labels.tif")
+
+
+@pytest.mark.parametrize("is_anothers", [False, pytest.param(True, marks=control)])
+def test_n73_metadata_in_an_archive_counts_in_any_case(cli, is_anothers):
+    with zipfile.ZipFile("maps.zip", "w") as archive:
+        archive.write(write_map("map.tif", transform=NEW_YORK, crs=None))
+        archive.writestr("MAP.TIF.XML", METADATA)
+        archive.writestr("map.xml", METADATA.replace(b"2263", b"32118"))
+        if is_anothers:
+            archive.write("map.tif", "MAP.TIF")
+    assert area_of(cli.census("/vsizip/maps.zip/map.tif")) == pytest.approx(10_800 * (1 if is_anothers else 1200 / 3937) ** 2)
+
+
+@pytest.mark.parametrize("status", [400, 401])
+def test_n74_a_server_may_reject_every_name_that_it_lacks(program, site, status):
+    gdal.BuildVRT(here("map.vrt"), [write_map(here("map.tif"))]).FlushCache()
+    site.files = {name: Path(name).read_bytes() for name in ("map.tif", "map.vrt")}
+
+    class Rejecting(Ranges):
+        def do_GET(self):
+            return self.send_error(status) if is_rejected(self.path.lstrip("/")) else super().do_GET()
+
+        do_HEAD = do_GET
+
+    site.RequestHandlerClass = Rejecting
+    for name in "map.tif", "map.vrt":
+        is_rejected = lambda asked: asked not in site.files  # noqa: E731
+        result = program.census(f"{site.url}/{name}")
+        assert cells_by_class(result) == counts_of(LAND) and str(status) in result["warnings"][0]
+        is_rejected = lambda asked: asked == "map.tif.aux.xml"  # noqa: E731
+        assert str(status) in program.refusal("run", f"{site.url}/{name}")

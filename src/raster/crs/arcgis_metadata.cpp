@@ -1,7 +1,11 @@
 #include "raster/crs/arcgis_metadata.h"
 
+#include <cpl_string.h>
+#include <set>
+
 #include "base/text.h"
 #include "raster/files/locations.h"
+#include "raster/files/side_files.h"
 #include "raster/files/snapshot.h"
 #include "raster/source_limits.h"
 #include "raster/vrt/vrt_xml.h"
@@ -39,12 +43,28 @@ Result<std::string> text_past_snapshot(Snapshot& snapshot, const std::string& na
   return "";
 }
 
+// The name under which an archive holds that file, in any case. Empty if it has none.
+std::string as_packed(const std::string& name) {
+  const std::string folder = name.substr(0, name.rfind('/') + 1);
+  char** list = GDAL(VSIReadDir)(gdal_path_of(folder).c_str());
+  const std::set<std::string> files(list, list + GDAL(CSLCount)(list));
+  GDAL(CSLDestroy)(list);
+  for (const std::string& file : files) {
+    if (in_lower_case(folder + file) != in_lower_case(name) || !is_side_file(file)) continue;
+    // Land.tif and land.tif may be two maps.
+    const std::string owner(owner_of(file));
+    if (folder + owner == owner_of(name) || !files.contains(owner)) return folder + file;
+  }
+  return "";
+}
+
 // On a disk, the snapshot finds the name in any case.
 Result<std::string> own_text(Snapshot& snapshot, const std::string& name) {
   std::string text = text_in(gdal_path_of(name));
   if (snapshot.was_denied(name)) TRY(snapshot.judge_absence(name, /*is_denied=*/true));
   if (!text.empty() || !is_in_archive(name)) return text;
-  return text_in(gdal_path_of(name.substr(0, name.size() - 3) + "XML"));
+  const std::string packed = as_packed(name);
+  return packed.empty() ? "" : text_in(gdal_path_of(packed));
 }
 
 Result<std::string> text_of_metadata(Snapshot& snapshot, const std::string& name) {

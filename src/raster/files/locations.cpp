@@ -229,10 +229,9 @@ OpenedFile open_source_file(const std::string& name, const std::string& source,
   return file;
 }
 
-bool has_page_for_any_name(const std::string& name, const RasterOptions& options) {
+OpenedFile open_unused_name(const std::string& name, const RasterOptions& options) {
   const std::string unused = name + std::string(ending_of_no_file);
-  return is_web_page(options.untrusted ? open_for_stranger(unused, options)
-                                       : open_for_user(unused));
+  return options.untrusted ? open_for_stranger(unused, options) : open_for_user(unused);
 }
 
 Error explain(const std::string& name, const Error& reason) {

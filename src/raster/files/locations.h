@@ -61,8 +61,8 @@ using MemberStandIn = std::function<std::string(const std::string& name, bool is
 [[nodiscard]] OpenedFile open_source_file(const std::string& name, const std::string& source,
                                           const RasterOptions& options);
 
-// Whether the server of that file answers with a web page even for a name that nobody would use.
-[[nodiscard]] bool has_page_for_any_name(const std::string& name, const RasterOptions& options);
+// What the server of that file answers for a name that nobody would use.
+[[nodiscard]] OpenedFile open_unused_name(const std::string& name, const RasterOptions& options);
 
 // Makes a sentence from the reason for which a file could not be opened or read.
 [[nodiscard]] Error explain(const std::string& name, const Error& reason);

@@ -200,17 +200,26 @@ std::string Snapshot::file_found_near(const std::string& name) const {
 }
 
 // A web page means "not found" only from a server that has one for any name, while it serves its
-// files. Otherwise it is an outage, such as a notice of maintenance.
+// files. Otherwise it is an outage, such as a notice of maintenance. Likewise, 400 and 401 from
+// such a server count as 403 does, and from any other are errors, as when a token has expired.
 OpenedFile Snapshot::look_for(const std::string& name) const {
   const auto ask = [&](const std::string& each) {
     return open_source_file(each, source_, options_);
   };
   OpenedFile file = ask(name);
-  if (!is_web_page(file)) return file;
+  if (!is_web_page(file) && !is_rejected(file)) return file;
   const std::string found = file_found_near(name);
+  if (is_rejected(file)) {
+    if (!found.empty() && found != name && !is_chunk(name) &&
+        is_rejected(open_unused_name(name, options_)) && ask(found)) {
+      file.error().problem = Problem::denied;
+    }
+    return file;
+  }
   if (found != name) {
     if (!absence_matters(name)) return file;
-    if (has_page_for_any_name(name, options_) && (found.empty() || ask(found))) return ask(name);
+    if (is_web_page(open_unused_name(name, options_)) && (found.empty() || ask(found)))
+      return ask(name);
   }
   file.error().problem = Problem::unavailable;
   return file;
@@ -280,7 +289,8 @@ Result<> Snapshot::judge_absence(const std::string& name, bool is_denied) {
   if (is_denied && seen.denied.empty()) {
     seen.denied = name;
     warnings_.insert(
-        "The server answers 403 for the map's side files, such as its .aux.xml, so they are taken "
+        "The server answers 403, 401 or 400 for the map's side files, such as its .aux.xml, so "
+        "they are taken "
         "to be absent; if it has any, download them with the map and name that copy.");
   }
   seen.has_404 |= !is_denied;

@@ -59,6 +59,9 @@ inline constexpr const char* version_of_folders = "a folder";
 // Whether the server answered with a web page, which may mean "not found" or "come back later".
 [[nodiscard]] bool is_web_page(const OpenedFile& file);
 
+// Whether it answered 400 or 401, which some servers do for a file that they lack.
+[[nodiscard]] bool is_rejected(const OpenedFile& file);
+
 // For a server that answers with other bytes than were asked for.
 [[nodiscard]] tl::unexpected<Error> no_ranges();
 

@@ -100,6 +100,13 @@ bool is_web_page(const OpenedFile& file) {
   return !file && file.error().message == web_page;
 }
 
+bool is_rejected(const OpenedFile& file) {
+  const auto has_status = [&](int status) {
+    return file.error().message == web_error(status).value().message;
+  };
+  return !file && (has_status(400) || has_status(401));
+}
+
 std::string web_version(uint64_t size_bytes, std::string_view etag) {
   std::string version = fmt::format("{} {}", size_bytes, etag);
   std::erase(version, '"');  // Some of S3's kin quote an ETag in a header, and not in a listing.
