@@ -22,7 +22,7 @@ struct Control {
   static constexpr int offload_threads =
       26 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
       Admission::offload_threads + RegionAdmission::offload_threads +
-      MarkedChanges::offload_threads + TransposedMaps::offload_threads;
+      TransposedMaps::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,

@@ -98,12 +98,16 @@ void Jobs::on_poll() {
   for (const std::string& id : ended) status(id, take_waiters(id));
 }
 
-// An end that this node wrote needs no reading back.
+// An end that this node wrote needs no reading back. It is marked even if nobody waits for it, so
+// that it can be shown if the store then goes away.
 void Jobs::on_commit(const Transaction& transaction, Revision revision) {
   for (const Put& put : transaction.puts) {
     if (!put.key.starts_with(keys::ended)) continue;
     const std::string id = put.key.substr(keys::ended.size());
-    if (!waiters_.contains(id)) continue;
+    if (!waiters_.contains(id)) {
+      marked_changes_.wait_for(revision, [](const Result<>& /*marked*/) {});
+      continue;
+    }
     const auto job = decode_record<JobRecord>({put.key, put.value});
     marked_changes_.wait_for(
         job ? to_be_marked(job->record, revision) : absent,

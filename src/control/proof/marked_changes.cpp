@@ -29,14 +29,13 @@ void MarkedChanges::wait_for(Revision revision, Reply<> reply) {
 
 void MarkedChanges::mark() {
   if (std::exchange(is_marking_, true)) return;
-  calls_.offload_or_give_up([&proof = context_.proof()] { return proof.wait_until_marked(); },
-                            [this, last_ticket = tickets_](const Result<>& outcome) {
-                              is_marking_ = false;
-                              trouble_ = outcome ? "" : outcome.error().message;
-                              if (outcome) given_up_ = absent;
-                              answer_covered();
-                              if (waiters_.upper_bound(last_ticket) != waiters_.end()) mark();
-                            });
+  context_.proof().mark([this, last_ticket = tickets_](const Result<>& outcome) {
+    is_marking_ = false;
+    trouble_ = outcome ? "" : outcome.error().message;
+    if (outcome) given_up_ = absent;
+    answer_covered();
+    if (waiters_.upper_bound(last_ticket) != waiters_.end()) mark();
+  });
 }
 
 void MarkedChanges::answer_covered() {

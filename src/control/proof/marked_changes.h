@@ -1,6 +1,6 @@
 // Holds back an answer until the store's marks (ledger/witness.h) cover what it shows.
 //
-// Until then, two old disks could undo the change. Most of what a read shows may go back like that,
+// Until then, two old disks or a take-over could undo the change. Most of what a read shows may go back like that,
 // since nobody was told that it is final. But the end of a job is final once it has been seen, and
 // so is the map that it made: its user may then delete the source.
 //
@@ -10,15 +10,12 @@
 
 #include <map>
 
-#include "base/hang_watch.h"
 #include "control/context.h"
 
 namespace patchcensus {
 
 class MarkedChanges {
  public:
-  static constexpr int offload_threads = 1;
-
   explicit MarkedChanges(Context& context) : context_(context) {}
 
   // `revision` is from an answer that the ledger has given this node. Problem::unavailable after a
@@ -41,7 +38,6 @@ class MarkedChanges {
   void publish();
 
   Context& context_;
-  HangWatch calls_{context_.loop};
   std::map<uint64_t, Waiter> waiters_;  // By ticket.
   uint64_t tickets_ = 0;
   bool is_marking_ = false;

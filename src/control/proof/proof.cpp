@@ -16,7 +16,7 @@ class NoProofNeeded final : public Proof {
   [[nodiscard]] Revision marked_revision(uint64_t /*generation*/) const override {
     return std::numeric_limits<Revision>::max();
   }
-  [[nodiscard]] Result<> wait_until_marked() override { return {}; }
+  void mark(Reply<> reply) override { reply({}); }
   [[nodiscard]] Result<> check_ownership(uint64_t /*generation*/) override { return {}; }
 };
 

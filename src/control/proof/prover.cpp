@@ -117,9 +117,29 @@ std::optional<Stamp> Prover::exchange_last_written(const std::optional<Stamp>& s
   return std::exchange(last_written_, stamp);
 }
 
-Result<> Prover::check_marks(const Prepared& prepared) {
-  if (prepared.question.stamp) TRY(parts_.ledger.wait_until_marked());
-  return parts_.ledger.check_ownership(prepared.generation);
+// Write first, look second. Whoever takes over the store, goes on alone or claims a node does the
+// same, so one of us sees the other. Marks that are written during the look do not count yet.
+Result<Prover::Marked> Prover::check_marks(uint64_t generation, bool writes_them) {
+  if (writes_them) TRY(parts_.ledger.wait_until_marked());
+  const Marked marked{generation, parts_.ledger.marked_revision(generation)};
+  TRY(parts_.ledger.check_ownership(generation));
+  return marked;
+}
+
+// The last round stands in for a new one, unless a process that took part has been replaced since.
+void Prover::mark(Reply<> reply) {
+  calls_.offload_or_give_up(
+      [this, generation = generation()] { return check_marks(generation, /*writes_them=*/true); },
+      [this, reply = std::move(reply)](const Result<Marked>& marked) {
+        if (!marked) return reply(fail(marked.error()));
+        if (!doubt_.empty() || !check_claims(trusted_answers_)) {
+          return prove([this, reply](const Result<std::string>& proven) {
+            doubt_.empty() ? reply({}) : reply(fail(proven.error()));
+          });
+        }
+        marked_ = std::max(marked_, *marked);
+        reply({});
+      });
 }
 
 void Prover::on_prepared(const Prepared& prepared) {
@@ -128,7 +148,14 @@ void Prover::on_prepared(const Prepared& prepared) {
   const auto on_checked = [this](const Result<>& checked) { on_own_check(checked); };
   calls_.offload_or_give_up([this] { return stamped_.check_recorded_stamps(); }, on_checked);
   calls_.offload_or_give_up([this] { return stamped_.check_complete_if_moved(); }, on_checked);
-  calls_.offload_or_give_up([this, prepared] { return check_marks(prepared); }, on_checked);
+  calls_.offload_or_give_up(
+      [this, prepared] {
+        return check_marks(prepared.generation, prepared.question.stamp.has_value());
+      },
+      [this](const Result<Marked>& marked) {
+        round_->marked = marked.value_or(Marked());
+        on_own_check(marked ? Result<>() : fail(marked.error()));
+      });
   keep_asking(prepared.question.id);
 }
 
@@ -187,20 +214,20 @@ std::optional<Result<>> Prover::verdict_of_peers() const {
               "one; check that they run, and that they reach the store and each other.");
 }
 
-Result<> Prover::check_claims() const {
+Result<> Prover::check_claims(const Answers& answers) const {
   const auto check = [this](uint32_t node, uint64_t claim) -> Result<> {
     if (!parts_.ledger.is_superseded(node, claim)) return {};
     return fail(Problem::unavailable,
                 "Control node {} has been started again; if it runs on two machines, stop one.",
                 node);
   };
-  for (const auto& [node, answer] : round_->answers) TRY(check(node, answer.claim));
+  for (const auto& [node, answer] : answers) TRY(check(node, answer.claim));
   return check(node_, parts_.ledger.own_claim());
 }
 
 void Prover::end_round_if_decided() {
   if (round_->own_checks_left > 0) return;
-  const Result<> own = round_->own_checks.and_then([this] { return check_claims(); });
+  const Result<> own = round_->own_checks.and_then([this] { return check_claims(round_->answers); });
   if (!own) return end_round(own);
   if (const auto verdict = verdict_of_peers()) end_round(*verdict);
 }
@@ -208,6 +235,10 @@ void Prover::end_round_if_decided() {
 void Prover::end_round(const Result<>& trusted) {
   const Round round = *std::exchange(round_, std::nullopt);
   set_doubt(trusted);
+  if (trusted) {
+    trusted_answers_ = round.answers;
+    marked_ = std::max(marked_, round.marked);
+  }
   has_proof_ = trusted && round.prepared->question.stamp;
   round_time_ = has_proof_ ? parts_.loop.now() - round.began : Duration{};
   Result<std::string> outcome;

@@ -27,8 +27,9 @@ namespace patchcensus {
 // It listens to the engine, and passes on whatever is not for it.
 class Prover final : public Proof, public EngineListener {
  public:
-  // Three for a round, one for removing old stamps, and for the questions of up to six other nodes.
-  static constexpr int offload_threads = 10;
+  // Three for a round, one for mark(), one for removing old stamps, and for the questions of up to
+  // six other nodes.
+  static constexpr int offload_threads = 11;
 
   struct Parts {
     Loop& loop;
@@ -58,9 +59,9 @@ class Prover final : public Proof, public EngineListener {
   [[nodiscard]] bool has_begun() const override { return has_begun_; }
   [[nodiscard]] uint64_t generation() const override { return parts_.ledger.generation(); }
   [[nodiscard]] Revision marked_revision(uint64_t generation) const override {
-    return parts_.ledger.marked_revision(generation);
+    return generation == marked_.generation ? marked_.revision : absent;
   }
-  [[nodiscard]] Result<> wait_until_marked() override { return parts_.ledger.wait_until_marked(); }
+  void mark(Reply<> reply) override;
   [[nodiscard]] Result<> check_ownership(uint64_t generation) override {
     return parts_.ledger.check_ownership(generation);
   }
@@ -79,12 +80,22 @@ class Prover final : public Proof, public EngineListener {
     uint64_t generation = 0;
   };
 
+  struct Marked {
+    uint64_t generation = 0;
+    Revision revision = absent;
+
+    friend auto operator<=>(const Marked&, const Marked&) = default;
+  };
+
+  using Answers = std::map<uint32_t, StoreAnswer>;  // By node.
+
   struct Round {
     Instant began;
     std::vector<Reply<std::string>> replies;
     std::optional<Prepared> prepared;
     Instant asked;
-    std::map<uint32_t, StoreAnswer> answers;  // By node.
+    Answers answers;
+    Marked marked;
     int own_checks_left = 3;
     Result<> own_checks;
     bool has_waited_enough = false;
@@ -94,7 +105,7 @@ class Prover final : public Proof, public EngineListener {
   void begin_round();
   [[nodiscard]] Result<Prepared> prepare(uint64_t id, uint64_t nonce, bool is_in_doubt);
   [[nodiscard]] std::optional<Stamp> exchange_last_written(const std::optional<Stamp>& stamp);
-  [[nodiscard]] Result<> check_marks(const Prepared& prepared);
+  [[nodiscard]] Result<Marked> check_marks(uint64_t generation, bool writes_them);
   void on_own_check(const Result<>& checked);
   void on_prepared(const Prepared& prepared);
   void keep_asking(uint64_t id);
@@ -102,7 +113,7 @@ class Prover final : public Proof, public EngineListener {
   [[nodiscard]] bool is_asking(uint64_t id) const;
   [[nodiscard]] size_t answers_of(bool agrees) const;
   [[nodiscard]] std::optional<Result<>> verdict_of_peers() const;
-  [[nodiscard]] Result<> check_claims() const;
+  [[nodiscard]] Result<> check_claims(const Answers& answers) const;
   void end_round_if_decided();
   void end_round(const Result<>& trusted);
   void set_doubt(const Result<>& trusted);
@@ -129,6 +140,8 @@ class Prover final : public Proof, public EngineListener {
   std::string doubt_;
   bool has_begun_ = false;
   bool has_proof_ = false;  // From the last round.
+  Answers trusted_answers_;  // Of the last round that left no doubt.
+  Marked marked_;
   std::optional<Stamp> last_proven_;
   std::mutex mutex_;                   // A prepare() that hung may wake beside a later one.
   std::optional<Stamp> last_written_;  // Unless it was proven.
