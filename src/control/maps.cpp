@@ -40,7 +40,8 @@ void enter_upload(Context& context, const Caller& caller, const UploadRecord& up
     context.ledger_quota.add_upload(upload.user);
     UploadRecord begun = upload;
     begun.begun_clock_ms = live.clock.record.clock_ms;
-    return Transaction{.puts = {{keys::uploads + id, encode_record(begun)}}};
+    return Transaction{.conditions = {clock_is_unmoved(live)},
+                       .puts = {{keys::uploads + id, encode_record(begun)}}};
   };
   const auto answer = [id, reply](const Result<>& stored) {
     stored ? reply(id) : reply(fail(stored.error()));

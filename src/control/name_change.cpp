@@ -1,5 +1,6 @@
 #include "control/name_change.h"
 
+#include "control/garbage/tombstones.h"
 #include "ledger/keys.h"
 #include "net/sha256.h"
 
@@ -32,6 +33,7 @@ void try_once(Context& context, const NameChange& change, const std::string& req
   // A refusal looks for the receipt too, because the first copy's success may be its cause.
   Transaction transaction = planned.value_or(Transaction());
   transaction.conditions.push_back({key, absent});
+  if (planned) transaction.conditions.push_back(clock_is_unmoved(context.live()));
   transaction.reads_otherwise = {{.key = key}};
   if (adds_receipt) {
     transaction.puts.push_back({key, encode_record(receipt)});

@@ -208,7 +208,7 @@ void Collector::skip_suspect(const Error& error) {
   calls_.offload_or_give_up(
       [this, generation = generation_]() -> Result<> {
         TRY(context_.proof().check_ownership(generation));
-        TRY(read_clock_ms(context_.key_value));
+        TRY(read_clock(context_.key_value));
         return {};
       },
       [this](const Result<>& answers) { answers ? next_suspect() : report_and_forget(); });

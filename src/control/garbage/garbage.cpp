@@ -42,12 +42,12 @@ Result<> expire_if_old(Stored<JobRecord> job, uint64_t clock_ms, KeyValue& ledge
     return {};
   }
   // A long round's inventory may be hours old, and the time in the trash counts from now.
-  TRY_ASSIGN(const uint64_t now_clock_ms, read_clock_ms(ledger));
+  TRY_ASSIGN(const auto now, read_clock(ledger));
   record.expired = true;
-  record.due_clock_ms = end_of_trash_time(settings, now_clock_ms);
+  record.due_clock_ms = end_of_trash_time(settings, now.record.clock_ms);
   const std::string key = keys::ended + record.id;
-  TRY(ledger.transact(
-      {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(record)}}}));
+  TRY(ledger.transact({.conditions = {{key, job.revision}, {keys::clock, now.revision}},
+                       .puts = {{key, encode_record(record)}}}));
   return {};
 }
 
@@ -68,7 +68,7 @@ Result<> prolong_maps_in_use(KeyValue& ledger, const LiveRecords& live,
     TrashRecord prolonged = item->record;
     prolonged.due_clock_ms = due_clock_ms;
     const std::string key = keys::trash + version;
-    TRY(ledger.transact({.conditions = {{key, item->revision}, {keys::clock, live.clock.revision}},
+    TRY(ledger.transact({.conditions = {{key, item->revision}, clock_is_unmoved(live)},
                          .puts = {{key, encode_record(prolonged)}}}));
   }
   return {};

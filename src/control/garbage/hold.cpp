@@ -44,7 +44,8 @@ Result<> review_trash(KeyValue& ledger, Store& store, uint64_t clock_ms, uint64_
 Result<bool> is_in_force(const std::string& take_over_id, KeyValue& ledger, Store& store,
                          const ControlSettings& settings) {
   TRY_ASSIGN(const auto entry, ledger.get(keys::hold));
-  TRY_ASSIGN(const uint64_t clock_ms, read_clock_ms(ledger));
+  TRY_ASSIGN(const auto clock, read_clock(ledger));
+  const uint64_t clock_ms = clock.record.clock_ms;
   if (entry) {
     const auto hold = decode_record<HoldRecord>(*entry);
     if (hold && hold->record.take_over_id == take_over_id) {

@@ -15,10 +15,13 @@ Put entry_in_trash(const Context& context, const std::string& id, TrashRecord tr
 
 }  // namespace
 
-Result<uint64_t> read_clock_ms(KeyValue& ledger) {
+Result<Stored<ClockRecord>> read_clock(KeyValue& ledger) {
   TRY_ASSIGN(const auto entry, ledger.get(keys::clock));
-  TRY_ASSIGN(const auto clock, decode_record<ClockRecord>(entry.value_or(Entry{keys::clock})));
-  return clock.record.clock_ms;
+  return decode_record<ClockRecord>(entry.value_or(Entry{keys::clock}));
+}
+
+Condition clock_is_unmoved(const LiveRecords& live) {
+  return {keys::clock, live.clock.revision};
 }
 
 // The clock's last step may be a whole step ago, so one is added and nothing goes early.

@@ -13,7 +13,11 @@
 namespace patchcensus {
 
 // From the ledger itself, and not from a mirror. It blocks.
-[[nodiscard]] Result<uint64_t> read_clock_ms(KeyValue& ledger);
+[[nodiscard]] Result<Stored<ClockRecord>> read_clock(KeyValue& ledger);
+
+// For every transaction that dates a record. A node can pause between its plan and its commit while
+// the others move the clock, and the record would then be old from its first moment.
+[[nodiscard]] Condition clock_is_unmoved(const LiveRecords& live);
 
 // The reading of the ledger's clock until which something that is deleted now can be restored.
 [[nodiscard]] uint64_t end_of_trash_time(const ControlSettings& settings, uint64_t clock_ms);

@@ -85,7 +85,7 @@ Result<Transaction> restoring_item(const Context& context, const NameChange& cha
   TRY_ASSIGN(const Put put,
              named_again(context, caller, item.record, name.empty() ? item.record.name() : name));
   Transaction restoring = removal_of(keys::trash + id, item.revision);
-  restoring.conditions.push_back({keys::clock, context.live().clock.revision});
+  restoring.conditions.push_back(clock_is_unmoved(context.live()));
   restoring.conditions.push_back({put.key, absent});
   restoring.puts.push_back(put);
   return restoring;
@@ -137,7 +137,7 @@ void commit_restoring(Context& context, const NameChange& change, const std::str
     TRY(whole);
     job.expired = false;
     job.ended_clock_ms = live.clock.record.clock_ms;
-    return Transaction{.conditions = {{keys::clock, live.clock.revision}},
+    return Transaction{.conditions = {clock_is_unmoved(live)},
                        .puts = {{keys::ended + id, encode_record(job)}}};
   };
   commit_name_change(context, change, request, keys::ended + id, plan, reply);

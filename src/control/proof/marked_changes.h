@@ -1,8 +1,8 @@
 // Holds back an answer until the store's marks (ledger/witness.h) cover what it shows.
 //
-// Until then, two old disks or a take-over could undo the change. Most of what a read shows may go back like that,
-// since nobody was told that it is final. But the end of a job is final once it has been seen, and
-// so is the map that it made: its user may then delete the source.
+// Until then, two old disks or a take-over could undo the change. Most of what a read shows may go
+// back like that, since nobody was told that it is final. But the end of a job is final once it has
+// been seen, and so is the map that it made: its user may then delete the source.
 //
 // A node that cannot reach the store cannot tell how far the marks have come. So those that can say
 // it in the ledger, once a second at most.

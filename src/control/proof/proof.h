@@ -42,12 +42,12 @@ class Proof {
   // since a node can sleep through a restore and wake up as a member of the new ledger.
   [[nodiscard]] virtual uint64_t generation() const = 0;
 
-  // The store's marks cover every change up to this one, in the ledger of that generation. And after
-  // they were written, a look at the store showed that the ledger still owned it.
+  // The store's marks cover every change up to this one, in the ledger of that generation. And
+  // after they were written, a look at the store showed that the ledger still owned it.
   [[nodiscard]] virtual Revision marked_revision(uint64_t generation) const = 0;
 
-  // Replies once that covers every answer that the ledger has given this node. It usually costs less
-  // than a proof, since it writes no stamp.
+  // Replies once that covers every answer that the ledger has given this node. It usually costs
+  // less than a proof, since it writes no stamp.
   virtual void mark(Reply<> reply) = 0;
 
   // Reads from the store that the ledger of that generation still owns it. It blocks, and may be

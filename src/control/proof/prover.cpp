@@ -227,7 +227,8 @@ Result<> Prover::check_claims(const Answers& answers) const {
 
 void Prover::end_round_if_decided() {
   if (round_->own_checks_left > 0) return;
-  const Result<> own = round_->own_checks.and_then([this] { return check_claims(round_->answers); });
+  const Result<> own =
+      round_->own_checks.and_then([this] { return check_claims(round_->answers); });
   if (!own) return end_round(own);
   if (const auto verdict = verdict_of_peers()) end_round(*verdict);
 }

@@ -14,9 +14,10 @@ constexpr size_t max_reason_bytes = 1 << 10;
 Transaction ending(const Context& context, JobRecord ended, Revision fence) {
   ended.ended_ms = context.surroundings.wall_clock_ms();
   ended.ended_clock_ms = context.live().clock.record.clock_ms;
-  Transaction transaction{.conditions = {{keys::pending + ended.id, fence}},
-                          .puts = {{keys::ended + ended.id, encode_record(ended)}},
-                          .may_be_batched = ended.kind != JobKind::import};
+  Transaction transaction{
+      .conditions = {{keys::pending + ended.id, fence}, clock_is_unmoved(context.live())},
+      .puts = {{keys::ended + ended.id, encode_record(ended)}},
+      .may_be_batched = ended.kind != JobKind::import};
   remove_live(transaction, keys::pending + ended.id);
   for (const std::string& upload_id : uploads_of(ended)) {
     transaction.puts.push_back(tombstone_of_upload(
