@@ -78,7 +78,9 @@ void Jobs::stop_waiting(const std::string& id, uint64_t ticket) {
 }
 
 Reply<JobStatus> Jobs::take_waiters(const std::string& id) {
-  return [waiters = std::move(waiters_.extract(id).mapped())](const Result<JobStatus>& status) {
+  auto waiters = std::move(waiters_[id]);
+  waiters_.erase(id);
+  return [waiters = std::move(waiters)](const Result<JobStatus>& status) {
     for (const auto& [ticket, reply] : waiters) reply(status);
   };
 }
@@ -104,10 +106,6 @@ void Jobs::on_commit(const Transaction& transaction, Revision revision) {
   for (const Put& put : transaction.puts) {
     if (!put.key.starts_with(keys::ended)) continue;
     const std::string id = put.key.substr(keys::ended.size());
-    if (!waiters_.contains(id)) {
-      marked_changes_.wait_for(revision, [](const Result<>& /*marked*/) {});
-      continue;
-    }
     const auto job = decode_record<JobRecord>({put.key, put.value});
     marked_changes_.wait_for(
         job ? to_be_marked(job->record, revision) : absent,

@@ -1,0 +1,55 @@
+"""A job's end that is committed long after its proof is not shown, if the ledger has lost the store meanwhile."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from .operator_steps import A, CONTROL, back_up, ledger, successor_of
+from .test_unfinished_restores import control
+
+
+@pytest.mark.parametrize("meanwhile", [control("nothing"), "take-over", "going alone", "clones"])
+def test_o76_an_end_is_shown_only_after_a_look_at_the_store(new_cluster, bucket, tmp_path, meanwhile):
+    """The import's last read of its map is slow. So are the listings from which the nodes would learn of the change."""
+    cluster = new_cluster(*bucket.options, workers=1)
+    if meanwhile == "take-over":
+        successor = successor_of(cluster, new_cluster, back_up(cluster, tmp_path / "ledger.db"), access_key="second")
+    marks = next(name for name in bucket.objects.copy() if "/held_" in name).partition("held_")[0]
+    is_reading, may_read, may_list, is_submitted = (threading.Event() for _ in range(4))
+
+    def fault(method, name, access_key):
+        if access_key != "first":
+            return None
+        if method == "GET" and name.startswith("maps/") and name.endswith("/manifest"):
+            is_submitted.wait(60)
+            is_reading.set()
+            may_read.wait(60)
+        if method == "GET" and name == marks and is_reading.is_set():
+            may_list.wait(60)
+        return method == "DELETE" and "/alone_" in name and (503, "SlowDown")
+
+    def state_on(node):
+        return cluster.request("GET", f"/v1/jobs/{job}?wait=8", node).json().get("state")
+
+    bucket.fault = fault
+    try:
+        job = cluster.submit_synth("land")
+        is_submitted.set()
+        assert is_reading.wait(60)
+        if meanwhile == "take-over":
+            ledger(successor, "take-over")
+        elif meanwhile == "going alone":
+            bucket.objects[marks + "alone_2_0_5f3a9c0e"] = b""
+        elif meanwhile == "clones":
+            bucket.objects.update({f"{marks}claim_{node}_{2**60}": b"" for node in (1, 2)})
+        may_read.set()
+        with ThreadPoolExecutor() as pool:
+            states = pool.map(state_on, CONTROL)
+            may_list.wait(2)
+            may_list.set()
+            shown = set(states)
+    finally:
+        for event in (may_read, may_list, is_submitted):
+            event.set()
+    assert cluster.wait(job, A)["state"] == "done" if meanwhile == "nothing" else "done" not in shown
