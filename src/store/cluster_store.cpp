@@ -285,11 +285,14 @@ Result<> ClusterStore::remove(const std::string& key) {
   return between_checks([&] { return store_->remove(key); });
 }
 
+// Whoever else may write to the store can leave names that none of our calls would take. Both kinds
+// of list leave those out.
 Result<std::vector<ObjectInfo>> ClusterStore::list(const std::string& folder) {
-  return between_checks([&] { return store_->list(folder); });
+  TRY_ASSIGN(auto objects, between_checks([&] { return store_->list(folder); }));
+  std::erase_if(objects, [](const ObjectInfo& object) { return !check_key(object.key); });
+  return objects;
 }
 
-// Whoever else may write to the store can leave names that none of our calls would take.
 Result<std::vector<std::string>> ClusterStore::list_folders(const std::string& folder) {
   TRY_ASSIGN(auto names, between_checks([&] { return store_->list_folders(folder); }));
   std::erase_if(names, [&](const std::string& name) { return !check_folder(folder + name + "/"); });

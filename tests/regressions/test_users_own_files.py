@@ -5,8 +5,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from local_cluster import eventually
 
-from .operator_steps import back_up, ledger
+from .operator_steps import QUICK_COLLECTOR, back_up, ledger
 
 MINE = '{"__default__": {"time": "1:00:00"}}'
 
@@ -88,3 +89,13 @@ def test_g50_the_same_up_works_again_behind_a_link(new_cluster, tmp_path):
     folder = tmp_path / "home" / cluster.dir.name
     for _ in range(2):
         cluster.run("cluster", "up", "--dir", folder, "--store", folder / "store", "--control-nodes", 1, "--workers", 1)
+
+
+def test_o73_a_purged_map_goes_though_a_strange_name_lies_in_its_folder(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, *QUICK_COLLECTOR, workers=1)
+    cluster.wait(version := cluster.submit_synth("land"))
+    manifest = next(key for key in bucket.objects.copy() if key.startswith("maps/") and key.endswith("/manifest"))
+    bucket.objects[manifest.removesuffix("manifest") + "zz\nb"] = b"x"
+    cluster.run("maps", "delete", "land")
+    cluster.run("trash", "purge", version)
+    eventually(lambda: manifest not in bucket.objects)
