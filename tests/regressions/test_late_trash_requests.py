@@ -62,3 +62,18 @@ def test_d58_a_key_that_is_used_again_for_another_revision_gives_409(shared_clus
         revision = answer(shared_cluster, "PUT", "/v1/regions/plots", headers=key(), json=SQUARE).json()["revision"]
         statuses += [answer(shared_cluster, "DELETE", f"/v1/regions/plots?if_revision={revision}", headers=same).status_code for _ in range(2)]
     assert statuses == [204, 204, 409, 409]
+
+
+def test_b75_jobs_and_changes_of_names_share_their_keys(shared_cluster):
+    def importing(headers):
+        return answer(shared_cluster, "POST", "/v1/maps", headers=headers, json={"name": "b75", "synth": {"size": [8, 8]}, "overwrite": True})
+
+    def deleting(headers):
+        return answer(shared_cluster, "DELETE", "/v1/maps/b75", headers=headers).status_code
+
+    of_job, of_delete = key(), key()
+    shared_cluster.wait(job := importing(of_job).json()["id"])
+    assert deleting(of_job) == 409
+    assert deleting(of_delete) == 204
+    assert "Idempotency-Key was used" in importing(of_delete).text
+    assert (importing(of_job).json()["id"], deleting(of_delete)) == (job, 204)
