@@ -15,6 +15,8 @@ RUN --mount=type=bind,from=build,source=/source/build,target=/mnt \
     apt-get install --yes --no-install-recommends \
       /mnt/patchcensus_*.deb ca-certificates etcd-client etcd-server nats-server && \
     rm -rf /var/lib/apt/lists/*
+# A node's folder holds its copy of the ledger, which must outlive the container.
+VOLUME /var/lib/patchcensus
 USER patchcensus
 WORKDIR /data
 ENTRYPOINT ["patchcensus"]

@@ -115,7 +115,7 @@ void add_init(CLI::App& cluster) {
         stderr,
         "Wrote {}. Give each control node its control-N.json, and every worker worker.json.\n",
         out.string());
-    if (is_s3(config.store) && config.credentials.worker_access_key.empty()) {
+    if (!config.store.secret_key.empty() && config.credentials.worker_access_key.empty()) {
       fmt::print(stderr,
                  "worker.json holds the control nodes' S3 keys; see --s3-worker-access-key.\n");
     }

@@ -56,6 +56,13 @@ void make_stderr_unfailing() {
   stderr = unfailing;
 }
 
+// The kernel drops a signal to the first process of a container, unless it has a handler.
+void let_signals_end_the_first_process() {
+  if (getpid() != 1) return;
+  clean_up_on_signals();
+  std::signal(SIGALRM, [](int number) { _exit(128 + number); });
+}
+
 bool lacks_memory(const std::exception_ptr& thrown) {
   try {
     if (thrown) std::rethrow_exception(thrown);
@@ -99,6 +106,7 @@ void set_up_process() {
   note_inherited_descriptors();
   fill_closed_descriptors();
   make_stderr_unfailing();
+  let_signals_end_the_first_process();
   std::signal(SIGXFSZ, SIG_IGN);
   // Unlike SIG_IGN, a handler does not pass to the programs that this one starts.
   if (!is_ignored(SIGPIPE)) std::signal(SIGPIPE, [](int) {});

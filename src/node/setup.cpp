@@ -99,8 +99,13 @@ Result<Config> new_cluster(const std::vector<std::string>& hosts, const ClusterC
     common.control.push_back({fmt::format("control-{}", common.control.size()), host});
   }
   TRY_ASSIGN(common.credentials, make_credentials(hosts));
-  common.credentials.worker_access_key = choices.worker_access_key;
-  common.credentials.worker_secret_key = choices.worker_secret_key;
+  if (is_s3(store) || !store.endpoint.empty()) {
+    common.credentials.worker_access_key = choices.worker_access_key;
+    common.credentials.worker_secret_key = choices.worker_secret_key;
+  } else {
+    // No node could use them. They may be the operator's own, from her environment.
+    store.access_key = store.secret_key = "";
+  }
   return common;
 }
 

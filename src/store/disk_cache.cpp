@@ -103,7 +103,8 @@ bool DiskCache::put(const std::string& key, std::string_view bytes) {
   const DiskCalls::Call call(calls_);
   const FileCreation creation;
   std::error_code error;
-  fs::create_directories(folder_, error);
+  // The files are parts of maps, and the folder around this one may be open to other users.
+  if (fs::create_directories(folder_, error)) fs::permissions(folder_, fs::perms::owner_all, error);
   if (!make_room_for(key, bytes.size())) return false;
   const fs::path draft = path_of(fmt::format("{}.{}{}", key, gettid(), draft_extension));
   const bool is_written = (std::ofstream(draft, std::ios::binary) << bytes << std::flush).good();

@@ -68,9 +68,13 @@ Cleanup::~Cleanup() {
   pending().actions.erase(&action_);
 }
 
-std::unique_lock<std::recursive_mutex> delay_interrupts() {
+void clean_up_on_signals() {
   static std::once_flag once;
   std::call_once(once, start_cleaner);
+}
+
+std::unique_lock<std::recursive_mutex> delay_interrupts() {
+  clean_up_on_signals();
   return std::unique_lock(pending().mutex);
 }
 

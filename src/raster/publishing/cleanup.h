@@ -20,6 +20,9 @@ class Cleanup {
   std::function<void()> action_;
 };
 
+// Installs the handlers of those signals, which otherwise happens with the first Cleanup.
+void clean_up_on_signals();
+
 // An interrupt waits for as long as this is held.
 [[nodiscard]] std::unique_lock<std::recursive_mutex> delay_interrupts();
 
