@@ -1,0 +1,13 @@
+# O75: a cluster on a folder handed out the operator's own AWS keys
+
+Found by a tester of the operator's tools.
+
+**How it showed.** `cluster init --store FOLDER` copied `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY` from the environment into `worker.json`, and said nothing.
+
+**Cause.** The options take those variables whatever the store is, and the warning was only for a bucket.
+
+**Fix.** Without a bucket or `--s3-endpoint`, no node can use keys, so none are kept. The warning now comes whenever `worker.json` has the control nodes' keys.
+
+**Test.** `test_o75_` in `tests/regressions/test_shared_machines.py`.
+
+**Cost.** Whoever adds an endpoint later must give the keys then.
