@@ -3,6 +3,7 @@
 import configparser
 import os
 import signal
+import socket
 import stat
 import subprocess
 from pathlib import Path
@@ -24,21 +25,22 @@ def service_of(unit):
 
 @pytest.mark.parametrize("namespace", [control([]), ["--pid"]])
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
-def test_o74_a_signal_ends_a_containers_first_process(patchcensus_path, tmp_path, namespace, number):
-    """It waits for regions from a pipe, and has nothing to clean up."""
+def test_o74_a_signal_ends_a_containers_first_process(patchcensus_path, namespace, number):
+    """It waits for a server that is silent, and has nothing to clean up."""
     if subprocess.run(["unshare", "-r", "--fork", "--pid", "true"]).returncode != 0:
         pytest.skip("this system allows no namespaces")
-    subprocess.run([patchcensus_path, "synth", tmp_path / "land.tif", "--size", "8x8"], check=True)
-    os.mkfifo(pipe := tmp_path / "regions.geojson")
-    outer = subprocess.Popen(["unshare", "-r", "--kill-child", *namespace, patchcensus_path, "run", tmp_path / "land.tif", "--regions", pipe],
-                             preexec_fn=lambda: signal.signal(number, signal.SIG_DFL))
-    try:
-        with open(pipe, "w"):
-            os.kill(int(Path(f"/proc/{outer.pid}/task/{outer.pid}/children").read_text()), number)
-            assert outer.wait(20) in (-number, 128 + number)
-    finally:
-        outer.kill()
-        outer.wait()
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(60)
+        environment = {**os.environ, "PATCHCENSUS_SERVER": f"http://127.0.0.1:{server.getsockname()[1]}", "PATCHCENSUS_TOKEN": "any"}
+        outer = subprocess.Popen(["unshare", "-r", "--kill-child", *namespace, patchcensus_path, "jobs"], env=environment,
+                                 preexec_fn=lambda: signal.signal(number, signal.SIG_DFL))
+        try:
+            with server.accept()[0]:
+                os.kill(int(Path(f"/proc/{outer.pid}/task/{outer.pid}/children").read_text()), number)
+                assert outer.wait(20) in (-number, 128 + number)
+        finally:
+            outer.kill()
+            outer.wait()
 
 
 @pytest.mark.parametrize("imports_from", [(), ("--s3-endpoint", "http://127.0.0.1:1")])
