@@ -10,7 +10,7 @@ What [the fix of J50](bug-j50-leads-starve-leaves.md) left.
 **Fix.** When a task finds no room, the leads that stay release their polygons, and read them again to merge (`Lead::release_polygons`).
 
 **Test.** `test_j60_` in `tests/regressions/test_memory_queue.py`, which fails without the fix for the reason above. At first its comb's teeth crossed all 256 leaves.
-With the fix that job ends too, but takes many minutes of work. So the teeth now lie in the first leaf alone. The settings, the vertices and the wait are the same.
+With the fix that job ends too, but took 15 minutes on a busy machine. So the teeth now lie in the first leaf alone. The settings, the vertices and the wait are the same.
 
 **Cost.** Such a lead reads its polygons twice, and merges only once all its answers are there.
 

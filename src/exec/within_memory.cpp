@@ -8,22 +8,48 @@
 #include "net/offload_pool.h"
 
 namespace patchcensus {
+namespace {
 
 // Ordinary leaves leave less. Threads that each kept the peak of a costly one aborted their worker.
 constexpr int64_t most_bytes_left_in_a_thread = 96 << 20;
 
+std::atomic<int64_t> left_in_all_threads_bytes = 0;
+
+// The buffers that a thread's earlier tasks have left in it, which no task's meter counts.
+struct Leftovers {
+  Leftovers() = default;
+  Leftovers(const Leftovers&) = delete;
+  Leftovers& operator=(const Leftovers&) = delete;
+  ~Leftovers() { left_in_all_threads_bytes -= bytes; }
+
+  void add(int64_t more_bytes) {
+    more_bytes = std::max(more_bytes, -bytes);
+    bytes += more_bytes;
+    left_in_all_threads_bytes += more_bytes;
+  }
+
+  // A core has several threads, so they also have a limit together.
+  [[nodiscard]] bool are_too_many() const {
+    return bytes > most_bytes_left_in_a_thread ||
+           std::cmp_greater(left_in_all_threads_bytes.load(), limit_of_all_tasks_bytes() / 4);
+  }
+
+  int64_t bytes = 0;
+};
+
+}  // namespace
+
 Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<Product>()>& task) {
-  thread_local int64_t left_by_earlier_tasks_bytes = 0;
+  thread_local Leftovers leftovers;
   MemoryMeter meter{limit_bytes};
   Result<Product> product = [&] {
     const MeteredMemory metered_memory(meter);
     return unless_refused_memory(task);
   }();
-  const int64_t most_bytes = meter.peak_bytes + left_by_earlier_tasks_bytes;
+  const int64_t most_bytes = meter.peak_bytes + leftovers.bytes;
   const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
-  left_by_earlier_tasks_bytes =
-      std::max<int64_t>(0, left_by_earlier_tasks_bytes + meter.held_bytes - answer_bytes);
-  if (left_by_earlier_tasks_bytes > most_bytes_left_in_a_thread) retire_this_thread();
+  leftovers.add(meter.held_bytes - answer_bytes);
+  if (leftovers.are_too_many()) retire_this_thread();
   if (!product || std::cmp_less_equal(most_bytes, limit_bytes)) return product;
 
   product = {};

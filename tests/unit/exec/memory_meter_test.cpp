@@ -1,6 +1,10 @@
 #include "base/memory_meter.h"
 
 #include <gtest/gtest.h>
+#include <future>
+
+#include "base/sanitizers.h"
+#include "exec/within_memory.h"
 
 namespace patchcensus {
 namespace {
@@ -35,6 +39,29 @@ TEST_F(SharedLimit, SmallTasksAndOneLargeOneGoOnAndTheOthersMakeRoom) {
 TEST_F(SharedLimit, ATaskPastItsOwnLimitIsNotTriedAgain) {
   MemoryMeter meter{.limit_bytes = 400 * mib, .held_bytes = 600 * mib};
   EXPECT_EQ(meter.check().error().problem, Problem::bad_input);
+}
+
+TEST_F(SharedLimit, TheBuffersThatThreadsKeepHaveAQuarterOfItTogether) {
+  if (is_sanitized) GTEST_SKIP() << "Nothing is counted under a sanitizer.";
+  const auto finds_its_buffer = [](OffloadPool& pool) {
+    const auto found = std::make_shared<std::promise<bool>>();
+    pool.post([found] {
+      std::ignore = within_memory(400 * mib, [&]() -> Result<Product> {
+        thread_local std::vector<char> buffer;
+        const bool is_there = buffer.capacity() > 0;
+        buffer.reserve(70 * mib);
+        found->set_value(is_there);
+        return Product{};
+      });
+    });
+    return found->get_future().get();
+  };
+  OffloadPool first(1, std::nullopt);
+  OffloadPool second(1, std::nullopt);
+  EXPECT_FALSE(finds_its_buffer(first));
+  EXPECT_TRUE(finds_its_buffer(first));
+  EXPECT_FALSE(finds_its_buffer(second));
+  EXPECT_FALSE(finds_its_buffer(second));
 }
 
 }  // namespace
