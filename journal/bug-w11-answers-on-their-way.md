@@ -12,6 +12,6 @@ Suspected by an outside reviewer of 0.2.0.
 
 **Cost.** A sender that dies holds up other large answers for a second. The format is the same.
 
-**Left.** A worker's answers that wait to be sent are on no meter.
+**Left.** A worker's answers that wait to be sent were on no meter ([J71](bug-j71-unsent-answers.md), since mended).
 
 **Second reader.** Froze and killed workers during jobs with 16 answers of up to 15 MB. The results were the same.
