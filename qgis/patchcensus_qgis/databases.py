@@ -9,6 +9,7 @@ from osgeo import gdal, ogr
 from qgis.core import QgsProcessingException
 
 DRIVERS = {".gpkg": "GPKG", ".sqlite": "SQLite", ".db": "SQLite", ".gdb": "OpenFileGDB"}
+NO_KEY = "no_key_of_patchcensus_"  # Before a column's name, it keeps the GeoPackage on the way from renumbering it.
 
 
 def is_database(path):
@@ -51,6 +52,7 @@ class Database:
         with self._noticing_failures():
             if self._file is None:
                 self._begin()
+            self._file.GetLayerByName(name)  # A hidden table is listed from now on.
             if name.lower() in (names := names_of_tables(self._file)):
                 _check(self._file.DeleteLayer(names.index(name.lower())) == ogr.OGRERR_NONE)
             file = open_tables(source)
@@ -85,7 +87,7 @@ class Database:
     def _begin(self):
         status = gdal.VSIStatL(self._path)
         if status and (status.size or status.IsDirectory()):
-            self._file = open_tables(self._path, gdal.OF_UPDATE | gdal.OF_VERBOSE_ERROR)
+            self._file = open_tables(self._path, gdal.OF_UPDATE | gdal.OF_VERBOSE_ERROR, with_hidden=False)
         else:
             if status:
                 gdal.Unlink(self._path)
@@ -99,13 +101,16 @@ class Database:
 
     def _copy(self, rows, name):
         offered = self._file.GetDriver().GetMetadataItem("DS_LAYER_CREATIONOPTIONLIST")
-        options = [f"FID={rows.GetFIDColumn()}", *(["LAUNDER=NO"] if "LAUNDER" in offered else [])]
+        options = ["LAUNDER=NO"] if "LAUNDER" in offered else []
         table = self._file.CreateLayer(name, rows.GetSpatialRef(), rows.GetGeomType(), options)
         _check(table is not None)
         if table.GetName() != name:
             raise RuntimeError(f"its format cannot name a table {name}")
         for field in rows.schema:
-            _check(table.CreateField(field) == ogr.OGRERR_NONE)
+            copy = ogr.FieldDefn(field.GetName().removeprefix(NO_KEY), field.GetType())
+            copy.SetSubType(field.GetSubType())
+            copy.SetWidth(field.GetWidth())
+            _check(table.CreateField(copy) == ogr.OGRERR_NONE)
         for row in rows:
             copy = ogr.Feature(table.GetLayerDefn())
             copy.SetFromWithMap(row, True, list(range(row.GetFieldCount())))

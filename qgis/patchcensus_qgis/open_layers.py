@@ -40,7 +40,12 @@ def differs_from_its_file(layer, band):
         return False
     # A CRS that was chosen for the layer is passed on, whatever the file says.
     has_other_crs = layer.crs() == own.crs() != fresh.crs()
-    return has_other_crs or _facts(own, band) != _facts(fresh, band) or _cells_differ(own, fresh, band, holds_another)
+    resamples = own.isProviderResamplingEnabled()
+    own.enableProviderResampling(False)
+    try:
+        return has_other_crs or _facts(own, band) != _facts(fresh, band) or _cells_differ(own, fresh, band, holds_another)
+    finally:
+        own.enableProviderResampling(resamples)
 
 
 def _open_files():

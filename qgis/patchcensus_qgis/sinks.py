@@ -15,13 +15,14 @@ from qgis.core import (
     NULL,
     QgsCoordinateReferenceSystem,
     QgsFeatureSink,
+    QgsFields,
     QgsProcessingContext,
     QgsProcessingException,
     QgsProcessingOutputLayerDefinition,
     QgsWkbTypes,
 )
 
-from .databases import is_database, names_of_tables, open_tables
+from .databases import NO_KEY, is_database, names_of_tables, open_tables
 from .destinations import (
     as_qgis_completes,
     file_and_table,
@@ -60,6 +61,9 @@ class Sink:
         if self._staged:
             destination = self._write_file(features, fields, kind, crs)
         elif self._table and is_database(self._path):
+            fields = QgsFields(fields)
+            if not self._path.lower().endswith(".gpkg") and (key := fields.lookupField("fid")) >= 0:
+                fields.rename(key, NO_KEY + fields[key].name())
             with self._in_memory("table.gpkg", features, fields, kind, crs) as written:
                 self._publication.database(self._path).replace_table(self._table, written.partition("|")[0])
             destination = f"{self._path}|layername={self._table}"
