@@ -9,8 +9,8 @@ Suspected by a reader of the fix of [Z9](bug-z9-twin-machines.md), and then repr
 **Fix.** Before it votes, a process puts a *claim* on its node into the store, and then reads the marks again. A proof writes the marks, and then reads the claims. It fails if it rests on a process
 whose claim is not the latest. That process stops its member, and comes back only as a learner.
 
-**Limits.** Until the old machine has read the store, its etcd still votes. Nothing is confirmed with that vote. But if its side holds more elections than the other, its log could win when the two meet again.
-That was not tried. Raft cannot be made safe against two voters of one name, and a clone cannot tell itself from a node that has restarted.
+**Limits.** Until the old machine has read the store, its etcd still votes. Nothing is confirmed with that vote. But if its side held more elections than the other, its log won when the two met again,
+which was [O72](bug-o72-forgotten-elections.md). Raft cannot be made safe against two voters of one name, and a clone cannot tell itself from a node that has restarted.
 
 **Test.** `test_d51_` in `tests/regressions/test_twins.py`.
 

@@ -110,7 +110,7 @@ ended on the same revision.
 - A copy that reaches its mark is accepted, though it may lack a vote, or an entry that no client has
   been told of. If that node then forms a quorum with a laggard, a third member that had applied the
   entry could differ from them. It takes a copy from the node's last moments. `test_a_disk_that_has_forgotten_its_vote_costs_no_job` brings
-  it about: no answer is wrong, and [the comparison](damaged-ledger.md) finds the third member, which rejoins.
+  it about: no answer is wrong, and the third member rejoins. A copy that had forgotten several elections did lose jobs, until [O72](bug-o72-forgotten-elections.md) was mended.
 - A node that dies just as it goes on alone must come back, though the two others may have their good disks again
   ([why](bug-c27-two-ledgers.md)).
 - While the store and a control node are both down, the ledger refuses.

@@ -1,5 +1,7 @@
 #include "ledger/raft_log.h"
 
+#include <fcntl.h>
+#include <unistd.h>
 #include <algorithm>
 #include <boost/crc.hpp>
 #include <vector>
@@ -32,6 +34,8 @@ uint32_t extend_crc(uint32_t crc, std::string_view bytes) {
 struct Segment {
   LogPosition end;
   uint64_t member_id = 0;
+  uint64_t term = 0;  // These two are of the last state.
+  uint64_t committed_index = 0;
   uint32_t crc = 0;
   size_t sound_bytes = 0;
   bool damaged = false;  // The record after those is not merely unfinished.
@@ -66,6 +70,11 @@ Segment scan(std::string_view bytes) {
     segment.crc = crc;
     segment.sound_bytes = end;
     if (type == member_record) segment.member_id = parse_protobuf(data).numbers[1];
+    if (type == state_record) {
+      const auto state = parse_protobuf(data).numbers;
+      segment.term = state[1];
+      segment.committed_index = state[3];
+    }
     if (type != entry_record && type != snapshot_record) continue;
     // A later entry replaces any at or after its index; a snapshot may be of entries long past.
     const auto numbers = parse_protobuf(data).numbers;
@@ -154,6 +163,28 @@ Result<> check_raft_log(const fs::path& data_dir) {
     }
   }
   return {};
+}
+
+// In place, as etcd would append it, so that the file keeps the room that was set aside for it.
+Result<> raise_raft_term(const fs::path& data_dir, uint64_t term) {
+  const std::vector<fs::path> files = files_newest_first(data_dir, "wal");
+  if (files.empty()) return {};
+  TRY_ASSIGN(const std::string bytes, read_file(files.front()));
+  Segment segment = scan(bytes);
+  if (segment.term == 0 || segment.term >= term) return {};
+  std::string record =
+      framed(state_record, protobuf_of({term, /*vote=*/0, segment.committed_index}), segment.crc);
+  // Zeros replace what a crash has left of an unfinished write.
+  const size_t used_bytes = std::max(segment.sound_bytes, bytes.find_last_not_of('\0') + 1);
+  record.resize(std::max(record.size(), used_bytes - segment.sound_bytes));
+  const int file = open(files.front().c_str(), O_WRONLY | O_CLOEXEC | O_DSYNC);
+  const bool is_written =
+      file >= 0 && pwrite(file, record.data(), record.size(),
+                          static_cast<off_t>(segment.sound_bytes)) == std::ssize(record);
+  const std::error_code cause(errno, std::generic_category());
+  if (file >= 0) close(file);
+  if (is_written) return {};
+  return file_error("write", files.front(), cause);
 }
 
 Result<> commit_raft_log(const fs::path& data_dir, uint64_t term) {

@@ -18,6 +18,10 @@ namespace patchcensus {
 // Problem::damaged if a file of the log fails its checksums in a way that no crash explains.
 [[nodiscard]] Result<> check_raft_log(const std::filesystem::path& data_dir);
 
+// Moves the member to `term`, unless it is there already, and leaves its entries as they are.
+// Requires: the log is sound.
+[[nodiscard]] Result<> raise_raft_term(const std::filesystem::path& data_dir, uint64_t term);
+
 // Declares the whole log committed, and moves the member to `term`. etcd notes its commits
 // lazily, and when forced to go on alone it drops whatever lies beyond the last note. One entry is
 // added, which gives the member the vote: a learner that drops the others would leave no voter.

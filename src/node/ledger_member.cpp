@@ -69,7 +69,9 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   TRY(write_tls_files(config_));
   TRY(check_no_twin_runs(config_, node_));
   TRY(check_ports_are_free(config_, node_));
+  const bool was_vouched = vouched_;
   TRY_ASSIGN(const Command command, choose_command());
+  if (!was_vouched && !learning_) skip_forgotten_terms(stop);
   TRY_ASSIGN(Child etcd, Child::start(command));
   state_.set_ledger_pid(etcd.pid());
   const auto start = Clock::now();
@@ -124,7 +126,8 @@ bool LedgerMember::gives_up_on_etcd(std::chrono::nanoseconds ran_for) {
     return false;
   }
   ++times_given_up_;
-  if (learning_ || times_given_up_ >= restarts_before_rejoining) {
+  if (learning_ || times_given_up_ >= restarts_before_rejoining ||
+      is_before_a_skip(end_of_raft_log(ledger_dir(config_)))) {
     spdlog::warn("etcd has not caught up with the ledger; joining it afresh.");
     failures_ = failures_before_rejoining;
   } else {
@@ -299,6 +302,35 @@ Result<> LedgerMember::vouch_for_disk() {
   return check_nobody_goes_alone();
 }
 
+// A disk that reaches its mark may still have forgotten elections that the store never heard of.
+// If we now formed a quorum in an earlier term than those, a node that took part in them would win
+// once it is back, without what we had confirmed. So we skip more terms than it can have seen. A
+// quorum of the others knows of them all, and we would only unseat its leader.
+//
+// The step shrinks as the generation's terms are used up. Without a claim it is half as long: the
+// store may not learn of these terms either, and the next start must get past them.
+void LedgerMember::skip_forgotten_terms(const std::stop_token& stop) {
+  constexpr uint64_t terms_for_skipping = terms_per_generation / 10 * 9;
+  constexpr uint64_t parts_of_the_rest = 2'000;
+  const LogPosition end = end_of_raft_log(ledger_dir(config_));
+  if (members_.size() == 1 || end == LogPosition{} || others_have_quorum(stop)) return;
+  const uint64_t known = std::max(end, highest(witness_.marks())).term;
+  if (generation_of({known, 0}) != generation_of(end)) return;
+  const uint64_t rest =
+      terms_for_skipping - std::min(terms_for_skipping, known % terms_per_generation);
+  const uint64_t step = rest / parts_of_the_rest / (witness_.own_claim() != 0 ? 1 : 2);
+  // If this disk takes no writes, etcd will fail on it too.
+  if (const auto raised = raise_raft_term(ledger_dir(config_), known + step); !raised)
+    spdlog::warn("{}", raised.error().message);
+}
+
+// A member that took part in forgotten elections has committed entries which the others lack. etcd
+// then follows their leader but takes nothing from it, and no restart helps.
+bool LedgerMember::is_before_a_skip(LogPosition position) const {
+  constexpr uint64_t shortest_skip = 10;
+  return position.term + shortest_skip <= highest(witness_.marks()).term;
+}
+
 // A twin confirms a change by writing the marks and then reading the claims. We do it the other way
 // round, so one of us sees the other. A store that is too full for a claim must still be emptied.
 Result<> LedgerMember::claim_node(LogPosition end) {
@@ -334,6 +366,7 @@ bool LedgerMember::attend() {
   if (!status || !status->has_leader) return false;
   member_id_ = status->id;
   if (!voting_ && !take_our_place(*status)) return false;
+  if (is_before_a_skip(status->applied)) return false;
   if (!std::exchange(voting_, true)) std::ignore = remove_former_data(config_);
   // There is a quorum, so a try at going on alone was called off, and only its note is left.
   std::ignore = witness_.withdraw_going_alone(node_);

@@ -8,6 +8,7 @@
 //     all others stand aside, and we hold every mark       become the ledger; they rejoin
 //     another node has said that it is doing so            stand aside, even with a good disk
 //     we said so ourselves, and were cut off               finish that, or else take it back
+//     we carry on, and the others have no quorum           first skip terms, in case we forgot some
 //     our port is taken, or etcd cannot run even empty     wait, and keep the disk
 //     etcd fails on our data, or does not join a quorum    restart it, and then rejoin
 //     every node runs or stands aside, and no quorum forms make way for one to go on alone
@@ -49,6 +50,8 @@ class LedgerMember {
   Result<Command> choose_command();
   [[nodiscard]] bool may_belong_to_the_stores_ledger() const;
   Result<> vouch_for_disk();
+  void skip_forgotten_terms(const std::stop_token& stop);
+  [[nodiscard]] bool is_before_a_skip(LogPosition position) const;
   Result<> claim_node(LogPosition end);
   [[nodiscard]] Result<> check_for_damage() const;
   [[nodiscard]] Result<> check_nobody_goes_alone() const;

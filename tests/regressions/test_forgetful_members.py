@@ -9,7 +9,7 @@ import requests
 from cluster.test_damaged_ledger import nobody_lies, path_of
 from local_cluster import eventually
 
-from .operator_steps import A, B, C, CONTROL, address_of, map_names, within
+from .operator_steps import A, B, C, CONTROL, address_of, answer, map_names, within
 from .test_proof import away
 
 
@@ -48,6 +48,42 @@ def test_a_disk_that_has_forgotten_its_vote_costs_no_job(new_cluster, bucket):
     cluster.wait_until_all_vote()
     eventually(lambda: all([nobody_lies(cluster, each) for each in jobs]))
     assert len(map_names(cluster, C)) == 11
+
+
+def test_o72_a_disk_that_has_forgotten_elections_loses_no_job(new_cluster):
+    """A and C hold them while the store is away. C forgets, goes on with B, and is down as A returns."""
+
+    def status(node):
+        return eventually(lambda: "leader" in (got := member(cluster, node)("maintenance/status")) and got)
+
+    cluster = new_cluster(workers=1)
+    store, elsewhere = cluster.dir / "store", cluster.dir / "elsewhere"
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.kill(B)
+    store.rename(elsewhere)
+    before = cluster.copy_disk(C)
+    ids, first_term = {node: status(node)["header"]["member_id"] for node in (A, C)}, int(status(A)["raftTerm"])
+
+    def elect_the_other():
+        leader, follower = (A, C) if status(A)["leader"] == ids[A] else (C, A)
+        member(cluster, leader)("maintenance/transfer-leadership", targetID=ids[follower])
+        return int(status(A)["raftTerm"]) > first_term + 20
+
+    eventually(elect_the_other)
+    cluster.kill(A, C)
+    cluster.replace_disk(C, before)
+    elsewhere.rename(store)
+    cluster.start(B, C)
+    job = cluster.wait(cluster.submit_synth("later", via=B), B)["id"]
+    cluster.kill(B, C)
+    cluster.start(A, B)
+    status(B)
+    cluster.start(C)
+    for node in CONTROL:
+        assert answer(cluster, "GET", f"/v1/jobs/{job}", node).ok and map_names(cluster, node) == {"land", "later"}
+    cluster.wait_until_all_vote()
+    cluster.kill(B)
+    assert cluster.wait(cluster.submit({"raster": "later"}))["state"] == "done"
 
 
 def test_z9_a_machine_that_was_replaced_does_not_throw_out_its_successor(new_cluster, tmp_path):

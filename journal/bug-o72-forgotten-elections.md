@@ -1,0 +1,20 @@
+# O72: an old disk that had forgotten only elections lost acknowledged jobs
+
+Found by a tester of the operator's tools. Version 0.2.0 has it too.
+
+**How it showed.** A and C were cut off from B and the store, and held a few elections. C came back beside B on a disk from before those, and the two acknowledged jobs. When A returned, it won B's vote, and the jobs were gone.
+A clone of C did the same, which [D51](bug-d51-cloned-node.md) had left untried.
+
+**Cause.** No mark could be written for those elections, so the old disk reached its mark. B and C then committed in a term below A's, and Raft prefers the log with the later term.
+
+**Fix.** A node that starts while the others have no quorum first skips some hundreds of terms beyond the marks (`LedgerMember::skip_forgotten_terms`). What it helps to confirm is then later than anything that it forgot.
+A node that returns with entries of the forgotten terms cannot follow, and rejoins as a learner after 20 s.
+
+**Test.** `test_o72_` in `tests/regressions/test_forgetful_members.py`, which fails without the fix. The tester's script held with an old disk and 3 elections, and with a clone and 25.
+
+**Cost.** A start asks the others whether they have a quorum, which takes a second for each that is silent. If they regain one just then, there is one more election.
+
+**Limits.** The skip is 450 terms at first. It shrinks to 100 after 3,000 starts without a quorum, and to 10 after 7,600, until the next restore or repair. More unmarked elections than that still defeat it.
+So does a side that itself started with a skip, and lost the store before it had written one mark, if the old disk is from before that start. A start on a store that takes no writes skips only half as far, for that reason.
+
+**What failed.** The skip alone kept the jobs, but the returning node stayed useless for minutes, or for good if it had kept running. Comparing logs with marks afterwards comes too late, since Raft has chosen by then.
