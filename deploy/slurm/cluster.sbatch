@@ -39,16 +39,25 @@ start_on() {
 }
 
 stop_cluster() {
-  scancel --quiet --signal=TERM "$SLURM_JOB_ID" || true
+  local job=$SLURM_JOB_ID
+  # The last task of an array has the array's id, which would stand for every task.
+  [[ $job != "${SLURM_ARRAY_JOB_ID:-}" ]] || job+=_$SLURM_ARRAY_TASK_ID
+  scancel --quiet --signal=TERM "$job" || true
   wait "${steps[@]}" || true
   rm -rf "$shared/store" "$shared/secrets"
 }
 
-# An earlier run may have been killed before it could do this.
-if [[ -n ${SLURM_RESTART_COUNT:-} ]]; then
-  rm -rf "$PWD/patchcensus-$SLURM_JOB_ID"{,-*}/{store,secrets}
-fi
+# An earlier run may have been killed before it could do this. Others may write in this folder
+# too, so we follow no link, and look for the log that every run leaves.
+here=$(pwd -P)
+for ((count = 0; count < ${SLURM_RESTART_COUNT:-0}; ++count)); do
+  earlier=$here/patchcensus-$SLURM_JOB_ID
+  ((count == 0)) || earlier+=-$count
+  (cd -P "$earlier" && [[ $PWD == "$earlier" && -O . && -f logs/srun.log ]] &&
+    rm -rf store secrets) 2>/dev/null || true
+done
 mkdir -m 700 "$shared" "$shared/store" "$shared/logs"
+touch "$shared/logs/srun.log"
 trap stop_cluster EXIT
 
 exports=$(IFS=, && patchcensus cluster init --dir "$shared/secrets" --store "$shared/store" \

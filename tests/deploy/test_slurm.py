@@ -78,3 +78,33 @@ def test_o50_a_folder_that_was_left_in_the_scratch_space_is_not_used(patchcensus
     on_the_login_node(PLANTED, patchcensus_path, tmp_path)
 
     assert (tmp_path / "thesis.tex").read_text() == "three years of work"
+
+
+TASK = """patchcensus synth --name land --size 500x500
+touch up-$SLURM_ARRAY_TASK_ID; until [ -e up-1 -a -e up-2 ]; do sleep 0.1; done
+[ $SLURM_ARRAY_TASK_ID = 1 ] || exit 0
+until [ $(squeue --noheader | wc -l) = 1 ]; do sleep 0.2; done
+timeout 60 patchcensus submit land --wait && touch counted
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make the nodes")
+def test_o70_the_last_task_of_an_array_stops_only_its_own_cluster(patchcensus_path, tmp_path):
+    (tmp_path / "study.sh").write_text(TASK)
+    on_the_login_node(f"""sbatch --array=1-2 --nodes=1 {ROOT}/deploy/slurm/cluster.sbatch bash study.sh
+        timeout 200 sh -c 'until [ -z "$(squeue --noheader)" ]; do sleep 0.2; done'""", patchcensus_path, tmp_path)
+
+    assert (tmp_path / "counted").exists(), [each.read_text() for each in tmp_path.glob("slurm-*.out")]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make the nodes")
+def test_o71_a_requeued_job_removes_only_what_its_earlier_runs_made(patchcensus_path, tmp_path):
+    """The first run's folder is saved under another name, and a link to it takes its place."""
+    (tmp_path / "study.sh").write_text("""[ -e ran ] && exit
+        mv patchcensus-1 patchcensus-1-saved; touch patchcensus-1-saved/store/data ran
+        until [ -e patchcensus-1-1 ]; do sleep 0.1; done""")
+    link = "scontrol requeue 1\n" + """timeout 100 sh -c 'until [ -z "$(squeue --noheader --states=running,completing)" ]; do sleep 0.1; done'
+        ln -s patchcensus-1-saved patchcensus-1\n"""
+    on_the_login_node(REQUEUE.replace("scontrol requeue 1\n", link), patchcensus_path, tmp_path)
+
+    assert (tmp_path / "patchcensus-1-1").exists() and (tmp_path / "patchcensus-1-saved/store/data").exists()
