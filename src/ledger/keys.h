@@ -28,7 +28,7 @@ inline const std::string marked = "live/marked";      // A MarkedRecord.
 inline const std::string ended = "ended/";      // + job id: a JobRecord.
 inline const std::string closed = "closed/";    // + upload id: a ClosedUploadRecord.
 inline const std::string garbage = "garbage/";  // + control node's name: a GarbageRecord.
-inline const std::string stamps = "stamps/";    // + control node's number: a StampRecord.
+inline const std::string stamps = "stamps/";    // + node's number + "_" + process: a StampRecord.
 
 inline const std::string freed = "freed/";  // + a deleted name's key: a FreedRecord.
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 
@@ -15,6 +16,30 @@ from .test_proof import away, set_store
 
 
 def test_d50_a_machine_that_wakes_after_many_restarts_of_its_successor_does_not_stop_the_cluster(cluster, tmp_path):
+    wake_a_former_machine(cluster, tmp_path)
+    for node in A, B, C:
+        assert eventually(lambda: (got := cluster.request("PUT", f"/v1/regions/{node}", node, json=SQUARE)).ok or "old copy" in got.text and got.text) is True
+
+
+def test_b71_a_store_that_was_rolled_back_is_refused_though_a_former_machine_woke(new_cluster, tmp_path):
+    """The snapshot keeps each file's inode and times, so only the stamps tell."""
+    def confirm_after_a_snapshot():
+        snapshot.mkdir()
+        for name in os.listdir(store):
+            (snapshot / name).touch()
+        assert answer(cluster, "PUT", "/v1/regions/later", C, json=SQUARE).ok
+
+    cluster = new_cluster("--set", "collect_every_seconds=3600", workers=1)
+    store, snapshot = cluster.dir / "store/ledger/stamps", tmp_path / "snapshot"
+    wake_a_former_machine(cluster, tmp_path, before_it_wakes=confirm_after_a_snapshot)
+    cluster.kill(A, B, C)
+    shutil.rmtree(store)
+    snapshot.rename(store)
+    cluster.start(A, B, C)
+    assert eventually(lambda: (got := cluster.request("PUT", "/v1/regions/after", json=SQUARE)).ok or "old copy" in got.text and got.text) is not True
+
+
+def wake_a_former_machine(cluster, tmp_path, before_it_wakes=lambda: None):
     """Its own name leads to itself, which other ports stand for here."""
     def stamps():
         return {file.name for file in (cluster.dir / "store/ledger/stamps").glob("2_*")}
@@ -40,14 +65,13 @@ def test_d50_a_machine_that_wakes_after_many_restarts_of_its_successor_does_not_
             cluster.start(C)
             assert answer(cluster, "PUT", "/v1/regions/land?overwrite=true", C, json=SQUARE).ok
         eventually(lambda: not own & stamps())
+        before_it_wakes()
         former.send_signal(signal.SIGCONT)
         # A revocation needs no proof, and carries the node's last stamp into the ledger.
         eventually(lambda: (to_former("DELETE", f"/v1/tokens/{token}"), token not in answer(cluster, "GET", "/v1/tokens").text)[1])
     finally:
         former.kill()
         former.wait()
-    for node in A, B, C:
-        assert eventually(lambda: (got := cluster.request("PUT", f"/v1/regions/{node}", node, json=SQUARE)).ok or "old copy" in got.text and got.text) is True
 
 
 def test_o58_nothing_is_confirmed_while_a_node_may_be_going_on_alone(cluster):

@@ -87,6 +87,7 @@ Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in
   Store& store = parts_.store;
   if (const auto unproven = exchange_last_written(std::nullopt))
     std::ignore = store.remove(unproven->key());
+  if (!stamped_.newest()) TRY(stamped_.note_earlier_processes(node_));
   if (is_in_doubt || !stamped_.newest()) {
     TRY(stamped_.check_recorded_stamps());
     TRY(stamped_.check_complete_if_moved());
@@ -275,9 +276,10 @@ void Prover::plan_removals() {
 // In short steps, so that a store which is slow to delete does not hold up a node that is stopping.
 void Prover::remove_stamps_before(const Stamp& kept) {
   const auto step = [this, kept]() -> Result<bool> {
+    const bool is_recorded = stamped_.forget_earlier_processes();
     TRY_ASSIGN(const auto stamps, list_stamps(parts_.store));
     const Instant give_up = parts_.loop.now() + longest_step;
-    for (const Stamp& stamp : needless_stamps(stamps, kept, stamped_.has_recorded_a_stamp())) {
+    for (const Stamp& stamp : needless_stamps(stamps, kept, is_recorded)) {
       TRY(remove_stamp(parts_.store, stamp, stamps, kept));
       if (parts_.loop.now() > give_up) return false;
     }

@@ -32,7 +32,8 @@ Result<Answer> StampedLedger::transact(const Transaction& transaction) {
 
   record.key = stamp->key();
   Transaction stamped = transaction;
-  stamped.puts.push_back({keys::stamps + std::to_string(stamp->node), encode_record(record)});
+  stamped.puts.push_back({fmt::format("{}{}_{:08x}", keys::stamps, stamp->node, stamp->life()),
+                          encode_record(record)});
   auto answer = ledger_.transact(stamped);
   lock.lock();
   if (answer && answer->held) recorded_ = stamp;
@@ -107,9 +108,25 @@ Result<> StampedLedger::compare_with_ledger(const std::string& instance) {
   return complete;
 }
 
-bool StampedLedger::has_recorded_a_stamp() const {
+Result<> StampedLedger::note_earlier_processes(uint32_t node) {
+  TRY_ASSIGN(auto entries, ledger_.list(keys::stamps + std::to_string(node)));
   const std::lock_guard lock(mutex_);
-  return recorded_.has_value();
+  if (!newest_) earlier_ = std::move(entries);
+  return {};
+}
+
+bool StampedLedger::forget_earlier_processes() {
+  std::unique_lock lock(mutex_);
+  if (!recorded_) return false;
+  const std::vector<Entry> earlier = earlier_;
+  lock.unlock();
+  for (const Entry& entry : earlier) {
+    if (!ledger_.transact({.conditions = {{entry.key, entry.revision}}, .removals = {entry.key}}))
+      return false;
+  }
+  lock.lock();
+  earlier_.clear();
+  return true;
 }
 
 }  // namespace patchcensus

@@ -26,8 +26,12 @@ class StampedLedger final : public KeyValue {
   // The last one that was noted, unless the ledger has been founded anew since.
   [[nodiscard]] std::optional<Stamp> newest() const;
 
-  // Until then, the ledger may hold a stamp of any earlier process of this node.
-  [[nodiscard]] bool has_recorded_a_stamp() const;
+  // Each process has a record of its own, since one that wakes late must not replace a newer stamp.
+  // Those that were there before our first stamp say nothing more once ours is recorded, unless
+  // they have changed since. Until the second call gives true, the ledger may hold any of them.
+  // They block.
+  [[nodiscard]] Result<> note_earlier_processes(uint32_t node);
+  [[nodiscard]] bool forget_earlier_processes();
 
   // These two block, and give Problem::conflict if the store lacks a stamp: this node's newest, or
   // any that the ledger holds.
@@ -47,6 +51,7 @@ class StampedLedger final : public KeyValue {
   std::optional<Stamp> newest_;
   uint64_t generation_ = 0;  // When that was proven.
   std::optional<Stamp> recorded_;
+  std::vector<Entry> earlier_;
   std::string instance_;  // Of the store that last passed check_complete_if_moved().
   std::map<std::string, std::string> last_checked_;  // By instance, for those that have not.
 };
