@@ -1,0 +1,56 @@
+"""A late copy of an upload's manifest replaces the one that was confirmed, beneath a running import."""
+
+import json
+import threading
+from pathlib import Path
+
+import numpy as np
+import pytest
+import requests
+from local_cluster import eventually
+
+from .small_maps import write_map
+
+
+@pytest.mark.parametrize("lands", [pytest.param("never", marks=pytest.mark.control), "during"])
+def test_b70_a_late_file_of_an_upload_mixes_no_two_maps(small, bucket, invoke, lands):
+    cluster = small(*bucket.options)
+    stripes = np.tile(np.uint8([1, 2]), (100, 50))
+    for name, cells, side in ("old", stripes, 30), ("new", stripes + 2, 10):
+        write_map(Path(f"{name}.tif").absolute(), cells, (500_000, side, 0, 5_800_000, 0, -side))
+        invoke("import", Path(f"{name}.tif").absolute(), "--to", name, check=True)
+    upload = cluster.request("POST", "/v1/uploads").json()["id"]
+    key, manifests = f"uploads/{upload}/manifest", {name: Path(name, "manifest").read_bytes() for name in ("old", "new")}
+    held, go, reads = threading.Event(), threading.Event(), []
+
+    def land():
+        go.set()
+        eventually(lambda: bucket.objects[key] == manifests["old"])
+
+    def fault(method, name, access_key):
+        if (method, name) == ("PUT", key) and not held.is_set():  # The bucket is slow with this one request.
+            held.set()
+            go.wait(100)
+        elif (method, name) == ("GET", key) and lands == "during":
+            reads.append(name)
+            if len(reads) == 2:  # The control node has read it, and now the worker does.
+                land()
+
+    def send(name):
+        for file in Path(name).iterdir():
+            if file.is_file() and file.name != "manifest":
+                assert cluster.request("PUT", f"/v1/uploads/{upload}/{file.name}", data=file.read_bytes()).ok
+        return requests.put(f"{cluster.roster['servers'][0]}/v1/{key}", manifests[name], timeout=2,
+                            headers={"Authorization": f"Bearer {cluster.roster['token']}"})
+
+    bucket.fault = fault
+    with pytest.raises(requests.Timeout):
+        send("old")
+    assert send("new").status_code == 204
+    job = cluster.wait(cluster.submit({"name": "land", "upload": upload}, "/v1/maps"))
+    if job["state"] == "done":  # Or it may fail, as it does for the pieces of a GeoTIFF.
+        result = json.loads(cluster.run("submit", "land", "--wait", "--format", "json").stdout)
+        assert {each["class"]: each["metrics"]["ca"] for each in result["classes"]} == {3: 50, 4: 50}
+    else:
+        assert lands != "never"
+    go.set()
