@@ -12,6 +12,6 @@ Noticed by a developer, as a gap in [the fix of S3](bug-s3-corner-is-nan.md).
 
 **Cost.** A pending job that is removed in this way is unknown from then on. The files of such a record stay in the store.
 
-**Left.** No command removes the nodes' own records, such as the clock, or those of ended jobs and closed uploads.
+**Left.** No command removes the nodes' own records, such as the clock. Those of ended jobs and closed uploads were [R71](bug-r71-unreadable-ended-job.md).
 
 **Attacked.** A tester gave unreadable records the ids of a sound result, of a map in the trash and of a pending job. It held: no purge harmed a sound item. While such a map is in the trash, the command cannot remove its unreadable namesake.

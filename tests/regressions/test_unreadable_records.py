@@ -5,6 +5,7 @@ from cluster.test_full_ledger import put_junk
 from local_cluster import eventually
 
 from .attacker import analyst
+from .operator_steps import answer
 
 IDS = {"jobs": "1" * 16, "tokens": "2" * 64, "uploads": "3" * 16, "trash": "4" * 16}
 
@@ -21,3 +22,16 @@ def test_j62_an_admin_removes_an_unreadable_job_token_upload_or_item_of_the_tras
         assert cluster.request("DELETE", f"/v1/trash/{name}", headers=eve).status_code == 409
         cluster.run("trash", "purge", name)
     eventually(lambda: not stored_files(cluster, f"uploads/{upload}"))
+
+
+def test_r71_an_admin_removes_the_unreadable_record_of_an_ended_job_or_a_closed_upload(small):
+    cluster = small()
+    cluster.wait(cluster.submit_synth("land"))
+    job, upload, eve = cluster.wait(cluster.submit({"raster": "land"}))["id"], "3" * 16, analyst(cluster)
+    for table, name in ("ended", job), ("closed", upload):
+        assert put_junk(cluster, f"{table}/{name}".encode()).ok
+        assert answer(cluster, "DELETE", f"/v1/trash/{name}", headers=eve).status_code == 409
+        cluster.run("trash", "purge", name)
+        assert answer(cluster, "DELETE", f"/v1/trash/{name}").status_code == 404
+    assert answer(cluster, "GET", f"/v1/jobs/{job}").status_code == 404
+    assert [each["kind"] for each in answer(cluster, "GET", "/v1/jobs").json()["jobs"]] == ["import"]

@@ -207,6 +207,27 @@ Result<Transaction> purging_result(const LiveRecords& live, const NameChange& ch
   return purging;
 }
 
+// Those of an ended job and of a closed upload, with that id. Nothing if both can be read.
+std::optional<Result<Transaction>> removal_of_unreadable(const Caller& caller,
+                                                         const Answer& answer) {
+  Transaction removing;
+  std::optional<Error> damage;
+  const auto note = [&](const Entry& entry, const auto& decoded) {
+    if (decoded) return;
+    damage =
+        Error{Problem::conflict, decoded.error().message +
+                                     " Or an admin can give it up with `patchcensus trash purge`."};
+    removing.conditions.push_back({entry.key, entry.revision});
+    removing.removals.push_back(entry.key);
+  };
+  for (const Entry& entry : answer.found.front()) note(entry, decode_record<JobRecord>(entry));
+  for (const Entry& entry : answer.found.back())
+    note(entry, decode_record<ClosedUploadRecord>(entry));
+  if (!damage) return std::nullopt;
+  if (!caller.is_admin()) return fail(*damage);
+  return removing;
+}
+
 // Ended jobs are not in the mirror, so each try reads the job anew.
 void purge_result(Context& context, const NameChange& change, const std::string& id,
                   const Reply<>& reply) {
@@ -219,12 +240,14 @@ void purge_result(Context& context, const NameChange& change, const std::string&
   };
   const auto on_read = [=, &context](const Result<Answer>& answer) {
     if (!answer) return reply(fail(answer.error()));
-    const auto purging =
-        on_behalf_of(change.caller, context.live(),
-                     purging_result(context.live(), change, id, answer->found.front()));
+    const auto removing = removal_of_unreadable(change.caller, *answer);
+    const auto purging = on_behalf_of(
+        change.caller, context.live(),
+        removing ? *removing : purging_result(context.live(), change, id, answer->found.front()));
     purging ? context.ledger.transact(*purging, on_written) : reply(fail(purging.error()));
   };
-  context.ledger.transact_patiently({.reads = {{.key = keys::ended + id}}}, on_read);
+  context.ledger.transact_patiently(
+      {.reads = {{.key = keys::ended + id}, {.key = keys::closed + id}}}, on_read);
 }
 
 }  // namespace
