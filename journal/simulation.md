@@ -51,6 +51,12 @@ the leaves' longest time divided by the survivors. That is at most 29 s in any r
 workers, so for those nothing changed. It applies to the wait for jobs alone: calls, storms and garbage
 keep their 60 s.
 
+## Restores
+
+The hold after a take-over and the review of the trash are the collector's code, so the simulator runs them. In a sixth of the runs, the ledger at the end stands for a backup: another history has
+run every job again and collected the trashed maps, and the control nodes start anew on a held store. With the hold or the review taken out, those runs fail.
+Unpacking a backup, foundings and old disks are the work of `src/node` and etcd, which the simulator does not run. `tests/faults` has those.
+
 ## The long run
 
 Seeds 1 to 400,000 have run, with 1,408,154 jobs; 200 of them had 1,000 workers. The first 150,000 ran

@@ -14,6 +14,8 @@ class Clients {
 
   void import_map(bool needs_a_free_name = false);
 
+  void delete_the_map();
+
   // Spreads the scenario's errands over its storm.
   void plan_errands();
 
@@ -37,7 +39,6 @@ class Clients {
   void cancel(const std::string& job_id);
   void list_jobs();
   void import_while_the_name_comes_and_goes();
-  void delete_the_map();
   void delete_and_restore_the_map();
   bool hear(const Result<JobStatus>& status, uint64_t asked);
 

@@ -76,6 +76,7 @@ void Judge::on_commit(const Transaction& transaction) {
     if (put.key.starts_with(keys::pending)) on_pending(job_in(put));
     if (put.key.starts_with(keys::ended)) on_ended(job_in(put));
     if (put.key.starts_with(keys::maps)) on_named(put);
+    if (put.key == keys::hold) on_trash_reviewed();
     if (put.key.starts_with(keys::receipts)) {
       world_.require(receipts_.insert(put.key).second, "one key is one change", "{} was used twice",
                      put.key);
@@ -269,8 +270,8 @@ bool Judge::is_in_use(const std::string& key) const {
     return job.state == JobState::done && (!job.expired || is_restorable(job.due_clock_ms)) &&
            holds(result_folder(job.id, job.attempt));
   };
-  return holds("identity/") || holds("ledger/") || std::ranges::any_of(jobs_, needs) ||
-         std::ranges::any_of(live_.trash, is_in_trash) ||
+  return holds("identity/") || holds("ledger/") || key == "held" ||
+         std::ranges::any_of(jobs_, needs) || std::ranges::any_of(live_.trash, is_in_trash) ||
          std::ranges::any_of(live_.maps,
                              [&](auto& map) { return holds(map.second.record.folder); }) ||
          std::ranges::any_of(live_.uploads,
@@ -288,10 +289,35 @@ void Judge::let_a_successor_take_over() {
   }
 }
 
+// It ran every job again, and collected the maps that our ledger still shows in the trash.
+void Judge::let_another_history_go_on() {
+  world_.note("fault: a restored ledger takes over");
+  held_until_clock_ms_ = live_.clock.record.clock_ms + scenario_.control.trash_expiry / 1ms;
+  for (const auto& [id, job] : jobs_) {
+    const std::string key = result_folder(id, "other") + "result";
+    objects_.contents[key];
+    other_historys_keys_.insert(key);
+  }
+  for (const auto& [id, item] : live_.trash) {
+    if (objects_.contents.erase(head_of(item.record)) > 0) gone_from_trash_.insert(id);
+  }
+}
+
+void Judge::on_trash_reviewed() {
+  for (const std::string& id : gone_from_trash_) {
+    const auto* item = find_in(live_.trash, id);
+    world_.require(!item || item->record.due_clock_ms <= live_.clock.record.clock_ms,
+                   "a restore offers nothing that is gone", "{} is still in the trash", id);
+  }
+}
+
 void Judge::on_remove(const std::string& key) {
   if (Stamp::from_key(key)) return;
   world_.require(!successors_keys_.contains(key), "one ledger owns the store",
                  "{} was removed by a former ledger", key);
+  world_.require(
+      !other_historys_keys_.contains(key) || live_.clock.record.clock_ms >= held_until_clock_ms_,
+      "a restore destroys nothing", "{} of another history was removed early", key);
   ++world_.counts["objects collected"];
   removed_keys_.insert(key);
   world_.require(!is_in_use(key), "nothing live is collected", "{} was removed", key);

@@ -23,6 +23,7 @@ class Judge {
   void on_cancel_sent(const std::string& job_id) { jobs_.at(job_id).cancel_sent = true; }
   void on_damage(const std::string& key) { damaged_keys_.insert(key); }
   void let_a_successor_take_over();
+  void let_another_history_go_on();
   void on_store_copied(Mount copy) { store_copies_.push_back(std::move(copy)); }
 
   // These strike at poisonous and unlucky jobs, and return whether the store takes the write.
@@ -65,6 +66,7 @@ class Judge {
   [[nodiscard]] Known* job_that_writes(const std::string& key);
   void on_pending(const JobRecord& job);
   void on_ended(const JobRecord& job);
+  void on_trash_reviewed();
   void on_named(const Put& put);
   void check_answer(const Known& job);
   [[nodiscard]] bool has_met_damage_twice(const Known& job) const;
@@ -83,6 +85,9 @@ class Judge {
   std::set<std::string> removed_keys_;
   std::vector<Mount> store_copies_;
   std::set<std::string> successors_keys_;
+  std::set<std::string> other_historys_keys_;
+  uint64_t held_until_clock_ms_ = 0;
+  std::set<std::string> gone_from_trash_;
   uint64_t ends_ = 0;
   uint64_t commits_ = 0;
   Revision marked_ = absent;

@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "base/check.h"
+#include "control/garbage/hold.h"
 #include "sim/clients.h"
 #include "sim/storm.h"
 
@@ -41,7 +43,11 @@ class Run {
     fleet_.replace_control_nodes();
     await_jobs();
     await_rest();
-    if (world_.dice.chance(0.2)) lose_the_store_to_a_successor();
+    if (world_.dice.chance(0.2)) {
+      lose_the_store_to_a_successor();
+    } else if (world_.dice.chance(0.2)) {
+      take_over_from_another_history();
+    }
     world_.note("runs", fmt::format("with {} workers left, and tasks of up to {} ms",
                                     workers_left(), scenario_.work_time / 1ms));
     world_.counts["events"] = world_.events();
@@ -93,6 +99,10 @@ class Run {
     await_jobs();
     world_.require(await([&] { return world_.now() - fleet_.lanes.last_work > 250ms; }), "no storm",
                    "workers are busy, with no job left");
+    await_tidiness();
+  }
+
+  void await_tidiness() {
     fleet_.replace_control_nodes();
     const bool is_tidy = await([&] { return !judge_.any_garbage(); });
     world_.require(is_tidy, "garbage is collected", "{} is still there",
@@ -111,6 +121,18 @@ class Run {
       });
     }
     world_.run_for(3 * round);
+  }
+
+  // Our ledger stands for a backup, after which another history went on in the store. The control
+  // nodes are stopped for the take-over, as an operator must do.
+  void take_over_from_another_history() {
+    clients_.delete_the_map();
+    await_jobs();
+    for (ControlNode* node : fleet_.controls) node->process.kill();
+    fleet_.damage_at_next_start.clear();
+    judge_.let_another_history_go_on();
+    CHECK(hold_present_folders(fleet_.objects, "take-over"), "a store in memory failed");
+    await_tidiness();
   }
 
   World world_;
