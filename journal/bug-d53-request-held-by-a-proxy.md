@@ -7,4 +7,6 @@ What remains of [C22](bug-c22-free-names.md) and [D52](bug-d52-abandoned-request
 **Why no fix is possible.** The node gets the same bytes, on the same kind of connection, as from a client that wants to use the deleted name again. That must succeed: it is how every client of 0.2.0
 imports a map again after a delete. Refusing both would close each deleted name to those clients for `job_expiry_seconds`, which is worse. This version's clients send `free_since`.
 
+Refusing such a request once with 503, and taking its repeat, would not do either. The proxy may hold several copies with one key, since clients repeat, or may itself repeat after a 503.
+
 **Test.** `test_d53_` in `tests/regressions/test_late_free_names.py`, which is expected to fail.

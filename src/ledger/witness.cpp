@@ -100,6 +100,14 @@ Marks Witness::marks() const {
   return refreshed_ ? marks_ : Marks();
 }
 
+bool Witness::knows_each_node() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::none_of(names_, [&](const std::string& name) {
+    return std::cmp_not_equal(std::ranges::count(name, '_'), marks_.size()) &&
+           marks_in(name, marks_.size()) == marks_;
+  });
+}
+
 Marks Witness::marks_left_by(uint64_t generation) const {
   const std::lock_guard lock(mutex_);
   Marks left(marks_.size());

@@ -47,6 +47,9 @@ class Witness {
   // The highest that we have read or recorded. Empty until a refresh has succeeded.
   [[nodiscard]] Marks marks() const;
 
+  // False if the marks are of a cluster of another size, so that each node has only the highest.
+  [[nodiscard]] bool knows_each_node() const;
+
   // What the last listing still showed of a ledger that has lost the store.
   [[nodiscard]] Marks marks_left_by(uint64_t generation) const;
 

@@ -102,7 +102,7 @@ Result<> check_against_marks(const Config& config, size_t node, const Witness& w
   };
   std::optional<size_t> best;
   for (size_t other = 0; other < marks.size(); ++other) {
-    if (other == node || !is_ahead(marks[other])) continue;
+    if (other == node || !is_ahead(marks[other]) || !witness.knows_each_node()) continue;
     if (!best || rank(other) > rank(*best)) best = other;
   }
   if (!best) {

@@ -164,9 +164,12 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   }
   TRY(resuming ? check_store_of(common) : claim_store_of(common));
   if (resuming && peers_moved) TRY(move_ledger(dir, common, is_copy || may_be_copy));
+  const Config claimant = common;
   common.dir = own_nodes;
   if (names_own_store(dir, common.store)) common.store.location = own_store;
-  TRY(write_configs(common, first.parent_path()));
+  const Result<> written = write_configs(common, first.parent_path());
+  if (!written && !resuming) withdraw_claim_of(claimant);
+  TRY(written);
   return common;
 }
 

@@ -78,7 +78,9 @@ Result<NewCluster> set_up_cluster(const SetupRequest& request) {
   // This machine need not see the store. The operator is then told to claim it from one that does.
   const Result<> claimed = is_new ? claim_store_of(common) : Result<>();
   if (!claimed && claimed.error().problem == Problem::conflict) return fail(claimed.error());
-  TRY(write_configs(common, request.out));
+  const Result<> written = write_configs(common, request.out);
+  if (!written && is_new) withdraw_claim_of(common);
+  TRY(written);
   return NewCluster{common, claimed};
 }
 

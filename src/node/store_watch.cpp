@@ -88,6 +88,11 @@ Result<> claim_store_of(const Config& config) {
   return claim_store(*store, config.store.location, config.cluster_id);
 }
 
+void withdraw_claim_of(const Config& config) {
+  if (const auto store = open_store(config.store))
+    std::ignore = withdraw_claim(**store, config.cluster_id);
+}
+
 Result<> check_store_of(const Config& config) {
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   if (store->check() || !store->is_wrong()) return {};

@@ -28,6 +28,9 @@ namespace patchcensus {
 // Gives the configured store to the configured cluster.
 [[nodiscard]] Result<> claim_store_of(const Config& config);
 
+// For a new cluster whose files could not be written. Its claim would keep the next try out.
+void withdraw_claim_of(const Config& config);
+
 // Fails if something other than the cluster's store is in its place, but not if there is no answer.
 [[nodiscard]] Result<> check_store_of(const Config& config);
 

@@ -74,11 +74,15 @@ Result<> claim_store(Store& store, const std::string& location, const std::strin
   TRY(store.put(identity_folder + cluster_id, identity_text));
   TRY_ASSIGN(const auto claimants, identities_in(store));
   if (claimants.size() == 1) return {};
-  TRY(store.remove(identity_folder + cluster_id));
+  TRY(withdraw_claim(store, cluster_id));
   return fail(
       Problem::conflict,
       "Another cluster is claiming the store {} too; give each a folder or prefix of its own.",
       location);
+}
+
+Result<> withdraw_claim(Store& store, const std::string& cluster_id) {
+  return store.remove(identity_folder + cluster_id);
 }
 
 ClusterStore::ClusterStore(std::shared_ptr<Store> store, Kind kind, std::string location,

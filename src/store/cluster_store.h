@@ -23,6 +23,9 @@ namespace patchcensus {
 [[nodiscard]] Result<> claim_store(Store& store, const std::string& location,
                                    const std::string& cluster_id);
 
+// Requires: that cluster has never run.
+[[nodiscard]] Result<> withdraw_claim(Store& store, const std::string& cluster_id);
+
 // While the store is not the cluster's, every call gives Problem::unavailable and says why.
 class ClusterStore final : public Store {
  public:

@@ -47,3 +47,14 @@ def test_d21_a_lagging_disk_is_refused_also_for_a_cluster_of_one_node(cluster, n
         ledger(cluster, "take-over")
         cluster.start(A)
         assert answer(cluster, "GET", "/v1/maps/sea").ok
+
+
+def test_b73_no_disk_is_called_better_if_the_marks_are_of_another_number_of_nodes(cluster):
+    cluster.kill(A)
+    cluster.wait(cluster.submit_synth("sea", via=B), via=B)
+    cluster.down()
+    config = json.loads(cluster.config_file(A).read_text())
+    more = [{**config["control"][0], "name": f"control-{n}", "host": f"127.0.0.{n}"} for n in (3, 4)]
+    cluster.config_file(A).write_text(json.dumps({**config, "control": config["control"] + more}))
+    refused = ledger(cluster, "restore", "--from-disk", check=False)
+    assert "may lack what was acknowledged" in refused.stderr and "had more" not in refused.stderr
