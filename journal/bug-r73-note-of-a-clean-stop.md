@@ -1,10 +1,10 @@
 # R73: a start that failed turned a clean stop into a death
 
-Noticed by a developer, and mended together with [C12](bug-c12-third-crash.md).
+Suspected by an outside reviewer of 0.2.0, and mended together with [C12](bug-c12-third-crash.md).
 
-**How it showed.** It was found by reading. A control node was stopped with SIGTERM, and its next start failed on a taken port. The start after that counted a death against the jobs that it had been running.
+**How it showed.** A control node was stopped with SIGTERM, and its next start failed on a taken port. Its note of the clean stop was then gone, so the start after that would count a death against its jobs.
 
-**Cause.** The node's note of a clean stop was erased as soon as it was read.
+**Cause.** The note was erased as soon as it was read.
 
 **Fix.** It is erased only once the node serves. A node that executes itself anew for its lost threads writes it too.
 
