@@ -11,3 +11,5 @@ What [the fix of U50](bug-u50-burst-from-a-known-address.md) left. It was a part
 **Test.** `test_j72_` in `tests/regressions/test_hostile_requests.py`, which fails without the fix.
 
 **Cost.** A flood needs a quarter fewer addresses to bring about J61: by default 384, where it needed 512.
+
+**Attacked.** A tester found the same loss among strangers with many connections each ([W70](bug-w70-strangers-with-many-connections.md), since mended).

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `Message.ItsSentencesAreCutAndItsNamesAndListsAreBounded`, and `test_s15_` in `tests/regressions`, which now waits for the sentence to show and judges its length.
 
 **Cost.** A longer reason for a failure ends in `...`.
+
+**Second reader.** Sent 2 MB of bytes that are no text, and of control characters, in heartbeats and final failures, under names of the same. Every answer of the API was valid JSON of under 30 KB, and the next job ran.

@@ -11,3 +11,5 @@ Found by an outside reviewer of 0.2.0.
 **Tests.** `test_s7_` in `tests/regressions`. It replaces one that timed a listing of 600 maps, and wants no part of a legend in the list.
 
 **Cost.** The API changes: a legend comes only from `GET /v1/maps/NAME`, which is where the page read it already. Python's `maps()` loses that column.
+
+**Second reader.** Gave ten maps the largest legend, ran a job on each and deleted five. No legend showed in the lists of maps, jobs or the trash, which had 6 KB at most.

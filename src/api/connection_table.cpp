@@ -94,11 +94,20 @@ std::shared_ptr<Connection> ConnectionTable::anonymous_to_close() const {
   const bool spares_known = anonymous_but_known_.size() <= all.size() / 2;
   // So may one that is not known yet, as long as such bursts are a small part of all.
   const bool spares_bursts = connections_in_bursts_ <= all.size() / 4;
+  // Otherwise the address loses one that has held the most beyond the usual for the longest.
+  std::shared_ptr<Connection> victim;
+  uint64_t most_held = 0;
   for (auto fullest = sizes_.rbegin(); !spares_bursts && fullest != sizes_.rend(); ++fullest) {
     const auto& [size, address] = *fullest;
-    if (size <= usual_connections_per_address) break;
-    if (!spares_known || !knows(address)) return by_address_.at(address).begin()->second;
+    if (beyond_usual(size) * all.size() <= most_held) break;
+    if (spares_known && knows(address)) continue;
+    const auto& [number, oldest] = *by_address_.at(address).begin();
+    const uint64_t age = std::min<uint64_t>(connections_added_ - number, all.size());
+    if (beyond_usual(size) * age <= most_held) continue;
+    most_held = beyond_usual(size) * age;
+    victim = oldest;
   }
+  if (victim) return victim;
   const auto stranger = std::ranges::find_if(
       all, [&](const auto& each) { return !anonymous_but_known_.contains(each); });
   return stranger != all.end() ? *stranger : all.front();

@@ -215,10 +215,10 @@ def test_w50_silent_connections_do_not_close_a_users_new_one(small, own_address,
     check_a_new_connection_outlives_a_flood(small(), own_address, addresses)
 
 
-def check_that_idle_strangers_do_not_close_a_burst(cluster, own_address):
+def check_that_idle_strangers_do_not_close_a_burst(cluster, own_address, addresses=800):
     server = restart_with_few_files(cluster)
     with contextlib.ExitStack() as stack:
-        idle = [stack.enter_context(socket.create_connection(server, 20, (far_address(each), 0))) for each in range(800)]
+        idle = [stack.enter_context(socket.create_connection(server, 20, (far_address(each % addresses), 0))) for each in range(800)]
         with contextlib.suppress(ConnectionResetError):
             assert idle[0].recv(1) == b""  # There was no room for all.
         burst = [stack.enter_context(contextlib.closing(http.client.HTTPConnection(*server, timeout=60, source_address=(own_address, 0))))
@@ -236,6 +236,10 @@ def test_u50_idle_strangers_do_not_close_a_burst_from_a_known_address(small):
 
 def test_j72_nor_one_from_a_new_address(small):
     check_that_idle_strangers_do_not_close_a_burst(small(), "127.0.0.3")
+
+
+def test_w70_nor_do_strangers_with_many_idle_connections_each(small):
+    check_that_idle_strangers_do_not_close_a_burst(small(), "127.0.0.3", addresses=30)
 
 
 def test_j52_handshakes_from_very_many_addresses_do_not_close_a_known_users(new_cluster):

@@ -63,14 +63,22 @@ TEST_F(Messages, FromManySendersAtOnceAreNotMixed) {
   EXPECT_TRUE(std::set(control.messages.begin(), control.messages.end()) == sent);
 }
 
-TEST_F(Messages, ToAFrozenClientDoNotStallTheirSender) {
-  Peer& control = join("control-0");
-  LoopbackSocket frozen;
-  ASSERT_TRUE(frozen.connect(servers[0].port()));
+namespace {
+
+void listen_as_frozen(LoopbackSocket& frozen, uint16_t port) {
+  ASSERT_TRUE(frozen.connect(port));
   frozen.write(fmt::format(R"(CONNECT {{"user":"{}","pass":"{}"}})", NatsServer::user,
                            NatsServer::password) +
                "\r\nSUB to.frozen 1\r\nPING\r\n");
   frozen.read_through("PONG\r\n");
+}
+
+}  // namespace
+
+TEST_F(Messages, ToAFrozenClientDoNotStallTheirSender) {
+  Peer& control = join("control-0");
+  LoopbackSocket frozen;
+  listen_as_frozen(frozen, servers[0].port());
 
   // With the server's defaults, each of the last 4,000 would cost the sender 100 ms.
   control.engine->send(0, "frozen", noise(100 << 20));
@@ -86,11 +94,7 @@ TEST_F(Messages, ThatWaitCountAsMemoryAndTooManyDoNotWaitLong) {
   join("control-0");
   Peer& worker = join("worker");
   LoopbackSocket frozen;
-  ASSERT_TRUE(frozen.connect(servers[0].port()));
-  frozen.write(fmt::format(R"(CONNECT {{"user":"{}","pass":"{}"}})", NatsServer::user,
-                           NatsServer::password) +
-               "\r\nSUB to.frozen 1\r\nPING\r\n");
-  frozen.read_through("PONG\r\n");
+  listen_as_frozen(frozen, servers[0].port());
 
   limit_memory_of_all_tasks(40 << 20);
   for (int count = 0; count < 3; ++count) worker.engine->send(0, "frozen", noise(4 << 20));
