@@ -48,8 +48,12 @@ void add_trash_command(CLI::App& app) {
 
   CLI::App& purge = *trash.add_subcommand("purge", "Give up an item or a job's result for good");
   purge.add_option("id", *id, "From the list")->required();
-  on_run_remote(purge, [id](ApiClient& client) -> Result<> {
-    TRY_ASSIGN(const SeenName seen, look_up(client, "trash", *id));
+  const auto is_job = std::make_shared<bool>();
+  purge.add_flag("--job", *is_job, "Only a job's result and uploads, never the map that it made");
+  on_run_remote(purge, [id, is_job](ApiClient& client) -> Result<> {
+    TRY_ASSIGN(SeenName seen, look_up(client, "trash", *id));
+    // A map has the id of its import.
+    if (*is_job) seen = {.free_since = seen.of_list, .of_list = seen.of_list};
     // A job's result may be purged before it has gone to the trash.
     const auto has_a_result = [&] {
       const auto job = client.ask({.path = job_path(*id)});

@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "control/store_layout.h"
 #include "store/promised.h"
+#include "store/s3_store.h"
 #include "store/stamps.h"
 
 namespace patchcensus {
@@ -76,12 +77,12 @@ bool is_head_or_its_spare(const std::string& key) {
   return name == manifest_name || name == result_key("") || name == geojson_name || is_spare(key);
 }
 
-// An object that may not be read, such as an archived one, does not stop a restore.
+// An archived object does not stop a restore, which is what gives its owner time to fetch it back.
 Result<> secure_head(Store& store, const std::string& head, uint64_t since_generation) {
   TRY_ASSIGN(const uint64_t taken_over_by, first_generation_with_stamps(store));
   if (taken_over_by <= since_generation) return {};
   auto made = make_spare(store, head, taken_over_by);
-  return made || made.error().problem == Problem::denied ? Result<>() : made;
+  return made || says_object_is_archived(made.error()) ? Result<>() : made;
 }
 
 }  // namespace patchcensus

@@ -212,6 +212,10 @@ bool says_bucket_is_busy(const Error& error) {
   return error.message.find(advice_if_busy) != std::string::npos;
 }
 
+bool says_object_is_archived(const Error& error) {
+  return error.message.find(" InvalidObjectState;") != std::string::npos;
+}
+
 Result<std::shared_ptr<Store>> open_s3_store(const StoreSettings& settings) {
   std::string path = settings.location.substr(std::string_view("s3://").size());
   if (!path.ends_with('/')) path += '/';

@@ -20,4 +20,7 @@ namespace patchcensus {
 // Whether it has asked for fewer requests, with 429 or 503.
 [[nodiscard]] bool says_bucket_is_busy(const Error& error);
 
+// Whether the object must first be fetched back from cold storage.
+[[nodiscard]] bool says_object_is_archived(const Error& error);
+
 }  // namespace patchcensus

@@ -1,6 +1,7 @@
 """Requests to the trash that arrive late, and a condition that an import overlooked."""
 
 import contextlib
+import re
 
 import pytest
 from local_cluster import eventually
@@ -77,3 +78,20 @@ def test_b75_jobs_and_changes_of_names_share_their_keys(shared_cluster):
     assert deleting(of_delete) == 204
     assert "Idempotency-Key was used" in importing(of_delete).text
     assert (importing(of_job).json()["id"], deleting(of_delete)) == (job, 204)
+
+
+def test_m73_the_advice_for_freeing_an_upload_spares_its_map_in_the_trash(new_cluster, tmp_path):
+    cluster = new_cluster(*QUICK_COLLECTOR, "--control-nodes", 1, "--set", "max_result_bytes_per_user=2000", workers=1)
+    cluster.wait(cluster.submit_synth("sea"))
+    cluster.run("synth", tmp_path / "land.tif", "--size", "1000x1000")
+    cluster.run("import", tmp_path / "land.tif", "--name", "land")
+    cluster.run("maps", "delete", "land")
+    job = answer(cluster, "GET", "/v1/trash").json()["trash"][0]["id"]
+
+    def census():
+        return answer(cluster, "POST", "/v1/jobs", json={"raster": "sea"})
+
+    refusal = eventually(lambda: (got := census()).status_code == 409 and got.text)
+    cluster.run(*re.search("`patchcensus (.*) JOB`", refusal)[1].split(), job)
+    cluster.run("trash", "restore", job)
+    eventually(lambda: not any((cluster.dir / "store/uploads").glob("*")))

@@ -108,7 +108,7 @@ Result<> ResultUsage::check_room(const std::string& user, const ControlSettings&
   if (used == by_user_.end() || used->second.bytes < settings.max_result_bytes_per_user) return {};
   return fail(Problem::conflict,
               "Your jobs' results and uploads hold {} bytes, of {} allowed; give some up with "
-              "`patchcensus trash purge JOB`, or ask an admin to raise "
+              "`patchcensus trash purge --job JOB`, or ask an admin to raise "
               "max_result_bytes_per_user.",
               used->second.bytes, settings.max_result_bytes_per_user);
 }

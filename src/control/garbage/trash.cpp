@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/freed_names.h"
+#include "control/garbage/hold.h"
 #include "control/garbage/tombstones.h"
 #include "control/maps.h"
 #include "control/names.h"
@@ -112,6 +113,9 @@ Result<> secure_result(Store& store, const JobRecord& job) {
   TRY(check_no_removal_began(store, folder, 0));
   TRY_ASSIGN(const ResultFile result, read_result(store, folder));
   TRY(check_whole(store, folder, result.outputs, result.entries));
+  // No former ledger can be removing a folder that the last take-over did not find.
+  const auto held = read_held(store);
+  if (held && *held && !(*held)->folders.contains(results_area + job.id)) return {};
   return secure_head(store, result_key(folder), 0);
 }
 
@@ -309,10 +313,19 @@ void purge_from_trash(Context& context, const NameChange& change, const std::str
     };
     return update_for(context, caller, plan, reply);
   }
-  // A map has the id of its import, whose upload may still be there once the map is gone.
+  // A map has the id of its import, whose upload may still be there. With the revision `absent`,
+  // only the job is meant.
   const auto* listed = find_in(context.live().trash, id);
   const bool is_listed = listed && time_left_ms(context.live(), listed->record.due_clock_ms) > 0;
   if (!is_listed && change.if_revision <= absent) return purge_result(context, change, id, reply);
+  if (change.if_revision == absent) {
+    return purge_result(context, change, id, [id, reply](const Result<>& purged) {
+      if (purged || purged.error().problem != Problem::not_found) return reply(purged);
+      reply(fail(Problem::conflict,
+                 "{} is an item of the trash, and no job has a result or an upload under that id.",
+                 id));
+    });
+  }
   if (!listed)
     return reply(fail(Problem::conflict,
                       "{} has left the trash meanwhile; `patchcensus trash` lists what it has.",
