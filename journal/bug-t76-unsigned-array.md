@@ -8,6 +8,6 @@ Found by a tester of the clients. Version 0.2.0 has it too.
 
 **Fix.** If the array still has its file's type, its cells, fill value and valid range get the declared sign. An array that was computed from it is refused if it has negative classes.
 
-**Test.** `test_t76_` in `tests/regressions/test_signs_nulls_and_tags.py`.
+**Test.** `test_t76_` in `tests/regressions/test_signs_and_nulls.py`.
 
 **Cost.** One copy of the cells. A reclass of such an array must now name 190, and not -66.

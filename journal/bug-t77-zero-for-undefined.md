@@ -8,6 +8,6 @@ Found by a tester of the clients. Version 0.2.0 has it too.
 
 **Fix.** Both count the nulls of each column of numbers, and refuse the format if some are gone.
 
-**Tests.** `test_t77_*` in `tests/regressions/test_signs_nulls_and_tags.py`.
+**Tests.** `test_t77_*` in `tests/regressions/test_signs_and_nulls.py`.
 
 **Cost.** In QGIS that also goes for a null among the polygons' own numbers. PDS4 (`.xml`) is refused too, since QGIS reads its blanks as 0, so L54's test now asks for a metric that is always defined.

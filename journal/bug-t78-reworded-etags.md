@@ -8,6 +8,6 @@ Found by a tester of [T28](bug-t28-weak-etags.md). The fix of [Z4](bug-z4-splice
 
 **Fix.** The command line sends no `If-Range`, and compares the tags of the answers, as Python does.
 
-**Tests.** `test_t78_` in `tests/regressions/test_signs_nulls_and_tags.py`. `ApiClient.TakesNoRangeOfAnotherVersionOfAFile` now has its server send another tag.
+**Tests.** The case `t78` of `test_t28_` in `tests/regressions/test_broken_answers.py`. `ApiClient.TakesNoRangeOfAnotherVersionOfAFile` now has its server send another tag.
 
 **Cost.** One range of a changed file is fetched before it is refused.

@@ -104,8 +104,8 @@ def test_l15_python_takes_no_size_from_a_head_that_broke_off(shared_cluster, tex
         assert sum(map(len, job.read("labels.tif"))) == whole
 
 
-@pytest.mark.parametrize("prefix", [pytest.param("", marks=pytest.mark.control), "W/"])
-def test_t28_a_table_comes_through_a_proxy_that_weakens_etags(shared_cluster, prefix):
+@pytest.mark.parametrize("form", [pytest.param('"{}"', marks=pytest.mark.control), 'W/"{}"', '"{}-gzip"'], ids=["same", "weak", "t78"])
+def test_t28_a_table_comes_through_a_proxy_that_rewords_etags(shared_cluster, form):
     class Proxy(BaseHTTPRequestHandler):
         def log_message(self, *_):
             pass
@@ -115,7 +115,7 @@ def test_t28_a_table_comes_through_a_proxy_that_weakens_etags(shared_cluster, pr
             self.send_response(answer.status_code)
             for key, value in answer.headers.items():
                 if key.lower() not in ("transfer-encoding", "content-encoding", "content-length", "connection"):
-                    self.send_header(key, prefix + value if key.lower() == "etag" else value)
+                    self.send_header(key, form.format(value.strip('"')) if key.lower() == "etag" else value)
             self.send_header("Content-Length", len(answer.content))
             self.end_headers()
             self.wfile.write(answer.content)

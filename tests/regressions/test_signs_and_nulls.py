@@ -1,16 +1,12 @@
-"""Unsigned bytes keep their classes, an undefined metric does not become 0, and a proxy may reword an ETag."""
+"""Unsigned bytes keep their classes, and an undefined metric does not become 0."""
 
 import json
-import os
-from http.server import BaseHTTPRequestHandler
 
 import numpy as np
 import pytest
-import requests
 from osgeo import ogr
 
 from .qgis_scripts import run_in_qgis
-from .servers import serving_page
 from .small_maps import collection, plot, run_program, write_map
 
 CONTROL = pytest.mark.control
@@ -50,27 +46,3 @@ def test_t77_qgis_writes_no_zero_for_an_undefined_metric(tmp_path, name):
 def test_t77_a_layer_has_no_zero_for_an_undefined_metric(name):
     done = run_program("run", write_map("land.tif", np.array([[1, 2]], np.uint8)), "--patches", name, "--patch-metrics=enn")
     assert done.returncode == 0 if name == "out.shp" else "every value of the column 'enn'" in done.stderr
-
-
-@pytest.mark.parametrize("ending", [pytest.param("", marks=CONTROL), "-gzip"])
-def test_t78_a_table_comes_through_a_proxy_that_rewords_etags(shared_cluster, ending):
-    class Proxy(BaseHTTPRequestHandler):
-        def log_message(self, *_):
-            pass
-
-        def do_GET(self):
-            answer = requests.get(shared_cluster.roster["servers"][0] + self.path, headers=dict(self.headers))
-            self.send_response(answer.status_code)
-            for key, value in answer.headers.items():
-                if key.lower() not in ("transfer-encoding", "content-encoding", "content-length", "connection"):
-                    self.send_header(key, f'{value[:-1]}{ending}"' if key.lower() == "etag" else value)
-            self.send_header("Content-Length", len(answer.content))
-            self.end_headers()
-            self.wfile.write(answer.content)
-
-    job = shared_cluster.submit({"raster": "land", "patches": True})
-    shared_cluster.wait(job)
-    with serving_page(Proxy) as url:
-        settings = {"PATCHCENSUS_SERVER": url, "PATCHCENSUS_TOKEN": shared_cluster.roster["token"]}
-        done = run_program("download", job, "patches", "patches.csv", env=os.environ | settings)
-    assert done.returncode == 0, done.stderr
