@@ -14,8 +14,8 @@ Found by a tester of the fixes. It is what the fix of [N61](bug-n61-columns-roun
 
 **Tests.** `test_q55_*`, on folders, a store and a ledger that 0.2.0 wrote. They compare with the file, or with a new import of it.
 
-**Cost.** As for the file, `col` and `row` change places, also in the window of a job that waits through the upgrade. The map's `revision` changes once.
-Until then, a moment after the upgrade, a window is also checked against the old size. Its cells are copied once more as they are read.
+**Cost.** As for the file, `col` and `row` change places. The map's `revision` changes once.
+Until then, a moment after the upgrade, a window still counts by the old size. Its cells are copied once more as they are read.
 Each control node reads the manifest of every map with swapped axes once.
 
 **What failed.** The first answer was to refuse jobs that go round the Earth. That turned away legal jobs, and missed a moving window on a part of the map.
@@ -24,3 +24,5 @@ Its test, `test_n61_an_import_by_020_*`, went with it.
 **Checked.** 126 maps in 14 CRSs, swapped or not, as files and as old and new imports. All agree, though a swapped map in grads differs from its file in the 15th digit.
 
 **Attacked.** A tester compared four swapped maps with their files under windows, grids and changes, and upgraded a cluster of 0.2.0. It held, but a job with a window that waited through the upgrade counted other ground, or failed (F73). The removed test asked only for the refusal, and those that remain ask for more.
+
+**Attacked.** A tester found that a waiting job's window was not transposed ([F73](bug-f73-window-of-a-waiting-job.md)).

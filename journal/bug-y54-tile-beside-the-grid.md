@@ -7,13 +7,15 @@ Items of 30 m and 30.1 m were measured with their mean size, and a tile of one c
 
 **Cause.** In a VRT, GDAL fills every cell that a member touches. Sizes were compared only to half a cell over a whole tile.
 
-**Fix.** In the VRT that stands for the mosaic, each tile moves to the nearest whole cells, so each of its cells counts once. That is resampling by nearest neighbour.
+**Fix.** In the VRT that stands for the mosaic, each edge of a tile moves to the nearest whole cell, so each of its cells counts once. That is resampling by nearest neighbour.
 Cells that differ by over a part in 100,000 are refused, unless the index states its resolution.
 
 **Tests.** `test_y54_*` and `test_b72_*`. The first no longer accepts a refusal.
 
 **Cost.** Tiles whose cells differ that slightly must be joined by hand. Tiles that overlap by half a cell share a column.
 
-**Left as it is.** A VRT that the user made is counted as GDAL shows it, with such a row or column. So is a tile that an index resamples to its stated resolution.
+**Attacked.** A tester found seams between tiles that touch ([F74](bug-f74-seams-between-tiles.md)).
+
+**Left as it is.** A VRT that the user made is counted as GDAL shows it, with such a row or column. So is a tile that an index stretches, by 1% or half a cell, to its stated resolution.
 
 **Attacked.** A tester tried shifts of a third and a half of a cell, and rounded sizes. It held, but tiles of 30.1 m in an index that states 30 m got seams of no-data (F74).

@@ -37,3 +37,6 @@ census or an error, except where the format has neither a length nor a checksum:
 - A netCDF-4 file's index of chunks has no checksum, so a flipped bit there can lose a chunk.
 
 `tests/cli/test_every_driver.py` repeats the cuts and flips on the file that holds the cells.
+
+Later, 56 drivers' files and 258 damaged copies also went through `import --to` and a cluster's import, and the GeoTIFFs through a URL and an upload that the workers read.
+So did 55 and 254 with the wheel's GDAL. Each sound file gave the census of `run`. Each damaged one gave that too, or was refused and left no map.

@@ -2,7 +2,7 @@
 // (grid/way_round.h). Jobs are admitted by the record's grid, and clients are told its size.
 //
 // The record has no CRS, so the manifest of each map with swapped axes is read once. Until then a
-// job's window may be judged by the old shape, but the job itself always runs on the new one.
+// job's window counts by the old shape, which is the one that its client was told.
 #pragma once
 
 #include <set>

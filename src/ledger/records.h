@@ -34,6 +34,10 @@ struct BoundMap {
   std::string name;
   std::string version;
   std::string folder;
+
+  // False if a window may count the columns and rows of a map that is now read transposed: the job
+  // is from version 0.2.0, or the map's record had swapped axes (control/transposed_maps.h).
+  bool has_usual_axes = false;
 };
 
 struct JobRecord {

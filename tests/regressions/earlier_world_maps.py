@@ -1,5 +1,5 @@
 """World maps that 0.2.0 imported wrongly. tests/data/worlds-of-0.2.0.tar.xz has each as a folder and in a cluster's store,
-with that cluster's ledger, and one job on the map "metres" for each of REGIONS."""
+with that cluster's ledger, and one job on the map "metres" for each of REGIONS. Another for each of WAITING is still pending."""
 
 import numpy as np
 
@@ -13,6 +13,8 @@ TRIANGLE = {"type": "Polygon", "coordinates": [[[-9e6, 1e6], [7e6, 2e6], [1e6, 8
 POINTS = [(name, {"type": "Point", "coordinates": at}) for name, at in (("inland", [3e6, -2e6]), ("edge", [1.99e7, 1e6]))]
 REGIONS = {"polygon": {"regions": collection([("triangle", TRIANGLE)], "EPSG:3857")},
            "discs": {"regions": collection(POINTS, "EPSG:3857"), "radii": ["900km"]}}
+
+WAITING = {"metres": {"window": [20, 100, 180, 250], **REGIONS["polygon"]}, "swapped-oblique": {"window": [0, 100, 30, 50]}}
 
 
 def blocks(rows, cols, height, width):

@@ -8,7 +8,7 @@ import pytest
 from local_cluster import eventually
 from test_upgrade import get, restart_on
 
-from .earlier_world_maps import MAPS, REGIONS, write_world
+from .earlier_world_maps import MAPS, REGIONS, WAITING, write_world
 from .small_maps import ROOT
 
 METRICS = ["np", "ta", "te", "enn_mn", "tca"]
@@ -64,6 +64,10 @@ def test_q55_a_clusters_maps_pictures_and_regions(new_cluster, kept):
         cluster.run("import", write_world(name), "--name", f"new-{name}")
         eventually(lambda: described(name) == described(f"new-{name}"))  # noqa: B023
         assert facts(name, metrics=METRICS) == facts(f"new-{name}", metrics=METRICS)
+    for name, request in WAITING.items():  # F73
+        job, (col, row, cols, rows) = expected["waiting"][name], request["window"]
+        assert cluster.wait(job)["state"] == "done"
+        assert facts_of(get(cluster, f"/v1/jobs/{job}/result").json()) == facts(f"new-{name}", **request | {"window": [row, col, rows, cols]})
     part = {"window": [9000, 10, 8000, 500], "grid": "2000km"}
     assert facts("degrees", **part) == facts("new-degrees", **part)
 

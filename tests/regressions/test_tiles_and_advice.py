@@ -106,6 +106,16 @@ def test_y54_nor_does_one_between_gaps(request, program, join, shift):
     assert cells_by_class(request.getfixturevalue(program).census(join(tiles))) == counts_of(CELLS, CELLS, CELLS)
 
 
+@pytest.mark.parametrize("side, cols", [(30.1, 100), (30.0002, 30_000)])
+def test_f74_tiles_that_touch_get_no_seam_at_a_stated_resolution(cli_of_wheel, side, cols):  # noqa: F811
+    ones = np.ones((2, cols), np.uint8)
+    tiles = [write_map(here(f"{n}.tif"), ones, (cols * side * n, side, 0, 5_800_000, 0, -30), nodata=255) for n in range(6)]
+    Path("map.gti").write_text(f"<GDALTileIndexDataset><IndexDataset>{as_index(tiles)}</IndexDataset>"
+                               "<ResX>30</ResX><ResY>30</ResY></GDALTileIndexDataset>")
+    found = cli_of_wheel.census("map.gti")["landscape"]
+    assert (found["patches"], found["cells"]) == (1, 2 * round(6 * cols * side / 30))
+
+
 def test_y54_a_tiny_tile_of_larger_cells_is_refused(cli_of_wheel):  # noqa: F811
     tiles = [write_map(here("west.tif"), nodata=255),
              write_map(here("east.tif"), LAND[:1, :1].copy(), (512_000, 40, 0, 5_800_000, 0, -40), nodata=255)]

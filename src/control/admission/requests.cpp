@@ -8,6 +8,7 @@
 #include "control/names.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
+#include "grid/way_round.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -168,7 +169,8 @@ Result<Proposal> propose_census(const Context& context, Json request,
   std::vector<MapInfo> maps;
   for (const auto& [record, revision, created] : asked.maps) {
     maps.push_back(grid_of(record));
-    proposal.job.maps.push_back({record.name, record.version, record.folder});
+    proposal.job.maps.push_back(
+        {record.name, record.version, record.folder, !has_swapped_axes(maps.back())});
     proposal.transaction.conditions.push_back({keys::maps + record.name, revision});
   }
   TRY_ASSIGN(const Cost cost, fit_job(job, maps));

@@ -162,6 +162,12 @@ Order Attempt::order() const {
               .submitted_ms = static_cast<uint64_t>(job.submitted_ms),
               .needs_usual_leaves = needs_usual_leaves_};
   for (const BoundMap& map : job.maps) order.map_folders.push_back(map.folder);
+  if (!job.maps.empty() && !job.maps.front().has_usual_axes) {
+    if (Json request = Json::parse(request_, nullptr, false); request.contains("window")) {
+      request[window_as_stored] = true;
+      order.request = request.dump();
+    }
+  }
   return order;
 }
 

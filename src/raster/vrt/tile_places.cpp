@@ -43,19 +43,23 @@ std::vector<CPLXMLNode*> sources_in(const Xml& vrt) {
 void snap(CPLXMLNode* source, const std::string& axis) {
   const Span span = span_of(source, axis);
   if (span.is_stretched_by(0.01)) return;
-  // Tiles that are all half a cell off must move the same way, whatever their rounding.
-  const double shift = std::ceil(span.to - span.from - 0.5 - rounding);
   // The VRT's extent may cut a cell of the tile. What then lands outside it is not read.
   const double first = std::floor(span.from + rounding);
-  const double size = std::ceil(span.from + span.from_size - rounding) - first;
+  const double end = std::ceil(span.from + span.from_size - rounding);
+  // Each edge moves by itself, so that tiles which touch still do. Edges that are all half a cell
+  // off must move the same way, whatever their rounding.
+  const auto place_of = [&](double edge) {
+    return std::ceil(span.to + (edge - span.from) * span.to_size / span.from_size - 0.5 - rounding);
+  };
+  if (!(place_of(first) < place_of(end))) return;
   const auto set = [&](const std::string& rect, const char* key, double cells) {
     GDAL(CPLSetXMLValue)(source, (rect + ".#" + axis + key).c_str(),
                          fmt::format("{:.0f}", cells).c_str());
   };
   set("SrcRect", "Off", first);
-  set("SrcRect", "Size", size);
-  set("DstRect", "Off", first + shift);
-  set("DstRect", "Size", size);
+  set("SrcRect", "Size", end - first);
+  set("DstRect", "Off", place_of(first));
+  set("DstRect", "Size", place_of(end) - place_of(first));
 }
 
 }  // namespace
