@@ -13,3 +13,5 @@ Found by a tester. Version 0.2.0 has it too.
 **Cost.** Nine bytes in each such answer.
 
 **Limits.** If the first `PUT` lands before the import begins, the map is the first one, whole. A request without an answer may take effect at any time, so use a new upload for another map, as the command line does.
+
+**Attacked.** A tester read the change and ran the finder's script. No maps were mixed. Its case in which the first `PUT` lands before the import still gives the first map, as the limits say.

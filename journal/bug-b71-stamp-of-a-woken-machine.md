@@ -11,3 +11,5 @@ Found by a tester, in an attack on the fix of [D50](bug-d50-stamp-of-a-paused-ma
 **Test.** `test_b71_` in `tests/regressions/test_twins.py`, which fails without the fix.
 
 **Cost.** A read and a write of the ledger at each start. The record of a machine that woke stays until its node's next start, and may cost each proof three more requests meanwhile.
+
+**Attacked.** A tester ran the finder's script, and restarted a node six times. One record was left, and older stamps were still refused. It held.

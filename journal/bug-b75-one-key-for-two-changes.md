@@ -11,3 +11,5 @@ Found by a tester of the API.
 **Test.** `test_b75_` in `tests/regressions/test_late_trash_requests.py`.
 
 **Cost.** One more condition in each of these transactions.
+
+**Attacked.** A tester raced a job and a change of a name with one key through two nodes, 120 times. Exactly one was taken each time.

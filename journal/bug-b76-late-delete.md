@@ -12,3 +12,5 @@ The same was true of an overwrite, the end of a job, the expiry of a result, the
 **Test.** `LateCommitTest` in `tests/unit/control/late_commit_test.cpp`.
 
 **Cost.** A change that meets a step of the clock, by default once a minute, takes two more round trips to the ledger.
+
+**Attacked.** A tester ran the finder's script, and had eight clients change names and end jobs while the clock moved four times a second. Nothing was lost or starved.

@@ -11,3 +11,5 @@ Found by a tester who attacked the fix of [R51](bug-r51-full-store-without-notic
 **Test.** `test_g70_` in `tests/regressions/test_spare_heads.py`.
 
 **Cost.** Such an item has no spare, so R51 could still happen to it.
+
+**Attacked.** Its finder read the change and ran the case again. It held.

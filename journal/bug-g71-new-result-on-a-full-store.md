@@ -11,3 +11,5 @@ Found by a tester who attacked the fix of [R51](bug-r51-full-store-without-notic
 **Test.** `test_g71_` in `tests/regressions/test_spare_heads.py`.
 
 **Cost.** After a take-over, the restore of a result reads the list of the folders that it found.
+
+**Attacked.** Its finder read the change and ran the case again. It held.

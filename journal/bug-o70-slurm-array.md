@@ -9,3 +9,5 @@ Found by a tester of the operator's tools.
 **Fix.** `cluster.sbatch` names it with its task's number too.
 
 **Test.** `test_o70_` in `tests/deploy/test_slurm.py`, under a real Slurm. It fails without the fix, which cost nothing.
+
+**Attacked.** A tester read the change and ran its test under Slurm, and found no fault.

@@ -18,3 +18,5 @@ A node that returns with entries of the forgotten terms cannot follow, and rejoi
 So does a side that itself started with a skip, and lost the store before it had written one mark, if the old disk is from before that start. A start on a store that takes no writes skips only half as far, for that reason.
 
 **What failed.** The skip alone kept the jobs, but the returning node stayed useless for minutes, or for good if it had kept running. Comparing logs with marks afterwards comes too late, since Raft has chosen by then.
+
+**Attacked.** A tester ran the finder's script with an old disk and with a clone. For five minutes under load, two or three nodes were also killed at a time, and the one that had missed a skip had to form the next quorum. No job was lost, no node had to rejoin, and jobs were accepted again within 9 s.

@@ -9,3 +9,5 @@ Found by a tester who attacked the fix of [O56](bug-o56-strange-name-in-the-stor
 **Fix.** A cluster's store leaves such names out of its lists of objects too. The strange object itself stays, as in 0.2.0.
 
 **Test.** `test_o73_` in `tests/regressions/test_users_own_files.py`. The fix cost nothing.
+
+**Attacked.** A tester read the change and ran the finder's script, and found no fault.

@@ -9,3 +9,5 @@ Found by a tester of the operator's tools.
 **Fix.** Process 1 installs the handlers at its start, and one for the alarm.
 
 **Test.** `test_o74_` in `tests/regressions/test_shared_machines.py`, with `unshare`. Podman and the alarm were not tried. The fix cost nothing.
+
+**Attacked.** A tester ran a worker and a control node as first processes. Each imported a map, and still stopped in order on SIGTERM and SIGINT.

@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Test.** `test_o75_` in `tests/regressions/test_shared_machines.py`.
 
 **Cost.** Whoever adds an endpoint later must give the keys then.
+
+**Attacked.** A tester read the change and ran the finder's script, and found no fault.

@@ -15,3 +15,5 @@ or the node doubts its store, it needs a new proof. The same holds for what a no
 **Test.** `test_o76_` in `tests/regressions/test_late_ends.py`.
 
 **Cost.** One more listing before an end or a new map is shown, which all that end together share, and about one a second while the ledger changes. A node that doubts its store shows an end only once another node has vouched for it, a second or two later.
+
+**Attacked.** A tester ran the finder's script, and took the bucket away after a job had ended. All three nodes went on showing that end. It held.

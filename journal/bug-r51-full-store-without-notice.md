@@ -15,3 +15,6 @@ The first test demanded a 404, which no ledger can give without a notice. This o
 **Cost.** One more listing for each dead folder, and for each object that is found missing. After a take-over, restoring an earlier item takes a copy of its head, and so needs room for it.
 
 **What failed.** A marker whose removal serves as the notice was weighed, but folders of 0.2.0 have none. Room that is kept for notices is no help in a bucket that is far over its quota.
+
+**Attacked.** A tester removed the heads of a restored map and set, moved the store, took it over again and purged them. The spares held, and were collected. Two needless refusals were found: [G70](bug-g70-archived-head.md) and [G71](bug-g71-new-result-on-a-full-store.md).
+That tester also checked the replaced test. The first one prescribed a remedy and never looked at the map. The new one is stricter, and its three cases fail on the earlier code.

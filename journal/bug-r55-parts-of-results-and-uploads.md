@@ -15,3 +15,5 @@ when it was accepted. The files that it names would not do, since its user may h
 A check that is interrupted goes on where it was. Accepting an import from an upload takes a listing, and a job's record has a new field.
 
 **Limits.** No bytes are compared, and nothing records the length of a picture or of the last slice of polygons. An import that 0.2.0 accepted must only have some file.
+
+**Attacked.** A tester moved stores with 52 results of all five analyses, sliced polygons, trash and pending jobs. A missing slice was noticed, and the whole copy was taken. A check of 601 results that took 40 s read each head once.
