@@ -28,8 +28,9 @@ uint64_t revision_in(std::string_view key) {
 // and the two would outvote the sound member.
 bool has_possible_counters(const Protobuf& record, uint64_t revision) {
   const uint64_t created = record.numbers[created_field];
+  const uint64_t puts = record.numbers[puts_field];
   return record.numbers[revision_field] == revision &&
-         (record.numbers[puts_field] == 1 ? created == revision : created <= revision);
+         (puts == 1 ? created == revision : puts > 1 && created < revision);
 }
 
 class DatabaseCheck {

@@ -83,7 +83,7 @@ TEST_F(DamageCheck, FindsEveryFlipThatChangesARecord) {
   EXPECT_GT(found, 10'000);
 }
 
-TEST_F(DamageCheck, FindsAFlipInTheFirstRevisionOfAKeyThatWasPutOnce) {
+TEST_F(DamageCheck, FindsAFlipInTheCountersOfAKeyThatWasPutOnce) {
   Etcd client = server.patient_client();
   ASSERT_TRUE(client.transact({.puts = {{"first", "1"}}}));
   ASSERT_EQ(client.transact({.puts = {{"zebra", "1"}}}).value().revision, 3);
@@ -91,8 +91,15 @@ TEST_F(DamageCheck, FindsAFlipInTheFirstRevisionOfAKeyThatWasPutOnce) {
   server.kill();
   ASSERT_TRUE(check_database(database));
   const size_t place = read_file(database).value().find("zebra\x10\x03");
-  flip(database, static_cast<std::streamoff>(place) + 6, 0);
-  EXPECT_FALSE(check_database(database));
+  constexpr int first_revision = 6;
+  constexpr int count_of_puts = 10;
+  for (const auto& [field, bit] :
+       {std::pair(first_revision, 0), {count_of_puts, 0}, {count_of_puts, 1}}) {
+    flip(database, static_cast<std::streamoff>(place) + field, bit);
+    EXPECT_FALSE(check_database(database)) << field << " " << bit;
+    flip(database, static_cast<std::streamoff>(place) + field, bit);
+    ASSERT_TRUE(check_database(database));
+  }
 }
 
 TEST_F(DamageCheck, ACompactionOrAKillIsNoDamage) {
