@@ -15,3 +15,5 @@ With the fix that job ends too, but took 15 minutes on a busy machine. So the te
 **Cost.** Such a lead reads its polygons twice, and merges only once all its answers are there.
 
 **Left.** Those leads keep their answers. If these alone filled the only worker, the job would fail in the same way. We know of no such job.
+
+**Second reader.** The old test was wrong: with 2 GiB for a task, its job was 41% done after 15 minutes on a busy machine, and the test waits two. The new one fails without the fix, for the same reason. Jobs with medians, patch tables and distances gave the results that they give with ample memory.

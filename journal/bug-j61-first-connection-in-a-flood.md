@@ -14,3 +14,5 @@ That saved a user who had sent nothing yet. But a flood that sent one byte each 
 Only a secret in the first packet would do, and browsers send none.
 
 **Test.** `test_j61_` in `tests/regressions/test_hostile_requests.py`.
+
+**Second reader.** The argument holds. Accepting no connection until an older one has had its time would only make the user wait behind the flood, which breaks SEC1 too.

@@ -15,3 +15,5 @@ That replaces the repeated tries of [J23](bug-j23-world-grid.md). Stored regions
 **Cost.** An added vertex reserves 64 bytes, where it reserved 48 afterwards. With the default setting that is about 500 MiB at most for small polygons, of a user's 2 GiB.
 
 **Left.** A sandbox that has ended a call keeps its freed heap for up to 5 s. That counts with the node's jobs, and not against `request_memory_bytes`.
+
+**Attacked.** A tester compared 14 jobs on maps in Mollweide, in Goode and of over 360 degrees with the code before, near a limit of 64 MiB. All that ran had the same results. One that ran before, with 200,000 vertices on the widest map, is now refused. Of 24 sent at once, each was right or got 429.

@@ -13,3 +13,5 @@ What [the fix of J51](bug-j51-false-workers.md) left. It needs `worker.json`, wh
 **Cost.** One wake-up of the lane's thread after each long message.
 
 **Left.** The backlog waits in the NATS server, which reached 2.2 GiB, and 1.8 before the fix. It breaks the connection at 2 GiB. Jobs on that lane waited up to 23 s after the flood. A thief could already delay any job.
+
+**Attacked.** A tester ran jobs with answers of 8 MB during a flood of 540 MB, and on three nodes with TLS whose processes were paused in turn. All ended with the right result, and the flood broke no lane.

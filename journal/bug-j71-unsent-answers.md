@@ -12,3 +12,5 @@ We saw no worker die of it.
 **Tests.** `Messages.ThatWaitCountAsMemoryAndTooManyDoNotWaitLong`, and `ItStartsNoLeafWhileItIsBehindWithItsAnswers` in `worker.txt`. Both use names that the fix brought, so they cannot run without it.
 
 **Cost.** A frozen lead can keep such a worker from other jobs for 5 s at a time. A receiver tells each waiting sender every second that it is alive, where it did so every ten.
+
+**Attacked.** A tester paused nodes for up to 14 s under jobs with answers of 8 MB, and put a worker on a link of 0.7 MB/s. All results were right, and the slow link took no longer than before. No log shows whether the worker passed that quarter.

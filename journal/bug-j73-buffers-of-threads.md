@@ -11,3 +11,5 @@ Traced by a developer, after a tester saw a worker of one core at 980 of its 1,0
 **Test.** `SharedLimit.TheBuffersThatThreadsKeepHaveAQuarterOfItTogether`, which fails without the fix.
 
 **Cost.** While several users run costly tasks on one core, more of those begin on a new thread and allocate their buffers afresh. We did not measure that time.
+
+**Second reader.** Read the change, and found nothing. Eight jobs with large answers and paused nodes were right. The peaks were not measured again.

@@ -11,3 +11,5 @@ Found by a tester of [the fix of J72](bug-j72-burst-from-a-new-address.md).
 **Test.** `test_w70_` in `tests/regressions/test_hostile_requests.py`, which fails without the fix.
 
 **Cost.** In a flood, each new connection may make the node look at every address that has over eight.
+
+**Second reader.** The tester's script now passes, with 30, 40, 100 and 800 addresses.
