@@ -12,6 +12,6 @@ Left by the fix of [G21](bug-g21-incomplete-copy.md), and found by its second re
 
 **Cost.** A store that was moved at any time under 0.2.0 is checked once in the upgrade. If it has lost an object, that takes a `take-over`. A wrong clock can cause the same check.
 
-**Limits.** A copy that keeps even the time of birth, such as a bucket's replica, looks like the original in every respect while nothing is recorded. So does one whose clock is behind by the whole age of the cluster.
+**Limits.** Of a store that 0.2.0 has taken over, the upgrade checks only the maps and sets that were there then ([G72](bug-g72-restored-under-0-2-0.md)), so move that one afterwards. A copy that keeps even the time of birth, such as a bucket's replica, looks like the original in every respect while nothing is recorded. So does one whose clock is behind by the whole age of the cluster.
 
 **Attacked.** A tester upgraded a cluster of 0.2.0 with 52 results of all five analyses while moving its store. It was refused until it was complete. A store that was never moved could still lack an object. But a whole copy that 0.2.0 had taken over was refused, if its restored ledger named something that had been collected (G72).

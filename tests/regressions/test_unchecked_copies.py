@@ -7,7 +7,7 @@ from cluster.test_keeping_disks import etcdctl
 from local_cluster import eventually
 
 from .attacker import analyst, tiff, upload
-from .operator_steps import A, SQUARE, answer
+from .operator_steps import A, SQUARE, answer, ledger
 from .servers import Bucket
 from .test_proof import data_in, set_store
 
@@ -55,6 +55,18 @@ def test_r54_a_lost_object_does_not_stop_the_upgrade_of_a_store_that_was_never_m
     next(as_of_0_2_0.dir.glob("store/maps/*/*/*.cells")).unlink()
     as_of_0_2_0.start(A)
     assert verdict(as_of_0_2_0) == "accepted"
+
+
+def test_g72_a_copy_that_0_2_0_has_taken_over_may_lack_what_was_collected_since_the_backup(as_of_0_2_0, tmp_path):
+    cluster, store = as_of_0_2_0, as_of_0_2_0.dir / "store"
+    cluster.kill()
+    shutil.copytree(store.rename(tmp_path / "original"), store, ignore=shutil.ignore_patterns("results"))
+    ledger(cluster, "restore", "--from-disk")
+    ledger(cluster, "take-over")
+    for file in [store / "held", *store.glob("ledger/stamps/void_*")]:  # That version wrote neither.
+        file.unlink()
+    cluster.start(A)
+    assert verdict(cluster) == "accepted"
 
 
 def test_r55_a_copy_that_lacks_a_part_of_a_result_is_refused(new_cluster, tmp_path):

@@ -7,6 +7,7 @@
 #include "base/in_parallel.h"
 #include "control/admission/long_requests.h"
 #include "control/garbage/hold.h"
+#include "control/garbage/kept_folders.h"
 #include "control/proof/copied_folders.h"
 #include "control/store_layout.h"
 #include "ledger/keys.h"
@@ -24,16 +25,28 @@ Result<> unless_denied(const Result<T>& outcome) {
   return fail(outcome.error());
 }
 
+std::string outermost(const std::string& folder) {
+  return folder.substr(0, folder.find('/', folder.find('/') + 1));
+}
+
 // A restored ledger may name what had been collected since its backup. No copy can have that.
 struct GoneBeforeTakeOver {
   std::set<std::string> present;
   Revision first_later = absent;  // A record from then on is newer than the take-over.
 
   [[nodiscard]] bool has(const std::string& folder, Revision created) const {
-    const std::string outermost = folder.substr(0, folder.find('/', folder.find('/') + 1));
-    return created < first_later && !present.contains(outermost);
+    return created < first_later && !present.contains(outermost(folder));
   }
 };
+
+// That version listed only maps and sets, and nothing says which records are newer.
+Result<GoneBeforeTakeOver> read_take_over_of_0_2_0(Store& store) {
+  TRY_ASSIGN(const auto kept, read_kept_folders(store));
+  if (kept.empty()) return {};
+  GoneBeforeTakeOver gone{.first_later = std::numeric_limits<Revision>::max()};
+  for (const std::string& folder : kept) gone.present.insert(outermost(folder));
+  return gone;
+}
 
 Result<GoneBeforeTakeOver> read_last_take_over(KeyValue& ledger, Store& store) {
   TRY_ASSIGN(auto held, read_held(store));
@@ -140,8 +153,11 @@ Result<bool> was_ever_moved(KeyValue& ledger, ClusterStore& store) {
   return times_ms.empty() ? false : store.was_made_after(std::ranges::min(times_ms));
 }
 
-Result<> check_copy_is_complete(KeyValue& ledger, Store& store, std::string& last_checked) {
-  Result<> whole = read_last_take_over(ledger, store).and_then([&](const auto& gone) -> Result<> {
+Result<> check_copy_is_complete(KeyValue& ledger, Store& store, bool is_upgrade,
+                                std::string& last_checked) {
+  const auto taken_over =
+      is_upgrade ? read_take_over_of_0_2_0(store) : read_last_take_over(ledger, store);
+  Result<> whole = taken_over.and_then([&](const auto& gone) -> Result<> {
     TRY_ASSIGN(const LiveRecords live, read_live(ledger));
     TRY(check_live_data(live, store, gone));
     return check_results(ledger, store, gone, live.clock.record.clock_ms, last_checked);

@@ -16,7 +16,7 @@ namespace patchcensus {
 // Problem::conflict if the store lacks an object of a map, a set of regions or a result, also in
 // the trash, or of what a pending job needs. `last_checked` is empty at first, and lets the next
 // call for the same store go on where this one failed. It blocks.
-[[nodiscard]] Result<> check_copy_is_complete(KeyValue& ledger, Store& store,
+[[nodiscard]] Result<> check_copy_is_complete(KeyValue& ledger, Store& store, bool is_upgrade,
                                               std::string& last_checked);
 
 }  // namespace patchcensus

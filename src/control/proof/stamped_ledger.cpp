@@ -91,18 +91,18 @@ Result<> StampedLedger::check_complete_if_moved() {
   if (recorded.empty() && first_generation == 0) {
     TRY_ASSIGN(is_moved, was_ever_moved(ledger_, store_));
   }
-  if (is_moved) TRY(compare_with_ledger(instance));
+  if (is_moved) TRY(compare_with_ledger(instance, /*is_upgrade=*/recorded.empty()));
   const std::lock_guard lock(mutex_);
   instance_ = instance;
   last_checked_.clear();
   return {};
 }
 
-Result<> StampedLedger::compare_with_ledger(const std::string& instance) {
+Result<> StampedLedger::compare_with_ledger(const std::string& instance, bool is_upgrade) {
   std::unique_lock lock(mutex_);
   std::string last_checked = last_checked_[instance];
   lock.unlock();
-  auto complete = check_copy_is_complete(ledger_, store_.unchecked(), last_checked);
+  auto complete = check_copy_is_complete(ledger_, store_.unchecked(), is_upgrade, last_checked);
   lock.lock();
   last_checked_[instance] = last_checked;
   return complete;

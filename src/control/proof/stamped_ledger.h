@@ -42,7 +42,7 @@ class StampedLedger final : public KeyValue {
   [[nodiscard]] Result<> check_complete_if_moved();
 
  private:
-  [[nodiscard]] Result<> compare_with_ledger(const std::string& instance);
+  [[nodiscard]] Result<> compare_with_ledger(const std::string& instance, bool is_upgrade);
 
   OwningLedger& ledger_;
   ClusterStore& store_;
