@@ -71,7 +71,8 @@ class HangWatch {
   // The same for work that nobody waits for once it hangs: `then` is given `otherwise` instead.
   // The work may still wake up beside whatever was begun since.
   template <class Work, class Value, class Then>
-  void offload_or(const std::string& user, Work work, Value otherwise, Then then) {
+  void offload_or(const std::string& user, Work work, const Value& otherwise, Then then) {
+    // NOLINTNEXTLINE(performance-unnecessary-value-param): clang-tidy 19 misses the move.
     const auto first = [then = std::move(then), is_over = std::make_shared<bool>()](Value value) {
       if (!std::exchange(*is_over, true)) then(std::move(value));
     };

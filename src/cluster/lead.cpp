@@ -49,7 +49,7 @@ void Lead::compute(uint64_t answer_bytes, const Work& work, const Then& then) {
     then(std::move(got));
   };
   waits_to_merge_ = true;
-  runtime_.merges.enter(answer_bytes, [=, this, self = weak_from_this()](MergeQueue::Leave leave) {
+  runtime_.merges.enter(answer_bytes, [=, this, self = weak_from_this()](const auto& leave) {
     const auto alive = self.lock();
     if (!alive || !done_) return leave();
     waits_to_merge_ = false;

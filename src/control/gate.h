@@ -54,6 +54,7 @@ class Gate {
   template <class Work, class Then>
   void offload_or_give_up(const std::string& user, Work work, Then then) {
     using Value = std::invoke_result_t<Work>;
+    // NOLINTNEXTLINE(performance-unnecessary-value-param): clang-tidy 19 misses the move.
     const auto first = [then = std::move(then), is_over = std::make_shared<bool>()](Value value) {
       if (!std::exchange(*is_over, true)) then(std::move(value));
     };

@@ -103,6 +103,7 @@ void LedgerSession::poll_later() {
 }
 
 Batcher::Send LedgerSession::sender_through(Gate& gate) {
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): clang-tidy 19 misses the move.
   return [this, &gate](Transaction transaction, Reply<Answer> reply) {
     gate.offload(
         "", [this, sent = std::move(transaction)] { return key_value_.transact(sent); },

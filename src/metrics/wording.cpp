@@ -10,8 +10,7 @@ void replace_in(std::string& text, std::string_view old, std::string_view replac
 }
 
 // In landscapemetrics, dcore is the number of a patch's cores.
-const Metric& counterpart_of(const Metric& metric) {
-  if (!metric.name.starts_with("dcore_")) return metric;
+const Metric& counterpart_of_dcore(const Metric& metric) {
   return *std::ranges::find(all_metrics(), 'n' + metric.name.substr(1), &Metric::name);
 }
 
@@ -19,7 +18,7 @@ const Metric& counterpart_of(const Metric& metric) {
 
 Wording wording_of(const Metric& metric, Convention convention) {
   if (convention == Convention::fragstats) return {metric.unit, metric.title, metric.definition};
-  const Metric& same = counterpart_of(metric);
+  const Metric& same = metric.name.starts_with("dcore_") ? counterpart_of_dcore(metric) : metric;
   Wording words{same.unit, same.title, same.definition};
   if (metric.name.starts_with("para_")) replace_in(words.unit, "m/ha", "m/m²");
   replace_in(words.definition, "dividing by the count", "dividing by one less than the count");

@@ -19,7 +19,7 @@ class CloudFile final : public SourceFile {
     const bool has_worked =
         GDAL(VSIFSeekL)(handle_.get(), offset, SEEK_SET) == 0 &&
         GDAL(VSIFReadL)(bytes.data(), 1, bytes.size(), handle_.get()) == bytes.size();
-    const std::string version = request.cached_version();
+    std::string version = request.cached_version();
     if (!version.empty() && version != facts.version) return version;
     TRY(request.outcome(has_worked));
     return facts.version;
