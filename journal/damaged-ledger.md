@@ -31,7 +31,7 @@ The first four were rejected on paper.
 Each of the three parts has one job:
 
 1. **No wrong answer** (`ledger/cross_check.h`). A second member repeats each transaction's reads, and the answer counts only
-   if both find the same. This holds from the first instant, whatever the damage is.
+   if both find the same. This holds from the first instant, whatever the damage is. Of five members, [three must agree](bug-u70-two-stale-members.md).
 2. **Who is damaged** (`ledger/damage_check.h`). Each value is sealed together with its key. We read the database file ourselves and
    check its tree, its revisions and every seal. That needs no other node, so it runs before etcd starts, on every backup, and
    before a restore.

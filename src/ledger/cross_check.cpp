@@ -83,11 +83,14 @@ Answer without_evidence(Answer answer, const Transaction& transaction) {
 }
 
 CrossCheck::Pending CrossCheck::begin(size_t first, const Transaction& transaction) {
-  Pending pending{.first = first, .second = last_to_confirm_, .start = Clock::now()};
-  if (pending.second == first) pending.second = (first + 1) % members_.size();
+  Pending pending{.first = first, .start = Clock::now()};
+  for (size_t step = 1; step < members_.size(); ++step)
+    pending.others.push_back((first + step) % members_.size());
+  std::stable_partition(pending.others.begin(), pending.others.end(),
+                        [&](size_t other) { return !failed_last_time_[other]; });
   if (is_off() || transaction.writes() || !transaction.conditions.empty()) return pending;
   const auto reading = std::make_shared<std::packaged_task<Result<Answer>()>>(
-      [&member = members_[pending.second], transaction,
+      [&member = members_[pending.others.front()], transaction,
        timeout = least_timeout + 3 * usual_time_.load()] {
         return read_from(member, transaction, absent, timeout);
       });
@@ -101,19 +104,25 @@ Result<> CrossCheck::confirm(Pending pending, const Transaction& transaction, An
   const auto took = std::chrono::ceil<milliseconds>(Clock::now() - pending.start);
   usual_time_ = took;
   const auto give_up = Clock::now() + retry_span;
+  std::vector<size_t> confirmers{pending.first};
+  Revision reached_by_all = answer.revision;
   for (milliseconds wait = least_timeout;; wait = std::min<milliseconds>(2 * wait, retry_span)) {
     Error error;
-    for (size_t step = 0; step < members_.size(); ++step) {
-      const size_t second = (pending.second + step) % members_.size();
-      if (second == pending.first) continue;
+    for (const size_t second : pending.others) {
+      if (std::ranges::count(confirmers, second) > 0) continue;
       const auto reached = compare(members_[pending.first], members_[second], transaction, answer,
                                    std::move(pending.early_answer), wait + 3 * took);
-      if (reached) {
-        last_to_confirm_ = second;
-        answer.revision = *reached;
+      failed_last_time_[second] = !reached;
+      if (!reached) {
+        if (error.problem != Problem::damaged) error = reached.error();
+        continue;
+      }
+      confirmers.push_back(second);
+      reached_by_all = std::min(reached_by_all, *reached);
+      if (confirmers.size() > members_.size() / 2) {
+        answer.revision = reached_by_all;
         return {};
       }
-      if (error.problem != Problem::damaged) error = reached.error();
     }
     if (error.problem == Problem::damaged || Clock::now() > give_up) return fail(error);
     std::this_thread::sleep_for(retry_pause);

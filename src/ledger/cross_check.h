@@ -1,11 +1,12 @@
-// Has a second member confirm each answer.
+// Has a majority of the members confirm each answer.
 //
 // Raft agrees on the log, but each member answers from its own database. If that is damaged, the
 // member can deny that a key exists, or judge a condition wrongly and from then on number its
 // revisions differently from the others. No checksum of a record shows either.
 //
-// So a transaction also reads the keys that show what it did, and another member repeats all its
-// reads. The answer counts only if both find the same.
+// So a transaction also reads the keys that show what it did, and other members repeat all its
+// reads. The answer counts only if a majority finds the same. Two of five are too few: after an old
+// disk's return, both may hold a history that the others have left, and believe it to be current.
 #pragma once
 
 #include <atomic>
@@ -28,20 +29,21 @@ namespace patchcensus {
 // May be used from many threads.
 class CrossCheck {
  public:
-  explicit CrossCheck(const std::vector<EtcdGateway>& members) : members_(members) {}
+  explicit CrossCheck(const std::vector<EtcdGateway>& members)
+      : members_(members), failed_last_time_(members.size()) {}
 
   // The check of one transaction with evidence, which is about to be sent to the member `first`.
   struct Pending {
     size_t first = 0;
-    size_t second = 0;
+    std::vector<size_t> others;  // In the order in which to ask them.
     std::chrono::steady_clock::time_point start;
-    std::future<Result<Answer>> early_answer;  // A plain read goes to both members at once.
+    std::future<Result<Answer>> early_answer;  // A plain read goes to two members at once.
   };
   [[nodiscard]] Pending begin(size_t first, const Transaction& transaction);
 
-  // The answer's revision may be lowered to one that both members have reached.
+  // The answer's revision may be lowered to one that all who confirm it have reached.
   //
-  // Problem::damaged if another member contradicts it and none confirms it, and otherwise
+  // Problem::damaged if another member contradicts it and too few confirm it, and otherwise
   // Problem::unavailable. Fewer than three members have none to spare, and confirm nothing.
   [[nodiscard]] Result<> confirm(Pending pending, const Transaction& transaction, Answer& answer);
 
@@ -49,7 +51,7 @@ class CrossCheck {
   [[nodiscard]] bool is_off() const { return members_.size() < 3; }
 
   const std::vector<EtcdGateway>& members_;
-  std::atomic<size_t> last_to_confirm_ = 0;
+  std::vector<std::atomic<bool>> failed_last_time_;      // To confirm an answer, for each member.
   std::atomic<std::chrono::milliseconds> usual_time_{};  // What the last first answer took.
   OffloadPool threads_{32, std::nullopt};
 };

@@ -43,6 +43,21 @@ TEST_F(CrossChecked, TwoThatDisagreeGiveNoAnswer) {
   EXPECT_FALSE(etcd.get("other").value().has_value());
 }
 
+// Each server stands for several members here.
+TEST_F(CrossChecked, TwoOfFiveThatMissedAWriteAreNotBelieved) {
+  put({1}, "job");
+  Etcd five({members[0], members[0], members[1], members[1], members[1]}, 0);
+  EXPECT_TRUE(five.get("job").value().has_value());
+  EXPECT_TRUE(five.take_damage_seen());
+}
+
+TEST_F(CrossChecked, ThreeOfFiveAreEnough) {
+  servers[1].kill();
+  Etcd five({members[0], members[1], members[0], members[1], members[0]}, 0);
+  EXPECT_TRUE(five.transact({.puts = {{"job", "x"}}}));
+  EXPECT_TRUE(five.get("job").value().has_value());
+}
+
 TEST_F(CrossChecked, AWriteThatOnlyOneMemberMadeIsNotAcknowledged) {
   EXPECT_FALSE(etcd.transact({.puts = {{"job", "x"}}}));
 }
