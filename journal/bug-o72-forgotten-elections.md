@@ -8,7 +8,7 @@ A clone of C did the same, which [D51](bug-d51-cloned-node.md) had left untried.
 **Cause.** No mark could be written for those elections, so the old disk reached its mark. B and C then committed in a term below A's, and Raft prefers the log with the later term.
 
 **Fix.** A node that starts while the others have no quorum first skips some hundreds of terms beyond the marks (`LedgerMember::skip_forgotten_terms`). What it helps to confirm is then later than anything that it forgot.
-A node that returns with entries of the forgotten terms cannot follow, and rejoins as a learner after 20 s.
+A node that returns with entries of the forgotten terms cannot follow, and rejoins as a learner after 20 s, or after 140 s if it cannot be told from a sound one ([U71](bug-u71-needless-rejoin.md)). On five nodes, two such nodes gave stale answers, which was [U70](bug-u70-two-stale-members.md).
 
 **Test.** `test_o72_` in `tests/regressions/test_forgetful_members.py`, which fails without the fix. The tester's script held with an old disk and 3 elections, and with a clone and 25.
 

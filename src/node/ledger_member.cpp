@@ -126,8 +126,7 @@ bool LedgerMember::gives_up_on_etcd(std::chrono::nanoseconds ran_for) {
     return false;
   }
   ++times_given_up_;
-  if (learning_ || times_given_up_ >= restarts_before_rejoining ||
-      is_before_a_skip(end_of_raft_log(ledger_dir(config_)))) {
+  if (learning_ || times_given_up_ >= restarts_before_rejoining || holds_forgotten_terms()) {
     spdlog::warn("etcd has not caught up with the ledger; joining it afresh.");
     failures_ = failures_before_rejoining;
   } else {
@@ -325,7 +324,16 @@ void LedgerMember::skip_forgotten_terms(const std::stop_token& stop) {
 }
 
 // A member that took part in forgotten elections has committed entries which the others lack. etcd
-// then follows their leader but takes nothing from it, and no restart helps.
+// then follows their leader but takes nothing from it, and no restart helps. One that is only cut
+// off or slow must keep its vote, so we want a sign: its log ends in a term that was never marked
+// for it, or it passes for current although it lacks the leader's term.
+bool LedgerMember::holds_forgotten_terms() const {
+  const bool passes_for_current = members_[node_].reach_quorum().has_value();
+  const LogPosition end = end_of_raft_log(ledger_dir(config_));
+  return is_before_a_skip(end) &&
+         (passes_for_current || end.term > witness_.marks()[node_].value_or(end).term);
+}
+
 bool LedgerMember::is_before_a_skip(LogPosition position) const {
   constexpr uint64_t shortest_skip = 10;
   return position.term + shortest_skip <= highest(witness_.marks()).term;

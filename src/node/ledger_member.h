@@ -51,6 +51,7 @@ class LedgerMember {
   [[nodiscard]] bool may_belong_to_the_stores_ledger() const;
   Result<> vouch_for_disk();
   void skip_forgotten_terms(const std::stop_token& stop);
+  [[nodiscard]] bool holds_forgotten_terms() const;
   [[nodiscard]] bool is_before_a_skip(LogPosition position) const;
   Result<> claim_node(LogPosition end);
   [[nodiscard]] Result<> check_for_damage() const;

@@ -1,9 +1,12 @@
 """Members of the ledger that Raft itself cannot tell from sound ones."""
 
 import json
+import os
 import re
+import signal
 import subprocess
 import time
+from pathlib import Path
 
 import requests
 from cluster.test_damaged_ledger import nobody_lies, path_of
@@ -84,6 +87,26 @@ def test_o72_a_disk_that_has_forgotten_elections_loses_no_job(new_cluster):
     cluster.wait_until_all_vote()
     cluster.kill(B)
     assert cluster.wait(cluster.submit({"raster": "later"}))["state"] == "done"
+
+
+def test_u71_a_member_that_only_missed_a_skip_keeps_its_vote(new_cluster):
+    """C's etcd is frozen while A restarts, so A finds no quorum and skips terms."""
+
+    def term(node):
+        return int(member(cluster, node)("maintenance/status")["raftTerm"])
+
+    cluster = new_cluster(workers=0)
+    cluster.wait_until_all_vote()
+    (etcd,) = [pid for pid in cluster.pids(C) if Path(f"/proc/{pid}/comm").read_text() == "etcd\n"]
+    eventually(lambda: any((cluster.dir / "store").glob(f"ledger/*/held_*_*_{term(C)}.*")))
+    os.kill(etcd, signal.SIGSTOP)
+    before = term(B)
+    cluster.kill(A)
+    cluster.start(A)
+    eventually(lambda: term(B) > before + 100)
+    assert eventually(lambda: re.search("restarting it|joining it afresh", cluster.log(C)), 120)[0] == "restarting it"
+    cluster.wait_until_all_vote()
+    assert "rejoins" not in cluster.log(C)
 
 
 def test_z9_a_machine_that_was_replaced_does_not_throw_out_its_successor(new_cluster, tmp_path):
