@@ -1,17 +1,18 @@
-# B70: a late copy of an upload's manifest mixed two maps
+# B70: a late copy of an upload's manifest gave another map, or mixed two
 
 Found by a tester. Version 0.2.0 has it too.
 
-**How it showed.** A client gave up on a slow `PUT`, and filled the same upload with another map. The first `PUT` landed during the import, which ended with the cells of one map and the cell size of the other.
+**How it showed.** A client gave up on a slow `PUT`, and filled the same upload with another map. If the first `PUT` landed during the import, that ended with the cells of one map and the cell size of the other.
+If it landed before the import, the map was the first one.
 
-**Cause.** Each process of an import reads the manifest for itself, and nothing compared them.
+**Cause.** The manifest has one key, and a write that has been sent cannot be called back.
 
-**Fix.** Each answer of an import carries the manifest's checksum, and the import fails if two differ.
+**Fix.** An empty note with the manifest's checksum is stored before the manifest. Each process of an import lists the notes after it has read the manifest, and fails if there are two.
+The pieces of a GeoTIFF have the same rule.
 
-**Test.** `test_b70_` in `tests/regressions/test_late_uploads.py`, which fails without the fix.
+**Test.** `test_b70_` in `tests/regressions/test_late_uploads.py`. Its control sends the same manifest twice.
 
-**Cost.** Nine bytes in each such answer.
+**Cost.** One more object in each packed upload, and one listing whenever it is opened. A client cannot replace a manifest with other bytes, but needs a new upload. Ours never did so.
+A manifest that a node of 0.2.0 stored has no note, and is not guarded.
 
-**Limits.** If the first `PUT` lands before the import begins, the map is the first one, whole. A request without an answer may take effect at any time, so use a new upload for another map, as the command line does.
-
-**Attacked.** A tester read the change and ran the finder's script. No maps were mixed. Its case in which the first `PUT` lands before the import still gives the first map, as the limits say.
+**What failed.** The first fix compared the checksums that the processes had read. A tester showed that it stopped the mixing, but not a `PUT` that lands before the import. The notes replace it.

@@ -1,3 +1,4 @@
+#include "analyses/import/packed_upload.h"
 #include "analyses/import/uploaded_geotiff.h"
 #include "api/documents.h"
 #include "api/routes.h"
@@ -92,7 +93,7 @@ void open_upload(const Call& call) {
 
 void put_upload_object(const Call& call) {
   take_into_upload(call, max_object_bytes, 1, [parts = call.parts](Store& store, auto bytes) {
-    return store.put(upload_folder(parts[0]) + parts[1], bytes);
+    return put_upload_file(store, upload_folder(parts[0]), parts[1], bytes);
   });
 }
 

@@ -1,4 +1,4 @@
-"""A late copy of an upload's manifest replaces the one that was confirmed, beneath a running import."""
+"""A late copy of an upload's manifest replaces the one that was confirmed, before an import or beneath it."""
 
 import json
 import threading
@@ -12,7 +12,7 @@ from local_cluster import eventually
 from .small_maps import write_map
 
 
-@pytest.mark.parametrize("lands", [pytest.param("never", marks=pytest.mark.control), "during"])
+@pytest.mark.parametrize("lands", [pytest.param("never", marks=pytest.mark.control), "before", "during"])
 def test_b70_a_late_file_of_an_upload_mixes_no_two_maps(small, bucket, invoke, lands):
     cluster = small(*bucket.options)
     stripes = np.tile(np.uint8([1, 2]), (100, 50))
@@ -45,8 +45,10 @@ def test_b70_a_late_file_of_an_upload_mixes_no_two_maps(small, bucket, invoke, l
 
     bucket.fault = fault
     with pytest.raises(requests.Timeout):
-        send("old")
+        send("new" if lands == "never" else "old")  # The same bytes may be sent again.
     assert send("new").status_code == 204
+    if lands == "before":
+        land()
     job = cluster.wait(cluster.submit({"name": "land", "upload": upload}, "/v1/maps"))
     if job["state"] == "done":  # Or it may fail, as it does for the pieces of a GeoTIFF.
         result = json.loads(cluster.run("submit", "land", "--wait", "--format", "json").stdout)

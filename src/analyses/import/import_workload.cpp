@@ -2,6 +2,7 @@
 
 #include "analyses/even_shards.h"
 #include "analyses/import/description_limits.h"
+#include "analyses/import/packed_upload.h"
 #include "analyses/import/uploaded_geotiff.h"
 #include "analyses/import/url_source.h"
 #include "census/imported_map.h"
@@ -33,7 +34,7 @@ Result<std::shared_ptr<const CellSource>> open_source(const Order& order,
   if (source.contains("files")) {
     return open_uploaded_geotiff(source, store, memory_bytes, most_spool_bytes(order));
   }
-  if (source.contains("upload")) return open_imported_map(store, source.at("upload"));
+  if (source.contains("upload")) return open_packed_upload(store, source.at("upload"));
   if (source.contains("synth")) {
     const Json& synth = source.at("synth");
     SynthSpec spec{.shape = {synth.at("size").at(0), synth.at("size").at(1)}};
@@ -56,21 +57,12 @@ bool is_gap(const std::shared_ptr<const CellSource>& source, const Rect& rect) {
 struct Answer {
   PackList packs;
   bool is_filled = false;
-  uint64_t manifest_checksum = 0;  // See manifest_checksum_of.
 };
-
-// Zero unless it is a packed upload. A request that lands late can replace its manifest, and each
-// process reads that for itself.
-uint64_t manifest_checksum_of(const CellSource& source) {
-  const auto* upload = dynamic_cast<const PackedMap*>(&source);
-  return upload != nullptr ? upload->manifest().checksum : 0;
-}
 
 Result<Answer> decode_answer(std::string_view bytes) {
   Reader in(bytes);
   Answer answer{read_pack_list(in)};
   answer.is_filled = !in.finished() && in.number() == 1;
-  if (!in.finished()) answer.manifest_checksum = in.fixed<uint64_t>();
   if (in.finished()) return answer;
   return fail(Problem::failed, "A worker sent a malformed list of packs; please report this bug.");
 }
@@ -78,8 +70,7 @@ Result<Answer> decode_answer(std::string_view bytes) {
 Product product_of(const Answer& answer) {
   Writer out;
   write(out, answer.packs);
-  out.number(answer.is_filled ? 1 : 0);
-  out.fixed(answer.manifest_checksum);
+  if (answer.is_filled) out.number(1);
   return {out.take()};
 }
 
@@ -111,7 +102,7 @@ class Import final : public Workload {
       if ((watch.stored_bytes += bytes) <= max_stored_bytes_) return {};
       return no_room_for_map(max_stored_bytes_);
     };
-    Answer answer{.manifest_checksum = manifest_checksum_of(*source_)};
+    Answer answer;
     TRY_ASSIGN(answer.packs, write_packs(*source_, rect, to, 1,
                                          [&](uint64_t cells) { watch.add_progress(cells); }));
     if (rect.col == 0 && rect.row == 0 && source_->index() == nullptr) {
@@ -124,9 +115,9 @@ class Import final : public Workload {
 
   Result<Product> combine(const std::vector<Part>& /*parts*/,
                           const std::vector<std::string>& answers) const override {
-    Answer all{.manifest_checksum = manifest_checksum_of(*source_)};
+    Answer all;
     for (const std::string& answer : answers) {
-      TRY_ASSIGN(const Answer part, decode_if_of_our_source(answer));
+      TRY_ASSIGN(const Answer part, decode_answer(answer));
       TRY(all.packs.add(part.packs));
       all.is_filled |= part.is_filled;
     }
@@ -134,7 +125,7 @@ class Import final : public Workload {
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    TRY_ASSIGN(Answer all, decode_if_of_our_source(answer));
+    TRY_ASSIGN(Answer all, decode_answer(answer));
     TRY(source_->check_unchanged());
     const PackGrid grid(source_->info().shape);
     for (auto& [pack, entry] : all.packs.entries) {
@@ -148,14 +139,6 @@ class Import final : public Workload {
   }
 
  private:
-  [[nodiscard]] Result<Answer> decode_if_of_our_source(std::string_view bytes) const {
-    TRY_ASSIGN(Answer answer, decode_answer(bytes));
-    if (answer.manifest_checksum == manifest_checksum_of(*source_)) return answer;
-    return fail(Problem::bad_input,
-                "The upload's manifest was replaced during the import; send the map again, in a "
-                "new upload.");
-  }
-
   [[nodiscard]] MapDestination destination() const {
     return {.store = *store_,
             .folder = folder_,
