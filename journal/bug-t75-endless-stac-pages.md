@@ -6,11 +6,13 @@ Found by a tester of [L56](bug-l56-endless-pages.md).
 
 **Cause.** Only the same answer to the same request ended the pages.
 
-**Fix.** They also end after 50 pages in a row that are empty, or repeat the last items. The first such page is not enough, since a server that filters late may have items after it.
+**Fix.** They also end after 50 pages in a row without a new item. An item is known by its id, collection and place, since the rest may vary.
+The first such page is not enough, since a server that filters late may have items after it.
+If the last page still links on, nothing can show whether items follow, so the result has a warning that says so.
 
 **Test.** `test_t75_*`.
 
 **Cost.** Such a server is asked 50 times in vain. Items after that many empty pages would be missed; pystac-client stops at the first.
-A server that both renews its link and alters its last items on every page is still followed for ever.
+A server that keeps giving new items is followed for as long as it does, since it looks like any large catalogue.
 
-**Attacked.** A tester read the change and ran the first case again. It held.
+**Attacked.** A tester read the first fix and ran the first case again. It held. But that fix stopped in silence, and still went on for ever if the last items came back altered.

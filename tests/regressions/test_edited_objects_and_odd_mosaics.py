@@ -91,13 +91,15 @@ def test_l57_a_vrt_does_not_give_one_tile_the_crs_of_another(cli, code):
     assert (found is None and code != b"2263") or area_of(found) == pytest.approx(sum(area_of(cli.census(f"{each}.tif")) for each in ("first", "second")))
 
 
-@pytest.mark.parametrize("repeats_the_last", [False, True])
-def test_t75_pages_that_link_on_for_ever_end_but_not_at_the_first_empty_one(cli, repeats_the_last):
+@pytest.mark.parametrize("then", ["nothing", "the last again", "the last altered"])
+def test_t75_pages_that_link_on_for_ever_end_with_a_warning_but_not_at_the_first_empty_one(cli, then):
     items = json.loads(Path(as_stac(write_tiles([(0, 0), (1, 0)], [255] * 2))).read_text())
     first, second = items["features"]
 
     def page(number):
-        found = [first] if number == 0 else [second] if number == 3 or (number > 3 and repeats_the_last) else []
+        found = [first] if number == 0 else [second] if number == 3 or (number > 3 and then != "nothing") else []
+        if then == "the last altered":
+            found = [each | {"properties": each["properties"] | {"served": number}} for each in found]
         return json.dumps(items | {"features": found, "links": [{"rel": "next", "href": f"{url}/{number + 1}"}]}).encode()
 
     class Pages(BaseHTTPRequestHandler):
@@ -113,4 +115,6 @@ def test_t75_pages_that_link_on_for_ever_end_but_not_at_the_first_empty_one(cli,
 
     with serving_page(Pages) as url:
         Path("items.json").write_bytes(page(0))
-        assert cli.census("items.json")["landscape"]["cells"] == 200
+        result = cli.census("items.json")
+    assert result["landscape"]["cells"] == 200
+    assert any("later items are missing" in each for each in result["warnings"])

@@ -88,6 +88,19 @@ Result<Json> page_at(const Json& asked) {
               name);
 }
 
+// Whether there is one that `known` lacked. The rest of an item may vary, as a signed address does.
+bool learn_items(const Json& items, std::set<size_t>& known) {
+  const size_t before = known.size();
+  for (const Json& item : items) {
+    Json essence = Json::array();
+    for (const char* key : {"id", "collection", "bbox", "geometry"}) {
+      if (item.contains(key)) essence.push_back(item[key]);
+    }
+    known.insert(std::hash<std::string>()((item.contains("id") ? essence : item).dump()));
+  }
+  return known.size() > before;
+}
+
 }  // namespace
 
 Json parse_items(std::string_view text) {
@@ -134,16 +147,24 @@ Result<std::string> join_stac_pages(const std::string& path) {
   // empty pages in between, so the first such page is not yet the end.
   constexpr int most_idle_pages = 50;
   int idle_pages = 0;
+  std::set<size_t> known;
+  learn_items(all["features"], known);
   Json last_items;
-  for (Json request; !next.is_null() && idle_pages < most_idle_pages;) {
+  for (Json request; !next.is_null();) {
+    if (idle_pages == most_idle_pages) {
+      Snapshot::current()->warn(fmt::format(
+          "The server of these STAC items still linked to a next page after {} pages with nothing "
+          "new, so any later items are missing; to be sure, save all the items in one file.",
+          most_idle_pages));
+      break;
+    }
     TRY_ASSIGN(request, whole_request_of(next, request));
     if (text_at_key(request, "href").empty()) break;
     TRY_ASSIGN(Json page, page_at(request));
     if (!seen.insert(key_of(request, page)).second) break;
     next = next_link_of(page);
-    const bool is_idle = page["features"].empty() || page["features"] == last_items;
-    idle_pages = is_idle ? idle_pages + 1 : 0;
-    if (is_idle) continue;
+    idle_pages = learn_items(page["features"], known) ? 0 : idle_pages + 1;
+    if (page["features"].empty() || page["features"] == last_items) continue;
     last_items = std::move(page["features"]);
     for (const Json& item : last_items) all["features"].push_back(item);
   }
