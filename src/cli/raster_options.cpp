@@ -51,7 +51,10 @@ Result<std::unique_ptr<CellSource>> open_and_judge_zeros(const std::string& path
 // that is damaged, no tiles lie beside it.
 bool is_imported(const std::string& path) {
   const auto manifest = std::filesystem::path(path) / manifest_name;
-  if (std::error_code ignored; !std::filesystem::is_regular_file(manifest, ignored)) return false;
+  if (std::error_code ignored; !std::filesystem::is_regular_file(manifest, ignored)) {
+    // In a cluster's store, a spare can stand in for it (store/promised.h).
+    return std::filesystem::is_directory(manifest.string() + ".spare", ignored);
+  }
   constexpr std::string_view ours = "PCmap";
   std::string tag(ours.size(), '\0');
   std::ifstream(manifest, std::ios::binary).read(tag.data(), std::ssize(tag));

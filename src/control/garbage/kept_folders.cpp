@@ -1,6 +1,5 @@
 #include "control/garbage/kept_folders.h"
 
-#include <algorithm>
 #include <sstream>
 
 #include "base/bytes.h"
@@ -25,9 +24,7 @@ Result<> keep_present_folders(Store& store) {
   TRY_ASSIGN(const auto uploads, store.list_folders(uploads_area));
   for (const std::string& id : uploads) {
     TRY_ASSIGN(const auto objects, store.list(upload_folder(id)));
-    if (std::ranges::count(objects, geojson_key(id), &ObjectInfo::key) > 0) {
-      lines += upload_folder(id) + "\n";
-    }
+    if (find_promised(objects, geojson_key(id))) lines += upload_folder(id) + "\n";
   }
   return store.put(kept_key, seal(kept_tag, lines));
 }
