@@ -10,6 +10,6 @@ Found by a tester of the promises.
 
 **Test.** `test_b74_*`.
 
-**Cost.** Two more fields, which 0.2.0 ignores. The records that it wrote lack them, so on those maps such a job still fails only after it is accepted.
+**Cost.** Two more fields, which 0.2.0 ignores. The records that it wrote lack them, so on those maps such a job still fails only after it is accepted ([P74](bug-p74-bbox-on-an-earlier-record.md)).
 
 **Attacked.** A tester sent 110 requests, most with a `bbox`, for 11 maps: cylindrical, rotated, mirrored, overlapping and without a CRS. The cluster gave the numbers and exit statuses of `run`.

@@ -8,7 +8,8 @@ import pytest
 from local_cluster import eventually
 from test_upgrade import get, restart_on
 
-from .earlier_world_maps import MAPS, REGIONS, WAITING, write_world
+from .earlier_world_maps import MAPS, REGIONS, TURN_M, WAITING, write_world
+from .operator_steps import answer
 from .small_maps import ROOT
 
 METRICS = ["np", "ta", "te", "enn_mn", "tca"]
@@ -80,3 +81,10 @@ def test_q55_a_clusters_maps_pictures_and_regions(new_cluster, kept):
         right = facts("new-metres", **request)[1]
         for job in expected["jobs"][kind], finished("metres", **request):
             assert [facts(name, regions=f"job:{job}")[1] for name in ("metres", "new-metres")] == [right] * 2
+
+
+def test_p74_a_bbox_across_180_of_an_earlier_map_is_refused_when_it_is_submitted(new_cluster, kept):
+    cluster, step = new_cluster(workers=1), TURN_M / 400
+    restart_on(cluster, kept, json.loads(Path(kept, "expected.json").read_text())["token"])
+    across = answer(cluster, "POST", "/v1/jobs", json={"raster": "oblique", "bbox": [190 * step, 0, 210 * step, 1e6]})
+    assert across.status_code == 400 and "enters it at the other" in across.text

@@ -35,3 +35,11 @@ def test_r71_an_admin_removes_the_unreadable_record_of_an_ended_job_or_a_closed_
         assert answer(cluster, "DELETE", f"/v1/trash/{name}").status_code == 404
     assert answer(cluster, "GET", f"/v1/jobs/{job}").status_code == 404
     assert [each["kind"] for each in answer(cluster, "GET", "/v1/jobs").json()["jobs"]] == ["import"]
+
+
+def test_p73_an_admin_gets_a_cluster_past_an_unreadable_clock(small):
+    cluster = small()
+    cluster.wait(cluster.submit_synth("land"))
+    assert put_junk(cluster, b"live/clock").ok
+    cluster.run("trash", "purge", "clock")  # Any other command that mends it would do as well.
+    assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
