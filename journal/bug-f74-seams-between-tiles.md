@@ -13,3 +13,5 @@ Found by a tester of [Y54](bug-y54-tile-beside-the-grid.md), whose fix caused it
 **Cost.** None.
 
 **What failed.** A narrower tolerance would only have put the seam further away, since sizes that differ by rounding add up too.
+
+**Attacked.** A tester ran the finder's script, and shifted tiles whose sizes were rounded. One that lay half a cell off gained a column again (Q71).

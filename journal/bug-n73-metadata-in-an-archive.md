@@ -11,3 +11,5 @@ Found by a tester of [L32](bug-l32-two-files-of-metadata.md).
 **Test.** `test_n73_*`.
 
 **Cost.** None.
+
+**Attacked.** A tester tried five spellings, in zip and tar files, with and without a folder. It held.

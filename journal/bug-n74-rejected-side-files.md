@@ -12,3 +12,5 @@ So an expired token stays an error, as does such an answer for a chunk of Zarr.
 **Test.** `test_n74_*`.
 
 **Cost.** Two more requests for each absent side file, on such a server only.
+
+**Attacked.** A tester had a server reject a tile, a header and a `.prj`, and let a token expire at 62 points. No count was wrong in silence. Zarr on such a server is still refused.

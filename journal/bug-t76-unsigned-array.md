@@ -11,3 +11,5 @@ Found by a tester of the clients. Version 0.2.0 has it too.
 **Test.** `test_t76_` in `tests/regressions/test_signs_and_nulls.py`.
 
 **Cost.** One copy of the cells. A reclass of such an array must now name 190, and not -66.
+
+**Attacked.** A tester tried about 30 arrays and files. The finder's case held, but a GeoTIFF that had only inherited the attribute got wrong classes, and a negative `nodata` matched nothing (Q70).

@@ -11,3 +11,5 @@ Found by a tester of the clients. Version 0.2.0 has it too.
 **Tests.** `test_t77_*` in `tests/regressions/test_signs_and_nulls.py`.
 
 **Cost.** In QGIS that also goes for a null among the polygons' own numbers. PDS4 (`.xml`) is refused too, since QGIS reads its blanks as 0, so L54's test now asks for a metric that is always defined.
+
+**Attacked.** A tester wrote nulls to 18 formats in QGIS, and to 14 from the command line. None that was read back had a 0 for one, and only MapInfo and GMT were refused for nulls.

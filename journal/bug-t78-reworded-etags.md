@@ -11,3 +11,5 @@ Found by a tester of [T28](bug-t28-weak-etags.md). The fix of [Z4](bug-z4-splice
 **Tests.** The case `t78` of `test_t28_` in `tests/regressions/test_broken_answers.py`. `ApiClient.TakesNoRangeOfAnotherVersionOfAFile` now has its server send another tag.
 
 **Cost.** One range of a changed file is fetched before it is refused.
+
+**Attacked.** A tester read the change and ran the finder's script. It held, and the altered unit test still has a range of another version refused.

@@ -14,3 +14,5 @@ their mirror images, with no warning. A mask was laid on the wrong rows. The unc
 **Cost.** One more copy of such a map.
 
 **Not mended.** What terra itself has computed from such a file, such as `crop(x, ...)`, names no file and is counted as terra has it.
+
+**Attacked.** A tester changed ten files in four ways, with terra 1.7.3 and 1.8.29. Each `bbox` and terra window was right. With both versions, `window=` counts the rows of such a changed map from the north, and those of its file from the south.

@@ -11,3 +11,5 @@ Found while strengthening the test of [P54](bug-p54-polygons-through-a-tunnel.md
 **Test.** `test_p54_python_*` in `tests/regressions/test_slow_lines_and_links.py`. It now delays every large request, and for longer than the probe may take.
 
 **Cost.** One more connection.
+
+**Attacked.** A tester read the change and ran its test, which is stricter than before. No other attack was tried.

@@ -11,3 +11,5 @@ Left by the fix of [Y53](bug-y53-style-without-room.md).
 **Test.** `test_a_rename_that_fails_takes_back_the_others` in `tests/cli/test_publishing.py`, which used to leave the style out.
 
 **Cost.** A job fails if an old style of ours cannot be moved, as when it is another user's in a shared folder.
+
+**Attacked.** A tester put a folder, links and a user's own file in the style's place, and tried the longest name. The map was published each time.

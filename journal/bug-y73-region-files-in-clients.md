@@ -16,3 +16,5 @@ Noticed by a tester of the clients.
 
 **Left as it is.** GDAL 3.6 writes a FlatGeobuf file in UTM feet with both the right WKT and the code for metres. A newer GDAL reads the code, so the region is empty, with its warning.
 If the regions' field is named `region`, `Result.regions.to_file` needs `index=False`.
+
+**Attacked.** A tester gave 12 files, seven of them in Krovak, to Python and R, locally and on a cluster. No count was wrong. R still heeds the case of a field, and lists the right names.
