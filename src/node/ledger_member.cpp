@@ -445,7 +445,7 @@ Result<> LedgerMember::carry_on_alone() {
   vouched_ = false;  // If this fails, only the store can tell how far it got.
   const auto announce = [&]() -> Result<std::string> {
     TRY(check_still_alone());
-    const std::string attempt = random_hex(4);
+    std::string attempt = random_hex(4);
     auto alone = witness_.announce_going_alone(node_, attempt).and_then(check_still_alone);
     if (!alone) std::ignore = witness_.withdraw_going_alone(node_, attempt);
     TRY(alone);

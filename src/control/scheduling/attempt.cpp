@@ -84,7 +84,7 @@ void Attempt::begin() {
 }
 
 template <class Work, class Then>
-void Attempt::call_store(Work work, Then then) {
+void Attempt::call_store(const Work& work, Then then) {
   const auto once = while_alive([this, then, ended = store_calls_ended_](const auto& outcome) {
     if (ended != store_calls_ended_) return;
     ++store_calls_ended_;

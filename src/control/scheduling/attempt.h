@@ -48,7 +48,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
 
   // Offloads `work`, and again whenever it has hung for long. Whichever ends first counts.
   template <class Work, class Then>
-  void call_store(Work work, Then then);
+  void call_store(const Work& work, Then then);
   void repeat_if_hung(const std::shared_ptr<const Gate::Call>& latest, uint32_t repeats);
 
   void compute();
