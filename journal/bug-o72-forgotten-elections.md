@@ -20,3 +20,6 @@ So does a side that itself started with a skip, and lost the store before it had
 **What failed.** The skip alone kept the jobs, but the returning node stayed useless for minutes, or for good if it had kept running. Comparing logs with marks afterwards comes too late, since Raft has chosen by then.
 
 **Attacked.** A tester ran the finder's script with an old disk and with a clone. For five minutes under load, two or three nodes were also killed at a time, and the one that had missed a skip had to form the next quorum. No job was lost, no node had to rejoin, and jobs were accepted again within 9 s.
+
+Another tried cold starts of 1, 3 and 5 nodes, kills and torn logs at the write, full and read-only disks, a segment's end, learners, restores, and 0.2.0 in both directions. The write held in all of them. The finds were U70, U71 and U72, in which one more reboot brought the loss back.
+At a load of 100, a cold start of three nodes took 2.0 s against 1.3 s without the fix (medians of 7). At a load of 190 it took 9.4 s, against 3.6 s at 16eb12af (medians of 6). A node that restarts while it is cut off forces an election when it returns, and no job then waited over 1.9 s.

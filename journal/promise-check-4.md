@@ -17,8 +17,14 @@ Each ran once. "Load" is the machine's load average over one minute.
 | 16eb12af | The same | 95012 | 46 | 960 | 13,183 | 79 to 132 | none |
 | e07d3fd2 | The same | 95013 | 19 | 460 | 6,209 | 42 to 107 | none |
 | e07d3fd2 | `check.py --seconds 100`: `copy` and `requests` | 95002 | 8 | 237 | 2,455 | 42 to 107 | none |
+| d75db06e | `check.py --trials restore`: one take-over | 95101 | 0 | 93 | 1,545 | 160 to 221 | none |
+| d75db06e | `check.py --trials blind`: one take-over | 95102 | 0 | 89 | 1,176 | 221 to 238 | none |
+| d75db06e | `check.py --trials put-back`: two take-overs | 95103 | 0 | 79 | 851 | 194 to 238 | none |
+| d75db06e | `check.py --trials upgrade`, with 0.2.0 as `--earlier` | 95104 | 1 | 243 | 3,457 | 117 to 194 | none |
+| 5ddd9d8e | The same | 95105 | 1 | 275 | 3,622 | about 160 | none |
+| 5ddd9d8e | `check.py --trials put-back`: two take-overs | 95106 | 0 | 83 | 1,034 | about 170 | none |
 
-Later commits were not checked here. Nor were 1,000 workers, the hostile user, or the trials `restore`, `blind`, `put-back` and `upgrade`.
+Later commits were not checked here. Nor were 1,000 workers or the hostile user.
 
 ## The run that failed
 
@@ -44,7 +50,7 @@ Promise 9 allows that, since one try had no answer. So the checker now allows as
 | 26, M3 | held for imports whose source fails or changes, but 26 is **broken by the bug B70** |
 | SEC8 | held for revocations; otherwise not checked |
 | O1, O2, O4, O6, O10, O11 | held |
-| O3 | held for restarts; an upgrade and new certificates not checked |
+| O3 | held for restarts, and at later commits for an upgrade; new certificates not checked |
 | O5 | held for control nodes, and for a worker that is killed over its budget |
 | API1, API4 to API7 | held |
 | API2 | held in the runs, but **broken by the bug B75** |
