@@ -13,3 +13,5 @@ Found by a tester of [T28](bug-t28-weak-etags.md). The fix of [Z4](bug-z4-splice
 **Cost.** One range of a changed file is fetched before it is refused.
 
 **Attacked.** A tester read the change and ran the finder's script. It held, and the altered unit test still has a range of another version refused.
+
+**Second reader.** The changed unit test asks for the same as the old one. Neither has an answer that breaks off, which `If-Range` had covered ([Z77](bug-z77-broken-range-of-another-version.md)).

@@ -253,12 +253,16 @@ Result<HttpResponse> ApiClient::fetch_range(const std::string& path, ByteRange r
       bytes.reserve(range.size());
       return bytes.append(more).size() <= range.size();
     };
+    // A proxy may reword the tag, which then never matches in If-Range. So we compare the answers,
+    // even those that break off, since their bytes are kept.
+    bool is_other_file = false;
+    request.on_headers = [&](const auto& headers) {
+      const auto tag = headers.find("etag");
+      is_other_file =
+          tag == headers.end() || without_weakness(tag->second) != without_weakness(version);
+    };
     auto response = http_call(request);
-    // A proxy may reword the tag, which then never matches in If-Range. So we compare the answers.
-    if (response && response->status == 206 && !version.empty() &&
-        without_weakness(response->headers["etag"]) != without_weakness(version)) {
-      return changed_meanwhile();
-    }
+    if (is_other_file && !version.empty()) return changed_meanwhile();
     return response;
   };
   while (true) {

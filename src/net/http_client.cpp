@@ -75,7 +75,12 @@ size_t take_header(char* bytes, size_t /*one*/, size_t size, Exchange* exchange)
   }
   const std::string_view line(bytes, size);
   if (line.starts_with("HTTP/")) exchange->has_whole_head = false;
-  if (line.ends_with('\n') && trimmed(line).empty()) exchange->has_whole_head = true;
+  if (line.ends_with('\n') && trimmed(line).empty()) {
+    exchange->has_whole_head = true;
+    if (exchange->request.on_headers && status_of(exchange->handle) / 100 == 2) {
+      exchange->request.on_headers(exchange->response.headers);
+    }
+  }
   if (line.starts_with("HTTP/") && exchange->request.follows_redirects) {
     exchange->response.headers.clear();  // They were those of a redirect.
   } else if (const size_t colon = line.find(':'); colon != std::string_view::npos) {

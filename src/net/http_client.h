@@ -47,6 +47,9 @@ struct HttpRequest {
   // If set, the body of a 2xx answer goes here piece by piece. Returning false breaks off.
   std::function<bool(std::string_view)> on_body;
 
+  // If set, it sees the headers of a 2xx answer before its body, which may never arrive whole.
+  std::function<void(const std::map<std::string, std::string>&)> on_headers;
+
   // If set, asks for only these bytes. A server that answers with the whole file is an error.
   std::optional<ByteRange> range;
 

@@ -1,6 +1,7 @@
 """An answer that breaks off never passes for whole."""
 
 import contextlib
+import os
 import select
 import socket
 from http.server import BaseHTTPRequestHandler
@@ -12,7 +13,7 @@ import pytest
 import requests
 
 from .servers import Link, serving, serving_page
-from .small_maps import here, write_map
+from .small_maps import here, run_program, write_map
 from .test_r_and_qgis import in_r  # noqa: F401
 
 
@@ -104,25 +105,53 @@ def test_l15_python_takes_no_size_from_a_head_that_broke_off(shared_cluster, tex
         assert sum(map(len, job.read("labels.tif"))) == whole
 
 
-@pytest.mark.parametrize("form", [pytest.param('"{}"', marks=pytest.mark.control), 'W/"{}"', '"{}-gzip"'], ids=["same", "weak", "t78"])
-def test_t28_a_table_comes_through_a_proxy_that_rewords_etags(shared_cluster, form):
+def proxy_of(cluster, change):
+    """`change(headers, body)` may change the headers, and gives the bytes to send. Then the connection is closed."""
     class Proxy(BaseHTTPRequestHandler):
         def log_message(self, *_):
             pass
 
         def do_GET(self):
-            answer = requests.get(shared_cluster.roster["servers"][0] + self.path, headers=dict(self.headers))
+            answer = requests.get(cluster.roster["servers"][0] + self.path, headers=dict(self.headers))
+            body = change(answer.headers, answer.content)
             self.send_response(answer.status_code)
             for key, value in answer.headers.items():
                 if key.lower() not in ("transfer-encoding", "content-encoding", "content-length", "connection"):
-                    self.send_header(key, form.format(value.strip('"')) if key.lower() == "etag" else value)
+                    self.send_header(key, value)
             self.send_header("Content-Length", len(answer.content))
             self.end_headers()
-            self.wfile.write(answer.content)
+            self.wfile.write(body)
+
+    return serving_page(Proxy)
+
+
+@pytest.mark.parametrize("form", [pytest.param('"{}"', marks=pytest.mark.control), 'W/"{}"', '"{}-gzip"'], ids=["same", "weak", "t78"])
+def test_t28_a_table_comes_through_a_proxy_that_rewords_etags(shared_cluster, form):
+    def reword(headers, body):
+        if "ETag" in headers:
+            headers["ETag"] = form.format(headers["ETag"].strip('"'))
+        return body
 
     job = shared_cluster.submit({"raster": "land", "patches": True})
     shared_cluster.wait(job)
-    with serving_page(Proxy) as url:
+    with proxy_of(shared_cluster, reword) as url:
         shared_cluster.run("download", job, "patches", here("patches.csv"), servers=[url])
     shared_cluster.run("download", job, "patches", here("direct.csv"))
     assert Path("patches.csv").read_bytes() == Path("direct.csv").read_bytes()
+
+
+@pytest.mark.parametrize("is_other", [pytest.param(False, marks=pytest.mark.control), True])
+def test_z77_no_bytes_are_kept_of_another_version_that_breaks_off(shared_cluster, is_other):
+    def break_the_rows_off(headers, body):
+        if not headers.get("Content-Range", "").startswith("bytes 4-"):
+            return body
+        if is_other:
+            headers["ETag"] = '"other"'
+        return bytes(100) if is_other else body[:100]
+
+    job = shared_cluster.submit({"raster": "land", "patches": True})
+    shared_cluster.wait(job)
+    with proxy_of(shared_cluster, break_the_rows_off) as url:
+        done = run_program("download", job, "patches", "patches.parquet",
+                           env=os.environ | {"PATCHCENSUS_SERVER": url, "PATCHCENSUS_TOKEN": shared_cluster.roster["token"]})
+    assert (done.returncode != 0, "changed" in done.stderr, Path("patches.parquet").exists()) == (is_other, is_other, not is_other), done.stderr
