@@ -18,3 +18,5 @@ Noticed by a tester of the clients.
 If the regions' field is named `region`, `Result.regions.to_file` needs `index=False`.
 
 **Attacked.** A tester gave 12 files, seven of them in Krovak, to Python and R, locally and on a cluster. No count was wrong. R still heeds the case of a field, and lists the right names.
+
+**Mended since.** A FlatGeobuf file in UTM feet, and a field named `region` ([Z72 and Z74](bug-z72-regions-in-python-and-r.md)).

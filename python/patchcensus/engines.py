@@ -33,10 +33,18 @@ def read_every_feature(path: str, **options: str) -> Any:
         table = import_geopandas().read_file(path, engine=engine, **options)
     if errors := [each for each in errors if "PROJ" not in each]:
         raise OSError(errors[0])
-    # Without a code, the engines give the CRS in old WKT, which has only the Krovak that runs south and west.
-    if getattr(table, "crs", None) and 'PROJECTION["Krovak"]' in table.crs.srs:
-        table = table.set_crs(_crs_of_layer(path, options["layer"]) or table.crs, allow_override=True)
+    if _may_be_misread(getattr(table, "crs", None)) and (own := _crs_of_layer(path, options["layer"])):
+        if not table.crs.equals(own, ignore_axis_order=True):
+            table = table.set_crs(own, allow_override=True)
     return table
+
+
+def _may_be_misread(crs: Any) -> bool:
+    """If a CRS has no code, pyogrio guesses one for a UTM zone or a polar projection, whatever its unit.
+
+    Any other comes in old WKT, which has only the Krovak that runs south and west.
+    """
+    return bool(crs and crs.is_projected and (crs.srs.startswith("EPSG:") or 'PROJECTION["Krovak"]' in crs.srs))
 
 
 def _crs_of_layer(path: str, layer: str) -> str:

@@ -75,19 +75,23 @@ read_polygons <- function(file, field) {
     invokeRestart("muffleWarning")
   })
   table <- read()
+  # The program ignores the case of a file's field, such as KML's Name, unless one matches exactly.
+  own <- c(intersect(field, names(table)), names(table)[tolower(names(table)) == tolower(field)], field)[1]
   # TopoJSON and a sequence do not heed that setting.
-  is_rewritten <- function(drivers) any(layers$driver %in% drivers) && inherits(table[[field]], c("Date", "POSIXt"))
+  is_rewritten <- function(drivers) any(layers$driver %in% drivers) && inherits(table[[own]], c("Date", "POSIXt"))
   if (is_rewritten("TopoJSON")) {
-    source <- with_field_as_text(file, bytes, field, copy)
+    source <- with_field_as_text(file, bytes, own, copy)
     table <- read()
   }
   if (is_rewritten(c("GeoJSONSeq", "TopoJSON"))) {
-    refuse("GDAL takes the regions' names in '", field, "' for dates, and would rewrite them; give the ",
+    refuse("GDAL takes the regions' names in '", own, "' for dates, and would rewrite them; give the ",
            "regions as a file of GeoJSON, or name them by another field.")
   }
   # A double cannot hold every 64-bit id.
   is_rounded <- function(column) is.double(column) && any(abs(unclass(column)) >= 2^53, na.rm = TRUE)
-  if (any(vapply(table, is_rounded, NA))) read(int64_as_string = TRUE) else table
+  if (any(vapply(table, is_rounded, NA))) table <- read(int64_as_string = TRUE)
+  names(table)[names(table) == own] <- field
+  table
 }
 
 write_polygons <- function(polygons, folder) {

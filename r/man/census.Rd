@@ -15,6 +15,7 @@
 
   \code{regions} is an \code{sf} object, a \code{SpatVector} or a file, in any CRS. Regions are named
   by the column \code{region_field}, or else by the column \code{name}, or else by their row numbers.
+  In a file, the case of a field's name does not matter.
   With \code{radii} they are points, and each buffer is named like \code{"A 500m"}.
 
   A \code{bbox} may be the extent of \pkg{terra} or the bounding box of \pkg{sf}. If its numbers or

@@ -42,3 +42,36 @@ def test_y73_a_density_says_what_it_measured(in_python):
         answer = [result.measured, unless_refused(lambda: result.digest)]
     """)
     assert measured.startswith("Cells of 30 x 30") and digest is None
+
+
+@pytest.mark.parametrize("file", [pytest.param("plots.shp", marks=pytest.mark.control), "plots.fgb"])
+def test_z72_python_keeps_the_feet_of_a_file_in_utm(in_python, shared_cluster, file):
+    Path("plots.geojson").write_text(json.dumps(collection([("a", plot(0))])))
+    subprocess.run(["ogr2ogr", file, "plots.geojson", "-t_srs", "+proj=utm +zone=32 +datum=WGS84 +units=us-ft"], check=True)
+    assert in_python(f"""
+        cluster = patchcensus.Client({shared_cluster.roster["servers"]!r}, {shared_cluster.roster["token"]!r})
+        results = patchcensus.run("land.tif", regions={file!r}), cluster.run("land", regions={file!r})
+        answer = [[*each.regions.cells.tolist(), round(each.regions.to_crs(32632).total_bounds[0])] for each in results]
+    """) == [[10_000, 500_000]] * 2
+
+
+def test_z73_r_ignores_the_case_of_a_files_field(in_r):  # noqa: F811
+    Path("plots.geojson").write_text(json.dumps(collection([(name, plot(i)) for i, name in enumerate("aba")])))
+    subprocess.run(["ogr2ogr", "plots.shp", "plots.geojson", "-sql", "select name as NAME from plots"], check=True)
+    assert in_r("""
+        regions <- function(...) unique(patch_table("land.tif", regions = "plots.shp", ...)$region)
+        answer <- as.character(c(regions(), regions(region_field = "Name"), regions(region_field = "NAME")))
+    """) == ["a", "b"] * 3
+
+
+@pytest.mark.parametrize("column, field", [("region", "region"), ("REGION", "name")])
+def test_z74_regions_with_a_column_named_region_can_be_saved(in_python, column, field):
+    assert in_python(f"""
+        import geopandas
+        plots = geopandas.read_file("plots.geojson").assign(name="north", {column}="north")
+        result = patchcensus.run("land.tif", regions=plots, region_field={field!r})
+        answer = []
+        for table in result.regions, result.for_class(1):
+            table.to_file("out.gpkg")
+            answer += [*table.index, *geopandas.read_file("out.gpkg")[{column!r}]]
+    """) == ["north"] * 4
