@@ -12,6 +12,6 @@ Found by a tester of [Q54](bug-q54-table-in-sqlite.md). The fixes of N53 and Q54
 
 **Cost.** The geodatabase keeps its other tables, where 0.2.0 removed them.
 
-**What failed.** Polygons in `plots.sqlite` are still refused. QGIS 3.22 truly drops their CRS, as it did in silence for 0.2.0, and takes no other layer options. `ogr:plots.sqlite` keeps it.
+**What failed.** Polygons in `plots.sqlite` were still refused, until [Z75](bug-z75-polygons-in-sqlite.md). QGIS 3.22 truly drops their CRS, as it did in silence for 0.2.0, and takes no other layer options. `ogr:plots.sqlite` keeps it.
 
 **Attacked.** A tester ran the first case again, and wrote twice into a geodatabase. It held, but the second run lost the polygons' `fid` (F71).

@@ -13,3 +13,5 @@ Found by a tester of the clients. Version 0.2.0 has it too.
 **Cost.** In QGIS that also goes for a null among the polygons' own numbers. PDS4 (`.xml`) is refused too, since QGIS reads its blanks as 0, so L54's test now asks for a metric that is always defined.
 
 **Attacked.** A tester wrote nulls to 18 formats in QGIS, and to 14 from the command line. None that was read back had a 0 for one, and only MapInfo and GMT were refused for nulls.
+
+**Second reader.** L54's test had become less strict: five formats no longer had to take undefined metrics. Now only `.xml` is given `np`. Version 0.2.0 did show 0 there for six undefined metrics.

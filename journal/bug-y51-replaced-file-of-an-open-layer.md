@@ -15,7 +15,7 @@ The old map cannot be counted, since only QGIS still holds it. A map that is giv
 **Cost.** Nothing is read for a file that is older than the running QGIS and still the layer's. Otherwise QGIS waits while about 16 million cells are compared, for some 0.2 s.
 If the layer holds another file than the one under its name, all cells are compared up to the first difference: up to 4 s for 400 million.
 
-**What it misses.** In a larger map that was changed in place, or whose VRT was, a change outside the 16 sampled strips. The layer then reads the new cells too, except those that it has cached. Maps on a server are not compared.
+**What it missed.** A change outside the 16 sampled strips of a larger map, archives, and maps on a server. [Z70](bug-z70-changes-that-the-comparison-missed.md) compares all cells, at another cost.
 
 **What failed.** In QGIS 3.22 the provider's `timestamp()` is empty, and its `clone()` already reads the new file. GDAL's netCDF driver gave the new reader the old file, until its name was spelt in another way.
 

@@ -15,6 +15,6 @@ Any other file is published as if it had no `ogr:`, and refused if it would lose
 **Cost.** A table needs free room for three times its size, and at least 300 kB. In `.sqlite`, the names of tables and columns keep their capitals and hyphens.
 If a job writes to two databases and the second commit fails, the first stays. Other providers, such as PostgreSQL, are still left to QGIS.
 
-**What failed.** A transaction alone did not protect the old table: on a full disk SQLite ends it, and GDAL goes on writing. So the room is tried first. Another program can still fill the disk in between.
+**What failed.** A transaction alone did not protect the old table: on a full disk SQLite ends it, and GDAL goes on writing. So the room is tried first. Another program could still fill the disk in between ([Z76](bug-z76-disk-that-fills-under-a-geopackage.md)).
 
 **Attacked.** A tester wrote into files that were open, edited or locked. That held, but a second run into SpatiaLite failed (F70), and SQLite and geodatabases lost the polygons' `fid` (F71).

@@ -44,6 +44,7 @@ class Database:
     def __init__(self, path):
         self._path, self._file, self._is_new = path, None, False
         self._added_bytes = 0
+        self._reader, self._wait_ms = None, 0
 
     def replace_table(self, name, source):
         """`source` is the path of a file with one table."""
@@ -60,21 +61,30 @@ class Database:
 
     def commit(self):
         with self._noticing_failures():
+            if self._reader is not None:
+                self._stop_reading()
+                _execute(self._file, f"PRAGMA busy_timeout = {self._wait_ms}")
             _check(self._file.CommitTransaction() == ogr.OGRERR_NONE)
         self._file, self._is_new = None, False
 
     def abandon(self):
         """Does nothing after commit()."""
         with contextlib.suppress(RuntimeError):
+            if self._file is not None and self._has_driver("GPKG", "SQLite"):  # GDAL would finish its work as it closes.
+                _execute(self._file, "PRAGMA query_only = ON")
+        with contextlib.suppress(RuntimeError):
             if self._file is not None:
                 self._file.RollbackTransaction()
         self._file = None
+        with contextlib.suppress(RuntimeError):
+            if self._reader is not None:
+                self._stop_reading()
         if self._is_new:
             with contextlib.suppress(RuntimeError):
                 (gdal.RmdirRecursive if os.path.isdir(self._path) else gdal.Unlink)(self._path)
 
     def _check_room(self):
-        """On a full disk SQLite ends the transaction, but GDAL goes on without one. There must be room for the journal too."""
+        """So that a full disk is noticed before any output appears. There must be room for the journal too."""
         if self._path.startswith("/vsi"):
             return
         try:
@@ -95,9 +105,35 @@ class Database:
             driver = gdal.GetDriverByName(DRIVERS[os.path.splitext(self._path)[1].lower()])
             self._file = driver.Create(self._path, 0, 0, 0, gdal.GDT_Unknown)
         _check(self._file is not None)
-        if self._file.GetDriver().GetDescription() in ("GPKG", "SQLite"):  # Else the journal gets all of the old table.
-            self._file.ReleaseResultSet(self._file.ExecuteSQL("PRAGMA secure_delete = FAST"))
+        if self._has_driver("GPKG", "SQLite"):
+            _execute(self._file, "PRAGMA secure_delete = FAST")  # Else the journal gets all of the old table.
+            _execute(self._file, "PRAGMA cache_spill = OFF")
+            _execute(self._file, "PRAGMA temp_store = MEMORY")
         _check(self._file.StartTransaction(True) == ogr.OGRERR_NONE)
+        if self._has_driver("GPKG") and not self._is_new:
+            self._forbid_other_commits()
+
+    def _has_driver(self, *names):
+        return self._file.GetDriver().GetDescription() in names
+
+    def _forbid_other_commits(self):
+        """On a full disk SQLite ends the transaction, but the driver of GeoPackages goes on without one, and drops the old table.
+
+        Nothing can be committed while another connection reads. In WAL mode it can, but there nothing is written before
+        our commit, since the changed pages stay in memory.
+        """
+        # This changes no table. It only waits for any other writer, which could not finish once we read.
+        _execute(self._file, "PRAGMA incremental_vacuum(1)")
+        self._wait_ms = _execute(self._file, "PRAGMA busy_timeout")
+        _execute(self._file, "PRAGMA busy_timeout = 0")
+        self._reader = open_tables(self._path, gdal.OF_UPDATE)  # Or a file that has only rasters would not open.
+        _check(self._reader is not None)
+        _check(self._reader.StartTransaction() == ogr.OGRERR_NONE)
+        _execute(self._reader, "SELECT count(*) FROM sqlite_master")
+
+    def _stop_reading(self):
+        reader, self._reader = self._reader, None
+        reader.RollbackTransaction()
 
     def _copy(self, rows, name):
         offered = self._file.GetDriver().GetMetadataItem("DS_LAYER_CREATIONOPTIONLIST")
@@ -133,6 +169,16 @@ class Database:
 
     def _cannot_write(self, reason):
         return QgsProcessingException(f"{self._path} cannot be written ({reason}); mend that, or choose another place.")
+
+
+def _execute(file, statement):
+    """Gives the first value, if there is one."""
+    if (rows := file.ExecuteSQL(statement)) is None:
+        return None
+    row = rows.GetNextFeature()
+    value = row and row.GetField(0)
+    file.ReleaseResultSet(rows)
+    return value
 
 
 def _check(has_worked):

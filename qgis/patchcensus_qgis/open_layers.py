@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import time
 from pathlib import Path
 
@@ -11,41 +12,93 @@ from qgis.core import QgsProviderRegistry, QgsRectangle
 from .destinations import REMOTE
 
 CELLS_PER_STRIP = 1 << 20
-SAMPLED_STRIPS = 16
+ARCHIVE = re.compile(r"^(/vsi(zip|tar|gzip)/\{?)+")
+FOUND_EQUAL = "patchcensus_found_equal"  # A provider's property: the band, and the version of the files.
+
+_first_lengths = {}  # Of the maps on servers.
 
 
 def differs_from_its_file(layer, band):
     """Call it from the layer's own thread.
 
     QGIS does not say when it opened the file, so the layer is compared with a new reader. A large map takes long
-    to read. All its cells are compared if the layer seems to hold another file, and otherwise only a sample.
+    to read, so its cells are compared only once for each version of its files.
     """
-    if REMOTE.search(layer.source()):
+    source = layer.source()
+    if not (doubt := _doubt_about_server(source) if REMOTE.search(source) else _doubt_about_disk(source)):
         return False
-    held = _open_files()
-    try:
-        dataset = gdal.OpenEx(layer.source(), gdal.OF_RASTER)
-    except RuntimeError:
-        dataset = None  # The program says why.
-    names = [name for name in (dataset and dataset.GetFileList()) or [] if os.path.exists(name)]
-    if not (files := [os.path.realpath(name) for name in names]):
-        return False
-    holds_another = files[0] in _open_files() - held or any(f"{name} (deleted)" in held for name in files)
-    if not holds_another and max(os.stat(name).st_ctime for name in files) < _start_of_qgis():
-        return False
-    # Under the same name, the netCDF driver would share the layer's file.
-    respelt = layer.source().replace(names[0], os.path.join(os.path.dirname(names[0]), ".", os.path.basename(names[0])), 1)
-    own, fresh = layer.dataProvider(), QgsProviderRegistry.instance().createProvider("gdal", respelt)
+    name, version = doubt
+    own, fresh = layer.dataProvider(), QgsProviderRegistry.instance().createProvider("gdal", name)
     if not fresh.isValid() or not 1 <= band <= own.bandCount():
         return False
     # A CRS that was chosen for the layer is passed on, whatever the file says.
-    has_other_crs = layer.crs() == own.crs() != fresh.crs()
+    if layer.crs() == own.crs() != fresh.crs() or _facts(own, band) != _facts(fresh, band):
+        return True
+    if own.property(FOUND_EQUAL) == repr((band, version)):
+        return False
     resamples = own.isProviderResamplingEnabled()
     own.enableProviderResampling(False)
     try:
-        return has_other_crs or _facts(own, band) != _facts(fresh, band) or _cells_differ(own, fresh, band, holds_another)
+        if _cells_differ(own, fresh, band):
+            return True
     finally:
         own.enableProviderResampling(resamples)
+    own.setProperty(FOUND_EQUAL, repr((band, version)))
+    return False
+
+
+def _doubt_about_disk(source):
+    """A name for the new reader, and the files' version. None if they are older than QGIS and still the layer's."""
+    held = _open_files()
+    dataset = _open(source)
+    if not (names := [file for name in _names_behind(source, dataset) if (file := _on_disk(name))]):
+        return None
+    files = [os.path.realpath(name) for name in names]
+    statuses = [os.stat(name) for name in files]
+    holds_another = files[0] in _open_files() - held or any(f"{name} (deleted)" in held for name in files)
+    if not holds_another and max(each.st_ctime for each in statuses) < _start_of_qgis():
+        return None
+    # Under the same name, the netCDF driver would share the layer's file.
+    respelt = source.replace(names[0], os.path.join(os.path.dirname(names[0]), ".", os.path.basename(names[0])), 1)
+    return respelt, [(each.st_ino, each.st_size, each.st_ctime_ns) for each in statuses]
+
+
+def _doubt_about_server(source):
+    """Only the length tells: GDAL does not give the ETag that it has cached, and may have the date from a listing."""
+    if not source.startswith("/vsi") or not (cached := gdal.VSIStatL(source)):
+        return None
+    first = _first_lengths.setdefault(source, cached.size)
+    gdal.VSICurlPartialClearCache(source)
+    if not (current := gdal.VSIStatL(source)):
+        gdal.VSICurlPartialClearCache(source)  # Or GDAL would remember that the file is missing.
+        return None
+    return (source, current.size) if current.size != first else None
+
+
+def _open(name):
+    try:
+        return gdal.OpenEx(name, gdal.OF_RASTER)
+    except RuntimeError:
+        return None  # The program says why.
+
+
+def _names_behind(source, dataset):
+    """GDAL lists only one level of a VRT's members."""
+    names = list((dataset and dataset.GetFileList()) or [source])
+    seen = {os.path.realpath(source)}
+    for name in names:  # It grows meanwhile.
+        if name.lower().endswith(".vrt") and os.path.isfile(name) and os.path.realpath(name) not in seen:
+            seen.add(os.path.realpath(name))
+            names += (member.GetFileList() or []) if (member := _open(name)) else []
+    return names
+
+
+def _on_disk(name):
+    """The file itself, or the archive that holds it."""
+    if not ARCHIVE.match(name):
+        return name if os.path.exists(name) else None
+    path = Path(ARCHIVE.sub("", name).partition("}/")[0])
+    return next((str(each) for each in (path, *path.parents) if os.path.isfile(each)), None)
 
 
 def _open_files():
@@ -67,11 +120,10 @@ def _facts(provider, band):
     return provider.xSize(), provider.ySize(), provider.extent(), provider.sourceDataType(band), nodata
 
 
-def _cells_differ(own, fresh, band, is_thorough):
+def _cells_differ(own, fresh, band):
     width, height, whole = own.xSize(), own.ySize(), own.extent()
     rows_per_strip = max(CELLS_PER_STRIP // width, 1)
-    tops = range(0, height, rows_per_strip)
-    for top in tops if is_thorough else tops[:: -(-len(tops) // SAMPLED_STRIPS)]:
+    for top in range(0, height, rows_per_strip):
         rows = min(rows_per_strip, height - top)
         north, south = (whole.yMaximum() - whole.height() * row / height for row in (top, top + rows))
         strip = QgsRectangle(whole.xMinimum(), south, whole.xMaximum(), north)

@@ -9,6 +9,7 @@ import math
 import os
 import re
 import uuid
+from pathlib import Path
 
 from osgeo import gdal, osr
 from qgis.core import (
@@ -22,7 +23,7 @@ from qgis.core import (
     QgsWkbTypes,
 )
 
-from .databases import NO_KEY, is_database, names_of_tables, open_tables
+from .databases import NO_KEY, Database, is_database, names_of_tables, open_tables
 from .destinations import (
     as_qgis_completes,
     file_and_table,
@@ -58,14 +59,18 @@ class Sink:
     def write(self, features, fields, like=None):
         """`like` is a source whose kind of geometry and CRS they have. Returns where they go."""
         kind, crs = (like.wkbType(), like.sourceCrs()) if like else (QgsWkbTypes.NoGeometry, QgsCoordinateReferenceSystem())
-        if self._staged:
+        if self._staged and like and not self._provider and self._staged.lower().endswith(".sqlite"):  # QGIS would drop the CRS.
+            database = Database(self._staged)
+            try:
+                self._copy_into(database, Path(self._staged).stem, features, fields, kind, crs)
+                database.commit()
+            finally:
+                database.abandon()
+            destination = self._publication.with_final_names(self._staged)
+        elif self._staged:
             destination = self._write_file(features, fields, kind, crs)
         elif self._table and is_database(self._path):
-            fields = QgsFields(fields)
-            if not self._path.lower().endswith(".gpkg") and (key := fields.lookupField("fid")) >= 0:
-                fields.rename(key, NO_KEY + fields[key].name())
-            with self._in_memory("table.gpkg", features, fields, kind, crs) as written:
-                self._publication.database(self._path).replace_table(self._table, written.partition("|")[0])
+            self._copy_into(self._publication.database(self._path), self._table, features, fields, kind, crs)
             destination = f"{self._path}|layername={self._table}"
         else:
             return self._leave_to_qgis(features, fields, kind, crs)
@@ -73,6 +78,13 @@ class Sink:
             title = self._value.destinationName or self._algorithm.parameterDefinition(self._name).description()
             self._context.addLayerToLoadOnCompletion(destination, QgsProcessingContext.LayerDetails(title, project, self._name))
         return destination
+
+    def _copy_into(self, database, table, features, fields, kind, crs):
+        fields = QgsFields(fields)
+        if not self._path.lower().endswith(".gpkg") and (key := fields.lookupField("fid")) >= 0:
+            fields.rename(key, NO_KEY + fields[key].name())
+        with self._in_memory("table.gpkg", features, fields, kind, crs) as written:
+            database.replace_table(table, written.partition("|")[0])
 
     def _write_file(self, features, fields, kind, crs):
         folder = os.path.dirname(self._staged)

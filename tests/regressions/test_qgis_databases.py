@@ -58,3 +58,43 @@ def test_f72_a_layer_with_early_resampling_is_still_its_file(tmp_path, is_early)
         print(made["CLASSES"].featureCount(), flush=True)
         os._exit(0)
     """) == 4
+
+
+def test_z75_polygons_go_into_a_plain_sqlite_file_with_their_crs(tmp_path):
+    write_plots()
+    assert by_polygon(tmp_path, "out.sqlite", 2) == [2, 7]
+    file = gdal.OpenEx("out.sqlite")
+    assert file.GetLayer(0).GetSpatialRef().GetAuthorityCode(None) == "32632"
+    assert [row.GetGeometryRef().GetArea() for row in file.GetLayer(0)] == [9e6] * 2
+
+
+def test_z76_a_disk_that_fills_after_the_check_of_room_spares_the_old_table(tmp_path):
+    """The limit on a file's size is met by another statement each time. Then there is room again, as when SQLite
+    deletes its journal. QGIS keeps an open file in WAL mode."""
+    write_plots()
+    outcomes = run_in_qgis(tmp_path, """
+        import resource, shutil, signal, sqlite3
+        from patchcensus_qgis import databases, publication
+        signal.signal(signal.SIGXFSZ, lambda *_: resource.setrlimit(resource.RLIMIT_FSIZE, usual))
+        usual, check_room, outcomes = resource.getrlimit(resource.RLIMIT_FSIZE), databases.Database._check_room, set()
+        def check_room_and_fill_the_disk(database):
+            check_room(database)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (room, usual[1]))
+        databases.Database._check_room = check_room_and_fill_the_disk
+        for mode in "DELETE", "WAL":
+            for room in [*range(0, 160_000, 4096), 1 << 20]:
+                path = shutil.copy("plots.gpkg", f"{mode}-{room}.gpkg")
+                sqlite3.connect(path).execute(f"PRAGMA journal_mode = {mode}").connection.close()
+                before = list(sqlite3.connect(path).iterdump())
+                try:
+                    with publication.Publication() as outputs:
+                        outputs.database(path).replace_table("plots", "plots.gpkg")
+                    outcome = "replaced"
+                except core.QgsProcessingException:
+                    outcome = None
+                resource.setrlimit(resource.RLIMIT_FSIZE, usual)
+                outcomes.add(outcome or ("kept" if list(sqlite3.connect(path).iterdump()) == before else path))
+        print(json.dumps(sorted(outcomes)), flush=True)
+        os._exit(0)
+    """)
+    assert outcomes == ["kept", "replaced"]

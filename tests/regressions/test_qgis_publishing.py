@@ -94,7 +94,8 @@ def test_l54_an_output_whose_name_qgis_completes_can_be_replaced(in_qgis):
     answer = in_qgis("""
         names = [f"out/classes.{each}" for each in ("json", "geojsonl", "dbf", "xml", "5km")]
         names += ["ogr:dbname='out/all.gpkg' table=a"]
-        answer = {name: [succeeds("census", CLASSES=name, LANDSCAPE="memory:", METRICS="np") for _ in range(2)] for name in names}
+        more = {"out/classes.xml": {"METRICS": "np"}}  # That format is refused if a metric is undefined.
+        answer = {name: [succeeds("census", CLASSES=name, LANDSCAPE="memory:", **more.get(name, {})) for _ in range(2)] for name in names}
     """)
     assert answer == dict.fromkeys(answer, [True, True])
 

@@ -1,0 +1,80 @@
+"""QGIS counts no other cells than those of the layer that it was given."""
+
+import os
+import subprocess
+import zipfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from .servers import Site, serving
+from .small_maps import write_map
+from .test_qgis_publishing import in_qgis  # noqa: F401
+
+ONES = np.ones((30, 40), "uint8")
+EDITS = [pytest.param(False, marks=pytest.mark.control), True]
+# The classes that the census finds, or None; and a class that the layer shows.
+HELPERS = """
+        from osgeo import gdal
+        def counted(layer):
+            if succeeds("census", INPUT=layer, CLASSES="out/classes.csv", LANDSCAPE="memory:"):
+                return [int(row["class"]) for row in core.QgsVectorLayer("out/classes.csv").getFeatures()]
+        def shown(layer, row=0):
+            return layer.dataProvider().sample(core.QgsPointXY(500_015, 5_800_000 - 30 * row - 15), 1)[0]
+"""
+
+
+@pytest.mark.parametrize("is_edited", EDITS)
+def test_z70_one_cell_of_a_large_map_is_edited_in_place(in_qgis, is_edited):  # noqa: F811
+    write_map("large.tif", np.ones((4200, 4096), "uint8"), options=["COMPRESS=DEFLATE"])
+    assert in_qgis(f"""{HELPERS}
+        os.utime("large.tif")
+        layer = core.QgsRasterLayer(os.path.abspath("large.tif"))
+        answer = [shown(layer, 300), counted(layer)]
+        file = gdal.Open("large.tif", gdal.GA_Update)
+        file.WriteRaster(0, 300, 1, 1, bytes([1 + {is_edited}]))
+        del file
+        answer += [shown(layer, 300), counted(layer)]
+    """) == [1, [1], 1, None if is_edited else [1]]
+
+
+@pytest.mark.parametrize("is_edited", EDITS)
+@pytest.mark.parametrize("source, file", [("/vsizip/{}/old.zip/map.tif", "zip"), ("{}/outer.vrt", "tif")], ids=["zip", "vrt"])
+def test_z70_a_file_behind_the_layer_is_replaced(in_qgis, source, file, is_edited):  # noqa: F811
+    for name, cells in ("old", ONES), ("new", ONES + is_edited):
+        write_map(f"{name}.tif", cells)
+        with zipfile.ZipFile(f"{name}.zip", "w") as archive:
+            archive.write(f"{name}.tif", "map.tif")
+    for name, member in ("inner.vrt", "old.tif"), ("outer.vrt", "inner.vrt"):
+        subprocess.run(["gdalbuildvrt", "-q", name, member], check=True)
+    assert in_qgis(f"""{HELPERS}
+        layer = core.QgsRasterLayer({source.format(os.getcwd())!r})
+        shown(layer)
+        os.replace("new.{file}", "old.{file}")
+        answer = [shown(layer), counted(layer)]
+    """) == [1, None if is_edited else [1]]
+
+
+def replaced_on_a_server(in_qgis, cells):  # noqa: F811
+    """What the layer then shows, and what two runs count. The server gives no dates."""
+    old, new = (Path(write_map("map.tif", each)).read_bytes() for each in (ONES, cells))
+    with serving(Site()) as site:
+        site.before = lambda *_: site.files.update({"map.tif": new if os.path.exists("replaced") else old})
+        return in_qgis(f"""{HELPERS}
+        layer = core.QgsRasterLayer("/vsicurl/{site.url}/map.tif")
+        assert shown(layer) == 1 and counted(layer) == [1]
+        pathlib.Path("replaced").touch()
+        answer = [shown(layer), counted(layer), counted(layer)]
+        """)
+
+
+@pytest.mark.parametrize("is_edited", EDITS)
+def test_z70_a_map_on_a_server_is_replaced(in_qgis, is_edited):  # noqa: F811
+    counted = None if is_edited else [1]
+    assert replaced_on_a_server(in_qgis, np.full((60, 40), 2, "uint8") if is_edited else ONES) == [1, counted, counted]
+
+
+def test_z71_a_map_on_a_server_is_replaced_by_one_of_its_length(in_qgis):  # noqa: F811
+    shown, *counted = replaced_on_a_server(in_qgis, ONES + 1)
+    assert all(each in (None, [shown]) for each in counted)
