@@ -4,6 +4,7 @@ import json
 
 import pytest
 from api_checks import accepted
+from osgeo import gdal, osr
 
 POINT = {"type": "Feature", "properties": {"name": "A"}, "geometry": {"type": "Point", "coordinates": [9.5, 52.25]}}
 DISCS = {"regions": {"type": "FeatureCollection", "features": [POINT]}, "radii": ["9km"]}
@@ -43,6 +44,22 @@ def test_a_job_takes_the_very_regions_of_another_on_the_same_grid(cluster):
     ]:
         answer = post(cluster, **wrong)
         assert answer.status_code == status and words in answer.text
+
+
+def test_x71_the_same_crs_in_other_words_is_the_same_grid(cluster, samples, tmp_path):
+    laea = "+proj=laea +lat_0=52 +lon_0={} +x_0=4321000 +y_0=3210000 +ellps=GRS80"
+    for name, longitude in ("worded", 10), ("reworded", 10), ("shifted", 10.01):
+        crs = osr.SpatialReference()
+        crs.ImportFromProj4(laea.format(longitude))
+        crs.SetProjCS(name)
+        gdal.Translate(str(tmp_path / f"{name}.tif"), str(samples / "clc.tif"), outputSRS=crs.ExportToWkt())
+        cluster.run("import", tmp_path / f"{name}.tif", "--name", name)
+    first = accepted(post(cluster, "worded", **DISCS))
+    cluster.wait(first)
+    expected = regions_found(cluster, raster="worded", **DISCS)
+    assert regions_found(cluster, raster="reworded", regions=f"job:{first}") == expected
+    refused = post(cluster, "shifted", regions=f"job:{first}")
+    assert refused.status_code == 400 and "another map" in refused.text
 
 
 def test_a_long_request_comes_back_whole_with_its_groups_in_order(cluster):

@@ -4,6 +4,7 @@
 #include "census/imported_map.h"
 #include "control/store_layout.h"
 #include "packed/packed_map.h"
+#include "raster/crs/same_crs.h"
 
 namespace patchcensus {
 namespace {
@@ -21,8 +22,9 @@ Result<bool> check_same_grid(Store& store, const JobRecord& earlier, const MapIn
   const auto theirs = open_imported_map(borrowed(store), earlier.maps.front().folder);
   if (!theirs) return fail(unless_passing(theirs.error(), sentence));
   const MapInfo& info = (*theirs)->info();
-  if (info.rect() == map.rect() && info.transform == map.transform && info.crs_wkt == map.crs_wkt) {
-    return (*theirs)->is_transposed();
+  if (info.rect() == map.rect() && info.transform == map.transform) {
+    TRY_ASSIGN(const bool share_a_crs, is_same_crs(info.crs_wkt, map.crs_wkt));
+    if (share_a_crs) return (*theirs)->is_transposed();
   }
   return fail(Error{Problem::bad_input, sentence});
 }
