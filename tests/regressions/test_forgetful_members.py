@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import requests
-from cluster.test_damaged_ledger import nobody_lies, path_of
+from cluster.test_damaged_ledger import flip_while_running, nobody_lies, path_of
 from local_cluster import eventually
 
 from .operator_steps import A, B, C, CONTROL, address_of, answer, map_names, within
@@ -22,6 +22,16 @@ def member(cluster, node):
     url = f"https://127.0.0.1:{address_of(cluster, node)['ledger_port']}/v3/"
     return lambda path, **body: session.post(url + path, json=body, timeout=10, verify=tls / "ca.pem",
                                              cert=(tls / "certificate.pem", tls / "key.pem")).json()
+
+
+def status_of(cluster, node):
+    """Once it has a leader."""
+    return eventually(lambda: "leader" in (got := member(cluster, node)("maintenance/status")) and got)
+
+
+def leader_first(cluster, one, other):
+    status = status_of(cluster, one)
+    return (one, other) if status["leader"] == status["header"]["member_id"] else (other, one)
 
 
 def lengthen_log(cluster, node, entries):
@@ -107,6 +117,56 @@ def test_u71_a_member_that_only_missed_a_skip_keeps_its_vote(new_cluster):
     assert eventually(lambda: re.search("restarting it|joining it afresh", cluster.log(C)), 120)[0] == "restarting it"
     cluster.wait_until_all_vote()
     assert "rejoins" not in cluster.log(C)
+
+
+def test_v70_a_disk_that_has_forgotten_a_skip_of_terms_loses_no_job(new_cluster, bucket):
+    """A and C start, and later B and an old C, while the store takes no writes. So both pairs skip to the same term."""
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.kill(*CONTROL)
+    before = cluster.copy_disk(C)
+    bucket.fault = lambda method, *_: method != "GET" and away()
+    cluster.start(A, C)
+    first_term = int(status_of(cluster, A)["raftTerm"])
+
+    def elect_the_other():
+        leader, follower = leader_first(cluster, A, C)
+        member(cluster, leader)("maintenance/transfer-leadership", targetID=status_of(cluster, follower)["header"]["member_id"])
+        return int(status_of(cluster, A)["raftTerm"]) > first_term + 10
+
+    eventually(elect_the_other)
+    cluster.freeze(A)
+    cluster.kill(C)
+    cluster.replace_disk(C, before)
+    cluster.start(B, C)
+    status_of(cluster, B)
+    bucket.fault = lambda *_: None
+    job = cluster.wait(cluster.submit_synth("later", via=B), B)["id"]
+    cluster.kill(C)
+    cluster.thaw(A)
+    cluster.start(C)
+    assert answer(cluster, "GET", f"/v1/jobs/{job}").ok
+
+
+def test_v75_a_flip_in_the_leaders_counters_does_not_make_the_sound_member_leave(new_cluster, tmp_path):
+    """The record of `horse` is put twice. With frequent snapshots, C need not be 10,000 entries behind to be sent one."""
+    etcd = tmp_path / "etcd"
+    etcd.write_text('#!/bin/sh\nexec etcd "$@" --snapshot-count=20\n')
+    etcd.chmod(0o755)
+    cluster = new_cluster("--set", f"etcd_program={etcd}", workers=1)
+    cluster.wait(cluster.submit_synth("horse"))
+    assert answer(cluster, "PUT", "/v1/maps/horse/legend", json={"legend": {"10": "grass"}}).ok
+    cluster.kill(C)
+    lengthen_log(cluster, A, 50)
+    cluster.kill(A, B)  # They forget the entries before their last snapshot.
+    cluster.start(A, B)
+    assert map_names(cluster) == {"horse"}
+    leader, sound = leader_first(cluster, A, B)
+    # In etcd's record, a key is followed by its first revision, its last one, and the count of its puts.
+    flip_while_running(cluster, leader, rb"live/maps/horse\x10..?\x18..?\x20\x02")
+    cluster.start(C)
+    eventually(lambda: any("rejoins" in cluster.log(node) for node in (A, B)))
+    assert "rejoins" not in cluster.log(sound)
 
 
 def test_z9_a_machine_that_was_replaced_does_not_throw_out_its_successor(new_cluster, tmp_path):

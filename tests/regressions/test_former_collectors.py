@@ -6,6 +6,7 @@ import pytest
 from local_cluster import eventually
 
 from .operator_steps import A, QUICK_COLLECTOR, SQUARE, answer, back_up, key, ledger, successor_of
+from .test_spare_heads import archived_polygons
 
 
 @pytest.fixture
@@ -153,3 +154,28 @@ def test_r51_what_is_restored_loses_nothing_to_a_former_collector_on_a_full_buck
     if kind != "results":
         job = successor.wait(successor.submit(request))["id"]
     assert answer(successor, "GET", f"/v1/jobs/{job}/result").ok and answer(successor, "GET", f"/v1/jobs/{job}/patches").ok
+
+
+def test_v73_an_archived_item_that_is_restored_loses_nothing_to_a_former_collector(new_cluster, bucket, tmp_path):
+    """As above, but the bucket will not copy the head until the restore is over."""
+    former = new_cluster(*bucket.options, *QUICK_COLLECTOR, "--control-nodes", 1, "--set", "trash_expiry_seconds=3600", workers=1)
+    assert answer(former, "PUT", "/v1/regions/square", json=SQUARE).ok and answer(former, "DELETE", "/v1/regions/square").ok
+    item = answer(former, "GET", "/v1/trash").json()["trash"][0]["id"]
+    successor = successor_of(former, new_cluster, back_up(former, tmp_path / "ledger.db"), access_key="second")
+    may_go_on = threading.Event()
+    removals = refuse_writes_from_the_first_notice(
+        bucket, (403, "QuotaExceeded"), lambda who: who == "first" and may_go_on.wait(100), f"uploads/{item}/")
+    try:
+        former.request("DELETE", f"/v1/trash/{item}")
+        eventually(lambda: removals)
+        former.kill()
+        bucket.fault = archived_polygons
+        ledger(successor, "take-over")
+        successor.up("--workers", 1)
+        restored = answer(successor, "POST", f"/v1/trash/{item}/restore", headers=key())
+    finally:
+        may_go_on.set()
+    eventually(lambda: removals[0] not in bucket.objects)
+    bucket.fault = lambda *_: None
+    successor.wait(successor.submit_synth("land"))
+    assert not restored.ok or successor.wait(successor.submit({"raster": "land", "regions": "square"}))["state"] == "done"

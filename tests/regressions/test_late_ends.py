@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from .operator_steps import A, CONTROL, back_up, ledger, successor_of
+from .test_proof import fork, set_store  # noqa: F401
 from .test_unfinished_restores import control
 
 
@@ -53,3 +54,40 @@ def test_o76_an_end_is_shown_only_after_a_look_at_the_store(new_cluster, bucket,
         for event in (may_read, may_list, is_submitted):
             event.set()
     assert cluster.wait(job, A)["state"] == "done" if meanwhile == "nothing" else "done" not in shown
+
+
+def test_v74_a_node_whose_store_turns_into_a_copy_shows_no_end_after_a_take_over(new_cluster, bucket, fork, tmp_path):  # noqa: F811
+    """As above, but the one node that can list the store meanwhile is given a copy from before the take-over."""
+    cluster = new_cluster(*bucket.options, workers=1)
+    successor = successor_of(cluster, new_cluster, back_up(cluster, tmp_path / "ledger.db"), access_key="second")
+    cluster.kill(*CONTROL)
+    for node in CONTROL:
+        set_store(cluster, node, access_key=node)
+    cluster.start(*CONTROL)
+    marks = next(name for name in bucket.objects.copy() if "/held_" in name).partition("held_")[0]
+    is_reading, may_read, may_list, is_submitted = (threading.Event() for _ in range(4))
+    readers, real_answer = [], bucket.answer
+
+    def fault(method, name, node):
+        if node in CONTROL and method == "GET" and name.startswith("maps/") and name.endswith("/manifest"):
+            is_submitted.wait(60)
+            readers.append(node)
+            is_reading.set()
+            may_read.wait(60)
+        if node in CONTROL and method == "GET" and name == marks and readers and node != readers[0]:
+            may_list.wait(60)
+
+    bucket.fault = fault
+    try:
+        job = cluster.submit_synth("land")
+        is_submitted.set()
+        assert is_reading.wait(60)
+        fork.objects = bucket.objects.copy()
+        bucket.answer = lambda method, url, headers, body: (
+            fork.answer if f"Credential={readers[0]}/" in headers["Authorization"] else real_answer)(method, url, headers, body)
+        ledger(successor, "take-over")
+        may_read.set()
+        assert cluster.request("GET", f"/v1/jobs/{job}?wait=8", readers[0]).json().get("state") != "done"
+    finally:
+        for event in (may_read, may_list, is_submitted):
+            event.set()

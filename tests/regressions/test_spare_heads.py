@@ -2,7 +2,9 @@
 
 from pathlib import Path
 
-from .operator_steps import SQUARE, answer, ledger
+from local_cluster import eventually
+
+from .operator_steps import QUICK_COLLECTOR, SQUARE, answer, back_up, key, ledger, successor_of, within
 from .small_maps import write_map
 
 
@@ -28,3 +30,41 @@ def test_p71_a_take_over_keeps_a_set_with_only_a_spare(small):
     ledger(cluster, "restore", "--from-disk")
     ledger(cluster, "take-over")
     assert f"uploads/{head.parent.name}/".encode() in (cluster.dir / "store/kept").read_bytes()
+
+
+def taken_over(new_cluster, bucket, tmp_path, *options):
+    former = new_cluster(*bucket.options, *QUICK_COLLECTOR, *options, "--control-nodes", 1, "--set", "trash_expiry_seconds=3600", workers=1)
+    former.wait(former.submit_synth("land"))
+    assert answer(former, "PUT", "/v1/regions/square", json=SQUARE).ok
+    assert answer(former, "DELETE", "/v1/regions/square").ok
+    item = answer(former, "GET", "/v1/trash").json()["trash"][0]["id"]
+    successor = successor_of(former, new_cluster, back_up(former, tmp_path / "ledger.db"), access_key="second")
+    former.down()
+    ledger(successor, "take-over")
+    successor.up("--workers", 1)
+    return successor, item
+
+
+def archived_polygons(method, name, _):
+    """A fault sees only the destination of a copy."""
+    return ((method == "GET" and name.endswith("/geojson")) or (method == "PUT" and "/geojson.spare/" in name)) and (403, "InvalidObjectState")
+
+
+def restores(cluster, item):
+    answers = []
+    within(30, lambda: answers.append(cluster.request("POST", f"/v1/trash/{item}/restore", headers=key())) or answers[-1].status_code != 503)
+    assert answers[-1].ok, answers[-1].text
+
+
+def test_g70_an_archived_head_does_not_stop_a_restore(new_cluster, bucket, tmp_path):
+    successor, item = taken_over(new_cluster, bucket, tmp_path)
+    bucket.fault = archived_polygons
+    restores(successor, item)
+
+
+def test_g71_a_result_that_is_newer_than_the_take_over_is_restored_on_a_full_bucket(new_cluster, bucket, tmp_path):
+    successor, _ = taken_over(new_cluster, bucket, tmp_path, "--set", "result_expiry_seconds=1")
+    job = successor.wait(successor.submit({"raster": "land"}))["id"]
+    eventually(lambda: successor.request("GET", f"/v1/jobs/{job}/result").status_code == 410)
+    bucket.fault = lambda method, name, _: method == "PUT" and not name.startswith("ledger/") and (403, "QuotaExceeded")
+    restores(successor, job)

@@ -10,6 +10,7 @@ from .attacker import analyst, tiff, upload
 from .operator_steps import A, SQUARE, answer, ledger
 from .servers import Bucket
 from .test_proof import data_in, set_store
+from .test_unfinished_restores import control
 
 
 def verdict(cluster):
@@ -69,6 +70,17 @@ def test_g72_a_copy_that_0_2_0_has_taken_over_may_lack_what_was_collected_since_
     assert verdict(cluster) == "accepted"
 
 
+@pytest.mark.parametrize("left_out", [control("maps/*/*/*.cells"), "results/*/*/result"])
+def test_v72_a_store_that_0_2_0_has_taken_over_is_checked_if_it_moves_with_the_upgrade(as_of_0_2_0, tmp_path, left_out):
+    cluster, store = as_of_0_2_0, as_of_0_2_0.dir / "store"
+    cluster.kill()
+    ledger(cluster, "restore", "--from-disk")
+    ledger(cluster, "take-over")
+    for file in [store / "held", *store.glob("ledger/stamps/void_*")]:  # That version wrote neither.
+        file.unlink()
+    assert is_refused_after_a_move_without(cluster, tmp_path, left_out)
+
+
 def test_r55_a_copy_that_lacks_a_part_of_a_result_is_refused(new_cluster, tmp_path):
     cluster = new_cluster("--control-nodes", 1, workers=1)
     cluster.wait(cluster.submit_synth("land"))
@@ -124,3 +136,12 @@ def test_r70_a_replica_of_a_bucket_is_checked_though_it_has_the_same_name_and_ti
     assert verdict(cluster) == "refused"
     replica.objects[left_out] = bucket.objects[left_out]
     eventually(lambda: verdict(cluster) == "accepted")
+
+
+def test_v71_a_replica_of_a_bucket_is_checked_though_it_has_the_same_address_too(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.kill()
+    bucket.objects = {name: content for name, content in bucket.objects.items() if not name.endswith(".cells")}
+    cluster.start(A)
+    assert verdict(cluster) == "refused"
