@@ -9,3 +9,5 @@ Found by a tester, in an attack on the fix of D21.
 **Fix.** The refusal then names no disk.
 
 **Test.** `test_b73_` in `tests/regressions/test_moved_and_resized.py`. It fails without the fix, which cost nothing.
+
+**Attacked.** A tester read the change and ran its test. The disk is still refused, and only the advice differs.

@@ -12,4 +12,4 @@ both left and the ledger went on from the third. After a flip in a map's first r
 **Test.** `DamageCheck.FindsAFlipInTheCountersOfAKeyThatWasPutOnce`. The fix cost nothing.
 
 **Attacked.** A tester flipped a map's counters in a running member while another was down for 12,000 writes. It held for the first revision of a key that was put once. For one that was put twice, and for the count of puts, the sound member left. No answer changed.
-Since then, a key whose first revision is its last must have been put once, so a flip in that count is found too. Both counters of a key that was put more often remain unchecked.
+Since then, a key whose first revision is its last must have been put once, so a flip in that count is found too. Both counters of a key that was put more often remain unchecked, which is [V75](bug-v75-counters-of-a-changed-key.md).

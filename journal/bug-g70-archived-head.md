@@ -13,3 +13,4 @@ Found by a tester who attacked the fix of [R51](bug-r51-full-store-without-notic
 **Cost.** Such an item has no spare, so R51 could still happen to it.
 
 **Attacked.** Its finder read the change and ran the case again. It held.
+Another tester showed that the cost is real: [V73](bug-v73-archived-head-without-a-spare.md).

@@ -13,3 +13,4 @@ Found by a tester who attacked the fix of [R51](bug-r51-full-store-without-notic
 **Cost.** After a take-over, the restore of a result reads the list of the folders that it found.
 
 **Attacked.** Its finder read the change and ran the case again. It held.
+Another tester read it, and found no fault.

@@ -13,3 +13,5 @@ Found by a tester of the fixes. The fix of [R54](bug-r54-move-with-the-upgrade.m
 **Cost.** If that store is moved again in the same stop as the upgrade, its results and later maps are not checked. Their absence cannot be told from what was gone at the take-over.
 
 **What failed.** A first fix checked nothing in such a store, which the same tester pointed out.
+
+**Attacked.** A tester moved and upgraded a store that 0.2.0 itself had taken over. A whole copy was taken, also after a purge. So was one without a later map or result, which is [V72](bug-v72-taken-over-and-moved.md).

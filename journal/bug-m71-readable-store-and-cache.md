@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Test.** `test_m71_` in `tests/regressions/test_shared_machines.py`. For the units, it reads their text.
 
 **Cost.** A user who backs up such a store must be root, or in the group `patchcensus`.
+
+**Attacked.** A tester read the change and ran its tests, and found no fault. The units were not run under systemd.

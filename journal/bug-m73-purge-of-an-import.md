@@ -11,3 +11,5 @@ Found by a tester who read the code.
 **Test.** `test_m73_` in `tests/regressions/test_late_trash_requests.py` follows the message's advice.
 
 **Cost.** One more flag. A node of 0.2.0 does not know the difference, so finish an upgrade first.
+
+**Attacked.** A tester used `--job` twice on an imported map, a synthetic one and a set in the trash, on a live map's import, and on a result. Every item could still be restored and used. It held.

@@ -23,3 +23,4 @@ So does a side that itself started with a skip, and lost the store before it had
 
 Another tried cold starts of 1, 3 and 5 nodes, kills and torn logs at the write, full and read-only disks, a segment's end, learners, restores, and 0.2.0 in both directions. The write held in all of them. The finds were U70, U71 and U72, in which one more reboot brought the loss back.
 At a load of 100, a cold start of three nodes took 2.0 s against 1.3 s without the fix (medians of 7). At a load of 190 it took 9.4 s, against 3.6 s at 16eb12af (medians of 6). A node that restarts while it is cut off forces an election when it returns, and no job then waited over 1.9 s.
+Another tester reproduced its limits: [V70](bug-v70-terms-that-nobody-noted.md).

@@ -11,3 +11,4 @@ Found by a tester who attacked the fix of [O56](bug-o56-strange-name-in-the-stor
 **Test.** `test_o73_` in `tests/regressions/test_users_own_files.py`. The fix cost nothing.
 
 **Attacked.** A tester read the change and ran the finder's script, and found no fault.
+Another put four strange names into a map, a result and the stamps of a store in a folder. Jobs ran, and a purge left only the name with a line break.

@@ -13,3 +13,4 @@ Found by a tester of the operator's tools.
 **Cost.** Whoever adds an endpoint later must give the keys then.
 
 **Attacked.** A tester read the change and ran the finder's script, and found no fault.
+Another ran `init` with and without an endpoint or workers' keys. The operator's key was written only with an endpoint, and then with the warning.

@@ -12,6 +12,6 @@ Suspected by a tester of the fix of [D57](bug-d57-incomplete-bucket.md), and the
 
 **Cost.** A new endpoint for the same bucket costs one check, as a move does.
 
-**Limits.** A replica behind the very same address answers every request as the original would after the loss of an object. If it lacks a stamp, it is still refused.
+**Limits.** A replica behind the very same address answers every request as the original would after the loss of an object. If it lacks a stamp, it is still refused. Otherwise it is not, which is [V71](bug-v71-replica-at-the-same-address.md).
 
 **Attacked.** A tester gave a bucket a new endpoint. It was checked once, reads went on meanwhile, and it was taken.

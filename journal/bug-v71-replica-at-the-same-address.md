@@ -1,0 +1,12 @@
+# V71 (open): a bucket's replica behind the same address is not checked
+
+What remains of [R70](bug-r70-replica-with-the-same-times.md). Its developer named the limit, and a tester reproduced it.
+
+**How it shows.** The cluster is stopped, and its endpoint then serves a replica that has every stamp and the same times, but lacks a map's cells. The node confirms changes there, though the manual says that it refuses an incomplete copy.
+An operator who relies on that may delete the original. We used the tests' own bucket, and no real replication.
+
+**Cause.** Such a replica answers every request as the original would after the loss of an object.
+
+**What was tried.** No fix, as a node cannot tell the two apart. It could compare the whole store at every start, but one lost object would then stop all changes, where now only the jobs that need it fail.
+
+**Test.** `test_v71_` in `tests/regressions/test_unchecked_copies.py`, which is expected to fail.
