@@ -9,7 +9,7 @@ When the remaining two returned, they answered 404 for such a job for some secon
 
 **Fix.** A majority must agree on each answer (`CrossCheck::confirm`). Every majority has a member that holds what was acknowledged. For three nodes that is two members, as before.
 
-**Test.** `CrossChecked.TwoOfFiveThatMissedAWriteAreNotBelieved`, which fails if two are enough.
+**Test.** `CrossChecked.TwoOfFiveThatMissedAWriteAreNotBelieved`, which fails if two are enough. The tester's script is a race with the comparison of members: it gave 404 in 2 of 4 runs before the fix, and in none of 3 after it.
 
 **Cost.** With five control nodes each transaction takes one more round trip, which was not timed. If two are down and a third is damaged, the rest refuse what they differ on.
 

@@ -63,6 +63,16 @@ void note_claim_in(const std::string& name, std::vector<uint64_t>& claims) {
   }
 }
 
+std::string skip_name(uint64_t term) {
+  return fmt::format("skip_{}", term);
+}
+
+uint64_t skip_in(const std::string& name) {
+  uint64_t term = 0;
+  const bool is_skip = std::sscanf(name.c_str(), "skip_%" SCNu64, &term) == 1;
+  return is_skip && skip_name(term) == name ? term : 0;
+}
+
 bool contains(const std::vector<std::string>& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
@@ -86,6 +96,7 @@ Result<> Witness::refresh() {
     names.push_back(object.key.substr(folder_.size()));
     if (const auto marks = marks_in(names.back(), marks_.size())) marks_ = higher(marks_, *marks);
     note_claim_in(names.back(), claims_);
+    highest_skip_ = std::max(highest_skip_, skip_in(names.back()));
   }
   if (listing > listing_of_names_) {
     listing_of_names_ = listing;
@@ -211,6 +222,18 @@ bool Witness::has_lost_claim() const {
   return own_claim_ != 0 && own_claim_ < claims_[own_node_];
 }
 
+Result<> Witness::note_skip(uint64_t term) {
+  TRY(put(skip_name(term)));
+  const std::lock_guard lock(mutex_);
+  highest_skip_ = std::max(highest_skip_, term);
+  return {};
+}
+
+uint64_t Witness::highest_skip() const {
+  const std::lock_guard lock(mutex_);
+  return highest_skip_;
+}
+
 Result<> Witness::tidy(Duration budget) {
   TRY(refresh());
   TRY(remove_outdated(budget));
@@ -260,6 +283,7 @@ std::vector<std::string> Witness::outdated_names() const {
   std::vector<std::string> outdated = names_;
   const bool summed_up = contains(names_, name_of(marks_));
   std::erase_if(outdated, [&](const std::string& name) {
+    if (name == skip_name(highest_skip_)) return true;
     const auto marks = marks_in(name, marks_.size());
     if (marks && summed_up) return *marks == marks_;
     for (size_t node = 0; node < marks_.size(); ++node) {

@@ -11,6 +11,7 @@
 //     ledger/<cluster>/aside_2_3.198             node 2 found its log short of that mark
 //     ledger/<cluster>/alone_1_0_5f3a9c0e        node 1 may be ending generation 0, to go on alone
 //     ledger/<cluster>/claim_2_1799000000000417  the latest process that votes as node 2
+//     ledger/<cluster>/skip_454                  some node may have moved to term 454
 //
 // The marks also say which ledger owns the store. A ledger that is founded anew from one disk or a
 // backup skips to the next *generation* of terms, and only members of the newest may run.
@@ -82,6 +83,10 @@ class Witness {
   [[nodiscard]] bool is_superseded(size_t node, uint64_t claim) const;
   [[nodiscard]] bool has_lost_claim() const;
 
+  // A term to which a node skips may never show in a mark, so the node notes it first.
+  [[nodiscard]] Result<> note_skip(uint64_t term);
+  [[nodiscard]] uint64_t highest_skip() const;
+
   // Refreshes, and removes the objects that said nothing new at the last call already. The delay
   // keeps a listing by another node from missing both an object and its successor.
   // What it cannot remove within `budget` waits for the next call. Requires: one caller.
@@ -102,6 +107,7 @@ class Witness {
   std::vector<uint64_t> claims_;  // The highest of each node that we have read or made.
   size_t own_node_ = 0;
   uint64_t own_claim_ = 0;
+  uint64_t highest_skip_ = 0;
   bool refreshed_ = false;
   uint64_t listings_begun_ = 0;
   uint64_t listing_of_names_ = 0;   // A listing that began earlier may end later.

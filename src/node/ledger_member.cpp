@@ -306,18 +306,20 @@ Result<> LedgerMember::vouch_for_disk() {
 // once it is back, without what we had confirmed. So we skip more terms than it can have seen. A
 // quorum of the others knows of them all, and we would only unseat its leader.
 //
-// The step shrinks as the generation's terms are used up. Without a claim it is half as long: the
-// store may not learn of these terms either, and the next start must get past them.
+// The step shrinks as the generation's terms are used up. If the store takes no note of it, it is
+// half as long, so that the next start gets past it all the same.
 void LedgerMember::skip_forgotten_terms(const std::stop_token& stop) {
   constexpr uint64_t terms_for_skipping = terms_per_generation / 10 * 9;
   constexpr uint64_t parts_of_the_rest = 2'000;
   const LogPosition end = end_of_raft_log(ledger_dir(config_));
   if (members_.size() == 1 || end == LogPosition{} || others_have_quorum(stop)) return;
-  const uint64_t known = std::max(end, highest(witness_.marks())).term;
+  const uint64_t known =
+      std::max({end.term, highest(witness_.marks()).term, witness_.highest_skip()});
   if (generation_of({known, 0}) != generation_of(end)) return;
   const uint64_t rest =
       terms_for_skipping - std::min(terms_for_skipping, known % terms_per_generation);
-  const uint64_t step = rest / parts_of_the_rest / (witness_.own_claim() != 0 ? 1 : 2);
+  uint64_t step = rest / parts_of_the_rest;
+  if (witness_.own_claim() == 0 || !witness_.note_skip(known + step)) step /= 2;
   // If this disk takes no writes, etcd will fail on it too.
   if (const auto raised = raise_raft_term(ledger_dir(config_), known + step); !raised)
     spdlog::warn("{}", raised.error().message);

@@ -61,6 +61,14 @@ TEST_F(WitnessTest, TidyingLosesNoMark) {
               ElementsAre(LogPosition{1, 20}, LogPosition{1, 20}, LogPosition{}));
 }
 
+TEST_F(WitnessTest, TidyingKeepsOnlyTheHighestSkip) {
+  ASSERT_TRUE(ann.note_skip(1'350) && bob.note_skip(900));
+  ASSERT_TRUE(bob.tidy() && bob.tidy());
+  EXPECT_EQ(bob.highest_skip(), 1'350);
+  EXPECT_THAT(store->list("ledger/").value(),
+              ElementsAre(testing::Field(&ObjectInfo::key, "ledger/cluster/skip_1350")));
+}
+
 class SlowToRemove final : public Store {
  public:
   explicit SlowToRemove(Store& inner) : inner_(inner) {}
