@@ -14,9 +14,6 @@ Noticed by a tester of the clients.
 
 **Cost.** In `Result.regions`, such a field is spelt as it was asked for.
 
-**Left as it is.** GDAL 3.6 writes a FlatGeobuf file in UTM feet with both the right WKT and the code for metres. A newer GDAL reads the code, so the region is empty, with its warning.
-If the regions' field is named `region`, `Result.regions.to_file` needs `index=False`.
-
 **Attacked.** A tester gave 12 files, seven of them in Krovak, to Python and R, locally and on a cluster. No count was wrong. R still heeds the case of a field, and lists the right names.
 
-**Mended since.** A FlatGeobuf file in UTM feet, and a field named `region` ([Z72 and Z74](bug-z72-regions-in-python-and-r.md)).
+**Mended since.** A FlatGeobuf file in UTM feet, R's case, and a field named `region` ([Z72 to Z74](bug-z72-regions-in-python-and-r.md)).

@@ -25,7 +25,7 @@ def is_data_array(raster: Any) -> bool:
 def read_data_array(array: Any, band: int | None, nodata: float | str | None) -> ArrayMap:
     mapping = _grid_mapping(array)
     stored = _stored_transform(array, mapping)
-    array, layer = _with_declared_sign(array, _one_layer(array, band))
+    array, layer = _with_declared_sign(array, _one_layer(array, band), nodata)
     rows, cols = layer.dims
     others = [name for name in layer.coords if layer[name].ndim and name not in layer.dims]
     source = str(array.encoding.get("source", ""))
@@ -54,12 +54,13 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
     return found
 
 
-def _with_declared_sign(array: Any, layer: Any) -> tuple[Any, Any]:
+def _with_declared_sign(array: Any, layer: Any, nodata: float | str | None) -> tuple[Any, Any]:
     """Classic netCDF stores 190 as the byte -66. The attribute that says so stays until xarray has heeded it."""
     kind = {"true": "u", "false": "i"}.get(str(array.attrs.get("_Unsigned")).lower())
-    if kind is None or layer.dtype.kind == kind:
+    # GDAL has heeded it for rioxarray. A GeoTIFF may only have inherited it.
+    if kind is None or layer.dtype.kind == kind or "rasterio_dtype" in array.encoding:
         return array, layer
-    stored_type = array.encoding.get("rasterio_dtype", array.encoding.get("dtype"))
+    stored_type = array.encoding.get("dtype")
     if layer.dtype.kind not in "ui" or stored_type is None or layer.dtype != stored_type:
         if kind == "u" and not np.isin(layer.values[layer.values < 0], _nodata_values(array)).all():
             raise BadInput(
@@ -68,6 +69,9 @@ def _with_declared_sign(array: Any, layer: Any) -> tuple[Any, Any]:
             )
         return array, layer
     meant = f"{kind}{layer.dtype.itemsize}"
+    if nodata is not None and not isinstance(nodata, str) and (layer.values == nodata).any():
+        if (value := np.asarray(nodata).astype(layer.dtype).astype(meant).item()) != nodata:
+            raise BadInput(f"By the array's _Unsigned, its cells of {nodata} mean {value}; pass nodata={value}.")
     layer = layer.copy(data=layer.values.astype(meant))
     for key in {"_FillValue", "missing_value", "valid_min", "valid_max", "valid_range"} & array.attrs.keys():
         if (number := np.asarray(array.attrs[key])).dtype == array.dtype:

@@ -143,7 +143,11 @@ class Database:
         if table.GetName() != name:
             raise RuntimeError(f"its format cannot name a table {name}")
         for field in rows.schema:
-            copy = ogr.FieldDefn(field.GetName().removeprefix(NO_KEY), field.GetType())
+            column = field.GetName().removeprefix(NO_KEY)
+            # In SQLite, GDAL shows a column of that name only if it is the key.
+            if self._has_driver("SQLite") and column.lower() == "ogc_fid" and not _can_be_key(rows, column):
+                column += "_"
+            copy = ogr.FieldDefn(column, field.GetType())
             copy.SetSubType(field.GetSubType())
             copy.SetWidth(field.GetWidth())
             _check(table.CreateField(copy) == ogr.OGRERR_NONE)
@@ -169,6 +173,12 @@ class Database:
 
     def _cannot_write(self, reason):
         return QgsProcessingException(f"{self._path} cannot be written ({reason}); mend that, or choose another place.")
+
+
+def _can_be_key(rows, column):
+    values = [row[column] for row in rows]
+    rows.ResetReading()
+    return all(type(each) is int and each >= 0 for each in values) and len(set(values)) == len(values)
 
 
 def _execute(file, statement):

@@ -98,3 +98,18 @@ def test_z76_a_disk_that_fills_after_the_check_of_room_spares_the_old_table(tmp_
         os._exit(0)
     """)
     assert outcomes == ["kept", "replaced"]
+
+
+@pytest.mark.parametrize("column, keys", [pytest.param("ogc_fid", [2, 7], marks=control), ("ogc_fid_", [1, 1]), ("ogc_fid_", [7, None])])
+def test_q72_the_polygons_keep_their_ogc_fid_in_sqlite(tmp_path, column, keys):
+    write_map("land.tif")
+    plots = collection([("a", plot(0)), ("b", plot(1))])
+    for key, feature in zip(keys, plots["features"]):
+        feature["properties"]["ogc_fid"] = key
+    Path("plots.geojson").write_text(json.dumps(plots))
+    assert run_in_qgis(tmp_path, f"""
+        output = "ogr:dbname='all.sqlite' table=\\"out\\" (geom)"
+        made = processing.run("patchcensus:metricsbypolygon", dict(INPUT="land.tif", POLYGONS="plots.geojson", OUTPUT=output))
+        print(json.dumps([each[{column!r}] or None for each in core.QgsVectorLayer(made["OUTPUT"]).getFeatures()]), flush=True)
+        os._exit(0)
+    """) == keys

@@ -46,3 +46,27 @@ def test_t77_qgis_writes_no_zero_for_an_undefined_metric(tmp_path, name):
 def test_t77_a_layer_has_no_zero_for_an_undefined_metric(name):
     done = run_program("run", write_map("land.tif", np.array([[1, 2]], np.uint8)), "--patches", name, "--patch-metrics=enn")
     assert done.returncode == 0 if name == "out.shp" else "every value of the column 'enn'" in done.stderr
+
+
+CCI = """
+    import subprocess, rioxarray, xarray
+    cells = np.array([[10, 190], [255, 50]], np.uint8).view(np.int8)
+    places = {"lat": ("lat", [52.1, 52.0], {"units": "degrees_north"}), "lon": ("lon", [9.0, 9.1], {"units": "degrees_east"})}
+    xarray.DataArray(cells, places, name="lccs_class", attrs={"_Unsigned": "true"}).to_netcdf("cci.nc", format="NETCDF4_CLASSIC")
+    classes = lambda raster, **options: patchcensus.run(raster, **options).classes.index.tolist()
+"""
+
+
+@pytest.mark.parametrize("has_tag", [pytest.param(False, marks=CONTROL), True])
+def test_q70_a_geotiff_keeps_its_sign_whatever_it_inherited_from_netcdf(in_python, has_tag):
+    of_array, of_file = in_python(CCI + f"""
+    subprocess.run("gdalwarp -q -s_srs EPSG:4326 -ot Int16 -srcnodata 255 -dstnodata -9999 {'' if has_tag else '-nomd'} cci.nc cci.tif".split(), check=True)
+    answer = [classes(each, nodata=-9999) for each in (rioxarray.open_rasterio("cci.tif"), "cci.tif")]
+    """)
+    assert of_array == of_file == [10, 50, 190]
+
+
+def test_q70_nodata_may_be_given_as_the_array_shows_it(in_python):
+    assert in_python(CCI + """
+    answer = unless_refused(lambda: classes(xarray.open_dataarray("cci.nc", mask_and_scale=False), nodata=-1))
+    """) in ([10, 50, 190], None)
