@@ -116,6 +116,15 @@ def test_f74_tiles_that_touch_get_no_seam_at_a_stated_resolution(cli_of_wheel, s
     assert (found["patches"], found["cells"]) == (1, 2 * round(6 * cols * side / 30))
 
 
+@pytest.mark.parametrize("side, shift", [pytest.param(1 / 3600, 0.5, marks=control), (0.000277778, 0.5), (0.000277777, 0.505)])
+def test_q71_a_tile_half_a_cell_off_keeps_its_size_though_its_cell_size_is_rounded(cli_of_wheel, side, shift):  # noqa: F811
+    ones = np.ones((2, 3600), np.uint8)
+    tiles = [write_map(here(f"{west}.tif"), ones * n, (west, width, 0, 50, 0, -1 / 3600), "EPSG:4326", nodata=255)
+             for n, west, width in ((1, 9, 1 / 3600), (2, 11 + shift / 3600, side), (2, 12 + shift / 3600, side))]
+    found = cli_of_wheel.census(as_index(tiles))
+    assert (found["landscape"]["patches"], cells_by_class(found)) == (2, {1: 7200, 2: 14_400})
+
+
 def test_y54_a_tiny_tile_of_larger_cells_is_refused(cli_of_wheel):  # noqa: F811
     tiles = [write_map(here("west.tif"), nodata=255),
              write_map(here("east.tif"), LAND[:1, :1].copy(), (512_000, 40, 0, 5_800_000, 0, -40), nodata=255)]
