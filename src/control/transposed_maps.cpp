@@ -2,6 +2,7 @@
 
 #include "census/imported_map.h"
 #include "control/maps.h"
+#include "control/transposed_key.h"
 
 namespace patchcensus {
 namespace {
@@ -20,7 +21,9 @@ Result<Transaction> correcting(const LiveRecords& live, const MapRecord& old, co
     return fail(Problem::conflict, "The map {} has changed meanwhile.", old.name);
   }
   describe_grid(map.record, info);
-  return rewriting_of(live, std::move(map));
+  Transaction transaction = rewriting_of(live, std::move(map));
+  transaction.puts.push_back({transposed_key(old.version), old.name});
+  return transaction;
 }
 
 }  // namespace

@@ -1,13 +1,16 @@
 """A world map that 0.2.0 imported gives what its file gives today."""
 
+import base64
 import json
 import shutil
 from pathlib import Path
 
 import pytest
+from cluster.test_full_ledger import call_etcd
 from local_cluster import eventually
 from test_upgrade import get, restart_on
 
+from .attacker import seal
 from .earlier_world_maps import MAPS, REGIONS, TURN_M, WAITING, write_world
 from .operator_steps import answer
 from .small_maps import ROOT
@@ -81,6 +84,37 @@ def test_q55_a_clusters_maps_pictures_and_regions(new_cluster, kept):
         right = facts("new-metres", **request)[1]
         for job in expected["jobs"][kind], finished("metres", **request):
             assert [facts(name, regions=f"job:{job}")[1] for name in ("metres", "new-metres")] == [right] * 2
+
+
+def as_in_the_ledger(key, record):
+    """See src/ledger/sealed_value.h."""
+    value = seal(b"PCrec002", json.dumps(record).encode())
+    of_key, of_value = (int.from_bytes(seal(b"", each)[-8:], "little") for each in (key, value))
+    return b"PCkv" + ((3 * of_key + of_value) % 2**64).to_bytes(8, "little") + value
+
+
+def test_q73_a_window_that_020_admits_by_the_corrected_size_is_not_transposed(new_cluster, kept):
+    cluster = new_cluster(workers=1)
+    restart_on(cluster, kept, json.loads(Path(kept, "expected.json").read_text())["token"])
+    eventually(lambda: get(cluster, "/v1/maps/swapped-oblique").json()["size"] == [400, 40])
+    request = {"raster": "swapped-oblique", "window": [0, 10, 30, 20]}
+
+    def facts(job):
+        assert cluster.wait(job)["state"] == "done"
+        return facts_of(get(cluster, f"/v1/jobs/{job}/result").json())
+
+    right = facts(cluster.submit(request))
+    cluster.kill(*cluster.names("worker"))
+    job = cluster.submit(request)
+    assert answer(cluster, "DELETE", "/v1/maps/swapped-oblique").ok  # So the map's record cannot tell.
+    key = f"live/jobs/{job}".encode()
+    stored = base64.b64decode(eventually(lambda: call_etcd(cluster, "range", key=key).json().get("kvs"))[0]["value"])
+    record = json.loads(stored[20:-8])
+    del record["maps"][0]["has_usual_axes"]  # Now it is as 0.2.0 writes it.
+    eventually(lambda: call_etcd(cluster, "put", key=key, value=as_in_the_ledger(key, record)).ok)
+    cluster.down()
+    cluster.up()
+    assert facts(job) == right
 
 
 def test_p74_a_bbox_across_180_of_an_earlier_map_is_refused_when_it_is_submitted(new_cluster, kept):

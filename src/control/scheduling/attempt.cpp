@@ -10,6 +10,7 @@
 #include "control/maps.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
+#include "control/transposed_key.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
 #include "store/circuit_breaker.h"
@@ -50,6 +51,19 @@ Result<Manifest> check_stored(Store& store, const JobRecord& job, const std::str
   TRY(check_result_is_whole(store, job, result_folder(job.id, attempt), outcome));
   if (job.kind != JobKind::import) return Manifest{};
   return read_whole_map(store, map_folder(job.id, attempt));
+}
+
+// A node of 0.2.0 never says that the axes were the usual ones, even once the record has them.
+bool may_have_window_as_stored(const JobRecord& job, const std::string& request) {
+  return !job.maps.empty() && !job.maps.front().has_usual_axes &&
+         Json::parse(request, nullptr, false).contains("window");
+}
+
+Order with_window_as_stored(Order order) {
+  Json request = Json::parse(order.request);
+  request[window_as_stored] = true;
+  order.request = request.dump();
+  return order;
 }
 
 }  // namespace
@@ -125,11 +139,21 @@ void Attempt::load_request() {
 }
 
 void Attempt::compute() {
-  computing_ = true;
-  // Each computation has a folder of its own, which no late write of an earlier one can reach.
-  name_ = context_.surroundings.random_id();
-  context_.runner.start(
-      order(), while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
+  const auto run = [this](bool has_window_as_stored) {
+    computing_ = true;
+    // Each computation has a folder of its own, which no late write of an earlier one can reach.
+    name_ = context_.surroundings.random_id();
+    context_.runner.start(
+        has_window_as_stored ? with_window_as_stored(order()) : order(),
+        while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
+  };
+  if (!may_have_window_as_stored(job_.record, request_)) return run(false);
+  const auto on_read = [this, run](const Result<std::optional<Entry>>& transposed) {
+    if (!transposed)
+      return context_.loop.after(ledger_retry_pause, while_alive([this] { compute(); }));
+    run(!*transposed || job_.created <= (*transposed)->revision);
+  };
+  context_.ledger.get(transposed_key(job_.record.maps.front().version), while_alive(on_read));
 }
 
 void Attempt::stop() {
@@ -162,12 +186,6 @@ Order Attempt::order() const {
               .submitted_ms = static_cast<uint64_t>(job.submitted_ms),
               .needs_usual_leaves = needs_usual_leaves_};
   for (const BoundMap& map : job.maps) order.map_folders.push_back(map.folder);
-  if (!job.maps.empty() && !job.maps.front().has_usual_axes) {
-    if (Json request = Json::parse(request_, nullptr, false); request.contains("window")) {
-      request[window_as_stored] = true;
-      order.request = request.dump();
-    }
-  }
   return order;
 }
 

@@ -1,0 +1,17 @@
+# Q73: a window that 0.2.0 admitted in the middle of an upgrade counted other ground
+
+Found by a tester of [F73](bug-f73-window-of-a-waiting-job.md), whose fix caused it.
+
+**How it showed.** The upgraded nodes had transposed the record of a world map with swapped axes. The last node of 0.2.0 showed the new size and admitted a window by it. An upgraded node then ran the job, and transposed that window too.
+
+**Cause.** Every job that 0.2.0 had written was taken to be from before the record was transposed.
+
+**Fix.** The transaction that transposes a record also writes the key `transposed/VERSION`. A window is transposed only if its job is no younger than that key, or if there is none.
+
+**Test.** `test_q73_` in `tests/regressions/test_earlier_world_maps.py`, which fails without the fix. It rewrites a job's record as 0.2.0 writes it. The finder's scripts of Q73 and F73, which run the real 0.2.0, pass too.
+
+**Cost.** One small key for each such map, which stays for ever. One read of the ledger before a job with a window starts, if 0.2.0 admitted it or its map's record has swapped axes.
+
+**Limits.** A job that a node of 0.2.0 runs itself reads the map as it is stored, whatever size the record shows. That is [Q55](bug-q55-earlier-import-with-swapped-axes.md) on a node that has not been upgraded.
+
+**Not chosen.** A field in the map's record would go when the map is deleted, or when 0.2.0 changes its legend.
