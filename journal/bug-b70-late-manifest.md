@@ -16,3 +16,6 @@ The pieces of a GeoTIFF have the same rule.
 A manifest that a node of 0.2.0 stored has no note, and is not guarded.
 
 **What failed.** The first fix compared the checksums that the processes had read. A tester showed that it stopped the mixing, but not a `PUT` that lands before the import. The notes replace it.
+
+**Attacked.** A tester imported with this command line and that of 0.2.0, into a folder and a bucket, through a proxy that sent each `PUT` five times at once, dropped its first answer and made the second a 503. The maps were right, and the notes were collected.
+The test gained the case "before", but its control changed. The finder's control sends another manifest that never lands, and that import now fails too. That is the cost above: while the first write is under way, nothing shows that it will not land.

@@ -11,3 +11,5 @@ Left by the fix of [R51](bug-r51-full-store-without-notice.md), and found by a t
 **Test.** `test_p70_` in `tests/regressions/test_spare_heads.py`, which fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change. A folder of tiles that holds a folder named `manifest.spare` is now refused as a damaged import. The commit also dropped the tests of G70 and G71, which are back.

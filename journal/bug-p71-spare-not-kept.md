@@ -11,3 +11,5 @@ Left by the fix of [R51](bug-r51-full-store-without-notice.md), and found by rea
 **Test.** `test_p71_` in `tests/regressions/test_spare_heads.py`, which fails without the fix.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change and ran its test. It held.

@@ -16,3 +16,6 @@ If the last page still links on, nothing can show whether items follow, so the r
 A server that keeps giving new items is followed for as long as it does, since it looks like any large catalogue.
 
 **Attacked.** A tester read the first fix and ran the first case again. It held. But that fix stopped in silence, and still went on for ever if the last items came back altered.
+
+**Attacked.** A tester of the second fix tried 49 empty pages in between, items without ids, and endless pages through an import and beneath a VRT. It held, and the warning reached each result. The test asks for more than before.
+Different items that share one id and have no place of their own, which STAC forbids, now end after 50 pages, with the warning.
