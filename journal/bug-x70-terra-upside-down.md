@@ -15,4 +15,4 @@ their mirror images, with no warning. A mask was laid on the wrong rows. The unc
 
 **Not mended.** What terra itself has computed from such a file, such as `crop(x, ...)`, names no file and is counted as terra has it.
 
-**Attacked.** A tester changed ten files in four ways, with terra 1.7.3 and 1.8.29. Each `bbox` and terra window was right. With both versions, `window=` counts the rows of such a changed map from the north, and those of its file from the south.
+**Attacked.** A tester changed ten files in four ways, with terra 1.7.3 and 1.8.29. Each `bbox` and terra window was right. With both versions, `window=` counts the rows of such a changed map from the north, and those of its file from the south ([Z78](bug-z78-window-of-a-changed-south-up-map.md)).

@@ -18,6 +18,10 @@ run_here <- function(map, options, polygons, files, overwrite) {
     # The file's driver may have guessed at another.
     if (!is.na(sf::st_crs(polygons))) files["region-crs"] <- sf::st_crs(polygons)$wkt
   }
+  maps <- if (inherits(map, "map_pair")) unclass(map) else list(map)
+  if (!is.null(options[["window"]]) && all(vapply(maps, is_written_turned_over, NA))) {
+    options[["window"]] <- mirrored_window(options[["window"]], terra::nrow(maps[[1]]))
+  }
   last_words <- if (inherits(map, "map_pair")) pair_words else raster_words
   words <- c("run", "--format=json", if (overwrite) "--overwrite",
              flags_of(c(options[of_program], files)),

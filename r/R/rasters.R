@@ -122,6 +122,22 @@ crop_north_up <- function(whole, box, is_upside_down) {
   part
 }
 
+# A changed map is written north up, but a window counts its rows as it does those of its file.
+is_written_turned_over <- function(map) {
+  if (!inherits(map, "SpatRaster")) return(FALSE)
+  file <- terra::sources(map, bands = TRUE)$source
+  nzchar(file) && !is_as_stored(map, file) && any(grepl("^Pixel Size = [(][^,]*,[0-9]", terra::describe(file)))
+}
+
+# One that does not fit is left for the program to refuse.
+mirrored_window <- function(window, rows) {
+  window <- unlist(in_order("window", window))
+  if (is.numeric(window) && length(window) == 4 && isTRUE(window[2] >= 0 && window[2] + window[4] <= rows)) {
+    window[2] <- rows - window[2] - window[4]
+  }
+  window
+}
+
 # terra gives longitude and latitude to any raster without a CRS whose extent would fit them, in a
 # wording of its own. A simulated landscape would then have cells of 111 km.
 check_crs_is_no_guess <- function(map) {

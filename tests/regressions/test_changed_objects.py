@@ -158,3 +158,18 @@ def test_x70_a_changed_map_whose_rows_run_north_is_not_turned_upside_down(in_r):
         patches <- patch_table(x, bbox = c(500900, 5791600, 503900, 5794000))
         answer <- as.list(tapply(patches$cells, patches$class, sum))
     """) == {str(code): [count] for code, count in expected.items()}
+
+
+def test_z78_a_window_counts_the_rows_of_a_changed_map_as_those_of_its_file(in_r):  # noqa: F811
+    write_map("south.tif", LAND, (500_000, 30, 0, 5_791_000, 0, 30))
+    write_map("north.tif")
+    expected = cells_by_class(census_or_none("south.tif", "--window=30,20,100,80"))
+    assert in_r("""
+        answer <- lapply(c("south.tif", "north.tif"), function(file) {
+          x <- terra::rast(file)
+          terra::NAflag(x) <- 200
+          stopifnot(is.null(tryCatch(census(x, window = c(0, 250, 100, 80)), patchcensus_error = function(...) NULL)))
+          patches <- patch_table(x, window = c(row = 20, col = 30, rows = 80, cols = 100))
+          as.list(tapply(patches$cells, patches$class, sum))
+        })
+    """) == [{str(code): [count] for code, count in expected.items()}] * 2
