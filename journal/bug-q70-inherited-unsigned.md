@@ -11,3 +11,5 @@ Found by a tester of [T76](bug-t76-unsigned-array.md), whose fix caused it.
 **Tests.** `test_q70_*` in `tests/regressions/test_signs_and_nulls.py`.
 
 **Cost.** That refusal.
+
+**Attacked.** The finder's tests pass. Unsigned bytes and shorts in three kinds of netCDF gave the same classes by path, rioxarray and xarray, except that GDAL could not read such bytes in full netCDF-4, and said so.

@@ -13,3 +13,5 @@ Found by a tester of F71.
 **Cost.** That column's name changes.
 
 **What failed.** With another name for the key, GDAL hides the column `ogc_fid` as it reads the table.
+
+**Attacked.** The finder's test wanted the column's own name, and still fails. A second reader confirmed that QGIS cannot show such a column beside another key. The new test wants the same values and nulls, and fails without the fix. The column `OGC_FID` then holds row numbers. Polygons that have an `ogc_fid_` too are refused.

@@ -12,3 +12,5 @@ but one had been imported with Debian 12's PROJ and the other with Debian 13's.
 **Test.** `test_x71_*` in `tests/cluster/test_earlier_jobs.py`. It fails without the fix.
 
 **Cost.** One question to the sandbox, if the texts differ.
+
+**Attacked.** A tester read the change and reran its test, and found no fault.

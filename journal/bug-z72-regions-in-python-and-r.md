@@ -11,3 +11,5 @@ Noticed while mending [Y73](bug-y73-region-files-in-clients.md).
 **Tests.** `test_z72_` to `test_z74_` in `tests/regressions/test_region_files_in_clients.py`.
 
 **Cost.** Python opens a file in a projected CRS once more. R gives names where it gave numbers for such a file. The columns of an `sf` object are still matched exactly, as those of a GeoDataFrame are.
+
+**Attacked.** A tester gave Python five CRSs in six formats, and each file kept its own. The fixes of Z73 and Z74 caused [A71](bug-a71-blank-names-in-r.md) and [A72](bug-a72-unnamed-index-of-regions.md).

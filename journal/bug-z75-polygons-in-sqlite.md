@@ -14,3 +14,5 @@ Noticed while mending T74. Version 0.2.0 wrote them without their CRS.
 
 **Left as it is.** Polygons in UTM feet without a code are still refused for a GeoPackage and for SQLite, with the advice to reproject them. A shapefile takes them.
 Version 0.2.0 gave them the CRS in metres, or none, and an area of 0.
+
+**Attacked.** It held for dates, booleans, long numbers and odd file names. A column `geometry` or a file named `sqlite_*` is refused, as it was before.

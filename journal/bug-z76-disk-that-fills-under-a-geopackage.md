@@ -14,3 +14,5 @@ After a failure, the connection is made read-only before it is closed.
 **Cost.** The changed pages stay in memory until the commit. A geodatabase (`.gdb`) still relies on GDAL's own transaction.
 
 **What failed.** With a second connection, a SpatiaLite file could stay locked after the failure. It gets none; no amount of room harmed it without one.
+
+**Attacked.** A tester wrote tables into the GeoPackage of the job's own map and polygons, while it was open, being read and being edited. All were written. No disk was filled.

@@ -11,3 +11,5 @@ Found by the second reader of [T78](bug-t78-reworded-etags.md), whose fix caused
 **Test.** `test_z77_` in `tests/regressions/test_broken_answers.py`. It shares its proxy with `test_t28_`, whose cases are unchanged.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change and reran its tests, and found no fault.

@@ -13,3 +13,5 @@ Found by a tester of X70.
 **Cost.** Such a call gives other numbers than before.
 
 **Left as it is.** The rows in its results, the squares of a `grid`, and an import of such a map follow the copy, and begin in the north. So does a map that terra has computed, which names no file.
+
+**Attacked.** It held for a new no-data value and a new CRS, on south-up GeoTIFFs, a netCDF file and a TIFF without coordinates.

@@ -75,3 +75,23 @@ def test_z74_regions_with_a_column_named_region_can_be_saved(in_python, column, 
             table.to_file("out.gpkg")
             answer += [*table.index, *geopandas.read_file("out.gpkg")[{column!r}]]
     """) == ["north"] * 4
+
+
+@pytest.mark.parametrize("field", [pytest.param("label", marks=pytest.mark.control), "Name"])
+def test_a71_r_numbers_the_polygons_of_a_file_that_names_none(in_r, field):  # noqa: F811
+    plots = collection([(None, plot(0)), (None, plot(1))])
+    for feature in plots["features"]:
+        feature["properties"] = {field: None}
+    Path("plots.geojson").write_text(json.dumps(plots))
+    assert in_r("""
+        answer <- tryCatch(unique(patch_table("land.tif", regions = "plots.geojson")$region), error = conditionMessage)
+    """) == [1, 2]
+
+
+@pytest.mark.parametrize("column", [pytest.param("ZONE", marks=pytest.mark.control), "REGION"])
+def test_a72_regions_join_their_classes_whatever_their_columns(in_python, column):
+    assert in_python(f"""
+        import geopandas
+        result = patchcensus.run("land.tif", regions=geopandas.read_file("plots.geojson").assign({column}="north"))
+        answer = len(result.regions.join(result.classes, rsuffix="_of_class")) == len(result.classes)
+    """)
