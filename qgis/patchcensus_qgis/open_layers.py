@@ -13,6 +13,7 @@ from .destinations import REMOTE
 
 CELLS_PER_STRIP = 1 << 20
 ARCHIVE = re.compile(r"^(/vsi(zip|tar|gzip)/\{?)+")
+WITHOUT_CELLS = (".aux.xml", ".ovr")  # QGIS writes its statistics and pyramids there, beside maps that have not changed.
 FOUND_EQUAL = "patchcensus_found_equal"  # A provider's property: the band, and the version of the files.
 
 _first_lengths = {}  # Of the maps on servers.
@@ -34,7 +35,7 @@ def differs_from_its_file(layer, band):
     # A CRS that was chosen for the layer is passed on, whatever the file says.
     if layer.crs() == own.crs() != fresh.crs() or _facts(own, band) != _facts(fresh, band):
         return True
-    if own.property(FOUND_EQUAL) == repr((band, version)):
+    if version is None or own.property(FOUND_EQUAL) == repr((band, version)):
         return False
     resamples = own.isProviderResamplingEnabled()
     own.enableProviderResampling(False)
@@ -48,19 +49,25 @@ def differs_from_its_file(layer, band):
 
 
 def _doubt_about_disk(source):
-    """A name for the new reader, and the files' version. None if they are older than QGIS and still the layer's."""
+    """A name for the new reader, and the version of the cells if those are in doubt too.
+
+    None if all files are older than QGIS and still the layer's.
+    """
     held = _open_files()
     dataset = _open(source)
     if not (names := [file for name in _names_behind(source, dataset) if (file := _on_disk(name))]):
         return None
     files = [os.path.realpath(name) for name in names]
     statuses = [os.stat(name) for name in files]
+    of_cells = [each for name, each in zip(files, statuses) if name == files[0] or not name.endswith(WITHOUT_CELLS)]
     holds_another = files[0] in _open_files() - held or any(f"{name} (deleted)" in held for name in files)
     if not holds_another and max(each.st_ctime for each in statuses) < _start_of_qgis():
         return None
     # Under the same name, the netCDF driver would share the layer's file.
     respelt = source.replace(names[0], os.path.join(os.path.dirname(names[0]), ".", os.path.basename(names[0])), 1)
-    return respelt, [(each.st_ino, each.st_size, each.st_ctime_ns) for each in statuses]
+    if not holds_another and max(each.st_ctime for each in of_cells) < _start_of_qgis():
+        return respelt, None
+    return respelt, [(each.st_ino, each.st_size, each.st_ctime_ns) for each in of_cells]
 
 
 def _doubt_about_server(source):
@@ -117,7 +124,8 @@ def _start_of_qgis():
 def _facts(provider, band):
     """The no-data value is text, since NaN does not equal itself."""
     nodata = provider.sourceHasNoDataValue(band) and repr(provider.sourceNoDataValue(band))
-    return provider.xSize(), provider.ySize(), provider.extent(), provider.sourceDataType(band), nodata
+    values = provider.sourceDataType(band), provider.bandScale(band), provider.bandOffset(band), nodata
+    return provider.xSize(), provider.ySize(), provider.extent(), values
 
 
 def _cells_differ(own, fresh, band):

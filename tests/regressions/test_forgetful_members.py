@@ -83,6 +83,7 @@ def test_o72_a_disk_that_has_forgotten_elections_loses_no_job(new_cluster):
         return int(status(A)["raftTerm"]) > first_term + 20
 
     eventually(elect_the_other)
+    lengthen_log(cluster, A, 100)  # If A's log were the shorter, B would show no leader until C is back.
     cluster.kill(A, C)
     cluster.replace_disk(C, before)
     elsewhere.rename(store)

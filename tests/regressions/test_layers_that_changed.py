@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 import zipfile
 from pathlib import Path
 
@@ -54,6 +55,20 @@ def test_z70_a_file_behind_the_layer_is_replaced(in_qgis, source, file, is_edite
         os.replace("new.{file}", "old.{file}")
         answer = [shown(layer), counted(layer)]
     """) == [1, None if is_edited else [1]]
+
+
+def test_a70_statistics_beside_an_old_map_do_not_have_its_cells_compared(in_qgis):  # noqa: F811
+    write_map("large.tif", np.ones((8192, 8192), "uint8"), options=["COMPRESS=NONE"])
+    time.sleep(0.1)  # A process's start is known only to a tick of the clock.
+    classes, megabytes_read = in_qgis(f"""{HELPERS}
+        def bytes_read():
+            return int(pathlib.Path("/proc/thread-self/io").read_text().split()[1])
+        pathlib.Path("large.tif.aux.xml").write_text("<PAMDataset/>")
+        layer = core.QgsRasterLayer(os.path.abspath("large.tif"))
+        before = bytes_read()
+        answer = [counted(layer), (bytes_read() - before) >> 20]
+    """)
+    assert classes == [1] and megabytes_read < 32
 
 
 def replaced_on_a_server(in_qgis, cells):  # noqa: F811
