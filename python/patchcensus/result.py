@@ -129,7 +129,7 @@ class Result:
     @property
     def regions(self) -> "GeoDataFrame":
         """Each region's polygons and your own columns, with the metrics of its landscape."""
-        return _joined(self._shapes, self.landscape)
+        return self._shapes.join(self.landscape, lsuffix="_")
 
     def for_class(self, code: int) -> "GeoDataFrame":
         """The same with the metrics of one class. Where that is absent, its amounts are 0."""
@@ -139,7 +139,7 @@ class Result:
             known = ", ".join(map(str, sorted(set(codes))))
             raise BadInput(f"No region has the class {code}; choose one of: {known}.")
         rows = self.classes[codes == code].droplevel("class").drop(columns="name")
-        return _joined(shapes, rows)
+        return shapes.join(rows, lsuffix="_")
 
     def plot(
         self, metric: str | None = None, of_class: int | None = None, ax: Any = None, **style: Any
@@ -268,12 +268,6 @@ class Result:
         if self.has_regions:
             return f"<Result: {patches:,} patches in {len(self._landscapes):,} regions>"
         return f"<Result: {patches:,} patches of {len(self.classes)} classes, {self.digest}>"
-
-
-def _joined(shapes: Any, metrics: pd.DataFrame) -> Any:
-    """to_file makes a column of the index, so that gives up its name if a column of the user's has it."""
-    table = shapes.join(metrics, lsuffix="_")
-    return table.rename_axis(None) if any(str(name).lower() == "region" for name in table.columns) else table
 
 
 def _row(subject: dict[str, Any]) -> dict[str, Any]:

@@ -76,7 +76,10 @@ read_polygons <- function(file, field) {
   })
   table <- read()
   # The program ignores the case of a file's field, such as KML's Name, unless one matches exactly.
-  own <- c(intersect(field, names(table)), names(table)[tolower(names(table)) == tolower(field)], field)[1]
+  # KML has that field even if nothing is named.
+  has_text <- function(name) any(nzchar(as.character(table[[name]]), keepNA = TRUE), na.rm = TRUE)
+  alike <- Filter(has_text, names(table)[tolower(names(table)) == tolower(field)])
+  own <- c(intersect(field, names(table)), alike, field)[1]
   # TopoJSON and a sequence do not heed that setting.
   is_rewritten <- function(drivers) any(layers$driver %in% drivers) && inherits(table[[own]], c("Date", "POSIXt"))
   if (is_rewritten("TopoJSON")) {
