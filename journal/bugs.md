@@ -136,6 +136,9 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 
 ## Found since
 
+- [A70: QGIS froze while it compared every cell of a map that had not changed](bug-a70-statistics-beside-a-map.md)
+- [A71: R refuses a file of polygons whose field `Name` is blank](bug-a71-blank-names-in-r.md)
+- [A72: `Result.regions` cannot be joined by `region` if the polygons have a column `REGION`](bug-a72-unnamed-index-of-regions.md)
 - [B1: one map that the bucket refused held up the jobs on all others](bug-b1-unreadable-map.md)
 - [B2: in an upgrade, a node of 0.2.0 failed the jobs on buffers that it took over](bug-b2-buffers-in-an-upgrade.md)
 - [B3: after a restore, one unreadable map closed the whole trash](bug-b3-unreadable-trash.md)
@@ -146,6 +149,12 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [B51: a late restore undid a newer delete of its name](bug-b51-late-restore.md)
 - [B52: an import ignored `if_revision` in its query](bug-b52-query-of-an-import.md)
 - [B53: the fault tests' clock jumps also moved a sandbox's processor time](bug-b53-faked-processor-time.md)
+- [B70: a late copy of an upload's manifest gave another map, or mixed two](bug-b70-late-manifest.md)
+- [B71: a machine that woke replaced its successor's stamp in the ledger](bug-b71-stamp-of-a-woken-machine.md)
+- [B73: `restore --from-disk` named a disk that was no better](bug-b73-wrong-better-disk.md)
+- [B74: a cluster accepted a `bbox` across 180° of a cylindrical map, and then failed the job](bug-b74-bad-bbox-accepted.md)
+- [B75: the key of an import was accepted for a delete](bug-b75-one-key-for-two-changes.md)
+- [B76: what a paused node deleted had no time left in the trash](bug-b76-late-delete.md)
 - [C27: good disks that returned as the last node went on alone confirmed jobs that were then lost](bug-c27-two-ledgers.md)
 - [C28: a late purge gave up a map that had been restored and deleted again](bug-c28-late-purge.md)
 - [C29: the repeat of a successful `PUT` of regions could get 429](bug-c29-repeated-regions.md)
@@ -211,6 +220,9 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [F26: a setting for one folder hid side files](bug-f26-settings-for-one-folder.md)
 - [F50: an import that was read just before a pause undid a delete](bug-f50-import-read-before-a-pause.md)
 - [F51: a left-over restore on a new disk still answered](bug-f51-restore-on-a-new-disk.md)
+- [F70, F71, F72: three regressions of the fixes in QGIS](bug-f70-holes-in-the-qgis-fixes.md)
+- [F73: a job that waited through the upgrade counted another window](bug-f73-window-of-a-waiting-job.md)
+- [F74: tiles that touch got a seam of no-data](bug-f74-seams-between-tiles.md)
 - [G2: a job that ended while the store was away moved back after two old disks](bug-g2-unmarked-ending.md)
 - [G4: a worker on a replica that is kept up to date failed large jobs](bug-g4-worker-on-a-replica.md)
 - [G20 (open): a job that fails at its deadline while the store is away can run again](bug-g20-deadline-in-an-outage.md)
@@ -224,17 +236,24 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [G52: a take-over that was broken off could not be repeated](bug-g52-repeated-take-over.md)
 - [G53: the collector removed a map although its notice had been throttled](bug-g53-throttled-notice.md)
 - [G54: a left-over restore of a backup from before a move still answered](bug-g54-backup-from-before-a-move.md)
+- [G70: an item whose head was archived could not be restored](bug-g70-archived-head.md)
+- [G71: after any take-over, no result could be restored on a full store](bug-g71-new-result-on-a-full-store.md)
+- [G72: a whole store that 0.2.0 had taken over was refused in the upgrade](bug-g72-restored-under-0-2-0.md)
 - [J20: a node whose reads of maps all hung kept its queue](bug-j20-queue-behind-stuck-jobs.md)
 - [J21, J22: `run` and `verify` disagreed where a turn is no whole number of columns](bug-j21-turns-in-verify.md)
 - [J23: a world grid of half a degree was refused on a map in Mollweide](bug-j23-world-grid.md)
 - [J50: leads that waited left no room for their own leaves](bug-j50-leads-starve-leaves.md)
 - [J51: false workers kept a control node from its users](bug-j51-false-workers.md)
 - [J52: a flood from very many addresses closed users' new connections](bug-j52-flood-from-many-addresses.md)
-- [J60: the leads above one leaf can leave it no room (open)](bug-j60-leads-above-one-leaf.md)
+- [J60: the leads above one leaf could leave it no room](bug-j60-leads-above-one-leaf.md)
 - [J61: a flood from very many addresses closes a user's first connection from a new one (open)](bug-j61-first-connection-in-a-flood.md)
 - [J62: an admin could not remove an unreadable job, token, upload or item of the trash](bug-j62-unreadable-records.md)
-- [J63: the vertices that another CRS adds are not reserved first (open)](bug-j63-added-vertices.md)
+- [J63: the vertices that another CRS adds were not reserved first](bug-j63-added-vertices.md)
 - [J64: an earlier job's regions were read before their memory was reserved](bug-j64-earlier-regions.md)
+- [J70: a worker's messages piled up in a control node](bug-j70-backlog-of-messages.md)
+- [J71: a worker's unsent answers were on no budget](bug-j71-unsent-answers.md)
+- [J72: idle strangers closed a burst of connections from a new address](bug-j72-burst-from-a-new-address.md)
+- [J73: the buffers that a worker's threads keep were on no budget](bug-j73-buffers-of-threads.md)
 - [L1: forked processes got the results of each other's jobs](bug-l1-forked-clients.md)
 - [L2: QGIS dropped any option that came as a list](bug-l2-lists-in-qgis.md)
 - [L3: R lost the names of regions that were not UTF-8](bug-l3-latin-1-names-in-r.md)
@@ -273,6 +292,10 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [M4: of two mirror images across the equator, enn_id was the higher](bug-m4-mirror-images.md)
 - [M5: on a map of over 540 degrees, distances went the long way](bug-m5-several-turns.md)
 - [M6: a polygon round the world in Robinson's projection lost cells on 180°](bug-m6-robinson.md)
+- [M70: under systemd, a sandbox that was killed for memory would restart its node](bug-m70-oom-policy.md)
+- [M71: other users of a machine could read the store and the cache](bug-m71-readable-store-and-cache.md)
+- [M72: the image had no volume for the ledger](bug-m72-no-volume-for-the-ledger.md)
+- [M73: the advice for freeing an upload purged a map from the trash](bug-m73-purge-of-an-import.md)
 - [N50, N51, N52, N55: cylindrical maps did not go round the Earth as maps in degrees do](bug-n50-cylindrical-maps.md)
 - [N53: QGIS's tables were cut short, or replaced by a job that failed](bug-n53-files-of-qgis.md)
 - [N54: `--regions-out` aborted on a full disk](bug-n54-regions-out-on-a-full-disk.md)
@@ -280,6 +303,9 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [N60: Python refused named tuples that used to work](bug-n60-usual-names-of-a-rectangle.md)
 - [N61: a world map with its axes swapped did not wrap](bug-n61-columns-round-the-earth.md)
 - [N63, N64: an import that lacked room misreported it](bug-n63-import-without-room.md)
+- [N70, N71, N72: sound maps that the new checks refused, and a refusal that named the wrong file](bug-n70-sound-maps-refused.md)
+- [N73: ArcGIS's metadata in an archive was missed if its name differed in case](bug-n73-metadata-in-an-archive.md)
+- [N74: a VRT was refused if its server says 400 or 401 for what it lacks](bug-n74-rejected-side-files.md)
 - [O1: a young backup lacked the deleted map of its pending job](bug-o1-map-of-a-pending-job.md)
 - [O3: a restore from a disk that lagged destroyed acknowledged jobs](bug-o3-lagging-disk.md)
 - [O4: a copy of a local cluster took the place of the original's dead node](bug-o4-copied-folder.md)
@@ -297,6 +323,13 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [O56: one object with a strange name blocked every take-over](bug-o56-strange-name-in-the-store.md)
 - [O57: the operator's commands replaced files that were not theirs](bug-o57-operators-own-files.md)
 - [O58: a former ledger's nodes stood aside in the names of the new ones](bug-o58-notes-of-a-former-ledger.md)
+- [O70: the last task of a Slurm array stopped the clusters of all the others](bug-o70-slurm-array.md)
+- [O71: a requeued Slurm job removed the user's own files](bug-o71-requeue-removes-too-much.md)
+- [O72: an old disk that had forgotten only elections lost acknowledged jobs](bug-o72-forgotten-elections.md)
+- [O73: one object with a strange name kept a purged map in the store](bug-o73-strange-name-in-a-map.md)
+- [O74: as a container's first process, a command ignored Ctrl-C](bug-o74-first-process-of-a-container.md)
+- [O75: a cluster on a folder handed out the operator's own AWS keys](bug-o75-operators-own-keys.md)
+- [O76: a former ledger showed an import as done after the take-over](bug-o76-end-after-the-take-over.md)
 - [P1: a control node that could end no job kept them all while clients used it](bug-p1-unfit-node-keeps-jobs.md)
 - [P2: after a purge, other control nodes still charged for the result](bug-p2-purge-on-other-nodes.md)
 - [P3: a task never left a pool whose workers had all lost the store](bug-p3-pool-without-store.md)
@@ -311,6 +344,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [P52: the wheel lacked the datum grids](bug-p52-datum-grids-of-the-wheel.md)
 - [P53: a link to the page could store files, and replace the reader's token](bug-p53-links-to-the-page.md)
 - [P54: Python and R could not send polygons through a slow tunnel](bug-p54-polygons-through-a-tunnel.md)
+- [P70: `run` refused a map's folder that had only a spare manifest](bug-p70-run-on-a-spare-manifest.md)
+- [P71: a take-over overlooked a set of regions that had only a spare](bug-p71-spare-not-kept.md)
+- [P72 (open): reads stop while a store's folder is away](bug-p72-reads-without-the-folder.md)
+- [P73 (open): only a restore gets a cluster past an unreadable `live/clock`](bug-p73-unreadable-clock.md)
+- [P74 (open): on a map that 0.2.0 imported, a `bbox` across 180° is accepted and then fails](bug-p74-bbox-on-an-earlier-record.md)
 - [Q1: R, and Python on a cluster, counted a file of regions that was cut short](bug-q1-cut-regions.md)
 - [Q2: a DataArray whose bands were renamed crashed, or lost its file's mask](bug-q2-renamed-bands.md)
 - [Q3: a float map was refused though it was opened with its mask](bug-q3-masked-floats.md)
@@ -328,8 +366,12 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Q52: a table that QGIS was told to write into a shapefile deleted the polygons](bug-q52-table-in-a-shapefile.md)
 - [Q53: a bucket that throttled every write was taken for full](bug-q53-every-write-throttled.md)
 - [Q54: QGIS refused to save a table without shapes to SQLite](bug-q54-table-in-sqlite.md)
-- [Q55: an import by 0.2.0 of a world map with swapped axes does not wrap (open)](bug-q55-earlier-import-with-swapped-axes.md)
+- [Q55: an import by 0.2.0 of a world map with swapped axes did not wrap](bug-q55-earlier-import-with-swapped-axes.md)
 - [Q57: a `--bbox` across 180° loses one side of a map with a rotated pole](bug-q57-bbox-and-a-rotated-pole.md)
+- [Q70: Python heeded an `_Unsigned` that a GeoTIFF had only inherited](bug-q70-inherited-unsigned.md)
+- [Q71: a tile half a cell off the grid gained a column from its rounded cell size](bug-q71-rounded-tile-half-a-cell-off.md)
+- [Q72: SQLite took the polygons' `ogc_fid` for its key](bug-q72-ogc-fid-in-sqlite.md)
+- [Q73: a window that 0.2.0 admitted in the middle of an upgrade counted other ground](bug-q73-window-admitted-by-020.md)
 - [R1: an import that had been refused could still run](bug-r1-refused-import-runs.md)
 - [R20: a restore that was only looked at answered the cluster's clients](bug-r20-leftover-restore.md)
 - [R21: `restore --from-disk` took a lagging disk if the better nodes had once stood aside](bug-r21-better-disk-aside.md)
@@ -339,14 +381,19 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [R25: an etcd that hung was not restarted unless the others had a quorum](bug-r25-mute-etcd.md)
 - [R26: `cluster up` kept new ports although it could not move the ledger](bug-r26-ports-without-a-ledger.md)
 - [R50: a folder store was emptied whatever had made the notice fail](bug-r50-failed-notice-in-a-folder.md)
-- [R51: a full store is emptied without a notice (open)](bug-r51-full-store-without-notice.md)
+- [R51: a former collector on a full store could destroy what its successor had restored](bug-r51-full-store-without-notice.md)
 - [R52: a world map with a rotated pole did not wrap](bug-r52-rotated-pole-did-not-wrap.md)
-- [R53: an import by 0.2.0 in an unusual CRS keeps its wrong numbers (open)](bug-r53-earlier-imports-in-unusual-crss.md)
-- [R54: a store that is moved in the same stop as the upgrade is not checked (open)](bug-r54-move-with-the-upgrade.md)
-- [R55: a copy of the store that lacks a part of a result or an upload passes (open)](bug-r55-parts-of-results-and-uploads.md)
+- [R53: an import by 0.2.0 in an unusual CRS kept its wrong numbers](bug-r53-earlier-imports-in-unusual-crss.md)
+- [R54: a store that was moved in the same stop as the upgrade was not checked](bug-r54-move-with-the-upgrade.md)
+- [R55: a copy of the store that lacked a part of a result or an upload passed](bug-r55-parts-of-results-and-uploads.md)
+- [R70: a bucket's replica with the same name and times was not checked](bug-r70-replica-with-the-same-times.md)
+- [R71: an admin could not remove an unreadable record of an ended job or a closed upload](bug-r71-unreadable-ended-job.md)
+- [R72: an `init` that failed kept the store for a cluster that never existed](bug-r72-init-keeps-the-store.md)
+- [R73: a start that failed turned a clean stop into a death](bug-r73-note-of-a-clean-stop.md)
 - [S20: a small GeoTIFF could fill the store](bug-s20-import-past-the-quota.md)
 - [S21: GDAL and PROJ handled a stranger's bytes inside a node](bug-s21-libraries-in-the-node.md)
 - [S22: lengths in a worker's answer were not checked](bug-s22-lengths-from-a-worker.md)
+- [S70: a sound job can reach its deadline while its retry is still held back (open)](bug-s70-deadline-in-a-delay.md)
 - [T1: Python on a cluster still counted regions that were cut short, in a zip, a folder or GeoJSON lines](bug-t1-cut-regions-in-archives.md)
 - [T2: an array with a type in its encoding lost its file's mask](bug-t2-type-in-the-encoding.md)
 - [T3: R misread a bbox whose columns are X and Y](bug-t3-corners-as-rows.md)
@@ -369,6 +416,15 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [T57: later pages of STAC items were lost in three more cases](bug-t57-more-pages-of-stac.md)
 - [T58: R counted the whole file of an indexed stars proxy](bug-t58-stars-proxy.md)
 - [T59: a GeoTIFF lost its no-data value under two of GDAL's names](bug-t59-no-data-under-another-name.md)
+- [T70: Python gave polygons a guessed datum](bug-t70-guessed-datum-of-polygons.md)
+- [T71: a GeoPackage turned UTM in feet into metres](bug-t71-utm-in-feet.md)
+- [T72: a cluster refused polygons in an azimuthal equidistant CRS](bug-t72-azimuthal-equidistant.md)
+- [T73: QGIS refused an ASCII grid whose CRS was set in the layer](bug-t73-ascii-grid-in-qgis.md)
+- [T74: QGIS still refused most tables in SQLite](bug-t74-sqlite-by-any-name.md)
+- [T75: pages of STAC items were fetched for ever](bug-t75-endless-stac-pages.md)
+- [T76: Python ignored `_Unsigned` on an array that was not decoded](bug-t76-unsigned-array.md)
+- [T77: a format without nulls had 0 for an undefined metric](bug-t77-zero-for-undefined.md)
+- [T78: behind a proxy that rewords ETags, the command line could not download a table](bug-t78-reworded-etags.md)
 - [U1, U4: R counted what terra had made up](bug-u1-changed-spatraster.md)
 - [U2, U3: Python counted a file's gaps and its missing end as class 0](bug-u2-files-behind-arrays.md)
 - [U5: the gaps of a tile index or of STAC items were counted as class 0](bug-u5-other-mosaics.md)
@@ -382,7 +438,16 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [U50: idle strangers closed a burst of connections from a known address](bug-u50-burst-from-a-known-address.md)
 - [U51: the advice for one coarsened row gave the old wrong area](bug-u51-advice-for-one-row.md)
 - [U52: STAC items of two cell sizes were resampled to their mean](bug-u52-stac-items-of-two-cell-sizes.md)
+- [U70: two of five members confirmed each other's stale answers](bug-u70-two-stale-members.md)
+- [U71: a sound member that had missed a skip of terms gave up its vote](bug-u71-needless-rejoin.md)
+- [U72: an old disk skipped to the same term as a node that was cut off, and jobs were lost](bug-u72-unmarked-skip.md)
 - [V1: the range of an answer from a bucket was not checked](bug-v1-range-from-a-bucket.md)
+- [V70 (open): an old disk can still lose jobs to elections that the store never heard of](bug-v70-terms-that-nobody-noted.md)
+- [V71 (open): a bucket's replica behind the same address is not checked](bug-v71-replica-at-the-same-address.md)
+- [V72 (open): a store that 0.2.0 took over is only partly checked if it moves with the upgrade](bug-v72-taken-over-and-moved.md)
+- [V73 (open): a former collector can destroy an archived item that was restored](bug-v73-archived-head-without-a-spare.md)
+- [V74 (open): a node whose store turns into a copy can show an end after a take-over](bug-v74-copy-during-a-take-over.md)
+- [V75 (open): a flipped counter in the leader can make the sound member leave](bug-v75-counters-of-a-changed-key.md)
 - [W9: a worker never raised its limit of open files](bug-w9-open-files.md)
 - [W10: a task that was repeated on a new thread named no job](bug-w10-crash-on-a-new-thread.md)
 - [W11: all the answers to a lead arrived at once, outside its budget](bug-w11-answers-on-their-way.md)
@@ -399,6 +464,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [W54: after pip had replaced the wheel, a node that started anew died](bug-w54-renewal-after-pip.md)
 - [W55: imports that had ended kept 100 MiB each in a worker](bug-w55-sources-of-ended-imports.md)
 - [W56: a small upload could fill a worker's TMPDIR, and the file stayed](bug-w56-temporary-copies.md)
+- [W70: idle strangers with many connections each still closed a new address's burst](bug-w70-strangers-with-many-connections.md)
 - [X1: a file's name could follow the null grid](bug-x1-after-the-null-grid.md)
 - [X4: the new limits refused legal maps](bug-x4-legal-maps-refused.md)
 - [X20: a read that hung under a large sandbox kept a worker's memory](bug-x20-hung-sandbox.md)
@@ -406,16 +472,22 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [X51: a control node kept up to 1 GB that its requests had freed](bug-x51-ends-of-heaps.md)
 - [X52: on a full disk, a job could have its workers killed for ever](bug-x52-note-on-a-full-disk.md)
 - [X53: a cache whose writes hung stopped every job on a bucket](bug-x53-cache-that-hangs.md)
+- [X70: with terra 1.8.29, a changed map whose rows run north was counted upside down](bug-x70-terra-upside-down.md)
+- [X71: an earlier job's regions were refused on the same grid, if its CRS had other words](bug-x71-earlier-regions-crs-as-text.md)
 - [Y2: side files of 200 kB took a worker to 4.4 GB](bug-y2-table-of-empty-cells.md)
 - [Y20: the sandbox's limit refused a legal folder of tiles](bug-y20-idle-tiles.md)
 - [Y21: sandboxes ignored `PROJ_AUX_DB`](bug-y21-proj-settings.md)
 - [Y22: after pip had upgraded the wheel, a running node could start no sandbox](bug-y22-moved-program.md)
 - [Y23: one user's idle sandbox starved another's import](bug-y23-starved-import.md)
 - [Y50: `ogr:all.gpkg` in QGIS appends the rows to another table](bug-y50-rows-in-another-table.md)
-- [Y51: QGIS counts the new file behind an open layer (open)](bug-y51-replaced-file-of-an-open-layer.md)
+- [Y51: QGIS counts the new file behind an open layer](bug-y51-replaced-file-of-an-open-layer.md)
 - [Y52: R takes a full disk for an outage of the cluster](bug-y52-r-blames-the-cluster.md)
 - [Y53: a style that finds no room is lost in silence](bug-y53-style-without-room.md)
-- [Y54: a tile beside the grid of its index gains cells (open)](bug-y54-tile-beside-the-grid.md)
+- [Y54, B72: a tile beside the grid of its index gained cells](bug-y54-tile-beside-the-grid.md)
+- [Y70: most outputs that began with `ogr:` failed in QGIS](bug-y70-one-way-for-qgis-tables.md)
+- [Y71: Python's patient second try lasted only 5 s with urllib3 1.x](bug-y71-patience-on-a-kept-connection.md)
+- [Y72: a style whose rename failed was left out in silence](bug-y72-last-rename-of-a-style.md)
+- [Y73: Python and R misread or refused some regions that the command line takes](bug-y73-region-files-in-clients.md)
 - [Z1: raising `task_memory_bytes` as the manual said did nothing](bug-z1-settings-of-workers.md)
 - [Z2: under the documented S3 policy, control nodes could not read what workers wrote](bug-z2-workers-objects.md)
 - [Z3: with a proxy in the environment, no ledger formed](bug-z3-proxy.md)
@@ -425,9 +497,17 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Z7: `cluster up` ignored new S3 keys](bug-z7-new-s3-keys.md)
 - [Z8: the versioning that the manual advised made every change ever slower](bug-z8-versioned-bucket.md)
 - [Z9: a machine that had been replaced and its successor threw each other out of the ledger](bug-z9-twin-machines.md)
-- [Z50: a `--bbox` past the edge of a narrow map with a wrong CRS is refused (open)](bug-z50-narrow-map-in-metres.md)
-- [Z51: `ogr:all.fgb` in QGIS loses a table's rows (open)](bug-z51-rows-lost-in-flatgeobuf.md)
-- [Z52: `ogr:all.sqlite` in QGIS fails if the file is new (open)](bug-z52-new-sqlite-file.md)
+- [Z50: a `--bbox` past the edge of a narrow map with a wrong CRS was refused](bug-z50-narrow-map-in-metres.md)
+- [Z51: `ogr:all.fgb` in QGIS loses a table's rows](bug-z51-rows-lost-in-flatgeobuf.md)
+- [Z52: `ogr:all.sqlite` in QGIS fails if the file is new](bug-z52-new-sqlite-file.md)
+- [Z70: QGIS still counted other cells than the layer's](bug-z70-changes-that-the-comparison-missed.md)
+- [Z71: QGIS may count the new map on a server while the layer shows the old (open)](bug-z71-map-replaced-on-a-server.md)
+- [Z72, Z73: Python guessed a file's unit, and R missed its field](bug-z72-regions-in-python-and-r.md)
+- [Z74: `Result.regions` cannot be saved as a GeoPackage if the polygons have a column `region` (open)](bug-z74-column-named-region.md)
+- [Z75: QGIS refused polygons in a plain `.sqlite`](bug-z75-polygons-in-sqlite.md)
+- [Z76: a disk that filled at the wrong moment cost a GeoPackage its old table](bug-z76-disk-that-fills-under-a-geopackage.md)
+- [Z77: `download` kept the bytes of another version if their answer broke off](bug-z77-broken-range-of-another-version.md)
+- [Z78: in R, a harmless change to a south-up map mirrored its `window`](bug-z78-window-of-a-changed-south-up-map.md)
 - [Four unlikely misreadings](bug-small-misreadings.md)
 - [Five suspected bugs of the outputs](bug-suspected-in-outputs.md)
 - [A password in an import's URL was shown to every analyst](bug-url-password.md)
