@@ -10,7 +10,7 @@ though the new ledger knew neither the job nor the map. The same happened beside
 **Fix.** Marks count only after a later listing has shown that the ledger still owns the store, and that nobody goes on alone (`Prover::mark`). If that listing shows a newer claim for a process of the last proof,
 or the node doubts its store, it needs a new proof. The same holds for what a node tells the others about the marks.
 
-**Limits.** That look writes no stamp. So it would not notice if this node's store had been swapped for a copy since the last proof, in the moment of the take-over. That is [V74](bug-v74-copy-during-a-take-over.md).
+**Limits.** That look writes no stamp. So it would not notice if this node's store had been swapped for a copy since the last proof, in the moment of the take-over. That was [V74](bug-v74-copy-during-a-take-over.md), since which a proof always follows the look.
 
 **Test.** `test_o76_` in `tests/regressions/test_late_ends.py`.
 

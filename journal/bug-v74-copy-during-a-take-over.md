@@ -1,4 +1,4 @@
-# V74 (open): a node whose store turns into a copy can show an end after a take-over
+# V74: a node whose store turns into a copy can show an end after a take-over
 
 What remains of [O76](bug-o76-end-after-the-take-over.md). Its developer named the limit, and a tester reproduced it.
 
@@ -7,6 +7,12 @@ That node shows the import as `done`, though `take-over` has returned and the ne
 
 **Cause.** The last look before an end is shown writes no stamp, so a copy from after the last proof passes it.
 
-**What was tried.** No fix, for lack of time. A whole proof in place of that look should end it, at the cost of one more stamp and one more round among the control nodes before each end is shown.
+**Fix.** A round of a proof follows that look (`Prover::mark`). If the look was at a copy, the round's stamp goes there too, and the other nodes miss it.
 
-**Test.** `test_v74_` in `tests/regressions/test_late_ends.py`, which is expected to fail.
+**Test.** `test_v74_` in `tests/regressions/test_late_ends.py`, which fails without the fix.
+
+**Cost.** One more stamp and one more round among the control nodes before an end or a new map is shown, which all that end together share, and about one a second while the ledger changes. The time was not measured.
+So a new end is shown only once most control nodes reach the store and each other.
+
+**Limits.** A round itself looks at the marks after its stamp. By the code, a swap between those two steps could still pass an end that is committed just then, if the look is also held up until after a take-over. That was not reproduced.
+A round could count only the marks that were looked at before its stamp. Nobody else has attacked the fix yet.

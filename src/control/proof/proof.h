@@ -46,8 +46,8 @@ class Proof {
   // after they were written, a look at the store showed that the ledger still owned it.
   [[nodiscard]] virtual Revision marked_revision(uint64_t generation) const = 0;
 
-  // Replies once that covers every answer that the ledger has given this node. It usually costs
-  // less than a proof, since it writes no stamp.
+  // Replies once that covers every answer that the ledger has given this node. It takes a round
+  // of a proof, but succeeds on a store that is only full.
   virtual void mark(Reply<> reply) = 0;
 
   // Reads from the store that the ledger of that generation still owns it. It blocks, and may be

@@ -127,19 +127,15 @@ Result<Prover::Marked> Prover::check_marks(uint64_t generation, bool writes_them
   return marked;
 }
 
-// The last round stands in for a new one, unless a process that took part has been replaced since.
+// The look comes before the stamp. So if it was at a copy, the stamp goes there too and is missed.
 void Prover::mark(Reply<> reply) {
   calls_.offload_or_give_up(
       [this, generation = generation()] { return check_marks(generation, /*writes_them=*/true); },
       [this, reply = std::move(reply)](const Result<Marked>& marked) {
         if (!marked) return reply(fail(marked.error()));
-        if (!doubt_.empty() || !check_claims(trusted_answers_)) {
-          return prove([this, reply](const Result<std::string>& proven) {
-            doubt_.empty() ? reply({}) : reply(fail(proven.error()));
-          });
-        }
-        marked_ = std::max(marked_, *marked);
-        reply({});
+        prove([this, reply](const Result<std::string>& proven) {
+          doubt_.empty() ? reply({}) : reply(fail(proven.error()));
+        });
       });
 }
 
@@ -237,10 +233,7 @@ void Prover::end_round_if_decided() {
 void Prover::end_round(const Result<>& trusted) {
   const Round round = *std::exchange(round_, std::nullopt);
   set_doubt(trusted);
-  if (trusted) {
-    trusted_answers_ = round.answers;
-    marked_ = std::max(marked_, round.marked);
-  }
+  if (trusted) marked_ = std::max(marked_, round.marked);
   has_proof_ = trusted && round.prepared->question.stamp;
   round_time_ = has_proof_ ? parts_.loop.now() - round.began : Duration{};
   Result<std::string> outcome;

@@ -139,8 +139,7 @@ class Prover final : public Proof, public EngineListener {
 
   std::string doubt_;
   bool has_begun_ = false;
-  bool has_proof_ = false;   // From the last round.
-  Answers trusted_answers_;  // Of the last round that left no doubt.
+  bool has_proof_ = false;  // From the last round.
   Marked marked_;
   std::optional<Stamp> last_proven_;
   std::mutex mutex_;                   // A prepare() that hung may wake beside a later one.
