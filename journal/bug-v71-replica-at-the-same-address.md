@@ -8,5 +8,7 @@ An operator who relies on that may delete the original. We used the tests' own b
 **Cause.** Such a replica answers every request as the original would after the loss of an object.
 
 **What was tried.** No fix, as a node cannot tell the two apart. It could compare the whole store at every start, but one lost object would then stop all changes, where now only the jobs that need it fail.
+The test shows why: it takes objects out of the very same bucket. So whatever passes it also refuses an original that has lost an object, at its next start. No code was written for that trade.
+What is left is to let the operator ask for the comparison after such a switch.
 
 **Test.** `test_v71_` in `tests/regressions/test_unchecked_copies.py`, which is expected to fail.

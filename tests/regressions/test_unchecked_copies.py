@@ -81,6 +81,21 @@ def test_v72_a_store_that_0_2_0_has_taken_over_is_checked_if_it_moves_with_the_u
     assert is_refused_after_a_move_without(cluster, tmp_path, left_out)
 
 
+def test_g72_a_part_of_a_map_from_after_a_take_over_of_0_2_0_is_missed(as_of_0_2_0, tmp_path):
+    cluster, store = as_of_0_2_0, as_of_0_2_0.dir / "store"
+    cluster.kill()
+    ledger(cluster, "restore", "--from-disk")
+    ledger(cluster, "take-over")
+    cluster.start(A, "worker-0")
+    later = cluster.wait(cluster.submit_synth("sea"))["id"]
+    cluster.kill("worker-0")
+    assert int(etcdctl(cluster, A, "del", "--prefix", "stamps/")) > 0
+    cluster.kill()
+    for file in [store / "held", *store.glob("ledger/stamps/void_*")]:  # That version wrote neither.
+        file.unlink()
+    assert is_refused_after_a_move_without(cluster, tmp_path, f"maps/{later}/*/*.cells")
+
+
 def test_r55_a_copy_that_lacks_a_part_of_a_result_is_refused(new_cluster, tmp_path):
     cluster = new_cluster("--control-nodes", 1, workers=1)
     cluster.wait(cluster.submit_synth("land"))

@@ -45,6 +45,12 @@ Result<GoneBeforeTakeOver> read_take_over_of_0_2_0(Store& store) {
   if (kept.empty()) return {};
   GoneBeforeTakeOver gone{.first_later = std::numeric_limits<Revision>::max()};
   for (const std::string& folder : kept) gone.present.insert(outermost(folder));
+  // A map of which the copy has anything was not gone. If it is not listed, it is newer.
+  TRY_ASSIGN(const auto imports, store.list_folders(maps_area));
+  for (const std::string& id : imports) {
+    TRY_ASSIGN(const auto attempts, store.list_folders(maps_area + id + "/"));
+    if (!attempts.empty()) gone.present.insert(maps_area + id);
+  }
   return gone;
 }
 
