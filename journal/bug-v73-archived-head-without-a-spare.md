@@ -1,4 +1,4 @@
-# V73 (open): a former collector can destroy an archived item that was restored
+# V73: a former collector can destroy an archived item that was restored
 
 What remains of [R51](bug-r51-full-store-without-notice.md) since [G70](bug-g70-archived-head.md). Its developer named the limit, and a tester reproduced it.
 
@@ -7,6 +7,14 @@ A job with that set gets 500, which names the object. R51's test has the same st
 
 **Cause.** An archived object cannot be copied, so it gets no spare, and a full bucket has taken no notice of the removal.
 
-**What was tried.** R51's fix first refused such a restore. That was G70: after any take-over, every archived item would expire unless it was fetched back in time. Nothing else was tried.
+**Fix.** A full bucket still takes a removal. So while there is room, a collector lays a *tripwire* of two empty objects, and it removes one of them before it empties a folder without a notice (`control/garbage/tripwire.h`).
+The new ledger refuses to restore an archived item only if it finds that broken. The 409 says to fetch the object back first.
 
-**Test.** `test_v73_` in `tests/regressions/test_former_collectors.py`, which is expected to fail. It would accept a refusal.
+**Test.** `test_v73_` in `tests/regressions/test_former_collectors.py`, which fails without the fix. G70's test is the other side: with a whole tripwire, the item is restored.
+
+**Cost.** Two objects under `ledger/tripwires/` for each generation, and one listing in each round of the collector, on buckets only. A tripwire does not say which folder was meant.
+So after a full bucket and then a take-over, every archived item from the former ledger's trash must be fetched back before it expires.
+
+**Limits.** A ledger whose collector has never had room in the bucket has no tripwire, and neither has one of 0.2.0. For those, nothing has changed. That was not tested, and nor were maps and results. Nobody else has attacked the fix yet.
+
+**What failed.** R51's fix first refused every such restore, which was G70. The first tripwire was looked for in each generation in turn. But generations are times in milliseconds, so the restore hung, which G70's test showed.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/garbage/tombstones.h"
+#include "control/garbage/tripwire.h"
 #include "control/store_layout.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
@@ -53,6 +54,7 @@ Result<std::vector<std::string>> announce_removal(Context& context, uint64_t gen
     TRY_ASSIGN(auto objects, context.store.list(folder));
     if (!put && !is_for_lack_of_room(put.error(), may_be_full) && !is_in_the_way(objects, notice))
       return fail(put.error());
+    if (!put && context.store.is_remote()) TRY(break_tripwires(context.store, generation));
     for (ObjectInfo& object : objects) keys.push_back(std::move(object.key));
   }
   std::ranges::stable_sort(keys, {}, [](const std::string& key) {
@@ -133,7 +135,12 @@ void Collector::begin_round() {
 
 void Collector::take_stock() {
   calls_.offload_or_give_up(
-      [this] { return take_inventory(context_.key_value, context_.store, context_.settings); },
+      [this, generation = generation_, has_room = context_.store.is_remote() && !may_be_full_] {
+        // If this fails, the next round tries again. A full bucket must be emptied all the same.
+        if (has_room)
+          std::ignore = lay_tripwire(context_.store, generation, context_.settings.node_name);
+        return take_inventory(context_.key_value, context_.store, context_.settings);
+      },
       [this, began = context_.loop.now()](Result<Inventory> found) {
         collecting_ = found.has_value();
         if (!found) return warn(found.error());

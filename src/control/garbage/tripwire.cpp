@@ -1,0 +1,54 @@
+#include "control/garbage/tripwire.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+
+namespace patchcensus {
+namespace {
+
+const std::string tripwires_folder = "ledger/tripwires/";
+
+std::string folder_of(uint64_t generation) {
+  return tripwires_folder + std::to_string(generation) + "/";
+}
+
+}  // namespace
+
+Result<> lay_tripwire(Store& store, uint64_t generation, const std::string& node) {
+  const std::string folder = folder_of(generation);
+  TRY_ASSIGN(const auto objects, store.list(folder));
+  for (const ObjectInfo& object : objects) {
+    if (object.key.starts_with(folder + "laid_")) return {};
+  }
+  TRY(store.put(folder + "intact_" + node, ""));
+  return store.put(folder + "laid_" + node, "");
+}
+
+Result<> break_tripwires(Store& store, uint64_t generation) {
+  const std::string folder = folder_of(generation);
+  TRY_ASSIGN(const auto objects, store.list(folder));
+  for (const ObjectInfo& object : objects) {
+    if (object.key.starts_with(folder + "intact_")) TRY(store.remove(object.key));
+  }
+  return {};
+}
+
+Result<bool> is_tripwire_broken(Store& store, uint64_t first, uint64_t end) {
+  TRY_ASSIGN(const auto names, store.list_folders(tripwires_folder));
+  for (const std::string& name : names) {
+    const auto generation = parse_number<uint64_t>(name);
+    if (!generation || *generation < first || *generation >= end) continue;
+    const std::string folder = folder_of(*generation);
+    const std::string laid = folder + "laid_";
+    TRY_ASSIGN(const auto objects, store.list(folder));
+    for (const ObjectInfo& object : objects) {
+      if (!object.key.starts_with(laid)) continue;
+      const std::string intact = folder + "intact_" + object.key.substr(laid.size());
+      if (!std::ranges::binary_search(objects, intact, {}, &ObjectInfo::key)) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace patchcensus
