@@ -18,3 +18,4 @@ So after a full bucket and then a take-over, every archived item from the former
 **Limits.** A ledger whose collector has never had room in the bucket has no tripwire, and neither has one of 0.2.0. For those, nothing has changed. That was not tested, and nor were maps and results. Nobody else has attacked the fix yet.
 
 **What failed.** R51's fix first refused every such restore, which was G70. The first tripwire was looked for in each generation in turn. But generations are times in milliseconds, so the restore hung, which G70's test showed.
+The simulator's judge allowed no removal under `ledger/` but a stamp's, so 7 of 10,000 seeds failed when a tripwire was broken. It now allows that of `intact_` too, and nothing else.

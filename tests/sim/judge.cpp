@@ -313,6 +313,8 @@ void Judge::on_trash_reviewed() {
 
 void Judge::on_remove(const std::string& key) {
   if (Stamp::from_key(key)) return;
+  // It is there to be removed (control/garbage/tripwire.h).
+  if (key.starts_with("ledger/tripwires/") && key.find("/intact_") != std::string::npos) return;
   world_.require(!successors_keys_.contains(key), "one ledger owns the store",
                  "{} was removed by a former ledger", key);
   world_.require(
