@@ -445,8 +445,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [V70 (open): an old disk can still lose jobs to elections that the store never heard of](bug-v70-terms-that-nobody-noted.md)
 - [V71 (open): a bucket's replica behind the same address is not checked](bug-v71-replica-at-the-same-address.md)
 - [V72 (open): a store that 0.2.0 took over is only partly checked if it moves with the upgrade](bug-v72-taken-over-and-moved.md)
-- [V73 (open): a former collector can destroy an archived item that was restored](bug-v73-archived-head-without-a-spare.md)
-- [V74 (open): a node whose store turns into a copy can show an end after a take-over](bug-v74-copy-during-a-take-over.md)
+- [V73: a former collector can destroy an archived item that was restored](bug-v73-archived-head-without-a-spare.md)
+- [V74: a node whose store turns into a copy can show an end after a take-over](bug-v74-copy-during-a-take-over.md)
 - [V75 (open): a flipped counter in the leader can make the sound member leave](bug-v75-counters-of-a-changed-key.md)
 - [W9: a worker never raised its limit of open files](bug-w9-open-files.md)
 - [W10: a task that was repeated on a new thread named no job](bug-w10-crash-on-a-new-thread.md)

@@ -23,7 +23,9 @@ Each ran once. "Load" is the machine's load average over one minute.
 | d75db06e | `check.py --trials upgrade`, with 0.2.0 as `--earlier` | 95104 | 1 | 243 | 3,457 | 117 to 194 | none |
 | 5ddd9d8e | The same | 95105 | 1 | 275 | 3,622 | about 160 | none |
 | 5ddd9d8e | `check.py --trials put-back`: two take-overs | 95106 | 0 | 83 | 1,034 | about 170 | none |
+| b3e8c895 | `check.py --seconds 120 --earlier` 0.2.0: all eight trials, without eight kinds of fault. It was started by someone who has written fixes | 96001 | 34 | 3,326 | 30,643 | 41 to 116 | none |
 
+At b3e8c895 the simulator ran 100,000 seeds from 13,000,000. One failed, which is [S70](bug-s70-deadline-in-a-delay.md).
 Later commits were not checked here. Nor were 1,000 workers or the hostile user.
 
 ## The run that failed

@@ -313,10 +313,10 @@ void Judge::on_trash_reviewed() {
 
 void Judge::on_remove(const std::string& key) {
   if (Stamp::from_key(key)) return;
-  // It is there to be removed (control/garbage/tripwire.h).
-  if (key.starts_with("ledger/tripwires/") && key.find("/intact_") != std::string::npos) return;
   world_.require(!successors_keys_.contains(key), "one ledger owns the store",
                  "{} was removed by a former ledger", key);
+  // It is there to be removed (control/garbage/tripwire.h).
+  if (key.starts_with("ledger/tripwires/") && key.find("/intact_") != std::string::npos) return;
   world_.require(
       !other_historys_keys_.contains(key) || live_.clock.record.clock_ms >= held_until_clock_ms_,
       "a restore destroys nothing", "{} of another history was removed early", key);
