@@ -1,4 +1,4 @@
-# B75: the key of an import was accepted for a delete
+# B75: the key of an import was accepted for a delete (open)
 
 Found by a tester of the API.
 
@@ -6,10 +6,7 @@ Found by a tester of the API.
 
 **Cause.** Jobs keep their keys under `retries/`, and changes of names under `receipts/`. Neither looked at the other.
 
-**Fix.** Each commits only if the other has no such key. A repeat is looked for first, so a key that 0.2.0 took for both still answers both.
+**What failed.** We let each commit only if the other had no such key, and that held in 120 races. But it broke clients that work with 0.2.0: the reviewer's case of [C18](bug-c18-many-legends.md)
+sends one key with an import and with its legend, and got 409 for good. The old bug loses nothing and gives no wrong number, so we undid the fix.
 
-**Test.** `test_b75_` in `tests/regressions/test_late_trash_requests.py`.
-
-**Cost.** One more condition in each of these transactions.
-
-**Attacked.** A tester raced a job and a change of a name with one key through two nodes, 120 times. Exactly one was taken each time.
+**Test.** `test_b75_` in `tests/regressions/test_late_trash_requests.py`, expected to fail.

@@ -153,7 +153,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [B71: a machine that woke replaced its successor's stamp in the ledger](bug-b71-stamp-of-a-woken-machine.md)
 - [B73: `restore --from-disk` named a disk that was no better](bug-b73-wrong-better-disk.md)
 - [B74: a cluster accepted a `bbox` across 180° of a cylindrical map, and then failed the job](bug-b74-bad-bbox-accepted.md)
-- [B75: the key of an import was accepted for a delete](bug-b75-one-key-for-two-changes.md)
+- [B75: the key of an import was accepted for a delete (open)](bug-b75-one-key-for-two-changes.md)
 - [B76: what a paused node deleted had no time left in the trash](bug-b76-late-delete.md)
 - [C27: good disks that returned as the last node went on alone confirmed jobs that were then lost](bug-c27-two-ledgers.md)
 - [C28: a late purge gave up a map that had been restored and deleted again](bug-c28-late-purge.md)

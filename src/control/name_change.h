@@ -29,9 +29,6 @@ struct NameChange {
 
 [[nodiscard]] tl::unexpected<Error> changed_meanwhile(const std::string& name);
 
-// A user's jobs and changes of names share one set of idempotency keys.
-[[nodiscard]] tl::unexpected<Error> key_was_used();
-
 // Requires: `current` is the shown_revision of the name's record.
 [[nodiscard]] Result<> check_revision(const std::string& name, Revision current,
                                       Revision if_revision);

@@ -40,7 +40,6 @@ inline const std::string compacted = "compacted";  // Written only to make etcd 
 
 // + user + "/" + hash of an Idempotency-Key: a RetryRecord.
 inline const std::string retries = "retries/";
-[[nodiscard]] std::string retries_of(std::string_view user);
 
 // + user + "/" + hash of an Idempotency-Key: a ReceiptRecord.
 inline const std::string receipts = "receipts/";

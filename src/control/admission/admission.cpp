@@ -43,7 +43,7 @@ struct Admission::Case : Submission {
 void Admission::submit(Submission submission, Reply<JobStatus> reply) {
   Case opened{std::move(submission), context_.surroundings.random_id()};
   if (!opened.idempotency_key.empty()) {
-    opened.retry_key = keys::retries_of(opened.caller.user) + sha256_of(opened.idempotency_key);
+    opened.retry_key = keys::retries + opened.caller.user + "/" + sha256_of(opened.idempotency_key);
     opened.request_hash = hash_of(opened, opened.request);
     opened.ordered_hash = hash_of(opened, with_groups_as_a_list(opened.request));
   }
@@ -212,10 +212,6 @@ void Admission::commit(const Shared& submission, const Proposal& proposal) {
     entering.puts.push_back({key, encode_record(RetryRecord{job.id, submission->request_hash,
                                                             submission->ordered_hash})});
     entering.reads_otherwise.push_back({.key = key});
-    const std::string receipt =
-        keys::receipts_of(job.user) + sha256_of(submission->idempotency_key);
-    entering.conditions.push_back({receipt, absent});
-    entering.reads_otherwise.push_back({.key = receipt});
   }
   committing_[job.id] = job;
   context_.ledger_quota.begin_record(job.user);
@@ -235,11 +231,7 @@ void Admission::on_answer(const Shared& submission, const Result<Answer>& answer
   }
   if (answer->held) return jobs_.status(submission->job_id, submission->reply);
   if (!answer->found.front().empty()) return answer_with(submission, submission->job_id);
-  if (!submission->retry_key.empty()) {
-    const std::vector<Entry>& retry = answer->found[1];
-    if (!retry.empty()) return repeat_answer(submission, retry.front());
-    if (!answer->found[2].empty()) return submission->reply(key_was_used());
-  }
+  if (!answer->found.back().empty()) return repeat_answer(submission, answer->found.back().front());
   // The token, the map or the upload has changed, so no earlier try can commit either.
   judge_again(submission);
 }
