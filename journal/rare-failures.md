@@ -43,3 +43,17 @@ In 0.2.0 they also had to end while two live nodes of three had lost the store f
 - **Under ThreadSanitizer, one `cluster up` in about ten never got its etcd.** gdb showed the new child spinning on a lock of the sanitizer's own, which another thread had held at the `_Fork`.
   The child now resets its signals with bare system calls too, in code that the sanitizer does not see.
   After that, 105 starts in a row succeeded.
+
+## Another cluster took the port of a node that was down
+
+Three tests each failed once with "Address already in use" or "The token is unknown", on a machine that ran other clusters too. Their logs were not kept.
+[The counter of ports](bug-c13-taken-port.md) keeps only one user's clusters apart. A cluster of another user, or with another `/tmp`, has a counter of its own, and 0.2.0 draws at random.
+We set the counter back while two nodes were down, and started a second cluster. It took both their API ports: a request got that 401, and `cluster start` failed.
+
+The tests' `Cluster` now binds the ports of the nodes that it kills or brings down, without listening. In the same experiment the second cluster then passed over them.
+The program is unchanged: for a user, `cluster up` replaces a port that was taken.
+
+## Limits that measured the machine
+
+- **`test_a17_`** needs 36 s of processor time on Debian 13, and once met the 100 s after which any command of these tests is taken to hang. It says nothing of speed, and now has 900 s.
+- **`test_b70_`** gave both copies of a manifest 2 s, though only the first is meant to get no answer. It now waits until the bucket holds the first, and the second has the usual limit.

@@ -20,6 +20,7 @@ def cluster_maker(program, tmp_path_factory):
     finally:
         for cluster in clusters:
             cluster.run("cluster", "down", "--dir", cluster.dir, check=False)
+            cluster.release_ports()
             # The logs stay. Each control node's disk takes 128 MB.
             for bulk in (cluster.dir / "nodes", cluster.dir / "store", *cluster.dir.parent.glob("disk-*")):
                 shutil.rmtree(bulk, ignore_errors=True)

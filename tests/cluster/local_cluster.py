@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -58,6 +59,7 @@ class Cluster:
         self.program = program
         self.dir = Path(folder)
         self._sandbox_peaks = {}  # By the process id of their node.
+        self._held_ports = {}
 
     def run(self, *words, check=True, servers=None):
         """Runs patchcensus as this cluster's admin."""
@@ -83,6 +85,27 @@ class Cluster:
 
     def down(self):
         self.run("cluster", "down", "--dir", self.dir)
+        self._hold_free_ports()
+
+    def _hold_free_ports(self):
+        """Keeps other clusters from drawing the ports of nodes that are down. Another user's have a counter of
+        their own, and those of 0.2.0 draw at random. Nothing listens here, so a server can still bind the port."""
+        try:
+            addresses = json.loads(self.config_file("control-0").read_text())["control"]
+        except (OSError, ValueError, KeyError):
+            return  # The test has damaged that file.
+        for port in {each[name] for each in addresses for name in each if name.endswith("_port")} - self._held_ports.keys():
+            held = socket.socket()
+            held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            try:
+                held.bind(("127.0.0.1", port))
+                self._held_ports[port] = held
+            except OSError:
+                held.close()  # Its node runs.
+
+    def release_ports(self):
+        while self._held_ports:
+            self._held_ports.popitem()[1].close()
 
     @property
     def roster(self):
@@ -163,6 +186,7 @@ class Cluster:
     def kill(self, *names):
         pids = self.signal(signal.SIGKILL, *names)
         eventually(lambda: not any(map(is_alive, pids)))
+        self._hold_free_ports()
 
     def freeze(self, *names):
         self.signal(signal.SIGSTOP, *names)

@@ -34,10 +34,10 @@ def invoke(patchcensus_path, tmp_path, monkeypatch):
     folder.mkdir()
     monkeypatch.chdir(folder)
 
-    def run(*words, check=False, limit=None, **more):
+    def run(*words, check=False, limit=None, timeout=100, **more):
         streams = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE} | more
         restrict = limit and (lambda: resource.setrlimit(limit[0], (limit[1], limit[1])))
-        done = subprocess.run([patchcensus_path, *map(str, words)], text=True, timeout=100,
+        done = subprocess.run([patchcensus_path, *map(str, words)], text=True, timeout=timeout,
                               preexec_fn=restrict, **streams)
         assert not check or done.returncode == 0, done.stderr
         return done

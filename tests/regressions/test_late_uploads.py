@@ -1,12 +1,14 @@
 """A late copy of an upload's manifest replaces the one that was confirmed, before an import or beneath it."""
 
+import contextlib
+import http.client
 import json
+import select
 import threading
 from pathlib import Path
 
 import numpy as np
 import pytest
-import requests
 from local_cluster import eventually
 
 from .small_maps import write_map
@@ -36,17 +38,20 @@ def test_b70_a_late_file_of_an_upload_mixes_no_two_maps(small, bucket, invoke, l
             if len(reads) == 2:  # The control node has read it, and now the worker does.
                 land()
 
-    def send(name):
+    def send_cells(name):
         for file in Path(name).iterdir():
             if file.is_file() and file.name != "manifest":
                 assert cluster.request("PUT", f"/v1/uploads/{upload}/{file.name}", data=file.read_bytes()).ok
-        return requests.put(f"{cluster.roster['servers'][0]}/v1/{key}", manifests[name], timeout=2,
-                            headers={"Authorization": f"Bearer {cluster.roster['token']}"})
 
     bucket.fault = fault
-    with pytest.raises(requests.Timeout):
-        send("new" if lands == "never" else "old")  # The same bytes may be sent again.
-    assert send("new").status_code == 204
+    first = "new" if lands == "never" else "old"  # The same bytes may be sent again.
+    send_cells(first)
+    with contextlib.closing(http.client.HTTPConnection(cluster.roster["servers"][0].removeprefix("http://"))) as impatient:
+        impatient.request("PUT", f"/v1/{key}", manifests[first], {"Authorization": f"Bearer {cluster.roster['token']}"})
+        assert held.wait(60)
+        assert not select.select([impatient.sock], [], [], 2)[0]  # It gets no answer, and gives up.
+    send_cells("new")
+    assert cluster.request("PUT", f"/v1/{key}", data=manifests["new"]).status_code == 204
     if lands == "before":
         land()
     job = cluster.wait(cluster.submit({"name": "land", "upload": upload}, "/v1/maps"))

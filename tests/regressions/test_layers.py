@@ -99,5 +99,5 @@ def test_a17_a_long_outline_is_written_as_geojson_or_refused_for_the_true_reason
     invoke("synth", "map.tif", "--size", "1200x1200", "--preset", "percolation", check=True)
     job = ("run", "map.tif", "--min-cells", 100_000, "--polygons")
     invoke(*job, "control.gpkg", check=True)
-    done = invoke(*job, "out.geojson")
+    done = invoke(*job, "out.geojson", timeout=900)  # It takes 36 s of processor time on Debian 13.
     assert done.returncode == 0 or "has room" not in done.stderr, done.stderr
