@@ -20,7 +20,7 @@ struct PortRange {
 
 // Beside the range that the kernel gives to outgoing connections, if that leaves room.
 PortRange our_range() {
-  constexpr int lowest = 10'000;
+  constexpr int lowest = 10'081;  // Browsers refuse 10080, and no port above it.
   constexpr int highest = 65'535;
   constexpr int least_count = 2'000;
   int first_ephemeral = 32'768;
