@@ -11,3 +11,6 @@ Found by a run of the whole suite on four cores.
 **Test.** `test_h89_` in `tests/regressions/test_page_port.py`.
 
 **Cost.** None.
+
+**Second reader.** Where the kernel's own ports end below 10080, as with the old setting 1024 to 4999, ours began just above them, and so included 6000, 10080 and other refused ones.
+They now begin at 10081 there too, which `Ports.LieAboveThoseThatBrowsersRefuseWhereverTheKernelsAre` shows. `test_h89_` shares no port or counter with anything else, and fails on the program from before the fix.

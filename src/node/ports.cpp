@@ -13,23 +13,11 @@
 namespace patchcensus {
 namespace {
 
-struct PortRange {
-  int first;
-  int count;
-};
-
-// Beside the range that the kernel gives to outgoing connections, if that leaves room.
 PortRange our_range() {
-  constexpr int lowest = 10'081;  // Browsers refuse 10080, and no port above it.
-  constexpr int highest = 65'535;
-  constexpr int least_count = 2'000;
   int first_ephemeral = 32'768;
   int last_ephemeral = 60'999;
   std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral >> last_ephemeral;
-  if (first_ephemeral - lowest >= least_count) return {lowest, first_ephemeral - lowest};
-  if (highest - last_ephemeral >= least_count)
-    return {last_ephemeral + 1, highest - last_ephemeral};
-  return {lowest, highest - lowest};
+  return range_beside(first_ephemeral, last_ephemeral);
 }
 
 // One more than at the last call by any of this user's processes. Random if that cannot be known.
@@ -57,6 +45,16 @@ uint16_t next_port() {
 }
 
 }  // namespace
+
+PortRange range_beside(int first_ephemeral, int last_ephemeral) {
+  constexpr int lowest = 10'081;  // Browsers refuse 10080, and no port above it.
+  constexpr int highest = 65'535;
+  constexpr int least_count = 2'000;
+  if (first_ephemeral - lowest >= least_count) return {lowest, first_ephemeral - lowest};
+  if (last_ephemeral >= lowest && highest - last_ephemeral >= least_count)
+    return {last_ephemeral + 1, highest - last_ephemeral};
+  return {lowest, highest - lowest};
+}
 
 bool is_listened_on(const std::string& host, uint16_t port) {
   const addrinfo hints{.ai_flags = AI_PASSIVE, .ai_socktype = SOCK_STREAM};

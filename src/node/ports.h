@@ -12,6 +12,15 @@
 
 namespace patchcensus {
 
+struct PortRange {
+  int first;
+  int count;
+};
+
+// The ports that we hand out: beside those that the kernel gives to outgoing connections, if that
+// leaves room.
+[[nodiscard]] PortRange range_beside(int first_ephemeral, int last_ephemeral);
+
 // Whether a server of ours would find the port in use.
 [[nodiscard]] bool is_listened_on(const std::string& host, uint16_t port);
 

@@ -7,7 +7,7 @@ import pytest
 # The counter of ports is in /tmp, so the cluster gets a /tmp of its own, and a network where all ports are free.
 UP_AND_DOWN = """
 ip link set lo up && mount --bind "$0" "$1/patchcensus" && mount --rbind "$1" /tmp && cd /tmp &&
-./patchcensus cluster up --dir cluster --workers 1 && ./patchcensus cluster down --dir cluster
+./patchcensus cluster up --dir cluster --workers 1 && ./patchcensus cluster down --dir cluster && rm -r cluster
 """
 
 

@@ -103,6 +103,13 @@ TEST(Ports, AreKeptWhileFreeAndReplacedOnceTaken) {
   EXPECT_EQ(port, chosen);
 }
 
+TEST(Ports, LieAboveThoseThatBrowsersRefuseWhereverTheKernelsAre) {
+  EXPECT_EQ(range_beside(32'768, 60'999).first, 10'081);
+  EXPECT_EQ(range_beside(1'024, 60'999).first, 61'000);
+  EXPECT_EQ(range_beside(1'024, 65'535).first, 10'081);
+  EXPECT_EQ(range_beside(1'024, 4'999).first, 10'081);
+}
+
 // Drawn at random, these would repeat in all but one run in a hundred.
 TEST(Ports, OfANodeThatIsDownAreNotGivenToTheNextClusters) {
   std::set<uint16_t> given;
