@@ -1,6 +1,7 @@
 """What was deleted can be brought back, and the collector removes nothing without proof."""
 
 import json
+from unittest.mock import ANY
 
 import pytest
 from api_checks import census, let_the_collector_pass, new_user, problem, stored_files
@@ -30,7 +31,7 @@ def test_a_deleted_map_comes_back_until_it_is_purged(cluster):
     assert trash(cluster)["coast"]["seconds_left"] > 7 * 24 * 3600 - 600
 
     stranger = new_user(cluster, "eve")
-    assert cluster.request("GET", "/v1/trash", headers=stranger).json()["trash"] == []
+    assert cluster.request("GET", "/v1/trash", headers=stranger).json() == {"trash": [], "revision": ANY}
     problem(cluster.request("POST", f"/v1/trash/{version}/restore", headers=stranger), 403)
     problem(cluster.request("DELETE", f"/v1/trash/{version}", headers=stranger), 403)
     cluster.run("trash", "restore", version)

@@ -89,8 +89,9 @@ ControlNode::ControlNode(Fleet& fleet, uint32_t number)
       prover(
           {process, engine, driver, *store, ledger, [&fleet] { return fleet.world.dice.next(); }},
           {.node = number, .nodes = fleet.scenario.control_nodes, .secret = "secret"}),
+      watched_store(*store, [&fleet](const auto& key) { fleet.on_put_refused(key); }),
       control(
-          process, prover.ledger(), *store, driver, settings_of(fleet.scenario, number),
+          process, prover.ledger(), watched_store, driver, settings_of(fleet.scenario, number),
           surroundings_of(fleet.world, process, *store, prover, !std::exchange(note, "").empty())) {
   process.on_stop = [this] { note = "stopped"; };
   link->before_put = [this, &fleet](const auto& key) {

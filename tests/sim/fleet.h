@@ -9,6 +9,7 @@
 #include "sim/ledger.h"
 #include "sim/scenario.h"
 #include "sim/store_link.h"
+#include "sim/watched_store.h"
 
 namespace patchcensus::sim {
 
@@ -44,6 +45,7 @@ struct ControlNode : Node {
   LedgerLink ledger;
   Driver driver;
   Prover prover;
+  WatchedStore watched_store;
   Control control;
   uint64_t unanswered_calls = 0;
 };
@@ -76,6 +78,7 @@ class Fleet {
 
   std::function<bool(Process& worker, const std::string& key)> before_worker_puts;
   std::function<bool(Process& driver, const std::string& key)> before_driver_puts;
+  std::function<void(const std::string& key)> on_put_refused;  // To a control node.
 
  private:
   void start_lane(Lane lane);

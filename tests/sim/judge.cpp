@@ -311,12 +311,20 @@ void Judge::on_trash_reviewed() {
   }
 }
 
+// A collector may break its generation's tripwire only once a notice has been refused
+// (control/garbage/tripwire.h). The last part of a notice's key is that generation.
+void Judge::on_put_refused(const std::string& key) {
+  if (!is_removal_notice(key)) return;
+  breakable_tripwires_.insert("ledger/tripwires" + key.substr(key.rfind('/')) + "/intact_");
+}
+
 void Judge::on_remove(const std::string& key) {
   if (Stamp::from_key(key)) return;
   world_.require(!successors_keys_.contains(key), "one ledger owns the store",
                  "{} was removed by a former ledger", key);
-  // It is there to be removed (control/garbage/tripwire.h).
-  if (key.starts_with("ledger/tripwires/") && key.find("/intact_") != std::string::npos) return;
+  const auto begins_key = [&](const std::string& start) { return key.starts_with(start); };
+  if (std::ranges::any_of(breakable_tripwires_, begins_key))
+    return world_.note("tripwires broken", key);
   world_.require(
       !other_historys_keys_.contains(key) || live_.clock.record.clock_ms >= held_until_clock_ms_,
       "a restore destroys nothing", "{} of another history was removed early", key);

@@ -33,6 +33,7 @@ class Judge {
   // What the system does.
   void on_commit(const Transaction& transaction);
   void on_marked(Revision revision) { marked_ = std::max(marked_, revision); }
+  void on_put_refused(const std::string& key);
   void on_remove(const std::string& key);
   void on_acknowledged(const Request& request, const std::string& job_id);
 
@@ -83,6 +84,7 @@ class Judge {
   LiveRecords live_;
   std::set<std::string> damaged_keys_;
   std::set<std::string> removed_keys_;
+  std::set<std::string> breakable_tripwires_;  // What their keys start with.
   std::vector<Mount> store_copies_;
   std::set<std::string> successors_keys_;
   std::set<std::string> other_historys_keys_;

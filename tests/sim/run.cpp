@@ -24,6 +24,7 @@ class Run {
     fleet_.objects.on_remove = std::bind_front(&Judge::on_remove, &judge_);
     fleet_.before_worker_puts = std::bind_front(&Judge::before_worker_puts, &judge_);
     fleet_.before_driver_puts = std::bind_front(&Judge::before_driver_puts, &judge_);
+    fleet_.on_put_refused = std::bind_front(&Judge::on_put_refused, &judge_);
   }
   ~Run() { world_.forget_events(); }
 
