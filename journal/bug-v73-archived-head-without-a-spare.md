@@ -18,5 +18,5 @@ So after a full bucket and then a take-over, every archived item from the former
 **Limits.** A ledger whose collector has never had room in the bucket has no tripwire, and neither has one of 0.2.0. For those, nothing has changed. That was not tested, and nor were maps and results. Nobody else has attacked the fix yet.
 
 **What failed.** R51's fix first refused every such restore, which was G70. The first tripwire was looked for in each generation in turn. But generations are times in milliseconds, so the restore hung, which G70's test showed.
-The simulator's judge allowed no removal under `ledger/` but a stamp's, so 7 of 10,000 seeds failed when a tripwire was broken. It now allows that of `intact_` too, and nothing else.
-A second reader moved that exception behind the check that no former ledger removes its successor's objects. 12,000 new seeds then passed.
+The simulator's judge allowed no removal under `ledger/` but a stamp's, so 7 of 10,000 seeds failed when a tripwire was broken. It was then made to allow any removal of `intact_`, which was too loose.
+Now it allows one only after a notice of that generation was refused ([the check](changed-tests.md)).

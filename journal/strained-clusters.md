@@ -22,4 +22,4 @@ In their final form, each held every promise in one run on a busy machine, and b
 - It then filled the lanes of 0.2.0, but its target came at a lucky moment and was done. So it now checks the lanes' memory too, which is stricter.
 - `blink-before-a-queue` passed on 0.2.0 in two forms, and so showed nothing: its retries got ahead of the queue. It now has one task, which is not small, and the outage lasts until the queue is there.
 - The tight shape first had the usual maps, and the present program failed it. Four questions of the ordinary load, on the chequerboard and the two densest maps, failed as too large for 48 MiB, an eighth of the default.
-  The judge allows no such failure, so the shape now has maps with fewer patches. We did not run those four alone, to confirm that they need that much. The faults' own jobs and limits are unchanged.
+  The judge allows no such failure, so the shape now lacks those three maps. The faults' own jobs and limits are unchanged. [A second reader](changed-tests.md) confirmed that such questions need that much, also alone and on 0.2.0.

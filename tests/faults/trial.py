@@ -96,9 +96,10 @@ SHAPES = {"plain": Shape(), "wide": Shape(workers=24, grain_side=128, fan_in=8),
                                analyses=True),
           "impatient": Shape(workers=6, grain_side=0, maps=PACKED_MAPS, elastic=True,
                              strain="impatient"),
-          # Its maps have few patches, so that every question of the load fits in a small task.
+          # Some questions about the three maps with the most patches need more than its tasks have.
           "tight": Shape(workers=4, worker_cores=8, grain_side=0, strain="tight",
-                         maps=("continent:1200x900", "spiral:300x300", "typical:1500x37")),
+                         maps=tuple(text for text in SMALL_MAPS
+                                    if not text.startswith(("dense", "percolation", "checkerboard")))),
           "hostile": Shape(workers=6, grain_side=0, maps=PACKED_MAPS, hostile=True),
           "thousand": Shape(workers=1000, grain_side=48, fan_in=16, pause_seconds=1.0),
           "thousand-packs": Shape(workers=1000, grain_side=0, fan_in=16, pause_seconds=1.0,

@@ -33,7 +33,7 @@ BUGS = [
     Bug(
         "a missed corner",
         "src/merge/merge.cpp",
-        {"touch(next_a, in_second(b));": ""},
+        {"touch(next_a, in_second(b));": "(void)next_a; (void)b;"},
     ),
     Bug(
         "an acknowledgement before the commit",

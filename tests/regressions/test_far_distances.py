@@ -51,14 +51,15 @@ def chequerboard():
     return (np.indices((150, 150)).sum(axis=0) % 2 + 1).astype(np.uint8)
 
 
-def dots_between_stripes():
+def dots_between_stripes(side=400):
     """The dots beside a seam are near to stripes that reach far from it, so their links could wait at that seam."""
-    cells = np.zeros((400, 400), np.uint8)
+    cells = np.zeros((side, side), np.uint8)
     cells[:, ::4] = cells[::2, 2::4] = 1
     return cells
 
 
-@pytest.mark.parametrize(("draw", "options"), [(chequerboard, "--radius 70"), (dots_between_stripes, "--radius 70 --tile 200")])
+@pytest.mark.parametrize(("draw", "options"), [(chequerboard, "--radius 70"), (dots_between_stripes, "--radius 70 --tile 200"),
+                                               (lambda: dots_between_stripes(500), "--radius 50 --tile 250")])
 def test_m3_the_pairs_within_a_radius_do_not_fill_the_memory(patchcensus_path, draw, options):
     write_tiled_map("map.tif", draw(), (4e6, 30, 0, 3e6, 0, -30), 3035)
     words = f"run map.tif --metrics connect {options} --connectivity 4 --threads 1".split()

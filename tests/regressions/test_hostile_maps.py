@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pytest
 from api_checks import new_user
 from local_cluster import eventually, is_alive
 
@@ -120,10 +121,11 @@ def test_s9_a_cancelled_import_stops_using_the_control_node(small):
     assert processor_seconds(cluster, "control-0") - before < 1
 
 
-def test_s11_a_tiny_geotiff_cannot_fill_a_workers_memory(small):
+@pytest.mark.parametrize("cols", [1_300_000, 2_500_000])
+def test_s11_a_tiny_geotiff_cannot_fill_a_workers_memory(small, cols):
     cluster = small()
     blank_strips = {259: (3, [5]), 278: (4, [16]), 273: (4, [0] * 64), 279: (4, [0] * 64)}
-    file = tiff(1_300_000, 1024, cells=b"", tags=blank_strips)
+    file = tiff(cols, 1024, cells=b"", tags=blank_strips)
     assert len(file) < 1000
     end_of(cluster, import_geotiff(cluster, analyst(cluster), "m", {"m.tif": file}))
     assert cluster.peak_memory_bytes("worker-0") < GIB  # What the manual recommends for a core.

@@ -1,0 +1,44 @@
+# Are the changed tests as strict as they were?
+
+A reader who wrote none of them compared the tests of 0.2.0 (be29c50) with those at a6e019e3, and read the later changes to tests that were added in between.
+No test of 0.2.0 was deleted, and no seed changed. Five checks were looser than they needed to be, and are tightened. No stricter form showed a new bug.
+A verdict comes from reading alone unless it says what ran. The runs were on a busy machine.
+
+## Tightened
+
+| Test | It had become | Now, and what ran |
+|---|---|---|
+| The simulator's judge | Any tripwire could be broken at any time ([V73](bug-v73-archived-head-without-a-spare.md)). | Only after a notice of that generation was refused. The suite's 10,000 seeds pass, and 7 break one. A collector that always breaks it fails 187 of 200. |
+| The shape `tight` | Three small maps stood for the usual eight. | It has five of the eight, at their usual sizes. Three seeds held every promise, and 0.2.0 failed as W6 and W8 say. |
+| `test_s11_`, `test_m3_` | Each had a smaller map than at first. | Each has both maps. Five runs passed, far below the limits. |
+| `test_trash.py` | It looked at one field of a stranger's empty trash. | It compares the whole answer. It passed. |
+
+`./dev plant` could not compile its third bug, which left two parameters unused. That is mended. The simulator caught all nine, but the result without its patch table only at about seed 1,900 of 2,000.
+
+## The doubts that were known
+
+- **The first `tight` still fails, and was wrong.** Five jobs of its load needed more than its 48 MiB. Each fails in the same way alone on an idle cluster, also on 0.2.0, and is done with 384 MiB.
+  That is a true refusal, which the judge does not allow for. No other promise broke. The map `percolation` stays out on the word of [the first run](strained-clusters.md).
+- **`blink-before-a-queue` is stricter than its first forms.** It held in one run, and in one on 0.2.0 its job failed for the error that was over.
+- **`test_x20_` is looser about time:** 200 s for 28. Its import took 13 s. The new check that the worker did not start anew still shows the bug. The 28 s measured the machine, so they were not put back.
+- **`test_the_limit_does_not_depend_on_earlier_jobs`** had its limit moved before 0.2.0 ([why](one-run.md)), and has not changed since.
+- **`worlds-of-0.2.0.tar.xz` lost nothing.** Every file of its maps has the same bytes as before. The ledger, the ids and the jobs' results were made anew, and two pending jobs were added. The earlier archive passes the earlier five tests.
+
+## The other tests of 0.2.0
+
+| Where | Verdict |
+|---|---|
+| `tests/faults` | The judge is stricter in four checks and has one more. Memory now includes sandboxes, and an expected failure is gone. The blow at warm workers comes sooner. **Looser:** the stories no longer share the machine with other stages ([why](rare-failures.md)). |
+| `tests/sim` | More faults and checks. Its other exceptions are for stamps, probes, notices and the proof's messages, which 0.2.0 did not have. **Looser:** jobs need not end while two control nodes of three lack the store. That is a cost of [H1](bug-h1-copy-of-the-store.md), and promise 16 covers only a minority. |
+| `tests/cluster` | Most changes add cases, or an option that a restore now demands. A worker on a copy of the store must now fail no job. **Looser, each for a fix:** an index may come after its import ([W12](bug-w12-import-builds-indexes.md)), a server must send an ETag ([K12](bug-k12-server-without-versions.md)), `open` removes only folders that it marked, and a store may have to be given back from another node's disk. ThreadSanitizer ignores libcrypto's own calls. |
+| `tests/unit` | New cases and signatures. One script expects another thing, as exactly: a worker whose step hangs goes on with other tasks ([W5](bug-w5-hung-step.md)). |
+| `tests/cli`, `deploy`, `fuzz`, `support`, `web/tests` | As strict or stricter. An array without its file's mask is now refused, where it had a warning. Files that only gained lines were searched for skips, and not read. |
+
+## Tests that were added and then changed
+
+Only the changed lines were read. Most were moved, or ask for more. These ask for less:
+
+- **Longer waits:** W6, W13, W53, J50 and A17. W6 and W53 passed once with their first waits.
+- **Smaller or other workloads:** C18, K6, S7, S10, W2, W6, W7, W8, J23 and J60. Their first forms were not run for this page.
+- **`test_w21_`** has 740,000 triangles for 950,000. We ran the larger number, and it is refused, which is [that fix's recorded cost](bug-w21-polygons-in-another-crs.md).
+- **Removed:** the second test of C12, which had to pause a node at the right moment, and the cluster's test of [G23](bug-g23-damaged-snapshot.md). A unit test stands for each. We ran G23's three cases once, and they passed.
