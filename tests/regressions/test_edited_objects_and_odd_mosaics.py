@@ -1,5 +1,6 @@
 """An array or a proxy is counted as it is after an edit, a circle of pages ends, and tiles share no CRS unasked."""
 
+import contextlib
 import itertools
 import json
 from http.server import BaseHTTPRequestHandler
@@ -91,30 +92,52 @@ def test_l57_a_vrt_does_not_give_one_tile_the_crs_of_another(cli, code):
     assert (found is None and code != b"2263") or area_of(found) == pytest.approx(sum(area_of(cli.census(f"{each}.tif")) for each in ("first", "second")))
 
 
-@pytest.mark.parametrize("then", ["nothing", "the last again", "the last altered"])
-def test_t75_pages_that_link_on_for_ever_end_with_a_warning_but_not_at_the_first_empty_one(cli, then):
+@contextlib.contextmanager
+def pages_of_items(second_on, last=None, then="nothing", states_total=False, link="{}"):
+    """Two items, on page 0 and page `second_on`. The server keeps the place itself, and gives the first page as items.json."""
     items = json.loads(Path(as_stac(write_tiles([(0, 0), (1, 0)], [255] * 2))).read_text())
     first, second = items["features"]
+    numbers = itertools.count()
 
-    def page(number):
-        found = [first] if number == 0 else [second] if number == 3 or (number > 3 and then != "nothing") else []
+    def next_page():
+        number = next(numbers)
+        found = [first] if number == 0 else [second] if number == second_on or (number > second_on and then != "nothing") else []
         if then == "the last altered":
             found = [each | {"properties": each["properties"] | {"served": number}} for each in found]
-        return json.dumps(items | {"features": found, "links": [{"rel": "next", "href": f"{url}/{number + 1}"}]}).encode()
+        links = [] if number == last else [{"rel": "next", "href": f"{url}/{link.format(number + 1)}"}]
+        page = items | {"features": found, "links": links} | ({"numberMatched": 2} if states_total else {})
+        return json.dumps(page).encode() if number < 5000 else b""  # A reader that loops gets an error.
 
     class Pages(BaseHTTPRequestHandler):
         def log_message(self, *_):
             pass
 
         def do_GET(self):
-            text = page(number) if (number := int(self.path[1:])) < 200 else b""  # A reader that loops gets an error.
+            text = next_page()
             self.send_response(200)
             self.send_header("Content-Length", len(text))
             self.end_headers()
             self.wfile.write(text)
 
     with serving_page(Pages) as url:
-        Path("items.json").write_bytes(page(0))
-        result = cli.census("items.json")
-    assert result["landscape"]["cells"] == 200
-    assert any("later items are missing" in each for each in result["warnings"])
+        Path("items.json").write_bytes(next_page())
+        yield "items.json"
+
+
+@pytest.mark.parametrize("then", ["nothing", "the last again", "the last altered"])
+def test_t75_pages_that_link_on_for_ever_end_once_the_stated_items_have_come(cli, then):
+    with pages_of_items(second_on=3, then=then, states_total=True) as name:
+        assert cli.census(name)["landscape"]["cells"] == 200
+
+
+@pytest.mark.parametrize("then", ["nothing", "the last again", "the last altered"])
+def test_t75_without_that_number_they_are_refused_and_the_advice_holds(cli, then):
+    with pages_of_items(second_on=3, then=then) as name:
+        assert "save all the items in one file" in cli.refusal("run", name)
+    assert cli.census(as_stac(write_tiles([(0, 0), (1, 0)], [255] * 2)))["landscape"]["cells"] == 200
+
+
+@pytest.mark.parametrize("second_on, link, states_total", [(120, "{}", False), (120, "{}", True), (5, "more", False)])
+def test_t75_an_item_after_many_empty_pages_is_counted(cli, second_on, link, states_total):
+    with pages_of_items(second_on, last=second_on, link=link, states_total=states_total) as name:
+        assert cli.census(name)["landscape"]["cells"] == 200

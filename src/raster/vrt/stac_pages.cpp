@@ -101,6 +101,14 @@ bool learn_items(const Json& items, std::set<size_t>& known) {
   return known.size() > before;
 }
 
+// How many items the server says there are on all pages. Null if it does not say.
+Json number_matched_in(const Json& page) {
+  for (const char* place : {"/numberMatched", "/context/matched"}) {
+    if (const Json::json_pointer at(place); page.contains(at)) return page[at];
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 Json parse_items(std::string_view text) {
@@ -144,24 +152,30 @@ Result<std::string> join_stac_pages(const std::string& path) {
   const Json own = whole_request_of({{"href", without_remote_prefix(path)}}, nullptr).value();
   std::set seen{key_of(own, all)};
   // Some servers link on for ever, with nothing new. But one that filters its items late may have
-  // empty pages in between, so the first such page is not yet the end.
-  constexpr int most_idle_pages = 50;
+  // many empty pages in between. So such pages are the end only with a further sign of it.
+  constexpr int idle_pages_to_confirm = 50;
+  constexpr int most_idle_pages = 1000;
   int idle_pages = 0;
   std::set<size_t> known;
   learn_items(all["features"], known);
+  const Json matched = number_matched_in(all);
   Json last_items;
   for (Json request; !next.is_null();) {
+    if (idle_pages >= idle_pages_to_confirm && matched == known.size()) break;
     if (idle_pages == most_idle_pages) {
-      Snapshot::current()->warn(fmt::format(
-          "The server of these STAC items still linked to a next page after {} pages with nothing "
-          "new, so any later items are missing; to be sure, save all the items in one file.",
-          most_idle_pages));
-      break;
+      return fail(Problem::bad_input,
+                  "The server of the STAC items in {} still links to a next page after {} pages "
+                  "with nothing new, so later items may be missing; save all the items in one "
+                  "file, without a link to a next page.",
+                  without_remote_prefix(path), most_idle_pages);
     }
     TRY_ASSIGN(request, whole_request_of(next, request));
     if (text_at_key(request, "href").empty()) break;
     TRY_ASSIGN(Json page, page_at(request));
-    if (!seen.insert(key_of(request, page)).second) break;
+    const bool has_come_before = !seen.insert(key_of(request, page)).second;
+    // All empty pages look alike, so one that comes again is not yet a circle.
+    if (has_come_before && (!page["features"].empty() || idle_pages >= idle_pages_to_confirm))
+      break;
     next = next_link_of(page);
     idle_pages = learn_items(page["features"], known) ? 0 : idle_pages + 1;
     if (page["features"].empty() || page["features"] == last_items) continue;
