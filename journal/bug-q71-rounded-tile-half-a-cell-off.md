@@ -12,7 +12,6 @@ Found by a tester of [F74](bug-f74-seams-between-tiles.md), whose fix brought ba
 
 **Cost.** In such a mosaic, a tile may move by a little more than half a cell, though never by a whole one.
 
-**Limits.** If the tiles together drift all the way from the middle of a cell to the next cell, no threshold spares them all. The mosaic is then resampled by nearest neighbour, as before, and a tile gains or loses a column.
-That takes a drift of half a cell, so some 50,000 columns or rows at the coarsest rounding that is accepted.
+**Limits.** If the tiles together drift all the way from the middle of a cell to the next cell, no threshold spares them all. That was [E81](bug-e81-tiles-that-drift.md).
 
 **Attacked.** The finder's test passes, and a tester's 25 random indexes, with tiles off the grid along both axes, kept all their cells.

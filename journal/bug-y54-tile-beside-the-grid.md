@@ -16,6 +16,6 @@ Cells that differ by over a part in 100,000 are refused, unless the index states
 
 **Attacked.** A tester found seams between tiles that touch ([F74](bug-f74-seams-between-tiles.md)).
 
-**Left as it is.** A VRT that the user made is counted as GDAL shows it, with such a row or column. So is a tile that an index stretches, by 1% or half a cell, to its stated resolution.
+**Mended later.** A VRT that the user made, and a tile that an index stretches, still gained such a row or column ([E80](bug-e80-tile-beside-the-grid-of-a-vrt.md)).
 
 **Attacked.** A tester tried shifts of a third and a half of a cell, and rounded sizes. It held, but tiles of 30.1 m in an index that states 30 m got seams of no-data (F74).

@@ -140,19 +140,32 @@ std::vector<char*> as_list(Names& words) {
   return list;
 }
 
-// For gdalbuildvrt. Without -strict it would leave out the tiles that it cannot use.
-Names options_for_the_grid_of(GDALDatasetH mosaic) {
+struct Grid {
+  std::array<double, 4> bounds{};  // West, south, east and north.
+  double cell_width = 0;
+  double cell_height = 0;
+};
+
+Grid grid_of(GDALDatasetH mosaic) {
   std::array<double, 6> t{};
   GDAL(GDALGetGeoTransform)(mosaic, t.data());
   const double east = t[0] + t[1] * GDAL(GDALGetRasterXSize)(mosaic);
   const double south = t[3] + t[5] * GDAL(GDALGetRasterYSize)(mosaic);
-  const auto text = [](double number) { return fmt::format("{}", number); };
-  Names options{"-strict",  "-te", text(t[0]), text(south), text(east),
-                text(t[3]), "-tr", text(t[1]), text(-t[5])};
-  if (const auto nodata = nodata_of(GDAL(GDALGetRasterBand)(mosaic, 1))) {
-    options.insert(options.end(), {"-vrtnodata", text(*nodata)});
-  }
-  return options;
+  return {{t[0], south, east, t[3]}, t[1], -t[5]};
+}
+
+// For gdalbuildvrt.
+Names words_for(const char* option, const std::vector<double>& numbers) {
+  Names words{option};
+  for (const double number : numbers) words.push_back(fmt::format("{}", number));
+  return words;
+}
+
+Names words_for(const Grid& grid) {
+  Names words = words_for("-te", {grid.bounds.begin(), grid.bounds.end()});
+  std::ranges::copy(words_for("-tr", {grid.cell_width, grid.cell_height}),
+                    std::back_inserter(words));
+  return words;
 }
 
 bool have_same_crs(GDALDatasetH one, GDALDatasetH other) {
@@ -169,11 +182,16 @@ tl::unexpected<Error> cannot_join(const std::string& path, const std::string& re
               without_remote_prefix(path), reason);
 }
 
-// The same tiles on the same grid. Those that GDAL's driver would warp or convert are refused.
-Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles& parts, const std::string& path) {
+// The same tiles, on the grid that `words` give. Those that GDAL's driver would warp or convert are
+// refused.
+Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles& parts, Names words,
+                         const std::string& path) {
   const ErrorTrap trap;
   Names& tiles = parts.tiles;
-  Names words = options_for_the_grid_of(mosaic);
+  words.emplace_back("-strict");  // Or it would leave out the tiles that it cannot use.
+  if (const auto nodata = nodata_of(GDAL(GDALGetRasterBand)(mosaic, 1))) {
+    std::ranges::copy(words_for("-vrtnodata", {*nodata}), std::back_inserter(words));
+  }
   if (!parts.resampling.empty()) words.insert(words.end(), {"-r", parts.resampling});
   GDALBuildVRTOptions* options = GDAL(GDALBuildVRTOptionsNew)(as_list(words).data(), nullptr);
   Dataset vrt(tiles.empty() ? nullptr
@@ -189,19 +207,44 @@ Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles& parts, const std::st
   return cannot_join(path, trap.sprung() ? trap.reason() : "they have another CRS");
 }
 
+// For tiles that drift off the grid of `first`, since its cell size is rounded. Their corners tell
+// the true one.
+Result<Xml> on_their_true_grid(OtherMosaic& mosaic, const Xml& first, const std::string& path) {
+  const Grid stated = grid_of(mosaic.dataset.get());
+  const Names words = words_for("-tr", {stated.cell_width * true_size_of_cells(first, "x"),
+                                        stated.cell_height * true_size_of_cells(first, "y")});
+  TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), mosaic.parts, words, path));
+  // The mosaic's bounds are rounded to its cells, unless it states bounds of its own.
+  const double slack = 1.5 * std::max(stated.cell_width, stated.cell_height);
+  const auto is_near = [&](double one, double other) { return std::abs(one - other) < slack; };
+  Xml xml = xml_of(vrt.get());
+  if (std::ranges::equal(stated.bounds, grid_of(vrt.get()).bounds, is_near) &&
+      snap_tiles_to_grid(xml)) {
+    return xml;
+  }
+  return fail(Problem::bad_input,
+              "The tiles of {} drift off any one grid, since their cells differ slightly in size; "
+              "choose one size, and join them with gdalbuildvrt -tr WIDTH HEIGHT.",
+              without_remote_prefix(path));
+}
+
 Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
   // One with several subdatasets has no cells of its own.
   if (GDAL(GDALGetRasterCount)(mosaic.dataset.get()) == 0) return std::move(mosaic.dataset);
-  TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), mosaic.parts, path));
+  const Names grid = words_for(grid_of(mosaic.dataset.get()));
+  TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), mosaic.parts, grid, path));
   Xml xml = xml_of(vrt.get());
   // GDAL would take the mean size of STAC items, and that of the first tile of an index.
-  if (!mosaic.parts.states_cell_size && resamples_a_tile(xml)) {
+  const bool may_resample = mosaic.parts.states_cell_size;
+  if (!may_resample && resamples_a_tile(xml)) {
     return fail(Problem::bad_input,
                 "The tiles of {} have cells of different sizes; choose one size, and join them "
                 "with gdalbuildvrt -tr WIDTH HEIGHT.",
                 without_remote_prefix(path));
   }
-  snap_tiles_to_grid(xml);
+  if (!snap_tiles_to_grid(xml) && !may_resample) {
+    TRY_ASSIGN(xml, on_their_true_grid(mosaic, xml_of(vrt.get()), path));
+  }
   char* const serialized = GDAL(CPLSerializeXMLTree)(xml.get());
   const std::string text = text_of(serialized);
   GDAL(VSIFree)(serialized);

@@ -1,4 +1,4 @@
-// Where the tiles of an index or of STAC items lie in the VRT that stands for them.
+// Where the tiles of a VRT lie. It may be the user's own, or stand for an index or for STAC items.
 #pragma once
 
 #include "raster/vrt/vrt_xml.h"
@@ -8,8 +8,16 @@ namespace patchcensus {
 // Whether any tile's cells differ in size from the VRT's.
 [[nodiscard]] bool resamples_a_tile(const Xml& vrt);
 
+// Whether any tile starts or ends inside a cell of the VRT.
+[[nodiscard]] bool has_tile_off_grid(const Xml& vrt);
+
+// Along "x" or "y", as the corners of tiles that touch tell it, in cells of the VRT. The size that
+// the tiles state may be rounded.
+[[nodiscard]] double true_size_of_cells(const Xml& vrt, const std::string& axis);
+
 // GDAL fills every cell that a tile touches, so one that lies beside the grid would gain a row and
-// a column. This moves each tile that is not resampled to the nearest whole cells.
-void snap_tiles_to_grid(Xml& vrt);
+// a column. This moves each tile's edges to the nearest whole cells. Returns whether each tile then
+// fills as many cells as it has, which cannot be if the tiles drift off the grid.
+bool snap_tiles_to_grid(const Xml& vrt);
 
 }  // namespace patchcensus
