@@ -11,7 +11,7 @@ After a failure, the connection is made read-only before it is closed.
 
 **Test.** `test_z76_` in `tests/regressions/test_qgis_databases.py`. By hand: GeoPackage, SQLite and SpatiaLite in both modes, on a tmpfs with 35 amounts of room, and while open, edited, read or written by another.
 
-**Cost.** The changed pages stay in memory until the commit. A geodatabase (`.gdb`) still relies on GDAL's own transaction.
+**Cost.** The changed pages stay in memory until the commit. A geodatabase (`.gdb`) needed [a fix of its own](bug-e82-disk-that-fills-under-a-geodatabase.md).
 
 **What failed.** With a second connection, a SpatiaLite file could stay locked after the failure. It gets none; no amount of room harmed it without one.
 

@@ -48,23 +48,18 @@ class Database:
 
     def replace_table(self, name, source):
         """`source` is the path of a file with one table."""
-        self._added_bytes += gdal.VSIStatL(source).size
-        self._check_room()
+        self._check_room_for(source)
         with self._noticing_failures():
             if self._file is None:
                 self._begin()
-            self._file.GetLayerByName(name)  # A hidden table is listed from now on.
-            if name.lower() in (names := names_of_tables(self._file)):
-                _check(self._file.DeleteLayer(names.index(name.lower())) == ogr.OGRERR_NONE)
-            file = open_tables(source)
-            self._copy(file.GetLayer(0), name)
+            self._replace(name, source)
 
     def commit(self):
         with self._noticing_failures():
             if self._reader is not None:
                 self._stop_reading()
                 _execute(self._file, f"PRAGMA busy_timeout = {self._wait_ms}")
-            _check(self._file.CommitTransaction() == ogr.OGRERR_NONE)
+            check(self._file.CommitTransaction() == ogr.OGRERR_NONE)
         self._file, self._is_new = None, False
 
     def abandon(self):
@@ -82,6 +77,10 @@ class Database:
         if self._is_new:
             with contextlib.suppress(RuntimeError):
                 (gdal.RmdirRecursive if os.path.isdir(self._path) else gdal.Unlink)(self._path)
+
+    def _check_room_for(self, source):
+        self._added_bytes += gdal.VSIStatL(source).size
+        self._check_room()
 
     def _check_room(self):
         """So that a full disk is noticed before any output appears. There must be room for the journal too."""
@@ -104,12 +103,12 @@ class Database:
             self._is_new = True
             driver = gdal.GetDriverByName(DRIVERS[os.path.splitext(self._path)[1].lower()])
             self._file = driver.Create(self._path, 0, 0, 0, gdal.GDT_Unknown)
-        _check(self._file is not None)
+        check(self._file is not None)
         if self._has_driver("GPKG", "SQLite"):
             _execute(self._file, "PRAGMA secure_delete = FAST")  # Else the journal gets all of the old table.
             _execute(self._file, "PRAGMA cache_spill = OFF")
             _execute(self._file, "PRAGMA temp_store = MEMORY")
-        _check(self._file.StartTransaction(True) == ogr.OGRERR_NONE)
+        check(self._file.StartTransaction(True) == ogr.OGRERR_NONE)
         if self._has_driver("GPKG") and not self._is_new:
             self._forbid_other_commits()
 
@@ -127,19 +126,26 @@ class Database:
         self._wait_ms = _execute(self._file, "PRAGMA busy_timeout")
         _execute(self._file, "PRAGMA busy_timeout = 0")
         self._reader = open_tables(self._path, gdal.OF_UPDATE)  # Or a file that has only rasters would not open.
-        _check(self._reader is not None)
-        _check(self._reader.StartTransaction() == ogr.OGRERR_NONE)
+        check(self._reader is not None)
+        check(self._reader.StartTransaction() == ogr.OGRERR_NONE)
         _execute(self._reader, "SELECT count(*) FROM sqlite_master")
 
     def _stop_reading(self):
         reader, self._reader = self._reader, None
         reader.RollbackTransaction()
 
+    def _replace(self, name, source):
+        self._file.GetLayerByName(name)  # A hidden table is listed from now on.
+        if name.lower() in (names := names_of_tables(self._file)):
+            check(self._file.DeleteLayer(names.index(name.lower())) == ogr.OGRERR_NONE)
+        file = open_tables(source)
+        self._copy(file.GetLayer(0), name)
+
     def _copy(self, rows, name):
         offered = self._file.GetDriver().GetMetadataItem("DS_LAYER_CREATIONOPTIONLIST")
         options = ["LAUNDER=NO"] if "LAUNDER" in offered else []
         table = self._file.CreateLayer(name, rows.GetSpatialRef(), rows.GetGeomType(), options)
-        _check(table is not None)
+        check(table is not None)
         if table.GetName() != name:
             raise RuntimeError(f"its format cannot name a table {name}")
         for field in rows.schema:
@@ -150,12 +156,12 @@ class Database:
             copy = ogr.FieldDefn(column, field.GetType())
             copy.SetSubType(field.GetSubType())
             copy.SetWidth(field.GetWidth())
-            _check(table.CreateField(copy) == ogr.OGRERR_NONE)
+            check(table.CreateField(copy) == ogr.OGRERR_NONE)
         for row in rows:
             copy = ogr.Feature(table.GetLayerDefn())
             copy.SetFromWithMap(row, True, list(range(row.GetFieldCount())))
-            _check(table.CreateFeature(copy) == ogr.OGRERR_NONE)
-        _check(table.SyncToDisk() == ogr.OGRERR_NONE)  # Its spatial index would otherwise be made after the commit.
+            check(table.CreateFeature(copy) == ogr.OGRERR_NONE)
+        check(table.SyncToDisk() == ogr.OGRERR_NONE)  # Its spatial index would otherwise be made after the commit.
 
     @contextlib.contextmanager
     def _noticing_failures(self):
@@ -166,6 +172,8 @@ class Database:
             yield
         except RuntimeError as error:
             failures.append(str(error))
+        except OSError as error:
+            failures.append(error.strerror or str(error))
         finally:
             gdal.PopErrorHandler()
         if failures:
@@ -191,6 +199,6 @@ def _execute(file, statement):
     return value
 
 
-def _check(has_worked):
+def check(has_worked):
     if not has_worked:
         raise RuntimeError(gdal.GetLastErrorMsg() or "it may be read-only, damaged or in use")

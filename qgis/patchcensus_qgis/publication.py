@@ -10,6 +10,7 @@ import tempfile
 from qgis.core import QgsProcessingException
 
 from .databases import Database
+from .geodatabases import Geodatabase, is_geodatabase
 
 # The files that make up one layer, as in the program's src/raster/publishing/output_names.cpp.
 # Each row has its extensions, those that take their place, and the endings that follow the name.
@@ -73,7 +74,7 @@ class Publication:
         return os.path.join(self._folders[path], "new", os.path.basename(path))
 
     def database(self, path):
-        return self._databases.setdefault(os.path.realpath(path), Database(path))
+        return self._databases.setdefault(os.path.realpath(path), (Geodatabase if is_geodatabase(path) else Database)(path))
 
     def with_final_names(self, text):
         for path, folder in self._folders.items():

@@ -100,6 +100,40 @@ def test_z76_a_disk_that_fills_after_the_check_of_room_spares_the_old_table(tmp_
     assert outcomes == ["kept", "replaced"]
 
 
+def test_e82_a_disk_that_fills_spares_a_geodatabase(tmp_path):
+    """The limit on a file's size is met by another write each time. Two tables go in, of which one is new."""
+    write_plots()
+    for table in "plots", "other":
+        gdal.VectorTranslate("all.gdb", "plots.gpkg", format="OpenFileGDB", layerName=table, accessMode="update" if table == "other" else None)
+    gdal.VectorTranslate("one.gpkg", "plots.gpkg", options="-limit 1")
+    outcomes = run_in_qgis(tmp_path, """
+        import pathlib, resource, shutil, signal
+        from osgeo import ogr
+        from patchcensus_qgis import databases, publication
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        usual, outcomes = resource.getrlimit(resource.RLIMIT_FSIZE), set()
+        databases.Database._check_room = lambda _: resource.setrlimit(resource.RLIMIT_FSIZE, (room, usual[1]))
+        def files(path):
+            return {each.name: each.is_file() and each.read_bytes() for each in pathlib.Path(path).glob("*")}
+        for room in [*range(0, 24_000, 1500), 1 << 20]:
+            for path in shutil.copytree("all.gdb", f"old-{room}.gdb"), f"new-{room}.gdb":
+                before = files(path)
+                try:
+                    with publication.Publication() as outputs:
+                        for table in "plots", "more":
+                            outputs.database(path).replace_table(table, "one.gpkg")
+                    outcome = " ".join(sorted(f"{each.GetName()}:{len(list(each))}" for each in ogr.Open(path)))
+                except core.QgsProcessingException:
+                    outcome = "kept" if files(path) == before else path
+                resource.setrlimit(resource.RLIMIT_FSIZE, usual)
+                outcomes.add(outcome)
+        print(json.dumps(sorted(outcomes)), flush=True)
+        os._exit(0)
+    """)
+    assert outcomes == ["kept", "more:1 other:2 plots:1", "more:1 plots:1"]
+    assert not list(Path().rglob(".patchcensus-partial-*"))
+
+
 @pytest.mark.parametrize("column, keys", [pytest.param("ogc_fid", [2, 7], marks=control), ("ogc_fid_", [1, 1]), ("ogc_fid_", [7, None])])
 def test_q72_the_polygons_keep_their_ogc_fid_in_sqlite(tmp_path, column, keys):
     write_map("land.tif")
