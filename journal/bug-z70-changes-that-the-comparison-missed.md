@@ -15,6 +15,6 @@ A map on a server is compared once its length has changed.
 **Cost.** If a layer's file is younger than the running QGIS, the first job holds QGIS up for about 1 s for each 100 million cells, and cannot be cancelled meanwhile. Later jobs take 4 ms.
 A map that is given by its path is not compared. For a map on a server, each job asks for the length and empties GDAL's cache of it. If the length has changed, the comparison may fetch the whole map.
 
-**What is left.** [Z71](bug-z71-map-replaced-on-a-server.md).
+**Mended later.** [Z71](bug-z71-map-replaced-on-a-server.md).
 
 **Attacked.** A tester ran 13 kinds of unchanged layer, in archives, VRTs and on a server, and none was wrongly refused. But the `.aux.xml` that QGIS writes made it compare all of an old map (A70).

@@ -1,13 +1,18 @@
-# Z71: QGIS may count the new map on a server while the layer shows the old (open)
+# Z71: QGIS could count the new map on a server while the layer showed the old
 
-What is left of [Z70](bug-z70-changes-that-the-comparison-missed.md). Version 0.2.0 has it too.
+What was left of [Z70](bug-z70-changes-that-the-comparison-missed.md). Version 0.2.0 has it too.
 
-**How it shows.** A layer of class 1 is open from a server, where a map of class 2 and of the same length takes its place. The layer still shows what it has cached, and the census finds class 2.
-The numbers are right for the map that the server now holds. By reading, the same goes for any new length if the map is in a remote archive, is a member of a VRT, or is named without `/vsi`.
+**How it showed.** A layer of class 1 was open from a server, where a map of class 2 and of the same length took its place. The layer still showed what it had cached, and the census found class 2.
+So it did if the map was in a remote archive, was a member of a VRT, or was named without `/vsi`.
 
-**Cause.** The plug-in notices only a new length of the layer's own file.
+**Cause.** The plug-in noticed only a new length of the layer's own file. GDAL does not give the ETag that it has cached.
 
-**What was tried.** Comparing the lengths mended the usual case. GDAL does not give the ETag that it has cached. Its cached date may come from a folder's listing, so it may differ for an unchanged map.
-That was not tried, and neither was a comparison of all cells before every job: it would fetch the whole map while QGIS stands still.
+**Fix.** The rule for a disk now holds for a server too. A file is beyond doubt only if the server says that it is older than QGIS, and if its length and date are those that GDAL has cached.
+Otherwise the layer's cells are compared with a new reader's, once for each ETag. A cached date from a folder's listing may be in whole minutes and another time zone.
 
-**Test.** `test_z71_` in `tests/regressions/test_layers_that_changed.py`, expected to fail.
+**Test.** `test_z71_*` in `tests/regressions/test_layers_that_changed.py`.
+
+**Cost.** Each job asks the server about each file that GDAL has seen, one after another. The first job on a layer fetches the whole map, while QGIS stands still, if a file is younger than QGIS,
+if its server gives no dates, or if it is named without `/vsi`.
+
+**What no program could see.** A file that keeps both the length and the old date of the one that it replaces, since nothing in QGIS has the old ETag.

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import re
 import time
 from pathlib import Path
 
@@ -10,13 +9,11 @@ from osgeo import gdal
 from qgis.core import QgsProviderRegistry, QgsRectangle
 
 from .destinations import REMOTE
+from .remote_files import ARCHIVE, versions_in_doubt
 
 CELLS_PER_STRIP = 1 << 20
-ARCHIVE = re.compile(r"^(/vsi(zip|tar|gzip)/\{?)+")
 WITHOUT_CELLS = (".aux.xml", ".ovr")  # QGIS writes its statistics and pyramids there, beside maps that have not changed.
 FOUND_EQUAL = "patchcensus_found_equal"  # A provider's property: the band, and the version of the files.
-
-_first_lengths = {}  # Of the maps on servers.
 
 
 def differs_from_its_file(layer, band):
@@ -25,8 +22,7 @@ def differs_from_its_file(layer, band):
     QGIS does not say when it opened the file, so the layer is compared with a new reader. A large map takes long
     to read, so its cells are compared only once for each version of its files.
     """
-    source = layer.source()
-    if not (doubt := _doubt_about_server(source) if REMOTE.search(source) else _doubt_about_disk(source)):
+    if not (doubt := _doubt_about(layer.source())):
         return False
     name, version = doubt
     own, fresh = layer.dataProvider(), QgsProviderRegistry.instance().createProvider("gdal", name)
@@ -48,14 +44,22 @@ def differs_from_its_file(layer, band):
     return False
 
 
-def _doubt_about_disk(source):
-    """A name for the new reader, and the version of the cells if those are in doubt too.
-
-    None if all files are older than QGIS and still the layer's.
-    """
+def _doubt_about(source):
+    """A name for the new reader, and the version of the cells if those are in doubt too. None if nothing is."""
     held = _open_files()
-    dataset = _open(source)
-    if not (names := [file for name in _names_behind(source, dataset) if (file := _on_disk(name))]):
+    dataset = None if REMOTE.search(source) and not _is_vrt(source) else _open(source)
+    names = _names_behind(source, dataset)
+    on_disk = _doubt_about_disk(source, names, held)
+    remote = [name for name in names if REMOTE.search(name) and not name.endswith(WITHOUT_CELLS)]
+    if not (on_servers := versions_in_doubt(remote, source, _start_of_qgis())):
+        return on_disk
+    name, version = on_disk or (source, None)
+    return name, [version, on_servers]
+
+
+def _doubt_about_disk(source, names, held):
+    """None if all files are older than QGIS and still the layer's. `held` were open before we opened the source."""
+    if not (names := [file for name in names if (file := _on_disk(name))]):
         return None
     files = [os.path.realpath(name) for name in names]
     statuses = [os.stat(name) for name in files]
@@ -70,16 +74,8 @@ def _doubt_about_disk(source):
     return respelt, [(each.st_ino, each.st_size, each.st_ctime_ns) for each in of_cells]
 
 
-def _doubt_about_server(source):
-    """Only the length tells: GDAL does not give the ETag that it has cached, and may have the date from a listing."""
-    if not source.startswith("/vsi") or not (cached := gdal.VSIStatL(source)):
-        return None
-    first = _first_lengths.setdefault(source, cached.size)
-    gdal.VSICurlPartialClearCache(source)
-    if not (current := gdal.VSIStatL(source)):
-        gdal.VSICurlPartialClearCache(source)  # Or GDAL would remember that the file is missing.
-        return None
-    return (source, current.size) if current.size != first else None
+def _is_vrt(name):
+    return name.partition("?")[0].lower().endswith(".vrt")
 
 
 def _open(name):
@@ -94,7 +90,7 @@ def _names_behind(source, dataset):
     names = list((dataset and dataset.GetFileList()) or [source])
     seen = {os.path.realpath(source)}
     for name in names:  # It grows meanwhile.
-        if name.lower().endswith(".vrt") and os.path.isfile(name) and os.path.realpath(name) not in seen:
+        if _is_vrt(name) and (os.path.isfile(name) or REMOTE.search(name)) and os.path.realpath(name) not in seen:
             seen.add(os.path.realpath(name))
             names += (member.GetFileList() or []) if (member := _open(name)) else []
     return names

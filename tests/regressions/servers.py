@@ -24,6 +24,7 @@ class Site(ThreadingHTTPServer):
     def __init__(self):
         super().__init__(("127.0.0.1", 0), Ranges)
         self.files, self.before = {}, lambda name, first: None
+        self.dates = {}  # When a file was last changed, if the site is to say so.
         self.url = f"http://127.0.0.1:{self.server_port}"
 
     def handle_error(self, *_):
@@ -48,6 +49,8 @@ class Ranges(BaseHTTPRequestHandler):
             status, body = 200, site.files[name]
             if site.sends_etag:
                 headers["ETag"] = f'"{hashlib.md5(body).hexdigest()}"'
+            if name in site.dates:
+                headers |= {"Date": self.date_time_string(), "Last-Modified": self.date_time_string(site.dates[name])}
             if asked:
                 shift = site.shift if int(asked[1]) > 0 else 0
                 first, last = int(asked[1]) - shift, min(int(asked[2]), len(body) - 1) - shift

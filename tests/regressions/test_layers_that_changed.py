@@ -93,3 +93,54 @@ def test_z70_a_map_on_a_server_is_replaced(in_qgis, is_edited):  # noqa: F811
 def test_z71_a_map_on_a_server_is_replaced_by_one_of_its_length(in_qgis):  # noqa: F811
     shown, *counted = replaced_on_a_server(in_qgis, ONES + 1)
     assert all(each in (None, [shown]) for each in counted)
+
+
+LONG_AGO = 1_600_000_030  # 13 September 2020, 12:27:10 UTC
+PLACES = {"plain": "/vsicurl/{}/map.tif", "zip": "/vsizip//vsicurl/{}/map.zip/map.tif", "vrt": "all.vrt", "url": "{}/map.tif"}
+
+
+def files_with(cells):
+    with zipfile.ZipFile("map.zip", "w") as archive:
+        archive.write(write_map("map.tif", cells), "map.tif")
+    return {name: Path(name).read_bytes() for name in ("map.tif", "map.zip")}
+
+
+@pytest.mark.parametrize("is_edited", EDITS)
+@pytest.mark.parametrize("place, new_date", [("plain", LONG_AGO + 1000), *((place, None) for place in PLACES)])
+def test_z71_also_before_the_first_job_and_behind_the_layer(in_qgis, place, new_date, is_edited):  # noqa: F811
+    """The new file's date is now, or one that was kept as it was copied."""
+    old, new = files_with(ONES), files_with(ONES + is_edited)
+    with serving(Site()) as site:
+        def serve(*_):
+            is_replaced = os.path.exists("replaced")
+            site.files = new if is_replaced else old
+            site.dates = dict.fromkeys(old, (new_date or int(os.path.getmtime("replaced"))) if is_replaced else LONG_AGO)
+
+        site.before = serve
+        subprocess.run(["gdalbuildvrt", "-q", "all.vrt", f"/vsicurl/{site.url}/map.tif"], check=True)
+        assert in_qgis(f"""{HELPERS}
+        layer = core.QgsRasterLayer({PLACES[place].format(site.url)!r})
+        assert shown(layer) == 1
+        pathlib.Path("replaced").touch()
+        answer = [shown(layer), counted(layer), counted(layer)]
+        """) == [1, *[None if is_edited else [1]] * 2]
+
+
+@pytest.mark.control
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_z71_an_old_map_on_a_server_is_not_fetched_to_be_compared(in_qgis, is_listed):  # noqa: F811
+    """A listing has the date only to the minute."""
+    files = {"maps/map.tif": Path(write_map("map.tif", ONES)).read_bytes()}
+    if is_listed:
+        files["maps/"] = b'<title>Index of /maps/</title>\n<a href="map.tif">map.tif</a>  13-Sep-2020 14:27  %d\r\n' % len(files["maps/map.tif"])
+    with serving(Site()) as site:
+        site.files, site.dates = files, {"maps/map.tif": LONG_AGO}
+        assert in_qgis(f"""
+        from osgeo import gdal
+        from patchcensus_qgis.open_layers import differs_from_its_file
+        layer = core.QgsRasterLayer("/vsicurl/{site.url}/maps/map.tif")
+        if {is_listed}:
+            gdal.VSICurlClearCache()
+            gdal.ReadDir("/vsicurl/{site.url}/maps")
+        answer = layer.isValid() and not differs_from_its_file(layer, 1) and not layer.dataProvider().property("patchcensus_found_equal")
+        """)
