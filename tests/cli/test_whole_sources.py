@@ -130,7 +130,20 @@ def test_cells_outside_the_valid_range_are_no_data(cli, low, high, as_pair):
     declared = {"valid_range": ends} if as_pair else {"valid_min": ends[0], "valid_max": ends[1]}
     found = {each["class"]: each["cells"] for each in cli.census(netcdf(**declared))["classes"]}
     assert found == {code: np.sum(CELLS == code) for code in range(4) if low <= code <= high}
-    assert "valid range" in " ".join(cli.census(vrts_of("map.nc")[0])["warnings"])
+    for vrt in vrts_of("map.nc"):
+        assert "outside its valid range" in cli.refusal("run", vrt)
+
+
+def test_a_vrt_is_counted_unless_it_would_make_a_class_of_invalid_cells(cli):
+    def counts(*words):
+        return {each["class"]: each["cells"] for each in cli.census(*words)["classes"]}
+
+    plain = vrts_of(netcdf(valid_range=np.uint8([0, 3])))[0]
+    assert counts(plain) == {code: np.sum(CELLS == code) for code in range(4)}
+    plain = vrts_of(netcdf(valid_range=np.uint8([1, 2])))[0]
+    assert counts(plain, "--nodata", 0) == {code: np.sum(CELLS == code) for code in (1, 2)}
+    plain = vrts_of(netcdf(valid_range=np.uint8([0, 2]), _FillValue=np.uint8(255)))[0]
+    assert counts(plain) == {code: np.sum(CELLS == code) for code in range(3)}
 
 
 @pytest.mark.parametrize("nodata", [None, 255])

@@ -1,5 +1,6 @@
 #include "raster/vrt/member_reader.h"
 
+#include "raster/band_choice.h"
 #include "raster/blocks.h"
 #include "raster/vrt/member_values.h"
 
@@ -31,7 +32,8 @@ Result<bool> MemberReader::read(const MosaicView& view, GDALRasterBandH mosaic, 
     GDALRasterBandH band = GDAL(GDALGetRasterBand)(source->dataset.get(), member->band);
     const Rect to = intersect(view.rect, member->rect);
     const Rect from{to.col + member->col_shift, to.row + member->row_shift, to.cols, to.rows};
-    if (band == nullptr || !have_same_type(band, mosaic) || !rect_of(band).contains(from)) {
+    if (band == nullptr || !have_same_type(band, mosaic) || !rect_of(band).contains(from) ||
+        stand_in_for_invalid(band)) {
       return false;
     }
     const int64_t first = (to.row - view.rect.row) * view.rect.cols + (to.col - view.rect.col);

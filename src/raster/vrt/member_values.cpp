@@ -19,7 +19,8 @@ namespace {
 // Follows one value of a member into the VRT's band.
 class Passage {
  public:
-  Passage(const MosaicMember& member, GDALRasterBandH band)
+  // `invalid` is what the band gives for a cell outside its valid range, where its VRT gets 0.
+  Passage(const MosaicMember& member, GDALRasterBandH band, std::optional<double> invalid)
       : path_(shown_name_of(member.path)),
         into_(member.conversion),
         type_(GDAL(GDALGetRasterDataType)(band)),
@@ -27,9 +28,11 @@ class Passage {
         gives_signed_bytes_(into_.type == GDT_Byte && into_.is_signed),
         own_nodata_(nodata_values(band, {})),
         hides_a_class_(into_.has_foreign_nodata &&
-                       Snapshot::current()->options().nodata != into_.nodata) {}
+                       Snapshot::current()->options().nodata != into_.nodata),
+        invalid_(invalid) {}
 
   [[nodiscard]] bool may_do_harm() const {
+    if (invalid_) return true;
     if (into_.type == GDT_Unknown) return false;
     if (hides_a_class_ || is_narrowed()) return true;
     if (into_.avoids_nodata && into_.hidden != into_.nodata) return true;
@@ -41,6 +44,8 @@ class Passage {
   // `read` is the value as GDAL takes it from the member.
   [[nodiscard]] Result<> check(double read) const {
     const double value = has_signed_bytes_ && read > INT8_MAX ? read - 256 : read;
+    if (value == invalid_) return check_invalid();
+    if (into_.type == GDT_Unknown) return {};
     const bool is_hidden =
         read == into_.hidden || (into_.hidden && std::isnan(*into_.hidden) && std::isnan(read));
     // GDAL cannot fill unsigned bytes with a negative no-data value.
@@ -68,6 +73,16 @@ class Passage {
   }
 
  private:
+  [[nodiscard]] Result<> check_invalid() const {
+    const bool leaves_zeros_out = into_.nodata == 0 || Snapshot::current()->options().nodata == 0;
+    if (into_.hidden == 0 || (into_.type != GDT_Unknown && leaves_zeros_out)) return {};
+    return fail(Problem::bad_input,
+                "{} has cells outside its valid range but no _FillValue, so GDAL turns them into 0 "
+                "in its VRT; name that file in place of the VRT, or give it a _FillValue and make "
+                "the VRT again.",
+                path_);
+  }
+
   [[nodiscard]] bool is_narrowed() const {
     return into_.working_type != GDT_Unknown && into_.working_type != into_.type &&
            GDAL(GDALDataTypeIsFloating)(into_.working_type) == 0 &&
@@ -104,6 +119,7 @@ class Passage {
   bool gives_signed_bytes_;
   std::vector<double> own_nodata_;
   bool hides_a_class_;
+  std::optional<double> invalid_;
 };
 
 // `mask` may be null.
@@ -146,9 +162,11 @@ bool have_same_type(GDALRasterBandH one, GDALRasterBandH other) {
 Result<> check_values(const MosaicMember& member, GDALDatasetH dataset) {
   if (member.band < 1 || member.band > GDAL(GDALGetRasterCount)(dataset)) return {};
   GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, member.band);
-  const Passage passage(member, band);
+  const std::optional<double> invalid = stand_in_for_invalid(band);
+  const Passage passage(member, band, invalid);
   if (!passage.may_do_harm()) return {};
-  GDALRasterBandH mask = member.conversion.uses_mask ? mask_of(band) : nullptr;
+  if (invalid) GDAL(GDALSetRasterNoDataValue)(band, *invalid);  // Only in memory.
+  GDALRasterBandH mask = member.conversion.uses_mask && !invalid ? mask_of(band) : nullptr;
   const Rect used = intersect(member.conversion.cells, rect_of(band));
   const Shape chunk = choose_layout(band, std::nullopt).chunk;
   for (int64_t row = used.row; row < used.end_row(); row += chunk.rows) {

@@ -1,8 +1,9 @@
 // Refuses a member that its VRT would show otherwise than it is.
 //
-// GDAL clamps a value to the type of the VRT's band, takes signed bytes for unsigned ones, and
-// hides a class that equals another member's no-data value. Each does harm only if the member holds
-// such a value, so a member that could is read once to see.
+// GDAL clamps a value to the type of the VRT's band, takes signed bytes for unsigned ones,
+// hides a class that equals another member's no-data value, and makes zeros of cells outside a
+// valid range. Each does harm only if the member holds such a value, so a member that could is read
+// once to see.
 #pragma once
 
 #include "base/result.h"

@@ -27,13 +27,8 @@ void collect(const CPLXMLNode* node, const std::filesystem::path& folder,
   for (const CPLXMLNode* child : children_of(node)) collect(child, folder, paths);
 }
 
-// One sentence for each kind of doubt, about the first source that raises it.
-struct Doubts {
-  std::string of_place;
-  std::string of_values;
-};
-
-Result<> check_source(GDALDatasetH source, const std::string& path, Doubts& doubts) {
+// `doubt` gets one sentence, about the first source whose place nothing confirms.
+Result<> check_source(GDALDatasetH source, const std::string& path, std::string& doubt) {
   TRY(check_is_no_other_mosaic(source, path));
   TRY(check_file_is_whole(source));
   TRY_ASSIGN(const GdalsPlacement placement, judge_gdals_placement(source));
@@ -50,16 +45,10 @@ Result<> check_source(GDALDatasetH source, const std::string& path, Doubts& doub
         "place of the VRT, or copy its rows as they are with: gdal_translate {1} {2} fixed.tif",
         path, keep_netcdf_rows, shell_word(path));
   }
-  if (placement != GdalsPlacement::right && doubts.of_place.empty()) {
-    doubts.of_place = fmt::format(
+  if (placement != GdalsPlacement::right && doubt.empty()) {
+    doubt = fmt::format(
         "{} has no coordinates that GDAL understands, so nothing confirms its cell size or which "
         "way is up in the VRT; check both in a viewer.",
-        path);
-  }
-  if (stand_in_for_invalid(GDAL(GDALGetRasterBand)(source, 1)) && doubts.of_values.empty()) {
-    doubts.of_values = fmt::format(
-        "{} has a valid range but no _FillValue, so in a VRT the cells outside that range count as "
-        "class 0; name that file in place of the VRT.",
         path);
   }
   return {};
@@ -83,7 +72,7 @@ class SourceChecker {
       const auto source = open_dataset(path);
       // If it cannot be opened, reading will say why.
       if (!source || GDAL(GDALGetRasterCount)(source->get()) == 0) continue;
-      TRY(check_source(source->get(), path, doubts));
+      TRY(check_source(source->get(), path, doubt));
       TRY(check_files(source->get(), depth + 1));
     }
     return {};
@@ -105,7 +94,7 @@ class SourceChecker {
     return {};
   }
 
-  Doubts doubts;
+  std::string doubt;
 
  private:
   // We learn that a member is needed from the view that is read, or else from GDAL's reading of its
@@ -151,10 +140,7 @@ Result<> check_sources(GDALRasterBandH band, const MaybeMosaic& members, ReadChe
                         Snapshot::current()->options().says_what_zero_is() || nodata_of(band) == 0);
   TRY(checker.check_files(GDAL(GDALGetBandDataset)(band), 0));
   TRY(checker.check_members(band, members, 0));
-  const Doubts& doubts = checker.doubts;
-  for (const std::string& doubt : {doubts.of_place, doubts.of_values}) {
-    if (!doubt.empty()) warnings.push_back(doubt);
-  }
+  if (!checker.doubt.empty()) warnings.push_back(checker.doubt);
   return {};
 }
 
