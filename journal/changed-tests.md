@@ -42,3 +42,5 @@ Only the changed lines were read. Most were moved, or ask for more. These ask fo
 - **Smaller or other workloads:** C18, K6, S7, S10, W2, W6, W7, W8, J23 and J60. Their first forms were not run for this page.
 - **`test_w21_`** has 740,000 triangles for 950,000. We ran the larger number, and it is refused, which is [that fix's recorded cost](bug-w21-polygons-in-another-crs.md).
 - **Removed:** the second test of C12, which had to pause a node at the right moment, and the cluster's test of [G23](bug-g23-damaged-snapshot.md). A unit test stands for each. We ran G23's three cases once, and they passed.
+
+Two later changes were read too, and are stricter. The tests of [T75](bug-t75-endless-stac-pages.md) and [E83](bug-e83-invalid-cells-beneath-a-vrt.md) accepted a doubtful count with a warning, and now want the right count or a refusal.
