@@ -11,3 +11,6 @@ Found by a tester of [Z70](bug-z70-changes-that-the-comparison-missed.md), whose
 **Test.** `test_a70_` in `tests/regressions/test_layers_that_changed.py`, which reads 130 MB without the fix.
 
 **Cost.** None. Z70's cost stays for a map, or a VRT, that was itself written while QGIS ran.
+
+**Attacked** by a tester: a new no-data value in the `.aux.xml` was refused, new pyramids and statistics were passed over, and a later edit of a cell was refused. Its test fails with the fix reverted.
+Deleting an `.aux.xml` that held the no-data value went unnoticed (T82).

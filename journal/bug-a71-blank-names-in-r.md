@@ -10,3 +10,5 @@ Before that fix, R numbered them by row. The program treats such files as R then
 **Fix.** A field that matches only in another case is passed over if it is blank throughout. It costs nothing.
 
 **Test.** `test_a71_` in `tests/regressions/test_region_files_in_clients.py`, which fails without the fix.
+
+**Attacked** by a tester: names that were null, empty, partly missing, repeated or numbers, in a GeoPackage and in KML. Blank ones were numbered, partly null ones refused, and the rest kept. Its test fails with the fix reverted.

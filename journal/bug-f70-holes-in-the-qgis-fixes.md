@@ -13,3 +13,5 @@ Found by a tester of [Y70](bug-y70-one-way-for-qgis-tables.md) and [Y51](bug-y51
 **Cost.** None. A GeoPackage as the destination still numbers its rows anew, as in 0.2.0 and in QGIS's own algorithms.
 
 **Attacked.** A tester ran the finder's script, and wrote repeated, null and textual keys twice into SQLite and a geodatabase. `fid` and `OBJECTID` held, but `ogc_fid` did not (Q72). F70 and F72 were otherwise only read.
+
+**Attacked again** by a tester: a table of SpatiaLite was replaced four times, once in capitals, and it and its neighbour still answered a spatial filter. A layer with early resampling was counted, and refused once a cell was edited.

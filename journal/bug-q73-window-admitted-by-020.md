@@ -15,3 +15,5 @@ Found by a tester of [F73](bug-f73-window-of-a-waiting-job.md), whose fix caused
 **Limits.** A job that a node of 0.2.0 runs itself reads the map as it is stored, whatever size the record shows. That is [Q55](bug-q55-earlier-import-with-swapped-axes.md) on a node that has not been upgraded.
 
 **Not chosen.** A field in the map's record would go when the map is deleted, or when 0.2.0 changes its legend.
+
+**Attacked.** A tester read the change and reran its test, and found no fault. No other attack was tried.

@@ -14,3 +14,5 @@ but one had been imported with Debian 12's PROJ and the other with Debian 13's.
 **Cost.** One question to the sandbox, if the texts differ.
 
 **Attacked.** A tester read the change and reran its test, and found no fault.
+
+**Attacked again** by a tester: the same grid in another zone, datum or unit, or without a CRS, was refused. With the same CRS in other words, the regions of a job that had a small window gave the right digests.

@@ -11,3 +11,5 @@ A subclass of GeoDataFrame that renames the index only in `to_file` saved the ta
 It also renamed a column in files that can be saved today, so we did not keep it. The bug gives an error, and never a wrong number.
 
 **Test.** `test_z74_` in `tests/regressions/test_region_files_in_clients.py`, expected to fail.
+
+**Attacked** by a tester, after the undoing: a column `region` or `REGION` with distinct, repeated or numeric values, as the names or beside them. The join with `classes`, `for_class` and `to_file(..., index=False)` all worked.

@@ -13,3 +13,5 @@ Found by the second reader of [T78](bug-t78-reworded-etags.md), whose fix caused
 **Cost.** None.
 
 **Attacked.** A tester read the change and reran its tests, and found no fault.
+
+**Attacked again** by a tester: a proxy broke off the second, third or fourth range. With another ETag or none, the command failed and left no file. With a weak form of the same one, the file was right.
