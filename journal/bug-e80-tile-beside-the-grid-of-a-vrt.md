@@ -15,3 +15,6 @@ A tile that the VRT resamples stays in place, and loses only the cells whose mid
 Tiles that are a fraction of a cell apart may now have a gap of one cell between them, where GDAL had closed it.
 
 **What failed.** At first, a sliver that the VRT's bounds had left of a tile still filled a column.
+
+**Attacked** by a tester: 200 random VRTs, shifted, resampled, nested, cropped and warped, were compared with NumPy. An import, a cluster, Python and R each counted the 300 cells of the first case.
+But tiles whose cell size is rounded to 0.008333° got a seam that they had not had (F81). And a coarsened map of odd width got a gap at its edge, for which a VRT above it was refused (F82).

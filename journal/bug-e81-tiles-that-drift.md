@@ -13,3 +13,5 @@ If the tiles fit no one grid even so, the mosaic is refused, like one of differe
 
 **Cost.** The headers of such a mosaic's tiles are read twice. It is also refused if it states bounds of its own but no resolution.
 A VRT, or an index that states its resolution, is resampled to what it states. That keeps the area, and not the number of cells.
+
+**Attacked** by a tester: it held for tiles that drift along the rows, for two rows of them, and with tiles missing, in an index and as STAC items. Tiles that overlap by a column still gained one or lost two (F83).

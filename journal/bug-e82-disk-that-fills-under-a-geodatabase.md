@@ -12,3 +12,5 @@ The job fails if another program has changed those files meanwhile.
 **Test.** `test_e82_` in `tests/regressions/test_qgis_databases.py`. By hand: the same tmpfs with 49 amounts of room. After each failure, every file was as before.
 
 **Cost.** The old and the new table are held in memory. Like GDAL's own commit, the few renames are not one step: the new table's files come first, and the catalog last.
+
+**Attacked** by a tester: tables were added and replaced in a geodatabase with a feature dataset, indexes, a domain and a relationship, also while another of its layers was open or being edited. The other tables, the domain and the relationship stayed. The test fails without the fix.

@@ -11,3 +11,5 @@ Found while reading the manual for wrong answers that it excuses.
 **Test.** `test_cells_outside_the_valid_range_are_no_data` in `tests/cli/test_whole_sources.py`, which used to ask for the warning, and the test after it.
 
 **Cost.** Such a member is read twice.
+
+**Attacked** by a tester: over 20 kinds of VRT, among them warped, nested, scaled and derived ones, were refused or counted rightly. A warp of only a valid part is refused too. A name that begins with `DERIVED_SUBDATASET:` still made class 0 of such cells (F84).

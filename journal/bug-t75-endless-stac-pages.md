@@ -21,3 +21,5 @@ A server that keeps giving new items is followed for as long as it does, since i
 
 **Attacked.** A tester of the second fix tried 49 empty pages in between, items without ids, and endless pages through an import and beneath a VRT. It held, and the warning reached each result. The test asks for more than before.
 Different items that share one id and have no place of their own, which STAC forbids, count as nothing new.
+
+**Attacked** by a tester: the new tests of refusal and of late items fail without the third fix. But if the link stays the same, an item after 60 empty pages was still dropped in silence, though the server had announced it (F80).

@@ -16,3 +16,5 @@ Otherwise the layer's cells are compared with a new reader's, once for each ETag
 if its server gives no dates, or if it is named without `/vsi`.
 
 **What no program could see.** A file that keeps both the length and the old date of the one that it replaces, since nothing in QGIS has the old ETag.
+
+**Attacked** by a tester: a remote VRT, nested and warped VRTs, a tar file, a zip file and a subdataset were each refused once the map was replaced, and counted while it was not. The tests fail without the fix.
