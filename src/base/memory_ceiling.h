@@ -23,6 +23,9 @@ namespace patchcensus {
 // Whether all tasks together may hold so much.
 [[nodiscard]] bool is_below_ceiling(uint64_t bytes);
 
+// How many blocks that were below the ceiling RLIMIT_DATA has kept from this process's tasks.
+[[nodiscard]] uint64_t refusals_by_data_limit();
+
 // Whether large tasks have had to stop, and the one that was spared still runs.
 [[nodiscard]] bool is_sparing_a_task();
 

@@ -1,7 +1,6 @@
 #include "base/memory_meter.h"
 
 #include <malloc.h>
-#include <sys/resource.h>
 #include <algorithm>
 #include <atomic>
 #include <cstdlib>
@@ -10,6 +9,7 @@
 
 #include "base/block_cache.h"
 #include "base/memory_ceiling.h"
+#include "base/process_memory.h"
 #include "base/pulse.h"
 #include "base/sanitizers.h"
 
@@ -24,6 +24,7 @@ std::atomic<uint64_t> limit_of_all_bytes = UINT64_MAX;
 std::atomic<uint64_t> held_by_all_bytes = 0;
 std::atomic<uint64_t> holders = 0;
 std::atomic<MemoryMeter*> spared = nullptr;
+std::atomic<uint64_t> data_limit_refusals = 0;
 
 // So that a small task does not pay for another user's large ones.
 constexpr int64_t never_refused_bytes = 16 << 20;
@@ -71,9 +72,14 @@ bool reserve_below_ceiling(MemoryMeter& meter, size_t bytes) {
 // ceiling. Any other refusal means that the node has less memory than its settings say. Waiting
 // would not mend that, so it is a crash.
 bool has_ample_data_limit() {
-  rlimit data{};
-  return getrlimit(RLIMIT_DATA, &data) == 0 && data.rlim_cur != RLIM_INFINITY &&
-         data.rlim_cur >= limit_of_all_bytes + limit_of_all_bytes / 2;
+  const uint64_t limit = data_limit_bytes();
+  return limit != UINT64_MAX && limit >= limit_of_all_bytes + limit_of_all_bytes / 2;
+}
+
+// Tasks leave the last of that limit to what cannot be refused, such as the stack of a new thread.
+bool is_close_to_data_limit() {
+  constexpr uint64_t reserve_bytes = 32 << 20;
+  return has_ample_data_limit() && data_bytes() + reserve_bytes > data_limit_bytes();
 }
 
 void keep_to_hard_limit(MemoryMeter& meter, size_t bytes) {
@@ -93,11 +99,16 @@ void keep_to_hard_limit(MemoryMeter& meter, size_t bytes) {
     return kept.address;
   }
   if (has_hard_limit && meter != nullptr) keep_to_hard_limit(*meter, bytes);
-  const bool has_room =
-      bytes < step_bytes || !may_be_refused(meter) || reserve_below_ceiling(*meter, bytes);
-  void* const block = has_room ? std::malloc(bytes == 0 ? 1 : bytes) : nullptr;
+  const bool must_fit = bytes >= step_bytes && may_be_refused(meter);
+  const bool has_room = !must_fit || reserve_below_ceiling(*meter, bytes);
+  void* block = has_room ? std::malloc(bytes == 0 ? 1 : bytes) : nullptr;
+  if (block != nullptr && must_fit && is_close_to_data_limit()) {
+    std::free(block);
+    block = nullptr;
+  }
   if (block == nullptr) {
     if (!may_be_refused(meter) || (has_room && !has_ample_data_limit())) throw std::bad_alloc();
+    if (has_room) ++data_limit_refusals;
     was_refused = true;
     was_too_large |= bytes > limit_of_all_bytes ||
                      std::cmp_greater(meter->held_bytes, limit_of_all_bytes - bytes);
@@ -137,6 +148,10 @@ Result<> within_hard_limit(uint64_t limit_bytes, const std::function<void()>& wo
 
 bool is_below_ceiling(uint64_t bytes) {
   return bytes / 5 <= limit_of_all_bytes / 4;
+}
+
+uint64_t refusals_by_data_limit() {
+  return data_limit_refusals;
 }
 
 bool is_sparing_a_task() {

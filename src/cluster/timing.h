@@ -178,6 +178,9 @@ inline constexpr Duration look_for_a_crash_every = 100ms;
 // A worker that fails at once would otherwise take and fail every task in that task's queue.
 inline constexpr Duration pause_after_failure = 300ms;
 
+// A leaf that was stopped for lack of memory has come back by then, unless it went elsewhere.
+inline constexpr Duration forget_stopped_job_after = 1min;
+
 // Driver
 
 inline constexpr Duration driver_review_every = 250ms;

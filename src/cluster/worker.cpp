@@ -318,12 +318,13 @@ void Worker::carry_on() {
   loader_.on_large_job(
       std::ranges::any_of(held_, [](const Held& held) { return !held.task.order.urgent; }));
   if (!is_sparing_a_task()) jobs_awaiting_memory_.clear();
+  forget_stopped_jobs();
   resume_leads();
   for (Held& held : held_) {
     if (held.watch || held.lead || !held.may_start || held.task.lacks_body) continue;
     if (!write_check_.lets_start(held.task.order)) continue;
     if (held.task.branch.is_leaf()) {
-      if (jobs_awaiting_memory_.contains(held.task.order.job_id)) continue;
+      if (awaits_memory(held.task.order)) continue;
       if (settings_.is_behind_with_sending()) continue;  // We look again at its next heartbeat.
       if (has_turn(held.task.order, running_leaves_, settings_.cores)) run_leaf(held);
       continue;
@@ -333,6 +334,23 @@ void Worker::carry_on() {
   update_death_note();
   plan_tick();
   pull_what_we_can();
+}
+
+// A core's memory has room for one leaf of any size. Large leaves that all start again at once may
+// stop each other for ever, so those of stopped jobs get one place on each core.
+bool Worker::awaits_memory(const Order& order) const {
+  if (jobs_awaiting_memory_.contains(order.job_id)) return true;
+  const auto was_stopped = [&](const Order& each) { return stopped_jobs_.contains(each.job_id); };
+  return was_stopped(order) &&
+         std::ranges::count_if(running_leaves_, was_stopped) >= settings_.cores;
+}
+
+void Worker::forget_stopped_jobs() {
+  std::erase_if(stopped_jobs_, [&](const auto& job) {
+    const auto is_its = [&](const Held& held) { return held.task.order.job_id == job.first; };
+    return runtime_.loop.now() - job.second > timing::forget_stopped_job_after &&
+           std::ranges::none_of(held_, is_its);
+  });
 }
 
 void Worker::start_lead(Held& held) {
@@ -464,15 +482,19 @@ void Worker::run_leaf(Held& held) {
       return workloads.run_leaf(task.order, task.plan, {task.branch.rect, task.attachment}, *watch);
     });
   };
-  const auto on_end = [this, leave_place, has_run_alone, task = held.task,
-                       watch = held.watch](Result<Product> outcome) {
+  const auto on_end = [this, leave_place, has_run_alone, task = held.task, watch = held.watch,
+                       refusals = refusals_by_data_limit()](Result<Product> outcome) {
     leave_place();
     if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task.order.job_id);
+    const bool was_stopped = !outcome && is_short_of_room(outcome.error());
+    if (was_stopped) stopped_jobs_[task.order.job_id] = runtime_.loop.now();
+    if (outcome) stopped_jobs_.erase(task.order.job_id);
     // No other leaf will end and make room for it, so this is no queue, and must meet the deadline.
-    if (!outcome && is_short_of_room(outcome.error()) && !put_leads_aside() && has_run_alone()) {
+    if (was_stopped && !put_leads_aside() && has_run_alone()) {
       outcome = fail(Problem::unavailable,
                      "The workers have no memory for this job's tasks, though they run no others; "
                      "add workers, or run fewer large jobs at once.");
+      if (refusals_by_data_limit() > refusals) settings_.on_heap_in_pieces();
     }
     loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
     const auto still_held = std::ranges::find(held_, watch, &Held::watch);

@@ -40,6 +40,10 @@ struct WorkerSettings {
   // While this is true it starts no leaf, since earlier answers take too much of its memory.
   std::function<bool()> is_behind_with_sending = [] { return false; };
 
+  // Told that RLIMIT_DATA left no room for a leaf that ran alone and within its budget. That limit
+  // counts the gaps that earlier tasks left in the heap, which only a new process is rid of.
+  std::function<void()> on_heap_in_pieces = [] {};
+
   // See death_note.h. Keeping a note replaces the one before.
   std::string last_lifes_note;
   std::function<void(const std::string&)> keep_note = [](const std::string& /*note*/) {};
@@ -115,6 +119,8 @@ class Worker final : public EngineListener {
   [[nodiscard]] std::vector<Queue> queues_to_pull(Lane lane, const HeldLeaves& leaves) const;
   void pull_what_we_can();
   void pause_pulling(Queue queue);
+  [[nodiscard]] bool awaits_memory(const Order& order) const;
+  void forget_stopped_jobs();
   void start_lead(Held& held);
   [[nodiscard]] std::vector<std::pair<Held*, bool>> leads_and_whether_they_fit();
   bool put_leads_aside();
@@ -143,6 +149,9 @@ class Worker final : public EngineListener {
   // Their leaves had to make room for a spared task. Started again before it ends, they would only
   // take its processor time and be stopped once more.
   std::set<std::string> jobs_awaiting_memory_;
+
+  // When each last had a leaf stopped for lack of room, if none of its leaves has been done since.
+  std::map<std::string, Instant> stopped_jobs_;
 
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;

@@ -1,6 +1,7 @@
 #include "node/worker_node.h"
 
 #include <malloc.h>
+#include <spdlog/spdlog.h>
 #include <tbb/info.h>
 #include <unistd.h>
 
@@ -62,6 +63,15 @@ std::jthread keep_closing_idle_imports(Workloads& workloads) {
   });
 }
 
+void set_up_heap(uint32_t cores) {
+  // Task after task reuses the same memory without a page fault, until the worker has been idle.
+  // Indexing one pack takes about 50 MB, and faulting that in afresh cost a tenth of an import.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  // With an arena for each thread, each kept its own peak, and together they passed 1 GB a core.
+  mallopt(M_ARENA_MAX, static_cast<int>(cores));
+}
+
 }  // namespace
 
 Result<> run_worker_node(const Config& config) {
@@ -74,19 +84,19 @@ Result<> run_worker_node(const Config& config) {
   allow_last_words(400ms);
   Workloads workloads(store, cache_of(config), config.store, config.settings.memory.task_bytes);
 
-  // Task after task reuses the same memory without a page fault, until the worker has been idle.
-  // Indexing one pack takes about 50 MB, and faulting that in afresh cost a tenth of an import.
-  mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  // With an arena for each thread, each kept its own peak, and together they passed 1 GB a core.
   const uint32_t cores = cores_of(config);
-  mallopt(M_ARENA_MAX, static_cast<int>(cores));
+  set_up_heap(cores);
   limit_memory_of_all_tasks(config.settings.memory.worker_bytes(cores));
   TimeAccount::size_for_cores(static_cast<int>(cores));
   AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s);
   const NatsSettings settings = engine_settings(config);
   TRY_ASSIGN(auto engine, open_nats_engine(loop, settings));
   Runtime runtime{loop, *engine, workloads, settings.address};
+  std::function<void()> renew;
+  const auto on_heap_in_pieces = [&] {
+    spdlog::warn("This worker starts anew, since the gaps in its heap fill its RLIMIT_DATA.");
+    loop.after({}, renew);
+  };
   Worker worker(runtime,
                 {.name = config.name,
                  .number = number_of(config),
@@ -99,6 +109,7 @@ Result<> run_worker_node(const Config& config) {
                  .memory_bytes = memory_with_sandboxes_bytes,
                  .memory = config.settings.memory,
                  .is_behind_with_sending = is_behind_with_sending,
+                 .on_heap_in_pieces = on_heap_in_pieces,
                  .last_lifes_note = take_note(config),
                  .keep_note = [&config](const std::string& note) { keep_note(config, note); }});
   // The worker takes no work until the store has shown that it is this cluster's.
@@ -117,10 +128,11 @@ Result<> run_worker_node(const Config& config) {
   };
   loop.on_stop_signal(stop);
   bool must_renew = false;
-  watch_lost_threads(loop, renewal_settings(config), [&] {
+  renew = [&] {
     must_renew = true;
     stop();
-  });
+  };
+  watch_lost_threads(loop, renewal_settings(config), renew);
   loop.run();
 
   // Once the hand-backs are out, nothing here is worth waiting for.

@@ -91,6 +91,7 @@ class Stage::RecordedStore final : public Store {
   Result<std::string> get(const std::string& key) override {
     stage_.record("read " + key + (is_down ? " in vain" : ""));
     if (is_down) return fail(Problem::unavailable, "The store is down.");
+    if (is_memory_short) return short_of_room();
     return objects_.get(key);
   }
   Result<> put(const std::string& key, std::string_view bytes) override {
@@ -105,6 +106,7 @@ class Stage::RecordedStore final : public Store {
   }
 
   bool is_down = false;
+  bool is_memory_short = false;
 
  private:
   Stage& stage_;
@@ -122,6 +124,7 @@ Stage::Stage(uint64_t cache_bytes)
   commands["steps-take"] = [this](const Arguments& in) { step_time_ = in.duration(0); };
   commands["lag"] = [this](const Arguments& in) { lag_ = in.duration(0); };
   commands["store"] = [this](const Arguments& in) { store_->is_down = in.has("down"); };
+  commands["memory"] = [this](const Arguments& in) { store_->is_memory_short = in.has("short"); };
   commands["freeze"] = [this](const Arguments& in) {
     frozen_until_ = now() + in.duration(0);
     world_.run_for(in.duration(0));

@@ -42,6 +42,8 @@ struct Arguments {
 //     steps-take TIME   How long each step of work that starts from now on will take.
 //     lag TIME          The round trip that the lanes report.
 //     store up|down
+//     memory short|ample
+//                       While it is short, work that reads the store is stopped for lack of room.
 //     freeze TIME       Let time pass while the component stands still.
 class Stage : public Loop, public Engine {
  public:
