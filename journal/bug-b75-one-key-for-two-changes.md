@@ -10,3 +10,5 @@ Found by a tester of the API.
 sends one key with an import and with its legend, and got 409 for good. The old bug loses nothing and gives no wrong number, so we undid the fix.
 
 **Test.** `test_b75_` in `tests/regressions/test_late_trash_requests.py`, expected to fail.
+
+**Attacked** by a tester after the undoing. With one key for an import and a delete, each was made once, and repeating the delete spared a later map of that name. That key got 409 for a second job and for a second change.

@@ -13,3 +13,4 @@ Found by a tester of the operator's tools.
 **Cost.** A user who backs up such a store must be root, or in the group `patchcensus`.
 
 **Attacked.** A tester read the change and ran its tests, and found no fault. The units were not run under systemd.
+Another tester looked at an open folder after a backup and a take-over, and removed `cache/` under a running worker. It came back private, and no file there could be read by others.

@@ -15,8 +15,11 @@ The new ledger refuses to restore an archived item only if it finds that broken.
 **Cost.** Two objects under `ledger/tripwires/` for each generation, and one listing in each round of the collector, on buckets only. A tripwire does not say which folder was meant.
 So after a full bucket and then a take-over, every archived item from the former ledger's trash must be fetched back before it expires.
 
-**Limits.** A ledger whose collector has never had room in the bucket has no tripwire, and neither has one of 0.2.0. For those, nothing has changed. That was not tested, and nor were maps and results. Nobody else has attacked the fix yet.
+**Limits.** A ledger whose collector has never had room in the bucket has no tripwire, and neither has one of 0.2.0. For those, nothing has changed. That was not tested, and nor were maps and results.
 
 **What failed.** R51's fix first refused every such restore, which was G70. The first tripwire was looked for in each generation in turn. But generations are times in milliseconds, so the restore hung, which G70's test showed.
 The simulator's judge allowed no removal under `ledger/` but a stamp's, so 7 of 10,000 seeds failed when a tripwire was broken. It was then made to allow any removal of `intact_`, which was too loose.
 Now it allows one only after a notice of that generation was refused ([the check](changed-tests.md)).
+
+**Attacked** by a tester, with a map and a set on one and on three control nodes, and with a set after a second take-over. Each archived item got 409, and was whole once it had been fetched back and restored.
+The restore of an archived result gets 503 instead, after any take-over (O83).

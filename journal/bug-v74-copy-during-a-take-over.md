@@ -15,4 +15,6 @@ That node shows the import as `done`, though `take-over` has returned and the ne
 So a new end is shown only once most control nodes reach the store and each other.
 
 **Limits.** A round itself looks at the marks after its stamp. By the code, a swap between those two steps could still pass an end that is committed just then, if the look is also held up until after a take-over. That was not reproduced.
-A round could count only the marks that were looked at before its stamp. Nobody else has attacked the fix yet.
+A round could count only the marks that were looked at before its stamp.
+
+**Attacked** by a tester, who reproduced that limit twice, with a slow answer to the put of a stamp (O82). The case of this page held.
