@@ -7,7 +7,7 @@ A clone of C did the same, which [D51](bug-d51-cloned-node.md) had left untried.
 
 **Cause.** No mark could be written for those elections, so the old disk reached its mark. B and C then committed in a term below A's, and Raft prefers the log with the later term.
 
-**Fix.** A node that starts while the others have no quorum first skips some hundreds of terms beyond the marks (`LedgerMember::skip_forgotten_terms`). What it helps to confirm is then later than anything that it forgot.
+**Fix.** A node that starts while the others have no quorum first skips some hundreds of terms beyond the marks (`TermSkipper`). What it helps to confirm is then later than anything that it forgot.
 A node that returns with entries of the forgotten terms cannot follow, and rejoins as a learner after 20 s, or after 140 s if it cannot be told from a sound one ([U71](bug-u71-needless-rejoin.md)). On five nodes, two such nodes gave stale answers, which was [U70](bug-u70-two-stale-members.md).
 
 **Test.** `test_o72_` in `tests/regressions/test_forgetful_members.py`, which fails without the fix. The tester's script held with an old disk and 3 elections, and with a clone and 25.
@@ -23,4 +23,4 @@ So do two sides that both start on a store that takes no writes, and so cannot [
 
 Another tried cold starts of 1, 3 and 5 nodes, kills and torn logs at the write, full and read-only disks, a segment's end, learners, restores, and 0.2.0 in both directions. The write held in all of them. The finds were U70, U71 and U72, in which one more reboot brought the loss back.
 At a load of 100, a cold start of three nodes took 2.0 s against 1.3 s without the fix (medians of 7). At a load of 190 it took 9.4 s, against 3.6 s at 16eb12af (medians of 6). A node that restarts while it is cut off forces an election when it returns, and no job then waited over 1.9 s.
-Another tester reproduced its limits: [V70](bug-v70-terms-that-nobody-noted.md).
+Another tester reproduced its limits: [V70](bug-v70-terms-that-nobody-noted.md), which ended most of them.

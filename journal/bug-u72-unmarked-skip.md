@@ -13,6 +13,6 @@ Found by a tester who attacked the fix of [O72](bug-o72-forgotten-elections.md).
 **Cost.** One more put at a start without a quorum, and one empty object in the store, which a node of 0.2.0 removes. Each such start of each node now uses up terms, where before all starts between two marks shared one skip.
 A cold start of three nodes uses about 900, and a node that restarts thousands of times without a quorum wears the margin down, as O72's page describes, until the next restore or repair.
 
-**Limits.** Two skips still meet if the store takes no writes at either start.
+**Limits.** Two skips still meet if the store takes no writes at either start. Since [V70](bug-v70-terms-that-nobody-noted.md), nothing is confirmed after such a skip.
 
 **What failed.** The test's first form waited for B to serve beside A alone, and once did so in vain. A takes no entries, so the two are no quorum until C is back. They only seem one while A's log is the longer, which the test now ensures.

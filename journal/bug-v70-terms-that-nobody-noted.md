@@ -1,16 +1,27 @@
-# V70 (open): an old disk can still lose jobs to elections that the store never heard of
+# V70: an old disk could still lose jobs to elections that the store never heard of
 
-What remains of [O72](bug-o72-forgotten-elections.md). Its developer named the limit, and a tester reproduced it.
+What remained of [O72](bug-o72-forgotten-elections.md). Its developer named the limit, and a tester reproduced it.
 
-**How it shows.** A and C start while the store takes no writes, skip terms, and hold 11 elections. A is frozen. C returns on a disk from before that start, and it and B skip to the same term, since the store still takes no writes.
-The store then works again, and they acknowledge a job. A is thawed while C restarts. Half a minute later the ledger has gone on from A alone, and the job gets 404. With C's good disk, it is kept.
+**How it showed.** A and C started while the store took no writes, skipped terms, and held 11 elections. A was frozen. C returned on a disk from before that start, and it and B skipped to the same term.
+The store then worked again, and they acknowledged a job. Half a minute after A was thawed, the ledger had gone on from A alone, and the job got 404.
+If A was restarted instead, all three answered 503 until it was stopped. So they did after 470 unmarked elections without a skip.
 
-If A and B were restarted instead, all three answered 503 for the 270 s that we waited. Stopping A ended that, and the job was there.
-Without a skip of A's, 470 unmarked elections gave the same refusals. We waited 50 s, and did not try that with a frozen A. Those two runs were made before skips were noted in the store.
+**Cause.** Raft prefers the log with the later term. The skip was only a guess at how many terms had been forgotten, and jobs were confirmed even after a skip that the store knew nothing of.
 
-**Cause.** A's log has a later term than the job, so it passes every mark. The skip is only a guess at how many terms were forgotten.
+**Fix.** Two rules make the guess a bound (`ledger/known_terms.h`, `node/term_skipper.h`).
 
-**What was tried.** The skip of O72, and then a note of each skip in the store. Each made the case rarer, and no third fix was tried. A node that did not vote until the store had taken its note would end the first case,
-but a full store could then not be emptied after a restart.
+- Only a term close behind a mark or a noted skip is marked, so nothing is confirmed after an unnoted skip. The ledger still runs, and a full store can be emptied. Once the store takes a note, a node skips again.
+- A member stops at three quarters of a skip beyond what the store knows, and waits until the store takes a note. So every noted skip passes every forgotten term.
 
-**Test.** `test_v70_` in `tests/regressions/test_forgetful_members.py`, which is expected to fail. It has the first case.
+**Tests.** The two `test_v70_` in `tests/regressions/test_unnoted_terms.py`, one for each rule, and `ATermThatAnUnnotedSkipLedToIsNeverMarked`. The first form of the test left it to a race whether A won, and once passed by chance.
+Now the tests also compare the term in which the job was marked with the forgotten ones, and both fail without the fix.
+
+**Cost.** After a start without a quorum on a store that took no writes, or 112 unmarked elections, etcd restarts once more before changes are confirmed.
+After 336 elections without the store, reads are refused too until it is back. Those numbers shrink with the skip. A node whose member applies nothing reads its log every 10 s.
+A node that makes its skip on a copy of the store costs the others a skip of their own, after 3 s without confirmations.
+
+**Limits.** The ceiling is kept by the node's process, which looks five times a second. It must not stand still for a quarter of a skip's elections while its etcd runs.
+The ceiling does not hold on a full store, nor once the skips are worn down: [V80](bug-v80-elections-without-a-ceiling.md).
+
+**What was rejected.** A check that a log contains the marked entry comes too late for a node that was only frozen, as its etcd leads at once.
+Keeping a node with an unnoted skip out of the proof is not enough, since the nodes that give a proof need not be those whose members hold the change.

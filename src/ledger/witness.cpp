@@ -229,9 +229,22 @@ Result<> Witness::note_skip(uint64_t term) {
   return {};
 }
 
-uint64_t Witness::highest_skip() const {
+KnownTerms Witness::known_terms() const {
   const std::lock_guard lock(mutex_);
-  return highest_skip_;
+  return {.marked = highest(marks_).term, .skipped = highest_skip_};
+}
+
+// A single node has no rival that could know more than its disk.
+Marks Witness::markable(Marks positions) const {
+  if (positions.size() == 1) return positions;
+  const std::lock_guard lock(mutex_);
+  const KnownTerms known{.marked = highest(marks_).term, .skipped = highest_skip_};
+  for (size_t node = 0; node < positions.size(); ++node) {
+    const uint64_t own_mark = marks_[node].value_or(LogPosition{}).term;
+    if (positions[node] && !known.may_mark(positions[node]->term, own_mark))
+      positions[node].reset();
+  }
+  return positions;
 }
 
 Result<> Witness::tidy(Duration budget) {

@@ -25,14 +25,12 @@
 
 #include "base/loop.h"
 #include "ledger/etcd_gateway.h"
+#include "ledger/known_terms.h"
 #include "store/store.h"
 
 namespace patchcensus {
 
 using Marks = std::vector<std::optional<LogPosition>>;  // One for each control node.
-
-// More elections than a ledger can see, since a member without a quorum does not raise its term.
-inline constexpr uint64_t terms_per_generation = 1'000'000;
 
 [[nodiscard]] inline uint64_t generation_of(LogPosition position) {
   return position.term / terms_per_generation;
@@ -85,7 +83,10 @@ class Witness {
 
   // A term to which a node skips may never show in a mark, so the node notes it first.
   [[nodiscard]] Result<> note_skip(uint64_t term);
-  [[nodiscard]] uint64_t highest_skip() const;
+  [[nodiscard]] KnownTerms known_terms() const;
+
+  // Leaves out the positions in terms that must not be marked. See known_terms.h.
+  [[nodiscard]] Marks markable(Marks positions) const;
 
   // Refreshes, and removes the objects that said nothing new at the last call already. The delay
   // keeps a listing by another node from missing both an object and its successor.

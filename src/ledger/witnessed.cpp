@@ -180,12 +180,22 @@ bool Witnessed::is_of_our_generation(const MemberStatus& status) {
   return shown == generation_;
 }
 
-// Our marks in another ledger's store could take that store away from it.
-Result<> Witnessed::record_if_ours(const Marks& marks) {
-  const uint64_t generation = generation_of(highest(marks));
+// Our marks in another ledger's store could take that store away from it. Returns those
+// that were recorded.
+Result<Marks> Witnessed::record_if_ours(const Marks& positions) {
+  const uint64_t generation = generation_of(highest(positions));
   if (witness_.marks().empty() || witness_.generation() != generation)
     TRY(check_ownership(generation));
-  return witness_.record(marks);
+  // Another node may have just noted a skip.
+  if (highest(witness_.markable(positions)) != highest(positions)) TRY(witness_.refresh());
+  Marks marks = witness_.markable(positions);
+  if (highest(marks) != highest(positions)) {
+    return fail(Problem::unavailable,
+                "The store has missed some of the ledger's terms, and must first take a note of "
+                "them; check that it takes writes.");
+  }
+  TRY(witness_.record(marks));
+  return marks;
 }
 
 void Witnessed::keep_marking() {
@@ -206,13 +216,14 @@ void Witnessed::keep_marking() {
     is_marking_ = false;
     if (generation_of(highest(marks)) != generation_) continue;
     store_trouble_ = recorded ? "" : recorded.error().message;
-    if (recorded) {
-      for (size_t node = 0; node < marks.size(); ++node)
-        progress_[node].marked = sighted[node].seen;
-      changed_.notify_all();
-    } else {
-      changed_.wait_for(lock, pause_after_failure, [&] { return stopping_; });
+    const Revision marked_before = reached_by(majority(), &Progress::marked);
+    for (size_t node = 0; recorded && node < marks.size(); ++node) {
+      if ((*recorded)[node]) progress_[node].marked = sighted[node].seen;
     }
+    if (recorded) changed_.notify_all();
+    const bool is_stuck =
+        recorded != marks && reached_by(majority(), &Progress::marked) == marked_before;
+    if (is_stuck) changed_.wait_for(lock, pause_after_failure, [&] { return stopping_; });
   }
 }
 

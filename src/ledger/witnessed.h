@@ -64,7 +64,7 @@ class Witnessed final : public OwningLedger {
 
   void follow(size_t node);
   [[nodiscard]] bool is_of_our_generation(const MemberStatus& status);
-  Result<> record_if_ours(const Marks& marks);
+  Result<Marks> record_if_ours(const Marks& positions);
   void keep_marking();
   void keep_tidy();
 

@@ -47,14 +47,15 @@ std::chrono::seconds doubled(std::chrono::seconds time, int times) {
 
 }  // namespace
 
-LedgerMember::LedgerMember(const Config& config, size_t node, Witness& witness,
-                           const LedgerAudit& audit, NodeState& state)
+LedgerMember::LedgerMember(const Config& config, size_t node, const ClusterStore& store,
+                           Witness& witness, const LedgerAudit& audit, NodeState& state)
     : config_(config),
       node_(node),
       witness_(witness),
       audit_(audit),
       state_(state),
-      members_(ledger_members(config)) {}
+      members_(ledger_members(config)),
+      skipper_(config, witness, store) {}
 
 void LedgerMember::supervise(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
@@ -69,9 +70,12 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   TRY(write_tls_files(config_));
   TRY(check_no_twin_runs(config_, node_));
   TRY(check_ports_are_free(config_, node_));
-  const bool was_vouched = vouched_;
+  may_have_forgotten_ = may_have_forgotten_ || !vouched_;
   TRY_ASSIGN(const Command command, choose_command());
-  if (!was_vouched && !learning_) skip_forgotten_terms(stop);
+  // A quorum of the others knows all that we may have forgotten, and we would unseat its leader.
+  const auto needs_skip = [&] { return may_have_forgotten_ && !others_have_quorum(stop); };
+  if (!learning_) TRY(skipper_.prepare_start(needs_skip));
+  may_have_forgotten_ = false;
   TRY_ASSIGN(Child etcd, Child::start(command));
   state_.set_ledger_pid(etcd.pid());
   const auto start = Clock::now();
@@ -99,7 +103,9 @@ LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& sto
       return Ending::by_us;
     }
     if (witness_.has_lost_claim()) return Ending::by_us;
-    if (attend()) last_well = last_answer = Clock::now();
+    const auto status = members_[node_].status();
+    if (!learning_ && skipper_.must_stop(status)) return Ending::by_us;
+    if (attend(status)) last_well = last_answer = Clock::now();
     if (Clock::now() - last_well < (learning_ ? quiet_time_of_learner : quiet_time)) continue;
     state_.set_waiting_for(why_no_quorum());
     if (may_go_on_alone()) return Ending::to_go_on_alone;
@@ -301,30 +307,6 @@ Result<> LedgerMember::vouch_for_disk() {
   return check_nobody_goes_alone();
 }
 
-// A disk that reaches its mark may still have forgotten elections that the store never heard of.
-// If we now formed a quorum in an earlier term than those, a node that took part in them would win
-// once it is back, without what we had confirmed. So we skip more terms than it can have seen. A
-// quorum of the others knows of them all, and we would only unseat its leader.
-//
-// The step shrinks as the generation's terms are used up. If the store takes no note of it, it is
-// half as long, so that the next start gets past it all the same.
-void LedgerMember::skip_forgotten_terms(const std::stop_token& stop) {
-  constexpr uint64_t terms_for_skipping = terms_per_generation / 10 * 9;
-  constexpr uint64_t parts_of_the_rest = 2'000;
-  const LogPosition end = end_of_raft_log(ledger_dir(config_));
-  if (members_.size() == 1 || end == LogPosition{} || others_have_quorum(stop)) return;
-  const uint64_t known =
-      std::max({end.term, highest(witness_.marks()).term, witness_.highest_skip()});
-  if (generation_of({known, 0}) != generation_of(end)) return;
-  const uint64_t rest =
-      terms_for_skipping - std::min(terms_for_skipping, known % terms_per_generation);
-  uint64_t step = rest / parts_of_the_rest;
-  if (witness_.own_claim() == 0 || !witness_.note_skip(known + step)) step /= 2;
-  // If this disk takes no writes, etcd will fail on it too.
-  if (const auto raised = raise_raft_term(ledger_dir(config_), known + step); !raised)
-    spdlog::warn("{}", raised.error().message);
-}
-
 // A member that took part in forgotten elections has committed entries which the others lack. etcd
 // then follows their leader but takes nothing from it, and no restart helps. One that is only cut
 // off or slow must keep its vote, so we want a sign: its log ends in a term that was never marked
@@ -371,8 +353,7 @@ Result<> LedgerMember::check_for_damage() const {
   return fail(Problem::damaged, "{}'s ledger is damaged: {}.", config_.name, *damage);
 }
 
-bool LedgerMember::attend() {
-  const auto status = members_[node_].status();
+bool LedgerMember::attend(const Result<MemberStatus>& status) {
   if (!status || !status->has_leader) return false;
   member_id_ = status->id;
   if (!voting_ && !take_our_place(*status)) return false;

@@ -9,6 +9,7 @@
 //     another node has said that it is doing so            stand aside, even with a good disk
 //     we said so ourselves, and were cut off               finish that, or else take it back
 //     we carry on, and the others have no quorum           first skip terms, in case we forgot some
+//     the store has missed too many terms                  skip once it takes a note, or else wait
 //     our port is taken, or etcd cannot run even empty     wait, and keep the disk
 //     etcd fails on our data, or does not join a quorum    restart it, and then rejoin
 //     every node runs or stands aside, and no quorum forms make way for one to go on alone
@@ -28,13 +29,14 @@
 #include "node/ledger_audit.h"
 #include "node/node_state.h"
 #include "node/process.h"
+#include "node/term_skipper.h"
 
 namespace patchcensus {
 
 class LedgerMember {
  public:
-  LedgerMember(const Config& config, size_t node, Witness& witness, const LedgerAudit& audit,
-               NodeState& state);
+  LedgerMember(const Config& config, size_t node, const ClusterStore& store, Witness& witness,
+               const LedgerAudit& audit, NodeState& state);
 
   // Returns once a stop is asked for and etcd has ended.
   void supervise(const std::stop_token& stop);
@@ -50,7 +52,6 @@ class LedgerMember {
   Result<Command> choose_command();
   [[nodiscard]] bool may_belong_to_the_stores_ledger() const;
   Result<> vouch_for_disk();
-  void skip_forgotten_terms(const std::stop_token& stop);
   [[nodiscard]] bool holds_forgotten_terms() const;
   [[nodiscard]] bool is_before_a_skip(LogPosition position) const;
   Result<> claim_node(LogPosition end);
@@ -58,7 +59,7 @@ class LedgerMember {
   [[nodiscard]] Result<> check_nobody_goes_alone() const;
 
   // Returns whether our member has a vote and a leader.
-  bool attend();
+  bool attend(const Result<MemberStatus>& status);
   Result<> take_our_place(const MemberStatus& status);
   [[nodiscard]] std::string why_no_quorum() const;
 
@@ -79,12 +80,14 @@ class LedgerMember {
   const LedgerAudit& audit_;
   NodeState& state_;
   const std::vector<EtcdGateway> members_;
+  TermSkipper skipper_;
 
-  uint64_t generation_ = 0;  // The store's, when etcd was last started.
-  uint64_t member_id_ = 0;   // Of the data on the disk, once etcd has told it.
-  bool vouched_ = false;     // For the disk, since this process began.
-  bool learning_ = false;    // From a rejoin until the vote.
-  bool voting_ = false;      // At some time since etcd last started.
+  uint64_t generation_ = 0;          // The store's, when etcd was last started.
+  uint64_t member_id_ = 0;           // Of the data on the disk, once etcd has told it.
+  bool vouched_ = false;             // For the disk, since this process began.
+  bool learning_ = false;            // From a rejoin until the vote.
+  bool voting_ = false;              // At some time since etcd last started.
+  bool may_have_forgotten_ = false;  // Until etcd first starts on a disk that was vouched for.
   int failures_ = 0;  // Times in a row that etcd has ended by itself, on data that may be to blame.
   std::chrono::steady_clock::time_point last_look_;
   std::chrono::steady_clock::time_point next_try_alone_;

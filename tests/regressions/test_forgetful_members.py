@@ -83,7 +83,7 @@ def test_o72_a_disk_that_has_forgotten_elections_loses_no_job(new_cluster):
         return int(status(A)["raftTerm"]) > first_term + 20
 
     eventually(elect_the_other)
-    lengthen_log(cluster, A, 100)  # If A's log were the shorter, B would show no leader until C is back.
+    lengthen_log(cluster, A, 100)  # If A's log were the shorter, B would show no leader until C is back (V81).
     cluster.kill(A, C)
     cluster.replace_disk(C, before)
     elsewhere.rename(store)
@@ -118,35 +118,6 @@ def test_u71_a_member_that_only_missed_a_skip_keeps_its_vote(new_cluster):
     assert eventually(lambda: re.search("restarting it|joining it afresh", cluster.log(C)), 120)[0] == "restarting it"
     cluster.wait_until_all_vote()
     assert "rejoins" not in cluster.log(C)
-
-
-def test_v70_a_disk_that_has_forgotten_a_skip_of_terms_loses_no_job(new_cluster, bucket):
-    """A and C start, and later B and an old C, while the store takes no writes. So both pairs skip to the same term."""
-    cluster = new_cluster(*bucket.options, workers=1)
-    cluster.wait(cluster.submit_synth("land"))
-    cluster.kill(*CONTROL)
-    before = cluster.copy_disk(C)
-    bucket.fault = lambda method, *_: method != "GET" and away()
-    cluster.start(A, C)
-    first_term = int(status_of(cluster, A)["raftTerm"])
-
-    def elect_the_other():
-        leader, follower = leader_first(cluster, A, C)
-        member(cluster, leader)("maintenance/transfer-leadership", targetID=status_of(cluster, follower)["header"]["member_id"])
-        return int(status_of(cluster, A)["raftTerm"]) > first_term + 10
-
-    eventually(elect_the_other)
-    cluster.freeze(A)
-    cluster.kill(C)
-    cluster.replace_disk(C, before)
-    cluster.start(B, C)
-    status_of(cluster, B)
-    bucket.fault = lambda *_: None
-    job = cluster.wait(cluster.submit_synth("later", via=B), B)["id"]
-    cluster.kill(C)
-    cluster.thaw(A)
-    cluster.start(C)
-    assert answer(cluster, "GET", f"/v1/jobs/{job}").ok
 
 
 def test_v75_a_flip_in_the_leaders_counters_does_not_make_the_sound_member_leave(new_cluster, tmp_path):

@@ -20,7 +20,7 @@ def test_u72_an_old_disk_skips_beyond_terms_that_were_never_marked(new_cluster, 
     bucket.fault = lambda method, name, _: method != "GET" and "/held_" in name and away()
     cluster.start(A, C)
     eventually(lambda: term(A) > 100)
-    lengthen_log(cluster, A, 100)  # If A's log were the shorter, B would show no leader until C is back.
+    lengthen_log(cluster, A, 100)  # If A's log were the shorter, B would show no leader until C is back (V81).
     forgotten = term(A)
     cluster.kill(A, C)
     cluster.replace_disk(C, before)

@@ -61,10 +61,23 @@ TEST_F(WitnessTest, TidyingLosesNoMark) {
               ElementsAre(LogPosition{1, 20}, LogPosition{1, 20}, LogPosition{}));
 }
 
+TEST_F(WitnessTest, ATermThatAnUnnotedSkipLedToIsNeverMarked) {
+  ASSERT_TRUE(ann.record({LogPosition{2, 9}, LogPosition{2, 9}, LogPosition{2, 9}}));
+  const LogPosition near{20, 30};
+  const LogPosition unnoted{ann.known_terms().unnoted_skip() + 1, 30};
+  EXPECT_THAT(ann.markable({near, unnoted, none}), ElementsAre(near, none, none));
+
+  const LogPosition noted{700, 30};
+  ASSERT_TRUE(ann.note_skip(noted.term - 1));
+  EXPECT_THAT(ann.markable({noted, unnoted, none}), ElementsAre(noted, none, none));
+  ASSERT_TRUE(ann.record({noted, none, none}));
+  EXPECT_THAT(ann.markable({noted, unnoted, noted}), ElementsAre(noted, none, noted));
+}
+
 TEST_F(WitnessTest, TidyingKeepsOnlyTheHighestSkip) {
   ASSERT_TRUE(ann.note_skip(1'350) && bob.note_skip(900));
   ASSERT_TRUE(bob.tidy() && bob.tidy());
-  EXPECT_EQ(bob.highest_skip(), 1'350);
+  EXPECT_EQ(bob.known_terms().skipped, 1'350);
   EXPECT_THAT(store->list("ledger/").value(),
               ElementsAre(testing::Field(&ObjectInfo::key, "ledger/cluster/skip_1350")));
 }

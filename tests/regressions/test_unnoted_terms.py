@@ -1,0 +1,140 @@
+"""Elections that the store never hears of, and that an old disk then forgets.
+
+Raft prefers the log with the later term. So a job is safe only if it was confirmed in a later term than all of those.
+"""
+
+import pytest
+from local_cluster import eventually
+
+from .operator_steps import A, B, C, CONTROL, answer, within
+from .test_forgetful_members import lengthen_log, member, status_of
+from .test_proof import away
+
+FULL = 403, "QuotaExceeded"
+
+
+def term_of(cluster, node):
+    return int(status_of(cluster, node)["raftTerm"])
+
+
+def elect_another(cluster, among=(A, C)):
+    """One try. Returns the term before it, or zero if a member is not ready."""
+    statuses = {node: member(cluster, node)("maintenance/status") for node in among}
+    if not all("leader" in status for status in statuses.values()):
+        return 0
+    leader, other = sorted(among, key=lambda node: statuses[node]["leader"] != statuses[node]["header"]["member_id"])[:2]
+    member(cluster, leader)("maintenance/transfer-leadership", targetID=statuses[other]["header"]["member_id"])
+    return int(statuses[A]["raftTerm"])
+
+
+def marked_term(bucket):
+    marks = [name.split("/held_")[1].split("_") for name in list(bucket.objects) if "/held_" in name]
+    return max(int(mark.split(".")[0]) for each in marks for mark in each if mark != "x")
+
+
+def cluster_at_term(new_cluster, bucket, term):
+    """As after thousands of skips. The next ones are of 49 terms at term 800,000, and of 4 at 890,000."""
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.kill(*CONTROL)
+    folder = next(name for name in list(bucket.objects) if "/held_" in name).split("/held_")[0]
+    bucket.objects[f"{folder}/skip_{term}"] = b""
+    cluster.start(*CONTROL)
+    cluster.wait_until_all_vote()
+    cluster.wait(cluster.submit_synth("land"))
+    return cluster
+
+
+def confirms_beyond_forgotten_elections(new_cluster, bucket, refusal, at_term):
+    """A and C hold as many as they will, up to more than two skips. Then B and an old C confirm a job."""
+    cluster = cluster_at_term(new_cluster, bucket, at_term)
+    cluster.kill(B)
+    before = cluster.copy_disk(C)
+    bucket.fault = lambda method, *_: method == "PUT" and refusal
+    terms = [term_of(cluster, A)]
+
+    def has_stopped():
+        return any("hundreds of elections" in cluster.node(node)["waiting_for"] for node in (A, C))
+
+    def has_held(elections):
+        terms.append(elect_another(cluster))
+        return max(terms) >= terms[0] + elections
+
+    eventually(lambda: has_stopped() or has_held(38), 120)
+    within(15, has_stopped)
+    eventually(lambda: has_stopped() or has_held(110), 120)
+    cluster.kill(A, C)
+    cluster.replace_disk(C, before)
+    bucket.fault = lambda *_: None
+    cluster.start(B, C)
+    cluster.submit_synth("later", via=B)
+    return marked_term(bucket) > max(terms) + 1
+
+
+def test_v70_a_disk_that_has_forgotten_a_skip_of_terms_loses_no_job(new_cluster, bucket):
+    """A and C start, and later B and an old C, while the store takes no writes. So both pairs skip to the same term."""
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.kill(*CONTROL)
+    before = cluster.copy_disk(C)
+    bucket.fault = lambda method, *_: method != "GET" and away()
+    cluster.start(A, C)
+    first_term = term_of(cluster, A)
+    eventually(lambda: elect_another(cluster) > first_term + 10)
+    forgotten = term_of(cluster, A)
+    cluster.freeze(A)
+    cluster.kill(C)
+    cluster.replace_disk(C, before)
+    cluster.start(B, C)
+    status_of(cluster, B)
+    bucket.fault = lambda *_: None
+    job = cluster.submit_synth("later", via=B)
+    assert marked_term(bucket) > forgotten
+    job = cluster.wait(job, B)["id"]
+    cluster.kill(C)
+    cluster.thaw(A)
+    cluster.start(C)
+    assert answer(cluster, "GET", f"/v1/jobs/{job}").ok
+
+
+def test_v70_no_more_elections_are_held_without_the_store_than_a_skip_passes(new_cluster, bucket):
+    assert confirms_beyond_forgotten_elections(new_cluster, bucket, away(), at_term=800_000)
+
+
+@pytest.mark.parametrize("refusal, at_term", [(FULL, 800_000), (away(), 890_000)], ids=["full_store", "worn_terms"])
+def test_v80_a_skip_passes_any_number_of_forgotten_elections(new_cluster, bucket, refusal, at_term):
+    assert confirms_beyond_forgotten_elections(new_cluster, bucket, refusal, at_term)
+
+
+@pytest.mark.control
+def test_v80_a_ledger_on_a_full_store_goes_on_after_any_number_of_elections_and_a_restart(new_cluster, bucket):
+    """Or else nobody could empty that store."""
+    cluster = cluster_at_term(new_cluster, bucket, 800_000)
+    bucket.fault = lambda method, *_: method == "PUT" and FULL
+    beyond_a_skip = term_of(cluster, A) + 55
+    eventually(lambda: elect_another(cluster, CONTROL) > beyond_a_skip, 120)
+    assert answer(cluster, "GET", "/v1/maps/land").ok
+    cluster.kill(*CONTROL)
+    cluster.start(*CONTROL)
+    assert answer(cluster, "GET", "/v1/maps/land").ok
+    bucket.fault = lambda *_: None
+    cluster.submit_synth("later")
+
+
+def test_v81_two_nodes_serve_though_one_took_part_in_forgotten_elections(new_cluster, bucket):
+    """Only C has had a fault, and only C is down."""
+    cluster = new_cluster(*bucket.options, workers=0)
+    cluster.wait_until_all_vote()
+    cluster.kill(B)
+    before = cluster.copy_disk(C)
+    bucket.fault = away
+    first_term = term_of(cluster, A)
+    eventually(lambda: elect_another(cluster) > first_term + 3)
+    cluster.kill(A, C)
+    cluster.replace_disk(C, before)
+    bucket.fault = lambda *_: None
+    cluster.start(B, C)
+    job = cluster.submit_synth("later", via=B)
+    lengthen_log(cluster, B, 100)
+    cluster.kill(B, C)
+    cluster.start(A, B)
+    assert within(30, lambda: cluster.request("GET", f"/v1/jobs/{job}", B).ok)
