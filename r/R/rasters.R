@@ -8,7 +8,11 @@ layers_of <- function(x) {
   if (is.list(x) && !is.object(x)) return(do.call(c, lapply(unname(x), layers_of)))
   need_package("terra")
   if (inherits(x, "stars_proxy")) x <- as_stars_means_it(x)
-  if (inherits(x, "stars") && !inherits(x, "stars_proxy")) x <- with_layers_as_bands(x)
+  if (inherits(x, "stars") && !inherits(x, "stars_proxy")) {
+    x <- with_classes_as_numbers(x)
+    if (length(dim(x)) > 3) return(layers_of(slices_of(x)))
+    x <- with_layers_as_bands(x)
+  }
   if (!inherits(x, "SpatRaster")) x <- terra::rast(x)
   lapply(seq_len(terra::nlyr(x)), function(layer) x[[layer]])
 }
@@ -28,6 +32,37 @@ as_stars_means_it <- function(proxy) {
     }
   }
   stars::st_as_stars(proxy)
+}
+
+# stars holds a map with categories or colours as a factor, whose positions are not its classes.
+with_classes_as_numbers <- function(x) {
+  for (layer in which(vapply(x, is.factor, TRUE))) {
+    cells <- x[[layer]]
+    x[[layer]] <- array(classes_of_levels(cells)[as.integer(cells)], dim(cells))
+  }
+  x
+}
+
+classes_of_levels <- function(cells) {
+  numbers <- suppressWarnings(as.numeric(levels(cells)))
+  are_numbers <- !anyNA(numbers)
+  # This marks the classes from 0 on that have no level. Many steps drop it, and it means nothing
+  # beside the repeated levels that stars 0.6.0 makes of a map with only colours.
+  is_unused <- attr(cells, "exclude")
+  is_marked <- !is.null(is_unused) && sum(!is_unused) == nlevels(cells) && !(are_numbers && anyDuplicated(numbers))
+  if (is_marked) return(which(!is_unused) - 1)
+  if (are_numbers) return(numbers)
+  refuse("This stars map has names for its classes, but stars has not kept their numbers; give its file, ",
+         "or number the ", nlevels(cells), " levels in their order, as in levels(x[[1]]) <- c(11, 21, ...).")
+}
+
+# terra misplaces a cropped map that has four dimensions, so the last of the further ones is taken apart.
+slices_of <- function(x) {
+  last <- max(which(!names(dim(x)) %in% attr(stars::st_dimensions(x), "raster")$dimensions))
+  lapply(seq_along(x), function(layer) {
+    slices <- split(x[layer], last)
+    lapply(seq_along(slices), function(slice) slices[slice])
+  })
 }
 
 # terra fails on a third dimension of any other name.
@@ -93,11 +128,25 @@ as_its_file_is_read <- function(map, source, folder, nodata) {
     terra::crs(whole) <- terra::crs(map)
     map <- crop_north_up(whole, terra::ext(map), keeps_row_order(stored))
   }
-  if (!facts$mask && !is_mosaic) return(map)
-  corner <- round(corner / terra::res(map))
-  file <- file.path(folder, "shown.tif")
-  ask(window = paste(sprintf("%.0f", c(corner, dim(map)[2:1])), collapse = ","), labels = file)
-  shown <- suppressWarnings(terra::rast(file))
+  if (facts$mask || is_mosaic) {
+    file <- file.path(folder, "shown.tif")
+    ask(window = paste(sprintf("%.0f", c(round(corner / terra::res(map)), dim(map)[2:1])), collapse = ","), labels = file)
+    map <- only_where_shown(map, suppressWarnings(terra::rast(file)), rows_run_north)
+  }
+  if (is_moved) map else in_units_of_crs(map, abs(unlist(facts$transform[c(2, 6)])) / terra::res(stored))
+}
+
+# The program converts a netCDF file's kilometres to the metres of its CRS, and terra does not.
+in_units_of_crs <- function(map, scales) {
+  if (abs(scales[1] - 1) < 1e-3 || abs(scales[1] / scales[2] - 1) > 1e-3) return(map)
+  box <- as.vector(terra::ext(map)) * signif(scales[1], 9)
+  levels(map) <- NULL
+  map <- terra::mask(map, map, datatype = "FLT8S", progress = 0)  # A copy that has no window.
+  terra::ext(map) <- box
+  map
+}
+
+only_where_shown <- function(map, shown, rows_run_north) {
   if (rows_run_north && keeps_row_order(shown)) shown <- terra::flip(shown, datatype = "FLT8S", progress = 0)
   terra::ext(shown) <- terra::ext(map)
   terra::crs(shown) <- terra::crs(map)

@@ -1,0 +1,14 @@
+# T80: R numbered the classes of a categorical stars map from 1
+
+Found by a tester of the clients.
+
+**How it showed.** After `droplevels()` or `st_warp()`, the classes 11, 21, 41 and 82 became 1 to 4. If one date lacked a class, `compare_maps` reported 150 changed cells where 50 had changed.
+A stars map with a colour table ended in an error of stars's own.
+
+**Cause.** stars holds such a map as a factor, and keeps the numbers only in an attribute that many steps drop. terra then takes the levels' positions.
+
+**Fix.** The package turns a factor into numbers itself: by that attribute, or else by levels that are numbers. With only names left, the numbers cannot be known, so it refuses and says how to give them.
+
+**Test.** `test_t80_*` in `tests/regressions/test_r_objects.py`.
+
+**Cost.** A factor that was made by hand, as by `cut()`, must now be numbered too. It used to get the classes 1 and up.
