@@ -15,6 +15,6 @@ Otherwise the layer's cells are compared with a new reader's, once for each ETag
 **Cost.** Each job asks the server about each file that GDAL has seen, one after another. The first job on a layer fetches the whole map, while QGIS stands still, if a file is younger than QGIS,
 if its server gives no dates, or if it is named without `/vsi`.
 
-**What no program could see.** A file that keeps both the length and the old date of the one that it replaces, since nothing in QGIS has the old ETag.
+**Mended later.** A file that keeps both the length and the old date: [P80](bug-p80-same-length-and-date.md).
 
 **Attacked** by a tester: a remote VRT, nested and warped VRTs, a tar file, a zip file and a subdataset were each refused once the map was replaced, and counted while it was not. The tests fail without the fix.

@@ -12,6 +12,7 @@ from .destinations import REMOTE
 from .remote_files import ARCHIVE, versions_in_doubt
 
 CELLS_PER_STRIP = 1 << 20
+MOST_CELLS_FOR_EACH_JOB = 1 << 28  # Comparing them holds QGIS up for about 3 s, and for as long as they take to fetch.
 WITHOUT_CELLS = (".aux.xml", ".ovr")  # QGIS writes its statistics and pyramids there, beside maps that have not changed.
 FOUND_EQUAL = "patchcensus_found_equal"  # A provider's property: the band, and the version of the files.
 
@@ -21,10 +22,13 @@ def differs_from_its_file(layer, band):
 
     QGIS does not say when it opened the file, so the layer is compared with a new reader. A large map takes long
     to read, so its cells are compared only once for each version of its files.
+
+    But a server may give a new file the old length, date and even ETag. So a map on a server is compared each time.
+    If it is too large for that, its layer is reloaded, and so shows what is counted.
     """
     if not (doubt := _doubt_about(layer.source())):
         return False
-    name, version = doubt
+    name, version, is_remote = doubt
     own, fresh = layer.dataProvider(), QgsProviderRegistry.instance().createProvider("gdal", name)
     if not fresh.isValid() or not 1 <= band <= own.bandCount():
         return False
@@ -32,7 +36,16 @@ def differs_from_its_file(layer, band):
     if layer.crs() == own.crs() != fresh.crs() or _facts(own, band) != _facts(fresh, band):
         return True
     if version is None or own.property(FOUND_EQUAL) == repr((band, version)):
-        return False
+        if not is_remote:
+            return False
+        if own.xSize() * own.ySize() > MOST_CELLS_FOR_EACH_JOB:
+            del fresh  # The layer could otherwise share its open files.
+            layer.reload()
+            layer.triggerRepaint()
+            # As GDAL closes a VRT, it writes the layer's statistics into it. That is no new version of the cells.
+            if version := _doubt_about(layer.source())[1]:
+                own.setProperty(FOUND_EQUAL, repr((band, version)))
+            return False
     resamples = own.isProviderResamplingEnabled()
     own.enableProviderResampling(False)
     try:
@@ -45,16 +58,17 @@ def differs_from_its_file(layer, band):
 
 
 def _doubt_about(source):
-    """A name for the new reader, and the version of the cells if those are in doubt too. None if nothing is."""
+    """None, or a name for the new reader, the version of the cells if that is in doubt, and whether some are on a server."""
     held = _open_files()
     dataset = None if REMOTE.search(source) and not _is_vrt(source) else _open(source)
     names = _names_behind(source, dataset)
     on_disk = _doubt_about_disk(source, names, held)
     remote = [name for name in names if REMOTE.search(name) and not name.endswith(WITHOUT_CELLS)]
-    if not (on_servers := versions_in_doubt(remote, source, _start_of_qgis())):
-        return on_disk
+    if not on_disk and not remote:
+        return None
     name, version = on_disk or (source, None)
-    return name, [version, on_servers]
+    on_servers = versions_in_doubt(remote, source, _start_of_qgis())
+    return name, [version, on_servers] if on_servers else version, bool(remote)
 
 
 def _doubt_about_disk(source, names, held):

@@ -1,6 +1,6 @@
 """Whether a file on a server may have been replaced since QGIS read it.
 
-GDAL does not give the ETag that it has cached. So a file is taken to be the same only if the server says that it is older than
+GDAL does not give the ETag that it has cached. So a file is likely to be the same only if the server says that it is older than
 QGIS, and if its length and date are those that GDAL has cached.
 """
 

@@ -106,9 +106,9 @@ def files_with(cells):
 
 
 @pytest.mark.parametrize("is_edited", EDITS)
-@pytest.mark.parametrize("place, new_date", [("plain", LONG_AGO + 1000), *((place, None) for place in PLACES)])
+@pytest.mark.parametrize("place, new_date", [("plain", LONG_AGO + 1000), *((place, date) for place in PLACES for date in (None, LONG_AGO))])
 def test_z71_also_before_the_first_job_and_behind_the_layer(in_qgis, place, new_date, is_edited):  # noqa: F811
-    """The new file's date is now, or one that was kept as it was copied."""
+    """The new file's date is now, one that was kept as it was copied, or the old file's (P80)."""
     old, new = files_with(ONES), files_with(ONES + is_edited)
     with serving(Site()) as site:
         def serve(*_):
@@ -128,7 +128,7 @@ def test_z71_also_before_the_first_job_and_behind_the_layer(in_qgis, place, new_
 
 @pytest.mark.control
 @pytest.mark.parametrize("is_listed", [False, True])
-def test_z71_an_old_map_on_a_server_is_not_fetched_to_be_compared(in_qgis, is_listed):  # noqa: F811
+def test_z71_a_large_old_map_on_a_server_is_not_fetched_to_be_compared(in_qgis, is_listed):  # noqa: F811
     """A listing has the date only to the minute."""
     files = {"maps/map.tif": Path(write_map("map.tif", ONES)).read_bytes()}
     if is_listed:
@@ -137,10 +137,32 @@ def test_z71_an_old_map_on_a_server_is_not_fetched_to_be_compared(in_qgis, is_li
         site.files, site.dates = files, {"maps/map.tif": LONG_AGO}
         assert in_qgis(f"""
         from osgeo import gdal
+        from patchcensus_qgis import open_layers
         from patchcensus_qgis.open_layers import differs_from_its_file
+        open_layers.MOST_CELLS_FOR_EACH_JOB = 100
         layer = core.QgsRasterLayer("/vsicurl/{site.url}/maps/map.tif")
         if {is_listed}:
             gdal.VSICurlClearCache()
             gdal.ReadDir("/vsicurl/{site.url}/maps")
         answer = layer.isValid() and not differs_from_its_file(layer, 1) and not layer.dataProvider().property("patchcensus_found_equal")
         """)
+
+
+@pytest.mark.parametrize("is_large", [False, True])
+@pytest.mark.parametrize("place", PLACES)
+def test_p80_no_header_tells_of_the_new_map(in_qgis, place, is_large):  # noqa: F811
+    """A small map is refused. The layer of a large one shows the new map from then on."""
+    old, new = files_with(ONES), files_with(ONES + 1)
+    with serving(Site()) as site:
+        site.sends_etag, site.dates = False, dict.fromkeys(old, LONG_AGO)
+        site.before = lambda *_: site.files.update(new if os.path.exists("replaced") else old)
+        subprocess.run(["gdalbuildvrt", "-q", "all.vrt", f"/vsicurl/{site.url}/map.tif"], check=True)
+        assert in_qgis(f"""{HELPERS}
+        from patchcensus_qgis import open_layers
+        if {is_large}:
+            open_layers.MOST_CELLS_FOR_EACH_JOB = 100
+        layer = core.QgsRasterLayer({PLACES[place].format(site.url)!r})
+        assert counted(layer) == [1] and shown(layer) == 1
+        pathlib.Path("replaced").touch()
+        answer = [shown(layer), counted(layer), shown(layer)]
+        """) == ([1, [2], 2] if is_large else [1, None, 1])
