@@ -15,7 +15,7 @@ Found by a tester of the fixes. It is what the fix of [N61](bug-n61-columns-roun
 **Tests.** `test_q55_*`, on folders, a store and a ledger that 0.2.0 wrote. They compare with the file, or with a new import of it.
 
 **Cost.** As for the file, `col` and `row` change places. The map's `revision` changes once.
-Until then, a moment after the upgrade, a window still counts by the old size. Its cells are copied once more as they are read.
+Until then, a moment after the last control node is upgraded ([P81](bug-p81-job-run-by-020.md)), a window still counts by the old size. Its cells are copied once more as they are read.
 Each control node reads the manifest of every map with swapped axes once.
 
 **What failed.** The first answer was to refuse jobs that go round the Earth. That turned away legal jobs, and missed a moving window on a part of the map.

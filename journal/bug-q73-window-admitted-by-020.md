@@ -12,7 +12,7 @@ Found by a tester of [F73](bug-f73-window-of-a-waiting-job.md), whose fix caused
 
 **Cost.** One small key for each such map, which stays for ever. One read of the ledger before a job with a window starts, if 0.2.0 admitted it or its map's record has swapped axes.
 
-**Limits.** A job that a node of 0.2.0 runs itself reads the map as it is stored, whatever size the record shows. That is [Q55](bug-q55-earlier-import-with-swapped-axes.md) on a node that has not been upgraded.
+**Mended later.** A job that a node of 0.2.0 runs itself: [P81](bug-p81-job-run-by-020.md).
 
 **Not chosen.** A field in the map's record would go when the map is deleted, or when 0.2.0 changes its legend.
 

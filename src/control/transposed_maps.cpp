@@ -3,11 +3,12 @@
 #include "census/imported_map.h"
 #include "control/maps.h"
 #include "control/transposed_key.h"
+#include "ledger/keys.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr Duration pause_after_failure = std::chrono::seconds(30);
+constexpr Duration pause_after_failure = std::chrono::seconds(5);
 
 // Nothing if it is read as it is stored.
 Result<std::optional<MapInfo>> read_if_transposed(Store& store, const std::string& folder) {
@@ -27,6 +28,15 @@ Result<Transaction> correcting(const LiveRecords& live, const MapRecord& old, co
 }
 
 }  // namespace
+
+Result<> check_record_is_corrected(const MapRecord& map, bool is_transposed) {
+  if (!is_transposed || !has_swapped_axes({.shape = map.shape, .transform = map.transform}))
+    return {};
+  return fail(Problem::unavailable,
+              "The columns and rows of the map {} change places once every control node has been "
+              "started with this version; try again then, or import the map again.",
+              map.name);
+}
 
 void TransposedMaps::on_poll() {
   std::set<std::string> swapped;
@@ -50,9 +60,24 @@ void TransposedMaps::correct(const MapRecord& map, const Reply<>& reply) {
   gate_.offload(map.owner, read, [this, map, reply](const Result<std::optional<MapInfo>>& info) {
     if (!info) return reply(fail(info.error()));
     if (!*info) return reply({});
-    context_.ledger.update(
-        [this, map, info = **info] { return correcting(context_.live(), map, info); }, reply);
+    check_all_are_upgraded([this, map, info = **info, reply](const Result<>& upgraded) {
+      if (!upgraded) return reply(upgraded);
+      context_.ledger.update([this, map, info] { return correcting(context_.live(), map, info); },
+                             reply);
+    });
   });
+}
+
+// Each node that finds such a map says that it is upgraded, so the last of them sees all.
+void TransposedMaps::check_all_are_upgraded(const Reply<>& reply) {
+  const std::string& node = context_.settings.node_name;
+  context_.ledger.transact_patiently(
+      {.puts = {{keys::upgraded + node, node}}, .reads = {{.key = keys::upgraded, .prefix = true}}},
+      [nodes = context_.settings.control_nodes, reply](const Result<Answer>& answer) {
+        if (!answer) return reply(fail(answer.error()));
+        if (answer->found.front().size() >= nodes) return reply({});
+        reply(fail(Problem::unavailable, "A control node may still run version 0.2.0."));
+      });
 }
 
 }  // namespace patchcensus

@@ -32,6 +32,9 @@ inline const std::string stamps = "stamps/";    // + node's number + "_" + proce
 
 inline const std::string freed = "freed/";  // + a deleted name's key: a FreedRecord.
 
+// + a control node's name: it no longer runs version 0.2.0. See control/transposed_maps.h.
+inline const std::string upgraded = "upgraded/";
+
 inline const std::string hold = "hold";  // A HoldRecord, if the ledger was ever restored.
 
 inline const std::string cluster = "cluster";  // The id of the cluster. Version 0.2.0 wrote none.

@@ -62,8 +62,8 @@ def ledger(cluster, verb, *words):
     cluster.run("ledger", verb, "--config", cluster.config_file("control-0"), *words)
 
 
-def restart_on(cluster, kept, token):
-    """Gives the cluster the store and the ledger in that folder."""
+def restart_on(cluster, kept, token, only=()):
+    """Gives the cluster the store and the ledger in that folder, and starts all nodes or `only` those."""
     cluster.down()
     shutil.rmtree(cluster.dir / "store")
     shutil.copytree(kept / "store", cluster.dir / "store")
@@ -74,7 +74,11 @@ def restart_on(cluster, kept, token):
         file.write_text(json.dumps(config))
     ledger(cluster, "restore", kept / "ledger.db")
     ledger(cluster, "take-over")
-    cluster.up()
+    if only:
+        (cluster.dir / "cluster.json").write_text(json.dumps({**cluster.roster, "token": token}))
+        cluster.start(*only)
+    else:
+        cluster.up()
 
 
 def keep_release(cluster, folder):

@@ -12,7 +12,7 @@ from test_upgrade import get, restart_on
 
 from .attacker import seal
 from .earlier_world_maps import MAPS, REGIONS, TURN_M, WAITING, write_world
-from .operator_steps import answer
+from .operator_steps import A, B, C, answer
 from .small_maps import ROOT
 
 METRICS = ["np", "ta", "te", "enn_mn", "tca"]
@@ -115,6 +115,31 @@ def test_q73_a_window_that_020_admits_by_the_corrected_size_is_not_transposed(ne
     cluster.down()
     cluster.up()
     assert facts(job) == right
+
+
+def test_p81_a_record_is_not_transposed_while_a_node_may_run_020(new_cluster, kept):
+    """The third node is down, and so might come back with that version and take over any job."""
+    cluster, expected = new_cluster(workers=1), json.loads(Path(kept, "expected.json").read_text())
+    restart_on(cluster, kept, expected["token"], only=[A, B, "worker-0"])
+
+    def facts(window):
+        job = cluster.submit({"raster": "swapped-oblique", "window": window})
+        assert cluster.wait(job)["state"] == "done"
+        return facts_of(get(cluster, f"/v1/jobs/{job}/result").json())
+
+    assert cluster.wait(expected["waiting"]["swapped-oblique"])["state"] == "done"
+    by_old_size = facts([10, 0, 20, 30])
+    assert get(cluster, "/v1/maps/swapped-oblique").json()["size"] == [40, 400]
+    with_regions = {"raster": "metres", **REGIONS["polygon"]}
+    layout = f"/v1/maps/metres/{get(cluster, '/v1/maps/metres').json()['version']}/layout"
+    eventually(lambda: "every control node" in cluster.request("POST", "/v1/jobs", json=with_regions).text)
+    eventually(lambda: "every control node" in cluster.request("GET", layout).text)
+
+    cluster.start(C)
+    eventually(lambda: get(cluster, "/v1/maps/swapped-oblique").json()["size"] == [400, 40])
+    assert facts([0, 10, 30, 20]) == by_old_size
+    assert cluster.wait(cluster.submit(with_regions))["state"] == "done"
+    assert answer(cluster, "GET", layout).ok
 
 
 def test_p74_a_bbox_across_180_of_an_earlier_map_is_refused_when_it_is_submitted(new_cluster, kept):
