@@ -19,6 +19,7 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
   hooks.on_poll = [this] {
     if (context.surroundings.refusal_of_changes) return jobs.on_poll();
     tokens.on_poll();
+    spare_clock.on_poll();
     context.result_usage.on_poll(context.live());
     if (!check_founded(context.live())) return;  // Without the clock, nothing can be dated.
     scheduler.on_poll();

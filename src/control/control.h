@@ -12,6 +12,7 @@
 #include "control/jobs.h"
 #include "control/ledger_while_fit.h"
 #include "control/scheduling/scheduler.h"
+#include "control/spare_clock.h"
 #include "control/tokens.h"
 #include "control/transposed_maps.h"
 
@@ -33,6 +34,7 @@ struct Control {
   LedgerWhileFit ledger_while_fit;
   Context context;
   Tokens tokens{context};
+  SpareClock spare_clock{context};
   Scheduler scheduler{context};
   MarkedChanges marked_changes{context};
   Jobs jobs{context, scheduler, marked_changes};

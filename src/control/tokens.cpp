@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/names.h"
+#include "control/spare_clock.h"
 #include "ledger/keys.h"
 #include "net/sha256.h"
 
@@ -83,7 +84,7 @@ void Tokens::on_poll() {
   Transaction founding{.conditions = {{is_founded ? keys::cluster : keys::clock, absent}}};
   if (!cluster_id.empty()) founding.puts.push_back({keys::cluster, cluster_id});
   if (!is_founded) {
-    founding.puts.push_back({keys::clock, encode_record(ClockRecord{})});
+    set_clock(founding, {});
     if (const std::string& secret = context_.settings.first_admin_token; !secret.empty()) {
       founding.puts.push_back(
           {keys::tokens + sha256_of(secret), encode_record(record_for("admin", Role::admin))});

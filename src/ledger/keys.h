@@ -35,6 +35,8 @@ inline const std::string freed = "freed/";  // + a deleted name's key: a FreedRe
 // + a control node's name: it no longer runs version 0.2.0. See control/transposed_maps.h.
 inline const std::string upgraded = "upgraded/";
 
+inline const std::string spare_clock = "spare-clock";  // See control/spare_clock.h.
+
 inline const std::string hold = "hold";  // A HoldRecord, if the ledger was ever restored.
 
 inline const std::string cluster = "cluster";  // The id of the cluster. Version 0.2.0 wrote none.

@@ -1,7 +1,13 @@
 """A record that does not read back stops the collection of garbage, so an admin must be able to remove it."""
 
+import base64
+import json
+import os
+import signal
+
+import pytest
 from api_checks import stored_files
-from cluster.test_full_ledger import put_junk
+from cluster.test_full_ledger import call_etcd, put_junk
 from local_cluster import eventually
 
 from .attacker import analyst
@@ -37,9 +43,21 @@ def test_r71_an_admin_removes_the_unreadable_record_of_an_ended_job_or_a_closed_
     assert [each["kind"] for each in answer(cluster, "GET", "/v1/jobs").json()["jobs"]] == ["import"]
 
 
-def test_p73_an_admin_gets_a_cluster_past_an_unreadable_clock(small):
-    cluster = small()
+def clock_ms(cluster):
+    value = base64.b64decode(eventually(lambda: call_etcd(cluster, "range", key=b"live/clock").json().get("kvs"))[0]["value"])
+    return json.loads(value[20:-8])["clock_ms"] if b"clock_ms" in value else None
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_p73_a_cluster_gets_past_an_unreadable_clock_and_its_time_does_not_go_back(small, restarts):
+    cluster = small("--set", "collect_every_seconds=1")
     cluster.wait(cluster.submit_synth("land"))
+    before = eventually(lambda: (now := clock_ms(cluster)) >= 3000 and now)
+    if restarts:  # The node that starts then has never read the clock.
+        os.kill(cluster.pids("control-0")[0], signal.SIGSTOP)
     assert put_junk(cluster, b"live/clock").ok
-    cluster.run("trash", "purge", "clock")  # Any other command that mends it would do as well.
+    if restarts:
+        cluster.kill()
+        cluster.up()
+    assert eventually(lambda: clock_ms(cluster)) >= before
     assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"

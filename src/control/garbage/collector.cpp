@@ -6,6 +6,7 @@
 
 #include "control/garbage/tombstones.h"
 #include "control/garbage/tripwire.h"
+#include "control/spare_clock.h"
 #include "control/store_layout.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
@@ -115,9 +116,9 @@ void Collector::on_poll() {
 void Collector::advance_clock() {
   ClockRecord clock = context_.live().clock.record;
   clock.clock_ms += context_.settings.clock_step() / 1ms;
-  context_.ledger.transact({.conditions = {{keys::clock, clock_revision_}},
-                            .puts = {{keys::clock, encode_record(clock)}}},
-                           [](const Result<Answer>& /*the_next_poll_tells*/) {});
+  Transaction step{.conditions = {{keys::clock, clock_revision_}}};
+  set_clock(step, clock);
+  context_.ledger.transact(step, [](const Result<Answer>& /*the_next_poll_tells*/) {});
 }
 
 // A store that is only full gives no proof, but is not in doubt.
