@@ -9,4 +9,6 @@ imports a map again after a delete. Refusing both would close each deleted name 
 
 Refusing such a request once with 503, and taking its repeat, would not do either. The proxy may hold several copies with one key, since clients repeat, or may itself repeat after a 503.
 
+**A second opinion.** Another developer agrees. A limit on a request's age would need a time or a revision in it, and that is just what these requests lack.
+
 **Test.** `test_d53_` in `tests/regressions/test_late_free_names.py`, which is expected to fail.

@@ -10,4 +10,6 @@ and two disks are then put back to that moment. The two nodes find the same disk
 
 The only way out is not to show the failure. Then a client would wait for as long as the store is away, which is what the deadline is there to prevent.
 
+**A second opinion.** Another developer agrees. Only the workers and the clients could remember the failure besides. Workers keep nothing that must last, and may have lost power too.
+
 **Test.** `test_g20_` in `tests/regressions/test_shown_ends.py`, which is expected to fail.

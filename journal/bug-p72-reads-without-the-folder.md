@@ -9,4 +9,7 @@ Found by a tester.
 
 **Why it is open.** No fix was tried. Readiness, heartbeats and the scheduler all rely on that one cut, and each would need a guard of its own before reads could pass it. It costs only availability.
 
+**Looked at again.** Letting reads through the cut takes one line. But the polls would then succeed, and it is their failure that sends waiting clients to another node and keeps the scheduler from starting jobs.
+A mistake there would make jobs hang on a node that has lost its mount, which is worse. No code was written.
+
 **Test.** `test_p72_` in `tests/regressions/test_missing_folder.py`.

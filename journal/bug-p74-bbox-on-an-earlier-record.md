@@ -8,4 +8,7 @@ What remains of [B74](bug-b74-bad-bbox-accepted.md).
 
 **Why it is open.** No fix was tried. Once read, such a record looks like that of any map that does not go round the Earth. The nodes would have to open the manifest and the CRS of every projected map, to give the same message a moment sooner.
 
+**Looked at again.** The pass that transposes records could also fill in these two fields. But it would read the manifest and the CRS of every projected map at each start of each node, and change revisions that clients hold.
+A request that came before it would still get 202. No code was written.
+
 **Test.** `test_p74_` in `tests/regressions/test_earlier_world_maps.py`.

@@ -11,4 +11,8 @@ An operator who relies on that may delete the original. We used the tests' own b
 The test shows why: it takes objects out of the very same bucket. So whatever passes it also refuses an original that has lost an object, at its next start. No code was written for that trade.
 What is left is to let the operator ask for the comparison after such a switch.
 
+**A second opinion.** Another developer, who was free to make starts slow, agrees. Time is not the obstacle: a comparison at every start finds the missing object, but not whether an original still has it.
+Refusing would let one lost object and one restart stop every change, even the import that replaces it. And the address can be switched while the nodes run, when no start would look.
+Nor does an ETag, a version id or an object of the node's own tell the two apart, since a replica may have them all.
+
 **Test.** `test_v71_` in `tests/regressions/test_unchecked_copies.py`, which is expected to fail.
