@@ -72,15 +72,16 @@ def _doubt_about(source):
 
 
 def _doubt_about_disk(source, names, held):
-    """None if all files are older than QGIS and still the layer's. `held` were open before we opened the source."""
+    """The cells are beyond doubt if their files are older than QGIS and still the layer's. The rest never is, as a side file may be gone.
+
+    `held` were open before we opened the source.
+    """
     if not (names := [file for name in names if (file := _on_disk(name))]):
         return None
     files = [os.path.realpath(name) for name in names]
     statuses = [os.stat(name) for name in files]
     of_cells = [each for name, each in zip(files, statuses) if name == files[0] or not name.endswith(WITHOUT_CELLS)]
     holds_another = files[0] in _open_files() - held or any(f"{name} (deleted)" in held for name in files)
-    if not holds_another and max(each.st_ctime for each in statuses) < _start_of_qgis():
-        return None
     # Under the same name, the netCDF driver would share the layer's file.
     respelt = source.replace(names[0], os.path.join(os.path.dirname(names[0]), ".", os.path.basename(names[0])), 1)
     if not holds_another and max(each.st_ctime for each in of_cells) < _start_of_qgis():

@@ -166,3 +166,16 @@ def test_p80_no_header_tells_of_the_new_map(in_qgis, place, is_large):  # noqa: 
         pathlib.Path("replaced").touch()
         answer = [shown(layer), counted(layer), shown(layer)]
         """) == ([1, [2], 2] if is_large else [1, None, 1])
+
+
+@pytest.mark.parametrize("is_removed", [pytest.param(False, marks=pytest.mark.control), True])
+def test_t82_the_side_file_with_a_layers_no_data_is_removed(in_qgis, is_removed):  # noqa: F811
+    Path("land.tif.aux.xml").write_text('<PAMDataset><PAMRasterBand band="1"><NoDataValue>1</NoDataValue></PAMRasterBand></PAMDataset>')
+    time.sleep(0.1)
+    hidden, classes = in_qgis(f"""{HELPERS}
+        layer = core.QgsRasterLayer(os.path.abspath("land.tif"))
+        if {is_removed}:
+            os.remove("land.tif.aux.xml")
+        answer = [layer.dataProvider().sourceNoDataValue(1), counted(layer)]
+    """)
+    assert hidden == 1 and classes == (None if is_removed else [2, 3, 4, 5])
