@@ -1,12 +1,18 @@
-# S70: a sound job can reach its deadline while its retry is still held back (open)
+# S70: a sound job could reach its deadline while its retry was still held back
 
-Found by the simulator, at seed 13006826. It has not been shown on real nodes.
+Found by the simulator, at seed 13006826 of b3e8c895. It has not been shown on real nodes.
 
-**How it shows.** One worker is left. A job that kills workers silently runs beside a sound one, whose worker also dies 27 times by bad luck. The last death is at 236 s.
-The sound job fails at 257 s, saying that its workers die, though its next try would have succeeded. No number is wrong.
+**How it showed.** One worker was left. A job that kills workers silently ran beside a sound one, whose worker also died 27 times by bad luck. The last death was at 236 s.
+The sound job failed at 257 s, saying that its workers die, though its next try would have succeeded. No number was wrong.
 
 **Cause.** The other job's kills count among this task's deaths, so its retries are up to 30 s apart (`delay_after_deaths`). That delay counts against the deadline (`Slot::note_fault`).
 
-**What was tried.** No fix. A job might get the retry that it is waiting for before it fails.
+**Fix.** From a task's 25th death, the job's status says that its retries are far apart, and its deadline is later by the longest such wait, 33 s.
+So a job whose workers stop dying before `job_stall_seconds` have passed gets its retry. Not counting the delays at all would have let a killer live many times as long.
 
-**Test.** `test_s70_` in `tests/regressions/test_unlucky_jobs.py` replays the seed, and is expected to fail. A change to the simulator can alter the story, so a pass alone does not show a fix.
+**Test.** `HeldBackRetries` in `tests/unit/control/setbacks_test.cpp` joins a real slot to the deadline. Without the fix, 30 of its 50 jobs fail.
+It replaces a replay of the seed, whose story had since changed. At b3e8c895 that seed fails, and passes with the fix.
+
+**Cost.** A job that kills workers silently goes on for 33 s more.
+
+**Left.** After a long outage of the store, retries are up to 15 s apart, and those have no such allowance. We did not try a store that returns in the last seconds before the deadline.

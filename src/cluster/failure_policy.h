@@ -26,6 +26,10 @@ namespace patchcensus {
   return error.problem == Problem::unavailable;
 }
 
+// Ends the status of a job whose retries are held back for long. If its workers stop dying before
+// its deadline, it must still get the retry that it is waiting for.
+inline constexpr std::string_view retries_are_held_back = " Its retries are now far apart.";
+
 inline constexpr uint32_t failures_to_give_up = 3;
 
 // One crash may be the machine's fault. A third would leave none of three control nodes untouched.

@@ -77,10 +77,11 @@ void Slot::replace_dead_holders(const Review& at) {
   holders_wanted_ -= std::min(lost, holders_wanted_ - 1);
   if (holders_.empty()) retry_at(at.now + timing::delay_after_deaths(job_hash_, deaths_));
   if (++deaths_ > 1) {
-    note_fault(
+    std::string sentence =
         "The workers that take one task of this job die or fall silent; check whether they run "
-        "out of memory.",
-        at.now);
+        "out of memory.";
+    if (deaths_ >= timing::deaths_for_long_delays) sentence += retries_are_held_back;
+    note_fault(std::move(sentence), at.now);
   }
 }
 

@@ -139,9 +139,13 @@ inline constexpr uint32_t outages_in_own_pool = 2;
 // blamed. So after many deaths, each job adds a delay of its own [simulation]. After more than
 // chance explains the delay grows long, so that other jobs find living workers meanwhile. It grows
 // by steps, or a job that was only unlucky would spend the rest of its deadline in it.
+inline constexpr uint32_t deaths_for_long_delays = 25;
+inline constexpr Duration longest_delay_after_deaths = 30s;
 [[nodiscard]] constexpr Duration delay_after_deaths(uint64_t job_hash, uint32_t deaths) {
   const Duration jitter = 1ms * ((job_hash * (2 * deaths + 1) >> 32) % 1000);
-  return deaths < 8 ? 0ms : jitter * (deaths < 25 ? 1 : std::min(3 * (deaths - 24), 30U));
+  if (deaths < deaths_for_long_delays) return deaths < 8 ? 0ms : jitter;
+  return jitter * std::min<int64_t>(int64_t{3} * (deaths - deaths_for_long_delays + 1),
+                                    longest_delay_after_deaths / 1s);
 }
 
 // A fault counts against its job until the retry has had this long to meet it again. After that,

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "cluster/failure_policy.h"
+#include "cluster/timing.h"
+
 namespace patchcensus {
 namespace {
 
@@ -104,8 +107,10 @@ std::string Setbacks::reason_to_pause(const std::string& job_id, Instant now) co
 
 bool Setbacks::has_passed_deadline(const std::string& job_id) const {
   const Known& known = jobs_.at(job_id);
-  return !known.waiting_for.empty() &&
-         std::cmp_greater_equal(known.record.stall_ms, stall_limit_ / 1ms);
+  Duration limit = stall_limit_;
+  if (known.waiting_for.ends_with(retries_are_held_back))
+    limit += timing::longest_delay_after_deaths + timing::fault_outlasts_retry;
+  return !known.waiting_for.empty() && std::cmp_greater_equal(known.record.stall_ms, limit / 1ms);
 }
 
 std::map<std::string, Error> Setbacks::verdicts() const {

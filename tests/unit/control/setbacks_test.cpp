@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/slot.h"
+
 namespace patchcensus {
 namespace {
 
@@ -60,6 +62,34 @@ TEST_F(SetbacksTest, AJobWithoutTheStoreWaitsItsTurnOnANodeThatHasItUntilThatFal
   EXPECT_FALSE(has_failed());
   lack_the_store(200, false);
   EXPECT_TRUE(has_failed());
+}
+
+// One task, whose workers die as soon as they take it until the job has waited for `deaths_last`.
+// Returns how long it had waited when it failed, or nothing if a worker has survived.
+std::optional<Duration> wait_until_failure(uint64_t job_hash, Duration deaths_last) {
+  LiveRecords live;
+  live.pending["job"] = {};
+  Setbacks node({.node_name = "control-0", .stall_limit = 200s}, true);
+  Instant now;
+  Slot slot(/*is_leaf=*/true, /*needs_cache=*/false, job_hash, now);
+  for (Duration waited{}; true; now += 100ms) {
+    if (slot.review(now, std::nullopt) != Slot::Publish::no) {
+      if (waited >= deaths_last) return std::nullopt;
+      EXPECT_TRUE(slot.on_heartbeat({.worker = "worker"}, now));
+    }
+    node.observe(live, now);
+    node.note("job", 0, slot.waiting_for());
+    if (!slot.waiting_for().empty()) waited += 100ms;
+    if (!node.verdicts().empty()) return waited;
+  }
+}
+
+TEST(HeldBackRetries, AJobWhoseWorkersStopDyingBeforeItsDeadlineGetsItsRetry) {
+  for (uint64_t job = 0; job < 50; ++job) {
+    const uint64_t job_hash = job * 0x9E3779B97F4A7C15;
+    EXPECT_FALSE(wait_until_failure(job_hash, 195s)) << job;
+    EXPECT_EQ(wait_until_failure(job_hash, 1h), 233s) << job;
+  }
 }
 
 TEST_F(SetbacksTest, CleanRestartsAreNotEvenNoted) {
