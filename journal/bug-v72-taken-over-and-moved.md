@@ -8,9 +8,13 @@ The result got 500, and a job on the map failed. Both named the missing object.
 **Cause.** 0.2.0 noted neither which results its take-over found, nor which records are later. So what a copy lacks looks like what had been collected before the take-over.
 
 **What was tried.** Checking everything refused a whole store, which was G72. A later map of which the copy has anything is now checked, since `kept` would list it if it were older (`test_g72_a_part_`).
-That costs one listing for each map, once. A later map or set that is missing altogether is still not noticed, and nor is any result.
+That costs one listing for each map, once.
 
 For a result from before the take-over, no fix is possible. G72's test and this one end with the same kind of ledger and the same missing object, and 0.2.0 wrote nothing that says whether it went before or after.
-Later records could be told by the time of the object `kept`, but a copy need not keep that time. It would be safe where it only adds checks, as a copy's time is never earlier, but the nodes' clocks would have to agree with the store's. That was not tried.
+
+Later records are now told by the time of the file `kept`, so all of them are checked in a folder whose copy keeps the times (`test_g72_a_folder_`, which fails without that). A copy with later times excuses them as before, and so does a bucket.
+If a node's clock was far ahead of the store's, a whole copy may be refused. The refusal says how to go on.
+
+Checking each result of which the copy has a part was rejected: `kept` lists no results, so one that was half collected at the take-over would refuse a whole store.
 
 **Test.** `test_v72_` in `tests/regressions/test_unchecked_copies.py`, which is expected to fail. Its control lacks an earlier map, and is refused.

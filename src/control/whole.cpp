@@ -79,13 +79,14 @@ bool is_head_or_its_spare(const std::string& key) {
 }
 
 // An archived object does not stop a restore, which is what gives its owner time to fetch it back.
-// But it can have no spare, so it does if a former ledger has removed anything without a notice.
+// But it can have no spare, so it does if a former ledger may have removed anything unannounced.
 Result<> secure_head(Store& store, const std::string& head, uint64_t since_generation) {
   TRY_ASSIGN(const uint64_t taken_over_by, first_generation_with_stamps(store));
   if (taken_over_by <= since_generation) return {};
   auto made = make_spare(store, head, taken_over_by);
   if (made || !says_object_is_archived(made.error())) return made;
-  TRY_ASSIGN(const bool is_at_risk, is_tripwire_broken(store, since_generation, taken_over_by));
+  TRY_ASSIGN(const bool is_at_risk,
+             is_tripwire_broken_or_missing(store, since_generation, taken_over_by));
   if (!is_at_risk) return {};
   return fail(Problem::conflict,
               "A former ledger may still be removing {}, and it cannot be copied while it is "

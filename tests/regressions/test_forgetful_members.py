@@ -120,6 +120,24 @@ def test_u71_a_member_that_only_missed_a_skip_keeps_its_vote(new_cluster):
     assert "rejoins" not in cluster.log(C)
 
 
+def test_v83_a_member_that_stopped_before_its_mark_and_missed_a_skip_keeps_its_vote(new_cluster, bucket, tmp_path):
+    """C's last term is never marked. After the next start its etcd is held back, as if it were cut off."""
+    etcd, hold = tmp_path / "etcd", tmp_path / "hold"
+    etcd.write_text(f'#!/bin/sh\ncase "$*" in *--name={C}*) while [ -e {hold} ]; do sleep 0.1; done;; esac\nexec etcd "$@"\n')
+    etcd.chmod(0o755)
+    cluster = new_cluster(*bucket.options, "--set", f"etcd_program={etcd}", workers=0)
+    cluster.wait_until_all_vote()
+    bucket.fault = lambda method, name, _: method != "GET" and "/held_" in name and away()
+    cluster.kill(*CONTROL)
+    cluster.start(A, C)
+    status_of(cluster, C)
+    cluster.kill(A, C)
+    bucket.fault = lambda *_: None
+    hold.touch()
+    cluster.start(*CONTROL)
+    assert eventually(lambda: re.search("join it; restarting|joining it afresh", cluster.log(C)), 120)[0] == "join it; restarting"
+
+
 def test_v75_a_flip_in_the_leaders_counters_does_not_make_the_sound_member_leave(new_cluster, tmp_path):
     """The record of `horse` is put twice. With frequent snapshots, C need not be 10,000 entries behind to be sent one."""
     etcd = tmp_path / "etcd"

@@ -96,6 +96,27 @@ def test_g72_a_part_of_a_map_from_after_a_take_over_of_0_2_0_is_missed(as_of_0_2
     assert is_refused_after_a_move_without(cluster, tmp_path, f"maps/{later}/*/*.cells")
 
 
+@pytest.mark.parametrize("area", ["maps", "results"])
+def test_g72_a_folder_from_after_a_take_over_of_0_2_0_is_missed_if_the_copy_keeps_the_times(as_of_0_2_0, tmp_path, area):
+    cluster, store = as_of_0_2_0, as_of_0_2_0.dir / "store"
+    cluster.kill()
+    ledger(cluster, "restore", "--from-disk")
+    ledger(cluster, "take-over")
+    cluster.start(A, "worker-0")
+    later = cluster.wait(cluster.submit_synth("sea"))["id"]
+    cluster.kill("worker-0")
+    assert int(etcdctl(cluster, A, "del", "--prefix", "stamps/")) > 0
+    cluster.kill()
+    for file in [store / "held", *store.glob("ledger/stamps/void_*")]:  # That version wrote neither.
+        file.unlink()
+    shutil.copytree(store.rename(tmp_path / "original"), store)
+    (store / area / later).rename(tmp_path / "left-out")
+    cluster.start(A)
+    assert verdict(cluster) == "refused"
+    (tmp_path / "left-out").rename(store / area / later)
+    eventually(lambda: verdict(cluster) == "accepted")
+
+
 def test_r55_a_copy_that_lacks_a_part_of_a_result_is_refused(new_cluster, tmp_path):
     cluster = new_cluster("--control-nodes", 1, workers=1)
     cluster.wait(cluster.submit_synth("land"))

@@ -34,8 +34,9 @@ Result<> break_tripwires(Store& store, uint64_t generation) {
   return {};
 }
 
-Result<bool> is_tripwire_broken(Store& store, uint64_t first, uint64_t end) {
+Result<bool> is_tripwire_broken_or_missing(Store& store, uint64_t first, uint64_t end) {
   TRY_ASSIGN(const auto names, store.list_folders(tripwires_folder));
+  bool first_has_one = false;
   for (const std::string& name : names) {
     const auto generation = parse_number<uint64_t>(name);
     if (!generation || *generation < first || *generation >= end) continue;
@@ -46,9 +47,10 @@ Result<bool> is_tripwire_broken(Store& store, uint64_t first, uint64_t end) {
       if (!object.key.starts_with(laid)) continue;
       const std::string intact = folder + "intact_" + object.key.substr(laid.size());
       if (!std::ranges::binary_search(objects, intact, {}, &ObjectInfo::key)) return true;
+      first_has_one |= *generation == first;
     }
   }
-  return false;
+  return !first_has_one;
 }
 
 }  // namespace patchcensus

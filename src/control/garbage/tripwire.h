@@ -17,7 +17,9 @@ namespace patchcensus {
 
 [[nodiscard]] Result<> break_tripwires(Store& store, uint64_t generation);
 
-// By a ledger of generation `first` or later, and before `end`.
-[[nodiscard]] Result<bool> is_tripwire_broken(Store& store, uint64_t first, uint64_t end);
+// By a ledger of generation `first` or later, and before `end`. It is missing if `first` laid none,
+// as in version 0.2.0 or in a bucket that never had room.
+[[nodiscard]] Result<bool> is_tripwire_broken_or_missing(Store& store, uint64_t first,
+                                                         uint64_t end);
 
 }  // namespace patchcensus

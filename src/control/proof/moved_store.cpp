@@ -33,17 +33,20 @@ std::string outermost(const std::string& folder) {
 struct GoneBeforeTakeOver {
   std::set<std::string> present;
   Revision first_later = absent;  // A record from then on is newer than the take-over.
+  int64_t latest_ms = std::numeric_limits<int64_t>::max();  // So is one that was made after this.
 
-  [[nodiscard]] bool has(const std::string& folder, Revision created) const {
-    return created < first_later && !present.contains(outermost(folder));
+  [[nodiscard]] bool has(const std::string& folder, Revision created, int64_t made_ms) const {
+    return created < first_later && made_ms <= latest_ms && !present.contains(outermost(folder));
   }
 };
 
-// That version listed only maps and sets, and nothing says which records are newer.
+// That version listed only maps and sets, and only the time of that list tells which records are
+// newer. A copy with a later time excuses more than it should, but never less.
 Result<GoneBeforeTakeOver> read_take_over_of_0_2_0(Store& store) {
   TRY_ASSIGN(const auto kept, read_kept_folders(store));
   if (kept.empty()) return {};
   GoneBeforeTakeOver gone{.first_later = std::numeric_limits<Revision>::max()};
+  gone.latest_ms = time_of_kept_folders_ms(store).value_or(gone.latest_ms);
   for (const std::string& folder : kept) gone.present.insert(outermost(folder));
   // A map of which the copy has anything was not gone. If it is not listed, it is newer.
   TRY_ASSIGN(const auto imports, store.list_folders(maps_area));
@@ -69,7 +72,7 @@ Result<> check_inputs(Store& store, const Stored<JobRecord>& pending,
   const JobRecord& job = pending.record;
   if (job.cancelled) return {};
   const auto needs = [&](const std::string& key) {
-    return !key.empty() && !gone.has(key, pending.created);
+    return !key.empty() && !gone.has(key, pending.created, job.submitted_ms);
   };
   if (needs(job.regions_key)) TRY(check_copied_polygons(store, job));
   if (needs(job.request_key)) TRY(unless_denied(read_long_request(store, job)));
@@ -91,12 +94,12 @@ Result<LiveRecords> read_live(KeyValue& ledger) {
 Result<> check_live_data(const LiveRecords& live, Store& store, const GoneBeforeTakeOver& gone) {
   for (const auto& [name, map] : live.maps) {
     const Revision named = map.record.named == absent ? map.revision : map.record.named;
-    if (gone.has(map.record.folder, named)) continue;
+    if (gone.has(map.record.folder, named, map.record.imported_ms)) continue;
     TRY(unless_denied(check_copied_map(store, map.record.folder)));
   }
   for (const auto& [name, set] : live.region_sets) {
     const std::string& id = set.record.upload_id;
-    if (gone.has(upload_folder(id), set.revision)) continue;
+    if (gone.has(upload_folder(id), set.revision, set.record.stored_ms)) continue;
     TRY(check_copied_set(store, set.record));
   }
   std::set<std::string> maps_seen;
@@ -106,7 +109,8 @@ Result<> check_live_data(const LiveRecords& live, Store& store, const GoneBefore
     // Such a map may have been deleted since the take-over. Its import tells its age.
     const Revision made = std::min(item.created, item.record.map.accepted);
     if (item.record.due_clock_ms <= live.clock.record.clock_ms ||
-        gone.has(item.record.folder, made))
+        gone.has(item.record.folder, made,
+                 std::max(item.record.map.imported_ms, item.record.region_set.stored_ms)))
       continue;
     TRY(unless_denied(item.record.is_map() ? check_copied_map(store, item.record.folder)
                                            : check_copied_set(store, item.record.region_set)));
@@ -122,7 +126,7 @@ Result<> check_results(KeyValue& ledger, Store& store, const GoneBeforeTakeOver&
     if (!stored) return {};
     const JobRecord& job = stored->record;
     if (job.state != JobState::done || (job.expired && job.due_clock_ms <= clock_ms) ||
-        gone.has(result_folder(job.id, job.attempt), entry.created))
+        gone.has(result_folder(job.id, job.attempt), entry.created, job.ended_ms))
       return {};
     return unless_denied(check_copied_result(store, job));
   };

@@ -1,0 +1,12 @@
+# V83 (open): a sound member whose last term was never marked may give up its vote
+
+What remains of [U71](bug-u71-needless-rejoin.md), whose developer named it.
+
+**How it shows.** C stops between an election and its mark. The others skip terms, and C's etcd is then kept from them for 20 s. C rejoins as a learner, where another sound member would be restarted and have 140 s.
+No data can be lost by that, since a node rejoins only through a quorum of the others. But until it has caught up, the ledger stands still if one of them fails.
+
+**Cause.** A log that ends in a term that was never marked for it is taken as a sign of forgotten elections. Only the leader's log could tell, and etcd does not show it.
+
+**What was weighed.** No code was written. Without that sign, a member that does hold forgotten terms would be of no use for 140 s, which is the same risk for longer.
+
+**Test.** `test_v83_` in `tests/regressions/test_forgetful_members.py`, which is expected to fail.
