@@ -300,11 +300,12 @@ Result<> take_over_store(const Config& config) {
   };
   // If the store is too full for these, the former ledger must still be able to free some of it.
   TRY(note_present_folders());
+  TRY_ASSIGN(const std::string instance, store->instance());
   const uint64_t former = witness.generation();
   Witness former_marks(store, name_of_former_marks(config, former), config.control.size());
   TRY(former_marks.record(witness.marks()));
   TRY(refound_ledger(restored, node, witness));
-  TRY(void_stamps_before(*store, witness.generation()));
+  TRY(void_stamps_before(*store, witness.generation(), instance));
   TRY(remove_folder(must_be_best_file(restored)));
   std::this_thread::sleep_for(former_owners_last_steps);
   TRY(witness.refresh());

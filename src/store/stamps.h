@@ -43,9 +43,13 @@ struct Stamp {
 [[nodiscard]] Result<std::vector<Stamp>> list_stamps(Store& store);
 
 // Only an operator's take-over says that a store will do although it may lack earlier stamps.
-[[nodiscard]] Result<> void_stamps_before(Store& store, uint64_t generation);
+[[nodiscard]] Result<> void_stamps_before(Store& store, uint64_t generation,
+                                          const std::string& instance);
 
-// The highest generation that was given to that, or zero.
+// That does not go for a later copy, so the object holds the store's ClusterStore::instance().
+[[nodiscard]] Result<std::string> instance_taken_over(Store& store, uint64_t generation);
+
+// The highest generation that has taken over, or zero.
 [[nodiscard]] Result<uint64_t> first_generation_with_stamps(Store& store);
 
 // Whether this very stamp is there.

@@ -12,17 +12,19 @@
 #include "control/store_layout.h"
 #include "ledger/keys.h"
 #include "ledger/live_records.h"
+#include "store/s3_store.h"
 
 namespace patchcensus {
 namespace {
 
 constexpr uint32_t jobs_per_page = 512;
 
-// An object that may not be read, such as an archived one, is there.
+// An archived object is there. Any other denial may hide what a copy lacks, so the check waits.
 template <class T>
-Result<> unless_denied(const Result<T>& outcome) {
-  if (outcome || outcome.error().problem == Problem::denied) return {};
-  return fail(outcome.error());
+Result<> unless_archived(const Result<T>& outcome) {
+  if (outcome || says_object_is_archived(outcome.error())) return {};
+  if (outcome.error().problem != Problem::denied) return fail(outcome.error());
+  return fail(Error{Problem::unavailable, outcome.error().message});
 }
 
 std::string outermost(const std::string& folder) {
@@ -75,11 +77,11 @@ Result<> check_inputs(Store& store, const Stored<JobRecord>& pending,
     return !key.empty() && !gone.has(key, pending.created, job.submitted_ms);
   };
   if (needs(job.regions_key)) TRY(check_copied_polygons(store, job));
-  if (needs(job.request_key)) TRY(unless_denied(read_long_request(store, job)));
+  if (needs(job.request_key)) TRY(unless_archived(read_long_request(store, job)));
   if (needs(job.input_folder)) TRY(check_copied_upload(store, job));
   for (const BoundMap& map : job.maps) {
     if (needs(map.folder) && maps_seen.insert(map.folder).second)
-      TRY(unless_denied(check_copied_map(store, map.folder)));
+      TRY(unless_archived(check_copied_map(store, map.folder)));
   }
   return {};
 }
@@ -95,7 +97,7 @@ Result<> check_live_data(const LiveRecords& live, Store& store, const GoneBefore
   for (const auto& [name, map] : live.maps) {
     const Revision named = map.record.named == absent ? map.revision : map.record.named;
     if (gone.has(map.record.folder, named, map.record.imported_ms)) continue;
-    TRY(unless_denied(check_copied_map(store, map.record.folder)));
+    TRY(unless_archived(check_copied_map(store, map.record.folder)));
   }
   for (const auto& [name, set] : live.region_sets) {
     const std::string& id = set.record.upload_id;
@@ -112,8 +114,8 @@ Result<> check_live_data(const LiveRecords& live, Store& store, const GoneBefore
         gone.has(item.record.folder, made,
                  std::max(item.record.map.imported_ms, item.record.region_set.stored_ms)))
       continue;
-    TRY(unless_denied(item.record.is_map() ? check_copied_map(store, item.record.folder)
-                                           : check_copied_set(store, item.record.region_set)));
+    TRY(unless_archived(item.record.is_map() ? check_copied_map(store, item.record.folder)
+                                             : check_copied_set(store, item.record.region_set)));
   }
   return {};
 }
@@ -128,7 +130,7 @@ Result<> check_results(KeyValue& ledger, Store& store, const GoneBeforeTakeOver&
     if (job.state != JobState::done || (job.expired && job.due_clock_ms <= clock_ms) ||
         gone.has(result_folder(job.id, job.attempt), entry.created, job.ended_ms))
       return {};
-    return unless_denied(check_copied_result(store, job));
+    return unless_archived(check_copied_result(store, job));
   };
   while (true) {
     const Read page{

@@ -1,7 +1,6 @@
 #include "control/proof/stamped_ledger.h"
 
 #include <algorithm>
-#include <set>
 
 #include "control/proof/moved_store.h"
 #include "ledger/keys.h"
@@ -20,20 +19,38 @@ Result<> require_found(const Result<bool>& found, const Stamp& stamp) {
       stamp.key());
 }
 
+// A store that was left for another may have been brought up to date only in part, so its old
+// records do not count. But nodes may see one store as two instances, and then their records
+// overlap in time.
+bool was_in_use_last(const std::string& instance, const std::vector<Stored<StampRecord>>& records) {
+  Revision last_use = absent;
+  Revision another_began = absent;
+  for (const auto& each : records) {
+    if (each.record.store == instance) {
+      last_use = std::max(last_use, each.revision);
+    } else {
+      another_began = std::max(another_began, each.created);
+    }
+  }
+  return last_use > another_began;
+}
+
 }  // namespace
 
 Result<Answer> StampedLedger::transact(const Transaction& transaction) {
   std::unique_lock lock(mutex_);
   const std::optional<Stamp> stamp = newest_ == recorded_ ? std::nullopt : newest_;
   StampRecord record{.generation = generation_, .store = instance_};
+  const std::string suffix = moves_ == 0 ? "" : fmt::format("_{}", moves_);
   lock.unlock();
   if (!stamp || !keys::writes_more_than_a_heartbeat(transaction))
     return ledger_.transact(transaction);
 
   record.key = stamp->key();
   Transaction stamped = transaction;
-  stamped.puts.push_back({fmt::format("{}{}_{:08x}", keys::stamps, stamp->node, stamp->life()),
-                          encode_record(record)});
+  stamped.puts.push_back(
+      {fmt::format("{}{}_{:08x}{}", keys::stamps, stamp->node, stamp->life(), suffix),
+       encode_record(record)});
   auto answer = ledger_.transact(stamped);
   lock.lock();
   if (answer && answer->held) recorded_ = stamp;
@@ -80,19 +97,24 @@ Result<> StampedLedger::check_complete_if_moved() {
   if (const std::lock_guard lock(mutex_); instance == instance_) return {};
   TRY_ASSIGN(const auto entries, ledger_.list(keys::stamps));
   TRY_ASSIGN(const uint64_t first_generation, first_generation_with_stamps(store_));
-  std::set<std::string> recorded;
+  std::vector<Stored<StampRecord>> recorded;
   for (const Entry& entry : entries) {
     const auto stored = decode_record<StampRecord>(entry);
     if (stored && !stored->record.store.empty() && stored->record.generation >= first_generation) {
-      recorded.insert(stored->record.store);
+      recorded.push_back(*stored);
     }
   }
-  bool is_moved = !recorded.empty() && !recorded.contains(instance);
-  if (recorded.empty() && first_generation == 0) {
+  const bool is_upgrade = recorded.empty() && first_generation == 0;
+  bool is_moved = !was_in_use_last(instance, recorded);
+  if (is_upgrade) {
     TRY_ASSIGN(is_moved, was_ever_moved(ledger_, store_));
+  } else if (recorded.empty()) {
+    TRY_ASSIGN(const std::string taken_over, instance_taken_over(store_, first_generation));
+    is_moved = instance != taken_over;
   }
-  if (is_moved) TRY(compare_with_ledger(instance, /*is_upgrade=*/recorded.empty()));
+  if (is_moved) TRY(compare_with_ledger(instance, is_upgrade));
   const std::lock_guard lock(mutex_);
+  if (!instance_.empty() && instance_ != instance) ++moves_;
   instance_ = instance;
   last_checked_.clear();
   return {};

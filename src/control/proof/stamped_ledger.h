@@ -38,7 +38,7 @@ class StampedLedger final : public KeyValue {
   [[nodiscard]] Result<> check_own_stamp() const;
   [[nodiscard]] Result<> check_recorded_stamps() const;
 
-  // The same, unless the store is one that the ledger has recorded, or a complete copy.
+  // The same, unless the store is the one that the ledger used last, or a complete copy.
   [[nodiscard]] Result<> check_complete_if_moved();
 
  private:
@@ -53,6 +53,7 @@ class StampedLedger final : public KeyValue {
   std::optional<Stamp> recorded_;
   std::vector<Entry> earlier_;
   std::string instance_;  // Of the store that last passed check_complete_if_moved().
+  int moves_ = 0;  // Each begins a new record, whose age tells when that store came into use.
   std::map<std::string, std::string> last_checked_;  // By instance, for those that have not.
 };
 

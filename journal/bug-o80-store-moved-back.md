@@ -1,0 +1,15 @@
+# O80: a store that was moved back to where it had once been was not checked
+
+Found by a tester of the checks on a moved store.
+
+**How it showed.** The store moved to a second folder, and jobs ran there. It was then synchronised back without `results/`. The cluster confirmed changes on the first folder, and a result got 500.
+
+**Cause.** Any record of the ledger that named this store excused it, and a node that had written nothing since the first move still had such a record.
+
+**Fix.** A store is excused only if it was written to after every record of another store had begun (`was_in_use_last`).
+
+**Tests.** `test_o80_a_store_` in `tests/regressions/test_unseen_moves.py`, which fails without the fix. `test_o80_nodes_` is the other side.
+
+**Cost.** Nodes that reach one store at different endpoints see it as two. Such a node now compares the store at its start if it has written nothing since another node's process first did.
+
+**What was rejected.** Counting only the newest record would have made those nodes compare it at nearly every start.
