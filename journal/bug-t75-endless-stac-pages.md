@@ -8,7 +8,7 @@ Found by a tester of [L56](bug-l56-endless-pages.md).
 
 **Fix.** Pages without a new item are followed, since a server that filters late may have items after them. An item is known by its id, collection and place, since the rest may vary.
 After 50 such pages in a row they end if the server has stated a number of items, and that many have come. After 1,000 the map is refused, since nothing can show whether items follow.
-An empty page that comes again for the same request counts as a circle only after 50 such pages, since a server may keep the place itself.
+An empty page that comes again for the same request is no circle, since a server may keep the place itself ([F80](bug-f80-empty-pages-under-one-link.md)).
 
 **Test.** `test_t75_*` in `tests/regressions/test_edited_objects_and_odd_mosaics.py`.
 

@@ -134,6 +134,12 @@ def test_cells_outside_the_valid_range_are_no_data(cli, low, high, as_pair):
         assert "outside its valid range" in cli.refusal("run", vrt)
 
 
+def test_a_derived_subdataset_makes_no_class_of_invalid_cells(cli):
+    name = f"DERIVED_SUBDATASET:AMPLITUDE:{netcdf(valid_range=np.uint8([1, 2]))}"
+    assert "outside the valid range" in cli.refusal("run", name)
+    assert {each["class"] for each in cli.census(name, "--nodata", 0)["classes"]} == {1, 2}
+
+
 def test_a_vrt_is_counted_unless_it_would_make_a_class_of_invalid_cells(cli):
     def counts(*words):
         return {each["class"]: each["cells"] for each in cli.census(*words)["classes"]}

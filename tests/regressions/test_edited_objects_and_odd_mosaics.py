@@ -137,6 +137,19 @@ def test_t75_without_that_number_they_are_refused_and_the_advice_holds(cli, then
     assert cli.census(as_stac(write_tiles([(0, 0), (1, 0)], [255] * 2)))["landscape"]["cells"] == 200
 
 
+@pytest.mark.parametrize("states_total", [False, True])
+def test_f80_a_server_that_keeps_the_place_loses_no_item_after_many_empty_pages(cli, states_total):
+    with pages_of_items(second_on=60, last=60, link="more", states_total=states_total) as name:
+        assert cli.census(name)["landscape"]["cells"] == 200
+
+
+def test_f80_if_it_never_ends_only_the_stated_number_shows_that_all_have_come(cli):
+    with pages_of_items(second_on=3, link="more", states_total=True) as name:
+        assert cli.census(name)["landscape"]["cells"] == 200
+    with pages_of_items(second_on=3, link="more") as name:
+        assert "save all the items in one file" in cli.refusal("run", name)
+
+
 @pytest.mark.parametrize("second_on, link, states_total", [(120, "{}", False), (120, "{}", True), (5, "more", False)])
 def test_t75_an_item_after_many_empty_pages_is_counted(cli, second_on, link, states_total):
     with pages_of_items(second_on, last=second_on, link=link, states_total=states_total) as name:

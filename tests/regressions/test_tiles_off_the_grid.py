@@ -118,3 +118,76 @@ def test_e81_tiles_that_fit_no_one_grid_are_refused_and_the_advice_holds(cli_of_
 def test_e81_a_vrt_that_states_the_rounded_size_keeps_their_area_and_gets_no_seam(cli, side):
     found = cli.census(as_vrt(in_a_row((west, side) for west in range(120))))
     assert patches_and_cells(found) == (1, 2 * round(119 / side + 3600))
+
+
+def ten_degrees_each(side, nodata, cols=1200, tiles=12, axis="x"):
+    ones = np.ones((4, cols) if axis == "x" else (cols, 4), np.uint8)
+    corners = [(-180 + 10 * n, 50) if axis == "x" else (0, 60 - 10 * n) for n in range(tiles)]
+    return [write_map(here(f"{x}_{y}.tif"), ones, (x, side, 0, y, 0, -side), "EPSG:4326", nodata=nodata) for x, y in corners]
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+@pytest.mark.parametrize("nodata", [None, 255])
+@pytest.mark.parametrize("side, tiles, axis", [(0.008333, 12, "x"), (0.008333, 12, "y"), (0.008333, 36, "x"), (0.00833, 5, "x")])
+def test_f81_tiles_with_a_coarsely_rounded_size_get_no_seam_in_a_vrt(request, program, nodata, side, tiles, axis):
+    found = request.getfixturevalue(program).census(as_vrt(ten_degrees_each(side, nodata, tiles=tiles, axis=axis)))
+    assert found["landscape"]["patches"] == 1
+    assert 4800 * tiles <= found["landscape"]["cells"] <= 4 * round(10 * (tiles - 1) / side + 1200)
+
+
+@pytest.mark.parametrize("program, join", [("cli", as_stac_in_degrees), ("cli_of_wheel", as_index)])
+@pytest.mark.parametrize("side", [0.008333, 0.008334, 0.00833])
+def test_f81_nor_do_they_as_items_or_in_an_index_and_they_keep_their_cells(request, program, join, side):
+    found = request.getfixturevalue(program).census(join(ten_degrees_each(side, 255, tiles=36)))
+    assert patches_and_cells(found) == (1, 36 * 4800)
+
+
+@pytest.mark.parametrize("gap, patches", [(9, 1), pytest.param(24, 2, marks=control)])
+def test_f81_a_gap_of_less_than_half_a_cell_closes_and_makes_up_no_cell(cli, gap, patches):
+    ones = np.ones((10, 10), np.uint8)
+    tiles = [write_map(here(f"{x}.tif"), ones, (x, 30, 0, 5_800_000, 0, -30), nodata=255) for x in (499_400, 500_010, 500_310 + gap)]
+    assert patches_and_cells(cli.census(as_vrt(tiles))) == (1 + patches, 300)
+
+
+def halved(cols, west=500_040, **how):
+    land = write_map(here("land.tif"), np.ones((100, cols), np.uint8), (west, 30, 0, 5_800_020, 0, -30))
+    gdal.BuildVRT(here("coarse.vrt"), [land], xRes=60, yRes=60, **how).FlushCache()
+    gdal.Translate(here("half.vrt"), here("coarse.vrt"), options="-outsize 25 25").FlushCache()
+    return "half.vrt"
+
+
+@pytest.mark.parametrize("cols", [pytest.param(100, marks=control), 101])
+def test_f82_a_coarsened_map_of_odd_width_can_be_resampled(cli, cols):
+    assert cells_by_class(cli.census(halved(cols))) == {1: 625}
+
+
+def test_i80_so_can_one_that_was_aligned_to_another_grid(cli):
+    assert cells_by_class(cli.census(halved(100, west=500_050, targetAlignedPixels=True))) == {1: 625}
+
+
+@pytest.mark.parametrize("side", [pytest.param(1 / 3600, marks=control), 0.000277777, 0.000277779])
+def test_f83_tiles_that_overlap_and_drift_keep_their_cells(cli, side):
+    ones = np.ones((2, 3601), np.uint8)
+    tiles = [write_map(here(f"{n}.tif"), ones, (n, side, 0, 50, 0, -1 / 3600), "EPSG:4326", nodata=255) for n in range(120)]
+    assert patches_and_cells(cli.census(as_stac_in_degrees(tiles))) == (1, 2 * (120 * 3600 + 1))
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+@pytest.mark.parametrize("nodata", [None, 255])
+@pytest.mark.parametrize("east_side, east_rows", [(30, 12), (20, 18), (60, 6)])
+def test_i81_a_finer_vrt_shows_no_seam_between_resampled_tiles(request, program, nodata, east_side, east_rows):
+    west = write_map(here("west.tif"), np.ones((12, 11), np.uint8), nodata=nodata)
+    x, _, _, y, _, _ = gdal.Open(west).GetGeoTransform()
+    east = write_map(here("east.tif"), np.ones((east_rows, 660 // east_side), np.uint8), (x + 330, east_side, 0, y, 0, -east_side), nodata=nodata)
+    gdal.BuildVRT(here("map.vrt"), [west, east], xRes=20, yRes=20, outputBounds=(x, y - 360, x + 900, y)).FlushCache()
+    gdal.Translate(here("fine.vrt"), here("map.vrt"), options="-outsize 200% 200%").FlushCache()
+    assert patches_and_cells(request.getfixturevalue(program).census("fine.vrt")) == (1, 90 * 36)
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+@pytest.mark.parametrize("cols, side", [(101, 60), (102, 120), (102, 100)])
+def test_i82_nor_does_it_make_class_0_of_what_a_tile_leaves_of_a_cell(request, program, cols, side):
+    gdal.BuildVRT(here("map.vrt"), [write_map(here("land.tif"), np.ones((100, cols), np.uint8))], xRes=side, yRes=side).FlushCache()
+    fine = gdal.Translate(here("fine.vrt"), here("map.vrt"), options="-outsize 400% 400%")
+    fine.FlushCache()
+    assert cells_by_class(request.getfixturevalue(program).census("fine.vrt")) == {1: fine.RasterXSize * fine.RasterYSize}

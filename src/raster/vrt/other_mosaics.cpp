@@ -242,7 +242,9 @@ Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
                 "with gdalbuildvrt -tr WIDTH HEIGHT.",
                 without_remote_prefix(path));
   }
-  if (!snap_tiles_to_grid(xml) && !may_resample) {
+  const bool drifts = has_tiles_on_another_grid(xml);
+  const bool keeps_cells = snap_tiles_to_grid(xml);
+  if (!may_resample && (drifts || !keeps_cells)) {
     TRY_ASSIGN(xml, on_their_true_grid(mosaic, xml_of(vrt.get()), path));
   }
   char* const serialized = GDAL(CPLSerializeXMLTree)(xml.get());
@@ -330,6 +332,13 @@ Result<Dataset> open_with_any_driver(const std::string& path) {
           Problem::bad_input,
           "The tiles beneath {} cannot be checked; name {} itself, or make one file of it first.",
           without_remote_prefix(path), without_remote_prefix(source));
+    }
+    if (inner && GDAL(GDALGetRasterCount)(inner.get()) > 0 &&
+        stand_in_for_invalid(GDAL(GDALGetRasterBand)(inner.get(), 1)) &&
+        Snapshot::current()->options().nodata != 0) {
+      return fail(Problem::bad_input,
+                  "GDAL turns the cells outside the valid range into 0 in {}; name {} itself.",
+                  without_remote_prefix(path), without_remote_prefix(source));
     }
     if (inner && hides_cells(inner.get()) && !Snapshot::current()->options().nodata) {
       return fail(

@@ -51,6 +51,10 @@ Result<Json> whole_request_of(const Json& link, const Json& last) {
   return request;
 }
 
+bool is_on_a_server(const std::string& page) {
+  return page.starts_with("http://") || page.starts_with("https://");
+}
+
 // A server makes such a page on request, so it has neither ranges nor a version.
 Result<Json> page_at(const Json& asked) {
   const std::string name = asked["href"];
@@ -74,7 +78,7 @@ Result<Json> page_at(const Json& asked) {
     TRY_ASSIGN(const auto response, call_through_gdal(request));
     return response.status == 200 ? Result<>() : web_error(response.status);
   };
-  if (!name.starts_with("http://") && !name.starts_with("https://")) {
+  if (!is_on_a_server(name)) {
     text = text_in(gdal_path_of(name));
   } else if (const Result<> outcome = Snapshot::current()->patiently(fetch); !outcome) {
     const bool may_pass = outcome.error().problem == Problem::unavailable;
@@ -173,12 +177,13 @@ Result<std::string> join_stac_pages(const std::string& path) {
     if (text_at_key(request, "href").empty()) break;
     TRY_ASSIGN(Json page, page_at(request));
     const bool has_come_before = !seen.insert(key_of(request, page)).second;
-    // All empty pages look alike, so one that comes again is not yet a circle.
-    if (has_come_before && (!page["features"].empty() || idle_pages >= idle_pages_to_confirm))
-      break;
+    // A server's empty pages all look alike, so one that comes again shows no circle.
+    const bool more_may_come =
+        page["features"].empty() || (matched.is_number() && matched > known.size());
+    if (has_come_before && !(more_may_come && is_on_a_server(request["href"]))) break;
     next = next_link_of(page);
     idle_pages = learn_items(page["features"], known) ? 0 : idle_pages + 1;
-    if (page["features"].empty() || page["features"] == last_items) continue;
+    if (has_come_before || page["features"].empty() || page["features"] == last_items) continue;
     last_items = std::move(page["features"]);
     for (const Json& item : last_items) all["features"].push_back(item);
   }

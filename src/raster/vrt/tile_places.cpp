@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <utility>
+
+#include "base/text.h"
 
 namespace patchcensus {
 namespace {
@@ -28,6 +31,8 @@ struct Span {
   [[nodiscard]] bool is_stretched_by(double share) const {
     return std::abs(from_size - to_size) >= slack(share);
   }
+
+  [[nodiscard]] bool is_resampled() const { return is_stretched_by(0.01); }
 
   // The VRT's extent may cut a cell of the tile.
   [[nodiscard]] double first() const { return std::floor(from + rounding); }
@@ -71,6 +76,13 @@ struct Tile {
   // Where the tiles start that touch its end, the least and the greatest. With a rounded cell size
   // that is not quite where it ends itself.
   std::optional<std::pair<double, double>> next;
+
+  // Where the furthest tile starts that is less than half a cell from its end. So narrow a gap must
+  // not become a seam, which would split every patch across it.
+  std::optional<double> nearby;
+
+  // Whether it is the last of tiles that begin at the VRT's own edge.
+  bool ends_the_mosaic = false;
 };
 
 std::vector<Tile> tiles_along(const std::string& axis, const std::vector<CPLXMLNode*>& sources) {
@@ -83,29 +95,36 @@ std::vector<Tile> tiles_along(const std::string& axis, const std::vector<CPLXMLN
   }
   const auto start_of = [](const Tile& tile) { return tile.along.to; };
   std::ranges::sort(tiles, {}, start_of);
+  double last_end = 0;
+  for (const Tile& tile : tiles) last_end = std::max(last_end, tile.along.to_end());
   for (Tile& tile : tiles) {
     const double end = tile.along.to_end();
     const double slack = tile.along.slack(rounded_size);
+    tile.ends_the_mosaic = tiles[0].along.to < rounding && end > last_end - rounding;
     for (auto other = std::ranges::lower_bound(tiles, end - slack, {}, start_of);
-         other != tiles.end() && other->along.to < end + slack; ++other) {
+         other != tiles.end() && other->along.to < end + 0.5 - rounding; ++other) {
       const double shared = std::min(tile.across.to_end(), other->across.to_end()) -
                             std::max(tile.across.to, other->across.to);
       if (shared < -0.5) continue;  // They do not even meet at a corner.
+      tile.nearby = other->along.to;
+      if (other->along.to >= end + slack) continue;
       tile.next = {tile.next ? tile.next->first : other->along.to, other->along.to};
     }
   }
   return tiles;
 }
 
-// An edge that lies further than this into a cell moves to the next. It is the same for all edges,
-// so tiles that touch still do. It is just over a half, unless a tile whose cell size is rounded
-// has an edge on either side of that, and so would gain or lose a cell.
-double threshold_for(const std::vector<Tile>& tiles) {
+constexpr double usual_threshold = 0.5 + rounding;
+
+// The least threshold with which no tile gains or loses a cell. There is none if the tiles drift
+// from the middle of a cell to the next cell.
+std::optional<double> harmless_threshold(const std::vector<Tile>& tiles, bool with_narrow_gaps) {
   std::vector<std::pair<double, double>> offsets;  // Of each tile's edges, the least and greatest.
   for (const Tile& tile : tiles) {
     const Span& span = tile.along;
     if (span.is_stretched_by(rounded_size)) continue;
-    const auto next = tile.next.value_or(std::pair(span.to_end(), span.to_end()));
+    auto next = tile.next.value_or(std::pair(span.to_end(), span.to_end()));
+    if (with_narrow_gaps && tile.nearby) next.second = *tile.nearby;
     const double at_end = span.place_of(span.end()) - span.end();
     const auto [least, greatest] =
         std::minmax({span.place_of(span.first()) - span.first(), at_end,
@@ -113,13 +132,49 @@ double threshold_for(const std::vector<Tile>& tiles) {
     offsets.emplace_back(least - std::floor(least), greatest - std::floor(least));
   }
   std::ranges::sort(offsets);
-  constexpr double usual = 0.5 + rounding;
-  double threshold = usual;
+  double threshold = usual_threshold;
   for (const auto& [least, greatest] : offsets) {
     if (least <= threshold && threshold < greatest) threshold = greatest + rounding;
   }
-  // If the tiles drift from there to the next cell, the mosaic's size really differs from theirs.
-  return threshold < 1 - rounding ? threshold : usual;
+  return threshold < 1 - rounding ? std::optional(threshold) : std::nullopt;
+}
+
+// An edge that lies further than this into a cell moves to the next. It is the same for all edges,
+// so tiles that touch still do. It is just over a half, unless a tile would then gain or lose a
+// cell, since its cell size is rounded or it has to close a narrow gap.
+double threshold_for(const std::vector<Tile>& tiles) {
+  for (const bool with_narrow_gaps : {true, false}) {
+    if (const auto threshold = harmless_threshold(tiles, with_narrow_gaps)) return *threshold;
+  }
+  return usual_threshold;
+}
+
+// The size of cells, in those of the VRT, on whose grid the corners of all tiles lie. Only if it
+// differs as a rounded size may, and yet by half a cell over the whole mosaic.
+std::optional<double> size_that_fits_every_corner(const std::vector<Tile>& tiles) {
+  double distance = 0;
+  double cells = 0;
+  int steps = 0;
+  for (size_t at = 1; at < tiles.size(); ++at) {
+    const Span& before = tiles[at - 1].along;
+    const double step = tiles[at].along.to - before.to;
+    if (step > before.to_size + 0.5) continue;  // The cells in a wide gap cannot be counted.
+    distance += step;
+    cells += std::round(step);
+    steps += step > 0.5 ? 1 : 0;
+  }
+  if (steps < 2) return std::nullopt;  // Any one step fits some size.
+  const double size = distance / cells;
+  const double error = std::abs(size - 1);
+  const double first = tiles.front().along.to;
+  const auto fits = [&](const Tile& tile) {
+    return std::abs(std::remainder((tile.along.to - first) / size, 1)) < 0.01;
+  };
+  const bool matters = error * (tiles.back().along.to_end() - first) >= 0.5 - rounding;
+  constexpr double coarsest_rounding = 5e-4;  // As in 0.00833 for 1/120.
+  if (!matters || error > coarsest_rounding || !std::ranges::all_of(tiles, fits))
+    return std::nullopt;
+  return size;
 }
 
 // The tile in the whole cells from `to` up to `to_end`.
@@ -132,32 +187,78 @@ Span moved(const Span& span, double to, double to_end, double threshold) {
   return {first, end - first, to, to_end - to};
 }
 
-// A tile that is resampled stays where it is, and only loses the cells that it barely touches.
-Span trimmed(const Span& span, double to, double to_end) {
-  const double start = std::max(to, span.to);
-  const double size = std::min(to_end, span.to_end()) - start;
+// The part of a resampled tile that fills the whole cells from `to` up to `to_end`.
+Span part_of(const Tile& tile, double to, double to_end) {
+  const Span& span = tile.along;
   const double scale = span.from_size / span.to_size;
-  return {span.from + (start - span.to) * scale, size * scale, start, size};
+  const double start = std::max(to, span.to);
+  const double covered = std::min(to_end, span.to_end()) - start;
+  const std::string method = in_lower_case(std::string(text_at(tile.source, "resampling")));
+  const bool takes_nearest = method.empty() || method.starts_with("near");
+  if (covered > (takes_nearest ? to_end - to - 3 * rounding : rounding)) {
+    return {span.from + (start - span.to) * scale, covered * scale, to, to_end - to};
+  }
+  const double middle = span.from + (to + 0.5 - span.to) * scale;
+  const double nearest = std::min(std::floor(middle + 1e-9), span.end() - 1);
+  return {std::max(nearest, span.first()), 1, to, to_end - to};
 }
 
-// Returns whether the tile still has as many cells as its place.
-bool snap(const Tile& tile, const std::string& axis, double threshold) {
-  const Span& old = tile.along;
-  const double to = std::ceil(old.to - threshold);
-  const double to_end = std::ceil((tile.next ? tile.next->second : old.to_end()) - threshold);
-  Span span =
-      old.is_stretched_by(0.01) ? trimmed(old, to, to_end) : moved(old, to, to_end, threshold);
-  // Bounds may leave a sliver of a tile, which fills no cell. So it goes outside them.
-  if (to >= to_end) span = {old.first(), 1, -2, 1};
-  if (!(span.from_size > 0 && span.to_size > 0)) return true;
+// A tile that is resampled stays where it is. A cell that it covers only in part becomes a tile of
+// its own, since a finer VRT above this one would show the rest of that cell as a gap.
+std::vector<Span> parts_of(const Tile& tile, double to, double to_end) {
+  const double inner = std::clamp(std::ceil(tile.along.to - rounding), to, to_end);
+  const double inner_end = std::clamp(std::floor(tile.along.to_end() + rounding), inner, to_end);
+  std::vector<Span> parts;
+  for (const auto& [start, end] : {std::pair(to, inner), {inner, inner_end}, {inner_end, to_end}}) {
+    if (start < end) parts.push_back(part_of(tile, start, end));
+  }
+  return parts;
+}
+
+// The copy comes next after the source, and so lies above and beneath the same tiles.
+CPLXMLNode* repeat(CPLXMLNode* source) {
+  CPLXMLNode* const following = std::exchange(source->psNext, nullptr);
+  source->psNext = GDAL(CPLCloneXMLTree)(source);
+  source->psNext->psNext = following;
+  return source->psNext;
+}
+
+void set_span(CPLXMLNode* source, const std::string& axis, const Span& span) {
   const auto set = [&](const std::string& rect, const char* key, double cells) {
-    GDAL(CPLSetXMLValue)(tile.source, (rect + ".#" + axis + key).c_str(),
+    GDAL(CPLSetXMLValue)(source, (rect + ".#" + axis + key).c_str(),
                          fmt::format("{}", cells + 0.0).c_str());  // The sum is never -0.
   };
   set("SrcRect", "Off", span.from);
   set("SrcRect", "Size", span.from_size);
   set("DstRect", "Off", span.to);
   set("DstRect", "Size", span.to_size);
+}
+
+// Returns whether the tile still has as many cells as its place.
+bool snap(const Tile& tile, const std::string& axis, double threshold) {
+  const Span& old = tile.along;
+  const double to = std::ceil(old.to - threshold);
+  double to_end = std::ceil(tile.nearby.value_or(old.to_end()) - threshold);
+  // gdalbuildvrt gives the VRT a last cell if the tiles cover half of it, so that is no gap.
+  if (old.is_resampled() && tile.ends_the_mosaic) {
+    to_end = std::floor(old.to_end() + usual_threshold);
+  }
+  if (to >= to_end) {
+    // Bounds may leave a sliver of a tile, which fills no cell. So it goes outside them.
+    set_span(tile.source, axis, {old.first(), 1, -2, 1});
+    return true;
+  }
+  if (old.is_resampled()) {
+    CPLXMLNode* source = nullptr;
+    for (const Span& part : parts_of(tile, to, to_end)) {
+      source = source == nullptr ? tile.source : repeat(source);
+      set_span(source, axis, part);
+    }
+    return false;
+  }
+  const Span span = moved(old, to, to_end, threshold);
+  if (!(span.from_size > 0)) return true;
+  set_span(tile.source, axis, span);
   return span.from_size == span.to_size;
 }
 
@@ -179,10 +280,18 @@ bool has_tile_off_grid(const Xml& vrt) {
   });
 }
 
+bool has_tiles_on_another_grid(const Xml& vrt) {
+  const std::vector<CPLXMLNode*> sources = sources_in(vrt);
+  return size_that_fits_every_corner(tiles_along("x", sources)) ||
+         size_that_fits_every_corner(tiles_along("y", sources));
+}
+
 double true_size_of_cells(const Xml& vrt, const std::string& axis) {
+  const std::vector<Tile> tiles = tiles_along(axis, sources_in(vrt));
+  if (const auto size = size_that_fits_every_corner(tiles)) return *size;
   double distance = 0;
   double cells = 0;
-  for (const Tile& tile : tiles_along(axis, sources_in(vrt))) {
+  for (const Tile& tile : tiles) {
     if (!tile.next) continue;
     distance += tile.next->second - tile.along.to;
     cells += tile.along.from_size;
@@ -191,10 +300,9 @@ double true_size_of_cells(const Xml& vrt, const std::string& axis) {
 }
 
 bool snap_tiles_to_grid(const Xml& vrt) {
-  const std::vector<CPLXMLNode*> sources = sources_in(vrt);
   bool keeps_cells = true;
   for (const char* axis : {"x", "y"}) {
-    const std::vector<Tile> tiles = tiles_along(axis, sources);
+    const std::vector<Tile> tiles = tiles_along(axis, sources_in(vrt));
     const double threshold = threshold_for(tiles);
     for (const Tile& tile : tiles) keeps_cells &= snap(tile, axis, threshold);
   }

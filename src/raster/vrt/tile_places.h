@@ -11,13 +11,17 @@ namespace patchcensus {
 // Whether any tile starts or ends inside a cell of the VRT.
 [[nodiscard]] bool has_tile_off_grid(const Xml& vrt);
 
-// Along "x" or "y", as the corners of tiles that touch tell it, in cells of the VRT. The size that
+// Whether the tiles' corners lie on a grid of slightly other cells, and so drift off the VRT's.
+[[nodiscard]] bool has_tiles_on_another_grid(const Xml& vrt);
+
+// Along "x" or "y", as the corners of tiles that meet tell it, in cells of the VRT. The size that
 // the tiles state may be rounded.
 [[nodiscard]] double true_size_of_cells(const Xml& vrt, const std::string& axis);
 
 // GDAL fills every cell that a tile touches, so one that lies beside the grid would gain a row and
-// a column. This moves each tile's edges to the nearest whole cells. Returns whether each tile then
-// fills as many cells as it has, which cannot be if the tiles drift off the grid.
+// a column. This moves each tile's edges to the nearest whole cells, and closes gaps of less than
+// half a cell. Returns whether each tile then fills as many cells as it has, which cannot be if the
+// tiles drift off the grid.
 bool snap_tiles_to_grid(const Xml& vrt);
 
 }  // namespace patchcensus

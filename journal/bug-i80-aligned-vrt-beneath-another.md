@@ -1,0 +1,11 @@
+# I80: an aligned VRT without a no-data value is refused beneath one that resamples it (open)
+
+What is left of [F82](bug-f82-last-cell-of-a-coarser-vrt.md).
+
+**How it shows.** `gdalbuildvrt -tap` moves the bounds outwards. If that VRT has no no-data value, a second VRT that resamples it is refused for its gaps. Version 0.2.0 counted it.
+
+**Cause.** Since [E80](bug-e80-tile-beside-the-grid-of-a-vrt.md), a row or column that the tiles barely touch is a gap. Beneath a VRT that resamples, we cannot tell where gaps end up.
+
+**Why it is open.** To fill those cells again would bring back E80's wrong answer. The refusal's advice, `-vrtnodata`, works.
+
+**Test.** `test_i80_*` in `tests/regressions/test_tiles_off_the_grid.py`.
