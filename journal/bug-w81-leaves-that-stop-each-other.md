@@ -13,3 +13,6 @@ A job is free again once one of its leaves is done. Jobs that were never stopped
 **Test.** `LeavesThatWereStoppedForMemoryStartAgainOneAtATime` in `tests/unit/cluster/scripts/worker.txt`. In 50 repeats, the four jobs took 4 to 12 s, and were stopped 6 to 19 times.
 
 **Cost.** A stopped job may wait for another stopped job's long leaf, though both would have fitted this time. Its leaf is offered to other workers meanwhile.
+
+**Attacked** by a tester: 36 rounds of four users' large jobs on one worker each ended within 32 s. With mixed jobs on one or two cores, with and without `RLIMIT_DATA`, every job ended, and those that were done had the digest of a run alone.
+The longest wait was 79 s, for a job of 4 s among other users' longer ones.
