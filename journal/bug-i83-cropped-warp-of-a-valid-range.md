@@ -1,0 +1,11 @@
+# I83: a warped VRT is refused for invalid cells that it does not show (open)
+
+Found by a tester of [E83](bug-e83-invalid-cells-beneath-a-vrt.md), whose fix caused it.
+
+**How it shows.** A netCDF file has cells outside its valid range, and no `_FillValue`. `gdalwarp -te` crops it to a part without such cells, and that VRT is refused.
+
+**Cause.** A warped VRT does not state which part of its source it uses, so all of it is checked.
+
+**Why it is open.** No fix was tried. It would have to carry the VRT's bounds back into the source. E83's wrong answer was worse than this refusal, so its fix stays.
+
+**Test.** `test_i83_*` in `tests/regressions/test_cropped_warp_of_a_valid_range.py`.
