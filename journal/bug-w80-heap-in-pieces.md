@@ -14,7 +14,6 @@ against the job's deadline as before, so this cannot go on for ever. Tasks now a
 within 12 s in each of 50 repeats. The reserve has no test of its own.
 
 **Cost.** None without an `RLIMIT_DATA`, but for a system call for each block of 1 MiB or more. With one, the worker started anew in 15 of those 50 repeats, and the branches that it leads are then done again.
-While other leaves always run beside it, the large one waits as in a queue.
 
 **Attacked** by a tester: `test_heavy_jobs.py` passed 30 times of 30 on a busy machine, 16 of them on one or two cores, and the worker started anew in 17. Mixes of five or six users under the tightest ample limit gave no endless new starts and no wrong digest.
-One hole is left (G80): on a heap cut up as in the test, a job of 2 s was still refused after 45 s while another user's leaves ran, past a deadline of 20 s, and the worker did not start anew.
+The tester also found that a leaf which never runs alone still waited for good ([G80](bug-g80-gaps-on-a-busy-worker.md)).

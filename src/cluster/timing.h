@@ -185,6 +185,9 @@ inline constexpr Duration pause_after_failure = 300ms;
 // A leaf that was stopped for lack of memory has come back by then, unless it went elsewhere.
 inline constexpr Duration forget_stopped_job_after = 1min;
 
+// Starting anew costs other leaves their work, so gaps in the heap must have proved to last.
+inline constexpr uint32_t stops_by_gaps_to_start_anew = 6;
+
 // Driver
 
 inline constexpr Duration driver_review_every = 250ms;

@@ -345,10 +345,31 @@ bool Worker::awaits_memory(const Order& order) const {
          std::ranges::count_if(running_leaves_, was_stopped) >= settings_.cores;
 }
 
+// Returns what to tell its lead. If no other leaf's end would make room for it, this is no queue,
+// and must meet the deadline. That also ends a job for which starting anew does not help.
+tl::unexpected<Error> Worker::on_leaf_stopped(const std::string& job_id, bool has_run_alone,
+                                              bool has_met_data_limit) {
+  StoppedJob& job = stopped_jobs_[job_id];
+  job.when = runtime_.loop.now();
+  if (put_leads_aside()) return short_of_room();
+  if (has_run_alone) {
+    if (has_met_data_limit) settings_.on_heap_in_pieces();
+    return fail(Problem::unavailable,
+                "The workers have no memory for this job's tasks, though they run no others; add "
+                "workers, or run fewer large jobs at once.");
+  }
+  if (!has_met_data_limit || bytes_of_all_tasks() > limit_of_all_tasks_bytes() / 4)
+    return short_of_room();
+  if (++job.times_by_gaps == timing::stops_by_gaps_to_start_anew) settings_.on_heap_in_pieces();
+  return fail(Problem::unavailable,
+              "A worker's RLIMIT_DATA leaves no room for this job's tasks, though its other tasks "
+              "hold little; raise that limit.");
+}
+
 void Worker::forget_stopped_jobs() {
   std::erase_if(stopped_jobs_, [&](const auto& job) {
     const auto is_its = [&](const Held& held) { return held.task.order.job_id == job.first; };
-    return runtime_.loop.now() - job.second > timing::forget_stopped_job_after &&
+    return runtime_.loop.now() - job.second.when > timing::forget_stopped_job_after &&
            std::ranges::none_of(held_, is_its);
   });
 }
@@ -486,15 +507,10 @@ void Worker::run_leaf(Held& held) {
                        refusals = refusals_by_data_limit()](Result<Product> outcome) {
     leave_place();
     if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task.order.job_id);
-    const bool was_stopped = !outcome && is_short_of_room(outcome.error());
-    if (was_stopped) stopped_jobs_[task.order.job_id] = runtime_.loop.now();
     if (outcome) stopped_jobs_.erase(task.order.job_id);
-    // No other leaf will end and make room for it, so this is no queue, and must meet the deadline.
-    if (was_stopped && !put_leads_aside() && has_run_alone()) {
-      outcome = fail(Problem::unavailable,
-                     "The workers have no memory for this job's tasks, though they run no others; "
-                     "add workers, or run fewer large jobs at once.");
-      if (refusals_by_data_limit() > refusals) settings_.on_heap_in_pieces();
+    if (!outcome && is_short_of_room(outcome.error())) {
+      outcome =
+          on_leaf_stopped(task.order.job_id, has_run_alone(), refusals_by_data_limit() > refusals);
     }
     loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
     const auto still_held = std::ranges::find(held_, watch, &Held::watch);

@@ -40,7 +40,7 @@ struct WorkerSettings {
   // While this is true it starts no leaf, since earlier answers take too much of its memory.
   std::function<bool()> is_behind_with_sending = [] { return false; };
 
-  // Told that RLIMIT_DATA left no room for a leaf that ran alone and within its budget. That limit
+  // Told that RLIMIT_DATA left no room for a leaf although the budget had plenty. That limit
   // counts the gaps that earlier tasks left in the heap, which only a new process is rid of.
   std::function<void()> on_heap_in_pieces = [] {};
 
@@ -120,6 +120,8 @@ class Worker final : public EngineListener {
   void pull_what_we_can();
   void pause_pulling(Queue queue);
   [[nodiscard]] bool awaits_memory(const Order& order) const;
+  [[nodiscard]] tl::unexpected<Error> on_leaf_stopped(const std::string& job_id, bool has_run_alone,
+                                                      bool has_met_data_limit);
   void forget_stopped_jobs();
   void start_lead(Held& held);
   [[nodiscard]] std::vector<std::pair<Held*, bool>> leads_and_whether_they_fit();
@@ -150,8 +152,12 @@ class Worker final : public EngineListener {
   // take its processor time and be stopped once more.
   std::set<std::string> jobs_awaiting_memory_;
 
-  // When each last had a leaf stopped for lack of room, if none of its leaves has been done since.
-  std::map<std::string, Instant> stopped_jobs_;
+  // Each has had a leaf stopped for lack of room, and none done since.
+  struct StoppedJob {
+    Instant when;
+    uint32_t times_by_gaps = 0;  // By RLIMIT_DATA, beside leaves that held little.
+  };
+  std::map<std::string, StoppedJob> stopped_jobs_;
 
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;
