@@ -14,8 +14,8 @@ A node that returns with entries of the forgotten terms cannot follow, and rejoi
 
 **Cost.** A start asks the others whether they have a quorum, which takes a second for each that is silent. If they regain one just then, there is one more election.
 
-**Limits.** The skip is 450 terms at first. It shrinks to 100 after 3,000 starts without a quorum, and to 10 after 7,600, until the next restore or repair. More unmarked elections than that still defeat it.
-So do two sides that both start on a store that takes no writes, and so cannot [note their skips](bug-u72-unmarked-skip.md).
+**Limits.** The skip is 450 terms at first. It shrinks to 100 after 3,000 starts without a quorum, and now to no less than 40, until the next restore or repair. More unmarked elections than that still defeated it.
+So did two sides that both start on a store that takes no writes, and so cannot [note their skips](bug-u72-unmarked-skip.md).
 
 **What failed.** The skip alone kept the jobs, but the returning node stayed useless for minutes, or for good if it had kept running. Comparing logs with marks afterwards comes too late, since Raft has chosen by then.
 

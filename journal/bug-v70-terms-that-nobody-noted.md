@@ -17,11 +17,11 @@ If A was restarted instead, all three answered 503 until it was stopped. So they
 Now the tests also compare the term in which the job was marked with the forgotten ones, and both fail without the fix.
 
 **Cost.** After a start without a quorum on a store that took no writes, or 112 unmarked elections, etcd restarts once more before changes are confirmed.
-After 336 elections without the store, reads are refused too until it is back. Those numbers shrink with the skip. A node whose member applies nothing reads its log every 10 s.
+After 336 elections without the store, reads are refused too until it is back. Those numbers shrink with the skip. A node whose member applies nothing reads its log every 14 s.
 A node that makes its skip on a copy of the store costs the others a skip of their own, after 3 s without confirmations.
 
 **Limits.** The ceiling is kept by the node's process, which looks five times a second. It must not stand still for a quarter of a skip's elections while its etcd runs.
-The ceiling does not hold on a full store, nor once the skips are worn down: [V80](bug-v80-elections-without-a-ceiling.md).
+At first the ceiling did not hold on a full store, nor once the skips were worn down: [V80](bug-v80-elections-without-a-ceiling.md).
 
 **What was rejected.** A check that a log contains the marked entry comes too late for a node that was only frozen, as its etcd leads at once.
 Keeping a node with an unnoted skip out of the proof is not enough, since the nodes that give a proof need not be those whose members hold the change.

@@ -1,17 +1,20 @@
-# V80 (open): on a full store, or with worn skips, an old disk can lose jobs to forgotten elections
+# V80: on a full store, or with worn skips, an old disk could lose jobs to forgotten elections
 
-What remains of [V70](bug-v70-terms-that-nobody-noted.md), named and reproduced by its developer.
+Left by the first fix of [V70](bug-v70-terms-that-nobody-noted.md), and reproduced by its developer.
 
-**How it shows.** Two members hold more elections than a skip passes, and none is marked. One returns on a disk from before those, and confirms a job with the third, in an earlier term than the other's log. V70's page tells how that ends.
-It takes some 450 elections while the store says that it is too full for an empty object. Or it takes fewer than 40 in any outage, after some 4,800 starts without a quorum since the last restore or repair.
+**How it showed.** Two members held more elections than a skip passes, and none was marked. One returned on a disk from before those, and confirmed a job with the third, in an earlier term than the other's log.
+That took some 450 elections while the store was too full for an empty object, or fewer than 40 after some 4,800 starts without a quorum.
 
-**Cause.** V70's ceiling is lifted in both cases. Only a running ledger can empty a full store. And with short skips, a few elections would stop the ledger.
+**Cause.** V70's ceiling was lifted in both cases, so that a full store could always be emptied, and a few elections would not stop the ledger.
 
-**What was weighed.** No code was written for these.
+**Fix.** The ceiling always holds, since a loss is worse than a wait. A skip is never shorter than 40 terms, and none is noted in the last hundredth of a generation.
 
-- Keeping the ceiling on a full store ends the first case, but then only an operator can make room.
-- A full store takes a removal, which could stand for a much longer skip. That is a wider margin and no bound, and it wears the terms down faster.
-- Removing the absent members after each start without a quorum is a bound. But two good disks would then no longer be enough to carry on.
-- A new generation would renew worn skips, but the other nodes would have to rejoin it.
+**Tests.** `test_v80_` in `tests/regressions/test_unnoted_terms.py`. Both cases of the first fail without the fix. The other two follow the ways out below.
 
-**Test.** `test_v80_a_skip_` in `tests/regressions/test_unnoted_terms.py`, which is expected to fail in both cases. It compares the terms, and does not wait for the loss. Its control shows that a ledger on a full store goes on.
+**Cost.** Two rare waits need an operator, and each says what to do.
+
+- After 336 elections on a store that takes no empty object, the ledger waits, and so cannot empty that store. The operator must make room for one. With the shortest skips, 30 elections are enough.
+- After some 9,000 starts without a quorum, changes are refused until a restore from disk and a take-over, which begin a new generation.
+
+**What was rejected.** A full store takes a removal, which could stand for a much longer skip, but that is a wider margin and no bound.
+Removing the absent members after each start without a quorum is a bound, but two good disks would then no longer be enough to carry on.

@@ -18,17 +18,28 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/result.h"
+
 namespace patchcensus {
 
 // More elections than a ledger can see, since a member without a quorum does not raise its term.
 inline constexpr uint64_t terms_per_generation = 1'000'000;
 
-// It shrinks as the generation's terms are used up.
+// It shrinks as the generation's terms are used up, but always leaves room for some elections.
 [[nodiscard]] constexpr uint64_t step_from(uint64_t term) {
-  constexpr uint64_t terms_for_skipping = terms_per_generation / 10 * 9;
+  constexpr uint64_t terms_for_long_steps = terms_per_generation / 10 * 9;
   constexpr uint64_t parts_of_the_rest = 2'000;
-  return (terms_for_skipping - std::min(terms_for_skipping, term % terms_per_generation)) /
-         parts_of_the_rest;
+  constexpr uint64_t shortest_step = 40;
+  const uint64_t used = std::min(terms_for_long_steps, term % terms_per_generation);
+  return std::max(shortest_step, (terms_for_long_steps - used) / parts_of_the_rest);
+}
+
+// After some 9,000 skips, the next would come too close to the next generation.
+[[nodiscard]] inline Result<> check_room_to_skip_from(uint64_t term) {
+  if (term % terms_per_generation < terms_per_generation / 100 * 99) return {};
+  return fail(Problem::unavailable,
+              "Thousands of starts without a quorum have used up the ledger's terms; renew them "
+              "with `patchcensus ledger restore --from-disk` and `take-over`.");
 }
 
 struct KnownTerms {
@@ -40,12 +51,9 @@ struct KnownTerms {
   [[nodiscard]] uint64_t unnoted_skip() const { return latest() + 2 * quarter_step(); }
   [[nodiscard]] uint64_t ceiling() const { return latest() + 3 * quarter_step(); }
 
-  // Whether the rules above hold for that term. With shorter steps, a few elections would be enough
-  // to stop the ledger.
+  // The rules above say nothing about another generation.
   [[nodiscard]] bool governs(uint64_t term) const {
-    constexpr uint64_t least_quarter_step = 10;
-    return term / terms_per_generation == latest() / terms_per_generation &&
-           quarter_step() >= least_quarter_step;
+    return term / terms_per_generation == latest() / terms_per_generation;
   }
 
   // For a member whose present mark is in the term `own_mark`.

@@ -190,6 +190,8 @@ Result<Marks> Witnessed::record_if_ours(const Marks& positions) {
   if (highest(witness_.markable(positions)) != highest(positions)) TRY(witness_.refresh());
   Marks marks = witness_.markable(positions);
   if (highest(marks) != highest(positions)) {
+    TRY(check_room_to_skip_from(
+        std::max(highest(positions).term, witness_.known_terms().latest())));
     return fail(Problem::unavailable,
                 "The store has missed some of the ledger's terms, and must first take a note of "
                 "them; check that it takes writes.");

@@ -4,8 +4,6 @@
 
 #include "ledger/raft_log.h"
 #include "node/etcd_command.h"
-#include "store/files.h"
-#include "store/s3_store.h"
 
 namespace patchcensus {
 namespace {
@@ -13,7 +11,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto pause_between_notes = 1s;
-constexpr auto read_the_log_after = 10s;
 
 }  // namespace
 
@@ -23,12 +20,11 @@ Result<> TermSkipper::prepare_start(const std::function<bool()>& may_have_forgot
   if (config_.control.size() == 1 || term_ == 0) return {};
   const bool needs_skip = may_have_forgotten();
   if (!skip_to_ && is_at_ceiling()) {
-    store_is_full_ = false;
     const auto noted = witness_.refresh().and_then(
         [&] { return is_at_ceiling() || needs_skip ? note_skip() : Result<>(); });
-    if (!noted && !store_is_full_) {
+    if (!noted) {
       return fail(Problem::unavailable,
-                  "{} has seen hundreds of elections that the store knows nothing of, and will not "
+                  "{} has seen too many elections that the store knows nothing of, and will not "
                   "vote until the store takes a note of them. {}",
                   config_.name, noted.error().message);
     }
@@ -50,10 +46,9 @@ bool TermSkipper::must_stop(const Result<MemberStatus>& status) {
   const auto now = Clock::now();
   if (!status || !status->has_leader || !is_unmarkable()) last_markable_ = now;
   if (now - last_skip_ > 10 * patience()) skips_in_a_row_ = 0;
-  if (is_at_ceiling() && !store_is_full_) return true;
+  if (is_at_ceiling()) return true;
   if (now < next_note_ || now - last_markable_ < patience()) return false;
 
-  store_is_full_ = false;
   const bool is_noted = witness_.refresh() && is_unmarkable() && note_skip();
   next_note_ = Clock::now() + pause_between_notes;
   if (!is_noted) return false;
@@ -73,6 +68,9 @@ TermSkipper::Clock::duration TermSkipper::patience() const {
 
 // etcd shows the term of what it has applied. Leaders that commit nothing show only in the log.
 void TermSkipper::follow(const Result<MemberStatus>& status) {
+  const uint64_t quarter_step = witness_.known_terms().quarter_step();
+  const std::chrono::milliseconds read_the_log_after(quarter_step *
+                                                     config_.settings.ledger_election_ms / 2);
   uint64_t term = 0;
   if (status && std::exchange(applied_index_, status->applied.index) != status->applied.index) {
     term = status->applied.term;
@@ -82,7 +80,7 @@ void TermSkipper::follow(const Result<MemberStatus>& status) {
     return;
   }
   term_seen_ = Clock::now();
-  if (term >= term_ + 2 * witness_.known_terms().quarter_step()) jumped_to_ = term;
+  if (term >= term_ + 2 * quarter_step) jumped_to_ = term;
   term_ = std::max(term_, term);
 }
 
@@ -101,11 +99,10 @@ bool TermSkipper::is_unmarkable() const {
 Result<> TermSkipper::note_skip() {
   const uint64_t from = std::max(term_, witness_.known_terms().latest());
   if (generation_of({from, 0}) != generation_of({term_, 0})) return {};
-  auto noted = witness_.note_skip(from + step_from(from));
-  if (noted) skip_to_ = from + step_from(from);
-  store_is_full_ =
-      !noted && (says_disk_is_full(noted.error()) || says_bucket_is_full(noted.error()));
-  return noted;
+  TRY(check_room_to_skip_from(from));
+  TRY(witness_.note_skip(from + step_from(from)));
+  skip_to_ = from + step_from(from);
+  return {};
 }
 
 }  // namespace patchcensus

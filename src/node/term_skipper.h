@@ -44,7 +44,6 @@ class TermSkipper {
   Clock::time_point next_note_;
   Clock::time_point last_skip_;
   int skips_in_a_row_ = 0;
-  bool store_is_full_ = false;  // Only a running ledger can empty it, so the ceiling is lifted.
   std::optional<uint64_t> skip_to_;  // At the next start.
 };
 

@@ -3,10 +3,12 @@
 Raft prefers the log with the later term. So a job is safe only if it was confirmed in a later term than all of those.
 """
 
+import time
+
 import pytest
 from local_cluster import eventually
 
-from .operator_steps import A, B, C, CONTROL, answer, within
+from .operator_steps import A, B, C, CONTROL, answer, ledger, within
 from .test_forgetful_members import lengthen_log, member, status_of
 from .test_proof import away
 
@@ -32,12 +34,16 @@ def marked_term(bucket):
     return max(int(mark.split(".")[0]) for each in marks for mark in each if mark != "x")
 
 
-def cluster_at_term(new_cluster, bucket, term):
-    """As after thousands of skips. The next ones are of 49 terms at term 800,000, and of 4 at 890,000."""
-    cluster = new_cluster(*bucket.options, workers=1)
-    cluster.kill(*CONTROL)
+def note_skip(bucket, term):
     folder = next(name for name in list(bucket.objects) if "/held_" in name).split("/held_")[0]
     bucket.objects[f"{folder}/skip_{term}"] = b""
+
+
+def cluster_at_term(new_cluster, bucket, term):
+    """As after thousands of skips. The next ones are of 49 terms at term 800,000, and of 40 at 890,000."""
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.kill(*CONTROL)
+    note_skip(bucket, term)
     cluster.start(*CONTROL)
     cluster.wait_until_all_vote()
     cluster.wait(cluster.submit_synth("land"))
@@ -53,14 +59,15 @@ def confirms_beyond_forgotten_elections(new_cluster, bucket, refusal, at_term):
     terms = [term_of(cluster, A)]
 
     def has_stopped():
-        return any("hundreds of elections" in cluster.node(node)["waiting_for"] for node in (A, C))
+        return any("too many elections" in cluster.node(node)["waiting_for"] for node in (A, C))
 
     def has_held(elections):
+        time.sleep(0.25)  # The election timeout. Only an operator can make them come faster.
         terms.append(elect_another(cluster))
         return max(terms) >= terms[0] + elections
 
-    eventually(lambda: has_stopped() or has_held(38), 120)
-    within(15, has_stopped)
+    eventually(lambda: has_stopped() or has_held(38 if at_term == 800_000 else 32), 120)
+    within(30, has_stopped)
     eventually(lambda: has_stopped() or has_held(110), 120)
     cluster.kill(A, C)
     cluster.replace_disk(C, before)
@@ -105,19 +112,30 @@ def test_v80_a_skip_passes_any_number_of_forgotten_elections(new_cluster, bucket
     assert confirms_beyond_forgotten_elections(new_cluster, bucket, refusal, at_term)
 
 
-@pytest.mark.control
-def test_v80_a_ledger_on_a_full_store_goes_on_after_any_number_of_elections_and_a_restart(new_cluster, bucket):
-    """Or else nobody could empty that store."""
+def test_v80_nodes_that_wait_for_a_full_store_say_so_and_go_on_once_it_has_room(new_cluster, bucket):
     cluster = cluster_at_term(new_cluster, bucket, 800_000)
     bucket.fault = lambda method, *_: method == "PUT" and FULL
-    beyond_a_skip = term_of(cluster, A) + 55
-    eventually(lambda: elect_another(cluster, CONTROL) > beyond_a_skip, 120)
-    assert answer(cluster, "GET", "/v1/maps/land").ok
-    cluster.kill(*CONTROL)
-    cluster.start(*CONTROL)
-    assert answer(cluster, "GET", "/v1/maps/land").ok
+
+    def says_so():
+        return any("too many elections" in (reason := cluster.node(node)["waiting_for"]) and "free some space" in reason for node in CONTROL)
+
+    eventually(lambda: says_so() or (elect_another(cluster, CONTROL) and False), 120)
     bucket.fault = lambda *_: None
-    cluster.submit_synth("later")
+    cluster.wait(cluster.submit_synth("later"))
+    cluster.wait_until_all_vote()
+
+
+def test_v80_a_ledger_without_room_for_a_skip_says_how_to_renew_its_terms(new_cluster, bucket):
+    cluster = cluster_at_term(new_cluster, bucket, 980_000)
+    cluster.kill(*CONTROL)
+    note_skip(bucket, 990_000)
+    cluster.start(*CONTROL)
+    eventually(lambda: "used up the ledger's terms" in cluster.request("DELETE", "/v1/maps/none").text)
+    cluster.down()
+    ledger(cluster, "restore", "--from-disk")
+    ledger(cluster, "take-over")
+    cluster.up()
+    assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
 
 
 def test_v81_two_nodes_serve_though_one_took_part_in_forgotten_elections(new_cluster, bucket):
