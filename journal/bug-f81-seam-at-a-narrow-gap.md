@@ -12,3 +12,6 @@ Found by a tester of [E80](bug-e80-tile-beside-the-grid-of-a-vrt.md), whose fix 
 
 **Cost.** To close a gap, tiles may move by more than half a cell, though never by a whole one. If the gaps add up to more than that, a VRT repeats a column, as GDAL does, and keeps the area that it states.
 An index or STAC items with such gaps that fit no one grid are refused, with the advice to make a VRT.
+
+**Attacked** by a tester: 150 random rows of tiles, which overlap or lie up to half a cell apart, were counted as a VRT and as STAC items. None got a seam or a refusal, and each kept its width to a cell.
+Where a narrow gap is closed above a third tile, that tile loses those cells.

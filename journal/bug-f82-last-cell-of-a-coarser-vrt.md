@@ -13,3 +13,5 @@ Found by a tester of [E80](bug-e80-tile-beside-the-grid-of-a-vrt.md), whose fix 
 **Cost.** None.
 
 **What failed.** By itself, this let the other half of that cell count as class 0 beneath a finer VRT ([I82](bug-i81-slivers-beneath-a-finer-vrt.md)).
+
+**Attacked** by a tester: 290 random VRTs of resampled tiles, most of them beneath a second VRT, were compared with the program before E80. There was no new refusal.

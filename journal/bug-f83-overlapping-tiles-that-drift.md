@@ -11,3 +11,5 @@ Found by a tester of [E81](bug-e81-tiles-that-drift.md).
 **Test.** `test_f83_*` in `tests/regressions/test_tiles_off_the_grid.py`.
 
 **Cost.** That of E81, for these mosaics too.
+
+**Attacked** by a tester: tiles with cells of exactly 30 m, whose corners were 20 km apart, were given cells of 29.985 m. Others, which overlap by half, were refused (C81).

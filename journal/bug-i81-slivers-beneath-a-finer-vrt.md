@@ -14,3 +14,6 @@ Without a no-data value, the seam counted as class 0. So did a sliver at the mos
 **Cost.** GDAL sees up to nine sources in place of one such tile.
 
 **What failed.** Leaving shared edges as they were closed the seams, but not the slivers at the edge.
+
+**Attacked** by a tester: of 427 random VRTs of overlapping, resampled tiles, 11 differed from NumPy's nearest neighbours. Eight had a gap of less than half a cell, and three an edge within 0.001 of a cell's middle.
+But the further sources became further arguments of a pixel function, so a product of two maps had no cells (C80).

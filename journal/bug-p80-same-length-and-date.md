@@ -14,3 +14,5 @@ So it shows the map that is counted, as it would once QGIS had dropped its cache
 **Cost.** Each job fetches such a map once more while QGIS stands still, or empties the layer's cache.
 
 **Not chosen.** Comparing maps of any size. A job on a small part of a continent would hold QGIS up for hours.
+
+**Attacked** by a tester: unchanged GeoTIFF, GeoPackage, Imagine and VRT layers on a server were counted twice each, by comparing and by reloading. None was refused, and each kept its no-data settings.

@@ -11,3 +11,6 @@ Found by a tester of the clients.
 **Test.** `test_t81_` in `tests/regressions/test_r_objects.py`.
 
 **Cost.** One more copy of such a map.
+
+**Attacked** by a tester: a no-data value, a window and a mended extent gave the right areas, whichever way the rows run.
+But they are still a million times too small after `crs<-` with the same CRS, and for a map that terra or stars holds in memory, as after `crop()` (C82).

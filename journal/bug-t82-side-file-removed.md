@@ -11,3 +11,5 @@ Found by a tester of [Z70](bug-z70-changes-that-the-comparison-missed.md).
 **Test.** `test_t82_` in `tests/regressions/test_layers_that_changed.py`, which fails without the fix.
 
 **Cost.** Each job opens the map once more.
+
+**Attacked** by a tester: about 30 unchanged layers were compared, in nine formats, in archives, rotated, without a CRS and from a saved project. None was taken for changed.

@@ -11,3 +11,6 @@ A tester of the clients saw it as a lead.
 **Test.** `test_t83_` in `tests/regressions/test_r_objects.py`.
 
 **Cost.** None.
+
+**Attacked** by a tester: maps with two attributes, dates, repeated labels or a part of the last dimension were counted rightly.
+One whose third dimension has one value still ends in an error of R's own, and `adrop()` mends it.
