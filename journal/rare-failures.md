@@ -46,11 +46,15 @@ In 0.2.0 they also had to end while two live nodes of three had lost the store f
 
 ## Another cluster took the port of a node that was down
 
-Three tests each failed once with "Address already in use" or "The token is unknown", on a machine that ran other clusters too. Their logs were not kept.
+Three tests each failed once with "Address already in use" or "The token is unknown", on a machine that ran other clusters too.
 [The counter of ports](bug-c13-taken-port.md) keeps only one user's clusters apart. A cluster of another user, or with another `/tmp`, has a counter of its own, and 0.2.0 draws at random.
-We set the counter back while two nodes were down, and started a second cluster. It took both their API ports: a request got that 401, and `cluster start` failed.
+Our counter did not come round again: it moved by 200 to 700 a minute, of 22,000.
 
-The tests' `Cluster` now binds the ports of the nodes that it kills or brings down, without listening. In the same experiment the second cluster then passed over them.
+We then caught a fourth. A run of the suite by another user, in a container on the same network, had written two of the test's ports into its own cluster's file, 0.03 s after the test's NATS had ended.
+Setting the counter back while two nodes are down gives both symptoms at will.
+
+The tests' `Cluster` now binds the ports of the nodes that it kills or brings down, without listening, and other clusters pass over them. At first it did so only after `cluster down`
+had returned, which was too late for that fourth. A gap of some milliseconds is left, and so are nodes that end by other means. A suite that is alone on its network meets none of this.
 The program is unchanged: for a user, `cluster up` replaces a port that was taken.
 
 ## Limits that measured the machine

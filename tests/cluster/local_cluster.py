@@ -10,6 +10,7 @@ import subprocess
 import threading
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import requests
@@ -84,8 +85,12 @@ class Cluster:
         return self.run("cluster", "status", "--dir", self.dir).stdout
 
     def down(self):
-        self.run("cluster", "down", "--dir", self.dir)
+        with ThreadPoolExecutor(1) as pool:
+            going = pool.submit(self.run, "cluster", "down", "--dir", self.dir)
+            while not wait([going], timeout=0.005).done:  # Most ports are free seconds before etcd has ended.
+                self._hold_free_ports()
         self._hold_free_ports()
+        going.result()
 
     def _hold_free_ports(self):
         """Keeps other clusters from drawing the ports of nodes that are down. Another user's have a counter of
