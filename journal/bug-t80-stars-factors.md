@@ -11,7 +11,7 @@ A stars map with a colour table ended in an error of stars's own.
 
 **Test.** `test_t80_*` in `tests/regressions/test_r_objects.py`.
 
-**Cost.** A factor that was made by hand, as by `cut()`, must now be numbered too. It used to get the classes 1 and up.
+**Cost.** A factor that was made by hand, as by `cut()`, must now be numbered too. It used to get the classes 1 and up. Names that are numbers, such as years, count as the classes once the attribute is gone.
 
 **Attacked** by a tester: some 25 stars maps with categories or colours, read, cropped, rasterized or converted from terra, were counted with the package before and after the fix.
 If the names of the classes are themselves numbers, such as years, `st_warp()` leaves nothing to tell them by, and those names are taken for the classes.

@@ -6,7 +6,7 @@ Found by a tester of the clients.
 
 **Cause.** The program converts such coordinates, and terra does not. A changed `SpatRaster` goes by a copy, which had terra's extent.
 
-**Fix.** The copy's extent is scaled by what the program says of the file's cells, unless the user has set another extent or CRS.
+**Fix.** The copy's extent is scaled by what the program says of the file's cells, unless the user has set another extent, or a CRS in another unit ([C82](bug-c82-kilometres-and-a-new-crs.md)).
 
 **Test.** `test_t81_` in `tests/regressions/test_r_objects.py`.
 

@@ -110,6 +110,8 @@ as_its_file_is_read <- function(map, source, folder, nodata) {
     jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", all_as_one, flags, "--", source$source)))
   }
   is_moved <- !identical(place_of(whole), place_of(stored))
+  has_files_units <- identical(place_of(whole)[1:2], place_of(stored)[1:2]) &&
+    identical(terra::linearUnits(whole), terra::linearUnits(stored))
   facts <- tryCatch(ask(window = "0,0,1,1")$run$map, patchcensus_error = function(error) {
     # The change may be what mends a file's CRS or coordinates.
     if (!is_moved || !grepl("CRS|coordinate|unit|corner", conditionMessage(error))) stop(error)
@@ -133,7 +135,8 @@ as_its_file_is_read <- function(map, source, folder, nodata) {
     ask(window = paste(sprintf("%.0f", c(round(corner / terra::res(map)), dim(map)[2:1])), collapse = ","), labels = file)
     map <- only_where_shown(map, suppressWarnings(terra::rast(file)), rows_run_north)
   }
-  if (is_moved) map else in_units_of_crs(map, abs(unlist(facts$transform[c(2, 6)])) / terra::res(stored))
+  if (!has_files_units) return(map)
+  in_units_of_crs(map, abs(unlist(facts$transform[c(2, 6)])) / terra::res(stored))
 }
 
 # The program converts a netCDF file's kilometres to the metres of its CRS, and terra does not.

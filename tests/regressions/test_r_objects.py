@@ -46,7 +46,10 @@ def test_t80_names_without_numbers_are_refused_until_they_are_numbered(in_r):  #
 
 @pytest.mark.parametrize("unit, step, hectares", [
     pytest.param("km", "", 200, marks=control), pytest.param("m", "terra::NAflag(x) <- 9", 200, marks=control),
-    ("km", "terra::NAflag(x) <- 9", 200), ("km", "terra::window(x) <- terra::ext(500, 501, 5799.5, 5800)", 50)])
+    ("km", "terra::NAflag(x) <- 9", 200), ("km", "terra::window(x) <- terra::ext(500, 501, 5799.5, 5800)", 50),
+    ("km", 'terra::crs(x) <- "EPSG:25832"', 200),
+    pytest.param("km", 'terra::crs(x) <- "+proj=utm +zone=32 +datum=WGS84 +units=km"', 200, marks=control),
+    pytest.param("km", "terra::ext(x) <- as.vector(terra::ext(x)) * 1000", 200, marks=control)])
 def test_t81_a_changed_map_in_kilometres_keeps_its_area(in_python, in_r, unit, step, hectares):  # noqa: F811
     in_python(f"""
         import rioxarray, xarray
