@@ -10,7 +10,7 @@ import pytest
 from cli.conftest import cli_of_wheel  # noqa: F401
 from osgeo import gdal
 
-from .small_maps import cells_by_class, counts_of, here, write_map
+from .small_maps import LAND, cells_by_class, counts_of, here, result_or_none, write_map
 from .test_other_mosaics import CELLS, as_index, as_stac, as_vrt
 
 control = pytest.mark.control
@@ -191,3 +191,36 @@ def test_i82_nor_does_it_make_class_0_of_what_a_tile_leaves_of_a_cell(request, p
     fine = gdal.Translate(here("fine.vrt"), here("map.vrt"), options="-outsize 400% 400%")
     fine.FlushCache()
     assert cells_by_class(request.getfixturevalue(program).census("fine.vrt")) == {1: fine.RasterXSize * fine.RasterYSize}
+
+
+def with_pixel_function(vrt, function):
+    derived = f'dataType="Int16" band="1" subClass="VRTDerivedRasterBand"><PixelFunctionType>{function}</PixelFunctionType>'
+    Path("derived.vrt").write_text(Path(vrt).read_text().replace('dataType="Byte" band="1">', derived))
+    return "derived.vrt"
+
+
+@pytest.mark.parametrize("function", ["mul", "diff"])
+@pytest.mark.parametrize("cols", [pytest.param(30, marks=control), 29])
+def test_c80_a_pixel_function_over_a_coarser_map_keeps_its_arguments(cli, function, cols):
+    land = write_map(here("land.tif"), LAND[:100, :100].copy(), nodata=0)
+    mask = write_map(here("mask.tif"), np.full((cols, cols), 10, np.uint8), (500_000, 100, 0, 5_800_000, 0, -100), nodata=0)
+    gdal.BuildVRT(here("both.vrt"), [land, mask], resolution="highest").FlushCache()
+    derived = with_pixel_function("both.vrt", function)
+    cells = gdal.Open(derived).ReadAsArray()
+    assert cells_by_class(cli.census(derived)) == counts_of(cells[cells != 0])
+
+
+def test_j80_a_tile_beside_the_grid_of_a_pixel_function_gains_no_cells(cli):
+    derived = with_pixel_function(as_vrt(three_tiles(10, nodata=0)), "sum")
+    assert cells_by_class(cli.census(derived)) == counts_of(*[CELLS[CELLS != 0]] * 3)
+
+
+@pytest.mark.parametrize("program, join", [("cli", as_stac), ("cli_of_wheel", as_index)])
+@pytest.mark.parametrize("side, step, cols", [pytest.param(30, 19_980, 667, marks=control), (30, 20_000, 667), (30, 100_000, 3333),
+                                              (30, 100_000, 3400), (30, 100_000, 7000), (28.5, 100_000, 3600)])
+def test_c81_tiles_a_round_distance_apart_keep_their_cell_size(request, program, join, side, step, cols):
+    ones = np.ones((3, cols), np.uint8)
+    tiles = [write_map(here(f"{n}.tif"), ones, (300_000 + step * n, side, 0, 5_800_000, 0, -side), nodata=255) for n in range(4)]
+    found = result_or_none(request.getfixturevalue(program), join(tiles))
+    assert found and found["run"]["map"]["transform"][1] == side
+    assert found["landscape"]["cells"] == 3 * min(4 * cols, round(3 * step / side) + cols)

@@ -211,8 +211,8 @@ Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles& parts, Names words,
 // the true one.
 Result<Xml> on_their_true_grid(OtherMosaic& mosaic, const Xml& first, const std::string& path) {
   const Grid stated = grid_of(mosaic.dataset.get());
-  const Names words = words_for("-tr", {stated.cell_width * true_size_of_cells(first, "x"),
-                                        stated.cell_height * true_size_of_cells(first, "y")});
+  const Names words = words_for("-tr", {true_size_of_cells(first, "x", stated.cell_width),
+                                        true_size_of_cells(first, "y", stated.cell_height)});
   TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), mosaic.parts, words, path));
   // The mosaic's bounds are rounded to its cells, unless it states bounds of its own.
   const double slack = 1.5 * std::max(stated.cell_width, stated.cell_height);
@@ -231,8 +231,9 @@ Result<Xml> on_their_true_grid(OtherMosaic& mosaic, const Xml& first, const std:
 Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
   // One with several subdatasets has no cells of its own.
   if (GDAL(GDALGetRasterCount)(mosaic.dataset.get()) == 0) return std::move(mosaic.dataset);
-  const Names grid = words_for(grid_of(mosaic.dataset.get()));
-  TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), mosaic.parts, grid, path));
+  const Grid grid = grid_of(mosaic.dataset.get());
+  TRY_ASSIGN(const Dataset vrt,
+             vrt_like(mosaic.dataset.get(), mosaic.parts, words_for(grid), path));
   Xml xml = xml_of(vrt.get());
   // GDAL would take the mean size of STAC items, and that of the first tile of an index.
   const bool may_resample = mosaic.parts.states_cell_size;
@@ -242,8 +243,13 @@ Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
                 "with gdalbuildvrt -tr WIDTH HEIGHT.",
                 without_remote_prefix(path));
   }
-  const bool drifts = has_tiles_on_another_grid(xml);
-  const bool keeps_cells = snap_tiles_to_grid(xml);
+  const bool drifts = has_tiles_on_another_grid(xml, "x", grid.cell_width) ||
+                      has_tiles_on_another_grid(xml, "y", grid.cell_height);
+  // Between tiles of an exact size a gap is real, and to close it would make up cells.
+  const bool is_exact = !resamples_a_tile(xml) && !may_be_coarsely_rounded(grid.cell_width) &&
+                        !may_be_coarsely_rounded(grid.cell_height);
+  const bool keeps_cells =
+      snap_tiles_to_grid(xml, is_exact ? NarrowGaps::leave : NarrowGaps::close);
   if (!may_resample && (drifts || !keeps_cells)) {
     TRY_ASSIGN(xml, on_their_true_grid(mosaic, xml_of(vrt.get()), path));
   }

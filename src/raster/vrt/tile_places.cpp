@@ -68,6 +68,21 @@ std::vector<CPLXMLNode*> sources_in(const Xml& vrt) {
   return sources;
 }
 
+// Whether `node`, and those in it or after it, only paint sources side by side. Those of a pixel
+// function are its arguments, and a filter's have a margin, so neither may be moved or divided.
+bool only_paints(const CPLXMLNode* node) {
+  for (; node != nullptr; node = node->psNext) {
+    if (node->eType != CXT_Element) continue;
+    const std::string kind = in_lower_case(std::string(text_at(node, "subClass")));
+    if (!kind.empty() && kind != "vrtsourcedrasterband") return false;
+    const std::string name = in_lower_case(node->pszValue);
+    const bool is_source = child_of(node, "DstRect") != nullptr;
+    if (is_source && name != "simplesource" && name != "complexsource") return false;
+    if (!only_paints(node->psChild)) return false;
+  }
+  return true;
+}
+
 struct Tile {
   CPLXMLNode* source = nullptr;
   Span along;
@@ -149,9 +164,23 @@ double threshold_for(const std::vector<Tile>& tiles) {
   return usual_threshold;
 }
 
-// The size of cells, in those of the VRT, on whose grid the corners of all tiles lie. Only if it
-// differs as a rounded size may, and yet by half a cell over the whole mosaic.
-std::optional<double> size_that_fits_every_corner(const std::vector<Tile>& tiles) {
+// The share by which a stated cell size may be off, as its last digit tells. A short one, such as
+// 30, 28.5 or 0.00025, is exact.
+double possible_error_of(double stated) {
+  constexpr double coarsest_rounding = 5e-4;  // As in 0.00833 for 1/120.
+  double unit = std::pow(10, std::floor(std::log10(stated)));
+  for (int digits = 1; digits <= 6; ++digits, unit /= 10) {
+    if (std::abs(std::remainder(stated, unit)) > 1e-9 * stated) continue;
+    const bool is_short = digits <= (stated < 0.01 ? 2 : 3);
+    return is_short ? 0 : std::clamp(unit / stated, rounded_size, coarsest_rounding);
+  }
+  return rounded_size;
+}
+
+// The size of cells, in those of the VRT, on whose grid the corners of all tiles lie. Any regular
+// spacing fits some size, so the `stated` one must be a rounding of it, and be off by half a cell
+// over the whole mosaic.
+std::optional<double> size_that_fits_every_corner(const std::vector<Tile>& tiles, double stated) {
   double distance = 0;
   double cells = 0;
   int steps = 0;
@@ -171,8 +200,7 @@ std::optional<double> size_that_fits_every_corner(const std::vector<Tile>& tiles
     return std::abs(std::remainder((tile.along.to - first) / size, 1)) < 0.01;
   };
   const bool matters = error * (tiles.back().along.to_end() - first) >= 0.5 - rounding;
-  constexpr double coarsest_rounding = 5e-4;  // As in 0.00833 for 1/120.
-  if (!matters || error > coarsest_rounding || !std::ranges::all_of(tiles, fits))
+  if (!matters || error > possible_error_of(stated) || !std::ranges::all_of(tiles, fits))
     return std::nullopt;
   return size;
 }
@@ -272,6 +300,7 @@ bool resamples_a_tile(const Xml& vrt) {
 }
 
 bool has_tile_off_grid(const Xml& vrt) {
+  if (!only_paints(vrt.get())) return false;
   const auto is_off = [](double edge) { return std::abs(edge - std::round(edge)) > rounding; };
   return std::ranges::any_of(sources_in(vrt), [&](const CPLXMLNode* source) {
     const Span x = span_of(source, "x");
@@ -280,15 +309,17 @@ bool has_tile_off_grid(const Xml& vrt) {
   });
 }
 
-bool has_tiles_on_another_grid(const Xml& vrt) {
-  const std::vector<CPLXMLNode*> sources = sources_in(vrt);
-  return size_that_fits_every_corner(tiles_along("x", sources)) ||
-         size_that_fits_every_corner(tiles_along("y", sources));
+bool may_be_coarsely_rounded(double size) {
+  return possible_error_of(size) > rounded_size;
 }
 
-double true_size_of_cells(const Xml& vrt, const std::string& axis) {
+bool has_tiles_on_another_grid(const Xml& vrt, const std::string& axis, double stated) {
+  return size_that_fits_every_corner(tiles_along(axis, sources_in(vrt)), stated).has_value();
+}
+
+double true_size_of_cells(const Xml& vrt, const std::string& axis, double stated) {
   const std::vector<Tile> tiles = tiles_along(axis, sources_in(vrt));
-  if (const auto size = size_that_fits_every_corner(tiles)) return *size;
+  if (const auto size = size_that_fits_every_corner(tiles, stated)) return stated * *size;
   double distance = 0;
   double cells = 0;
   for (const Tile& tile : tiles) {
@@ -296,13 +327,17 @@ double true_size_of_cells(const Xml& vrt, const std::string& axis) {
     distance += tile.next->second - tile.along.to;
     cells += tile.along.from_size;
   }
-  return cells > 0 ? distance / cells : 1;
+  return cells > 0 ? stated * (distance / cells) : stated;
 }
 
-bool snap_tiles_to_grid(const Xml& vrt) {
+bool snap_tiles_to_grid(const Xml& vrt, NarrowGaps gaps) {
   bool keeps_cells = true;
   for (const char* axis : {"x", "y"}) {
-    const std::vector<Tile> tiles = tiles_along(axis, sources_in(vrt));
+    std::vector<Tile> tiles = tiles_along(axis, sources_in(vrt));
+    if (gaps == NarrowGaps::leave) {
+      for (Tile& tile : tiles)
+        tile.nearby = tile.next ? std::optional(tile.next->second) : std::nullopt;
+    }
     const double threshold = threshold_for(tiles);
     for (const Tile& tile : tiles) keeps_cells &= snap(tile, axis, threshold);
   }

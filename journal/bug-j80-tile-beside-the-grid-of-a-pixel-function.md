@@ -1,0 +1,11 @@
+# J80: a source beside the grid of a pixel function gains a row and a column (open)
+
+What is left of [E80](bug-e80-tile-beside-the-grid-of-a-vrt.md). Version 0.2.0 did the same.
+
+**How it shows.** A VRT sums three tiles, of which one is shifted by a third of a cell. More cells are counted than they have, with no warning.
+
+**Cause.** GDAL fills every cell that a source touches. We move sources to whole cells only in a plain mosaic.
+
+**What failed.** Treating such sources as tiles changed the function's arguments, and the whole map was lost ([C80](bug-c80-arguments-of-a-pixel-function.md)). That was worse, so it was undone.
+
+**Test.** `test_j80_*` in `tests/regressions/test_tiles_off_the_grid.py`.
