@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from local_cluster import eventually
 
-from .operator_steps import A, B, C, CONTROL, answer, back_up, ledger
+from .operator_steps import A, B, C, CONTROL, answer, back_up, ledger, within
 from .servers import Bucket
 from .test_proof import set_store
 from .test_unchecked_copies import is_refused_after_a_move_without, verdict
@@ -106,3 +106,28 @@ def test_o80_nodes_that_see_one_store_at_two_endpoints_do_not_take_it_for_moved(
     del bucket.objects[next(name for name in list(bucket.objects) if name.endswith(".cells"))]
     cluster.start(A)
     assert verdict(cluster) == "accepted"
+
+
+@pytest.mark.parametrize("endpoints", [control(("127.0.0.1",) * 3), ("127.0.0.1", "localhost", "127.1")], ids=str)
+def test_d80_a_lost_object_does_not_stop_a_rolling_restart(new_cluster, bucket, endpoints):
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.kill(*CONTROL)
+    for node, host in zip(CONTROL, endpoints):
+        set_store(cluster, node, endpoint=f"http://{host}:{bucket.server.server_port}")
+    cluster.start(*CONTROL)
+    for node in CONTROL * 2:
+        cluster.wait(cluster.submit_synth(via=node), node)
+    del bucket.objects[next(name for name in list(bucket.objects) if name.endswith(".cells"))]
+    answers = {}
+    for node in CONTROL:
+        cluster.kill(node)
+        cluster.start(node)
+        cluster.wait_until_all_vote()
+        if node == A:  # Clients use the first address.
+            cluster.wait(cluster.submit_synth(via=A))
+
+    def takes_changes(node):
+        answers[node] = cluster.request("DELETE", "/v1/maps/none", node)
+        return answers[node].status_code == 404
+
+    assert all([within(30, lambda: takes_changes(node)) for node in CONTROL]), {node: got.text for node, got in answers.items()}

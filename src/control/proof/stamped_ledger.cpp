@@ -19,20 +19,19 @@ Result<> require_found(const Result<bool>& found, const Stamp& stamp) {
       stamp.key());
 }
 
-// A store that was left for another may have been brought up to date only in part, so its old
-// records do not count. But nodes may see one store as two instances, and then their records
-// overlap in time.
-bool was_in_use_last(const std::string& instance, const std::vector<Stored<StampRecord>>& records) {
-  Revision last_use = absent;
-  Revision another_began = absent;
-  for (const auto& each : records) {
-    if (each.record.store == instance) {
-      last_use = std::max(last_use, each.revision);
-    } else {
-      another_began = std::max(another_began, each.created);
-    }
-  }
-  return last_use > another_began;
+// Its record names no stamp, and is written with a node's first change on a store that it compared.
+std::string last_move_key() {
+  return fmt::format("{}moved", keys::stamps);
+}
+
+// A store that was left for another may have been brought up to date only in part, so its records
+// from before the move do not count. Nodes may see one store as two instances, so later ones all
+// do.
+bool was_used_since(Revision last_move, const std::string& instance,
+                    const std::vector<Stored<StampRecord>>& records) {
+  return std::ranges::any_of(records, [&](const auto& each) {
+    return each.record.store == instance && each.revision >= last_move;
+  });
 }
 
 }  // namespace
@@ -41,19 +40,21 @@ Result<Answer> StampedLedger::transact(const Transaction& transaction) {
   std::unique_lock lock(mutex_);
   const std::optional<Stamp> stamp = newest_ == recorded_ ? std::nullopt : newest_;
   StampRecord record{.generation = generation_, .store = instance_};
-  const std::string suffix = moves_ == 0 ? "" : fmt::format("_{}", moves_);
+  const bool has_moved = has_moved_;
   lock.unlock();
   if (!stamp || !keys::writes_more_than_a_heartbeat(transaction))
     return ledger_.transact(transaction);
 
-  record.key = stamp->key();
   Transaction stamped = transaction;
-  stamped.puts.push_back(
-      {fmt::format("{}{}_{:08x}{}", keys::stamps, stamp->node, stamp->life(), suffix),
-       encode_record(record)});
+  if (has_moved) stamped.puts.push_back({last_move_key(), encode_record(record)});
+  record.key = stamp->key();
+  stamped.puts.push_back({fmt::format("{}{}_{:08x}", keys::stamps, stamp->node, stamp->life()),
+                          encode_record(record)});
   auto answer = ledger_.transact(stamped);
   lock.lock();
-  if (answer && answer->held) recorded_ = stamp;
+  if (!answer || !answer->held) return answer;
+  recorded_ = stamp;
+  if (has_moved && record.store == instance_) has_moved_ = false;
   return answer;
 }
 
@@ -98,14 +99,16 @@ Result<> StampedLedger::check_complete_if_moved() {
   TRY_ASSIGN(const auto entries, ledger_.list(keys::stamps));
   TRY_ASSIGN(const uint64_t first_generation, first_generation_with_stamps(store_));
   std::vector<Stored<StampRecord>> recorded;
+  Revision last_move = absent;
   for (const Entry& entry : entries) {
+    if (entry.key == last_move_key()) last_move = entry.revision;
     const auto stored = decode_record<StampRecord>(entry);
     if (stored && !stored->record.store.empty() && stored->record.generation >= first_generation) {
       recorded.push_back(*stored);
     }
   }
   const bool is_upgrade = recorded.empty() && first_generation == 0;
-  bool is_moved = !was_in_use_last(instance, recorded);
+  bool is_moved = !was_used_since(last_move, instance, recorded);
   if (is_upgrade) {
     TRY_ASSIGN(is_moved, was_ever_moved(ledger_, store_));
   } else if (recorded.empty()) {
@@ -114,7 +117,7 @@ Result<> StampedLedger::check_complete_if_moved() {
   }
   if (is_moved) TRY(compare_with_ledger(instance, is_upgrade));
   const std::lock_guard lock(mutex_);
-  if (!instance_.empty() && instance_ != instance) ++moves_;
+  has_moved_ = has_moved_ || is_moved;
   instance_ = instance;
   last_checked_.clear();
   return {};

@@ -38,7 +38,7 @@ class StampedLedger final : public KeyValue {
   [[nodiscard]] Result<> check_own_stamp() const;
   [[nodiscard]] Result<> check_recorded_stamps() const;
 
-  // The same, unless the store is the one that the ledger used last, or a complete copy.
+  // The same, unless the store has been used since the last move, or is a complete copy.
   [[nodiscard]] Result<> check_complete_if_moved();
 
  private:
@@ -52,8 +52,8 @@ class StampedLedger final : public KeyValue {
   uint64_t generation_ = 0;  // When that was proven.
   std::optional<Stamp> recorded_;
   std::vector<Entry> earlier_;
-  std::string instance_;  // Of the store that last passed check_complete_if_moved().
-  int moves_ = 0;  // Each begins a new record, whose age tells when that store came into use.
+  std::string instance_;    // Of the store that last passed check_complete_if_moved().
+  bool has_moved_ = false;  // That store was compared, and the ledger does not say so yet.
   std::map<std::string, std::string> last_checked_;  // By instance, for those that have not.
 };
 
