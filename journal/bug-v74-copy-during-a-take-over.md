@@ -14,7 +14,4 @@ That node shows the import as `done`, though `take-over` has returned and the ne
 **Cost.** One more stamp and one more round among the control nodes before an end or a new map is shown, which all that end together share, and about one a second while the ledger changes. The time was not measured.
 So a new end is shown only once most control nodes reach the store and each other.
 
-**Limits.** A round itself looks at the marks after its stamp. By the code, a swap between those two steps could still pass an end that is committed just then, if the look is also held up until after a take-over. That was not reproduced.
-A round could count only the marks that were looked at before its stamp.
-
-**Attacked** by a tester, who reproduced that limit twice, with a slow answer to the put of a stamp (O82). The case of this page held.
+**Attacked** by a tester, who got past it with a slow answer to the put of a stamp ([O82](bug-o82-look-after-the-stamp.md)). The case of this page held.

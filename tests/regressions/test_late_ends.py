@@ -1,11 +1,12 @@
 """A job's end that is committed long after its proof is not shown, if the ledger has lost the store meanwhile."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from .operator_steps import A, CONTROL, back_up, ledger, successor_of
+from .operator_steps import A, CONTROL, answer, back_up, ledger, successor_of
 from .test_proof import fork, set_store  # noqa: F401
 from .test_unfinished_restores import control
 
@@ -91,3 +92,59 @@ def test_v74_a_node_whose_store_turns_into_a_copy_shows_no_end_after_a_take_over
     finally:
         for event in (may_read, may_list, is_submitted):
             event.set()
+
+
+@pytest.mark.parametrize("is_swapped", [control(False), True])
+def test_o82_a_round_counts_no_end_that_is_later_than_its_stamp(new_cluster, bucket, fork, tmp_path, is_swapped):  # noqa: F811
+    """As V74's test, but the answer to the put of a stamp is slow as well."""
+    cluster = new_cluster(*bucket.options, workers=1)
+    successor = successor_of(cluster, new_cluster, back_up(cluster, tmp_path / "ledger.db"), access_key="second")
+    cluster.kill(*CONTROL)
+    for node in CONTROL:
+        set_store(cluster, node, access_key=node)
+    cluster.start(*CONTROL)
+    marks = next(name for name in bucket.objects.copy() if "/held_" in name).partition("held_")[0]
+    events = is_reading, may_read, may_list, is_submitted, has_stamped, may_stamp, holds = [threading.Event() for _ in range(7)]
+    readers, real_answer, swapped = [], bucket.answer, []
+
+    def fault(method, name, node):
+        if node in CONTROL and method == "GET" and name.startswith("maps/") and name.endswith("/manifest"):
+            is_submitted.wait(60)
+            readers.append(node)
+            is_reading.set()
+            may_read.wait(60)
+        if node in CONTROL and method == "GET" and name == marks and has_stamped.is_set() and node != readers[0]:
+            may_list.wait(60)
+
+    def route(method, url, headers, body):
+        is_reader = readers and f"Credential={readers[0]}/" in headers["Authorization"]
+        outcome = (fork.answer if is_reader and swapped else real_answer)(method, url, headers, body)
+        if is_reader and holds.is_set() and method == "PUT" and "/ledger/stamps/" in url.path and not has_stamped.is_set():
+            has_stamped.set()
+            may_stamp.wait(60)
+        return outcome
+
+    bucket.fault, bucket.answer = fault, route
+    with ThreadPoolExecutor() as pool:
+        try:
+            job = cluster.submit_synth("land")
+            is_submitted.set()
+            assert is_reading.wait(60)
+            holds.set()
+            pool.submit(cluster.request, "DELETE", "/v1/maps/none", readers[0])
+            assert has_stamped.wait(60)
+            fork.objects = bucket.objects.copy()
+            if is_swapped:
+                swapped.append(True)
+            ledger(successor, "take-over")
+            may_read.set()
+            time.sleep(1)
+            may_stamp.set()
+            shown = cluster.request("GET", f"/v1/jobs/{job}?wait=8", readers[0]).json()
+        finally:
+            for event in events:
+                event.set()
+    cluster.kill()
+    successor.up("--workers", 1)
+    assert answer(successor, "GET", f"/v1/jobs/{job}", A).status_code == 404
+    assert shown.get("state") != "done"

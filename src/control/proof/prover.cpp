@@ -71,7 +71,8 @@ void Prover::want_round() {
 
 void Prover::begin_round() {
   is_round_wanted_ = is_round_planned_ = false;
-  round_ = Round{.began = parts_.loop.now(), .replies = std::exchange(waiting_, {})};
+  round_ = Round{
+      .began = parts_.loop.now(), .replies = std::exchange(waiting_, {}), .marked = looked_at_};
   calls_.offload_or_give_up(
       [this, id = ++question_id_, nonce = (life_ << 32) | (parts_.random() >> 32),
        is_in_doubt = !doubt_.empty()] { return prepare(id, nonce, is_in_doubt); },
@@ -133,6 +134,7 @@ void Prover::mark(Reply<> reply) {
       [this, generation = generation()] { return check_marks(generation, /*writes_them=*/true); },
       [this, reply = std::move(reply)](const Result<Marked>& marked) {
         if (!marked) return reply(fail(marked.error()));
+        looked_at_ = std::max(looked_at_, *marked);
         prove([this, reply](const Result<std::string>& proven) {
           doubt_.empty() ? reply({}) : reply(fail(proven.error()));
         });
@@ -150,7 +152,10 @@ void Prover::on_prepared(const Prepared& prepared) {
         return check_marks(prepared.generation, prepared.question.stamp.has_value());
       },
       [this](const Result<Marked>& marked) {
-        round_->marked = marked.value_or(Marked());
+        // This look came after the stamp, and may have been at a copy. The next stamp will tell.
+        // A store that takes no stamp will never tell more than now.
+        looked_at_ = std::max(looked_at_, marked.value_or(Marked()));
+        if (!round_->prepared->question.stamp) round_->marked = looked_at_;
         on_own_check(marked ? Result<>() : fail(marked.error()));
       });
   keep_asking(prepared.question.id);

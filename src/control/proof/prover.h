@@ -95,7 +95,7 @@ class Prover final : public Proof, public EngineListener {
     std::optional<Prepared> prepared;
     Instant asked;
     Answers answers;
-    Marked marked;
+    Marked marked;  // What had been looked at before the stamp was put.
     int own_checks_left = 3;
     Result<> own_checks;
     bool has_waited_enough = false;
@@ -140,6 +140,7 @@ class Prover final : public Proof, public EngineListener {
   std::string doubt_;
   bool has_begun_ = false;
   bool has_proof_ = false;  // From the last round.
+  Marked looked_at_;        // It counts once a later round has succeeded.
   Marked marked_;
   std::optional<Stamp> last_proven_;
   std::mutex mutex_;                   // A prepare() that hung may wake beside a later one.
