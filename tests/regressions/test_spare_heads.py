@@ -2,10 +2,12 @@
 
 from pathlib import Path
 
+import pytest
 from local_cluster import eventually
 
 from .operator_steps import QUICK_COLLECTOR, SQUARE, answer, back_up, key, ledger, successor_of, within
 from .small_maps import write_map
+from .test_unfinished_restores import control
 
 
 def leave_only_a_spare(head):
@@ -101,3 +103,20 @@ def test_g71_a_result_that_is_newer_than_the_take_over_is_restored_on_a_full_buc
     eventually(lambda: successor.request("GET", f"/v1/jobs/{job}/result").status_code == 410)
     bucket.fault = lambda method, name, _: method == "PUT" and not name.startswith("ledger/") and (403, "QuotaExceeded")
     restores(successor, job)
+
+
+@pytest.mark.parametrize("was_taken_over", [control(False), True])
+def test_o83_an_archived_result_is_restored(new_cluster, bucket, was_taken_over):
+    cluster = new_cluster(*bucket.options, *QUICK_COLLECTOR, "--set", "result_expiry_seconds=1", "--control-nodes", 1,
+                          "--set", "trash_expiry_seconds=3600", workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    job = cluster.wait(cluster.submit({"raster": "land"}))["id"]
+    eventually(lambda: cluster.request("GET", f"/v1/jobs/{job}/result").status_code == 410)
+    if was_taken_over:
+        cluster.down()
+        ledger(cluster, "restore", "--from-disk")
+        ledger(cluster, "take-over")
+        cluster.up()
+    bucket.fault = lambda method, name, _: name.startswith("results/") and (
+        method == "GET" and name in bucket.objects or method == "PUT" and ".spare/" in name) and (403, "InvalidObjectState")
+    assert answer(cluster, "POST", f"/v1/trash/{job}/restore", headers=key()).ok

@@ -11,6 +11,7 @@
 #include "control/store_layout.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
+#include "store/s3_store.h"
 
 namespace patchcensus {
 namespace {
@@ -111,8 +112,10 @@ Result<> unless_gone(const std::string& id, const Result<>& whole) {
 Result<> secure_result(Store& store, const JobRecord& job) {
   const std::string folder = result_folder(job.id, job.attempt);
   TRY(check_no_removal_began(store, folder, 0));
-  TRY_ASSIGN(const ResultFile result, read_result(store, folder));
-  TRY(check_whole(store, folder, result.outputs, result.entries));
+  // An archived head cannot be read for its parts. But it is there, and a head is removed first.
+  const auto result = read_result(store, folder);
+  if (!result && !says_object_is_archived(result.error())) return fail(result.error());
+  if (result) TRY(check_whole(store, folder, result->outputs, result->entries));
   // No former ledger can be removing a folder that the last take-over did not find.
   const auto held = read_held(store);
   if (held && *held && !(*held)->folders.contains(results_area + job.id)) return {};
