@@ -11,6 +11,7 @@ The same went for regions that an upgraded node had placed.
 Pictures and new regions go by the new one, so an upgraded node answers 503 to those meanwhile.
 
 **Test.** `test_p81_` in `tests/regressions/test_earlier_world_maps.py`, which fails without the fix.
+It failed once in about 50 runs, on a very busy machine: the first control node refused connections after `cluster start`. Its log was lost, and the cause is not known.
 
 **Cost.** Those 503s, on such maps only. They last until every control node has been started with this version, or the map is imported again. Meanwhile each node reads such a map's manifest and writes its key every 5 s.
 
