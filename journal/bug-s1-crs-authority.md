@@ -18,7 +18,7 @@ Our list of forbidden words knew nothing of this.
 
 **Tests.** `Untrusted.NoAuthorityOfACrsIsFetchedOrOpened`, `ConfinedGdal.OpensNoFileAndContactsNoHost` and `tests/cli/test_untrusted_crs.py`.
 
-**Cost.** None that a user can see. PROJ opens files by itself, so for its parameters the list of words in `crs_text.cpp` is still the only guard.
+**Cost.** None that a user can see. PROJ opens files by itself, so for its parameters the list of words in `crs_text.cpp` is the only guard in `run`. A node has [the sandbox](bug-s21-libraries-in-the-node.md) too.
 
 **Renewing the secrets.** The steps in operations.md were tried on one control node and one worker with TLS and a folder as the store. Afterwards the
 old tokens and the old key for the ledger were refused, and the maps still worked. `test_leaked_file.py` takes the steps on a real bucket, with new S3 keys.

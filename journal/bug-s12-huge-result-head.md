@@ -13,3 +13,6 @@ Found by an outside reviewer of 0.2.0.
 The first now ends at the refused import, so the second reads the result of a legal map.
 
 **Cost.** A head of over 2 MiB is read up to three times over, and reserves up to four times its size. A map of 0.2.0 with such texts is still held whole by a node that opens it.
+
+**Second reader.** Uploaded manifests with one warning of exactly 256 KiB, with a byte more, and with 200 to 30 million short or empty ones. Only the first was imported, and 24 `HEAD` requests for its result were answered.
+The control node never had more than 57 MiB. A manifest with over 100 warnings is called malformed, without naming that bound.

@@ -21,5 +21,7 @@ Found by an outside reviewer of 0.2.0.
 **Cost.** Each live record is decoded once more as it is written. The files of a record that was removed in this way stay in the store.
 `run` now refuses such a map too, where it gave a census.
 
+**A suspicion.** `GET /v1/jobs/ID/regions` would throw if a result's geotransform held `null`. By reading, none can: it is the map's own, and every import refuses one that is not finite.
+
 **Second reader.** Imported 70 maps with huge, tiny or degenerate cells and units. All read back, and their jobs ended or were refused. A record that 0.2.0 had
 poisoned was deleted after an upgrade, and garbage was collected again.

@@ -11,7 +11,7 @@ Only that time counts (`net/store_call.h`), or a client that reads slowly could 
 
 **Cost.** A request that waits behind hung ones goes on only once another comes.
 
-**Left.** By reading, a hung call still stops that node's collector, which costs only disk space.
+**Left.** A hung call still stopped that node's collector ([D5](bug-d5-hung-calls.md), since mended).
 
 **Test.** `test_w13_` in `tests/regressions/test_hangs.py`.
 

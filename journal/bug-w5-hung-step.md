@@ -22,6 +22,6 @@ A renewal also left zombies ([W20](bug-w20-zombies.md)).
 
 **Cost.** A worker whose every read hangs goes on taking tasks, though it asks for a backup of each at once. A renewal hands back all that the node holds.
 
-**Left.** The collector's thread is not replaced. Those of the API now are ([W13](bug-w13-hung-downloads.md)).
+**Left.** The threads of the API and of the collector were not replaced ([W13](bug-w13-hung-downloads.md) and [D5](bug-d5-hung-calls.md), since mended).
 
 **Second reader.** A control node that had lost over 256 threads renewed itself and ran the next jobs at once. Found that a file which only the loader reads can renew a worker every minute (J2), and that a thread whose read has returned stays lost (J3).
