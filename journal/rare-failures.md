@@ -61,3 +61,9 @@ The program is unchanged: for a user, `cluster up` replaces a port that was take
 
 - **`test_a17_`** needs 36 s of processor time on Debian 13, and once met the 100 s after which any command of these tests is taken to hang. It says nothing of speed, and now has 900 s.
 - **`test_b70_`** gave both copies of a manifest 2 s, though only the first is meant to get no answer. It now waits until the bucket holds the first, and the second has the usual limit.
+
+## What was tried and did not fail
+
+All on 28 cores at a load of 60 to 200: the 64 newest tests of clusters once, and most of those with faults six times; most of the tests of the fixes that followed three or four times;
+and about 650 other regression tests once, of which only the fourth above failed. The unit tests passed on two of those cores, and all 632 that had their turn on one core beside four busy loops.
+The ten property tests, whose seeds are random, passed over 100 times each. The fuzzers' seeds are random too, so a new crash could still fail one run and not the next.
