@@ -11,3 +11,5 @@ Found by a tester. The first fix of [O80](bug-o80-store-moved-back.md) caused it
 **Test.** `test_d80_` in `tests/regressions/test_unseen_moves.py`, which its finder saw fail without the fix.
 
 **Cost.** One more record in the ledger. A node's first start at an endpoint of its own still counts as a move, until each of the others has written again.
+
+**Attacked** by a tester: the case that showed it now passes. Its fix has the hole D84, which [O80's page](bug-o80-store-moved-back.md) describes.

@@ -13,3 +13,5 @@ Found by a tester of the checks on a moved store.
 **Cost.** Nodes that reach one store at different endpoints see it as two. Such a node now compares the store at its start if it has written nothing since another node's comparison. If an object is lost just then, it refuses changes until that is mended.
 
 **What was rejected.** Counting only the newest record would have made those nodes compare it at nearly every start. The first fix came close to that, which was [D80](bug-d80-restart-taken-for-a-move.md).
+
+**Attacked** by a tester, who found D80 in the first fix. With the second, a node that kept running on the first store through both moves confirmed a change there, and so excused it for the others (D84).

@@ -16,3 +16,5 @@ It failed once in about 50 runs, on a very busy machine: the first control node 
 **Cost.** Those 503s, on such maps only. They last until every control node has been started with this version, or the map is imported again. Meanwhile each node reads such a map's manifest and writes its key every 5 s.
 
 **Not chosen.** Keeping such jobs from the old node. It takes over whatever it finds, and admits jobs itself.
+
+**Attacked** by a tester, with one control node of three down. Whole maps, grids and distances matched a new import, before and after that node started. Until then a bbox, or a change against a new import, was called bad input instead of getting the 503 (D82).

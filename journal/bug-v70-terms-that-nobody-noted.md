@@ -25,3 +25,6 @@ At first the ceiling did not hold on a full store, nor once the skips were worn 
 
 **What was rejected.** A check that a log contains the marked entry comes too late for a node that was only frozen, as its etcd leads at once.
 Keeping a node with an unnoted skip out of the proof is not enough, since the nodes that give a proof need not be those whose members hold the change.
+
+**Attacked** by a tester, with 56 random rounds on three and five nodes: elections, cold starts and killed servers, on a store that was away, full, read-only, slow or failing at random. A job was accepted within 7 s of the store's return each time, and none was lost. An upgrade from 0.2.0 after 130 unmarked elections held too.
+Nodes that were started during the outage passed the ceiling (D81). The first test is stricter than its earlier form, and that of O72 changed only in a comment.

@@ -18,3 +18,6 @@ That took some 450 elections while the store was too full for an empty object, o
 
 **What was rejected.** A full store takes a removal, which could stand for a much longer skip, but that is a wider margin and no bound.
 Removing the absent members after each start without a quorum is a bound, but two good disks would then no longer be enough to carry on.
+
+**Attacked** by a tester, with 16 more of V70's random rounds on three nodes, which healed within 6 s each. D81 showed with this fix too.
+The tests now pause between elections, and the control in which a ledger went on with a full store is gone. That is the cost above.

@@ -44,3 +44,5 @@ Only the changed lines were read. Most were moved, or ask for more. These ask fo
 - **Removed:** the second test of C12, which had to pause a node at the right moment, and the cluster's test of [G23](bug-g23-damaged-snapshot.md). A unit test stands for each. We ran G23's three cases once, and they passed.
 
 Two later changes were read too, and are stricter. The tests of [T75](bug-t75-endless-stac-pages.md) and [E83](bug-e83-invalid-cells-beneath-a-vrt.md) accepted a doubtful count with a warning, and now want the right count or a refusal.
+
+The function `taken_over` in `test_spare_heads.py` now waits for the former ledger's tripwire. A second reader found no assertion changed. The case that it leaves out is refused on purpose, and has its own `test_v73_`.
