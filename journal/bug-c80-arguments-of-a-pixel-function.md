@@ -11,3 +11,6 @@ Found by a tester of [I81](bug-i81-slivers-beneath-a-finer-vrt.md), whose fix ca
 **Test.** `test_c80_*` in `tests/regressions/test_tiles_off_the_grid.py`.
 
 **Cost.** E80 is back for such VRTs, as [J80](bug-j80-tile-beside-the-grid-of-a-pixel-function.md).
+
+**Attacked** by a tester: some 100 VRTs with masks, alpha, several bands, lookup tables or overviews, or nested, warped, south-up or wrapping round the world, were counted with this and with the program before E80.
+None that had been right was now refused or wrong. The test fails without the fix.

@@ -12,3 +12,6 @@ A narrow gap between such tiles in an index or in STAC items is real, so each ti
 **Test.** `test_c81_*` in `tests/regressions/test_tiles_off_the_grid.py`.
 
 **Cost.** A size that was rounded to so few digits is believed. A real gap of a third of a cell becomes either none or a whole cell.
+
+**Attacked** by a tester: some 90 indexes and STAC collections, with rounded sizes, gaps and overlaps, were counted with this and with the program before E81. None was newly refused, and the test fails without the fix.
+Two seams that F81 and F83 had closed came back with it: in a world of cells of 0.0833 degrees (A80), and at a gap of 2 m between tiles of 30 m cells (A81).

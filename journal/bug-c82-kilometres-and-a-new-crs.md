@@ -13,3 +13,5 @@ Found by a tester of [T81](bug-t81-kilometres-in-terra.md).
 **Cost.** None.
 
 **What cannot be mended.** A map that terra has computed, or that stars has read into memory, names no file. Its own extent and CRS then say that its cells are tiny, as a sound map's might. [The limits](../docs/reference/limits.md#maps) say so.
+
+**Attacked** by a tester: a new CRS gave the right area as a code, as a PROJ string, with a window, with a scaled extent, and on a map in metres, also if it was in feet. The test fails without the fix.

@@ -17,3 +17,5 @@ If the spare is unreadable too, or only 0.2.0 has run on that ledger, the way ou
 **Not chosen.** Removing the record, or working out a reading from the dated records. The clock could then go back, and the trash would offer what is half removed.
 
 **Attacked** by a tester, who put junk under the clock seven times and under the spare once, on three nodes, with a job submitted just before and three cold starts. The clock never went back, and every job ended.
+
+**The changed test** was checked by a tester, and is stricter: no admin acts, the clock must not go back, and a restart is covered.

@@ -18,3 +18,5 @@ if its server gives no dates, or if it is named without `/vsi`.
 **Mended later.** A file that keeps both the length and the old date: [P80](bug-p80-same-length-and-date.md).
 
 **Attacked** by a tester: a remote VRT, nested and warped VRTs, a tar file, a zip file and a subdataset were each refused once the map was replaced, and counted while it was not. The tests fail without the fix.
+
+**The changed tests** were checked by a tester. The first is untouched, and the second gained cases. The control now covers only large maps, since P80 fetches small ones on purpose.
