@@ -11,3 +11,6 @@ Found by a tester who attacked [the fix of W80](bug-w80-heap-in-pieces.md). It n
 **Test.** `test_g80_` in `tests/regressions/test_heap_in_pieces.py`.
 
 **Cost.** The other leaves are then done again. A job that does not fit under the limit even in a new process can bring that about repeatedly, until its deadline.
+
+**Attacked** by a tester: three mixes of four or five users, each for a minute on one core under the tightest ample limit, made no legal job fail. The worker started anew twice in one and never in the others, and tiny jobs took under a second.
+No job was found that fits its budget but not a new process, so the cost above was not seen. `test_heavy_jobs.py` and `test_heap_in_pieces.py` passed ten times of ten on a busy machine.
