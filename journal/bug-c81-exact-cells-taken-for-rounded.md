@@ -6,12 +6,14 @@ Found by a tester of [F83](bug-f83-overlapping-tiles-that-drift.md), whose fix c
 
 **Cause.** Any regular spacing fits some cell size, and we never asked whether the stated size could be a rounding of that.
 
-**Fix.** The corners' size is taken only if the stated one differs from it in its last digit, or by a part in 100,000. A short size, such as 30, 28.5 or 0.00025, is exact.
-A narrow gap between such tiles in an index or in STAC items is real, so each tile moves to its nearest cells, as before [F81](bug-f81-seam-at-a-narrow-gap.md).
+**Fix.** The corners' size is taken only in degrees, and only if the stated one differs from it in its last digit, or by a part in 100,000. A short size, such as 0.00025, is exact, and so is any in metres or feet.
+A narrow gap between such tiles in an index or in STAC items is real, so it closes only if that makes up no cell.
 
 **Test.** `test_c81_*` in `tests/regressions/test_tiles_off_the_grid.py`.
 
-**Cost.** A size that was rounded to so few digits is believed. A real gap of a third of a cell becomes either none or a whole cell.
+**Cost.** Such a size is believed even if it was rounded ([J81](bug-j81-rounded-size-in-metres.md)). Where real gaps add up to a cell, one of them becomes a whole cell.
 
-**Attacked** by a tester: some 90 indexes and STAC collections, with rounded sizes, gaps and overlaps, were counted with this and with the program before E81. None was newly refused, and the test fails without the fix.
-Two seams that F81 and F83 had closed came back with it: in a world of cells of 0.0833 degrees (A80), and at a gap of 2 m between tiles of 30 m cells (A81).
+**What failed.** At first the number of digits decided in metres too. Cells of 30.48 m or 27.83 m then still got another size.
+That first fix also opened seams again ([A80, A81](bug-a80-seams-opened-again.md)).
+
+**Attacked** by a tester, after the first fix: of some 90 indexes and STAC collections, with rounded sizes, gaps and overlaps, none was newly refused.

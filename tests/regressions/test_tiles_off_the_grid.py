@@ -217,10 +217,33 @@ def test_j80_a_tile_beside_the_grid_of_a_pixel_function_gains_no_cells(cli):
 
 @pytest.mark.parametrize("program, join", [("cli", as_stac), ("cli_of_wheel", as_index)])
 @pytest.mark.parametrize("side, step, cols", [pytest.param(30, 19_980, 667, marks=control), (30, 20_000, 667), (30, 100_000, 3333),
-                                              (30, 100_000, 3400), (30, 100_000, 7000), (28.5, 100_000, 3600)])
+                                              (30, 100_000, 3400), (30, 100_000, 7000), (28.5, 100_000, 3600), (30.48, 20_000, 657)])
 def test_c81_tiles_a_round_distance_apart_keep_their_cell_size(request, program, join, side, step, cols):
     ones = np.ones((3, cols), np.uint8)
     tiles = [write_map(here(f"{n}.tif"), ones, (300_000 + step * n, side, 0, 5_800_000, 0, -side), nodata=255) for n in range(4)]
     found = result_or_none(request.getfixturevalue(program), join(tiles))
-    assert found and found["run"]["map"]["transform"][1] == side
+    assert found and found["run"]["map"]["transform"][1] == pytest.approx(side, rel=1e-12)
     assert found["landscape"]["cells"] == 3 * min(4 * cols, round(3 * step / side) + cols)
+
+
+@pytest.mark.parametrize("side", [pytest.param(231.656358, marks=control), 231.66, 231.65])
+def test_j81_tiles_with_a_rounded_size_in_metres_keep_their_cells(cli, side):
+    ones = np.ones((3, 4800), np.uint8)
+    tiles = [write_map(here(f"{n}.tif"), ones, (1_111_950.52 * n, side, 0, 5_800_000, 0, -side), nodata=255) for n in range(9)]
+    assert patches_and_cells(cli.census(as_stac(tiles))) == (1, 9 * ones.size)
+
+
+@pytest.mark.parametrize("program, join", [("cli", as_stac_in_degrees), ("cli_of_wheel", as_index)])
+@pytest.mark.parametrize("side, cols", [pytest.param(0.08333, 120, marks=control), (0.0833, 120), (0.0417, 240)])
+def test_a80_tiles_of_a_size_rounded_to_three_digits_get_no_seam(request, program, join, side, cols):
+    ones = np.ones((4, cols), np.uint8)
+    tiles = [write_map(here(f"{n}.tif"), ones, (10 * n - 180, side, 0, 50, 0, -side), "EPSG:4326", nodata=255) for n in range(36)]
+    assert patches_and_cells(request.getfixturevalue(program).census(join(tiles))) == (1, 36 * ones.size)
+
+
+@pytest.mark.parametrize("program, join", [("cli", as_stac), ("cli_of_wheel", as_index)])
+@pytest.mark.parametrize("shifts", [pytest.param((0, 12, 14), marks=control), (0, 14, 16)])
+def test_a81_a_gap_of_two_metres_is_no_seam(request, program, join, shifts):
+    ones = np.ones((50, 50), np.uint8)
+    tiles = [write_map(here(f"{n}.tif"), ones, (500_000 + 1500 * n + shift, 30, 0, 5_800_000, 0, -30), nodata=255) for n, shift in enumerate(shifts)]
+    assert patches_and_cells(request.getfixturevalue(program).census(join(tiles))) == (1, 7500)

@@ -228,6 +228,11 @@ Result<Xml> on_their_true_grid(OtherMosaic& mosaic, const Xml& first, const std:
               without_remote_prefix(path));
 }
 
+bool is_in_degrees(GDALDatasetH mosaic) {
+  OGRSpatialReferenceH crs = GDAL(GDALGetSpatialRef)(mosaic);
+  return crs != nullptr && GDAL(OSRIsGeographic)(crs) != 0;
+}
+
 Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
   // One with several subdatasets has no cells of its own.
   if (GDAL(GDALGetRasterCount)(mosaic.dataset.get()) == 0) return std::move(mosaic.dataset);
@@ -243,13 +248,16 @@ Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
                 "with gdalbuildvrt -tr WIDTH HEIGHT.",
                 without_remote_prefix(path));
   }
-  const bool drifts = has_tiles_on_another_grid(xml, "x", grid.cell_width) ||
-                      has_tiles_on_another_grid(xml, "y", grid.cell_height);
-  // Between tiles of an exact size a gap is real, and to close it would make up cells.
-  const bool is_exact = !resamples_a_tile(xml) && !may_be_coarsely_rounded(grid.cell_width) &&
-                        !may_be_coarsely_rounded(grid.cell_height);
+  // In metres or feet a size is believed: 30.48 is exact, though it is a rounding of many others.
+  const bool in_degrees = is_in_degrees(vrt.get());
+  const bool drifts = in_degrees && (has_tiles_on_another_grid(xml, "x", grid.cell_width) ||
+                                     has_tiles_on_another_grid(xml, "y", grid.cell_height));
+  const bool is_rounded = in_degrees && (may_be_coarsely_rounded(grid.cell_width) ||
+                                         may_be_coarsely_rounded(grid.cell_height));
+  // Between tiles of an exact size a gap is real, so no cell is made up to close it.
+  const bool is_exact = !is_rounded && !resamples_a_tile(xml);
   const bool keeps_cells =
-      snap_tiles_to_grid(xml, is_exact ? NarrowGaps::leave : NarrowGaps::close);
+      snap_tiles_to_grid(xml, is_exact ? NarrowGaps::close_if_harmless : NarrowGaps::close);
   if (!may_resample && (drifts || !keeps_cells)) {
     TRY_ASSIGN(xml, on_their_true_grid(mosaic, xml_of(vrt.get()), path));
   }

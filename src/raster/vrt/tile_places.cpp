@@ -164,15 +164,14 @@ double threshold_for(const std::vector<Tile>& tiles) {
   return usual_threshold;
 }
 
-// The share by which a stated cell size may be off, as its last digit tells. A short one, such as
-// 30, 28.5 or 0.00025, is exact.
+// The share by which a stated cell size may be off, as its last digit tells. One of two digits,
+// such as 0.00025, is exact.
 double possible_error_of(double stated) {
-  constexpr double coarsest_rounding = 5e-4;  // As in 0.00833 for 1/120.
+  constexpr double coarsest_rounding = 1e-3;  // As in 0.0417 for 1/24.
   double unit = std::pow(10, std::floor(std::log10(stated)));
   for (int digits = 1; digits <= 6; ++digits, unit /= 10) {
     if (std::abs(std::remainder(stated, unit)) > 1e-9 * stated) continue;
-    const bool is_short = digits <= (stated < 0.01 ? 2 : 3);
-    return is_short ? 0 : std::clamp(unit / stated, rounded_size, coarsest_rounding);
+    return digits <= 2 ? 0 : std::clamp(unit / stated, rounded_size, coarsest_rounding);
   }
   return rounded_size;
 }
@@ -334,7 +333,7 @@ bool snap_tiles_to_grid(const Xml& vrt, NarrowGaps gaps) {
   bool keeps_cells = true;
   for (const char* axis : {"x", "y"}) {
     std::vector<Tile> tiles = tiles_along(axis, sources_in(vrt));
-    if (gaps == NarrowGaps::leave) {
+    if (gaps == NarrowGaps::close_if_harmless && !harmless_threshold(tiles, true)) {
       for (Tile& tile : tiles)
         tile.nearby = tile.next ? std::optional(tile.next->second) : std::nullopt;
     }

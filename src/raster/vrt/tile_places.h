@@ -22,8 +22,9 @@ namespace patchcensus {
 // Along "x" or "y", as the corners of tiles that meet tell it. The `stated` size may be rounded.
 [[nodiscard]] double true_size_of_cells(const Xml& vrt, const std::string& axis, double stated);
 
-// Those of less than half a cell between two tiles.
-enum class NarrowGaps { close, leave };
+// Those of less than half a cell between two tiles. To close them is harmless if no tile gains a
+// cell.
+enum class NarrowGaps { close, close_if_harmless };
 
 // GDAL fills every cell that a tile touches, so one that lies beside the grid would gain a row and
 // a column. This moves each tile's edges to the nearest whole cells. Returns whether each tile then
