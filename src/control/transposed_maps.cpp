@@ -50,6 +50,8 @@ void TransposedMaps::on_poll() {
       context_.loop.after(pause_after_failure, [this, folder] { looked_at_.erase(folder); });
     });
   }
+  std::erase_if(context_.awaited_records,
+                [&](const auto& each) { return !swapped.contains(each.first); });
   looked_at_ = std::move(swapped);
 }
 
@@ -60,6 +62,7 @@ void TransposedMaps::correct(const MapRecord& map, const Reply<>& reply) {
   gate_.offload(map.owner, read, [this, map, reply](const Result<std::optional<MapInfo>>& info) {
     if (!info) return reply(fail(info.error()));
     if (!*info) return reply({});
+    describe_grid(context_.awaited_records[map.folder] = map, **info);
     check_all_are_upgraded([this, map, info = **info, reply](const Result<>& upgraded) {
       if (!upgraded) return reply(upgraded);
       context_.ledger.update([this, map, info] { return correcting(context_.live(), map, info); },

@@ -101,6 +101,11 @@ Result<Revision> EtcdGateway::reach_quorum() const {
   return static_cast<Revision>(number_at(part_at(answer, "header"), "revision"));
 }
 
+Result<> EtcdGateway::commit_idle_entry() const {
+  TRY(call("kv/deleterange", {{"key", to_base64("quorum")}}, usual_timeout));
+  return {};
+}
+
 // The gateway's own "hash" is of the whole file as it is now, so we ask on the port for peers.
 Result<RecordsHash> EtcdGateway::hash_records(Revision revision,
                                               std::chrono::milliseconds timeout) const {

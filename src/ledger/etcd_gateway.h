@@ -84,6 +84,9 @@ class EtcdGateway {
   // applied every write that was committed before the call.
   [[nodiscard]] Result<Revision> reach_quorum() const;
 
+  // Adds an entry to the log, and changes no record.
+  [[nodiscard]] Result<> commit_idle_entry() const;
+
   // Of the records up to `revision`. Requires: the peer URL was given.
   [[nodiscard]] Result<RecordsHash> hash_records(Revision revision,
                                                  std::chrono::milliseconds timeout) const;

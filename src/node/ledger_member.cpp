@@ -358,6 +358,9 @@ bool LedgerMember::attend(const Result<MemberStatus>& status) {
   member_id_ = status->id;
   if (!voting_ && !take_our_place(*status)) return false;
   if (is_before_a_skip(status->applied)) return false;
+  // A disk learns that an entry is committed only with the next one. Members that were killed
+  // before that would take us for a learner, and need the third for a quorum.
+  if (was_learner_ && members_[node_].commit_idle_entry()) was_learner_ = false;
   if (!std::exchange(voting_, true)) std::ignore = remove_former_data(config_);
   // There is a quorum, so a try at going on alone was called off, and only its note is left.
   std::ignore = witness_.withdraw_going_alone(node_);
@@ -371,6 +374,7 @@ bool LedgerMember::attend(const Result<MemberStatus>& status) {
 
 Result<> LedgerMember::take_our_place(const MemberStatus& status) {
   if (status.learner) {
+    was_learner_ = true;
     // The leader agrees once we have caught up, and we see that at the next look.
     for (size_t other = 0; other < members_.size(); ++other) {
       if (other != node_ && members_[other].promote(status.id)) break;

@@ -86,6 +86,7 @@ class LedgerMember {
   uint64_t member_id_ = 0;           // Of the data on the disk, once etcd has told it.
   bool vouched_ = false;             // For the disk, since this process began.
   bool learning_ = false;            // From a rejoin until the vote.
+  bool was_learner_ = false;         // Until an entry has followed its promotion.
   bool voting_ = false;              // At some time since etcd last started.
   bool may_have_forgotten_ = false;  // Until etcd first starts on a disk that was vouched for.
   int failures_ = 0;  // Times in a row that etcd has ended by itself, on data that may be to blame.

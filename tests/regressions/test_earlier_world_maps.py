@@ -147,3 +147,13 @@ def test_p74_a_bbox_across_180_of_an_earlier_map_is_refused_when_it_is_submitted
     restart_on(cluster, kept, json.loads(Path(kept, "expected.json").read_text())["token"])
     across = answer(cluster, "POST", "/v1/jobs", json={"raster": "oblique", "bbox": [190 * step, 0, 210 * step, 1e6]})
     assert across.status_code == 400 and "enters it at the other" in across.text
+
+
+def test_d82_a_job_that_will_fit_the_transposed_map_is_no_bad_request(new_cluster, kept):
+    cluster = new_cluster(workers=1)
+    restart_on(cluster, kept, json.loads(Path(kept, "expected.json").read_text())["token"], only=[A, B, "worker-0"])
+    request = {"raster": "swapped-oblique", "bbox": [-5e6, -5e5, 7e6, 8e5]}
+    eventually(lambda: "every control node" in cluster.request("POST", "/v1/jobs", json=request).text)
+    assert answer(cluster, "POST", "/v1/jobs", json=request | {"bbox": [1e9, 1e9, 2e9, 2e9]}).status_code == 400
+    cluster.start(C)
+    assert cluster.wait(cluster.submit(request))["state"] == "done"

@@ -156,3 +156,37 @@ def test_v81_two_nodes_serve_though_one_took_part_in_forgotten_elections(new_clu
     cluster.kill(B, C)
     cluster.start(A, B)
     assert within(30, lambda: cluster.request("GET", f"/v1/jobs/{job}", B).ok)
+
+
+def test_d81_nodes_that_rejoin_without_the_store_hold_no_more_elections_than_a_skip_passes(new_cluster, bucket):
+    cluster = cluster_at_term(new_cluster, bucket, 890_000)
+    marked = marked_term(bucket)
+    bucket.fault = away
+    for node in A, C:
+        cluster.kill(node)
+        cluster.start(node)
+        cluster.wait_until_all_vote()
+    cluster.kill(B)
+
+    def has_stopped():
+        return any("too many elections" in cluster.node(node)["waiting_for"] for node in (A, C))
+
+    within(30, lambda: has_stopped() or time.sleep(0.25) or elect_another(cluster) > marked + 40)
+    assert has_stopped(), f"{term_of(cluster, A) - marked} elections"
+
+
+def test_d83_two_good_disks_serve_though_one_had_just_rejoined(new_cluster, bucket):
+    """While the store is away, nothing else is written to the ledger."""
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.wait_until_all_vote()
+    cluster.kill(C)
+    bucket.fault = away
+    cluster.start(C)
+    cluster.wait_until_all_vote()
+    time.sleep(3)
+    eventually(lambda: len({status_of(cluster, node)["raftAppliedIndex"] for node in CONTROL}) == 1)
+    cluster.kill(*CONTROL)
+    bucket.fault = lambda *_: None
+    cluster.start(B, C)
+    eventually(lambda: cluster.request("GET", "/v1/maps", B).ok)

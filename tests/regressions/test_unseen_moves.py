@@ -131,3 +131,30 @@ def test_d80_a_lost_object_does_not_stop_a_rolling_restart(new_cluster, bucket, 
         return answers[node].status_code == 404
 
     assert all([within(30, lambda: takes_changes(node)) for node in CONTROL]), {node: got.text for node, got in answers.items()}
+
+
+def test_d84_a_store_that_moves_back_is_checked_by_a_node_that_never_left(new_cluster, tmp_path):
+    first, second = tmp_path / "first", tmp_path / "second"
+    cluster = new_cluster("--store", first, workers=1)
+    for node in CONTROL:
+        cluster.wait(cluster.submit_synth(via=node))
+    cluster.kill(A, B, "worker-0")
+    cluster.freeze(C)
+    subprocess.run(["cp", "-a", first, second], check=False)  # A temporary file may just be going.
+    cluster.thaw(C)
+    point_at(cluster, second)
+    cluster.start(A, B, "worker-0")
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.wait(cluster.submit({"raster": "land"}))
+    cluster.kill(A, B, "worker-0")
+    bring_up_to_date(second, first, but=["results"])
+    point_at(cluster, first)
+    cluster.start(A, B)
+
+    def has_decided():
+        got = cluster.request("DELETE", "/v1/maps/none", C)
+        return (got.status_code != 503 or "incomplete copy" in got.text) and [got]
+
+    assert eventually(has_decided, 120)[0].status_code == 503
+    bring_up_to_date(second / "results", first / "results", but=[])
+    assert answer(cluster, "DELETE", "/v1/maps/none", C).status_code == 404

@@ -8,6 +8,7 @@
 #include "control/names.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
+#include "control/transposed_maps.h"
 #include "grid/way_round.h"
 #include "ledger/keys.h"
 
@@ -118,6 +119,25 @@ Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions
   return {};
 }
 
+// A job that will fit its maps only once their records are transposed is early, and not wrong.
+Result<> check_job_fits_before_transposing(const Context& context, const JobOnMaps& asked,
+                                           const std::vector<MapInfo>& maps) {
+  std::vector<MapInfo> later = maps;
+  const MapRecord* waiting = nullptr;
+  for (size_t at = 0; at < maps.size(); ++at) {
+    const auto awaited = context.awaited_records.find(asked.maps[at].record.folder);
+    if (awaited == context.awaited_records.end() || !has_swapped_axes(maps[at])) continue;
+    later[at] = grid_of(awaited->second);
+    waiting = &asked.maps[at].record;
+  }
+  const auto fits = [&](const std::vector<MapInfo>& grids) {
+    Job trial = asked.job;
+    return fit_job(trial, grids).has_value();
+  };
+  if (!waiting || fits(maps) || !fits(later)) return {};
+  return check_record_is_corrected(*waiting, /*is_transposed=*/true);
+}
+
 }  // namespace
 
 tl::unexpected<Error> outdated_regions() {
@@ -173,6 +193,7 @@ Result<Proposal> propose_census(const Context& context, Json request,
         {record.name, record.version, record.folder, !has_swapped_axes(maps.back())});
     proposal.transaction.conditions.push_back({keys::maps + record.name, revision});
   }
+  TRY(check_job_fits_before_transposing(context, asked, maps));
   TRY_ASSIGN(const Cost cost, fit_job(job, maps));
   const MapInfo& map = maps.front();
   const Rect bounds = job.frame(map).bounds;

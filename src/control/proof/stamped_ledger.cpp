@@ -75,9 +75,20 @@ Result<> StampedLedger::check_own_stamp() const {
   return stamp ? require_found(has_stamp(store_, *stamp), *stamp) : Result<>();
 }
 
-// One listing nearly always settles it. A slow one can miss a stamp, so it proves no absence.
-Result<> StampedLedger::check_recorded_stamps() const {
+Result<> StampedLedger::check_recorded_stamps() {
   TRY_ASSIGN(const auto entries, ledger_.list(keys::stamps));
+  if (auto found = check_store_has(entries); !found) {
+    // It has fallen behind, so an earlier comparison says nothing about how it catches up.
+    const std::lock_guard lock(mutex_);
+    if (found.error().problem == Problem::conflict) checked_move_ = absent;
+    return found;
+  }
+  const auto move = std::ranges::find(entries, last_move_key(), &Entry::key);
+  return move == entries.end() ? Result<>() : check_complete_if_left(*move);
+}
+
+// One listing nearly always settles it. A slow one can miss a stamp, so it proves no absence.
+Result<> StampedLedger::check_store_has(const std::vector<Entry>& entries) const {
   TRY_ASSIGN(auto listed, list_stamps(store_));
   for (const Entry& entry : entries) {
     const auto stored = decode_record<StampRecord>(entry);
@@ -90,6 +101,26 @@ Result<> StampedLedger::check_recorded_stamps() const {
     if (std::ranges::any_of(listed, vouches)) continue;
     TRY(require_found(has_retired_stamp(store_, *stamp), *stamp));
   }
+  return {};
+}
+
+// The others have moved to another store while this node stayed, and ours has their stamps. This
+// comparison is not noted as a move, or nodes that see one store as two would set each other off.
+Result<> StampedLedger::check_complete_if_left(const Entry& last_move) {
+  const auto move = decode_record<StampRecord>(last_move);
+  std::unique_lock lock(mutex_);
+  const std::string instance = instance_;
+  if (instance.empty() || last_move.revision <= checked_move_) return {};
+  lock.unlock();
+  if (!move || move->record.store == instance) return {};
+  TRY_ASSIGN(const std::string present, store_.instance());
+  if (present != instance) return {};  // This node has moved too.
+  TRY_ASSIGN(const uint64_t first_generation, first_generation_with_stamps(store_));
+  if (move->record.generation >= first_generation)
+    TRY(compare_with_ledger(instance, /*is_upgrade=*/false));
+  lock.lock();
+  checked_move_ = last_move.revision;
+  last_checked_.erase(instance);
   return {};
 }
 
@@ -119,6 +150,7 @@ Result<> StampedLedger::check_complete_if_moved() {
   const std::lock_guard lock(mutex_);
   has_moved_ = has_moved_ || is_moved;
   instance_ = instance;
+  checked_move_ = last_move;
   last_checked_.clear();
   return {};
 }

@@ -34,14 +34,16 @@ class StampedLedger final : public KeyValue {
   [[nodiscard]] bool forget_earlier_processes();
 
   // These two block, and give Problem::conflict if the store lacks a stamp: this node's newest, or
-  // any that the ledger holds.
+  // any that the ledger holds. So does the second if the store was left and is now incomplete.
   [[nodiscard]] Result<> check_own_stamp() const;
-  [[nodiscard]] Result<> check_recorded_stamps() const;
+  [[nodiscard]] Result<> check_recorded_stamps();
 
   // The same, unless the store has been used since the last move, or is a complete copy.
   [[nodiscard]] Result<> check_complete_if_moved();
 
  private:
+  [[nodiscard]] Result<> check_store_has(const std::vector<Entry>& entries) const;
+  [[nodiscard]] Result<> check_complete_if_left(const Entry& last_move);
   [[nodiscard]] Result<> compare_with_ledger(const std::string& instance, bool is_upgrade);
 
   OwningLedger& ledger_;
@@ -52,8 +54,9 @@ class StampedLedger final : public KeyValue {
   uint64_t generation_ = 0;  // When that was proven.
   std::optional<Stamp> recorded_;
   std::vector<Entry> earlier_;
-  std::string instance_;    // Of the store that last passed check_complete_if_moved().
-  bool has_moved_ = false;  // That store was compared, and the ledger does not say so yet.
+  std::string instance_;            // Of the store that last passed check_complete_if_moved().
+  bool has_moved_ = false;          // That store was compared, and the ledger does not say so yet.
+  Revision checked_move_ = absent;  // The last move before that store passed.
   std::map<std::string, std::string> last_checked_;  // By instance, for those that have not.
 };
 
