@@ -247,3 +247,18 @@ def test_a81_a_gap_of_two_metres_is_no_seam(request, program, join, shifts):
     ones = np.ones((50, 50), np.uint8)
     tiles = [write_map(here(f"{n}.tif"), ones, (500_000 + 1500 * n + shift, 30, 0, 5_800_000, 0, -30), nodata=255) for n, shift in enumerate(shifts)]
     assert patches_and_cells(request.getfixturevalue(program).census(join(tiles))) == (1, 7500)
+
+
+@pytest.mark.parametrize("program", PROGRAMS)
+@pytest.mark.parametrize("way", ["plain", "nested", "inline", "one of three"])
+def test_a82_a_kind_of_source_that_gdal_does_not_know_is_not_left_out(request, program, way):
+    text = Path(as_vrt(three_tiles(0))).read_text()
+    gdal.BuildVRT("outer.vrt", ["map.vrt"]).FlushCache()
+    text = text.replace("ComplexSource", "NoDataFromMaskSource", 2 if way == "one of three" else -1)
+    Path("map.vrt").write_text(text)
+    name = {"nested": "outer.vrt", "inline": text}.get(way, "map.vrt")
+    program = request.getfixturevalue(program)
+    if found := result_or_none(program, name):
+        assert cells_by_class(found) == counts_of(CELLS, CELLS, CELLS)
+    else:
+        assert "cannot read the NoDataFromMaskSource" in program.refusal("run", name)

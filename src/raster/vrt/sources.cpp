@@ -27,6 +27,43 @@ void collect(const CPLXMLNode* node, const std::filesystem::path& folder,
   for (const CPLXMLNode* child : children_of(node)) collect(child, folder, paths);
 }
 
+// The names of the sources in `node` or after it, but for those that every GDAL knows.
+void collect_newer_sources(const CPLXMLNode* node, std::set<std::string>& kinds) {
+  static const std::set<std::string_view> old{"SimpleSource", "ComplexSource", "AveragedSource",
+                                              "KernelFilteredSource"};
+  for (; node != nullptr; node = node->psNext) {
+    if (node->pszValue == std::string_view("VRTRasterBand")) {
+      for (const CPLXMLNode* child : children_of(node)) {
+        const std::string_view name = child->pszValue;
+        if (name.ends_with("Source") && !old.contains(name)) kinds.emplace(name);
+      }
+    }
+    collect_newer_sources(node->psChild, kinds);
+  }
+}
+
+// GDAL skips a kind of source that a later version brought, and shows no cells there.
+Result<> check_gdal_knows_its_sources(GDALDatasetH dataset, const Xml& vrt) {
+  const std::string name = text_of(GDAL(GDALGetDescription)(dataset));
+  if (name.empty() || name.starts_with("vrt://")) return {};
+  const KeptErrorState state;
+  const ErrorTrap ignored;
+  const bool is_inline = name.starts_with('<');
+  const Xml written(GDAL(CPLParseXMLString)((is_inline ? name : text_in(name)).c_str()));
+  std::set<std::string> wanted;
+  std::set<std::string> loaded;
+  collect_newer_sources(written.get(), wanted);
+  collect_newer_sources(vrt.get(), loaded);
+  for (const std::string& kind : wanted) {
+    if (loaded.contains(kind)) continue;
+    return fail(Problem::bad_input,
+                "This version of GDAL cannot read the {} in {}; use a newer one, or make one file "
+                "of it with the GDAL that wrote it.",
+                kind, is_inline ? "that VRT" : shown_name_of(name));
+  }
+  return {};
+}
+
 // `doubt` gets one sentence, about the first source whose place nothing confirms.
 Result<> check_source(GDALDatasetH source, const std::string& path, std::string& doubt) {
   TRY(check_is_no_other_mosaic(source, path));
@@ -67,6 +104,7 @@ class SourceChecker {
     }
     const Xml vrt = xml_of(dataset);
     if (!vrt || depth > deepest_nesting) return {};
+    TRY(check_gdal_knows_its_sources(dataset, vrt));
     for (const std::string& path : sources_but_geotiffs(dataset, vrt)) {
       opened_.insert(path);
       const auto source = open_dataset(path);
