@@ -12,6 +12,7 @@ Pictures and new regions go by the new one, so an upgraded node answers 503 to t
 
 **Test.** `test_p81_` in `tests/regressions/test_earlier_world_maps.py`, which fails without the fix.
 It failed once in about 50 runs, on a very busy machine: the first control node refused connections after `cluster start`. Its log was lost, and the cause is not known.
+It then passed 57 runs of 57 at a load of 60 to 140, and a reading of the start-up found no race. If another program has that node's API port, the node ends for good, but `cluster start` said so in 6 tries of 6.
 
 **Cost.** Those 503s, on such maps only. They last until every control node has been started with this version, or the map is imported again. Meanwhile each node reads such a map's manifest and writes its key every 5 s.
 
