@@ -139,6 +139,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [A70: QGIS froze while it compared every cell of a map that had not changed](bug-a70-statistics-beside-a-map.md)
 - [A71: R refuses a file of polygons whose field `Name` is blank](bug-a71-blank-names-in-r.md)
 - [A72: `Result.regions` cannot be joined by `region` if the polygons have a column `REGION`](bug-a72-unnamed-index-of-regions.md)
+- [A80, A81: seams between tiles opened again](bug-a80-seams-opened-again.md)
+- [A82: an older GDAL left out the sources that it did not know](bug-a82-sources-of-a-newer-gdal.md)
 - [B1: one map that the bucket refused held up the jobs on all others](bug-b1-unreadable-map.md)
 - [B2: in an upgrade, a node of 0.2.0 failed the jobs on buffers that it took over](bug-b2-buffers-in-an-upgrade.md)
 - [B3: after a restore, one unreadable map closed the whole trash](bug-b3-unreadable-trash.md)
@@ -155,11 +157,15 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [B74: a cluster accepted a `bbox` across 180° of a cylindrical map, and then failed the job](bug-b74-bad-bbox-accepted.md)
 - [B75: the key of an import was accepted for a delete (open)](bug-b75-one-key-for-two-changes.md)
 - [B76: what a paused node deleted had no time left in the trash](bug-b76-late-delete.md)
+- [B80: a flood of new connections slows users at known addresses (open)](bug-b80-flood-of-connections.md)
 - [C27: good disks that returned as the last node went on alone confirmed jobs that were then lost](bug-c27-two-ledgers.md)
 - [C28: a late purge gave up a map that had been restored and deleted again](bug-c28-late-purge.md)
 - [C29: the repeat of a successful `PUT` of regions could get 429](bug-c29-repeated-regions.md)
 - [C30: a revoked token that repeated a key was shown its job](bug-c30-revoked-repeat.md)
 - [C31: a revocation turned a 503 into a 401](bug-c31-revoked-during-an-outage.md)
+- [C80: a pixel function over a resampled source counted no cell](bug-c80-arguments-of-a-pixel-function.md)
+- [C81: tiles a round distance apart got another cell size](bug-c81-exact-cells-taken-for-rounded.md)
+- [C82: in R, a map in kilometres still had tiny areas once it was given another CRS](bug-c82-kilometres-and-a-new-crs.md)
 - [D1: the command line could not submit on a store that takes 0.8 s a call](bug-d1-slow-store.md)
 - [D2: on a distant bucket, twenty good imports locked their user out of uploads for a day](bug-d2-leaked-uploads.md)
 - [D3: a refused `tokens create` left several tokens](bug-d3-leaked-tokens.md)
@@ -177,6 +183,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [D56: failed imports added up past their owner's quota](bug-d56-failed-imports-add-up.md)
 - [D57: an incomplete copy of a bucket passed beneath running nodes](bug-d57-incomplete-bucket.md)
 - [D58: a key that was used again for another revision succeeded, and changed nothing](bug-d58-key-for-another-revision.md)
+- [D80: nodes with endpoints of their own took a restart for a move](bug-d80-restart-taken-for-a-move.md)
+- [D81 (open): nodes that start while the store is away keep no true ceiling on elections](bug-d81-ceiling-without-the-store.md)
+- [D82: in the middle of an upgrade, a sound job was called a bad request](bug-d82-early-job-called-wrong.md)
+- [D83: two good disks formed no quorum if one had just rejoined](bug-d83-promotion-not-on-disk.md)
+- [D84: a node that stayed on the first store did not check it when the others came back](bug-d84-node-that-never-left.md)
 - [E1: the gaps of a remote VRT named .tif still became class 0 beneath a warp](bug-e1-vrt-beneath-a-warp.md)
 - [E2: a listing that a proxy broke off was taken for the whole set of tiles](bug-e2-broken-listing.md)
 - [E3: a Location or a second Date in an answer made its first 16 kB pass for the file](bug-e3-headers-of-one-answer.md)
@@ -211,6 +222,10 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [E60: a tile index resampled its tiles to the cell size of the first](bug-e60-tile-index-of-two-cell-sizes.md)
 - [E61: a tile's ArcGIS metadata was missed in another case, and could change unnoticed](bug-e61-listed-metadata-of-tiles.md)
 - [E62: following the advice of two refusals made class 0 of gaps](bug-e62-advice-that-made-zeros.md)
+- [E80: a tile beside the grid of a user's VRT gained a row and a column](bug-e80-tile-beside-the-grid-of-a-vrt.md)
+- [E81: tiles whose rounded cell size drifts over a whole mosaic gained or lost columns](bug-e81-tiles-that-drift.md)
+- [E82: a disk that filled under a geodatabase could lose all its tables](bug-e82-disk-that-fills-under-a-geodatabase.md)
+- [E83: in a VRT, cells outside a netCDF file's valid range counted as class 0](bug-e83-invalid-cells-beneath-a-vrt.md)
 - [F20: a STAC item that GDAL could not place was a gap](bug-f20-skipped-stac-assets.md)
 - [F21: a warp by the mode merged class 0 into class 1](bug-f21-warp-by-the-mode.md)
 - [F22: a tile's `.AUX.XML` was passed over](bug-f22-endings-in-capitals.md)
@@ -223,6 +238,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [F70, F71, F72: three regressions of the fixes in QGIS](bug-f70-holes-in-the-qgis-fixes.md)
 - [F73: a job that waited through the upgrade counted another window](bug-f73-window-of-a-waiting-job.md)
 - [F74: tiles that touch got a seam of no-data](bug-f74-seams-between-tiles.md)
+- [F80: STAC items after 50 empty pages under one link were left out](bug-f80-empty-pages-under-one-link.md)
+- [F81: tiles with a coarsely rounded cell size got a seam](bug-f81-seam-at-a-narrow-gap.md)
+- [F82: a coarsened map of odd width was refused beneath another VRT](bug-f82-last-cell-of-a-coarser-vrt.md)
+- [F83: tiles that overlap and drift gained or lost columns](bug-f83-overlapping-tiles-that-drift.md)
+- [F84: a derived subdataset made class 0 of cells outside a valid range](bug-f84-invalid-cells-in-a-derived-subdataset.md)
 - [G2: a job that ended while the store was away moved back after two old disks](bug-g2-unmarked-ending.md)
 - [G4: a worker on a replica that is kept up to date failed large jobs](bug-g4-worker-on-a-replica.md)
 - [G20 (open): a job that fails at its deadline while the store is away can run again](bug-g20-deadline-in-an-outage.md)
@@ -239,6 +259,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [G70: an item whose head was archived could not be restored](bug-g70-archived-head.md)
 - [G71: after any take-over, no result could be restored on a full store](bug-g71-new-result-on-a-full-store.md)
 - [G72: a whole store that 0.2.0 had taken over was refused in the upgrade](bug-g72-restored-under-0-2-0.md)
+- [G80: on a busy worker, gaps in the heap still kept a job from running](bug-g80-gaps-on-a-busy-worker.md)
+- [H89: a local cluster's page could be on a port that browsers refuse](bug-h89-port-that-browsers-refuse.md)
+- [I80: an aligned VRT without a no-data value is refused beneath one that resamples it (open)](bug-i80-aligned-vrt-beneath-another.md)
+- [I81, I82: a finer VRT showed the slivers that resampled tiles leave of a cell](bug-i81-slivers-beneath-a-finer-vrt.md)
+- [I83: a warped VRT is refused for invalid cells that it does not show (open)](bug-i83-cropped-warp-of-a-valid-range.md)
 - [J20: a node whose reads of maps all hung kept its queue](bug-j20-queue-behind-stuck-jobs.md)
 - [J21, J22: `run` and `verify` disagreed where a turn is no whole number of columns](bug-j21-turns-in-verify.md)
 - [J23: a world grid of half a degree was refused on a map in Mollweide](bug-j23-world-grid.md)
@@ -254,6 +279,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [J71: a worker's unsent answers were on no budget](bug-j71-unsent-answers.md)
 - [J72: idle strangers closed a burst of connections from a new address](bug-j72-burst-from-a-new-address.md)
 - [J73: the buffers that a worker's threads keep were on no budget](bug-j73-buffers-of-threads.md)
+- [J80: a source beside the grid of a pixel function gains a row and a column (open)](bug-j80-tile-beside-the-grid-of-a-pixel-function.md)
+- [J81: tiles with a coarsely rounded size in metres lose a column or get a seam (open)](bug-j81-rounded-size-in-metres.md)
 - [L1: forked processes got the results of each other's jobs](bug-l1-forked-clients.md)
 - [L2: QGIS dropped any option that came as a list](bug-l2-lists-in-qgis.md)
 - [L3: R lost the names of regions that were not UTF-8](bug-l3-latin-1-names-in-r.md)
@@ -330,6 +357,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [O74: as a container's first process, a command ignored Ctrl-C](bug-o74-first-process-of-a-container.md)
 - [O75: a cluster on a folder handed out the operator's own AWS keys](bug-o75-operators-own-keys.md)
 - [O76: a former ledger showed an import as done after the take-over](bug-o76-end-after-the-take-over.md)
+- [O80: a store that was moved back to where it had once been was not checked](bug-o80-store-moved-back.md)
+- [O81: a store that was moved in the same stop as a take-over was not checked](bug-o81-move-after-a-take-over.md)
+- [O82: a round of a proof passed an end that was later than its stamp](bug-o82-look-after-the-stamp.md)
+- [O83: after a take-over, an archived result could not be restored](bug-o83-archived-result.md)
+- [O84: a copy whose maps might not be read passed for whole](bug-o84-copy-that-may-not-be-read.md)
 - [P1: a control node that could end no job kept them all while clients used it](bug-p1-unfit-node-keeps-jobs.md)
 - [P2: after a purge, other control nodes still charged for the result](bug-p2-purge-on-other-nodes.md)
 - [P3: a task never left a pool whose workers had all lost the store](bug-p3-pool-without-store.md)
@@ -347,8 +379,10 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [P70: `run` refused a map's folder that had only a spare manifest](bug-p70-run-on-a-spare-manifest.md)
 - [P71: a take-over overlooked a set of regions that had only a spare](bug-p71-spare-not-kept.md)
 - [P72 (open): reads stop while a store's folder is away](bug-p72-reads-without-the-folder.md)
-- [P73 (open): only a restore gets a cluster past an unreadable `live/clock`](bug-p73-unreadable-clock.md)
+- [P73: only a restore got a cluster past an unreadable `live/clock`](bug-p73-unreadable-clock.md)
 - [P74 (open): on a map that 0.2.0 imported, a `bbox` across 180° is accepted and then fails](bug-p74-bbox-on-an-earlier-record.md)
+- [P80: QGIS missed a new map on a server that had the old length and date](bug-p80-same-length-and-date.md)
+- [P81: in the middle of an upgrade, a node of 0.2.0 could count other ground](bug-p81-job-run-by-020.md)
 - [Q1: R, and Python on a cluster, counted a file of regions that was cut short](bug-q1-cut-regions.md)
 - [Q2: a DataArray whose bands were renamed crashed, or lost its file's mask](bug-q2-renamed-bands.md)
 - [Q3: a float map was refused though it was opened with its mask](bug-q3-masked-floats.md)
@@ -393,7 +427,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [S20: a small GeoTIFF could fill the store](bug-s20-import-past-the-quota.md)
 - [S21: GDAL and PROJ handled a stranger's bytes inside a node](bug-s21-libraries-in-the-node.md)
 - [S22: lengths in a worker's answer were not checked](bug-s22-lengths-from-a-worker.md)
-- [S70: a sound job can reach its deadline while its retry is still held back (open)](bug-s70-deadline-in-a-delay.md)
+- [S70: a sound job could reach its deadline while its retry was still held back](bug-s70-deadline-in-a-delay.md)
 - [T1: Python on a cluster still counted regions that were cut short, in a zip, a folder or GeoJSON lines](bug-t1-cut-regions-in-archives.md)
 - [T2: an array with a type in its encoding lost its file's mask](bug-t2-type-in-the-encoding.md)
 - [T3: R misread a bbox whose columns are X and Y](bug-t3-corners-as-rows.md)
@@ -425,6 +459,10 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [T76: Python ignored `_Unsigned` on an array that was not decoded](bug-t76-unsigned-array.md)
 - [T77: a format without nulls had 0 for an undefined metric](bug-t77-zero-for-undefined.md)
 - [T78: behind a proxy that rewords ETags, the command line could not download a table](bug-t78-reworded-etags.md)
+- [T80: R numbered the classes of a categorical stars map from 1](bug-t80-stars-factors.md)
+- [T81: in R, a changed map in kilometres had areas a million times too small](bug-t81-kilometres-in-terra.md)
+- [T82: QGIS counted cells that the layer hid, once its side file was gone](bug-t82-side-file-removed.md)
+- [T83: R mixed up the cells of a cropped stars map with four dimensions](bug-t83-four-dimensions.md)
 - [U1, U4: R counted what terra had made up](bug-u1-changed-spatraster.md)
 - [U2, U3: Python counted a file's gaps and its missing end as class 0](bug-u2-files-behind-arrays.md)
 - [U5: the gaps of a tile index or of STAC items were counted as class 0](bug-u5-other-mosaics.md)
@@ -441,13 +479,19 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [U70: two of five members confirmed each other's stale answers](bug-u70-two-stale-members.md)
 - [U71: a sound member that had missed a skip of terms gave up its vote](bug-u71-needless-rejoin.md)
 - [U72: an old disk skipped to the same term as a node that was cut off, and jobs were lost](bug-u72-unmarked-skip.md)
+- [U80 (open): a job fails although the store returned just before its deadline](bug-u80-store-returns-before-the-deadline.md)
 - [V1: the range of an answer from a bucket was not checked](bug-v1-range-from-a-bucket.md)
-- [V70 (open): an old disk can still lose jobs to elections that the store never heard of](bug-v70-terms-that-nobody-noted.md)
+- [V70: an old disk could still lose jobs to elections that the store never heard of](bug-v70-terms-that-nobody-noted.md)
 - [V71 (open): a bucket's replica behind the same address is not checked](bug-v71-replica-at-the-same-address.md)
 - [V72 (open): a store that 0.2.0 took over is only partly checked if it moves with the upgrade](bug-v72-taken-over-and-moved.md)
 - [V73: a former collector can destroy an archived item that was restored](bug-v73-archived-head-without-a-spare.md)
 - [V74: a node whose store turns into a copy can show an end after a take-over](bug-v74-copy-during-a-take-over.md)
 - [V75 (open): a flipped counter in the leader can make the sound member leave](bug-v75-counters-of-a-changed-key.md)
+- [V80: on a full store, or with worn skips, an old disk could lose jobs to forgotten elections](bug-v80-elections-without-a-ceiling.md)
+- [V81 (open): a node that took part in forgotten elections is no half of a quorum](bug-v81-no-quorum-beside-forgotten-terms.md)
+- [V82 (open): a former collector of 0.2.0 can destroy an item that its successor restores](bug-v82-former-collector-of-0-2-0.md)
+- [V83 (open): a sound member whose last term was never marked may give up its vote](bug-v83-rejoin-after-an-unmarked-election.md)
+- [V84 (open): a copied map or result whose head is archived is not checked](bug-v84-archived-head-of-a-copy.md)
 - [W9: a worker never raised its limit of open files](bug-w9-open-files.md)
 - [W10: a task that was repeated on a new thread named no job](bug-w10-crash-on-a-new-thread.md)
 - [W11: all the answers to a lead arrived at once, outside its budget](bug-w11-answers-on-their-way.md)
@@ -465,6 +509,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [W55: imports that had ended kept 100 MiB each in a worker](bug-w55-sources-of-ended-imports.md)
 - [W56: a small upload could fill a worker's TMPDIR, and the file stayed](bug-w56-temporary-copies.md)
 - [W70: idle strangers with many connections each still closed a new address's burst](bug-w70-strangers-with-many-connections.md)
+- [W80: gaps in a worker's heap kept a job from running for good](bug-w80-heap-in-pieces.md)
+- [W81: large leaves stopped each other again and again](bug-w81-leaves-that-stop-each-other.md)
 - [X1: a file's name could follow the null grid](bug-x1-after-the-null-grid.md)
 - [X4: the new limits refused legal maps](bug-x4-legal-maps-refused.md)
 - [X20: a read that hung under a large sandbox kept a worker's memory](bug-x20-hung-sandbox.md)
@@ -501,7 +547,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Z51: `ogr:all.fgb` in QGIS loses a table's rows](bug-z51-rows-lost-in-flatgeobuf.md)
 - [Z52: `ogr:all.sqlite` in QGIS fails if the file is new](bug-z52-new-sqlite-file.md)
 - [Z70: QGIS still counted other cells than the layer's](bug-z70-changes-that-the-comparison-missed.md)
-- [Z71: QGIS may count the new map on a server while the layer shows the old (open)](bug-z71-map-replaced-on-a-server.md)
+- [Z71: QGIS could count the new map on a server while the layer showed the old](bug-z71-map-replaced-on-a-server.md)
 - [Z72, Z73: Python guessed a file's unit, and R missed its field](bug-z72-regions-in-python-and-r.md)
 - [Z74: `Result.regions` cannot be saved as a GeoPackage if the polygons have a column `region` (open)](bug-z74-column-named-region.md)
 - [Z75: QGIS refused polygons in a plain `.sqlite`](bug-z75-polygons-in-sqlite.md)
