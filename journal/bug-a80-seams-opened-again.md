@@ -11,3 +11,6 @@ Found by a tester of [C81](bug-c81-exact-cells-taken-for-rounded.md), whose fix 
 **Test.** `test_a80_*` and `test_a81_*` in `tests/regressions/test_tiles_off_the_grid.py`.
 
 **Cost.** Tiles may move by up to a cell, as in F81.
+
+**Attacked** by a tester: of 130 random indexes and STAC collections, none was refused, and none was wrong that had been right before F81. Both tests fail with that program.
+Nine were wrong with both: each had a size of three digits in degrees, and mostly tiles so wide that one drifts by half a cell (M83).

@@ -11,3 +11,6 @@ Found by a tester of [C80](bug-c80-arguments-of-a-pixel-function.md).
 **Test.** `test_a82_*` in `tests/regressions/test_tiles_off_the_grid.py`.
 
 **Cost.** Each VRT is read once more. It is refused even if that source is in another band.
+
+**Attacked** by a tester: some 50 maps, nearly all VRTs (nested, warped, inline, in archives, on a server), were run with two versions of GDAL, before and after, and three were imported. The test fails without the fix.
+Only a hand-made `<Source>` remark or `dataSource` attribute in a band got a sound one refused (M80). Beneath `vrt://`, an unknown source is still left out (M81).

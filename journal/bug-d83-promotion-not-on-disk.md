@@ -11,3 +11,6 @@ Found by a tester.
 **Test.** `test_d83_` in `tests/regressions/test_unnoted_terms.py`, which fails without the fix.
 
 **Cost.** One entry for each rejoin. If all nodes die between the two entries, the rejoin was not over, and the third node is still needed.
+
+**Attacked** by a tester: all three nodes were restarted in turn with the store away. They then took changes, and two of them served a result after all were killed.
+The test fails with only this fix taken out. It passed once with the program at d9d0c2d3.

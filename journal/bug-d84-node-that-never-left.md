@@ -12,3 +12,6 @@ Such a comparison is not noted as a move, or nodes with endpoints of their own w
 **Test.** `test_d84_` in `tests/regressions/test_unseen_moves.py`, which fails without the fix.
 
 **Cost.** Where nodes reach one store at different endpoints, each compares it once more after another has noted a move, and confirms nothing meanwhile. If an object is lost just then, it refuses changes until that is mended.
+
+**Attacked** by a tester: one node got another endpoint of the same slow bucket. From its first change, the other two confirmed nothing for 14 s, and then went on.
+If an object was lost between its check and that change, both refused changes, where the earlier program went on (M82). The one that was asked again accepted once the object was back. The test fails with the earlier program.
