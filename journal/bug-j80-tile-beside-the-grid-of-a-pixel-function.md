@@ -8,4 +8,6 @@ What is left of [E80](bug-e80-tile-beside-the-grid-of-a-vrt.md). Version 0.2.0 d
 
 **What failed.** Treating such sources as tiles changed the function's arguments, and the whole map was lost ([C80](bug-c80-arguments-of-a-pixel-function.md)). That was worse, so it was undone.
 
+A tester saw the same with the wheel's GDAL for a `NoDataFromMaskSource`, which is not moved either: 310 cells for 300.
+
 **Test.** `test_j80_*` in `tests/regressions/test_tiles_off_the_grid.py`.

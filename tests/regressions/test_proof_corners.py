@@ -98,7 +98,23 @@ def test_g5_a_slow_store_still_takes_jobs(new_cluster, bucket, seconds):
         got = cluster.request("POST", "/v1/jobs", headers=same, json={"raster": "land"})
         seen.append((got.status_code, round(time.monotonic() - began, 1)))
     bucket.fault = lambda *_: None
-    assert any(status == 202 for status, _ in seen)
+    assert any(status == 202 for status, _ in seen), seen
+
+
+def test_h88_the_first_proof_on_a_slow_store_waits_for_the_other_nodes(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+
+    def is_never_doubted():
+        cluster.wait(cluster.submit({"raster": "land"}))  # The node now expects quick answers.
+        bucket.fault = lambda *_: time.sleep(1.5)
+        answers = [cluster.request("POST", "/v1/jobs", headers=key(), json={"raster": "land"}).text for _ in range(3)]
+        bucket.fault = lambda *_: None
+        assert within(60, lambda: cluster.request("DELETE", "/v1/maps/none").status_code == 404)
+        return not any("No majority" in text for text in answers)
+
+    # A round that has just written its stamp when the store slows down cannot know of that.
+    assert any(is_never_doubted() for _ in range(3))
 
 
 @pytest.mark.parametrize("mishap", [pytest.param("none", marks=pytest.mark.control), "a taken port", "two lost disks"])

@@ -144,6 +144,9 @@ void Prover::mark(Reply<> reply) {
 void Prover::on_prepared(const Prepared& prepared) {
   round_->prepared = prepared;
   round_->asked = parts_.loop.now();
+  // A store that was slow for us will be slow for the others, and each round that is given up too
+  // soon makes the next one longer.
+  patience_ = std::clamp(2 * (round_->asked - round_->began), patience_, most_patience);
   const auto on_checked = [this](const Result<>& checked) { on_own_check(checked); };
   calls_.offload_or_give_up([this] { return stamped_.check_recorded_stamps(); }, on_checked);
   calls_.offload_or_give_up([this] { return stamped_.check_complete_if_moved(); }, on_checked);

@@ -27,6 +27,14 @@ void collect(const CPLXMLNode* node, const std::filesystem::path& folder,
   for (const CPLXMLNode* child : children_of(node)) collect(child, folder, paths);
 }
 
+// A source has, and a remark such as <DataSource>ESA</DataSource> has not.
+bool has_elements(const CPLXMLNode* node) {
+  for (const CPLXMLNode* child = node->psChild; child != nullptr; child = child->psNext) {
+    if (child->eType == CXT_Element) return true;
+  }
+  return false;
+}
+
 // The names of the sources in `node` or after it, but for those that every GDAL knows.
 void collect_newer_sources(const CPLXMLNode* node, std::set<std::string>& kinds) {
   static const std::set<std::string_view> old{"SimpleSource", "ComplexSource", "AveragedSource",
@@ -35,7 +43,8 @@ void collect_newer_sources(const CPLXMLNode* node, std::set<std::string>& kinds)
     if (node->pszValue == std::string_view("VRTRasterBand")) {
       for (const CPLXMLNode* child : children_of(node)) {
         const std::string_view name = child->pszValue;
-        if (name.ends_with("Source") && !old.contains(name)) kinds.emplace(name);
+        if (name.ends_with("Source") && !old.contains(name) && has_elements(child))
+          kinds.emplace(name);
       }
     }
     collect_newer_sources(node->psChild, kinds);
@@ -45,9 +54,15 @@ void collect_newer_sources(const CPLXMLNode* node, std::set<std::string>& kinds)
 // GDAL skips a kind of source that a later version brought, and shows no cells there.
 Result<> check_gdal_knows_its_sources(GDALDatasetH dataset, const Xml& vrt) {
   const std::string name = text_of(GDAL(GDALGetDescription)(dataset));
-  if (name.empty() || name.starts_with("vrt://")) return {};
+  if (name.empty()) return {};
   const KeptErrorState state;
   const ErrorTrap ignored;
+  if (constexpr std::string_view view = "vrt://"; name.starts_with(view)) {
+    // Such a view has copies of the sources that were loaded, so the VRT beneath it is no member.
+    const auto beneath = open_dataset(name.substr(view.size(), name.find('?') - view.size()));
+    const Xml its_own = beneath ? xml_of(beneath->get()) : Xml();
+    return its_own ? check_gdal_knows_its_sources(beneath->get(), its_own) : Result<>();
+  }
   const bool is_inline = name.starts_with('<');
   const Xml written(GDAL(CPLParseXMLString)((is_inline ? name : text_in(name)).c_str()));
   std::set<std::string> wanted;

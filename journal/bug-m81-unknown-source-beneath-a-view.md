@@ -1,0 +1,13 @@
+# M81: beneath `vrt://`, an unknown kind of source was still left out
+
+Found by a tester of [A82](bug-a82-sources-of-a-newer-gdal.md).
+
+**How it showed.** With GDAL 3.6, `vrt://map.vrt?bands=1` lacked the tiles of a `NoDataFromMaskSource`, with no warning.
+
+**Cause.** Such a view copies the sources that were loaded, so the VRT beneath it was never checked.
+
+**Fix.** That VRT is opened and checked itself.
+
+**Test.** `test_m81_` in `tests/regressions/test_unknown_sources.py`.
+
+**Cost.** The file beneath a view is opened once more.

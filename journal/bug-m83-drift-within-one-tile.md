@@ -1,0 +1,12 @@
+# M83 (open): a rounded size in degrees that drifts by half a cell within one tile
+
+What is left of [F83](bug-f83-overlapping-tiles-that-drift.md), found by a tester.
+
+**How it shows.** Six STAC items of 2,400 columns state 0.00833 for 1/120 of a degree. One patch is counted as six. With 720 columns of 0.00278, 15 cells of 12,960 are lost. There is no warning.
+
+**Cause.** By reading: the true size is worked out from the number of cells between two corners, and that number is then rounded to the wrong one.
+
+**Why it is open.** No fix was tried for this case. The tile's own width would give the number, but tiles that overlap by a column, or have a gap of one, look the same.
+Each of the earlier rules for rounded sizes [spoiled sound mosaics](bug-c81-exact-cells-taken-for-rounded.md) at first. A refusal of such items is left to try.
+
+**Test.** `test_m83_` in `tests/regressions/test_wide_rounded_tiles.py`, which is expected to fail.
