@@ -11,3 +11,5 @@ Found by a tester. The fix of [P81](bug-p81-job-run-by-020.md) made it last, whe
 **Test.** `test_d82_` in `tests/regressions/test_earlier_world_maps.py`, which fails without the fix.
 
 **Cost.** None. Until a node has read the map's manifest, a moment after its start, it still answers 400.
+
+**Attacked** by a tester, by reading only: the new check can turn a 400 into a 503, and cannot admit or refuse another job. Its test was run, and fails with the earlier program.

@@ -11,3 +11,5 @@ Found by a run of the whole suite, in which `test_g5_a_slow_store_still_takes_jo
 **Test.** `test_h88_` in `tests/regressions/test_proof_corners.py`.
 
 **Cost.** After a slow call, a node may wait up to 16 s for others that are down before it says so.
+
+**Attacked** by a tester: with one node down, changes were taken again as soon as before the fix, both after a hang of 8 s (0.1 s) and after an outage (0.6 s). But if a stamp hangs for 7 s and is then lost, they are refused for 14 s more, where it was 1 s (R80). The test needs one good try of three, and six of six were good at a load of about 100, but none of two before the fix.

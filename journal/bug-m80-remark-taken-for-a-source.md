@@ -11,3 +11,5 @@ Found by a tester of [A82](bug-a82-sources-of-a-newer-gdal.md), whose fix caused
 **Test.** `test_m80_` in `tests/regressions/test_unknown_sources.py`.
 
 **Cost.** None.
+
+**Attacked** by a tester: plain remarks are accepted with GDAL 3.6 and 3.10. One with elements of its own, as `<DataSource><Name>ESA</Name></DataSource>`, is still refused (R82).

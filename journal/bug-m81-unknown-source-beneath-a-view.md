@@ -11,3 +11,5 @@ Found by a tester of [A82](bug-a82-sources-of-a-newer-gdal.md).
 **Test.** `test_m81_` in `tests/regressions/test_unknown_sources.py`.
 
 **Cost.** The file beneath a view is opened once more.
+
+**Attacked** by a tester: 45 names, with subdatasets, archives, URLs, nested views and a loop, were compared before and after on GDAL 3.6 and 3.10, and none hung. One sound view is now refused with 3.6: that of band 1, where only band 2 has the unknown source (R82). `VRT://` in capitals still got past the check (R81).

@@ -46,3 +46,5 @@ Only the changed lines were read. Most were moved, or ask for more. These ask fo
 Two later changes were read too, and are stricter. The tests of [T75](bug-t75-endless-stac-pages.md) and [E83](bug-e83-invalid-cells-beneath-a-vrt.md) accepted a doubtful count with a warning, and now want the right count or a refusal.
 
 The function `taken_over` in `test_spare_heads.py` now waits for the former ledger's tripwire. A second reader found no assertion changed. The case that it leaves out is refused on purpose, and has its own `test_v73_`.
+
+A second reader found two changes to the rigs as strict. `local_cluster.py` holds the ports of nodes that are down, and changes no assertion, limit or workload. We saw that such a port still refuses connections, and that a server can still take it, as the tests of taken ports do. The command `memory short` in `script.cpp` is off unless a script asks for it, and no earlier line of a script changed.
