@@ -260,6 +260,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [G71: after any take-over, no result could be restored on a full store](bug-g71-new-result-on-a-full-store.md)
 - [G72: a whole store that 0.2.0 had taken over was refused in the upgrade](bug-g72-restored-under-0-2-0.md)
 - [G80: on a busy worker, gaps in the heap still kept a job from running](bug-g80-gaps-on-a-busy-worker.md)
+- [H88: the first round of a proof on a slow store was always given up](bug-h88-first-round-on-a-slow-store.md)
 - [H89: a local cluster's page could be on a port that browsers refuse](bug-h89-port-that-browsers-refuse.md)
 - [I80: an aligned VRT without a no-data value is refused beneath one that resamples it (open)](bug-i80-aligned-vrt-beneath-another.md)
 - [I81, I82: a finer VRT showed the slivers that resampled tiles leave of a cell](bug-i81-slivers-beneath-a-finer-vrt.md)
@@ -323,6 +324,10 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [M71: other users of a machine could read the store and the cache](bug-m71-readable-store-and-cache.md)
 - [M72: the image had no volume for the ledger](bug-m72-no-volume-for-the-ledger.md)
 - [M73: the advice for freeing an upload purged a map from the trash](bug-m73-purge-of-an-import.md)
+- [M80: a remark in a VRT was taken for an unknown source](bug-m80-remark-taken-for-a-source.md)
+- [M81: beneath `vrt://`, an unknown kind of source was still left out](bug-m81-unknown-source-beneath-a-view.md)
+- [M82 (open): one node's new endpoint makes the others check a store that never moved](bug-m82-new-endpoint-of-one-node.md)
+- [M83 (open): a rounded size in degrees that drifts by half a cell within one tile](bug-m83-drift-within-one-tile.md)
 - [N50, N51, N52, N55: cylindrical maps did not go round the Earth as maps in degrees do](bug-n50-cylindrical-maps.md)
 - [N53: QGIS's tables were cut short, or replaced by a job that failed](bug-n53-files-of-qgis.md)
 - [N54: `--regions-out` aborted on a full disk](bug-n54-regions-out-on-a-full-disk.md)
@@ -424,6 +429,9 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [R71: an admin could not remove an unreadable record of an ended job or a closed upload](bug-r71-unreadable-ended-job.md)
 - [R72: an `init` that failed kept the store for a cluster that never existed](bug-r72-init-keeps-the-store.md)
 - [R73: a start that failed turned a clean stop into a death](bug-r73-note-of-a-clean-stop.md)
+- [R80 (open): after a hang that lost a stamp, a node waits long for one that is down](bug-r80-patience-after-a-lost-stamp.md)
+- [R81: `VRT://` in capitals got past the checks of a view](bug-r81-view-in-capitals.md)
+- [R82 (open): two sound VRTs are refused for an unknown source](bug-r82-needless-refusal-of-a-source.md)
 - [S20: a small GeoTIFF could fill the store](bug-s20-import-past-the-quota.md)
 - [S21: GDAL and PROJ handled a stranger's bytes inside a node](bug-s21-libraries-in-the-node.md)
 - [S22: lengths in a worker's answer were not checked](bug-s22-lengths-from-a-worker.md)

@@ -67,3 +67,11 @@ The program is unchanged: for a user, `cluster up` replaces a port that was take
 All on 28 cores at a load of 60 to 200: the 64 newest tests of clusters once, and most of those with faults six times; most of the tests of the fixes that followed three or four times;
 and about 650 other regression tests once, of which only the fourth above failed. The unit tests passed on two of those cores, and all 632 that had their turn on one core beside four busy loops.
 The ten property tests, whose seeds are random, passed over 100 times each. The fuzzers' seeds are random too, so a new crash could still fail one run and not the next.
+
+## A test that waited for a coincidence
+
+`test_old_stamps_are_removed` failed once, after its whole minute. It waited until a node had just one stamp. But an idle node writes one about every 2 s, and keeps the last but one for 2 s.
+In 17 of 48 repeats there were two or three at each look for 8 s, and none of those was old. So the program was right, and the test passed only when the two rhythms drifted apart.
+It now demands, twice, that every stamp from before a later change is removed, and that one or two are left.
+
+The suite has also shown three real bugs by chance: [W80](bug-w80-heap-in-pieces.md), [H88](bug-h88-first-round-on-a-slow-store.md) and [H89](bug-h89-port-that-browsers-refuse.md).

@@ -169,4 +169,12 @@ def test_all_nodes_refuse_an_old_copy_until_a_restore_but_follow_a_move(new_clus
 def test_old_stamps_are_removed(cluster):
     for _ in range(10):
         answer(cluster, "POST", "/v1/uploads")
-    eventually(lambda: len(list((cluster.dir / "store/ledger/stamps").glob("0_*"))) == 1)
+
+    def stamps():
+        return set((cluster.dir / "store/ledger/stamps").glob("0_*"))
+
+    # An idle node writes a stamp about as often as it removes one, so the newest is seldom alone.
+    for _ in range(2):
+        assert (earlier := stamps())
+        answer(cluster, "POST", "/v1/uploads")
+        eventually(lambda: (left := stamps()) and left.isdisjoint(earlier) and len(left) <= 2)

@@ -24,3 +24,17 @@ def test_m81_an_unknown_source_is_not_left_out_beneath_a_vrt_url(cli, name):
     file.write_text(file.read_text().replace("ComplexSource", "NoDataFromMaskSource", 2))
     found = result_or_none(cli, name)
     assert found is None or cells_by_class(found) == ALL
+
+
+@pytest.mark.parametrize("scheme", [pytest.param("vrt", marks=pytest.mark.control), "VRT"])
+def test_r81_an_unknown_source_is_not_left_out_beneath_a_view_in_capitals(cli, scheme):
+    file = Path(as_vrt(three_tiles(0)))
+    file.write_text(file.read_text().replace("ComplexSource", "NoDataFromMaskSource", 2))
+    found = result_or_none(cli, f"{scheme}://{file.resolve()}?bands=1")
+    assert found is None or cells_by_class(found) == ALL
+
+
+def test_r82_a_nested_remark_is_no_source_either(cli):
+    file = Path(as_vrt(three_tiles(0)))
+    file.write_text(file.read_text().replace('band="1">', 'band="1"><DataSource><Name>ESA</Name></DataSource>'))
+    assert cells_by_class(cli.census(file)) == ALL

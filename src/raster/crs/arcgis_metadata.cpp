@@ -113,7 +113,8 @@ std::string file_within(const std::string& name) {
     const size_t colon = name.find(':', from);
     return colon == name.npos ? "" : file_within(name.substr(colon + 1));
   };
-  if (constexpr std::string_view scheme = "vrt://"; name.starts_with(scheme)) {
+  if (constexpr std::string_view scheme = "vrt://";
+      in_lower_case(std::string(name)).starts_with(scheme)) {
     return file_within(name.substr(scheme.size(), name.find('?') - scheme.size()));
   }
   if (constexpr std::string_view derived = "DERIVED_SUBDATASET:"; name.starts_with(derived)) {

@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/text.h"
 #include "raster/band_choice.h"
 #include "raster/files/locations.h"
 #include "raster/files/read_watch.h"
@@ -327,7 +328,8 @@ std::string stand_in_for(const std::string& name, const std::string& folder) {
 
 Result<Dataset> open_with_any_driver(const std::string& path) {
   if (const std::string vrt = known_vrt_of(path); !vrt.empty()) return open_path(vrt);
-  if (constexpr std::string_view scheme = "vrt://"; path.starts_with(scheme)) {
+  if (constexpr std::string_view scheme = "vrt://";
+      in_lower_case(std::string(path)).starts_with(scheme)) {
     const std::string source = path.substr(scheme.size(), path.find('?') - scheme.size());
     if (holds_stac_items(source)) TRY(open_with_any_driver(source));
     if (const std::string vrt = stand_in_for(source, ""); !vrt.empty()) {

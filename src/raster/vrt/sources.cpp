@@ -1,5 +1,6 @@
 #include "raster/vrt/sources.h"
 
+#include "base/text.h"
 #include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/crs/georeference.h"
@@ -57,7 +58,7 @@ Result<> check_gdal_knows_its_sources(GDALDatasetH dataset, const Xml& vrt) {
   if (name.empty()) return {};
   const KeptErrorState state;
   const ErrorTrap ignored;
-  if (constexpr std::string_view view = "vrt://"; name.starts_with(view)) {
+  if (constexpr std::string_view view = "vrt://"; in_lower_case(name).starts_with(view)) {
     // Such a view has copies of the sources that were loaded, so the VRT beneath it is no member.
     const auto beneath = open_dataset(name.substr(view.size(), name.find('?') - view.size()));
     const Xml its_own = beneath ? xml_of(beneath->get()) : Xml();

@@ -1,5 +1,7 @@
 #include "raster/vrt/vrt_xml.h"
 
+#include "base/text.h"
+
 namespace patchcensus {
 namespace {
 
@@ -44,7 +46,8 @@ std::string_view text_at(const CPLXMLNode* node, const char* key) {
 // GDAL resolves relative names from the VRT file itself, not from a symbolic link to it.
 fs::path folder_of(GDALDatasetH vrt) {
   const std::string_view name = GDAL(GDALGetDescription)(vrt);
-  if (name.starts_with("<") || name.starts_with("vrt://")) return {};  // It exists only in memory.
+  if (name.starts_with("<") || in_lower_case(std::string(name)).starts_with("vrt://"))
+    return {};  // It exists only in memory.
   std::error_code error;
   return (fs::is_symlink(name, error) ? fs::canonical(name, error) : fs::path(name)).parent_path();
 }
