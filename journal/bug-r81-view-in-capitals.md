@@ -11,3 +11,5 @@ Found by a tester of [M81](bug-m81-unknown-source-beneath-a-view.md).
 **Test.** `test_r81_` in `tests/regressions/test_unknown_sources.py`.
 
 **Cost.** None.
+
+**Attacked** by a tester: `VRT://` and `Vrt://` behaved as `vrt://` in 18 cases, also nested and derived.

@@ -9,6 +9,9 @@ A stars map with a colour table ended in an error of stars's own.
 
 **Fix.** The package turns a factor into numbers itself: by that attribute, or else by levels that are numbers. With only names left, the numbers cannot be known, so it refuses and says how to give them.
 
+**What failed.** The first fix knew only how stars 0.6.0 holds a map with only colours. On Debian 13, stars 0.6.8 still gave the classes 0 to 3, and two of the tests failed there.
+Such a map is now told by its colours, and by levels that are all numbers and leave none out.
+
 **Test.** `test_t80_*` in `tests/regressions/test_r_objects.py`.
 
 **Cost.** A factor that was made by hand, as by `cut()`, must now be numbered too. It used to get the classes 1 and up. Names that are numbers, such as years, count as the classes once the attribute is gone.

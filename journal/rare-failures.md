@@ -75,3 +75,5 @@ In 17 of 48 repeats there were two or three at each look for 8 s, and none of th
 It now demands, twice, that every stamp from before a later change is removed, and that one or two are left.
 
 The suite has also shown three real bugs by chance: [W80](bug-w80-heap-in-pieces.md), [H88](bug-h88-first-round-on-a-slow-store.md) and [H89](bug-h89-port-that-browsers-refuse.md).
+
+**Second reader** of the test of stamps. An idle node never had just one in 1,000 looks, and none lasted over 5.4 s. By reading, the new test is as strict about leaks.

@@ -46,10 +46,11 @@ with_classes_as_numbers <- function(x) {
 classes_of_levels <- function(cells) {
   numbers <- suppressWarnings(as.numeric(levels(cells)))
   are_numbers <- !anyNA(numbers)
-  # This marks the classes from 0 on that have no level. Many steps drop it, and it means nothing
-  # beside the repeated levels that stars 0.6.0 makes of a map with only colours.
+  # This marks the classes from 0 on that have no level. Many steps drop it. A map with only colours
+  # has its classes as its levels, and marks none.
   is_unused <- attr(cells, "exclude")
-  is_marked <- !is.null(is_unused) && sum(!is_unused) == nlevels(cells) && !(are_numbers && anyDuplicated(numbers))
+  has_only_colours <- are_numbers && !any(is_unused) && !is.null(attr(cells, "colors"))
+  is_marked <- !is.null(is_unused) && sum(!is_unused) == nlevels(cells) && !has_only_colours
   if (is_marked) return(which(!is_unused) - 1)
   if (are_numbers) return(numbers)
   refuse("This stars map has names for its classes, but stars has not kept their numbers; give its file, ",
