@@ -11,6 +11,8 @@ A stars map with a colour table ended in an error of stars's own.
 
 **What failed.** The first fix knew only how stars 0.6.0 holds a map with only colours. On Debian 13, stars 0.6.8 still gave the classes 0 to 3, and two of the tests failed there.
 Such a map is now told by its colours, and by levels that are all numbers and leave none out.
+A tester then showed that years as names, beside a colour table, passed for that. So the map must also have just one colour for each level.
+That tester saw `st_warp(use_gdal = TRUE)` give the levels' positions as values, before and after the fix. That seems to happen in stars itself.
 
 **Test.** `test_t80_*` in `tests/regressions/test_r_objects.py`.
 

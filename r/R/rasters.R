@@ -49,7 +49,8 @@ classes_of_levels <- function(cells) {
   # This marks the classes from 0 on that have no level. Many steps drop it. A map with only colours
   # has its classes as its levels, and marks none.
   is_unused <- attr(cells, "exclude")
-  has_only_colours <- are_numbers && !any(is_unused) && !is.null(attr(cells, "colors"))
+  has_only_colours <- are_numbers && !any(is_unused) &&
+    (anyDuplicated(numbers) > 0 || length(attr(cells, "colors")) == nlevels(cells))
   is_marked <- !is.null(is_unused) && sum(!is_unused) == nlevels(cells) && !has_only_colours
   if (is_marked) return(which(!is_unused) - 1)
   if (are_numbers) return(numbers)

@@ -37,6 +37,17 @@ def test_t80_a_stars_factor_keeps_its_classes(in_r, names, colours, step):  # no
     assert in_r(READ + classes_of(step)) == CLASSES
 
 
+def test_t80_names_that_are_years_do_not_become_the_classes(in_r):  # noqa: F811
+    write_map("land.tif", CELLS // 21, nodata=255)
+    file = gdal.Open("land.tif", gdal.GA_Update)
+    file.GetRasterBand(1).SetCategoryNames(["1990", "2000", "2010", "2020"])
+    table = gdal.ColorTable()
+    table.SetColorEntry(3, (9, 0, 0, 255))
+    file.GetRasterBand(1).SetColorTable(table)
+    del file
+    assert in_r(READ + classes_of("s")) == [0, 1, 3]
+
+
 def test_t80_names_without_numbers_are_refused_until_they_are_numbered(in_r):  # noqa: F811
     write_land()
     lose_numbers = READ + 'attr(s[[1]], "exclude") <- NULL  # As droplevels() and st_warp() do.\n'
