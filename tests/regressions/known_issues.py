@@ -1,15 +1,14 @@
-"""The bugs that are still open. The README's section "Known issues" is the only list of them."""
+"""The bugs that are still open. The manual's page "Known issues" is the only list of them."""
 
 import re
 from pathlib import Path
 
-README = Path(__file__).resolve().parents[2] / "README.md"
+PAGE = Path(__file__).resolve().parents[2] / "docs/reference/known-issues.md"
 
 
 def open_bugs():
-    """The ids in the first column of that section's tables. A bug that was found twice has two."""
-    section = README.read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    cells = re.findall(r"^\| ([A-Z]\d+(?:, [A-Z]\d+)*) \|", section, re.MULTILINE)
+    """The ids in the first column of that page's tables. A bug that was found twice has two."""
+    cells = re.findall(r"^\| ([A-Z]\d+(?:, [A-Z]\d+)*) \|", PAGE.read_text(), re.MULTILINE)
     return {bug for cell in cells for bug in cell.split(", ")}
 
 
