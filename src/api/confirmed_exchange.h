@@ -20,6 +20,7 @@ class ConfirmedExchange final : public Exchange {
 
   [[nodiscard]] const RequestHead& head() const override { return inner_->head(); }
   [[nodiscard]] bool is_closed() const override { return inner_->is_closed(); }
+  void when_gone(std::function<void()> then) override { inner_->when_gone(std::move(then)); }
   void count_for(const std::string& user) override { inner_->count_for(user); }
   void read_body(uint64_t most_bytes, std::function<void(std::string)> then) override {
     inner_->read_body(most_bytes, std::move(then));

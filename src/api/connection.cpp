@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <atomic>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
@@ -23,6 +24,13 @@ constexpr uint32_t max_head_bytes = 16 * 1024;
 constexpr size_t read_step_bytes = 64 * 1024;
 constexpr size_t first_write_bytes = 16 * 1024;
 constexpr auto linger = std::chrono::seconds(5);
+
+// Some clients, such as `nc`, close their side as soon as they have sent a request, and still read
+// the answer. One that closes it later than this has given up.
+constexpr auto half_close_within = std::chrono::milliseconds(50);
+
+// While a socket has unread bytes, no event tells of its end.
+constexpr auto look_for_hang_up_every = std::chrono::milliseconds(100);
 
 std::string head_text(const Response& response, bool keep_alive) {
   std::string text =
@@ -88,9 +96,15 @@ class HttpConnection final : public Connection,
 
   void close() override {
     if (!is_open()) return;
+    const auto alive = this->shared_from_this();
     *descriptor_ = -1;
     tcp().close();
     site_.connections.remove(place_);
+    for (const auto& then : std::exchange(when_gone_, {})) then();
+  }
+
+  void when_gone(uint64_t request, std::function<void()> then) override {
+    if (request == answered_) is_open() ? when_gone_.push_back(std::move(then)) : then();
   }
 
   void count_for(const std::string& user) override {
@@ -105,7 +119,7 @@ class HttpConnection final : public Connection,
   }
 
   void respond(Response response) override {
-    ++answered_;
+    note_answer();
     held_until_sent_ = response.held_until_sent;
     if (response.status != 204) {
       // The answer to HEAD may already give the length that GET would have.
@@ -134,7 +148,7 @@ class HttpConnection final : public Connection,
   }
 
   void end_stream() override {
-    ++answered_;
+    note_answer();
     if (ends_by_closing_) return end_by_closing();
     is_chunked_ ? write({"0\r\n\r\n"}, [this] { finish(); }) : finish();
   }
@@ -142,6 +156,37 @@ class HttpConnection final : public Connection,
  private:
   beast::tcp_stream& tcp() { return beast::get_lowest_layer(stream_); }
   [[nodiscard]] bool is_open() const { return place_.group != nullptr; }
+
+  void note_answer() {
+    ++answered_;
+    when_gone_.clear();
+  }
+
+  // Nothing reads the socket between a request's last byte and its answer. Without this, a client
+  // that gave up would be noticed only after all the work for it.
+  void watch_for_hang_up() {
+    const auto began = std::chrono::steady_clock::now();
+    tcp().socket().async_wait(asio::socket_base::wait_read, while_unanswered([this, began] {
+                                const bool is_early =
+                                    std::chrono::steady_clock::now() - began < half_close_within;
+                                if (!is_early || !has_hung_up(*descriptor_)) close_once_hung_up();
+                              }));
+  }
+
+  void close_once_hung_up() {
+    if (has_hung_up(*descriptor_)) return close();
+    next_look_.expires_after(look_for_hang_up_every);
+    next_look_.async_wait(while_unanswered([this] { close_once_hung_up(); }));
+  }
+
+  [[nodiscard]] std::function<void(beast::error_code)> while_unanswered(
+      std::function<void()> then) {
+    return [weak = this->weak_from_this(), request = answered_,
+            then = std::move(then)](beast::error_code error) {
+      const auto self = weak.lock();
+      if (!error && self && self->is_open() && self->answered_ == request) then();
+    };
+  }
 
   // HTTP/1.0 has no chunks, and takes the end of the connection for the end of the body. So until
   // the body is whole, the connection can only be reset, even if the process is killed.
@@ -205,6 +250,7 @@ class HttpConnection final : public Connection,
     ConnectionTable::note_activity(place_);
     *descriptor_ = tcp().socket().native_handle();
     parser_->head.is_abandoned = [descriptor = descriptor_] { return has_hung_up(*descriptor); };
+    if (parser_->is_done()) watch_for_hang_up();
     site_.handler(
         relayed_exchange(parser_->head, answered_, this->weak_from_this(), site_.mailbox));
   }
@@ -224,6 +270,7 @@ class HttpConnection final : public Connection,
         stream_, buffer_, *parser_,
         [self = this->shared_from_this(), most_bytes, then](beast::error_code error, size_t) {
           if (error) return self->refuse_or_close(error);
+          if (self->is_open() && self->parser_->is_done()) self->watch_for_hang_up();
           self->in_turn([=, raw = self.get()] { raw->read_more_body(most_bytes, then); });
         });
   }
@@ -289,6 +336,8 @@ class HttpConnection final : public Connection,
   std::function<void()> after_writing_;
   std::shared_ptr<void> held_until_sent_;
   uint64_t answered_ = 0;
+  std::vector<std::function<void()>> when_gone_;
+  asio::steady_timer next_look_{tcp().get_executor()};
   bool is_chunked_ = true;  // Of the stream that is being sent.
   bool ends_by_closing_ = false;
 };

@@ -41,8 +41,12 @@ class Exchange {
 
   [[nodiscard]] virtual const RequestHead& head() const = 0;
 
-  // True once the connection has been closed, so that working on the request is pointless.
+  // True once the client has gone, so that working on the request is pointless.
   [[nodiscard]] virtual bool is_closed() const = 0;
+
+  // Calls `then` once if the client goes, or has gone, before it is answered. `then` is kept until
+  // one of the two happens, so it should not own the exchange.
+  virtual void when_gone(std::function<void()> then) = 0;
 
   // Says whose connection this is; see connection_table.h.
   virtual void count_for(const std::string& user) = 0;

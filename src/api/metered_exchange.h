@@ -44,6 +44,7 @@ class MeteredExchange final : public Exchange {
   void count_for(const std::string& user) override { inner_->count_for(user); }
   [[nodiscard]] const RequestHead& head() const override { return inner_->head(); }
   [[nodiscard]] bool is_closed() const override { return inner_->is_closed(); }
+  void when_gone(std::function<void()> then) override { inner_->when_gone(std::move(then)); }
 
  private:
   using Shares = std::vector<std::shared_ptr<void>>;

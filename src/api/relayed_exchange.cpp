@@ -23,6 +23,14 @@ class RelayedExchange final : public Exchange {
   [[nodiscard]] const RequestHead& head() const override { return head_; }
   [[nodiscard]] bool is_closed() const override { return connection_.expired(); }
 
+  void when_gone(std::function<void()> then) override {
+    if (answered_) return;
+    mailbox_->post([weak = connection_, request = request_, then = std::move(then)] {
+      const auto connection = weak.lock();
+      connection ? connection->when_gone(request, then) : then();
+    });
+  }
+
   void count_for(const std::string& user) override { relay(&Connection::count_for, user); }
   void read_body(uint64_t most_bytes, std::function<void(std::string)> then) override {
     relay(&Connection::read_body, most_bytes, std::move(then));

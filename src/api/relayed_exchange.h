@@ -24,6 +24,8 @@ class Connection {
   virtual void send_chunk(std::string bytes, std::function<void()> then) = 0;
   virtual void end_stream() = 0;
 
+  virtual void when_gone(uint64_t request, std::function<void()> then) = 0;
+
   // Closes it, unless that request has been answered in full.
   virtual void abandon(uint64_t request) = 0;
   virtual void close() = 0;

@@ -154,6 +154,48 @@ TEST_F(HttpServerTest, AnAnswerHoldsItsShareUntilItIsReadOrItsClientHasGone) {
   is_dropped.wait();
 }
 
+// A request that stays unanswered, with these bytes after its head.
+class WaitingClientTest : public HttpServerTest, public testing::WithParamInterface<const char*> {
+ protected:
+  void SetUp() override {
+    serve([this](const SharedExchange& given) {
+      given->read_body(100, [this, given](const std::string& /*body*/) { held.set_value(given); });
+    });
+    client.connect(server->port());
+    client.write("POST / HTTP/1.1\r\nContent-Length: 3\r\n\r\none");
+    exchange = held.get_future().get();
+    exchange->when_gone([this] { gone.set_value(); });
+    client.write(GetParam());
+  }
+  void TearDown() override { server.reset(); }
+
+  std::promise<SharedExchange> held;
+  std::promise<void> gone;
+  std::future<void> has_gone = gone.get_future();
+  LoopbackSocket client;
+  SharedExchange exchange;
+};
+
+TEST_P(WaitingClientTest, ItsRouteLearnsThatItHasGone) {
+  EXPECT_EQ(has_gone.wait_for(200ms), std::future_status::timeout);
+  EXPECT_FALSE(exchange->is_closed());
+  client.shut_down();
+  ASSERT_EQ(has_gone.wait_for(30s), std::future_status::ready);
+
+  std::promise<bool> is_closed;
+  exchange->when_gone([&] { is_closed.set_value(exchange->is_closed()); });
+  EXPECT_TRUE(is_closed.get_future().get());
+}
+
+TEST_P(WaitingClientTest, OnceItIsAnsweredItMayGo) {
+  exchange->respond({200, {}, "fine."});
+  ASSERT_THAT(client.read_through("fine."), EndsWith("fine."));
+  client.shut_down();
+  EXPECT_EQ(has_gone.wait_for(200ms), std::future_status::timeout);
+}
+
+INSTANTIATE_TEST_SUITE_P(AloneOrPipelined, WaitingClientTest, testing::Values("", "GET / HT"));
+
 TEST_F(HttpServerTest, AnExchangeMayOutliveItsServer) {
   std::promise<SharedExchange> held;
   serve([&](const SharedExchange& exchange) { held.set_value(exchange); });
