@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # How ./dev runs checks side by side. A stage that fails stops no other, but fails the whole run.
 
 logs=build/logs
@@ -21,6 +22,7 @@ stage() {
   # Within a condition, bash would let the command go on past its own failures.
   set +e
   (set -e; "${@:2}") &>"$log"
+  # shellcheck disable=SC2181
   (($? == 0)) || outcome=FAILED
   set -e
   {

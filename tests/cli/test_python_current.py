@@ -6,8 +6,6 @@ from pathlib import Path
 
 import pytest
 
-ROOT = Path(__file__).parents[2]
-
 
 @pytest.mark.parametrize("subject", ["objects", "coordinates", "results"])
 def test_the_same_tests_pass(venv_bin, patchcensus_path, tmp_path, subject):
@@ -15,9 +13,3 @@ def test_the_same_tests_pass(venv_bin, patchcensus_path, tmp_path, subject):
     options = "--quiet", "-p", "no:cacheprovider", f"--basetemp={tmp_path / 'inner'}"
     environment = os.environ | {"PATCHCENSUS": str(patchcensus_path)}
     subprocess.run([venv_bin / "pytest", *options, tests], env=environment, check=True)
-
-
-@pytest.mark.parametrize("words", ["ruff check --no-cache", "mypy --cache-dir=/dev/null patchcensus"])
-def test_the_package_passes(venv_bin, words):
-    program, *options = words.split()
-    subprocess.run([venv_bin / program, *options], cwd=ROOT / "python", check=True)
