@@ -113,7 +113,8 @@ Result<Legend> read_legend_in(const Json& value) {
 
 Result<Json> legend_named(std::string_view text) {
   if (find_known(text) || text.find_first_of("./") == text.npos) return Json(text);
-  return read_legend_file(std::string(text)).map(json_of);
+  TRY_ASSIGN(const LegendFile file, read_legend_file(std::string(text)));
+  return json_of(file.legend);
 }
 
 }  // namespace

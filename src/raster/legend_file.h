@@ -2,14 +2,20 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "grid/map_info.h"
 
 namespace patchcensus {
 
-// A QGIS style (.qml) with paletted values, or CSV. The columns of CSV are the class, its name and
-// its colour in that order, unless a header names them.
-[[nodiscard]] Result<Legend> read_legend_file(const std::string& path);
+struct LegendFile {
+  Legend legend;              // Every class that the file lists, those below too.
+  std::set<Code> background;  // In a FRAGSTATS descriptor, those whose IsBackground is true,
+  std::set<Code> disabled;    // and those whose Enabled is false.
+};
+
+// A QGIS style (.qml) with paletted values, a colour map, or a table (legend_table.h).
+[[nodiscard]] Result<LegendFile> read_legend_file(const std::string& path);
 
 // As "#rrggbb", from six hexadecimal digits with or without the sign. An empty text stays empty.
 [[nodiscard]] std::optional<std::string> parse_colour(std::string_view text);

@@ -168,7 +168,7 @@ def test_metres_become_cells_and_the_result_says_how_many(cli):
         (("--group", "a=10", "--reclass", "10=1"), "either"),
         (("--legend", "globcover"), "worldcover"),
         (("--legend", "missing.csv"), "missing.csv"),
-        (("--legend", "map.tif"), "10,Forest"),
+        (("--legend", "map.tif"), "is no text"),
         (("--job", '{"legend": "/etc/passwd"}'), "worldcover"),
         (("--job", '{"legend": {"1": {"colour": "red"}}}'), "#1f8d49"),
         (("--bbox", "9,0,1,5"), "XMIN"),
