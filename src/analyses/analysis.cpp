@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "census/fit_to_map.h"
+#include "census/legend_rules.h"
 #include "raster/crs/same_crs.h"
 #include "raster/qgis_style.h"
 
@@ -58,7 +59,9 @@ Result<Job> read_job(Json request) {
     }
   }
   TRY_ASSIGN(Job job, job_from_json(request, analysis->options));
-  if (analysis->name != census_kind) job.request["kind"] = analysis->name;
+  if (analysis->name == census_kind) return job;
+  TRY(check_no_background(job, fmt::format("A {} job", analysis->name)));
+  job.request["kind"] = analysis->name;
   return job;
 }
 
@@ -82,6 +85,7 @@ Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps) {
   const Analysis& analysis = analysis_of(job);
   TRY(check_map_count(job, maps.size()));
   for (const MapInfo& other : maps.subspan(1)) TRY(check_same_grid(maps.front(), other));
+  for (const MapInfo& map : maps) TRY(check_legend(job, map));
   TRY(fit_to_map(job, maps.front()));
   TRY(check_job(job, maps.front()));
   for (const auto& [name, kind] : outputs_asked_for(job)) {

@@ -66,7 +66,7 @@ std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& m
                                                 const std::set<Code>& absent,
                                                 const Totals* totals) {
   const auto is_not_in_result = [&](Code code) {
-    return totals != nullptr && code != no_data && !totals->classes.contains(code);
+    return totals != nullptr && is_class(code) && !totals->classes.contains(code);
   };
   std::vector<Code> of_reclass;
   std::set<Code> made_by_reclass;

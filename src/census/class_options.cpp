@@ -26,13 +26,13 @@ bool is_name(const Json& value) {
 Result<Reclass> read_reclass(const Json& value) {
   if (value.is_string()) return parse_reclass(value.get<std::string>());
   const auto is_target = [](const Json& to) {
-    return to.is_null() || is_whole(to, min_code, max_code);
+    return to.is_null() || to == "background" || is_whole(to, min_code, max_code);
   };
   TRY(must_be(value.is_object() && std::all_of(value.begin(), value.end(), is_target),
-              R"(an object from classes to codes or null, such as {"10": 1, "20..40": null})"));
+              R"(an object from classes to codes, null or "background", such as {"10": 1, "20..40": null})"));
   Reclass reclass;
   for (const auto& [from, to] : value.items()) {
-    TRY(reclass.add(from, to.is_null() ? no_data : to.get<Code>()));
+    TRY(reclass.add(from, to.is_null() ? no_data : to.is_string() ? background_code : to.get<Code>()));
   }
   return reclass;
 }
@@ -123,7 +123,7 @@ OptionType reclass_rules() {
   return {
       "reclass",
       "RULES",
-      {{"type", {"object", "string"}}, {"additionalProperties", {{"type", {"integer", "null"}}}}},
+      {{"type", {"object", "string"}}, {"additionalProperties", {{"type", {"integer", "null", "string"}}}}},
       [](const Json& value) { return success_of(read_reclass(value)); },
       [](std::string_view text) {
         // Valid rules become an object, which clients expect to find in a job's request. Other text
@@ -131,8 +131,9 @@ OptionType reclass_rules() {
         if (!parse_reclass(text)) return Json(text);
         Json rules = Json::object();
         for (const auto rule : split(text, ',')) {
-          const auto to = parse_code(split(rule, '=').back());
-          rules[std::string(split(rule, '=').front())] = to ? Json(*to) : Json();
+          const Code to = parse_target(split(rule, '=').back()).value_or(no_data);
+          rules[std::string(split(rule, '=').front())] =
+              is_class(to) ? Json(to) : to == no_data ? Json() : Json("background");
         }
         return rules;
       }};
@@ -176,6 +177,23 @@ OptionType legend_of_classes() {
 
 Legend legend_from(const Json& value) {
   return read_legend_in(value).value();
+}
+
+std::map<Code, Code> rules_of_legend(const Json& value) {
+  std::map<Code, Code> rules;
+  if (const KnownLegend* known = find_known(value)) {
+    for (const Code code : known->no_data_codes) rules[code] = no_data;
+    return rules;
+  }
+  for (const auto& [code, style] : legend_from(value)) {
+    if (names_no_data(style.name)) rules[code] = no_data;
+  }
+  for (const auto& [key, style] : value.items()) {
+    if (style.is_object() && style.value("background", Json()) == true) {
+      rules[parse_code(key).value()] = background_code;
+    }
+  }
+  return rules;
 }
 
 Json json_of(const Legend& legend) {

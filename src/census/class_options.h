@@ -25,6 +25,8 @@ struct Groups {
 // may it name a file, which is read there.
 [[nodiscard]] OptionType legend_of_classes();
 [[nodiscard]] Legend legend_from(const Json& value);
+// For Reclass::of_legend. An entry may have "background": true.
+[[nodiscard]] std::map<Code, Code> rules_of_legend(const Json& value);
 [[nodiscard]] Json json_of(const Legend& legend);
 
 }  // namespace patchcensus

@@ -19,7 +19,7 @@ Legend styles_of(const Job& job, const MapInfo& map) {
   for (Code i = 0; i < std::ssize(job.group_names); ++i) groups[i + 1].name = job.group_names[i];
   for (const auto& [code, style] : own) {
     const Code group = reclassed(reclass, code);
-    if (group == no_data || group == reclass.others || !groups[group].colour.empty()) continue;
+    if (!is_class(group) || group == reclass.others || !groups[group].colour.empty()) continue;
     groups[group].colour = style.colour;
   }
   if (groups.contains(*reclass.others)) groups[*reclass.others].colour = "#d9d9d9";

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "grid/fill_of_zeros.h"
 #include "metrics/ruler.h"
 
 namespace patchcensus {
@@ -38,27 +37,6 @@ double share_left_out(const Totals& totals, uint64_t cells) {
   uint64_t left_out = cells;
   for (const auto& [code, of_class] : totals.classes) left_out -= of_class.cells;
   return static_cast<double>(left_out) / static_cast<double>(cells);
-}
-
-// For a fill that the map's corners did not show, or a map that 0.2.0 imported. Such a fill is a
-// few large patches and begins in the first row, whereas a true class has many small patches.
-std::vector<std::string> warnings_about_zeros(const Totals& totals, const Job& job,
-                                              const MapInfo& map) {
-  constexpr uint64_t least_cells = 1000;
-  const auto zeros = totals.classes.find(0);
-  if (map.nodata != NoDataRule{} || zeros == totals.classes.end() || totals.classes.size() < 3 ||
-      std::ranges::count(map.warnings, warning_about_fill) > 0 || job.window ||
-      !job.asked_reclass().empty() || zeros->second.cells < least_cells) {
-    return {};
-  }
-  uint64_t in_largest = 0;
-  bool reaches_the_top = false;
-  for (const Patch& patch : zeros->second.largest) {
-    in_largest += patch.area_cells;
-    reaches_the_top |= row_of(patch.first) == 0;
-  }
-  if (!reaches_the_top || in_largest < zeros->second.cells / 100 * 99) return {};
-  return {std::string(warning_about_fill)};
 }
 
 }  // namespace patchcensus

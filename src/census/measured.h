@@ -15,8 +15,4 @@ namespace patchcensus {
 // Requires: there are some.
 [[nodiscard]] double share_left_out(const Totals& totals, uint64_t cells);
 
-// A map that was clipped to a shape often has zeros around it, and no no-data value to say so.
-[[nodiscard]] std::vector<std::string> warnings_about_zeros(const Totals& totals, const Job& job,
-                                                            const MapInfo& map);
-
 }  // namespace patchcensus

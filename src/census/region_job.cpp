@@ -111,7 +111,7 @@ Result<> check_largest_result(const RegionSet& set, const Job& job,
                               std::span<const Code> map_classes) {
   std::set<Code> classes;
   for (const Code code : map_classes) classes.insert(reclassed(job.reclass, code));
-  classes.erase(no_data);
+  std::erase_if(classes, std::not_fn(is_class));
   uint64_t rows = 0;
   for (size_t region = 0; region < set.size(); ++region) {
     rows += std::min<uint64_t>(classes.size(), set.box_of(region).cell_count());

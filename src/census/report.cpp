@@ -11,7 +11,6 @@
 #include "census/class_styles.h"
 #include "census/measured.h"
 #include "census/region_job.h"
-#include "grid/fill_of_zeros.h"
 
 namespace patchcensus {
 namespace {
@@ -122,6 +121,7 @@ void describe(const Subject& subject, const Landscape& land, const Layout& layou
                  totals.largest.empty() ? 0 : totals.largest.front().area_cells);
   append_metrics(subject, land, layout.metrics, text);
   append("}", text);
+  if (!subject.code) append_member("background_cells", fmt::to_string(land.background_cells), text);
   if (layout.in_detail) {
     append_member("histogram", on_one_line(histogram_of(totals)), text);
     append_member("largest_patches", on_one_line(largest_of(totals, layout.job, layout.map)), text);
@@ -195,7 +195,11 @@ void add_warnings(const std::vector<std::string>& sentences, Json& document) {
 void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   if (!json.contains("warnings")) json["warnings"] = Json::array();
   std::vector<std::string> of_map = map.warnings;
-  if (reclassed(job.asked_reclass(), 0) == no_data) std::erase(of_map, warning_about_fill);
+  // Maps that 0.3 imported may have this warning.
+  std::erase_if(of_map, [&](const std::string& each) {
+    return each.find("class 0 looks like the fill") != each.npos &&
+           !is_class(reclassed(job.asked_reclass(), 0));
+  });
   add_warnings(of_map, json);
   add_warnings(job.warnings, json);
   add_warnings(job.measures.warnings, json);
@@ -210,7 +214,6 @@ Json report(const Totals& totals, const Job& job, const MapInfo& map,
       {job, map, styles_of(job, map), select_metrics(job.metrics, job.edge_depth > 0).value()}));
   add_warnings_and_run(document, job, map);
   add_warnings(warnings_about_classes(job, map, absent, &totals), document);
-  add_warnings(warnings_about_zeros(totals, job, map), document);
   std::set<Code> codes;
   for (const auto& [code, of_class] : totals.classes) codes.insert(code);
   if (const auto fitting = legends_to_suggest(job, map, codes); !fitting.empty()) {

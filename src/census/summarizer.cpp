@@ -156,7 +156,7 @@ BatchSink Summarizer::batch_sink() {
       for_all_patches(batch, [&](std::span<const Patch> patches) {
         enclosed_.insert(enclosed_.end(), patches.begin(), patches.end());
       });
-    } else if (hooks_.patches && batches_kept_) {
+    } else if (hooks_.patches && batches_kept_ && batch.code != background_code) {
       batches_kept_ = keep(batch);
     }
   };

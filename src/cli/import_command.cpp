@@ -25,6 +25,7 @@ Result<> import_url(const RasterArgument& raster, const MapTarget& target) {
   Json source = {{"url", raster.path}};
   if (raster.band) source["band"] = *raster.band;
   if (raster.nodata) source["nodata"] = *raster.nodata;
+  if (raster.fill) source["fill"] = *raster.fill;
   return import_by_workers(source, target);
 }
 

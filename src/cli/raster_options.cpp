@@ -8,7 +8,7 @@
 #include "census/imported_map.h"
 #include "cli/output_file.h"
 #include "cli/reclassed_source.h"
-#include "grid/fill_of_zeros.h"
+#include "grid/fill_question.h"
 #include "packed/packed_map.h"
 #include "raster/tiles/tile_set.h"
 
@@ -35,16 +35,27 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
   return open_tile_set(folder, headers);
 }
 
-Result<std::unique_ptr<CellSource>> open_and_judge_zeros(const std::string& path,
-                                                         RasterOptions options) {
-  TRY_ASSIGN(auto map, open_files(path, options));
-  if (map->info().nodata != NoDataRule{} || reclassed(options.reclass, 0) == no_data) return map;
-  std::unique_ptr<CellSource> as_stored;
-  if (was_read_with(std::exchange(options.reclass, {}), *map)) {
-    TRY_ASSIGN(as_stored, open_files(path, options));
+// For a map whose reader applies the job's reclass.
+Result<std::optional<FillSample>> sample_as_stored(const std::string& path, RasterOptions options) {
+  for (const Reclass& reclass : {Reclass(), ranges_for_sampling()}) {
+    options.reclass = reclass;
+    TRY_ASSIGN(const auto map, open_files(path, options));
+    if (auto sample = sample_if_readable(*map); !sample || *sample) return sample;
   }
-  TRY_ASSIGN(const bool is_filled, needs_warning_about_fill(as_stored ? *as_stored : *map));
-  return is_filled ? with_warning(std::move(map), warning_about_fill) : std::move(map);
+  return std::nullopt;
+}
+
+Result<std::shared_ptr<const CellSource>> open_and_ask_about_fill(const std::string& path,
+                                                                  const RasterOptions& options,
+                                                                  const Legend& chosen) {
+  TRY_ASSIGN(std::shared_ptr<const CellSource> map, open_files(path, options));
+  if (options.settles_fill()) return map;
+  const bool is_reclassed = was_read_with(options.reclass, *map);
+  TRY_ASSIGN(const auto sample,
+             is_reclassed ? sample_as_stored(path, options) : sample_if_readable(*map));
+  const FillQuestion question(options.fill, options.reclass, chosen);
+  if (sample) TRY(question.ask(map->info(), *sample));
+  return is_reclassed ? map : question.watch(map, sample.value_or(FillSample()));
 }
 
 // Tiles may come with a manifest of their own. Ours begins with the tag of its format, and even if
@@ -94,22 +105,30 @@ void RasterArgument::add_to(CLI::App& command) {
   command.add_option("--band", band, "Which band holds the classes, from 1")->type_name("N");
   command.add_option("--nodata", nodata, "In place of the file's no-data value")
       ->type_name("VALUE|none");
+  command.add_option("--fill", fill, "Padding, which is left out beside the no-data value")
+      ->type_name("VALUE|none");
 }
 
-Result<std::unique_ptr<CellSource>> RasterArgument::open(
-    const Reclass& reclass, const std::vector<std::string>& outputs) const {
+Result<std::shared_ptr<const CellSource>> RasterArgument::open(
+    Job& job, const std::vector<std::string>& outputs) const {
   if (!is_imported(path)) {
-    RasterOptions options{.band = band, .reclass = reclass, .outputs = outputs};
+    RasterOptions options{.band = band, .outputs = outputs};
     if (nodata) {
       TRY_ASSIGN(options.nodata, parse_nodata(*nodata));
     }
+    if (fill) {
+      TRY_ASSIGN(options.fill, parse_fill(*fill));
+    }
+    std::erase_if(job.reclass.of_legend,
+                  [&](const auto& rule) { return options.settles_fill() && rule.second == no_data; });
+    options.reclass = job.reclass;
     TRY_ASSIGN(options.patience, patience_for_outages());
     list_inputs_if_asked(options);
-    return open_and_judge_zeros(path, options);
+    return open_and_ask_about_fill(path, options, job.legend);
   }
-  if (band || nodata) {
+  if (band || nodata || fill) {
     return fail(Problem::bad_input,
-                "--band and --nodata were settled when {} was imported; to leave a class out, use "
+                "--band, --nodata and --fill were settled when {} was imported; to leave a class out, use "
                 "--reclass CODE=nodata.",
                 path);
   }

@@ -4,8 +4,8 @@
 #include <memory>
 #include <optional>
 
+#include "census/job.h"
 #include "cli/command.h"
-#include "grid/reclass.h"
 #include "grid/source.h"
 
 namespace patchcensus {
@@ -14,13 +14,15 @@ struct RasterArgument {
   std::string path;
   std::optional<int> band;
   std::optional<std::string> nodata;
+  std::optional<std::string> fill;
 
   void add_to(CLI::App& command);
 
-  // A raster, a folder of tiles, or a folder that `import --to` wrote. The arguments are as in
-  // RasterOptions.
-  [[nodiscard]] Result<std::unique_ptr<CellSource>> open(
-      const Reclass& reclass = {}, const std::vector<std::string>& outputs = {}) const;
+  // A raster, a folder of tiles, or a folder that `import --to` wrote. It refuses a map that seems
+  // to hold fill. If the user has said that there is none, the job's legend then leaves out nothing.
+  // `outputs` are as in RasterOptions.
+  [[nodiscard]] Result<std::shared_ptr<const CellSource>> open(
+      Job& job, const std::vector<std::string>& outputs = {}) const;
 };
 
 // --threads, which starts out as the number of cores that this process may use.

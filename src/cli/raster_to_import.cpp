@@ -1,6 +1,7 @@
 #include "cli/raster_to_import.h"
 
 #include "census/class_styles.h"
+#include "census/legend_rules.h"
 #include "cli/reclassed_source.h"
 
 namespace patchcensus {
@@ -11,8 +12,10 @@ void RasterToImport::add_to(CLI::App& command) {
 }
 
 Result<std::shared_ptr<const CellSource>> RasterToImport::open() const {
-  TRY_ASSIGN(const Job job, classes.shared_options());
-  TRY_ASSIGN(std::shared_ptr<const CellSource> source, as_bad_input(raster.open(job.reclass)));
+  TRY_ASSIGN(Job job, classes.shared_options());
+  TRY(check_no_background(job, "An imported map"));
+  TRY_ASSIGN(std::shared_ptr<const CellSource> source, as_bad_input(raster.open(job)));
+  TRY(check_legend(job, source->info()));
   if (job.request.empty()) return source;
   return reclassed_source(source, job.reclass, styles_of(job, source->info()));
 }

@@ -44,11 +44,4 @@ std::shared_ptr<const CellSource> reclassed_source(std::shared_ptr<const CellSou
                                            std::move(info));
 }
 
-std::unique_ptr<CellSource> with_warning(std::shared_ptr<const CellSource> source,
-                                         std::string_view sentence) {
-  MapInfo info = source->info();
-  info.warnings.emplace_back(sentence);
-  return std::make_unique<ReclassedSource>(std::move(source), Reclass(), std::move(info));
-}
-
 }  // namespace patchcensus

@@ -14,8 +14,4 @@ namespace patchcensus {
 [[nodiscard]] std::shared_ptr<const CellSource> reclassed_source(
     std::shared_ptr<const CellSource> source, const Reclass& reclass, Legend legend);
 
-// The same map with one more warning. Requires: it has no index.
-[[nodiscard]] std::unique_ptr<CellSource> with_warning(std::shared_ptr<const CellSource> source,
-                                                       std::string_view sentence);
-
 }  // namespace patchcensus

@@ -121,8 +121,9 @@ Result<Maps> open_maps(const RunOptions& options, Job& job) {
     if (const auto own = options.of_each_map.find(i); own != options.of_each_map.end()) {
       if (own->second.band) raster.band = own->second.band;
       if (own->second.nodata) raster.nodata = own->second.nodata;
+      if (own->second.fill) raster.fill = own->second.fill;
     }
-    TRY_ASSIGN(maps.emplace_back(), raster.open(job.reclass, options.job.output_paths()));
+    TRY_ASSIGN(maps.emplace_back(), raster.open(job, options.job.output_paths()));
     is_applied |= was_read_with(job.reclass, *maps.back());
   }
   if (!is_applied) return maps;
@@ -166,6 +167,9 @@ void add_options_of_each_map(CLI::App& command, const Analysis& analysis, const 
         ->type_name("N")
         ->group(group);
     command.add_option(flag + "-nodata", own.nodata, "As --nodata, for that map alone")
+        ->type_name("VALUE|none")
+        ->group(group);
+    command.add_option(flag + "-fill", own.fill, "As --fill, for that map alone")
         ->type_name("VALUE|none")
         ->group(group);
   }

@@ -21,6 +21,15 @@ inline constexpr Code max_code = 65535;
 inline constexpr Code no_data = max_code + 1;
 inline constexpr size_t max_classes = 255;
 
+// Land that is in no patch. It is labeled, merged and added up like a class, so that its area is
+// exact wherever a class's is. No table, digest or median takes its patches, and a Landscape
+// (metrics/landscape.h) keeps only its size. No stored map holds it.
+inline constexpr Code background_code = min_code - 1;
+
+[[nodiscard]] constexpr bool is_class(Code code) {
+  return code >= min_code && code <= max_code;
+}
+
 // Several bytes may stand for one code, and a palette may name codes that no cell holds.
 using Palette = std::array<Code, 256>;
 

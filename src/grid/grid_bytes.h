@@ -6,13 +6,13 @@
 
 namespace patchcensus {
 
-// A class or no_data.
+// A class, background_code or no_data.
 inline void write_code(Writer& out, Code code) {
   out.signed_number(code);
 }
 [[nodiscard]] inline Code read_code(Reader& in) {
   const int64_t code = in.signed_number();
-  return in.require(code >= min_code && code <= no_data) ? static_cast<Code>(code) : no_data;
+  return in.require(code >= background_code && code <= no_data) ? static_cast<Code>(code) : no_data;
 }
 
 void write(Writer& out, const Rect& rect);

@@ -1,5 +1,7 @@
 #include "grid/known_legends.h"
 
+#include "base/text.h"
+
 namespace patchcensus {
 namespace {
 
@@ -186,16 +188,36 @@ Legend corine_with_both_numberings() {
   return both;
 }
 
+// In lower case, and without digits, spaces or punctuation.
+std::string letters_of(std::string_view name) {
+  std::string letters = in_lower_case(name);
+  std::erase_if(letters, [](unsigned char c) { return c < 0x80 && (c < 'a' || c > 'z'); });
+  return letters;
+}
+
 }  // namespace
+
+bool names_no_data(std::string_view name) {
+  const std::string letters = letters_of(name);
+  return letters == "nodata" || letters == "nodatavalue" || letters == "fillvalue";
+}
+
+bool names_a_class(std::string_view name) {
+  static const std::set<std::string> vague{
+      "",     "background", "class",   "fill",    "masked",       "missing",   "na",
+      "nan",  "none",       "null",    "outside", "unclassified", "undefined", "unknown",
+      "value", "unmapped", "notobserved"};
+  return !names_no_data(name) && !vague.contains(letters_of(name));
+}
 
 const std::vector<KnownLegend>& known_legends() {
   static const std::vector<KnownLegend> all{
-      {"worldcover", "ESA WorldCover", worldcover()},
-      {"nlcd", "National Land Cover Database of the USA", nlcd()},
-      {"corine", "CORINE Land Cover", corine_with_both_numberings()},
-      {"cci", "ESA CCI and C3S Land Cover", cci()},
-      {"dynamicworld", "Dynamic World", dynamicworld()},
-      {"mapbiomas", "MapBiomas Brazil, collections 8 and 9", mapbiomas()},
+      {"worldcover", "ESA WorldCover", worldcover(), {0}},
+      {"nlcd", "National Land Cover Database of the USA", nlcd(), {0, 127, 250, 255}},
+      {"corine", "CORINE Land Cover", corine_with_both_numberings(), {-128, 0, 48, 128, 255, 999}},
+      {"cci", "ESA CCI and C3S Land Cover", cci(), {0}},
+      {"dynamicworld", "Dynamic World", dynamicworld(), {255}},
+      {"mapbiomas", "MapBiomas Brazil, collections 8 and 9", mapbiomas(), {0}},
   };
   return all;
 }

@@ -17,7 +17,7 @@ struct PatchFilter {
     return min_area_ha == 0 && min_cells <= 1 && classes.empty();
   }
   [[nodiscard]] bool keeps_class(Code code) const {
-    return classes.empty() || classes.contains(code);
+    return classes.empty() ? code != background_code : classes.contains(code);
   }
   // `size` is as Patch::size counts it.
   [[nodiscard]] bool keeps_size(uint64_t cells, Uint128 size, const CellSize& cell) const {

@@ -48,7 +48,7 @@ tl::unexpected<Error> overlap_at(double value) {
 tl::unexpected<Error> malformed(std::string_view rule) {
   return fail(Problem::bad_input,
               "has the malformed rule '{}'; write FROM=TO with codes from {} to {}, as in "
-              "10=1,20..40=2,80=nodata,*=0",
+              "10=1,20..40=2,80=nodata,9=background,*=0",
               rule, min_code, max_code);
 }
 
@@ -79,14 +79,22 @@ Result<> Reclass::add(std::string_view from, Code to) {
 }
 
 std::optional<Code> Reclass::target_of(double value) const {
-  const auto next = range_after(ranges, value);
-  if (next != ranges.begin() && std::prev(next)->holds(value)) return std::prev(next)->to;
   if (value >= min_code && value <= max_code && static_cast<Code>(value) == value) {
-    if (const auto rule = singles.find(static_cast<Code>(value)); rule != singles.end()) {
-      return rule->second;
+    for (const auto* rules : {&singles, &of_legend}) {
+      if (const auto rule = rules->find(static_cast<Code>(value)); rule != rules->end()) {
+        return rule->second;
+      }
     }
   }
-  return others;
+  const auto next = range_after(ranges, value);
+  return next != ranges.begin() && std::prev(next)->holds(value) ? std::prev(next)->to : others;
+}
+
+bool Reclass::makes_background() const {
+  return merged_into().contains(background_code) ||
+         std::ranges::any_of(of_legend, [&](const auto& rule) {
+           return target_of(rule.first) == background_code;
+         });
 }
 
 std::set<Code> Reclass::merged_into() const {
@@ -116,11 +124,15 @@ std::optional<Code> parse_code(std::string_view text) {
   return code && *code >= min_code && *code <= max_code ? code : std::nullopt;
 }
 
+std::optional<Code> parse_target(std::string_view text) {
+  return text == "nodata" ? no_data : text == "background" ? background_code : parse_code(text);
+}
+
 Result<Reclass> parse_reclass(std::string_view text) {
   Reclass reclass;
   for (const std::string_view rule : split(text, ',')) {
     const auto sides = split(rule, '=');
-    const auto to = sides.back() == "nodata" ? no_data : parse_code(sides.back());
+    const auto to = parse_target(sides.back());
     if (sides.size() != 2 || !to) return malformed(rule);
     TRY(reclass.add(sides.front(), *to));
   }

@@ -3,8 +3,10 @@
 //     10=1        one class            20..40=2    a range, with both its ends
 //     80=nodata   left out             0.2..<0.5=3 a range without its upper end
 //     *=0         all other classes    30..=1      either end may be open
+//     9=background  in no patch, but part of the landscape
 //
-// Without a rule for all others, a class that no rule names stays as it is. No-data always does.
+// Without a rule for all others, a class that no rule names stays as it is. No-data and
+// background always do.
 #pragma once
 
 #include <map>
@@ -41,27 +43,33 @@ class Reclass {
   // Nothing if no rule covers the value.
   [[nodiscard]] std::optional<Code> target_of(double value) const;
 
-  [[nodiscard]] bool empty() const { return singles.empty() && !covers_fractions(); }
+  [[nodiscard]] bool empty() const { return singles.empty() && of_legend.empty() && !covers_fractions(); }
   [[nodiscard]] bool covers_fractions() const { return !ranges.empty() || others; }
 
   // The classes that other classes may become.
   [[nodiscard]] std::set<Code> merged_into() const;
 
+  [[nodiscard]] bool makes_background() const;
+
   // For cells of 32-bit floats. The float that is written 0.7 is a little less than the double.
   [[nodiscard]] Reclass with_float_ends() const;
 
-  // Each leads to a code or to no_data.
+  // Each leads to a class, to no_data or to background_code. The first that covers a value holds.
   std::map<Code, Code> singles;
+  std::map<Code, Code> of_legend;  // The codes that the job's legend calls no-data or background.
   std::vector<Range> ranges;  // Ascending.
   std::optional<Code> others;
 };
 
 [[nodiscard]] inline Code reclassed(const Reclass& reclass, Code code) {
-  return code == no_data || reclass.empty() ? code : reclass.target_of(code).value_or(code);
+  return !is_class(code) || reclass.empty() ? code : reclass.target_of(code).value_or(code);
 }
 
 // Reads "10=1,20..40=2,80=nodata". An error's message is as that of Reclass::add.
 [[nodiscard]] Result<Reclass> parse_reclass(std::string_view text);
+
+// The right side of a rule: a class, "nodata" or "background".
+[[nodiscard]] std::optional<Code> parse_target(std::string_view text);
 
 // Reads a whole number between min_code and max_code.
 [[nodiscard]] std::optional<Code> parse_code(std::string_view text);

@@ -115,7 +115,11 @@ double shannon_evenness(const Subject& whole, const Landscape& land) {
 
 double sum_of_squared_shares(const Landscape& land) {
   double sum = 0;
-  for (const Subject& each : land.classes) sum += land.share_of(each) * land.share_of(each);
+  for (const Subject& each : land.classes) {  // The shares leave out background, and add up to 1.
+    const double share =
+        static_cast<double>(each.totals.size()) / static_cast<double>(land.whole.totals.size());
+    sum += share * share;
+  }
   return sum;
 }
 

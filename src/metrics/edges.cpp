@@ -74,9 +74,10 @@ double aggregation(const Subject& subject, const Landscape& land) {
 }
 
 double clumpiness(const Subject& subject, const Landscape& land) {
-  if (subject.totals.cells + 1 >= land.whole.totals.cells) return undefined;
+  const uint64_t all = land.whole.totals.cells + land.background_cells;
+  if (subject.totals.cells + 1 >= all) return undefined;
   const double like = compactness(subject);
-  const double share = land.share_of_cells(subject);
+  const double share = real(subject.totals.cells) / real(all);
   return (like - share) / (like < share && share < 0.5 ? share : 1 - share);
 }
 

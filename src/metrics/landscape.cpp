@@ -6,9 +6,14 @@ Landscape::Landscape(const Totals& totals, const SizeMetrics& measured_with, Met
     : size_metrics(measured_with), options(std::move(asked)), medians(totals.medians) {
   std::map<Code, size_t> index_of;
   for (const auto& [code, of_class] : totals.classes) {
+    if (code == background_code) {
+      background_cells = of_class.cells;
+      background_size = of_class.size();
+      continue;
+    }
     index_of[code] = classes.size();
     Subject subject{.totals = of_class, .code = code};
-    subject.neighbours.resize(totals.classes.size());
+    subject.neighbours.resize(totals.classes.size() - totals.classes.count(background_code));
     subject.neighbours[classes.size()] = static_cast<double>(4 * of_class.cells - of_class.faces);
     if (totals.cores.contains(code)) subject.cores = totals.cores.at(code);
     whole.cores += subject.cores;
@@ -20,22 +25,24 @@ Landscape::Landscape(const Totals& totals, const SizeMetrics& measured_with, Met
     whole.totals += of_class;
   }
   for (const auto& [key, of_measure] : totals.measured) {
+    if (key.first == background_code) continue;
     classes[index_of.at(key.first)].measured[key.second] = of_measure;
     whole.measured[key.second] += of_measure;
   }
   for (const auto& [code, sum] : totals.across_borders) {
+    if (code == background_code) continue;
     classes[index_of.at(code)].across_borders = sum;
     if (!whole.across_borders) whole.across_borders.emplace();
     *whole.across_borders += sum;
   }
   for (const auto& [codes, edge] : totals.edges) {
-    if (edge.faces == 0) continue;
-    const size_t low = index_of.at(codes.first);
-    if (codes.second == no_data) {
-      classes[low].boundary += edge;
+    if (edge.faces == 0 || (!is_class(codes.first) && !is_class(codes.second))) continue;
+    if (!is_class(codes.first) || !is_class(codes.second)) {
+      classes[index_of.at(is_class(codes.first) ? codes.first : codes.second)].boundary += edge;
       whole.boundary += edge;
       continue;
     }
+    const size_t low = index_of.at(codes.first);
     const size_t high = index_of.at(codes.second);
     classes[low].neighbours[high] = classes[high].neighbours[low] = static_cast<double>(edge.faces);
     const auto named = options.contrast.find(codes);

@@ -28,7 +28,7 @@ struct Subject {
   std::optional<WideSum> across_borders;
   std::map<size_t, MeasureTotals> measured;  // By the measure's place in all_measures().
   EdgeFaces inner_edge;  // Against other classes. For the landscape, each face counts once.
-  EdgeFaces boundary;    // Against no-data and the outside.
+  EdgeFaces boundary;    // Against no-data, background and the outside.
   double contrast_m = 0;
 
   // The patch metrics of each of `totals.patch_sizes`, and how many patches have them. All the
@@ -49,11 +49,14 @@ struct Landscape {
   MedianRanges medians;          // Each is one value, if a MedianSearch has found them.
   std::vector<Subject> classes;  // By ascending code.
   Subject whole;
+  uint64_t background_cells = 0;
+  Uint128 background_size = 0;
 
+  // As in FRAGSTATS, the landscape's area has the background, and its count of cells does not.
   [[nodiscard]] double cells() const { return static_cast<double>(whole.totals.cells); }
-  [[nodiscard]] double size() const { return static_cast<double>(whole.totals.size()); }
+  [[nodiscard]] double size() const { return static_cast<double>(whole.totals.size() + background_size); }
   [[nodiscard]] double hectares() const {
-    return area_ha(size_metrics.cell(), whole.totals.size());
+    return area_ha(size_metrics.cell(), whole.totals.size() + background_size);
   }
   [[nodiscard]] double richness() const { return static_cast<double>(classes.size()); }
   [[nodiscard]] double share_of(const Subject& subject) const {

@@ -20,7 +20,7 @@ Population population_of(const MedianKey& key, const Totals& totals) {
   const auto [subject, variable] = key;
   Population all;
   for (const auto& [code, of_class] : totals.classes) {
-    if (subject != no_data && subject != code) continue;
+    if (code == background_code || (subject != no_data && subject != code)) continue;
     if (variable < patch_metric_count) {
       all.count += of_class.patches;
     } else if (variable >= first_measure_variable) {
@@ -92,6 +92,7 @@ Result<> narrow(const MedianSearch& search, Totals& totals) {
   for (const size_t variable : search.variables) {
     if (!search.is_first_pass()) break;
     for (const auto& [code, of_class] : totals.classes) {
+      if (code == background_code) continue;
       TRY(narrow_one({code, variable}, {}, totals));
       totals.values[{no_data, variable}] += totals.values[{code, variable}];
     }
@@ -118,6 +119,7 @@ ValueCounter::Targets ValueCounter::targets_of(Code code) {
     return &target;
   };
   Targets targets;
+  if (code == background_code) return targets;
   for (const size_t variable : search_.variables) {
     targets.resize(std::max(targets.size(), variable + 1));
     targets[variable] = {target_for({code, variable}), target_for({no_data, variable})};

@@ -62,7 +62,7 @@ void Tally::absorb(Findings& findings) {
 void Tally::absorb(const PatchBatch& batch) {
   if (size_metrics_.is_square()) return count_patch_sizes(batch);
   OfClass& tally = class_of(batch.code);
-  rest_.digest += measure_batch(batch, size_metrics_, tally.totals);
+  add_to_digest(batch.code, measure_batch(batch, size_metrics_, tally.totals));
   for (size_t i = 0; for_size_medians_ && i < batch.size; ++i) {
     if (batch.cells[i] != 0) note_for_medians(tally, size_metrics_.patch_size_of(batch.at(i)), 1);
   }
@@ -104,7 +104,7 @@ void Tally::count_patch_sizes(const PatchBatch& batch) {
 
   thread_local std::vector<uint32_t> others;
   const auto limit = std::min<Uint128>(size_to_rank, tally.repeats.size() / table_side);
-  rest_.digest += count_batch(batch, static_cast<uint32_t>(limit), tally.repeats.data(), others);
+  add_to_digest(batch.code, count_batch(batch, static_cast<uint32_t>(limit), tally.repeats.data(), others));
 
   thread_local std::vector<RepeatedPatchSize> patch_sizes;
   make_room(patch_sizes, others.size());
@@ -158,7 +158,7 @@ void Tally::expect_patches(OfClass& tally, size_t count) {
 }
 
 void Tally::add_patch(const Patch& patch) {
-  rest_.digest += digest_of(patch.first, patch.area_cells, patch.perimeter_faces, patch.code);
+  add_to_digest(patch.code, digest_of(patch.first, patch.area_cells, patch.perimeter_faces, patch.code));
   OfClass& tally = class_of(patch.code);
   if (patch.cores != 0) rest_.cores[patch.code].add_patch(patch, for_core_medians_);
   if (patch.size() >= tally.totals.size_to_rank()) tally.totals.consider_for_largest(patch);

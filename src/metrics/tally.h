@@ -33,7 +33,7 @@ class Tally {
   // that sums_for() gives. Requires: none of them is among the largest of its class.
   void absorb_sums(Code code, const ClassTotals& totals, uint64_t digest) {
     class_of(code).totals += totals;
-    rest_.digest += digest;
+    add_to_digest(code, digest);
   }
   // Null if it takes no such sums.
   [[nodiscard]] const CellSize* sums_for() const {
@@ -67,6 +67,9 @@ class Tally {
     EdgeFaces* faces = nullptr;
   };
 
+  void add_to_digest(Code code, uint64_t terms) {
+    rest_.digest += code == background_code ? 0 : terms;
+  }
   OfClass& class_of(Code code);
   EdgeFaces& edge_of(std::pair<Code, Code> codes);
   void count_patch_sizes(const PatchBatch& batch);

@@ -36,6 +36,7 @@ class Painter final : public Descent<double> {
     if (summary.open.size() != rim.size()) return patches_changed(rect);
     double label = rim.empty() ? layout_.no_value : rim[0];
     if (!findings.closed.empty()) label = label_of_(findings.closed[0]);
+    if (code == background_code) label = layout_.no_value;
     TRY(deliver(compress_uniform(rect, label, layout_), rect));
     return true;
   }
@@ -44,7 +45,10 @@ class Painter final : public Descent<double> {
     thread_local Labeler labeler;
     Findings unused;
     const Summary patches = labeler.find_patches(cells, tile, plan_.frame, unused);
-    TRY_ASSIGN(const auto labels, with_rim(labels_of(patches.open, label_of_), patches, rim));
+    TRY_ASSIGN(auto labels, with_rim(labels_of(patches.open, label_of_), patches, rim));
+    for (size_t i = 0; i < labels.size(); ++i) {
+      if (patches.open[i].code == background_code) labels[i] = layout_.no_value;
+    }
 
     thread_local Canvas<double> canvas;
     canvas.rect = tile;

@@ -34,7 +34,7 @@ Result<> paint_plainly(const CellSource& source, const Job& job, const RasterLay
   return for_each_row(source, job, [&](const std::vector<Code>& codes) -> Result<> {
     const std::vector<Place> names = namer.add_row(codes);
     for (size_t x = 0; x < codes.size(); ++x) {
-      band.values.push_back(codes[x] == no_data ? layout.no_value : labels[names[x]]);
+      band.values.push_back(is_class(codes[x]) ? labels[names[x]] : layout.no_value);
     }
     if (hooks.progress) hooks.progress(codes.size());
     if (++band.rect.rows < layout.block_side && band.rect.end_row() < bounds.end_row()) return {};

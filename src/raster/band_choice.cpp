@@ -241,7 +241,7 @@ void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& optio
       if (own == options.nodata || !(own >= min_code && own <= max_code)) continue;
       warnings.push_back(fmt::format(
           "--nodata {0} takes the place of the map's own no-data value, so {1} counts as a class; "
-          "to leave out both, use --reclass {0}=nodata instead.",
+          "to leave out both, use --fill {0} instead.",
           *options.nodata, own));
     }
   }

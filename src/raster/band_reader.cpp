@@ -61,7 +61,8 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
     reader.reclass_ = has_floats ? options.reclass.with_float_ends() : options.reclass;
   }
   reader.signed_ = is_signed(reader.band_);
-  reader.is_nodata_stated_ = options.nodata.has_value();
+  reader.is_fill_settled_ = options.settles_fill();
+  reader.hides_negatives_ = options.fill.has_negatives;
   reader.checks_sizes_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
   TRY(check_alpha(reader.band_, options, name));
   if (options.nodata != no_data) reader.mask_ = mask_of(reader.band_);
@@ -69,8 +70,19 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   reader.nodata_ = nodata_values(reader.band_, options);
   if (reader.reclass_.empty()) reader.leftovers_ = leftover_markers(reader.band_, options);
   for (const double value : reader.leftovers_) std::erase(reader.nodata_, value);
+  reader.add_fill(options);
   if (trap.sprung()) return unreadable(name, trap);
   return reader;
+}
+
+void BandReader::add_fill(const RasterOptions& options) {
+  const auto is_fill = [&](double value) { return options.fill.covers(value); };
+  std::erase_if(leftovers_, is_fill);
+  const bool is_all_fill = !options.fill.values.empty() && std::ranges::all_of(nodata_, is_fill);
+  is_nodata_stated_ = options.nodata || is_all_fill;
+  for (const double value : options.fill.values) {
+    if (std::ranges::count(nodata_, value) == 0) nodata_.push_back(value);
+  }
 }
 
 bool BandReader::has_wide_values() const {
@@ -159,7 +171,8 @@ bool BandReader::read_validity(const Rect& rect, std::span<const Rect> gaps) {
 void BandReader::name_bytes(Palette& palette) const {
   for (int byte = 0; byte < 256; ++byte) {
     const Code code = signed_ && byte > INT8_MAX ? byte - 256 : byte;
-    palette[byte] = std::ranges::count(nodata_, code) > 0 ? no_data : code;
+    const bool is_hidden = std::ranges::count(nodata_, code) > 0 || (hides_negatives_ && code < 0);
+    palette[byte] = is_hidden ? no_data : code;
   }
 }
 
@@ -185,7 +198,7 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
       "{} holds the value {} at row {}, column {}, but classes are whole numbers from {} to {}",
       name_, value, rect.row + index / rect.cols, rect.col + index % rect.cols, min_code, max_code);
   const auto number = static_cast<double>(value);
-  std::string advice = "renumber the classes.";
+  std::string advice;
   if (number >= min_code && number <= max_code) {
     advice =
         "classify the map with ranges that cover every value, as in --reclass '30..=1,*=0', or if "
@@ -194,6 +207,8 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
     // A band has one no-data value. Declaring a second would turn the first into a class.
     advice = "if that value means no-data, declare it with: " +
              declare_nodata_command(name_, fmt::format("{}", value));
+  } else {
+    advice = fmt::format("if that value is fill, give --fill {}, or else renumber the classes.", value);
   }
   return {Problem::bad_input, fmt::format("{}; {}", finding, advice)};
 }
@@ -205,7 +220,7 @@ bool BandReader::is_undeclared_fill(double value) const {
   constexpr std::array<double, 8> usual{-9'999,     -99'999,   INT16_MIN, INT16_MAX,
                                         UINT16_MAX, INT32_MIN, INT32_MAX, UINT32_MAX};
   const bool is_usual = std::ranges::count(usual, value) > 0;
-  if (std::abs(value) < 1e30 && !(is_usual && no_data_rule() == NoDataRule{})) return false;
+  if (std::abs(value) < 1e30 && (!is_usual || is_fill_settled_)) return false;
   const auto bounds_it = [&](const Reclass::Range& range) {
     return range.holds(value) && std::isfinite(range.low) && std::isfinite(range.high);
   };
@@ -223,11 +238,11 @@ Result<> BandReader::encode_as(Cells& cells) const {
   // Only a value that is new to the palette, or no class at all, is looked up among those that
   // mean no-data. The latest that was found there is compared first.
   const auto means_no_data = [&](double value) {
-    return std::ranges::any_of(nodata_, [&](double own) { return stands_for<Value>(own, value); });
+    return (hides_negatives_ && value < 0) || std::ranges::any_of(nodata_, [&](double own) { return stands_for<Value>(own, value); });
   };
   auto nodata = std::is_integral_v<Number<Value>> ? std::numeric_limits<Number<Value>>::max()
                                                   : std::numeric_limits<Number<Value>>::quiet_NaN();
-  std::vector<uint8_t> byte_of_code(no_data - min_code);
+  std::vector<uint8_t> byte_of_code(no_data - background_code);
   size_t classes = 0;
   cells.palette.fill(no_data);
   uint8_t* out = cells.data();
@@ -237,25 +252,27 @@ Result<> BandReader::encode_as(Cells& cells) const {
       out[i] = 0;
       continue;
     }
+    Code lowest = min_code;
     if constexpr (Reclasses) {
       const auto to = means_no_data(value) ? no_data : reclass_.target_of(value);
       if (to == no_data) {
         out[i] = 0;
         continue;
       }
-      if (to && is_undeclared_fill(value)) [[unlikely]] {
+      if (to && to != background_code && is_undeclared_fill(value)) [[unlikely]] {
         return fail(Problem::bad_input,
                     "{0} holds the value {1} at row {2}, column {3}, which looks like no-data but "
-                    "would fall under * or an open range; give --nodata {1}, or if it is a true "
+                    "would fall under * or an open range; give --fill {1}, or if it is a true "
                     "value, a range with two ends that holds it.",
                     name_, +values[i], cells.rect().row + i / cells.rect().cols,
                     cells.rect().col + i % cells.rect().cols);
       }
       if (to) value = *to;
+      if (to) lowest = background_code;
     }
     const bool is_code =
-        value >= min_code && value <= max_code && static_cast<Code>(value) == value;
-    uint8_t byte = is_code ? byte_of_code[static_cast<Code>(value) - min_code] : 0;
+        value >= lowest && value <= max_code && static_cast<Code>(value) == value;
+    uint8_t byte = is_code ? byte_of_code[static_cast<Code>(value) - background_code] : 0;
     if (byte == 0) [[unlikely]] {
       if (!Reclasses && means_no_data(value)) {
         nodata = value;
@@ -269,7 +286,7 @@ Result<> BandReader::encode_as(Cells& cells) const {
                     "its values with ranges, as in --reclass '30..=1,*=0'.",
                     name_, max_classes);
       }
-      byte = byte_of_code[static_cast<Code>(value) - min_code] = ++classes;
+      byte = byte_of_code[static_cast<Code>(value) - background_code] = ++classes;
       cells.palette[byte] = static_cast<Code>(value);
     }
     out[i] = byte;

@@ -28,6 +28,7 @@ class BandReader {
   [[nodiscard]] Result<> read(const MosaicView& view, Cells& cells, const ReadChecks& checks = {});
 
  private:
+  void add_fill(const RasterOptions& options);
   [[nodiscard]] Error blame(const MosaicView& view, const ErrorTrap& trap) const;
   [[nodiscard]] bool read_validity(const Rect& rect, std::span<const Rect> gaps);
   [[nodiscard]] Result<> encode(Cells& cells) const;
@@ -45,6 +46,8 @@ class BandReader {
   GDALRasterBandH mask_ = nullptr;
   bool signed_ = false;
   bool is_nodata_stated_ = false;
+  bool is_fill_settled_ = false;
+  bool hides_negatives_ = false;
   bool checks_sizes_ = false;
   std::vector<double> nodata_;
   std::vector<double> leftovers_;  // Refused if a cell holds one.

@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "grid/fill.h"
 #include "grid/reclass.h"
 #include "grid/source.h"
 #include "store/store.h"
@@ -33,6 +34,9 @@ struct RasterOptions {
   // Takes the place of the file's no-data values. `no_data` itself, which is no class, stands for
   // "none": every cell of the file that is not NaN then counts, whatever its mask says.
   std::optional<double> nodata;
+
+  // Left out beside the no-data values.
+  Fill fill;
 
   // A band of more than a byte may hold fractions, or more values than a map may have classes. So
   // if this has ranges or a rule for all others, it is applied to such a band's values as they are
@@ -77,7 +81,10 @@ struct RasterOptions {
   [[nodiscard]] bool is_in_sandbox() const { return open_by_node != nullptr; }
 
   // If so, zeros that GDAL makes up for a VRT are no reason to refuse it.
-  [[nodiscard]] bool says_what_zero_is() const { return nodata == 0 || nodata == no_data; }
+  [[nodiscard]] bool says_what_zero_is() const { return nodata == 0 || nodata == no_data || fill.covers(0); }
+
+  // Whether the user has said that no further value is fill.
+  [[nodiscard]] bool settles_fill() const { return fill.is_complete || nodata == no_data; }
 };
 
 // For RasterOptions::nodata, from "none", "nan" or any whole number, such as -3.4e38.

@@ -6,7 +6,7 @@
 #include "analyses/import/uploaded_geotiff.h"
 #include "analyses/import/url_source.h"
 #include "census/imported_map.h"
-#include "grid/fill_of_zeros.h"
+#include "grid/fill_question.h"
 #include "packed/write_map.h"
 #include "synth/synth.h"
 
@@ -53,36 +53,37 @@ bool is_gap(const std::shared_ptr<const CellSource>& source, const Rect& rect) {
   return is_upload ? source->uniform_code(rect).has_value() : source->is_gap(rect);
 }
 
-// The leaf with the map's first cell also looks for a fill of zeros, since only workers read cells.
-struct Answer {
-  PackList packs;
-  bool is_filled = false;
-};
-
-Result<Answer> decode_answer(std::string_view bytes) {
+Result<PackList> decode_answer(std::string_view bytes) {
   Reader in(bytes);
-  Answer answer{read_pack_list(in)};
-  answer.is_filled = !in.finished() && in.number() == 1;
-  if (in.finished()) return answer;
+  PackList packs = read_pack_list(in);
+  if (in.finished()) return packs;
   return fail(Problem::failed, "A worker sent a malformed list of packs; please report this bug.");
 }
 
-Product product_of(const Answer& answer) {
+Product product_of(const PackList& packs) {
   Writer out;
-  write(out, answer.packs);
-  if (answer.is_filled) out.number(1);
+  write(out, packs);
   return {out.take()};
+}
+
+// The client has asked about a map that it uploads in packs, and a synthetic map has no fill.
+Result<std::optional<FillQuestion>> fill_question_of(const Order& order) {
+  const Json source = Json::parse(order.request);
+  if (!source.contains("url") && !source.contains("files")) return std::nullopt;
+  TRY_ASSIGN(const RasterOptions options, options_for_stranger(source, 0));
+  if (options.settles_fill()) return std::nullopt;
+  return FillQuestion(options.fill, {}, {});
 }
 
 class Import final : public Workload {
  public:
   Import(const Order& order, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store,
-         WorkerCache cache)
+         WorkerCache cache, std::optional<FillQuestion> question)
       : folder_(order.output_folder),
         max_stored_bytes_(order.max_stored_bytes),
         source_(std::move(source)),
         store_(std::move(store)),
-        cache_(std::move(cache)) {}
+        cache_(std::move(cache)), question_(std::move(question)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
     WorkArea area = even_work_area(source_->info().rect(), import_grain(*source_), folder_,
@@ -96,44 +97,43 @@ class Import final : public Workload {
   }
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
+    // The leaf with the map's first cell takes the sample, since only workers read cells.
+    if (question_ && rect.col == 0 && rect.row == 0) {
+      TRY_ASSIGN(const auto sample, sample_if_readable(*source_));
+      if (sample) TRY(question_->ask(source_->info(), *sample));
+    }
     MapDestination to = destination();
     to.abandoned = &watch.abandoned;
     to.before_storing = [&](uint64_t bytes) -> Result<> {
       if ((watch.stored_bytes += bytes) <= max_stored_bytes_) return {};
       return no_room_for_map(max_stored_bytes_);
     };
-    Answer answer;
-    TRY_ASSIGN(answer.packs, write_packs(*source_, rect, to, 1,
+    TRY_ASSIGN(const PackList packs, write_packs(*source_, rect, to, 1,
                                          [&](uint64_t cells) { watch.add_progress(cells); }));
-    if (rect.col == 0 && rect.row == 0 && source_->index() == nullptr) {
-      TRY_ASSIGN(answer.is_filled, needs_warning_about_fill(*source_));
-    }
-    Product product = product_of(answer);
+    Product product = product_of(packs);
     product.effort.stored_bytes = watch.stored_bytes;
     return product;
   }
 
   Result<Product> combine(const std::vector<Part>& /*parts*/,
                           const std::vector<std::string>& answers) const override {
-    Answer all;
+    PackList all;
     for (const std::string& answer : answers) {
-      TRY_ASSIGN(const Answer part, decode_answer(answer));
-      TRY(all.packs.add(part.packs));
-      all.is_filled |= part.is_filled;
+      TRY_ASSIGN(const PackList part, decode_answer(answer));
+      TRY(all.add(part));
     }
     return product_of(all);
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    TRY_ASSIGN(Answer all, decode_answer(answer));
+    TRY_ASSIGN(PackList all, decode_answer(answer));
     TRY(source_->check_unchanged());
+    if (question_) TRY(question_->ask(source_->info(), {{all.classes.begin(), all.classes.end()}}));
     const PackGrid grid(source_->info().shape);
-    for (auto& [pack, entry] : all.packs.entries) {
+    for (auto& [pack, entry] : all.entries) {
       entry.is_gap = entry.uniform && pack < grid.count() && is_gap(source_, grid.rect_of(pack));
     }
-    MapInfo info = source_->info();
-    if (all.is_filled) info.warnings.emplace_back(warning_about_fill);
-    TRY_ASSIGN(const Manifest manifest, write_manifest(info, all.packs, destination()));
+    TRY_ASSIGN(const Manifest manifest, write_manifest(source_->info(), all, destination()));
     const Shape shape = manifest.info.shape;
     return Outcome{{{"size", {shape.cols, shape.rows}}, {"bytes", manifest.size_bytes()}}};
   }
@@ -151,6 +151,7 @@ class Import final : public Workload {
   std::shared_ptr<const CellSource> source_;
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
+  std::optional<FillQuestion> question_;
 };
 
 }  // namespace
@@ -179,7 +180,8 @@ Result<std::shared_ptr<const Workload>> import_workload(const Order& order,
                                                         WorkerCache cache) {
   TRY(check_fits_a_cluster(source->info().shape));
   TRY(check_description(source->info()));
-  return std::make_shared<Import>(order, std::move(source), std::move(store), std::move(cache));
+  TRY_ASSIGN(auto question, fill_question_of(order));
+  return std::make_shared<Import>(order, std::move(source), std::move(store), std::move(cache), std::move(question));
 }
 
 }  // namespace patchcensus

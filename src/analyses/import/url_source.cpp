@@ -21,6 +21,9 @@ Result<RasterOptions> options_for_stranger(const Json& source, uint64_t memory_b
   if (const Json nodata = source.value("nodata", Json()); !nodata.is_null()) {
     TRY_ASSIGN(options.nodata, parse_nodata(nodata.get<std::string>()));
   }
+  if (const Json fill = source.value("fill", Json()); !fill.is_null()) {
+    TRY_ASSIGN(options.fill, parse_fill(fill.get<std::string>()));
+  }
   return options;
 }
 

@@ -52,7 +52,14 @@ bool is_below(const std::string& url, const std::string& prefix) {
 }
 
 Result<Json> with_band_and_nodata(Json source) {
-  if (source.value("nodata", Json()).is_number()) source["nodata"] = source["nodata"].dump();
+  for (const char* name : {"nodata", "fill"}) {
+    if (source.value(name, Json()).is_number()) source[name] = source[name].dump();
+  }
+  if (const Json fill = source.value("fill", Json("none"));
+      !fill.is_string() || !parse_fill(fill.get<std::string>())) {
+    return fail(Problem::bad_input,
+                R"("fill" must be a number, or text such as "0,255", "negative" or "none".)");
+  }
   const Json nodata = source.value("nodata", Json("none"));
   if (is_whole(source.value("band", Json(1)), 1, UINT16_MAX) && nodata.is_string() &&
       parse_nodata(nodata.get<std::string>())) {
@@ -65,7 +72,7 @@ Result<Json> with_band_and_nodata(Json source) {
 
 Result<Json> geotiff_source(const Json& fields, const ControlSettings& settings) {
   constexpr size_t most_files = 8;
-  TRY(check_fields(fields, {"upload", "files", "band", "nodata"}));
+  TRY(check_fields(fields, {"upload", "files", "band", "nodata", "fill"}));
   TRY(check_takes_geotiffs(settings));
   const Json& files = fields["files"];
   const auto is_file = [](const Json& file) {
@@ -84,7 +91,7 @@ Result<Json> geotiff_source(const Json& fields, const ControlSettings& settings)
 }
 
 Result<Json> url_source(const Json& fields, const std::vector<std::string>& prefixes) {
-  TRY(check_fields(fields, {"url", "band", "nodata"}));
+  TRY(check_fields(fields, {"url", "band", "nodata", "fill"}));
   if (!fields["url"].is_string()) return fail(Problem::bad_input, "\"url\" must be text.");
   TRY_ASSIGN(Json source, with_band_and_nodata(fields));
   const std::string url = source["url"];

@@ -26,7 +26,7 @@ struct EdgeContrast {
   mutable std::array<KnownWeight, 512> known;
 
   [[nodiscard]] uint64_t weight_of(Code own, Code other) const {
-    if (other == own || other == no_data) return 0;
+    if (other == own || !is_class(other)) return 0;
     const auto named = job.options.contrast.find(std::minmax(own, other));
     return to_fixed_point(named == job.options.contrast.end() ? 1 : named->second, weight_scale);
   }

@@ -42,6 +42,7 @@ std::string request_to_name(const StrangersSource& source, const TileHeaders* su
   out.text(url_for_sandbox(source.url, options));
   write_optional(out, options.band);
   write_optional(out, options.nodata);
+  out.text(to_string(options.fill));
   out.number(options.memory_bytes);
   out.fixed(options.patience);
   out.text(survey == nullptr ? "" : encode(*survey));
@@ -53,6 +54,7 @@ Result<Named> read_named(Reader& in) {
   RasterOptions& options = named.source.options;
   options.band = read_optional<int>(in);
   options.nodata = read_optional<double>(in);
+  options.fill = parse_fill(in.text()).value_or(Fill());
   options.memory_bytes = in.number();
   options.patience = in.fixed<std::chrono::milliseconds>();
   fetch_files_from_node(options);

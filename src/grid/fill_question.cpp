@@ -1,0 +1,151 @@
+#include "grid/fill_question.h"
+
+#include <cmath>
+#include <cstring>
+#include <utility>
+
+#include "grid/known_legends.h"
+
+namespace patchcensus {
+namespace {
+
+class WatchedSource final : public CellSource {
+ public:
+  WatchedSource(std::shared_ptr<const CellSource> map, std::map<Code, Error> refused)
+      : map_(std::move(map)), refused_(std::move(refused)) {}
+
+  [[nodiscard]] const MapInfo& info() const override { return map_->info(); }
+  [[nodiscard]] Shape chunk_shape() const override { return map_->chunk_shape(); }
+  [[nodiscard]] bool is_gap(const Rect& rect) const override { return map_->is_gap(rect); }
+  [[nodiscard]] Result<> check_unchanged() const override { return map_->check_unchanged(); }
+  [[nodiscard]] std::vector<std::string> late_warnings() const override {
+    return map_->late_warnings();
+  }
+
+  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
+    TRY(map_->read(rect, cells));
+    for (int byte = 0; byte <= UINT8_MAX; ++byte) {
+      const auto found = refused_.find(cells.palette[byte]);
+      if (found != refused_.end() && std::memchr(cells.data(), byte, rect.cell_count())) {
+        return fail(found->second);
+      }
+    }
+    return {};
+  }
+
+  [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
+    const auto code = map_->uniform_code(rect);
+    return code && refused_.contains(*code) ? std::nullopt : code;
+  }
+
+ private:
+  std::shared_ptr<const CellSource> map_;
+  std::map<Code, Error> refused_;
+};
+
+// What a cast makes of a no-data value that the cells' type cannot hold: -1 is 255 as a byte.
+std::vector<Code> casts_of(double nodata, const MapInfo& map) {
+  const double period = map.has_wide_values ? 1 << 16 : 1 << 8;
+  if (nodata != std::floor(nodata) || std::abs(nodata) > 1e5) return {};
+  const double above_zero = nodata - period * std::floor(nodata / period);
+  std::vector<Code> casts;
+  for (const double value : {above_zero, above_zero - period}) {
+    // Maps of 32 bits hold any no-data value, and have no such casts to fear.
+    const bool is_cast = !map.has_wide_values || std::abs(value - nodata) == period;
+    if (is_cast && value != nodata && value != 0 && value >= -period / 2) {
+      casts.push_back(static_cast<Code>(value));
+    }
+  }
+  return casts;
+}
+
+}  // namespace
+
+bool FillQuestion::is_settled(Code code, const MapInfo& map) const {
+  const auto is_named_in = [&](const Legend& legend) {
+    return legend.contains(code) && names_a_class(legend.at(code).name);
+  };
+  return fill_.is_complete || fill_.covers(code) || !is_class(reclassed(reclass_, code)) ||
+         is_named_in(chosen_) || is_named_in(map.legend);
+}
+
+Error FillQuestion::question(std::string_view finding, std::string_view answer) const {
+  const std::string given = to_string(fill_);
+  return {Problem::bad_input,
+          fmt::format("{0}; give --fill {1}{2} to leave {3} out, or --fill {1}none to count {3}.",
+                      finding, given.empty() ? "" : given + ",", answer,
+                      answer == "negative" ? "them" : "it")};
+}
+
+std::map<Code, Error> FillQuestion::never_classes(const MapInfo& map,
+                                                  const FillSample& sample) const {
+  std::map<Code, Error> questions;
+  const auto add = [&](Code code, std::string_view why) {
+    const bool is_no_data = std::ranges::count(map.nodata.values, code) > 0;
+    const bool fits = map.has_wide_values || (code >= INT8_MIN && code <= UINT8_MAX);
+    if (is_no_data || !fits || is_settled(code, map)) return;
+    questions.emplace(code, question(fmt::format("The map holds {}, which {}", code, why),
+                                     std::to_string(code)));
+  };
+  for (const double nodata : map.nodata.is_stated ? std::vector<double>() : map.nodata.values) {
+    for (const Code code : casts_of(nodata, map)) {
+      add(code, fmt::format("is what its no-data value {} becomes in cells of its type", nodata));
+    }
+  }
+  add(-9'999, "is usually no-data, but is not declared so");
+  for (const Code code : {254, 255, INT16_MIN, INT16_MAX, UINT16_MAX}) {
+    if (sample.holds_percentages()) add(code, "looks like fill among values from 0 to 100");
+  }
+  return questions;
+}
+
+Result<> FillQuestion::ask(const MapInfo& map, const FillSample& sample) const {
+  const auto is_open = [&](Code code) { return !is_settled(code, map); };
+  if (sample.has_negative_border &&
+      std::any_of(sample.seen.begin(), sample.seen.lower_bound(0), is_open)) {
+    return fail(question("The map's negative values lie only round its rim, like the border of a "
+                         "map for FRAGSTATS",
+                         "negative"));
+  }
+  for (const auto& [code, error] : never_classes(map, sample)) {
+    if (sample.seen.contains(code)) return fail(error);
+  }
+  const auto padding = std::ranges::find_if(sample.round_the_rim, is_open);
+  if (padding == sample.round_the_rim.end()) return {};
+  return fail(question(fmt::format("The map's value {} lies only round its rim, like the fill "
+                                   "around a clipped map, but is not declared as no-data",
+                                   *padding),
+                       std::to_string(*padding)));
+}
+
+std::shared_ptr<const CellSource> FillQuestion::watch(std::shared_ptr<const CellSource> map,
+                                                      const FillSample& sample) const {
+  auto refused = never_classes(map->info(), sample);
+  if (refused.empty()) return map;
+  return std::make_shared<WatchedSource>(std::move(map), std::move(refused));
+}
+
+Result<std::optional<FillSample>> sample_if_readable(const CellSource& map) {
+  auto sample = sample_for_fill(map);
+  if (sample) return std::move(*sample);
+  if (sample.error().problem == Problem::unavailable) return fail(sample.error());
+  return std::nullopt;
+}
+
+Reclass ranges_for_sampling() {
+  constexpr int steps = 100;  // On each side of 0, from 0.01 to 10,000.
+  constexpr Code first_code = 1'000;
+  Reclass reclass;
+  for (const Code code : {0, 255, 9'999, -9'999, INT16_MIN, INT16_MAX, UINT16_MAX}) {
+    reclass.singles[code] = code;
+  }
+  double low = -std::numeric_limits<double>::max();
+  for (int step = -steps; step <= steps; ++step) {
+    const double high = std::copysign(0.01 * std::pow(1e6, std::abs(step) / double{steps}), step);
+    reclass.ranges.push_back({std::exchange(low, high), high, true, first_code + steps + step});
+  }
+  reclass.ranges.push_back({low, std::numeric_limits<double>::max(), false, first_code * 2});
+  return reclass;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,49 @@
+// Refuses a map that seems to hold fill, until the user has said what that value is.
+//
+// A value is asked about if it lies only round the rim (fill_sample.h), or if no map of this kind
+// has such a class: -9999, a 255 among percentages, or what a no-data value that the cells' type
+// cannot hold became when it was stored.
+#pragma once
+
+#include <memory>
+
+#include "grid/fill.h"
+#include "grid/fill_sample.h"
+#include "grid/reclass.h"
+
+namespace patchcensus {
+
+class FillQuestion {
+ public:
+  // A value needs no question if the reclass leaves it out, or a legend names it as a class.
+  FillQuestion(Fill fill, Reclass reclass, Legend chosen)
+      : fill_(std::move(fill)), reclass_(std::move(reclass)), chosen_(std::move(chosen)) {}
+
+  // Fails with the question, if the sample of the map's own values raises one.
+  [[nodiscard]] Result<> ask(const MapInfo& map, const FillSample& sample) const;
+
+  // The sample of a large map can miss a value that is no class. This gives the same map, whose
+  // reads fail with the question if they meet one.
+  [[nodiscard]] std::shared_ptr<const CellSource> watch(std::shared_ptr<const CellSource> map,
+                                                        const FillSample& sample) const;
+
+ private:
+  [[nodiscard]] bool is_settled(Code code, const MapInfo& map) const;
+  [[nodiscard]] std::map<Code, Error> never_classes(const MapInfo& map,
+                                                    const FillSample& sample) const;
+  [[nodiscard]] Error question(std::string_view finding, std::string_view answer) const;
+
+  Fill fill_;
+  Reclass reclass_;
+  Legend chosen_;
+};
+
+// Cells that cannot be read are left to the job that needs them, so only an outage is an error.
+// Nothing if there were such cells.
+[[nodiscard]] Result<std::optional<FillSample>> sample_if_readable(const CellSource& map);
+
+// For a map of measurements, whose values are no classes. Usual values of fill stay as they are,
+// and the others fall into narrow ranges, so that the map can be sampled.
+[[nodiscard]] Reclass ranges_for_sampling();
+
+}  // namespace patchcensus

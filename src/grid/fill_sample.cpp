@@ -1,0 +1,262 @@
+#include "grid/fill_sample.h"
+
+#include <cmath>
+#include <map>
+#include <utility>
+
+#include "grid/disjoint_sets.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr uint64_t small_map_cells = 1 << 20;
+constexpr int64_t square_side = 64;
+
+// Stands for all values below 0 together.
+constexpr Code negatives = -1;
+
+bool is_usual_fill(Code code) {
+  constexpr std::array usual{99, 127, 128, 250, 254, 255, 999, 9'999, 32'767, 65'535};
+  return code <= 0 || std::ranges::count(usual, code) > 0;
+}
+
+// What the squares show of one value.
+struct Traces {
+  uint64_t cells = 0;
+  uint64_t edge_faces = 0;     // On the raster's edge.
+  uint64_t no_data_faces = 0;  // Towards no-data.
+  uint64_t land_faces = 0;     // Towards other values.
+  uint64_t enclosed = 0;       // Patches that touch neither no-data nor the side of their square.
+
+  void operator+=(const Traces& other) {
+    cells += other.cells;
+    edge_faces += other.edge_faces;
+    no_data_faces += other.no_data_faces;
+    land_faces += other.land_faces;
+    enclosed += other.enclosed;
+  }
+};
+
+class Evidence {
+ public:
+  void add(const Cells& square, const Palette& palette, const Rect& map) {
+    const Rect& rect = square.rect();
+    std::array<Traces, 256> of_byte{};
+    // Cells are numbered from 1. The set of 0 holds the patches that are not enclosed.
+    DisjointSets patches;
+    patches.reset(rect.cell_count() + 1);
+    const uint8_t* const bytes = square.data() - 1;
+    const auto meet = [&](uint32_t a, uint32_t b) {
+      const Code first = palette[bytes[a]];
+      const Code second = palette[bytes[b]];
+      if (first == second) return patches.unite(a, b);
+      const bool is_rim = first == no_data || second == no_data;
+      for (const uint32_t cell : {a, b}) {
+        ++(is_rim ? of_byte[bytes[cell]].no_data_faces : of_byte[bytes[cell]].land_faces);
+        if (is_rim) patches.unite(0, cell);
+      }
+    };
+    uint32_t cell = 1;
+    for (int64_t row = rect.row; row < rect.end_row(); ++row) {
+      for (int64_t col = rect.col; col < rect.end_col(); ++col, ++cell) {
+        ++of_byte[bytes[cell]].cells;
+        if (col > rect.col) meet(cell - 1, cell);
+        if (row > rect.row) meet(cell - rect.cols, cell);
+        if (sides_at(col, row, rect) == 0) continue;
+        patches.unite(0, cell);
+        of_byte[bytes[cell]].edge_faces += sides_at(col, row, map);
+      }
+    }
+    while (--cell > 0) of_byte[bytes[cell]].enclosed += patches.parent(cell) == cell ? 1 : 0;
+    for (size_t byte = 0; byte < of_byte.size(); ++byte) {
+      if (of_byte[byte].cells == 0) continue;
+      (palette[byte] == no_data ? of_no_data_ : of_value_[palette[byte]]) += of_byte[byte];
+    }
+  }
+
+  // Whether more squares are needed to tell what this value is.
+  [[nodiscard]] bool is_in_doubt(Code code) const {
+    constexpr uint64_t enough_patches = 8;
+    const Traces& own = of_value_.at(code);
+    return share_of_rim(own) > 0 && (own.enclosed < enough_patches || has_only_holes(own));
+  }
+
+  [[nodiscard]] bool lies_as_padding(Code code) const {
+    constexpr uint64_t least_land_cells = 32;
+    const Traces& own = of_value_.at(code);
+    const Traces all = total();
+    // With one other class, as on a map of forest, the value is the rest of the land. So is a 0
+    // in which the other classes are scattered, and seldom meet.
+    if (of_value_.size() < 3 || all.cells - own.cells < least_land_cells) return false;
+    const uint64_t faces_between_others = (all.land_faces - 2 * own.land_faces) / 2;
+    if (code == 0 && faces_between_others < own.land_faces / 8) return false;
+    // A class with this share of the rim would have had a few patches inland.
+    const double share = share_of_rim(own);
+    const bool is_no_chance = share >= 1.0 / 16 && share * static_cast<double>(all.enclosed) >= 4;
+    return has_only_holes(own) && (share > 0.5 || is_no_chance);
+  }
+
+ private:
+  static int sides_at(int64_t col, int64_t row, const Rect& rect) {
+    return int{col == rect.col} + int{col + 1 == rect.end_col()} + int{row == rect.row} +
+           int{row + 1 == rect.end_row()};
+  }
+
+  [[nodiscard]] Traces total() const {
+    Traces all;
+    for (const auto& [code, traces] : of_value_) all += traces;
+    return all;
+  }
+
+  // Where no-data surrounds the map, as after a warp, the rim runs along that.
+  [[nodiscard]] double share_of_rim(const Traces& own) const {
+    const Traces all = total();
+    const auto rim_faces = [&](const Traces& traces) {
+      return traces.edge_faces + (of_no_data_.edge_faces > all.edge_faces ? traces.no_data_faces : 0);
+    };
+    return static_cast<double>(rim_faces(own)) / std::max(1.0, static_cast<double>(rim_faces(all)));
+  }
+
+  // A clipped shape may have holes, but far fewer than its average class has patches.
+  [[nodiscard]] bool has_only_holes(const Traces& own) const {
+    return 20 * own.enclosed * (of_value_.size() - 1) <= total().enclosed - own.enclosed;
+  }
+
+  std::map<Code, Traces> of_value_;
+  Traces of_no_data_;
+};
+
+class Sampler {
+ public:
+  explicit Sampler(const CellSource& map) : map_(map), whole_(map.info().rect()) {}
+
+  [[nodiscard]] Result<FillSample> run() {
+    if (whole_.cell_count() <= small_map_cells) {
+      TRY(read(whole_));
+    } else {
+      TRY(read_round_the_rim());
+    }
+    if (std::ranges::any_of(seen_, is_usual_fill)) {
+      weigh();
+      if (whole_.cell_count() > small_map_cells) TRY(read_inland());
+    }
+    return verdict();
+  }
+
+ private:
+  // Returns how many values the rectangle holds.
+  Result<size_t> read(const Rect& rect) {
+    if (map_.is_gap(rect)) {
+      unweighed_.emplace_back().reset(rect);
+      unweighed_.back().palette.fill(no_data);
+      return 0;
+    }
+    Cells& cells = unweighed_.emplace_back();
+    TRY(map_.read(rect, cells));
+    const auto is_used = bytes_in_use(cells, rect);
+    std::set<Code> codes;
+    for (size_t byte = 0; byte < is_used.size(); ++byte) {
+      if (is_used[byte] && cells.palette[byte] != no_data) codes.insert(cells.palette[byte]);
+    }
+    seen_.insert(codes.begin(), codes.end());
+    return codes.size();
+  }
+
+  // `x` and `y` run from 0 to 1 across the map.
+  Result<size_t> read_square(double x, double y) {
+    const Shape side{std::min(square_side, whole_.cols), std::min(square_side, whole_.rows)};
+    return read({static_cast<int64_t>(x * static_cast<double>(whole_.cols - side.cols)),
+                 static_cast<int64_t>(y * static_cast<double>(whole_.rows - side.rows)), side.cols,
+                 side.rows});
+  }
+
+  // The corners, the middles of the sides and the centre.
+  Result<> read_round_the_rim() {
+    for (const double y : {0.0, 0.5, 1.0}) {
+      for (const double x : {0.0, 0.5, 1.0}) TRY(read_first_data_from(x, y));
+    }
+    return {};
+  }
+
+  // Where the rim is no-data, this goes towards the centre, to a square in which the data begins.
+  Result<> read_first_data_from(double x, double y) {
+    constexpr int most_steps = 6;
+    const auto has_data = [&](double way) {
+      return read_square(x + way * (0.5 - x), y + way * (0.5 - y)).map([](size_t values) {
+        return values > 0;
+      });
+    };
+    TRY_ASSIGN(const bool is_at_the_rim, has_data(0));
+    if (is_at_the_rim || (x == 0.5 && y == 0.5)) return {};
+    double outer = 0;
+    double inner = 1;
+    for (int step = 0; step < most_steps; ++step) {
+      const double way = (outer + inner) / 2;
+      TRY_ASSIGN(const bool is_inside, has_data(way));
+      (is_inside ? inner : outer) = way;
+    }
+    return {};
+  }
+
+  // The squares follow a sequence that spreads any number of points evenly (Roberts's R2).
+  Result<> read_inland() {
+    constexpr int most_squares = 200;
+    constexpr int enough_mixed_squares = 24;
+    const auto is_in_doubt = [&](Code code) {
+      return is_usual_fill(code) && each_.is_in_doubt(code);
+    };
+    for (int square = 1, mixed = 0; square <= most_squares && mixed < enough_mixed_squares &&
+                                    std::ranges::any_of(seen_, is_in_doubt);
+         ++square) {
+      TRY_ASSIGN(const size_t values, read_square(std::fmod(0.5 + 0.7548776662 * square, 1),
+                                                  std::fmod(0.5 + 0.5698402910 * square, 1)));
+      mixed += values > 1 ? 1 : 0;
+      weigh();
+    }
+    return {};
+  }
+
+  void weigh() {
+    for (const Cells& square : std::exchange(unweighed_, {})) {
+      each_.add(square, square.palette, whole_);
+      if (*seen_.begin() >= 0) continue;
+      Palette joined = square.palette;
+      for (Code& code : joined) code = std::max(code, negatives);
+      with_negatives_joined_.add(square, joined, whole_);
+    }
+  }
+
+  [[nodiscard]] FillSample verdict() const {
+    FillSample sample{seen_};
+    for (const Code code : seen_) {
+      if (is_usual_fill(code) && each_.lies_as_padding(code)) sample.round_the_rim.insert(code);
+    }
+    sample.has_negative_border = std::distance(seen_.begin(), seen_.lower_bound(0)) > 1 &&
+                                 with_negatives_joined_.lies_as_padding(negatives);
+    return sample;
+  }
+
+  const CellSource& map_;
+  const Rect whole_;
+  std::set<Code> seen_;
+  std::vector<Cells> unweighed_;  // Most maps hold no usual fill, and are never weighed.
+  Evidence each_;
+  Evidence with_negatives_joined_;
+};
+
+}  // namespace
+
+bool FillSample::holds_percentages() const {
+  constexpr int64_t least_percentages = 30;
+  const auto is_percentage = [](Code code) { return code >= 0 && code <= 100; };
+  return std::ranges::count_if(seen, is_percentage) >= least_percentages &&
+         std::ranges::all_of(seen, [&](Code code) {
+           return is_percentage(code) || code == min_code || (code > 0 && is_usual_fill(code));
+         });
+}
+
+Result<FillSample> sample_for_fill(const CellSource& map) {
+  return Sampler(map).run();
+}
+
+}  // namespace patchcensus
