@@ -31,7 +31,8 @@ std::vector<Option> landscape_options() {
        .store = [](const Json& v, Job& job) { job.connectivity = v; }},
       {.name = "reclass",
        .type = reclass_rules(),
-       .help = "Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they "
+       .help = "Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes "
+               "stay as they "
                "are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack "
                "its upper end, as in 0..<0.5.",
        .store = [](const Json& v, Job& job) { job.reclass = reclass_from(v); }},
@@ -49,7 +50,11 @@ std::vector<Option> landscape_options() {
        .type = legend_of_classes(),
        .help = "Names and colours for the map's classes: a CSV file, a QGIS style, or one of " +
                fmt::to_string(fmt::join(products, ", ")) + ".",
-       .store = [](const Json& v, Job& job) { job.legend = legend_from(v); job.reclass.of_legend = rules_of_legend(v); }},
+       .store =
+           [](const Json& v, Job& job) {
+             job.legend = legend_from(v);
+             job.reclass.of_legend = rules_of_legend(v);
+           }},
       {.name = "window",
        .type = rectangle(),
        .help = "Treats this rectangle of cells as the whole landscape: column, row, columns, rows.",

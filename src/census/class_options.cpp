@@ -28,11 +28,14 @@ Result<Reclass> read_reclass(const Json& value) {
   const auto is_target = [](const Json& to) {
     return to.is_null() || to == "background" || is_whole(to, min_code, max_code);
   };
-  TRY(must_be(value.is_object() && std::all_of(value.begin(), value.end(), is_target),
-              R"(an object from classes to codes, null or "background", such as {"10": 1, "20..40": null})"));
+  TRY(must_be(
+      value.is_object() && std::all_of(value.begin(), value.end(), is_target),
+      R"(an object from classes to codes, null or "background", such as {"10": 1, "20..40": null})"));
   Reclass reclass;
   for (const auto& [from, to] : value.items()) {
-    TRY(reclass.add(from, to.is_null() ? no_data : to.is_string() ? background_code : to.get<Code>()));
+    TRY(reclass.add(from, to.is_null()     ? no_data
+                          : to.is_string() ? background_code
+                                           : to.get<Code>()));
   }
   return reclass;
 }
@@ -114,29 +117,32 @@ Result<Legend> read_legend_in(const Json& value) {
 Result<Json> legend_named(std::string_view text) {
   if (find_known(text) || text.find_first_of("./") == text.npos) return Json(text);
   TRY_ASSIGN(const LegendFile file, read_legend_file(std::string(text)));
-  return json_of(file.legend);
+  Json legend = json_of(file.legend);
+  for (const Code code : file.background) legend[std::to_string(code)]["background"] = true;
+  return legend;
 }
 
 }  // namespace
 
 OptionType reclass_rules() {
-  return {
-      "reclass",
-      "RULES",
-      {{"type", {"object", "string"}}, {"additionalProperties", {{"type", {"integer", "null", "string"}}}}},
-      [](const Json& value) { return success_of(read_reclass(value)); },
-      [](std::string_view text) {
-        // Valid rules become an object, which clients expect to find in a job's request. Other text
-        // stays as it is, for the check to refuse.
-        if (!parse_reclass(text)) return Json(text);
-        Json rules = Json::object();
-        for (const auto rule : split(text, ',')) {
-          const Code to = parse_target(split(rule, '=').back()).value_or(no_data);
-          rules[std::string(split(rule, '=').front())] =
-              is_class(to) ? Json(to) : to == no_data ? Json() : Json("background");
-        }
-        return rules;
-      }};
+  return {"reclass",
+          "RULES",
+          {{"type", {"object", "string"}},
+           {"additionalProperties", {{"type", {"integer", "null", "string"}}}}},
+          [](const Json& value) { return success_of(read_reclass(value)); },
+          [](std::string_view text) {
+            // Valid rules become an object, which clients expect to find in a job's request. Other
+            // text stays as it is, for the check to refuse.
+            if (!parse_reclass(text)) return Json(text);
+            Json rules = Json::object();
+            for (const auto rule : split(text, ',')) {
+              const Code to = parse_new_code(split(rule, '=').back()).value_or(no_data);
+              rules[std::string(split(rule, '=').front())] = is_class(to)    ? Json(to)
+                                                             : to == no_data ? Json()
+                                                                             : Json("background");
+            }
+            return rules;
+          }};
 }
 
 Reclass reclass_from(const Json& value) {

@@ -119,18 +119,20 @@ Result<std::shared_ptr<const CellSource>> RasterArgument::open(
     if (fill) {
       TRY_ASSIGN(options.fill, parse_fill(*fill));
     }
-    std::erase_if(job.reclass.of_legend,
-                  [&](const auto& rule) { return options.settles_fill() && rule.second == no_data; });
+    std::erase_if(job.reclass.of_legend, [&](const auto& rule) {
+      return options.settles_fill() && rule.second == no_data;
+    });
     options.reclass = job.reclass;
     TRY_ASSIGN(options.patience, patience_for_outages());
     list_inputs_if_asked(options);
     return open_and_ask_about_fill(path, options, job.legend);
   }
   if (band || nodata || fill) {
-    return fail(Problem::bad_input,
-                "--band, --nodata and --fill were settled when {} was imported; to leave a class out, use "
-                "--reclass CODE=nodata.",
-                path);
+    return fail(
+        Problem::bad_input,
+        "--band, --nodata and --fill were settled when {} was imported; to leave a class out, use "
+        "--reclass CODE=nodata.",
+        path);
   }
   for (const std::string& output : outputs) {
     if (!lies_in(output, path)) continue;

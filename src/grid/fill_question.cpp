@@ -84,8 +84,8 @@ std::map<Code, Error> FillQuestion::never_classes(const MapInfo& map,
     const bool is_no_data = std::ranges::count(map.nodata.values, code) > 0;
     const bool fits = map.has_wide_values || (code >= INT8_MIN && code <= UINT8_MAX);
     if (is_no_data || !fits || is_settled(code, map)) return;
-    questions.emplace(code, question(fmt::format("The map holds {}, which {}", code, why),
-                                     std::to_string(code)));
+    questions.emplace(
+        code, question(fmt::format("The map holds {}, which {}", code, why), std::to_string(code)));
   };
   for (const double nodata : map.nodata.is_stated ? std::vector<double>() : map.nodata.values) {
     for (const Code code : casts_of(nodata, map)) {
@@ -103,9 +103,10 @@ Result<> FillQuestion::ask(const MapInfo& map, const FillSample& sample) const {
   const auto is_open = [&](Code code) { return !is_settled(code, map); };
   if (sample.has_negative_border &&
       std::any_of(sample.seen.begin(), sample.seen.lower_bound(0), is_open)) {
-    return fail(question("The map's negative values lie only round its rim, like the border of a "
-                         "map for FRAGSTATS",
-                         "negative"));
+    return fail(
+        question("The map's negative values lie only round its rim, like the border of a "
+                 "map for FRAGSTATS",
+                 "negative"));
   }
   for (const auto& [code, error] : never_classes(map, sample)) {
     if (sample.seen.contains(code)) return fail(error);

@@ -112,7 +112,8 @@ class Evidence {
   [[nodiscard]] double share_of_rim(const Traces& own) const {
     const Traces all = total();
     const auto rim_faces = [&](const Traces& traces) {
-      return traces.edge_faces + (of_no_data_.edge_faces > all.edge_faces ? traces.no_data_faces : 0);
+      return traces.edge_faces +
+             (of_no_data_.edge_faces > all.edge_faces ? traces.no_data_faces : 0);
     };
     return static_cast<double>(rim_faces(own)) / std::max(1.0, static_cast<double>(rim_faces(all)));
   }

@@ -2,8 +2,8 @@
 //
 //     0 0 1 2 0 0      0 0 1 2 1 0      Padding lies only round the rim, as on the left. A class
 //     0 1 2 1 2 0      0 1 0 1 2 2      has patches inland too. So the sample counts each value's
-//     0 2 1 3 1 0      1 2 1 3 0 1      faces on the rim, and its patches that other values enclose.
-//     0 0 3 1 0 0      0 0 3 1 2 1
+//     0 2 1 3 1 0      1 2 1 3 0 1      faces on the rim, and its patches that other values
+//     enclose. 0 0 3 1 0 0      0 0 3 1 2 1
 //
 // A small map is read whole, and a large one in small squares. Which squares depends on the map's
 // cells alone, and never on the job or on how the file is laid out. See journal/fill.md.
@@ -17,7 +17,7 @@ namespace patchcensus {
 
 struct FillSample {
   std::set<Code> seen;
-  std::set<Code> round_the_rim;  // Usual values of fill that lie as padding does.
+  std::set<Code> round_the_rim;      // Usual values of fill that lie as padding does.
   bool has_negative_border = false;  // Several values below 0 do so together.
 
   // Whether it has seen many values from 0 to 100, and no others but usual fill.

@@ -204,9 +204,9 @@ bool names_no_data(std::string_view name) {
 
 bool names_a_class(std::string_view name) {
   static const std::set<std::string> vague{
-      "",     "background", "class",   "fill",    "masked",       "missing",   "na",
-      "nan",  "none",       "null",    "outside", "unclassified", "undefined", "unknown",
-      "value", "unmapped", "notobserved"};
+      "",          "background", "class", "fill",     "masked",     "missing",
+      "na",        "nan",        "none",  "null",     "outside",    "unclassified",
+      "undefined", "unknown",    "value", "unmapped", "notobserved"};
   return !names_no_data(name) && !vague.contains(letters_of(name));
 }
 

@@ -92,9 +92,8 @@ std::optional<Code> Reclass::target_of(double value) const {
 
 bool Reclass::makes_background() const {
   return merged_into().contains(background_code) ||
-         std::ranges::any_of(of_legend, [&](const auto& rule) {
-           return target_of(rule.first) == background_code;
-         });
+         std::ranges::any_of(
+             of_legend, [&](const auto& rule) { return target_of(rule.first) == background_code; });
 }
 
 std::set<Code> Reclass::merged_into() const {
@@ -124,7 +123,7 @@ std::optional<Code> parse_code(std::string_view text) {
   return code && *code >= min_code && *code <= max_code ? code : std::nullopt;
 }
 
-std::optional<Code> parse_target(std::string_view text) {
+std::optional<Code> parse_new_code(std::string_view text) {
   return text == "nodata" ? no_data : text == "background" ? background_code : parse_code(text);
 }
 
@@ -132,7 +131,7 @@ Result<Reclass> parse_reclass(std::string_view text) {
   Reclass reclass;
   for (const std::string_view rule : split(text, ',')) {
     const auto sides = split(rule, '=');
-    const auto to = parse_target(sides.back());
+    const auto to = parse_new_code(sides.back());
     if (sides.size() != 2 || !to) return malformed(rule);
     TRY(reclass.add(sides.front(), *to));
   }

@@ -43,7 +43,9 @@ class Reclass {
   // Nothing if no rule covers the value.
   [[nodiscard]] std::optional<Code> target_of(double value) const;
 
-  [[nodiscard]] bool empty() const { return singles.empty() && of_legend.empty() && !covers_fractions(); }
+  [[nodiscard]] bool empty() const {
+    return singles.empty() && of_legend.empty() && !covers_fractions();
+  }
   [[nodiscard]] bool covers_fractions() const { return !ranges.empty() || others; }
 
   // The classes that other classes may become.
@@ -57,7 +59,7 @@ class Reclass {
   // Each leads to a class, to no_data or to background_code. The first that covers a value holds.
   std::map<Code, Code> singles;
   std::map<Code, Code> of_legend;  // The codes that the job's legend calls no-data or background.
-  std::vector<Range> ranges;  // Ascending.
+  std::vector<Range> ranges;       // Ascending.
   std::optional<Code> others;
 };
 
@@ -69,7 +71,7 @@ class Reclass {
 [[nodiscard]] Result<Reclass> parse_reclass(std::string_view text);
 
 // The right side of a rule: a class, "nodata" or "background".
-[[nodiscard]] std::optional<Code> parse_target(std::string_view text);
+[[nodiscard]] std::optional<Code> parse_new_code(std::string_view text);
 
 // Reads a whole number between min_code and max_code.
 [[nodiscard]] std::optional<Code> parse_code(std::string_view text);

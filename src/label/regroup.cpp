@@ -44,7 +44,8 @@ void regroup(Cells& cells, const Reclass& reclass) {
   Palette& palette = cells.palette;
   for (Code& code : palette) code = reclassed(reclass, code);
 
-  std::array<uint8_t, no_data - background_code + 1> first_byte;  // Set only for the palette's codes.
+  std::array<uint8_t, no_data - background_code + 1>
+      first_byte;  // Set only for the palette's codes.
   for (size_t byte = palette.size(); byte-- > 0;) {
     first_byte[palette[byte] - background_code] = static_cast<uint8_t>(byte);
   }
@@ -52,7 +53,8 @@ void regroup(Cells& cells, const Reclass& reclass) {
   std::vector<uint8_t> changed_rows;
   for (size_t byte = 0; byte < palette.size(); ++byte) {
     // No-data may keep several bytes, as its patches are thrown away.
-    const size_t first = palette[byte] == no_data ? byte : first_byte[palette[byte] - background_code];
+    const size_t first =
+        palette[byte] == no_data ? byte : first_byte[palette[byte] - background_code];
     table[byte] = static_cast<uint8_t>(first);
     const auto row = static_cast<uint8_t>(byte & 0xf0);
     if (first != byte && (changed_rows.empty() || changed_rows.back() != row)) {

@@ -54,7 +54,9 @@ struct Landscape {
 
   // As in FRAGSTATS, the landscape's area has the background, and its count of cells does not.
   [[nodiscard]] double cells() const { return static_cast<double>(whole.totals.cells); }
-  [[nodiscard]] double size() const { return static_cast<double>(whole.totals.size() + background_size); }
+  [[nodiscard]] double size() const {
+    return static_cast<double>(whole.totals.size() + background_size);
+  }
   [[nodiscard]] double hectares() const {
     return area_ha(size_metrics.cell(), whole.totals.size() + background_size);
   }

@@ -104,7 +104,8 @@ void Tally::count_patch_sizes(const PatchBatch& batch) {
 
   thread_local std::vector<uint32_t> others;
   const auto limit = std::min<Uint128>(size_to_rank, tally.repeats.size() / table_side);
-  add_to_digest(batch.code, count_batch(batch, static_cast<uint32_t>(limit), tally.repeats.data(), others));
+  add_to_digest(batch.code,
+                count_batch(batch, static_cast<uint32_t>(limit), tally.repeats.data(), others));
 
   thread_local std::vector<RepeatedPatchSize> patch_sizes;
   make_room(patch_sizes, others.size());
@@ -158,7 +159,8 @@ void Tally::expect_patches(OfClass& tally, size_t count) {
 }
 
 void Tally::add_patch(const Patch& patch) {
-  add_to_digest(patch.code, digest_of(patch.first, patch.area_cells, patch.perimeter_faces, patch.code));
+  add_to_digest(patch.code,
+                digest_of(patch.first, patch.area_cells, patch.perimeter_faces, patch.code));
   OfClass& tally = class_of(patch.code);
   if (patch.cores != 0) rest_.cores[patch.code].add_patch(patch, for_core_medians_);
   if (patch.size() >= tally.totals.size_to_rank()) tally.totals.consider_for_largest(patch);

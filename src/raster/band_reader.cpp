@@ -208,7 +208,8 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
     advice = "if that value means no-data, declare it with: " +
              declare_nodata_command(name_, fmt::format("{}", value));
   } else {
-    advice = fmt::format("if that value is fill, give --fill {}, or else renumber the classes.", value);
+    advice =
+        fmt::format("if that value is fill, give --fill {}, or else renumber the classes.", value);
   }
   return {Problem::bad_input, fmt::format("{}; {}", finding, advice)};
 }
@@ -238,7 +239,8 @@ Result<> BandReader::encode_as(Cells& cells) const {
   // Only a value that is new to the palette, or no class at all, is looked up among those that
   // mean no-data. The latest that was found there is compared first.
   const auto means_no_data = [&](double value) {
-    return (hides_negatives_ && value < 0) || std::ranges::any_of(nodata_, [&](double own) { return stands_for<Value>(own, value); });
+    return (hides_negatives_ && value < 0) ||
+           std::ranges::any_of(nodata_, [&](double own) { return stands_for<Value>(own, value); });
   };
   auto nodata = std::is_integral_v<Number<Value>> ? std::numeric_limits<Number<Value>>::max()
                                                   : std::numeric_limits<Number<Value>>::quiet_NaN();
@@ -270,8 +272,7 @@ Result<> BandReader::encode_as(Cells& cells) const {
       if (to) value = *to;
       if (to) lowest = background_code;
     }
-    const bool is_code =
-        value >= lowest && value <= max_code && static_cast<Code>(value) == value;
+    const bool is_code = value >= lowest && value <= max_code && static_cast<Code>(value) == value;
     uint8_t byte = is_code ? byte_of_code[static_cast<Code>(value) - background_code] : 0;
     if (byte == 0) [[unlikely]] {
       if (!Reclasses && means_no_data(value)) {

@@ -81,7 +81,9 @@ struct RasterOptions {
   [[nodiscard]] bool is_in_sandbox() const { return open_by_node != nullptr; }
 
   // If so, zeros that GDAL makes up for a VRT are no reason to refuse it.
-  [[nodiscard]] bool says_what_zero_is() const { return nodata == 0 || nodata == no_data || fill.covers(0); }
+  [[nodiscard]] bool says_what_zero_is() const {
+    return nodata == 0 || nodata == no_data || fill.covers(0);
+  }
 
   // Whether the user has said that no further value is fill.
   [[nodiscard]] bool settles_fill() const { return fill.is_complete || nodata == no_data; }

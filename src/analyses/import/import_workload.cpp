@@ -83,7 +83,8 @@ class Import final : public Workload {
         max_stored_bytes_(order.max_stored_bytes),
         source_(std::move(source)),
         store_(std::move(store)),
-        cache_(std::move(cache)), question_(std::move(question)) {}
+        cache_(std::move(cache)),
+        question_(std::move(question)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
     WorkArea area = even_work_area(source_->info().rect(), import_grain(*source_), folder_,
@@ -108,8 +109,9 @@ class Import final : public Workload {
       if ((watch.stored_bytes += bytes) <= max_stored_bytes_) return {};
       return no_room_for_map(max_stored_bytes_);
     };
-    TRY_ASSIGN(const PackList packs, write_packs(*source_, rect, to, 1,
-                                         [&](uint64_t cells) { watch.add_progress(cells); }));
+    TRY_ASSIGN(const PackList packs, write_packs(*source_, rect, to, 1, [&](uint64_t cells) {
+                 watch.add_progress(cells);
+               }));
     Product product = product_of(packs);
     product.effort.stored_bytes = watch.stored_bytes;
     return product;
@@ -181,7 +183,8 @@ Result<std::shared_ptr<const Workload>> import_workload(const Order& order,
   TRY(check_fits_a_cluster(source->info().shape));
   TRY(check_description(source->info()));
   TRY_ASSIGN(auto question, fill_question_of(order));
-  return std::make_shared<Import>(order, std::move(source), std::move(store), std::move(cache), std::move(question));
+  return std::make_shared<Import>(order, std::move(source), std::move(store), std::move(cache),
+                                  std::move(question));
 }
 
 }  // namespace patchcensus

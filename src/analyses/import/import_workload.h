@@ -11,7 +11,8 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_fits_a_cluster(Shape shape);
 
 // From one of  {"synth": {"preset", "size": [cols, rows], "seed"}}
-//              {"url": an allowed one, "band", "nodata", "fill", "within": the folder that allows it}
+//              {"url": an allowed one, "band", "nodata", "fill", "within": the folder that allows
+//              it}
 //              {"upload": the folder in the store that holds the uploaded map}
 //              {"upload", "files", "band", "nodata", "fill"}, as uploaded_geotiff.h describes
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_import_source(

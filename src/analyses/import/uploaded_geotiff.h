@@ -17,8 +17,8 @@ inline constexpr uint64_t upload_piece_bytes = 4 << 20;
                                         const std::string& file, uint32_t number,
                                         std::string_view bytes);
 
-// From {"upload": its folder, "files": [{"name", "bytes"}], "band", "nodata", "fill"}. The first file is
-// the GeoTIFF, and any others are its side files.
+// From {"upload": its folder, "files": [{"name", "bytes"}], "band", "nodata", "fill"}. The first
+// file is the GeoTIFF, and any others are its side files.
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(
     const Json& source, const std::shared_ptr<Store>& store, uint64_t memory_bytes,
     uint64_t spool_bytes);
