@@ -25,7 +25,7 @@ TYPES = {
     "window": ("Iterable[int]", "Rect"),
     "distance": ("int | str", "number | string"),
     "weights": ("Mapping[tuple[int, int], float]", "Record<string, number>"),
-    "reclass": ("Mapping[Any, int | None] | str", "Reclass"),
+    "reclass": ("Mapping[Any, int | str | None] | str", "Reclass"),
     "groups": ("Mapping[str, Any]", "{ name: string; classes: (number | string)[] }[]"),
     "legend": ("Mapping[int, Any] | FilePath", "string | Record<string, { name?: string; colour?: string }>"),
     "bbox": ("Iterable[float]", "[number, number, number, number]"),

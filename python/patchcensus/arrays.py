@@ -74,7 +74,7 @@ class ArrayMap:
             if own not in values and np.any(self.cells == own):
                 self.warnings.append(
                     f"nodata={values[0]:g} takes the place of the map's own no-data value, so "
-                    f"{own:g} counts as a class; to leave out both, use reclass."
+                    f"{own:g} counts as a class; to leave out both, use fill."
                 )
         self.nodata = values
 

@@ -138,6 +138,7 @@ class Client:
         *,
         band: int | None = None,
         nodata: int | str | None = None,
+        fill: float | str | None = None,
         reclass: Mapping[Any, int | None] | str | None = None,
         group: Mapping[str, Any] | None = None,
         legend: Mapping[int, Any] | FilePath | None = None,
@@ -149,7 +150,7 @@ class Client:
         `reclass`, `group` and `legend` are as in a job, but change the imported map for good.
         """
         classes = request_of({"reclass": reclass, "group": group, "legend": legend})
-        flags = {"name": name, "band": band, "nodata": nodata, "overwrite": overwrite or None}
+        flags = {"name": name, "band": band, "nodata": nodata, "fill": fill, "overwrite": overwrite or None}
         flags["job"] = json.dumps(classes)
         environment = {
             "PATCHCENSUS_SERVER": ",".join(self._connection.servers),

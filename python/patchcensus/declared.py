@@ -19,10 +19,10 @@ class DeclaredOptions(TypedDict, total=False):
     """The analysis; by default a census."""
     connectivity: Literal[4, 8] | None
     """With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8."""
-    reclass: Mapping[Any, int | None] | str | None
-    """Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless
-    there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in
-    0..<0.5."""
+    reclass: Mapping[Any, int | str | None] | str | None
+    """Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they
+    are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end,
+    as in 0..<0.5."""
     group: Mapping[str, Any] | None
     """In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered
     from 1, and a class in no group is no-data."""

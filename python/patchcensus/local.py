@@ -74,6 +74,7 @@ def run(
     *,
     band: int | None = None,
     nodata: float | str | None = None,
+    fill: float | str | None = None,
     cell_size: CellSize | None = None,
     origin: tuple[float, float] | None = None,
     crs: Any = None,
@@ -85,11 +86,11 @@ def run(
     dataset, an xarray DataArray or a plain array.
 
     `nodata` replaces the map's own value, or is "none". An array's masked cells and NaNs are
-    no-data too. A plain array's cells are `cell_size` wide and high (a number or a pair), in
-    metres or else in the units of `crs`, and `origin` is its upper left corner. For the rest,
-    see `JobOptions`.
+    no-data too. `fill` is padding that is left out as well, or "none" if there is none. A plain
+    array's cells are `cell_size` wide and high (a number or a pair), in metres or else in the
+    units of `crs`, and `origin` is its upper left corner. For the rest, see `JobOptions`.
     """
-    maps = [_Map(raster, band, nodata)]
+    maps = [_Map(raster, band, nodata, fill)]
     return Result(*_run(maps, (cell_size, origin, crs), threads, progress, options))
 
 
@@ -99,6 +100,7 @@ def change(
     *,
     band: int | tuple[int, int] | None = None,
     nodata: float | str | None = None,
+    fill: float | str | None = None,
     cell_size: CellSize | None = None,
     origin: tuple[float, float] | None = None,
     crs: Any = None,
@@ -111,7 +113,7 @@ def change(
     `band` may be a pair, with one band for each map. `fates=True` also follows every patch.
     """
     bands = band if isinstance(band, (tuple, list)) else (band, band)
-    maps = [_Map(before, bands[0], nodata, "before_"), _Map(after, bands[1], nodata, "after_")]
+    maps = [_Map(before, bands[0], nodata, fill, "before_"), _Map(after, bands[1], nodata, fill, "after_")]
     options["kind"] = "change"
     return Change(*_run(maps, (cell_size, origin, crs), threads, progress, options))
 
@@ -121,6 +123,7 @@ class _Map:
     raster: Any
     band: int | None
     nodata: float | str | None
+    fill: float | str | None
     flag_prefix: str = ""
 
     def files_behind(self) -> list[str]:
@@ -138,14 +141,15 @@ class _Map:
             if any(value is not None for value in place):
                 raise BadInput("A file says where it lies; leave out cell_size, origin and crs.")
             flags = {f"{prefix}band": self.band, f"{prefix}nodata": _whole_if_possible(self.nodata)}
-            return os.fspath(raster), flags, []
+            return os.fspath(raster), flags | {f"{prefix}fill": self.fill}, []
         in_memory = _array_map(raster, self.band, self.nodata)
         in_memory.place(*place)
         folder.mkdir()
         path = str(in_memory.write(folder))
         # So that the program does not ask what its zeros mean.
         has_none = self.nodata == "none" and not np.ma.is_masked(in_memory.cells)
-        return path, {f"{prefix}nodata": "none" if has_none else None}, in_memory.warnings
+        fill = "none" if self.fill is None and self.nodata == "none" else self.fill
+        return path, {f"{prefix}nodata": "none" if has_none else None, f"{prefix}fill": fill}, in_memory.warnings
 
 
 def _run(

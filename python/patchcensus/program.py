@@ -81,5 +81,6 @@ def _error_of(status: int, said: str) -> Error:
     last_line = said.strip().rpartition("\n")[2].removeprefix("patchcensus: ")
     # Where the sentence names a flag, the caller needs the keyword.
     last_line = last_line.replace("--region-layer", "region_layer")
+    last_line = re.sub(r"--fill (\S*\w)(?= to |, or )", r'fill="\1"', last_line)
     kinds: dict[int, type[Error]] = {2: BadInput, 3: Unavailable}
     return kinds.get(status, Error)(last_line or f"patchcensus ended with the status {status}.")

@@ -273,4 +273,4 @@ class Result:
 def _row(subject: dict[str, Any]) -> dict[str, Any]:
     metrics = subject["metrics"]
     row = {name: float("nan") if value is None else value for name, value in metrics.items()}
-    return {name: subject[name] for name in COUNTS if name in subject} | row
+    return {name: subject[name] for name in [*COUNTS, "background_cells"] if name in subject} | row

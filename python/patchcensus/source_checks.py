@@ -82,5 +82,5 @@ def _gaps_would_count(fill: float) -> BadInput:
 
 
 def _census_of(name: str, *flags: str) -> Any:
-    words = ["run", "--format=json", "--metrics=np", f"--reclass={ALL_AS_ONE}", *flags, "--", name]
+    words = ["run", "--format=json", "--metrics=np", "--fill=none", f"--reclass={ALL_AS_ONE}", *flags, "--", name]
     return json.loads(call_program(words, False))

@@ -31,6 +31,12 @@ from .program import run_program
 SET_APART = {"regions", "region_field", "radii", "grid", "geoparquet"}
 SET_APART |= {name for name, option in OPTIONS.items() if "output" in option}
 OF_PATCH_TABLE = {"min_area", "min_cells", "patch_classes", "patch_metrics"}
+FILL = {
+    "name": "fill",
+    "flag": "--fill",
+    "type": "text",
+    "help": "Padding that the file does not declare as no-data, such as 0. With none, every value is a class.",
+}
 
 
 class Algorithm(QgsProcessingAlgorithm):
@@ -64,6 +70,10 @@ class Algorithm(QgsProcessingAlgorithm):
     def add_raster(self):
         self.addParameter(QgsProcessingParameterRasterLayer("INPUT", "Land-cover map"))
         self.addParameter(QgsProcessingParameterBand("BAND", "Band", None, "INPUT", optional=True))
+        self.add_fill()
+
+    def add_fill(self):
+        self.addParameter(parameter_for(FILL, is_common=True))
 
     def add_options(self, but=frozenset()):
         self.options = [OPTIONS[name] for name in OPTIONS if name not in SET_APART | but]
@@ -71,7 +81,7 @@ class Algorithm(QgsProcessingAlgorithm):
             self.addParameter(parameter_for(option))
 
     def take_census(self, more_flags, parameters, context, feedback, publication=None):
-        flags = [flag for each in self.options for flag in flags_for(each, self, parameters, context)]
+        flags = [flag for each in [*self.options, FILL] for flag in flags_for(each, self, parameters, context)]
         check_all_are_offered(self, parameters)
         raster = self.raster_words(parameters, context)
         check_destinations(self, parameters, context)
@@ -97,7 +107,7 @@ class Algorithm(QgsProcessingAlgorithm):
         if file.userNoDataValues(band):
             raise QgsProcessingException(
                 "The layer has additional no-data values; remove them from its transparency, and "
-                "give them under Reclass instead, as in 0=nodata."
+                "give them under Fill instead, or under Reclass, as in 0=nodata."
             )
         source = layer.source()
         if name in self._outdated:

@@ -27,6 +27,7 @@ class Change(Algorithm):
             name = date.upper()
             self.addParameter(QgsProcessingParameterRasterLayer(name, f"Map {date}"))
             self.addParameter(QgsProcessingParameterBand(f"{name}_BAND", "Its band", None, name, optional=True))
+        self.add_fill()
         self.options = [option for option in DECLARED[self.NAME] if "output" not in option]
         for option in self.options:
             self.addParameter(parameter_for(option))

@@ -44,7 +44,8 @@ def run_program(words, feedback, as_shown):
         if process.returncode != 0:
             sentence = said.rpartition("patchcensus: ")
             ended = f"patchcensus ended with the status {process.returncode}."
-            raise QgsProcessingException(as_shown(sentence[2].strip()) if sentence[1] else ended)
+            in_our_words = re.sub(r"--fill (?=\S+ to |\S+, or )", "FILL=", sentence[2].strip())
+            raise QgsProcessingException(as_shown(in_our_words) if sentence[1] else ended)
         output.seek(0)
         return json.load(output)
 

@@ -67,7 +67,7 @@ map_from <- function(x, options, output, layer_name, filename, overwrite) {
   check_not_a_source(filename, layers[[1]])
   # Only a result tells the map's CRS, and this job's would come after its file.
   if (inherits(options[["bbox"]], "bbox")) {
-    probe <- c(options[intersect(names(options), c("band", "nodata", "reclass", "group"))],
+    probe <- c(options[intersect(names(options), c("band", "nodata", "fill", "reclass", "group"))],
                list(window = c(0, 0, 1, 1)))
     job <- tryCatch(suppressWarnings(run_job(layers[[1]], probe)), patchcensus_error = function(...) NULL)
     check_crs_of_bbox(options[["bbox"]], job$result$run$map$crs)
@@ -180,6 +180,10 @@ json_value <- function(option, value) {
     value <- structure(value[, 2], names = format(value[, 1], scientific = FALSE, trim = TRUE))
   }
   check_no_repeated_name(value)
+  # In c("1" = 5, "9" = "background"), R has made text of the 5.
+  if (option == "reclass" && is.character(value) && !is.null(names(value))) {
+    value <- lapply(value, utils::type.convert, as.is = TRUE)
+  }
   if (is.null(names(value))) value else as.list(value)
 }
 

@@ -12,7 +12,7 @@ run_here <- function(map, options, polygons, files, overwrite) {
   folder <- tempfile("patchcensus-")
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
-  of_program <- names(options) %in% c("band", "nodata", "threads")
+  of_program <- names(options) %in% c("band", "nodata", "fill", "threads")
   if (!is.null(polygons)) {
     files["regions"] <- write_polygons(polygons, folder)
     # The file's driver may have guessed at another.
@@ -30,14 +30,14 @@ run_here <- function(map, options, polygons, files, overwrite) {
   jsonlite::parse_json(call_program(words))
 }
 
-import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, ...) {
+import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL, ...) {
   if (is.character(to)) to <- cluster_map(to)
   layers <- layers_of(x)
   if (length(layers) != 1) refuse("import_map takes one layer; choose one, as in x[[1]].")
   folder <- tempfile("patchcensus-")
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
-  flags <- flags_of(list(name = to$name, band = band, nodata = nodata))
+  flags <- flags_of(list(name = to$name, band = band, nodata = nodata, fill = fill))
   flags <- c(flags, "--job", to_json(request_of(list(...))))
   call_program(
     c("import", flags, if (overwrite) "--overwrite", raster_words(layers[[1]], folder, nodata)),
@@ -49,7 +49,8 @@ import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, ...
 
 flags_of <- function(values) {
   values <- Filter(Negate(is.null), as.list(values))
-  sprintf("--%s=%s", names(values), vapply(values, format, "", scientific = FALSE))
+  as_text <- function(value) paste(vapply(value, format, "", scientific = FALSE), collapse = ",")
+  sprintf("--%s=%s", names(values), vapply(values, as_text, ""))
 }
 
 # Returns the program's output. An interrupt ends the program.
@@ -65,7 +66,8 @@ call_program <- function(words, environment = NULL) {
   if (done$status != 0) {
     said <- c(paste0("patchcensus ended with the status ", done$status, "."),
               strsplit(done$stderr, "\n")[[1]])
-    refuse(sub("^patchcensus: ", "", said[length(said)]))
+    sentence <- sub("^patchcensus: ", "", said[length(said)])
+    refuse(gsub("--fill (\\S*\\w)( to |, or )", 'fill = "\\1"\\2', sentence, perl = TRUE))
   }
   paste(readLines(output, encoding = "UTF-8"), collapse = "\n")
 }

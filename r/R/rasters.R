@@ -106,7 +106,7 @@ as_its_file_is_read <- function(map, source, folder, nodata) {
   terra::window(whole) <- NULL
   if (is.null(nodata) && isTRUE(terra::NAflag(map) == 0)) nodata <- 0
   ask <- function(...) {
-    flags <- flags_of(list(band = source$bands, nodata = nodata, ...))
+    flags <- flags_of(list(band = source$bands, nodata = nodata, fill = "none", ...))
     # Alone, * would refuse the values that look like no-data, such as -9999.
     all_as_one <- "--reclass=-1.7976931348623157e308..1.7976931348623157e308=1,*=1"
     jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", all_as_one, flags, "--", source$source)))

@@ -9,7 +9,7 @@
   The outputs come from \code{\link{patch_table}} and \code{\link{patch_map}}.}
 \section{Options}{\describe{
   \item{\code{connectivity}}{With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8.}
-  \item{\code{reclass}}{Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5.}
+  \item{\code{reclass}}{Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5.}
   \item{\code{group}}{In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data.}
   \item{\code{legend}}{Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas.}
   \item{\code{window}}{Treats this rectangle of cells as the whole landscape: column, row, columns, rows.}

@@ -52,6 +52,21 @@ std::vector<Rect> chunks_to_search(const CellSource& source, const RegionSet* re
   return sample;
 }
 
+// A file may name only the classes that matter to the user, but a product's legend is complete.
+std::vector<std::string> warnings_about_legend(const Job& job, const Totals& totals) {
+  const Json product = job.request.value("legend", Json());
+  if (!product.is_string() || job.request.contains("reclass") || !job.group_names.empty())
+    return {};
+  std::vector<Code> lacking;
+  for (const auto& [code, of_class] : totals.classes) {
+    if (is_class(code) && !job.legend.contains(code)) lacking.push_back(code);
+  }
+  if (lacking.empty()) return {};
+  return {fmt::format(
+      "The legend {} lacks some of the map's classes: {}; check that it is the map's own.",
+      product.get<std::string>(), some_of(lacking))};
+}
+
 }  // namespace
 
 std::set<Code> absent_from_map(const Job& job, const MapInfo& map, std::span<const Code> classes) {
@@ -100,6 +115,8 @@ std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& m
         "The contrast names classes that are absent from the {}{}: {}; check their codes.", place,
         job.asked_reclass().empty() ? "" : " after the reclass", some_of(of_contrast)));
   }
+  if (totals != nullptr)
+    std::ranges::move(warnings_about_legend(job, *totals), std::back_inserter(warnings));
   return warnings;
 }
 

@@ -12,11 +12,11 @@ Result<> check_legend(const Job& job, const MapInfo& map) {
     const auto rule = reclass.singles.find(code);
     if (rule != reclass.singles.end() && rule->second == no_data) continue;
     if (reclass.of_legend.contains(code)) continue;
-    return fail(Problem::bad_input,
-                "The map declares {0} as no-data, but in the legend {0} is the class '{1}'; to "
-                "count it, read or import the file with --nodata none, and to leave it out, with "
-                "--nodata {0}.",
-                code, style.name);
+    return fail(
+        Problem::bad_input,
+        "The map declares {0} as no-data, but in the legend {0} is the class '{1}'; read "
+        "or import the file with --nodata none to count it, or with --fill {0} to leave it out.",
+        code, style.name);
   }
   return {};
 }

@@ -27,7 +27,11 @@ Result<> print_legend(const std::string& name, const std::string& format) {
   for (const auto& [code, style] : legend) {
     rows.push_back({std::to_string(code), style.name, style.colour});
   }
-  return print_list(json_of(legend), rows, "rll", format);
+  Json json = json_of(legend);
+  for (const auto& [code, to] : rules_of_legend(value)) {
+    if (to == background_code) json[std::to_string(code)]["background"] = true;
+  }
+  return print_list(json, rows, "rll", format);
 }
 
 }  // namespace

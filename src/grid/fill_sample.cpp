@@ -23,6 +23,7 @@ bool is_usual_fill(Code code) {
 // What the squares show of one value.
 struct Traces {
   uint64_t cells = 0;
+  uint64_t corners = 0;        // Of the raster.
   uint64_t edge_faces = 0;     // On the raster's edge.
   uint64_t no_data_faces = 0;  // Towards no-data.
   uint64_t land_faces = 0;     // Towards other values.
@@ -30,6 +31,7 @@ struct Traces {
 
   void operator+=(const Traces& other) {
     cells += other.cells;
+    corners += other.corners;
     edge_faces += other.edge_faces;
     no_data_faces += other.no_data_faces;
     land_faces += other.land_faces;
@@ -67,6 +69,11 @@ class Evidence {
         of_byte[bytes[cell]].edge_faces += sides_at(col, row, map);
       }
     }
+    for (const int64_t row : {map.row, map.end_row() - 1}) {
+      for (const int64_t col : {map.col, map.end_col() - 1}) {
+        if (rect.contains({col, row, 1, 1})) ++of_byte[*square.at(col, row)].corners;
+      }
+    }
     while (--cell > 0) of_byte[bytes[cell]].enclosed += patches.parent(cell) == cell ? 1 : 0;
     for (size_t byte = 0; byte < of_byte.size(); ++byte) {
       if (of_byte[byte].cells == 0) continue;
@@ -93,7 +100,7 @@ class Evidence {
     // A class with this share of the rim would have had a few patches inland.
     const double share = share_of_rim(own);
     const bool is_no_chance = share >= 1.0 / 16 && share * static_cast<double>(all.enclosed) >= 4;
-    return has_only_holes(own) && (share > 0.5 || is_no_chance);
+    return has_only_holes(own) && (share > 0.5 || own.corners >= 4 || is_no_chance);
   }
 
  private:

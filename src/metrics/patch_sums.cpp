@@ -7,7 +7,7 @@ namespace patchcensus {
 namespace {
 
 double hectares(const Subject& subject, const Landscape& land) {
-  return area_ha(land.size_metrics.cell(), subject.totals.size());
+  return subject.code ? area_ha(land.size_metrics.cell(), subject.totals.size()) : land.hectares();
 }
 
 double percentage(const Subject& subject, const Landscape& land) {
@@ -71,8 +71,8 @@ std::vector<Metric> patch_sum_metrics() {
   using enum Level;
   return {
       {"ca", of_class, "ha", "class area", "The area of the class.", hectares, true},
-      {"ta", of_landscape, "ha", "total area", "The area of all cells that hold data.", hectares,
-       true},
+      {"ta", of_landscape, "ha", "total area",
+       "The area of all cells that hold data, with any background.", hectares, true},
       {"pland", of_class, "%", "share of landscape", "The class's share of the area with data.",
        percentage},
       {"np", both, "", "patches", "The number of patches.", patch_count},

@@ -18,6 +18,21 @@ def land(rows, cols, codes=(0, 7, 20, 90, 255), seed=1, dtype=np.uint8):
     return np.array(codes, dtype)[fields.argmax(axis=0)]
 
 
+def squares(codes, size=100, seed=1, dtype=np.uint8):
+    """Random squares of 4 x 4 cells."""
+    coarse = np.random.default_rng(seed).choice(codes, (size // 4 + 1, size // 4 + 1))
+    return np.kron(coarse, np.ones((4, 4), int))[:size, :size].astype(dtype)
+
+
+def disc(size=100):
+    rows, cols = np.indices((size, size)) - (size - 1) / 2
+    return np.hypot(rows, cols) < size / 2
+
+
+def counts(cells):
+    return {int(code): int(count) for code, count in zip(*np.unique(cells, return_counts=True))}
+
+
 def save(name, cells, nodata=None, cell=(30, 30), epsg=3035, at=(4e6, 3e6), options=TILED):
     """Writes a GeoTIFF with one band, or with one for each layer of `cells`. Returns its name."""
     draft = gdal_array.OpenArray(np.ascontiguousarray(cells))

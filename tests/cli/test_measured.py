@@ -52,27 +52,6 @@ def test_a_region_that_is_partly_off_the_map_is_named(cli, crs):
     assert warning.endswith("lies off the map, and only the rest is measured: 'mostly off'.")
 
 
-def test_zeros_around_a_clipped_map_are_questioned(cli):
-    rows, cols = np.indices((100, 100)) - 49.5
-    save("map.tif", np.uint8(land(100, 100, codes=(1, 2, 3)) * (np.hypot(rows, cols) < 50)))
-    assert "looks like the fill" in cli.census("map.tif")["warnings"][0]
-    for answer in "0", "none":
-        assert cli.census("map.tif", "--nodata", answer)["warnings"] == []
-    assert cli.census(save("mixed.tif", land(100, 100, codes=(0, 1, 2))))["warnings"] == []
-
-
-@pytest.mark.parametrize("dtype", [np.uint8, np.int16])
-def test_those_zeros_are_questioned_in_any_job_that_counts_them(cli, dtype):
-    rows, cols = np.indices((100, 100)) - 49.5
-    Path("tiles").mkdir()
-    save("tiles/map.tif", dtype(land(100, 100, codes=(1, 2, 3)) * (np.hypot(rows, cols) < 50)))
-    cli("import", "tiles/map.tif", "--to", "imported")
-    for raster in "tiles/map.tif", "tiles", "imported":
-        for job in (), ("--reclass", "0..2=1"), ("--window", "0,50,50,50"), ("--grid", "50"):
-            assert " ".join(cli.census(raster, *job)["warnings"]).count("looks like the fill") == 1, job
-        assert cli.census(raster, "--reclass", "0=nodata")["warnings"] == []
-
-
 def test_regions_on_a_large_map_are_warned_of_an_absent_class(cli):
     cli("synth", "map.tif", "--size", "12000x12000", "--preset", "sparse")
     cli("import", "map.tif", "--to", "imported")

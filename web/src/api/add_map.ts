@@ -11,6 +11,7 @@ export interface NewMap {
   source: string | File[];
   band?: number;
   nodata?: string;
+  fill?: string;
 }
 
 export type OnProgress = (activity: string, share: number) => void;

@@ -5,7 +5,7 @@ export interface CensusRequest {
   kind?: "census";
   /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
   connectivity?: 4 | 8;
-  /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
@@ -67,7 +67,7 @@ export interface ChangeRequest {
   kind: "change";
   /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
   connectivity?: 4 | 8;
-  /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
@@ -111,7 +111,7 @@ export interface DensityRequest {
   measure?: "fad" | "fac";
   /** A map with the percentage at each forest cell, and 101 at other cells with data. */
   density?: boolean;
-  /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
@@ -143,7 +143,7 @@ export interface FocalRequest {
   stride?: number;
   /** The map of the metric. */
   focal?: boolean;
-  /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
@@ -173,7 +173,7 @@ export interface MorphologyRequest {
   morphology?: boolean;
   /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
   connectivity?: 4 | 8;
-  /** Regroups the classes, once: 10=1,20..40=2,80=nodata. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];

@@ -23,6 +23,7 @@ function inOurWords({ message }: Error): Error {
     message
       .replace(/--band\b/g, "“Band”")
       .replace(/--nodata\b/g, "“No-data”")
+      .replace(/--fill\b/g, "“Fill”")
       .replaceAll("upload://", ""),
   );
 }
@@ -65,6 +66,14 @@ function Remedies({
           placeholder="as in the file"
           value={map.nodata ?? ""}
           onEnter={(text) => onChange({ ...map, nodata: text || undefined })}
+        />
+      </label>
+      <label class="field">
+        Fill
+        <Entry
+          size={8}
+          value={map.fill ?? ""}
+          onEnter={(text) => onChange({ ...map, fill: text || undefined })}
         />
       </label>
       <button onClick={onRetry}>Try again</button>

@@ -26,7 +26,10 @@ export function rulesIn(request: CensusRequest): [from: string, to: number | nul
       classes.map((from): [string, number] => [String(from), i + 1]),
     );
   }
-  if (typeof reclass !== "string") return Object.entries(reclass);
+  if (typeof reclass !== "string") {
+    // Background is in no class, as no-data is.
+    return Object.entries(reclass).map(([from, to]) => [from, typeof to === "number" ? to : null]);
+  }
   return String(reclass)
     .split(",")
     .map((rule) => rule.split("="))
