@@ -16,7 +16,7 @@ constexpr std::string_view page_head = R"(# Metrics
 Names and conventions are those of FRAGSTATS. A metric that is undefined for a class is `null`.
 
 - No-data is no part of the landscape. Densities and shares are of the whole landscape, even for a
-  class.
+  class. [Background](../guide/classes.md#background) is part of its area.
 - Connectivity decides only which cells form a patch. Perimeters and edges always count faces.
 - Cells that are not square get true lengths. Indices that compare a perimeter with the least
   possible (`shape`, `lsi`, `nlsi`, `ai`, `clumpy`), and `cohesion`, count faces instead.

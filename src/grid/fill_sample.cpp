@@ -58,12 +58,19 @@ class Evidence {
         if (is_rim) patches.unite(0, cell);
       }
     };
+    const auto touch = [&](uint32_t a, uint32_t b) {
+      if (palette[bytes[a]] == palette[bytes[b]]) patches.unite(a, b);
+    };
     uint32_t cell = 1;
     for (int64_t row = rect.row; row < rect.end_row(); ++row) {
       for (int64_t col = rect.col; col < rect.end_col(); ++col, ++cell) {
         ++of_byte[bytes[cell]].cells;
         if (col > rect.col) meet(cell - 1, cell);
         if (row > rect.row) meet(cell - rect.cols, cell);
+        if (row > rect.row && col > rect.col) {  // A bay may be open only at a corner.
+          touch(cell - rect.cols - 1, cell);
+          touch(cell - rect.cols, cell - 1);
+        }
         if (sides_at(col, row, rect) == 0) continue;
         patches.unite(0, cell);
         of_byte[bytes[cell]].edge_faces += sides_at(col, row, map);
@@ -96,7 +103,7 @@ class Evidence {
     // in which the other classes are scattered, and seldom meet.
     if (of_value_.size() < 3 || all.cells - own.cells < least_land_cells) return false;
     const uint64_t faces_between_others = (all.land_faces - 2 * own.land_faces) / 2;
-    if (code == 0 && faces_between_others < own.land_faces / 8) return false;
+    if (code == 0 && faces_between_others <= std::min(own.land_faces / 8, 2 * all.enclosed)) return false;
     // A class with this share of the rim would have had a few patches inland.
     const double share = share_of_rim(own);
     const bool is_no_chance = share >= 1.0 / 16 && share * static_cast<double>(all.enclosed) >= 4;
@@ -127,7 +134,9 @@ class Evidence {
 
   // A clipped shape may have holes, but far fewer than its average class has patches.
   [[nodiscard]] bool has_only_holes(const Traces& own) const {
-    return 20 * own.enclosed * (of_value_.size() - 1) <= total().enclosed - own.enclosed;
+    const uint64_t of_others = total().enclosed - own.enclosed;
+    const uint64_t of_average_class = of_others / std::max<size_t>(1, of_value_.size() - 1);
+    return own.enclosed <= of_average_class / 20 + (own.corners >= 3 && of_others >= 8 ? 1 : 0);
   }
 
   std::map<Code, Traces> of_value_;

@@ -7,7 +7,11 @@ namespace patchcensus {
 namespace {
 
 double hectares(const Subject& subject, const Landscape& land) {
-  return subject.code ? area_ha(land.size_metrics.cell(), subject.totals.size()) : land.hectares();
+  return area_ha(land.size_metrics.cell(), subject.totals.size());
+}
+
+double total_area(const Subject& /*whole*/, const Landscape& land) {
+  return land.hectares();
 }
 
 double percentage(const Subject& subject, const Landscape& land) {
@@ -72,7 +76,7 @@ std::vector<Metric> patch_sum_metrics() {
   return {
       {"ca", of_class, "ha", "class area", "The area of the class.", hectares, true},
       {"ta", of_landscape, "ha", "total area",
-       "The area of all cells that hold data, with any background.", hectares, true},
+       "The area of all cells that hold data, with any background.", total_area, true},
       {"pland", of_class, "%", "share of landscape", "The class's share of the area with data.",
        percentage},
       {"np", both, "", "patches", "The number of patches.", patch_count},

@@ -28,3 +28,17 @@ def test_the_result_is_that_of_run_on_a_map_in_degrees(new_cluster, tmp_path):
 
     body = {"raster": "land", "bbox": [0, 0, 1, 1]}
     assert cluster.request("POST", "/v1/jobs", json=body).status_code == 400
+
+
+def test_background_and_a_legends_no_data_are_those_of_verify(new_cluster, tmp_path):
+    path = save(str(tmp_path / "map.tif"), land(200, 9000, (2, 9, 12, 23, 48)))
+    (tmp_path / "classes.fcd").write_text("ID, Name, Enabled, IsBackground\n2, town, true, false\n9, road, true, true\n")
+    cluster = new_cluster(workers=2)
+    cluster.run("import", path, "--name", "land")
+    corine = "--legend", "corine", "--reclass", "9=background"
+    jobs = [corine, (*corine, "--metrics", "all,enn,tca"), (*corine, "--grid", "3000", "--metrics", "default,mesh_cbc")]
+    for job in [*jobs, ("--legend", tmp_path / "classes.fcd")]:
+        here = json.loads(cluster.run("verify", path, *job, "--format", "json").stdout)
+        there = json.loads(cluster.run("submit", "land", *job, "--wait", "--format", "json").stdout)
+        assert there | {"run": None} == here | {"run": None}
+        assert there.get("regions", [there])[0]["landscape"]["background_cells"] > 0

@@ -2,11 +2,12 @@
 
 import json
 import subprocess
+from pathlib import Path
 
 import numpy as np
 import pytest
 from api_checks import accepted, problem
-from sample_maps import land, save
+from sample_maps import disc, save, squares
 
 PIECE = 4 << 20
 NODATA_12 = b'<PAMDataset><PAMRasterBand band="1"><NoDataValue>12</NoDataValue></PAMRasterBand></PAMDataset>'
@@ -52,12 +53,24 @@ def test_pieces_and_a_side_file_give_what_run_gives(cluster, patchcensus_path, s
     assert 12 not in [each["class"] for each in result["classes"]]
 
 
-def test_zeros_round_a_clipped_map_are_questioned_in_a_window_too(cluster, tmp_path):
-    rows, cols = np.indices((100, 100)) - 49.5
-    save(str(tmp_path / "a.tif"), np.uint8(land(100, 100, codes=(1, 2, 3)) * (np.hypot(rows, cols) < 50)))
-    assert ending_of(cluster, "clipped", send(cluster, {"a.tif": (tmp_path / "a.tif").read_bytes()}))["state"] == "done"
-    result = cluster.run("submit", "clipped", "--window=0,50,50,50", "--wait", "--format=json")
-    assert "looks like the fill" in json.loads(result.stdout)["warnings"][0]
+@pytest.mark.parametrize("fill, classes", [(0, [1, 2, 3]), ("none", [0, 1, 2, 3])])
+def test_an_import_asks_about_fill_and_the_map_keeps_the_answer(cluster, tmp_path, fill, classes):
+    files = {"a.tif": Path(save(str(tmp_path / "a.tif"), squares([1, 2, 3]) * disc())).read_bytes()}
+    name = f"clipped-{fill}"
+    ending = ending_of(cluster, name, send(cluster, files))
+    assert "give --fill 0 to leave it out" in ending["reason"] and ending["cause"] == "bad_input"
+    assert cluster.request("GET", f"/v1/maps/{name}").status_code == 404
+    assert ending_of(cluster, name, send(cluster, files) | {"fill": fill})["state"] == "done"
+    result = json.loads(cluster.run("submit", name, "--wait", "--format=json").stdout)
+    assert ([each["class"] for each in result["classes"]], result["warnings"]) == (classes, [])
+
+
+def test_an_import_asks_about_one_cell_that_is_no_class(cluster, tmp_path):
+    cells = squares([1, 2, 3], 1500, dtype=np.int16)
+    cells[400, 400] = -9999
+    source = send(cluster, {"a.tif": Path(save(str(tmp_path / "a.tif"), cells)).read_bytes()})
+    assert '"fill" must be' in problem(cluster.request("POST", "/v1/maps", json={"name": "a", "fill": "x", **source}), 400)
+    assert "give --fill -9999" in ending_of(cluster, "holed", source)["reason"]
 
 
 def test_a_missing_piece_is_an_error_and_not_no_data(cluster, samples, tmp_path):

@@ -158,3 +158,24 @@ test_that("regions keep names that R or GDAL would round or take for dates", {
                  sub('"1-2-3"', "617700169958293503", readLines(file))), file)
   expect_identical(regions_of(file), c("617700169958293503", "617700169958293504"))
 })
+
+test_that("padding is asked about, and fill answers", {
+  needs_program()
+  cells <- matrix(0, 12, 12)
+  cells[2:11, 2:11] <- rep(1:4, each = 25)
+  padded <- terra::rast(cells, crs = "EPSG:3035", extent = terra::ext(c(0, 1200, 0, 1200) + 4e6))
+  file <- saved(padded)
+  changed <- terra::rast(file)
+  terra::ext(changed) <- c(100, 1300, 0, 1200) + 4e6
+  for (map in list(padded, file, terra::rast(file), changed)) {
+    expect_error(census(map), 'give fill = "0" to leave it out', class = "patchcensus_error")
+    expect_equal(of_classes(map, "pland", fill = 0), rep(25, 4))
+    expect_length(of_classes(map, "pland", fill = "none"), 5)
+  }
+  expect_equal(of_classes(padded, "pland", fill = c(0, 1, 2)), c(50, 50))
+})
+
+test_that("background counts in the landscape's area", {
+  needs_program()
+  expect_equal(of_classes(land(), "pland", reclass = c("1" = 5, "2" = "background")), 40)
+})
