@@ -6,7 +6,6 @@
 #include "census/absent_classes.h"
 #include "census/imported_map.h"
 #include "exec/within_memory.h"
-#include "grid/transpose.h"
 
 namespace patchcensus {
 
@@ -49,19 +48,12 @@ void Workloads::close_idle_imports(int rounds) {
 
 Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
   Inputs inputs{.store = store_, .folder = order.output_folder, .regions_key = order.regions_key};
-  Json request = Json::parse(order.request, nullptr, false);
-  const bool is_as_stored = request.is_object() && request.erase(window_as_stored) > 0;
-  TRY_ASSIGN(inputs.job, read_job(std::move(request)));
+  TRY_ASSIGN(inputs.job, read_job(Json::parse(order.request, nullptr, false)));
   std::vector<std::shared_ptr<const PackedMap>> maps;
   std::vector<MapInfo> infos;
   for (const std::string& folder : order.map_folders) {
     TRY_ASSIGN(maps.emplace_back(), open_map(folder));
     infos.push_back(maps.back()->info());
-  }
-  if (auto& window = inputs.job.window;
-      is_as_stored && window && !maps.empty() && maps.front()->is_transposed()) {
-    window = transposed(*window);
-    inputs.job.request["window"] = {window->col, window->row, window->cols, window->rows};
   }
   TRY(fit_job(inputs.job, infos));
   const auto& map = maps.front();

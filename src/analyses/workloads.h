@@ -7,9 +7,6 @@
 
 namespace patchcensus {
 
-// A key in an order's request. Its window then counts the map's cells as they are stored.
-inline constexpr const char* window_as_stored = "window_as_stored";
-
 // Such an order's request is what open_import_source reads. That of any other is for read_job.
 inline constexpr const char* import_kind = "import";
 

@@ -2,6 +2,7 @@
 
 #include "base/printable.h"
 #include "base/text.h"
+#include "control/freed_names.h"
 
 namespace patchcensus {
 namespace {
@@ -24,7 +25,7 @@ Result<std::string> Call::idempotency_key() const {
 }
 
 // A misspelt condition must not leave the change unconditional.
-Result<NameChange> Call::name_change(bool is_restore) const {
+Result<NameChange> Call::name_change(ChangeKind kind) const {
   for (const auto& [name, value] : target.query) {
     if (name == "if_revision" || name == "free_since" || name == "overwrite" || name == "name")
       continue;
@@ -34,7 +35,9 @@ Result<NameChange> Call::name_change(bool is_restore) const {
   TRY_ASSIGN(const std::string key, idempotency_key());
   TRY_ASSIGN(const Revision if_revision, revision_in(*this, "if_revision"));
   TRY_ASSIGN(const Revision free_since, revision_in(*this, "free_since"));
-  if (free_since == any_revision || if_revision == absent || is_restore) {
+  if (if_revision == absent && free_since == any_revision && kind != ChangeKind::purge)
+    return lacks_free_since();
+  if (free_since == any_revision || if_revision == absent || kind == ChangeKind::restore) {
     return NameChange{caller, key, if_revision, free_since};
   }
   return fail(Problem::bad_input, "free_since is for a free name; send if_revision=0 with it.");

@@ -56,8 +56,10 @@ struct Call {
   [[nodiscard]] Result<std::string> idempotency_key() const;
 
   // The caller, and the conditions in the request's headers and query. A restore has an item's
-  // revision and needs a free name, so it alone may have both conditions.
-  [[nodiscard]] Result<NameChange> name_change(bool is_restore = false) const;
+  // revision and needs a free name, so it alone may have both conditions. A purge takes no name,
+  // so it alone may have if_revision=0 without free_since.
+  enum class ChangeKind : uint8_t { of_name, restore, purge };
+  [[nodiscard]] Result<NameChange> name_change(ChangeKind kind = ChangeKind::of_name) const;
 
   // Call this before spending more memory than a short answer needs.
   [[nodiscard]] Result<> reserve(uint64_t bytes) const { return exchange->reserve(bytes); }

@@ -1,7 +1,5 @@
 #include "api/connection.h"
 
-#include <poll.h>
-#include <atomic>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
@@ -34,12 +32,6 @@ std::string head_text(const Response& response, bool keep_alive) {
   }
   if (!response.headers.contains("Cache-Control")) text += "Cache-Control: no-store\r\n";
   return text + "X-Content-Type-Options: nosniff\r\n\r\n";
-}
-
-// The second look is in case the socket was closed meanwhile, and its number went to another.
-bool has_hung_up(const std::atomic<int>& descriptor) {
-  pollfd socket{.fd = descriptor, .events = POLLRDHUP};
-  return poll(&socket, 1, 0) > 0 || descriptor < 0;
 }
 
 // What is being written. The body may be tens of megabytes, so it is not copied to join the rest.
@@ -88,7 +80,6 @@ class HttpConnection final : public Connection,
 
   void close() override {
     if (!is_open()) return;
-    *descriptor_ = -1;
     tcp().close();
     site_.connections.remove(place_);
   }
@@ -203,8 +194,6 @@ class HttpConnection final : public Connection,
   void on_head(beast::error_code error) {
     if (error || !is_open()) return refuse_or_close(error);
     ConnectionTable::note_activity(place_);
-    *descriptor_ = tcp().socket().native_handle();
-    parser_->head.is_abandoned = [descriptor = descriptor_] { return has_hung_up(*descriptor); };
     site_.handler(
         relayed_exchange(parser_->head, answered_, this->weak_from_this(), site_.mailbox));
   }
@@ -282,7 +271,6 @@ class HttpConnection final : public Connection,
   Site& site_;
   Stream stream_;
   ConnectionTable::Place place_;
-  std::shared_ptr<std::atomic<int>> descriptor_ = std::make_shared<std::atomic<int>>(-1);
   beast::flat_buffer buffer_{2 * read_step_bytes};
   std::optional<RequestParser> parser_;
   std::optional<Outgoing> outgoing_;

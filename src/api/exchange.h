@@ -20,9 +20,6 @@ struct RequestHead {
   std::string range;                      // These headers are empty if they were not sent.
   std::string if_range;
   std::string accept_encoding;
-
-  // Whether the client has hung up by now. It may be called from any thread.
-  std::function<bool()> is_abandoned = [] { return false; };
 };
 
 struct Response {

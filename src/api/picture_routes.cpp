@@ -6,7 +6,6 @@
 #include "base/valid_text.h"
 #include "census/class_options.h"
 #include "control/maps.h"
-#include "control/transposed_maps.h"
 #include "grid/known_legends.h"
 #include "raster/crs/georeference.h"
 
@@ -93,12 +92,9 @@ void paint(const Call& call, const std::function<Result<Response>(const MapPictu
     return call.exchange->respond(problem_response(
         410, fmt::format("The map {} has been replaced; open it again.", map->record.name)));
   }
-  call.run_on(call.services.pictures, [call, record = map->record, painter] {
-    auto response = call.services.picture_cache.open(record.folder)
-                        .and_then([&](const auto& pictures) -> Result<Response> {
-                          TRY(check_record_is_corrected(record, pictures->is_transposed()));
-                          return painter(*pictures);
-                        });
+  call.run_on(call.services.pictures, [call, folder = map->record.folder, painter] {
+    auto response = call.services.picture_cache.open(folder).and_then(
+        [&](const auto& pictures) { return painter(*pictures); });
     response ? call.exchange->respond(std::move(*response)) : call.refuse(response.error());
   });
 }

@@ -41,14 +41,6 @@ Result<Terms> terms_of(const Call& call) {
   return Terms{change, overwrite};
 }
 
-// See control/freed_names.h.
-Terms with_free_since(Terms terms, const Call& call, Revision arrival) {
-  if (terms.change.if_revision == absent && terms.change.free_since == any_revision) {
-    terms.change.free_since = call.exchange->head().is_abandoned() ? absent : arrival;
-  }
-  return terms;
-}
-
 Reply<Revision> replying_with(const Call& call, const RegionSetRecord& set) {
   return call.replying([set](Revision revision) {
     return json_response(document_of(Stored<RegionSetRecord>{set, revision}));
@@ -78,9 +70,7 @@ void enter_set(const Call& call, const Terms& terms, const std::string& upload_i
 void put_region_set(const Call& call) {
   const auto stated = terms_of(call);
   if (!stated) return call.refuse(stated.error());
-  const Revision arrival = call.context().ledger.revision();
-  with_geojson_body(call, max_set_bytes, [stated, arrival](const Call& held, std::string body) {
-    const Terms terms = with_free_since(*stated, held, arrival);
+  with_geojson_body(call, max_set_bytes, [terms = *stated](const Call& held, std::string body) {
     const auto set = record_for(held, body);
     if (!set) return held.refuse(set.error());
     const auto text = std::make_shared<const std::string>(std::move(body));

@@ -20,9 +20,8 @@ void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nul
             const std::string& geojson_hash = "") {
   const auto key = call.idempotency_key();
   if (!key) return call.refuse(key.error());
-  const Submission submission{
-      call.caller,  *key, is_import,       *call.body,
-      geojson_hash, {},   call.reserver(), call.exchange->head().is_abandoned};
+  const Submission submission{call.caller,  *key, is_import,      *call.body,
+                              geojson_hash, {},   call.reserver()};
   const auto reply = [call](const Result<JobStatus>& status) {
     const int code = status ? 202 : status_of(status.error().problem);
     call.context().meters.accepted += code == 202 ? 1 : 0;

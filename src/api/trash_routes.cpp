@@ -37,7 +37,7 @@ void get_trash(const Call& call) {
 }
 
 void restore_trash_item(const Call& call) {
-  const auto change = call.name_change(/*is_restore=*/true);
+  const auto change = call.name_change(Call::ChangeKind::restore);
   if (!change) return call.refuse(change.error());
   call.control().trash_review.wait([call, change](const Result<>& reviewed) {
     if (!reviewed) return call.refuse(reviewed.error());
@@ -47,7 +47,7 @@ void restore_trash_item(const Call& call) {
 }
 
 void purge_trash_item(const Call& call) {
-  const auto change = call.name_change();
+  const auto change = call.name_change(Call::ChangeKind::purge);
   if (!change) return call.refuse(change.error());
   purge_from_trash(call.context(), *change, call.parts.front(),
                    call.replying([] { return Response{204}; }));

@@ -14,12 +14,9 @@ Result<Json> submit_import(ApiClient& client, Json source, const MapTarget& targ
                            const SeenName& seen) {
   source["name"] = target.name;
   source["overwrite"] = target.overwrite;
-  return send_change(seen, [&](const SeenName& sent) {
-    Json request = source;
-    request["if_revision"] = sent.revision;
-    if (sent.free_since) request["free_since"] = *sent.free_since;
-    return submit_job(client, "/v1/maps", request);
-  });
+  source["if_revision"] = seen.revision;
+  if (seen.free_since) source["free_since"] = *seen.free_since;
+  return submit_job(client, "/v1/maps", source);
 }
 
 Result<> see_through(ApiClient& client, const Json& submitted, const MapTarget& target) {

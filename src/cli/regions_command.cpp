@@ -38,15 +38,13 @@ Result<> add_set(ApiClient& client, const Options& options) {
   TRY(check_polygons(layer.regions));
   layer.crs = code_of_crs(layer.crs).value_or(layer.crs);  // The page knows CRSs by their codes.
   const std::string body = to_geojson(layer, options.field);
-  const auto put = [&](const SeenName& sent) {
-    return ask_once(
-        client, {.method = "PUT",
-                 .path = fmt::format("/v1/regions/{}?overwrite={}&{}", percent_encode(options.name),
-                                     options.overwrite, sent.as_query()),
-                 .body = body,
-                 .takes = time_to_take_in(body.size())});
-  };
-  TRY_ASSIGN(const Json set, send_change(seen, put));
+  const std::string path =
+      fmt::format("/v1/regions/{}?overwrite={}&{}", percent_encode(options.name), options.overwrite,
+                  seen.as_query());
+  TRY_ASSIGN(const Json set, ask_once(client, {.method = "PUT",
+                                               .path = path,
+                                               .body = body,
+                                               .takes = time_to_take_in(body.size())}));
   return print_sets(set, Json::array({set}), options.format);
 }
 

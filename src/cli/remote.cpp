@@ -90,21 +90,12 @@ std::string SeenName::as_query() const {
 
 Result<SeenName> look_up(ApiClient& client, const std::string& kind, const std::string& name) {
   TRY_ASSIGN(const Json listed, client.ask({.path = "/v1/" + kind}));
-  std::optional<int64_t> of_list;
-  if (listed.contains("revision")) of_list = listed.at("revision").get<int64_t>();
+  const auto of_list = listed.at("revision").get<int64_t>();
   for (const Json& named : listed.value(kind, Json::array())) {
     if (named.value(kind == "trash" ? "id" : "name", "") == name)
       return SeenName{.revision = named.value("revision", int64_t{0}), .of_list = of_list};
   }
   return SeenName{.free_since = of_list, .of_list = of_list};
-}
-
-Result<Json> send_change(const SeenName& seen,
-                         const std::function<Result<Json>(const SeenName&)>& send) {
-  auto answer = send(seen);
-  const bool is_too_new = !answer && answer.error().problem == Problem::bad_input &&
-                          answer.error().message.find("'free_since'") != std::string::npos;
-  return is_too_new ? send({seen.revision}) : answer;
 }
 
 Result<Json> ask_once(ApiClient& client, Question question) {
@@ -114,9 +105,9 @@ Result<Json> ask_once(ApiClient& client, Question question) {
 
 Result<> delete_name(ApiClient& client, const std::string& kind, const std::string& name) {
   TRY_ASSIGN(const SeenName seen, look_up(client, kind, name));
-  TRY(ask_once(client, {.method = "DELETE",
-                        .path = fmt::format("/v1/{}/{}?if_revision={}", kind, percent_encode(name),
-                                            seen.revision)}));
+  TRY(ask_once(client,
+               {.method = "DELETE",
+                .path = fmt::format("/v1/{}/{}?{}", kind, percent_encode(name), seen.as_query())}));
   return {};
 }
 

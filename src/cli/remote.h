@@ -23,8 +23,8 @@ void on_run_remote(CLI::App& command, std::function<Result<>(ApiClient&)> action
 // request does to that name.
 struct SeenName {
   int64_t revision = 0;               // Zero if it was free.
-  std::optional<int64_t> free_since;  // Then the list's own revision, which 0.2.0 does not give.
-  std::optional<int64_t> of_list;     // The same, even if the name was in use.
+  std::optional<int64_t> free_since;  // Then the list's own revision.
+  int64_t of_list = 0;                // The same, even if the name was in use.
 
   [[nodiscard]] std::string as_query() const;
 };
@@ -32,11 +32,6 @@ struct SeenName {
 // `kind` is "maps", "regions" or "trash". In the trash, an item's id stands for its name.
 [[nodiscard]] Result<SeenName> look_up(ApiClient& client, const std::string& kind,
                                        const std::string& name);
-
-// In an upgrade, the list may come from a new node and the change go to one of 0.2.0, which refuses
-// `free_since`. The change is then sent again without it.
-[[nodiscard]] Result<Json> send_change(const SeenName& seen,
-                                       const std::function<Result<Json>(const SeenName&)>& send);
 
 // Asks for a change, which is made at most once however often it has to be sent.
 [[nodiscard]] Result<Json> ask_once(ApiClient& client, Question question);

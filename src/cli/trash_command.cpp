@@ -35,14 +35,12 @@ void add_trash_command(CLI::App& app) {
   restore.add_option("id", *id, "From the list, or a job whose result has expired")->required();
   restore.add_option("--name", *name, "For a map or regions, if not the old name");
   on_run_remote(restore, [id, name](ApiClient& client) -> Result<> {
-    TRY_ASSIGN(const SeenName seen, look_up(client, "trash", *id));
-    TRY(send_change(
-        {.revision = seen.revision, .free_since = seen.of_list}, [&](const SeenName& sent) {
-          return ask_once(
-              client, {.method = "POST",
-                       .path = fmt::format("/v1/trash/{}/restore?name={}&{}", percent_encode(*id),
-                                           percent_encode(*name), sent.as_query())});
-        }));
+    TRY_ASSIGN(SeenName seen, look_up(client, "trash", *id));
+    seen.free_since = seen.of_list;
+    TRY(ask_once(client,
+                 {.method = "POST",
+                  .path = fmt::format("/v1/trash/{}/restore?name={}&{}", percent_encode(*id),
+                                      percent_encode(*name), seen.as_query())}));
     return {};
   });
 

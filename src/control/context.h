@@ -25,9 +25,6 @@ struct Context {
   ResultUsage result_usage{loop, key_value, store};
   LedgerQuota ledger_quota{*this};
 
-  // By a map's folder: its record as it will be once it is transposed. See transposed_maps.h.
-  std::map<std::string, MapRecord> awaited_records{};
-
   static constexpr int trash_threads = 2;
   Gate trash_gate{loop, trash_threads, /*spare=*/1};  // For looking at what is to be restored.
 

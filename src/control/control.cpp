@@ -27,7 +27,7 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
     jobs.on_poll();
     jobs.end_those_cancelled();
     collector.on_poll();
-    transposed_maps.on_poll();
+    earlier_records.on_poll();
   };
   hooks.on_commit = [this](const Transaction& transaction, Revision revision) {
     jobs.on_commit(transaction, revision);

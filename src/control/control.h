@@ -7,6 +7,7 @@
 #include "control/admission/admission.h"
 #include "control/admission/region_admission.h"
 #include "control/admission/upload_quota.h"
+#include "control/earlier_records.h"
 #include "control/garbage/collector.h"
 #include "control/garbage/trash_review.h"
 #include "control/jobs.h"
@@ -14,7 +15,6 @@
 #include "control/scheduling/scheduler.h"
 #include "control/spare_clock.h"
 #include "control/tokens.h"
-#include "control/transposed_maps.h"
 
 namespace patchcensus {
 
@@ -23,7 +23,7 @@ struct Control {
   static constexpr int offload_threads =
       26 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
       Admission::offload_threads + RegionAdmission::offload_threads +
-      TransposedMaps::offload_threads;
+      EarlierRecords::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
@@ -43,7 +43,7 @@ struct Control {
   RegionAdmission region_admission{context, jobs, admission};
   Collector collector{context};
   TrashReview trash_review{context};
-  TransposedMaps transposed_maps{context};
+  EarlierRecords earlier_records{context};
 };
 
 }  // namespace patchcensus

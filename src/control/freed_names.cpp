@@ -18,6 +18,12 @@ void commit_delete(Context& context, NameChange change, const std::string& reque
   commit_name_change(context, change, request, noted, reply);
 }
 
+tl::unexpected<Error> lacks_free_since() {
+  return fail(Problem::bad_input,
+              "With if_revision=0, add free_since, or a late copy of this request could undo a "
+              "delete; set it to the \"revision\" of the whole list that lacked the name.");
+}
+
 Result<> check_free_since(const std::string& name, const std::optional<Entry>& freed,
                           Revision free_since) {
   if (!freed || free_since == any_revision) return {};

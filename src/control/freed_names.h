@@ -4,9 +4,6 @@
 // delete therefore leaves a FreedRecord, for as long as receipts are kept. A request says since
 // when its name must have been free: the revision of the list in which its client did not find it.
 // An import's name must also have stayed free since the import was accepted.
-//
-// Clients of version 0.2.0 do not say since when. While one still waits for its answer, it has done
-// nothing since that its request could undo. One that has hung up may have, so any delete counts.
 #pragma once
 
 #include <optional>
@@ -19,6 +16,9 @@ namespace patchcensus {
 void commit_delete(Context& context, NameChange change, const std::string& request,
                    const std::string& key, const std::function<Result<Transaction>()>& plan,
                    const Reply<Revision>& reply);
+
+// The refusal of a request with if_revision=0 that does not say since when.
+[[nodiscard]] tl::unexpected<Error> lacks_free_since();
 
 // `freed` is what the ledger has at keys::freed + the name's key. `free_since` is a revision as
 // clients see it, or `any_revision`.

@@ -4,6 +4,7 @@
 
 #include "census/class_options.h"
 #include "census/fit_to_map.h"
+#include "control/earlier_records.h"
 #include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
 #include "ledger/keys.h"
@@ -51,9 +52,15 @@ void enter_upload(Context& context, const Caller& caller, const UploadRecord& up
   });
 }
 
+Result<Stored<MapRecord>> find_record(const LiveRecords& live, const std::string& name) {
+  if (const auto* map = find_in(live.maps, name)) return *map;
+  TRY(live.check_readable(keys::maps + name));
+  return fail(Problem::not_found, "There is no map named {}; `patchcensus maps` lists them.", name);
+}
+
 Result<Stored<MapRecord>> map_to_change(const LiveRecords& live, const NameChange& change,
                                         const std::string& name, const char* verb) {
-  TRY_ASSIGN(auto map, find_map(live, name));
+  TRY_ASSIGN(auto map, find_record(live, name));
   if (!change.caller.may_act_for(map.record.owner)) {
     return fail(Problem::denied, "The map {} belongs to {}; ask them or an admin to {} it.", name,
                 map.record.owner, verb);
@@ -71,12 +78,16 @@ Result<Transaction> abandoning(const LiveRecords& live, const Caller& caller,
 }  // namespace
 
 Result<Stored<MapRecord>> find_map(const LiveRecords& live, const std::string& name) {
-  if (const auto* map = find_in(live.maps, name)) return *map;
-  TRY(live.check_readable(keys::maps + name));
-  return fail(Problem::not_found, "There is no map named {}; `patchcensus maps` lists them.", name);
+  auto map = find_record(live, name);
+  if (!map || !awaits_correction(map->record)) return map;
+  return fail(Problem::unavailable,
+              "The map {} is from an earlier release, and its record is being upgraded; try again. "
+              "If this lasts, see the control node's log, or import the map again.",
+              name);
 }
 
 void describe_grid(MapRecord& record, const MapInfo& map) {
+  record.has_current_grid = true;
   record.shape = map.shape;
   record.cell = map.cell;
   record.transform = map.transform;
@@ -99,7 +110,8 @@ MapInfo grid_of(const MapRecord& record) {
   return map;
 }
 
-Transaction rewriting_of(const LiveRecords& live, Stored<MapRecord> map) {
+Transaction rewriting_of(const LiveRecords& live, Stored<MapRecord> map, Revision shown) {
+  map.record.shown = shown;
   if (map.record.named == absent) map.record.named = map.revision;
   map.record.generation = live.generation;
   const std::string key = keys::maps + map.record.name;

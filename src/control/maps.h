@@ -56,6 +56,8 @@ void describe_grid(MapRecord& record, const MapInfo& map);
 [[nodiscard]] MapInfo grid_of(const MapRecord& record);
 
 // Stores a changed record of the same version of a map, unless another change came first.
-[[nodiscard]] Transaction rewriting_of(const LiveRecords& live, Stored<MapRecord> map);
+// Clients then see a new revision, unless `shown` gives one.
+[[nodiscard]] Transaction rewriting_of(const LiveRecords& live, Stored<MapRecord> map,
+                                       Revision shown = absent);
 
 }  // namespace patchcensus

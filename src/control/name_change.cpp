@@ -14,8 +14,7 @@ Result<Revision> repeated_answer(const Entry& entry, const ReceiptRecord& repeat
       (first.if_revision.empty() || first.if_revision == repeat.if_revision)) {
     return shown_revision(&receipt);
   }
-  return fail(Problem::conflict,
-              "That Idempotency-Key was used for a different change; use a new key.");
+  return key_of_another_change();
 }
 
 // Calls `again` if the plan was made from records that have changed since.
@@ -26,15 +25,18 @@ void try_once(Context& context, const NameChange& change, const std::string& req
   const bool has_key = !change.idempotency_key.empty();
   const bool adds_receipt = planned && has_key;
   const std::string user = change.caller.user;
-  const std::string key = keys::receipts_of(user) + sha256_of(change.idempotency_key);
+  const std::string hash = sha256_of(change.idempotency_key);
+  const std::string key = keys::receipts_of(user) + hash;
+  const std::string key_of_job = keys::retries_of(user) + hash;
   const ReceiptRecord receipt{sha256_of(request), context.live().clock.record.clock_ms,
                               context.live().generation, std::to_string(change.if_revision)};
 
   // A refusal looks for the receipt too, because the first copy's success may be its cause.
   Transaction transaction = planned.value_or(Transaction());
   transaction.conditions.push_back({key, absent});
+  transaction.conditions.push_back({key_of_job, absent});
   if (planned) transaction.conditions.push_back(clock_is_unmoved(context.live()));
-  transaction.reads_otherwise = {{.key = key}};
+  transaction.reads_otherwise = {{.key = key}, {.key = key_of_job}};
   if (adds_receipt) {
     transaction.puts.push_back({key, encode_record(receipt)});
     context.ledger_quota.begin_record(user);
@@ -46,6 +48,7 @@ void try_once(Context& context, const NameChange& change, const std::string& req
     if (answer->held) return planned ? reply(shown_revision(&made)) : reply(fail(planned.error()));
     const std::vector<Entry>& found = answer->found.front();
     if (!found.empty()) return reply(repeated_answer(found.front(), receipt));
+    if (!answer->found.back().empty()) return reply(key_of_another_change());
     context.ledger.catch_up([again, reply](const Result<>& caught_up) {
       caught_up ? again() : reply(fail(caught_up.error()));
     });
@@ -53,6 +56,11 @@ void try_once(Context& context, const NameChange& change, const std::string& req
 }
 
 }  // namespace
+
+tl::unexpected<Error> key_of_another_change() {
+  return fail(Problem::conflict,
+              "That Idempotency-Key was used for a different change; use a new key.");
+}
 
 tl::unexpected<Error> changed_meanwhile(const std::string& name) {
   return fail(Problem::conflict,

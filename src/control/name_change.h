@@ -27,6 +27,9 @@ struct NameChange {
   Revision free_since = any_revision;   // And if it must have stayed so.
 };
 
+// Jobs and changes of names share one set of keys.
+[[nodiscard]] tl::unexpected<Error> key_of_another_change();
+
 [[nodiscard]] tl::unexpected<Error> changed_meanwhile(const std::string& name);
 
 // Requires: `current` is the shown_revision of the name's record.

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -25,11 +23,8 @@ void SpareClock::put_back(const std::optional<Entry>& spare, Revision damaged) {
   const auto stored = decode_record<ClockRecord>(spare.value_or(Entry{keys::spare_clock}));
   is_mending_ = stored.has_value();
   if (!stored) return;
-  // A node of version 0.2.0 moves only the clock itself, which this one may have read since.
-  const uint64_t clock_ms =
-      std::max(stored->record.clock_ms, context_.live().clock.record.clock_ms);
   Transaction mending{.conditions = {{keys::clock, damaged}}};
-  set_clock(mending, {clock_ms});
+  set_clock(mending, stored->record);
   context_.ledger.transact(mending, [this](const Result<Answer>& answer) {
     is_mending_ = false;
     if (answer && answer->held)

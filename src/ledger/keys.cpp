@@ -5,6 +5,10 @@
 
 namespace patchcensus::keys {
 
+std::string retries_of(std::string_view user) {
+  return fmt::format("{}{}/", retries, user);
+}
+
 std::string receipts_of(std::string_view user) {
   return fmt::format("{}{}/", receipts, user);
 }

@@ -32,8 +32,8 @@ inline const std::string stamps = "stamps/";    // + node's number + "_" + proce
 
 inline const std::string freed = "freed/";  // + a deleted name's key: a FreedRecord.
 
-// + a control node's name: it no longer runs version 0.2.0. See control/transposed_maps.h.
-inline const std::string upgraded = "upgraded/";
+// + map version: 0.3.0 transposed that map's record at this key's revision. Nothing writes it now.
+inline const std::string transposed = "transposed/";
 
 inline const std::string spare_clock = "spare-clock";  // See control/spare_clock.h.
 
@@ -45,6 +45,7 @@ inline const std::string compacted = "compacted";  // Written only to make etcd 
 
 // + user + "/" + hash of an Idempotency-Key: a RetryRecord.
 inline const std::string retries = "retries/";
+[[nodiscard]] std::string retries_of(std::string_view user);
 
 // + user + "/" + hash of an Idempotency-Key: a ReceiptRecord.
 inline const std::string receipts = "receipts/";

@@ -35,9 +35,9 @@ struct BoundMap {
   std::string version;
   std::string folder;
 
-  // False if a window may count the columns and rows of a map that is now read transposed: the job
-  // is from version 0.2.0, or the map's record had swapped axes (control/transposed_maps.h).
-  bool has_usual_axes = false;
+  // False in a record whose window may be from before the map was transposed. See
+  // control/earlier_records.h.
+  bool has_usual_axes = true;
 };
 
 struct JobRecord {
@@ -96,9 +96,12 @@ struct MapRecord {
   Geotransform transform{0, 1, 0, 0, 0, 1};
   LonLatGrid lon_lat;  // If its cells vary by row.
 
-  // If they do not, these say how it goes round the Earth. Version 0.2.0 set neither.
+  // If they do not, these say how it goes round the Earth.
   bool wraps = false;
   double turn_cols = 0;
+
+  // False in the records of earlier releases. See control/earlier_records.h.
+  bool has_current_grid = false;
 
   uint64_t size_bytes = 0;
   int64_t imported_ms = 0;
@@ -111,6 +114,9 @@ struct MapRecord {
 
   // The revision at which this version got its name, once its record has been changed since.
   Revision named = absent;
+
+  // The revision that clients see, if the last change of the record was only a correction.
+  Revision shown = absent;
 
   uint64_t generation = 0;  // See shown_revision.
 };
@@ -191,8 +197,8 @@ struct StampRecord {
 // Ties an Idempotency-Key to the one job that it made.
 struct RetryRecord {
   std::string job_id;
-  std::string request_hash;  // Of the request as it came, which is all that version 0.2.0 knows.
-  std::string ordered_hash;  // In this one, the order of groups counts.
+  std::string ordered_hash;  // Of the request. The order of its groups counts.
+  std::string request_hash;  // What version 0.2.0 wrote in its place, where it does not.
 };
 
 // Says that the change to a name which carried an Idempotency-Key has been made.
@@ -200,7 +206,7 @@ struct ReceiptRecord {
   std::string request_hash;
   uint64_t made_clock_ms = 0;
   uint64_t generation = 0;  // See shown_revision.
-  std::string if_revision;  // The request's. Version 0.2.0 wrote none, and compares only the hash.
+  std::string if_revision;  // The request's. Version 0.2.0 wrote none.
 };
 
 // The last delete of a name. See control/freed_names.h.
@@ -270,6 +276,10 @@ struct Stored {
 template <class Record>
 [[nodiscard]] Revision shown_revision(const Stored<Record>* stored) {
   return stored ? shown_revision(stored->revision, stored->record.generation) : absent;
+}
+
+[[nodiscard]] inline Revision shown_revision(const Stored<MapRecord>* map) {
+  return map && map->record.shown != absent ? map->record.shown : shown_revision<MapRecord>(map);
 }
 
 // Sealed JSON. These exist for each record above.

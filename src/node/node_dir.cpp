@@ -91,8 +91,7 @@ void keep_note(const Config& config, const std::string& note) {
 }
 
 std::string read_note(const Config& config) {
-  std::string bytes = read_file(config.dir + "/note").value_or("");
-  if (!bytes.ends_with('\0')) return bytes;  // As 0.2.0 wrote it.
+  const std::string bytes = read_file(config.dir + "/note").value_or("");
   const size_t end = bytes.find_last_not_of('\0');
   return end == std::string::npos ? "" : bytes.substr(0, end);
 }

@@ -20,7 +20,6 @@ class MapPictures {
       : store_(std::move(store)), folder_(std::move(folder)), map_(std::move(map)) {}
 
   [[nodiscard]] const Manifest& manifest() const { return map_->manifest(); }
-  [[nodiscard]] bool is_transposed() const { return map_->is_transposed(); }
 
   // The first level at which one picture holds the whole map.
   [[nodiscard]] int top_level() const;

@@ -223,17 +223,16 @@ size_t RegionSet::memory_bytes() const {
   return bytes;
 }
 
-// With the flag 1 the turn is a whole number, and with 2 a double. With 3, the number of turns
-// follows that. 0.2.0 reads only the first, and in an upgrade it may take over a newer node's job.
+// With the flag 2 the turn is a double, and with 3 the number of turns follows it. Earlier releases
+// also stored 1, with a whole number.
 void write_disc(Writer& out, const std::optional<Disc>& disc) {
   if (!disc) return out.number(0);
-  const bool is_whole = is_in_reach({disc->turn, 0}) && disc->turn == std::round(disc->turn);
-  const int flag = disc->turns != 1 ? 3 : is_whole ? 1 : 2;
+  const int flag = disc->turns != 1 ? 3 : 2;
   out.number(flag);
   for (const double each : {disc->centre.x, disc->centre.y, disc->radius_m}) out.fixed(each);
   const Rect& box = disc->box;
   for (const int64_t each : {box.col, box.row, box.cols, box.rows}) out.signed_number(each);
-  flag == 1 ? out.signed_number(static_cast<int64_t>(disc->turn)) : out.fixed(disc->turn);
+  out.fixed(disc->turn);
   if (flag == 3) out.number(disc->turns);
 }
 

@@ -122,6 +122,8 @@ void Clients::submit(Request& request) {
   const auto question = [=, this, &request](const Try& call) {
     if (request.is_refused_for_good) return call.close(true);
     ++*tries;
+    if (request.body.contains("if_revision") && !request.body.contains("free_since"))
+      request.body["free_since"] = call.control.context.ledger.revision();
     Caller caller = call.caller;  // The analysts share the admin's token.
     if (!request.source)
       caller.user = fmt::format("user-{}", request.number % fleet_.scenario.users);

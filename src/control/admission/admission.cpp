@@ -31,11 +31,11 @@ std::string hash_of(const Submission& submission, const Json& request) {
 
 struct Admission::Case : Submission {
   std::string job_id;
-  std::string retry_key;     // Empty without an idempotency key.
-  std::string request_hash;  // These two as in a RetryRecord.
-  std::string ordered_hash;
-  std::string request_upload;                   // Once a long request has been stored.
-  std::string stored_request;                   // What that upload holds.
+  std::string retry_key;       // Empty without an idempotency key.
+  std::string receipt_key;     // Where a change of a name would have noted that key.
+  std::string ordered_hash;    // As in a RetryRecord.
+  std::string request_upload;  // Once a long request has been stored.
+  std::string stored_request;  // What that upload holds.
   std::optional<uint64_t> stored_upload_bytes;  // Of an import, once that has been listed.
   Reply<JobStatus> reply;
 };
@@ -43,8 +43,9 @@ struct Admission::Case : Submission {
 void Admission::submit(Submission submission, Reply<JobStatus> reply) {
   Case opened{std::move(submission), context_.surroundings.random_id()};
   if (!opened.idempotency_key.empty()) {
-    opened.retry_key = keys::retries + opened.caller.user + "/" + sha256_of(opened.idempotency_key);
-    opened.request_hash = hash_of(opened, opened.request);
+    const std::string hash = sha256_of(opened.idempotency_key);
+    opened.retry_key = keys::retries_of(opened.caller.user) + hash;
+    opened.receipt_key = keys::receipts_of(opened.caller.user) + hash;
     opened.ordered_hash = hash_of(opened, with_groups_as_a_list(opened.request));
   }
   opened.reply = std::move(reply);
@@ -182,9 +183,7 @@ void Admission::commit_if_still_free(const Shared& submission, const Proposal& p
   const std::string key = keys::freed + keys::maps + proposal.job.map_name;
   const auto on_read = [=, this](const Result<std::optional<Entry>>& freed) {
     if (!freed) return submission->reply(fail(freed.error()));
-    const Revision stated = proposal.job.free_since;
-    const Revision since = stated == any_revision && submission->is_abandoned() ? absent : stated;
-    const auto free = check_free_since(proposal.job.map_name, *freed, since);
+    const auto free = check_free_since(proposal.job.map_name, *freed, proposal.job.free_since);
     if (!free) return refuse_unless_repeated(submission, free.error());
     auto current = propose(*submission, /*caught_up=*/true);  // Others took room meanwhile.
     if (!current) return judge_again(submission);
@@ -209,9 +208,10 @@ void Admission::commit(const Shared& submission, const Proposal& proposal) {
   entering.reads_otherwise.push_back({.key = history});
   if (const std::string& key = submission->retry_key; !key.empty()) {
     entering.conditions.push_back({key, absent});
-    entering.puts.push_back({key, encode_record(RetryRecord{job.id, submission->request_hash,
-                                                            submission->ordered_hash})});
+    entering.conditions.push_back({submission->receipt_key, absent});
+    entering.puts.push_back({key, encode_record(RetryRecord{job.id, submission->ordered_hash})});
     entering.reads_otherwise.push_back({.key = key});
+    entering.reads_otherwise.push_back({.key = submission->receipt_key});
   }
   committing_[job.id] = job;
   context_.ledger_quota.begin_record(job.user);
@@ -231,7 +231,10 @@ void Admission::on_answer(const Shared& submission, const Result<Answer>& answer
   }
   if (answer->held) return jobs_.status(submission->job_id, submission->reply);
   if (!answer->found.front().empty()) return answer_with(submission, submission->job_id);
-  if (!answer->found.back().empty()) return repeat_answer(submission, answer->found.back().front());
+  if (!submission->retry_key.empty()) {
+    if (!answer->found[1].empty()) return repeat_answer(submission, answer->found[1].front());
+    if (!answer->found[2].empty()) return submission->reply(key_of_another_change());
+  }
   // The token, the map or the upload has changed, so no earlier try can commit either.
   judge_again(submission);
 }
@@ -258,8 +261,9 @@ void Admission::repeat_answer(const Shared& submission, const Entry& retry) {
 Result<std::string> Admission::job_of_repeat(const Case& submission, const Entry& retry) const {
   TRY(caller_with(context_.live(), submission.caller.token_hash));
   TRY_ASSIGN(const auto first, decode_record<RetryRecord>(retry));
-  if (first.record.ordered_hash.empty() ? first.record.request_hash == submission.request_hash
-                                        : first.record.ordered_hash == submission.ordered_hash) {
+  if (first.record.ordered_hash.empty()
+          ? first.record.request_hash == hash_of(submission, submission.request)
+          : first.record.ordered_hash == submission.ordered_hash) {
     return first.record.job_id;
   }
   return fail(Problem::conflict,

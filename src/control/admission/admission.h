@@ -26,7 +26,6 @@ struct Submission {
   std::string geojson_hash;           // Of the polygons that were taken out of the request.
   Result<StoredRegions> regions;      // Or why the job must be refused.
   Reserve reserve = reserve_nothing;  // For its polygons.
-  std::function<bool()> is_abandoned = [] { return false; };  // By its client, as of now.
 };
 
 class Admission {

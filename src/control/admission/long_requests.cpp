@@ -26,9 +26,18 @@ Result<> write_long_request(Store& store, const std::string& upload_id,
 }
 
 Result<std::string> read_long_request(Store& store, const JobRecord& job) {
-  return read_promised(store, job.request_key, submit_again, [](std::string_view bytes) {
-    return unseal(request_tag, bytes).map([](std::string_view body) { return std::string(body); });
-  });
+  TRY_ASSIGN(std::string whole,
+             read_promised(store, job.request_key, submit_again, [](std::string_view bytes) {
+               return unseal(request_tag, bytes).map([](std::string_view body) {
+                 return std::string(body);
+               });
+             }));
+  // The record's window may have been corrected since (control/earlier_records.h).
+  const Json in_record = Json::parse(job.request, nullptr, false);
+  if (!in_record.contains("window")) return whole;
+  Json request = Json::parse(whole);
+  request["window"] = in_record["window"];
+  return request.dump();
 }
 
 Result<> hand_over_long_request(const LiveRecords& live, const std::string& upload_id,

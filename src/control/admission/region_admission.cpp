@@ -10,7 +10,6 @@
 #include "control/maps.h"
 #include "control/region_sets.h"
 #include "control/store_layout.h"
-#include "control/transposed_maps.h"
 #include "packed/packed_map.h"
 #include "raster/sandboxed/placing.h"
 
@@ -112,7 +111,6 @@ Result<Placed> place_and_store(Store& store, Recent<MapFacts>& maps, const Placi
                                const std::string& upload_id, const Reserve& reserve) {
   const std::string& folder = placing.map.folder;
   TRY_ASSIGN(const auto facts, maps.get(folder, [&] { return read_facts(store, folder); }));
-  TRY(check_record_is_corrected(placing.map, facts->is_transposed));
   const MapInfo& map = facts->info;
   Job job = placing.job;
   TRY(fit_to_map(job, map));

@@ -3,13 +3,12 @@
 #include "analyses/analysis.h"
 #include "census/region_job.h"
 #include "control/admission/import_source.h"
+#include "control/freed_names.h"
 #include "control/garbage/trash.h"
 #include "control/maps.h"
 #include "control/names.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
-#include "control/transposed_maps.h"
-#include "grid/way_round.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -64,7 +63,8 @@ Result<Replaces> take_overwrite(Json& request, const Caller& caller) {
 }
 
 Result<> take_free_since(Json& request, JobRecord& import) {
-  if (!request.contains("free_since")) return {};
+  if (!request.contains("free_since"))
+    return import.if_revision == absent ? lacks_free_since() : Result<>();
   const Json since = request["free_since"];
   request.erase("free_since");
   if (!since.is_number_integer() || since.get<Revision>() < absent ||
@@ -119,25 +119,6 @@ Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions
   return {};
 }
 
-// A job that will fit its maps only once their records are transposed is early, and not wrong.
-Result<> check_job_fits_before_transposing(const Context& context, const JobOnMaps& asked,
-                                           const std::vector<MapInfo>& maps) {
-  std::vector<MapInfo> later = maps;
-  const MapRecord* waiting = nullptr;
-  for (size_t at = 0; at < maps.size(); ++at) {
-    const auto awaited = context.awaited_records.find(asked.maps[at].record.folder);
-    if (awaited == context.awaited_records.end() || !has_swapped_axes(maps[at])) continue;
-    later[at] = grid_of(awaited->second);
-    waiting = &asked.maps[at].record;
-  }
-  const auto fits = [&](const std::vector<MapInfo>& grids) {
-    Job trial = asked.job;
-    return fit_job(trial, grids).has_value();
-  };
-  if (!waiting || fits(maps) || !fits(later)) return {};
-  return check_record_is_corrected(*waiting, /*is_transposed=*/true);
-}
-
 }  // namespace
 
 tl::unexpected<Error> outdated_regions() {
@@ -189,11 +170,9 @@ Result<Proposal> propose_census(const Context& context, Json request,
   std::vector<MapInfo> maps;
   for (const auto& [record, revision, created] : asked.maps) {
     maps.push_back(grid_of(record));
-    proposal.job.maps.push_back(
-        {record.name, record.version, record.folder, !has_swapped_axes(maps.back())});
+    proposal.job.maps.push_back({record.name, record.version, record.folder});
     proposal.transaction.conditions.push_back({keys::maps + record.name, revision});
   }
-  TRY(check_job_fits_before_transposing(context, asked, maps));
   TRY_ASSIGN(const Cost cost, fit_job(job, maps));
   const MapInfo& map = maps.front();
   const Rect bounds = job.frame(map).bounds;

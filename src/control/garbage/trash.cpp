@@ -64,7 +64,7 @@ Result<Put> named_again(const Context& context, const Caller& caller, TrashRecor
     TRY(live.check_readable(keys::maps + name));
     item.map.name = name;
     item.map.accepted = MapRecord().accepted;
-    item.map.named = absent;
+    item.map.named = item.map.shown = absent;
     TRY(check_room_for_map(context, item.map.owner, name, 0));
     return Put{keys::maps + name, encode_record(item.map)};
   }

@@ -7,10 +7,10 @@
 #include "census/report.h"
 #include "cluster/timing.h"
 #include "control/admission/long_requests.h"
+#include "control/earlier_records.h"
 #include "control/maps.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
-#include "control/transposed_key.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
 #include "store/circuit_breaker.h"
@@ -53,19 +53,6 @@ Result<Manifest> check_stored(Store& store, const JobRecord& job, const std::str
   return read_whole_map(store, map_folder(job.id, attempt));
 }
 
-// A node of 0.2.0 never says that the axes were the usual ones, even once the record has them.
-bool may_have_window_as_stored(const JobRecord& job, const std::string& request) {
-  return !job.maps.empty() && !job.maps.front().has_usual_axes &&
-         Json::parse(request, nullptr, false).contains("window");
-}
-
-Order with_window_as_stored(Order order) {
-  Json request = Json::parse(order.request);
-  request[window_as_stored] = true;
-  order.request = request.dump();
-  return order;
-}
-
 }  // namespace
 
 Attempt::Attempt(Context& context, Gate& store_gate, Stored<JobRecord> job)
@@ -76,6 +63,7 @@ Attempt::Attempt(Context& context, Gate& store_gate, Stored<JobRecord> job)
       started_(context.loop.now()) {}
 
 void Attempt::start() {
+  if (awaits_correction(job_.record)) return;  // That changes the record, which ends this attempt.
   // A queue of jobs that were all accepted in time could otherwise pass the quota many times over.
   const auto room = context_.result_usage.check_room(job_.record.user, context_.settings);
   if (!room && job_.record.kind != JobKind::import) return end_as_failed(room.error());
@@ -139,21 +127,11 @@ void Attempt::load_request() {
 }
 
 void Attempt::compute() {
-  const auto run = [this](bool has_window_as_stored) {
-    computing_ = true;
-    // Each computation has a folder of its own, which no late write of an earlier one can reach.
-    name_ = context_.surroundings.random_id();
-    context_.runner.start(
-        has_window_as_stored ? with_window_as_stored(order()) : order(),
-        while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
-  };
-  if (!may_have_window_as_stored(job_.record, request_)) return run(false);
-  const auto on_read = [this, run](const Result<std::optional<Entry>>& transposed) {
-    if (!transposed)
-      return context_.loop.after(ledger_retry_pause, while_alive([this] { compute(); }));
-    run(!*transposed || job_.created <= (*transposed)->revision);
-  };
-  context_.ledger.get(transposed_key(job_.record.maps.front().version), while_alive(on_read));
+  computing_ = true;
+  // Each computation has a folder of its own, which no late write of an earlier one can reach.
+  name_ = context_.surroundings.random_id();
+  context_.runner.start(
+      order(), while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
 }
 
 void Attempt::stop() {

@@ -26,11 +26,6 @@ Transaction ending(const Context& context, JobRecord ended, Revision fence) {
   return transaction;
 }
 
-Transaction rewriting(const Stored<JobRecord>& job) {
-  const std::string key = keys::pending + job.record.id;
-  return {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(job.record)}}};
-}
-
 Result<> check_stayed_free(const Stored<JobRecord>& import, const std::optional<Entry>& freed) {
   const JobRecord& job = import.record;
   if (job.if_revision != absent) return {};
@@ -49,6 +44,11 @@ Result<> check_not_overtaken(const Stored<MapRecord>& holder, const Stored<JobRe
 }
 
 }  // namespace
+
+Transaction rewriting(const Stored<JobRecord>& job) {
+  const std::string key = keys::pending + job.record.id;
+  return {.conditions = {{key, job.revision}}, .puts = {{key, encode_record(job.record)}}};
+}
 
 Transaction ending_as_done(const Context& context, const Stored<JobRecord>& job,
                            const std::string& attempt) {

@@ -11,6 +11,9 @@ namespace patchcensus {
 [[nodiscard]] Transaction ending_as_failed(const Context& context, const Stored<JobRecord>& job,
                                            const Error& error);
 
+// Stores a changed record of a job that stays pending.
+[[nodiscard]] Transaction rewriting(const Stored<JobRecord>& job);
+
 // Leaves the job pending, but it runs no more, and can only end as cancelled.
 [[nodiscard]] Transaction cancelling(Stored<JobRecord> job, const std::string& by_user);
 

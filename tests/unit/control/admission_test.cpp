@@ -228,14 +228,18 @@ TEST_F(AdmissionTest, AJobHasTheLegendOfTheRecordsThatItWasAcceptedOn) {
   }
 }
 
-TEST_F(ControlTest, AKeysRequestIsAlsoHashedAsVersion020ComparesIt) {
+TEST_F(ControlTest, AKeyThatVersion020StoredStillKnowsItsRequest) {
   Node& node = add_node();
   finish(node, submit_import(node));
-  ASSERT_TRUE(submit(node, {admin, "key", false,
-                            Json::parse(R"({"raster": "land", "group": {"b": 1, "a": 2}})")}));
-  const auto retry = decode_record<RetryRecord>(etcd.list(keys::retries).value().at(0)).value();
-  EXPECT_EQ(retry.record.request_hash,
-            sha256_of(R"(census{"group":{"a":2,"b":1},"raster":"land"})"));
+  const Json request = Json::parse(R"({"raster": "land", "group": {"b": 1, "a": 2}})");
+  const std::string job = submit(node, {admin, "key", false, request}).value().job.id;
+  const RetryRecord earlier{
+      .job_id = job, .request_hash = sha256_of(R"(census{"group":{"a":2,"b":1},"raster":"land"})")};
+  ASSERT_TRUE(etcd.transact(
+      {.puts = {{etcd.list(keys::retries).value().at(0).key, encode_record(earlier)}}}));
+  EXPECT_EQ(submit(node, {admin, "key", false, request}).value().job.id, job);
+  EXPECT_EQ(submit(node, {admin, "key", false, {{"raster", "land"}}}).error().problem,
+            Problem::conflict);
 }
 
 }  // namespace

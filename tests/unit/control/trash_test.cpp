@@ -104,8 +104,8 @@ TEST_F(TrashTest, ANameWhoseRecordIsUnreadableRefusesChangesUntilAnAdminDeletesI
   const MapRecord map{.name = "land", .owner = "ann", .transform = {NAN, 1, 0, 0, 0, 1}};
   ASSERT_TRUE(etcd.transact({.puts = {{keys::maps + "land", encode_record(map)}}}));
   EXPECT_NE(finish(node, pending).error.message.find("maps delete land"), std::string::npos);
-  const Json again =
-      Json::parse(R"({"name": "land", "synth": {"size": [1, 1]}, "if_revision": 0})");
+  const Json again = Json::parse(
+      R"({"name": "land", "synth": {"size": [1, 1]}, "if_revision": 0, "free_since": 0})");
   EXPECT_EQ(submit(node, {admin, "", true, again}).error().problem, Problem::conflict);
 
   const auto delete_as = [&](Role role) {
@@ -130,27 +130,26 @@ TEST_F(TrashTest, ARefusedImportDoesNotCommitLateOnceItsNameIsFreeAgain) {
     return etcd.transact({.puts = {{keys::maps + "land", encode_record(other)}}}).has_value();
   };
   node.line.holds_up_writes = true;
-  const Json body = Json::parse(R"({"name": "land", "synth": {"size": [1, 1]}, "if_revision": 0})");
+  const Json body = Json::parse(
+      R"({"name": "land", "synth": {"size": [1, 1]}, "if_revision": 0, "free_since": 0})");
   EXPECT_EQ(submit(node, {admin, "", true, body}).error().problem, Problem::conflict);
   node.line.holds_up_writes = false;
   delete_land(node);
   EXPECT_FALSE(etcd.transact(late.value()).value().held);
 }
 
-TEST_F(TrashTest, AnImportWhoseClientHangsUpWhileItIsJudgedDoesNotUndoADelete) {
+TEST_F(TrashTest, AnImportForAFreeNameMustSaySinceWhenAndDoesNotUndoALaterDelete) {
   Node& node = add_node();
   finish(node, submit_import(node));
+  const Revision before = node.control.context.ledger.revision();
   delete_land(node);
-  const Json body = Json::parse(R"({"name": "land", "synth": {"size": [1, 1]}, "if_revision": 0})");
-  bool has_hung_up = false;
-  Submission import{admin, "", true, body};
-  import.is_abandoned = [&] { return has_hung_up; };
-  const auto late = await<JobStatus>([&](auto reply) {
-    node.control.admission.submit(import, reply);
-    has_hung_up = true;
-  });
-  EXPECT_EQ(late.error().problem, Problem::conflict);
-  has_hung_up = false;
+  Submission import{
+      admin, "", true,
+      Json::parse(R"({"name": "land", "synth": {"size": [1, 1]}, "if_revision": 0})")};
+  EXPECT_EQ(submit(node, import).error().problem, Problem::bad_input);
+  import.request["free_since"] = before;
+  EXPECT_EQ(submit(node, import).error().problem, Problem::conflict);
+  import.request["free_since"] = node.control.context.ledger.revision();
   EXPECT_TRUE(submit(node, import));
 }
 
