@@ -12,7 +12,7 @@ from test_upgrade import get, restart_on
 
 from .attacker import seal
 from .earlier_world_maps import MAPS, REGIONS, TURN_M, WAITING, write_world
-from .operator_steps import A, B, C, answer
+from .operator_steps import A, B, answer
 from .small_maps import ROOT
 
 METRICS = ["np", "ta", "te", "enn_mn", "tca"]
@@ -66,7 +66,7 @@ def test_q55_a_clusters_maps_pictures_and_regions(new_cluster, kept):
 
     for name in MAPS:
         cluster.run("import", write_world(name), "--name", f"new-{name}")
-        eventually(lambda: described(name) == described(f"new-{name}"))  # noqa: B023
+        eventually(lambda: cluster.request("GET", f"/v1/maps/{name}").ok and described(name) == described(f"new-{name}"))  # noqa: B023
         assert facts(name, metrics=METRICS) == facts(f"new-{name}", metrics=METRICS)
     for name, request in WAITING.items():  # F73
         job, (col, row, cols, rows) = expected["waiting"][name], request["window"]
@@ -93,67 +93,85 @@ def as_in_the_ledger(key, record):
     return b"PCkv" + ((3 * of_key + of_value) % 2**64).to_bytes(8, "little") + value
 
 
-def test_q73_a_window_that_020_admits_by_the_corrected_size_is_not_transposed(new_cluster, kept):
-    cluster = new_cluster(workers=1)
-    restart_on(cluster, kept, json.loads(Path(kept, "expected.json").read_text())["token"])
-    eventually(lambda: get(cluster, "/v1/maps/swapped-oblique").json()["size"] == [400, 40])
-    request = {"raster": "swapped-oblique", "window": [0, 10, 30, 20]}
+def facts_of_job(cluster, job):
+    assert cluster.wait(job)["state"] == "done"
+    return facts_of(get(cluster, f"/v1/jobs/{job}/result").json())
 
-    def facts(job):
-        assert cluster.wait(job)["state"] == "done"
-        return facts_of(get(cluster, f"/v1/jobs/{job}/result").json())
 
-    right = facts(cluster.submit(request))
-    cluster.kill(*cluster.names("worker"))
-    job = cluster.submit(request)
-    assert answer(cluster, "DELETE", "/v1/maps/swapped-oblique").ok  # So the map's record cannot tell.
-    key = f"live/jobs/{job}".encode()
+def rewrite(cluster, key, change):
     stored = base64.b64decode(eventually(lambda: call_etcd(cluster, "range", key=key).json().get("kvs"))[0]["value"])
     record = json.loads(stored[20:-8])
-    del record["maps"][0]["has_usual_axes"]  # Now it is as 0.2.0 writes it.
+    change(record)
     eventually(lambda: call_etcd(cluster, "put", key=key, value=as_in_the_ledger(key, record)).ok)
+
+
+@pytest.mark.parametrize("legend", [{}, {"legend": {str(code): "a long name " * 9 for code in range(40)}}], ids=["short", "long"])
+@pytest.mark.parametrize("was_transposed", [True, False])
+def test_q73_a_window_that_020_admitted_is_transposed_unless_030_had_corrected_the_size(new_cluster, kept, was_transposed, legend):
+    cluster = new_cluster(workers=1)
+    restart_on(cluster, kept, json.loads(Path(kept, "expected.json").read_text())["token"])
+    version = answer(cluster, "GET", "/v1/maps/swapped-oblique").json()["version"]
+    request = {"raster": "swapped-oblique", "window": [0, 10, 30, 20], **legend}
+    right = facts_of_job(cluster, cluster.submit(request))
+    cluster.kill(*cluster.names("worker"))
+    if was_transposed:
+        note = f"transposed/{version}".encode()
+        eventually(lambda: call_etcd(cluster, "put", key=note, value=as_in_the_ledger(note, {})).ok)
+    job = cluster.submit(request if was_transposed else request | {"window": [10, 0, 20, 30]})
+    assert answer(cluster, "DELETE", "/v1/maps/swapped-oblique").ok  # So the map's record cannot tell.
+    rewrite(cluster, f"live/jobs/{job}".encode(), lambda record: record["maps"][0].pop("has_usual_axes"))
     cluster.down()
     cluster.up()
-    assert facts(job) == right
+    assert facts_of_job(cluster, job) == right
 
 
-def test_p81_a_record_is_not_transposed_while_a_node_may_run_020(new_cluster, kept):
-    """The third node is down, and so might come back with that version and take over any job."""
+def test_p81_a_record_is_corrected_although_a_control_node_is_down(new_cluster, kept):
     cluster, expected = new_cluster(workers=1), json.loads(Path(kept, "expected.json").read_text())
     restart_on(cluster, kept, expected["token"], only=[A, B, "worker-0"])
-
-    def facts(window):
-        job = cluster.submit({"raster": "swapped-oblique", "window": window})
-        assert cluster.wait(job)["state"] == "done"
-        return facts_of(get(cluster, f"/v1/jobs/{job}/result").json())
-
-    assert cluster.wait(expected["waiting"]["swapped-oblique"])["state"] == "done"
-    by_old_size = facts([10, 0, 20, 30])
-    assert get(cluster, "/v1/maps/swapped-oblique").json()["size"] == [40, 400]
-    with_regions = {"raster": "metres", **REGIONS["polygon"]}
-    layout = f"/v1/maps/metres/{get(cluster, '/v1/maps/metres').json()['version']}/layout"
-    eventually(lambda: "every control node" in cluster.request("POST", "/v1/jobs", json=with_regions).text)
-    eventually(lambda: "every control node" in cluster.request("GET", layout).text)
-
-    cluster.start(C)
-    eventually(lambda: get(cluster, "/v1/maps/swapped-oblique").json()["size"] == [400, 40])
-    assert facts([0, 10, 30, 20]) == by_old_size
-    assert cluster.wait(cluster.submit(with_regions))["state"] == "done"
-    assert answer(cluster, "GET", layout).ok
+    described = answer(cluster, "GET", "/v1/maps/swapped-oblique").json()
+    assert described["size"] == [400, 40]
+    by_new_size = cluster.submit({"raster": "swapped-oblique", "window": [100, 0, 50, 30]})
+    assert facts_of_job(cluster, expected["waiting"]["swapped-oblique"]) == facts_of_job(cluster, by_new_size)
+    assert answer(cluster, "GET", f"/v1/maps/swapped-oblique/{described['version']}/layout").ok
+    assert cluster.wait(cluster.submit({"raster": "metres", **REGIONS["polygon"]}))["state"] == "done"
 
 
 def test_p74_a_bbox_across_180_of_an_earlier_map_is_refused_when_it_is_submitted(new_cluster, kept):
     cluster, step = new_cluster(workers=1), TURN_M / 400
     restart_on(cluster, kept, json.loads(Path(kept, "expected.json").read_text())["token"])
+    eventually(lambda: b'"has_current_grid":true' in base64.b64decode(call_etcd(cluster, "range", key=b"live/maps/oblique").json()["kvs"][0]["value"]))
+    assert answer(cluster, "GET", "/v1/maps").ok  # The node has now read that.
     across = answer(cluster, "POST", "/v1/jobs", json={"raster": "oblique", "bbox": [190 * step, 0, 210 * step, 1e6]})
     assert across.status_code == 400 and "enters it at the other" in across.text
 
 
-def test_d82_a_job_that_will_fit_the_transposed_map_is_no_bad_request(new_cluster, kept):
-    cluster = new_cluster(workers=1)
-    restart_on(cluster, kept, json.loads(Path(kept, "expected.json").read_text())["token"], only=[A, B, "worker-0"])
+def test_d82_no_job_is_judged_by_a_record_that_may_yet_be_transposed(new_cluster, kept):
+    """Only the manifest can tell, and it is away for a while. The map keeps its revision throughout."""
+    cluster, expected = new_cluster(workers=1), json.loads(Path(kept, "expected.json").read_text())
+    restart_on(cluster, kept, expected["token"])
+    version = answer(cluster, "GET", "/v1/maps/swapped-oblique").json()["version"]
+    assert cluster.wait(expected["waiting"]["swapped-oblique"])["state"] == "done"
+    assert cluster.wait(cluster.submit_synth("sea"))["state"] == "done"  # The store has now been checked.
+    (manifest,) = cluster.dir.glob(f"store/maps/{version}/*/manifest")
+    manifest.rename(kept / "manifest")
+
+    def as_of_020(record):
+        t = record["transform"]
+        record.update(shape={"cols": 40, "rows": 400}, transform=[t[0], t[2], t[1], t[3], t[5], t[4]], has_current_grid=False, shown=0)
+
+    def listed():
+        return next(each for each in answer(cluster, "GET", "/v1/maps").json()["maps"] if each["name"] == "swapped-oblique")
+
+    rewrite(cluster, b"live/maps/swapped-oblique", as_of_020)
+    before = listed()
     request = {"raster": "swapped-oblique", "bbox": [-5e6, -5e5, 7e6, 8e5]}
-    eventually(lambda: "every control node" in cluster.request("POST", "/v1/jobs", json=request).text)
-    assert answer(cluster, "POST", "/v1/jobs", json=request | {"bbox": [1e9, 1e9, 2e9, 2e9]}).status_code == 400
-    cluster.start(C)
+    for refused in cluster.request("POST", "/v1/jobs", json=request), cluster.request("GET", f"/v1/maps/swapped-oblique/{version}/layout"):
+        assert refused.status_code == 503 and "being upgraded" in refused.text
+    (kept / "manifest").rename(manifest)
+    cluster.down()
+    cluster.up()
     assert cluster.wait(cluster.submit(request))["state"] == "done"
+    assert (before["size"], listed()["size"], listed()["revision"]) == ([40, 400], [400, 40], before["revision"])
+    assert answer(cluster, "POST", "/v1/jobs", json=request | {"bbox": [1e9, 1e9, 2e9, 2e9]}).status_code == 400
+    change = f"/v1/maps/swapped-oblique/legend?if_revision={before['revision']}"
+    assert [answer(cluster, "PUT", change, json={"legend": {}}).status_code for _ in range(2)] == [200, 409]

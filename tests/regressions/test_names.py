@@ -59,11 +59,15 @@ def paused_node(cluster):
         yield url, late
 
 
+def while_free(cluster):
+    return {"if_revision": 0, "free_since": answer(cluster, "GET", "/v1/maps").json()["revision"]}
+
+
 def test_c22_an_import_for_a_free_name_does_not_undo_a_later_delete(cluster):
     version = cluster.wait(cluster.submit_synth("land"))["id"]
     cluster.run("maps", "delete", "land")
     stop_workers(cluster)
-    job = cluster.submit({"name": "land", "if_revision": 0, "synth": {"size": [64, 64]}}, "/v1/maps")
+    job = cluster.submit({"name": "land", **while_free(cluster), "synth": {"size": [64, 64]}}, "/v1/maps")
     cluster.run("trash", "restore", version)
     cluster.run("maps", "delete", "land")
     start_workers(cluster)
@@ -91,8 +95,8 @@ def test_h3_only_the_first_of_the_imports_that_name_revision_0_succeeds(new_clus
     url = f"http://127.0.0.1:{port}/"  # Nothing listens yet, so the first import waits.
     cluster = new_cluster("--set", f'import_url_prefixes=["{url}"]')
     cluster.run("synth", tmp_path / "old.tif", "--size", "300x200")
-    slow = cluster.submit({"name": "land", "url": f"{url}old.tif", "if_revision": 0}, "/v1/maps")
-    quick = cluster.submit({"name": "land", "synth": {"size": [50, 50]}, "if_revision": 0}, "/v1/maps")
+    slow = cluster.submit({"name": "land", "url": f"{url}old.tif", **while_free(cluster)}, "/v1/maps")
+    quick = cluster.submit({"name": "land", "synth": {"size": [50, 50]}, **while_free(cluster)}, "/v1/maps")
     assert cluster.wait(quick)["state"] == "done"
     cluster.run("maps", "delete", "land")
     with serving_page(site_with((tmp_path / "old.tif").read_bytes()), port):
@@ -135,29 +139,6 @@ def test_c29_a_repeated_put_of_regions_succeeds_when_nothing_new_is_taken(new_cl
     first = answer(cluster, "PUT", "/v1/regions/plots", headers=same, json=SQUARE).json()
     eventually(lambda: cluster.request("PUT", "/v1/regions/more", headers=key(), json=SQUARE).status_code == 429)
     assert answer(cluster, "PUT", "/v1/regions/plots", headers=same, json=SQUARE).json().get("revision") == first["revision"]
-
-
-def test_p5_a_change_that_reaches_a_node_of_0_2_0_goes_through(cluster, tmp_path):
-    class FormerRelease(BaseHTTPRequestHandler):
-        """Passes each request on with a name that the real node, like 0.2.0, does not know."""
-
-        def do_GET(self):
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            headers = {name: value for name, value in self.headers.items() if name != "Content-Length"}
-            got = cluster.request(self.command, self.path.replace("free_since", "unknown_xy"), headers=headers,
-                                  data=body.replace(b"free_since", b"unknown_xy"))
-            self.send_response(got.status_code)
-            self.send_header("Content-Length", len(got.content))
-            self.end_headers()
-            self.wfile.write(got.content.replace(b"unknown_xy", b"free_since"))
-
-        do_PUT = do_POST = do_GET
-
-    file = tmp_path / "plots.geojson"
-    file.write_text(json.dumps({name: SQUARE[name] for name in ("type", "features")}).replace("500", "5"))
-    with serving_page(FormerRelease) as url:
-        cluster.run("synth", "--name", "land", "--size", "64x64", servers=[url])
-        cluster.run("regions", "add", "plots", file, servers=[url])
 
 
 def test_c23_a_repeated_restore_of_a_result_succeeds(new_cluster):

@@ -10,8 +10,6 @@ UPGRADE = "rolling-upgrade"
 
 
 class Upgrade(Trial):
-    is_of_one_release = False
-
     def __init__(self, args, *more):
         super().__init__(args, *more)
         self._founder = args.earlier

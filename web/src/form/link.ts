@@ -47,8 +47,6 @@ function requestInLink(): CensusRequest {
 export async function formInLink(): Promise<Restored> {
   const request = requestInLink();
   const lost = (param("lost")?.split(",") ?? []) as OptionName[];
-  const job = param("polygons"); // In the links of version 0.2.
-  if (job) return { request: withRegionsOf(job, request), lost };
   if (request.regions || !request.region_field) return { request, lost };
   return {
     request: { ...request, region_field: undefined, radii: undefined },
