@@ -24,6 +24,8 @@ OPTIONS = {"GTiff": ["COMPRESS=DEFLATE"], "COG": ["COMPRESS=DEFLATE"], "Zarr": [
            "GPKG": ["TILE_FORMAT=PNG"]}  # fmt: skip
 WITH_CHECKSUMS = {"GTiff", "COG", "PNG", "MRF", "Zarr", "netCDF", "GPKG"}
 WITHOUT_LENGTH = {"XYZ"}
+# Their files have bytes on which no cell depends, in places that differ with GDAL's version. Damage there does no harm.
+WITH_SPARE_BYTES = {"ELAS", "GPKG", "ISIS3", "PCIDSK", "Zarr"}
 
 
 def write_with(driver):
@@ -80,8 +82,9 @@ def test_a_damaged_file_gives_the_right_cells_or_an_error(cli, driver):
             if b"TREE" in whole[max(0, at - 3000) : at]:  # HDF5's index of chunks has no checksum.
                 continue
             damaged[f"flipped at {at}"] = whole[:at] + bytes([whole[at] ^ 16]) + whole[at + 1 :]
+    outcomes = [None, right] if driver in WITH_SPARE_BYTES else [None]
     for how, content in damaged.items():
         holder.write_bytes(content)
-        assert cells_or_none(cli, name) in (None, right), f"{holder} {how}"
+        assert cells_or_none(cli, name) in outcomes, f"{holder} {how}"
     if damaged:  # An import reads as a census does, so one case is enough.
-        assert cells_of_import_or_none(cli, name) in (None, right), f"{holder} {how}"
+        assert cells_of_import_or_none(cli, name) in outcomes, f"{holder} {how}"

@@ -90,7 +90,7 @@ def test_an_area_of_use_that_is_off_the_globe_is_passed_over(cli, owner, box):
 def test_a_vertex_far_beyond_the_earth_hangs_nothing(cli, far):
     regions = save_triangle("EPSG:3857", [(1e6, 4e6), far, (2e6, 6e6)])
     save("map.tif", land(20, 20), epsg=4326, cell=(0.1, 0.1), at=(10, 45))
-    assert subprocess.run(cli.command("run", "map.tif", "--regions", regions), timeout=60).returncode in (0, 2)
+    assert subprocess.run(cli.command("run", "map.tif", "--regions", regions), timeout=60).returncode == 0
 
 
 @pytest.mark.parametrize("x", [3.4e38, float("nan"), float("inf")])

@@ -44,7 +44,7 @@ def write_cut(name, is_cut):
 def test_u1_a_changed_spatraster_keeps_its_files_mask_and_gaps(in_r, write, change):  # noqa: F811
     name = write()
     assert sorted(cells_by_class(census_or_none(name))) == CLASSES
-    assert in_r(f'x <- terra::rast("{name}")\n{change}\n{R_CLASSES}') in (None, CLASSES)
+    assert in_r(f'x <- terra::rast("{name}")\n{change}\n{R_CLASSES}') == CLASSES
 
 
 @pytest.mark.parametrize("is_cut", [pytest.param(False, marks=control), True])
@@ -81,7 +81,7 @@ def test_u3_gaps_do_not_become_class_0_in_python(in_python, raster):
         import rasterio, rioxarray
         from rasterio.vrt import WarpedVRT
         answer = unless_refused(lambda: patchcensus.run({raster}).classes.index.tolist())
-    """) in (None, CLASSES)
+    """) == (CLASSES if raster == 'rasterio.open("map.vrt")' else None)
 
 
 @pytest.mark.parametrize("change", [pytest.param("", marks=control), "x <- x + 0", "terra::NAflag(x) <- 200"])
@@ -92,7 +92,7 @@ def test_u4_terras_guess_does_not_make_degrees_of_a_simulated_landscape(in_r, ch
         x <- terra::rast("map.tif")
         {change}
         answer <- tryCatch(census(x, metrics = "ta")$value, patchcensus_error = function(...) NULL)
-    """) in (None, [None], [0.25])
+    """) == (None if change == "x <- x + 0" else [0.25])
 
 
 @pytest.mark.parametrize("write", [write_masked, write_mosaic])

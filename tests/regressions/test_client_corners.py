@@ -71,7 +71,7 @@ def test_q2_bands_that_are_named_by_years_keep_the_files_mask(in_python, labels)
     assert in_python(MAPS + f"""
         array = rioxarray.open_rasterio(write("map.tif", [CELLS, CELLS], CELLS != 4)).assign_coords(band={labels})
         answer = unless_refused(lambda: classes(array, band=2))
-    """) in (None, [1, 2, 3, 5])
+    """) is None
 
 
 @pytest.mark.parametrize("dtype", [pytest.param("uint8", marks=control), "float32"])
@@ -88,7 +88,7 @@ def test_q4_no_data_is_no_class_in_a_masked_array_whose_file_has_a_mask_too(in_p
         name = write("map.tif", [CELLS], {mask}, nodata=5)
         answer = classes(name), unless_refused(lambda: classes(rioxarray.open_rasterio(name, masked=True)))
     """)
-    assert 5 not in of_path and of_array in (None, of_path)
+    assert 5 not in of_path and of_array == of_path
 
 
 @pytest.mark.parametrize("side", [pytest.param(100, marks=control), 11_600])
@@ -107,7 +107,7 @@ def test_q5_a_large_warped_vrt_is_not_counted_from_a_new_source_of_the_same_name
         counted = unless_refused(lambda: patchcensus.run(dataset).classes.index.tolist())
         answer = dataset.read(1, window=((90, 91), (90, 91)))[0].tolist(), counted
     """)
-    assert held == [1] and counted in (None, held)
+    assert held == [1] and counted == held
 
 
 @pytest.mark.parametrize("opened", [pytest.param("str", marks=control), "rioxarray.open_rasterio"])
@@ -127,7 +127,7 @@ def test_q7_a_bbox_that_is_a_row_of_a_matrix_is_read_by_its_names(in_r, shape): 
     assert in_r(f"""
         sides <- {shape}(c(xmin = 500000, xmax = 503000, ymin = 5794000, ymax = 5797000))
         answer <- tryCatch(census("land.tif", bbox = sides, metrics = "ta")$value, error = function(...) "refused")
-    """) in ([900], ["refused"])
+    """) == [900]
 
 
 @pytest.mark.parametrize("name", [pytest.param("plots.geojson", marks=control), "plots.geojsonl"])
@@ -139,7 +139,7 @@ def test_q8_names_like_dates_stay_apart_in_geojson_lines(name):
     lines = "\n".join(map(json.dumps, features))
     Path(name).write_text(lines if name.endswith("l") else json.dumps({"type": "FeatureCollection", "features": features}))
     result = census_or_none(write_map("land.tif"), f"--regions={name}")
-    assert result is None or [each["region"] for each in result["regions"]] == names
+    assert result and [each["region"] for each in result["regions"]] == names
 
 
 @pytest.mark.parametrize("option, value, flag", [
@@ -163,11 +163,11 @@ def test_q9_qgis_drops_no_option_in_silence(tmp_path, option, value, flag):
         print(json.dumps(commands.last), flush=True)
         os._exit(0)
     """)
-    assert command is None or flag in command
+    assert command is None if "'1=2\"" in value else flag in command
 
 
 @pytest.mark.parametrize("groups", [pytest.param('{"a": [1, 2]}', marks=control), '{"a": [1], "a": [2]}'])
 def test_q10_a_group_that_json_names_twice_loses_no_class(groups):
     whole = census_or_none(write_map("land.tif"), "--group=a=1,2")
     result = census_or_none("land.tif", "--job", f'{{"group": {groups}}}')
-    assert result is None or result["digest"] == whole["digest"]
+    assert (result and result["digest"]) == (whole["digest"] if groups.count('"a"') == 1 else None)

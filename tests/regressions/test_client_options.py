@@ -67,7 +67,7 @@ def test_l6_python_loses_no_class_of_a_group_that_is_named_twice(in_python, opti
         import pandas
         answer = unless_refused(lambda: patchcensus.run("land.tif", {option}).classes["ca"].tolist())
     """)
-    assert found in (None, [4446, 2106])
+    assert found == (None if "Series" in option else [4446, 2106])
 
 
 def test_l6_python_refuses_two_rules_for_one_class(in_python):
@@ -84,7 +84,7 @@ def test_l6_r_does_not_take_two_groups_for_a_table_of_rules(in_r, table):  # noq
     assert in_r(f"""
         groups <- {table}(forest = c(1, 2), open = c(3, 4))
         answer <- tryCatch(census("land.tif", group = groups, metrics = "ca")$value, patchcensus_error = function(...) list())
-    """) in ([], [4446, 4248])
+    """) == [4446, 4248]
 
 
 @pytest.mark.parametrize("field", [control("id"), "fid", "FID"])
@@ -110,7 +110,7 @@ def test_l7_a_request_that_is_no_json_is_not_taken_for_an_outage(in_python, sign
     assert in_python("""
         cluster = patchcensus.Client(retry_seconds=1)
         answer = unless_refused(lambda: cluster.run("land", reclass={1: np.nan}).classes.index.tolist())
-    """) in (None, [2, 3, 4, 5])
+    """) is None
 
 
 @pytest.mark.parametrize("other", [control({"open": [4], "forest": [1]}), {"open": [3], "forest": [1]}])

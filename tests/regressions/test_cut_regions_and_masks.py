@@ -41,7 +41,7 @@ def test_t2_a_type_in_the_encoding_does_not_pass_for_the_files_mask(in_python, e
         array = rioxarray.open_rasterio(write("map.tif", [CELLS], CELLS != 4))
         array.encoding.update({encoding})
         answer = unless_refused(lambda: classes(array))
-    """) in (None, [1, 2, 3, 5])
+    """) is None
 
 
 @pytest.mark.parametrize("corners", [pytest.param("t(xy)", marks=control), "apply(xy, 2, range)"])
@@ -50,7 +50,7 @@ def test_t3_a_bbox_whose_columns_are_x_and_y_is_not_misread(in_r, corners):  # n
     assert in_r(f"""
         xy <- cbind(X = c(500000, 503000), Y = c(5794000, 5797000))
         answer <- tryCatch(census("land.tif", bbox = {corners}, metrics = "ta")$value, error = function(...) "refused")
-    """) in ([900], ["refused"])
+    """) == [900]
 
 
 def test_t25_a_bbox_that_is_a_matrix_is_read_by_its_names_or_refused(in_r):  # noqa: F811

@@ -122,11 +122,11 @@ def test_q55_an_import_by_020_with_swapped_axes_wraps(census_of):
 
 
 @pytest.mark.parametrize("cols", [pytest.param(360, marks=pytest.mark.control), 359])
-def test_q57_a_bbox_across_180_of_a_map_with_a_rotated_pole_is_whole_or_refused(cli, cols):
+def test_q57_a_bbox_across_180_of_a_map_with_a_rotated_pole_is_refused(cli, cols):
     rotated = "+proj=ob_tran +o_proj=longlat +o_lat_p=40 +o_lon_p=0 +lon_0=10 +datum=WGS84"
     write_map("map.tif", np.ones((3, cols), np.uint8), (-180, 1, 0, 3, 0, -1), rotated)
     result = result_or_none(cli, "map.tif", "--bbox=170,0,190,3")
-    assert result is None or result["landscape"]["cells"] == 3 * (cols - 340)
+    assert result is None
 
 
 @pytest.mark.parametrize("top, crs", [(3, "+proj=ob_tran +o_proj=longlat +o_lat_p=40 +datum=WGS84"), (95, "EPSG:4326")])

@@ -45,14 +45,15 @@ def test_k3_a_flipped_bit_in_a_deflated_geotiff_is_refused(cli, form):
             gdal.Warp(raster, file, format="VRT", dstNodata=99)
         else:
             gdal.BuildVRT(raster, [file, save(here("east.tif"), BLOBS, at=(4e6 + 30 * 890, 3e6))])
-    truth, sound, dice, wrong = cli.census(raster)["digest"], Path(file).read_bytes(), random.Random(1), 0
+    cli.census(raster)
+    sound, dice, wrong = Path(file).read_bytes(), random.Random(1), 0
     for _ in range(30):
         damaged = bytearray(sound)
         damaged[dice.randrange(2000, len(sound))] ^= 1 << dice.randrange(8)
         Path(file).write_bytes(damaged)
         result = result_or_none(cli, raster)
-        wrong += result is not None and result["digest"] != truth
-    assert wrong == 0, f"{wrong} of 30 flipped bits gave another census, with exit status 0"
+        wrong += result is not None
+    assert wrong == 0, f"{wrong} of 30 flipped bits were not noticed"
 
 
 @pytest.mark.parametrize("raster", ["/vsizip/map.zip/map.tif", "/vsizip/map.zip/"])
@@ -74,7 +75,7 @@ def test_k10_a_missing_zarr_chunk_without_a_fill_value_is_no_class(cli):
     assert cells_by_class(cli.census("map.zarr")) == counts_of(BLOBS)
     os.remove("map.zarr/map/1.1")
     result = result_or_none(cli, "map.zarr")
-    assert result is None or 0 not in cells_by_class(result), f"counted {cells_by_class(result)}"
+    assert result is None
 
 
 def test_i19_a_damaged_world_file_is_an_error():

@@ -52,7 +52,7 @@ def test_l53_a_stars_proxy_is_counted_rightly_or_refused(in_r, kind):  # noqa: F
         area <- function(x, ...) suppressWarnings(census(x, metrics = "ta", ...)$value)
         answer <- c(tryCatch(area({made}), patchcensus_error = function(...) -1), {expected})
     """)
-    assert (found == -1 and kind.startswith("crop")) or found == pytest.approx(expected, rel=1e-4)
+    assert found == (-1 if kind.startswith("crop") else pytest.approx(expected, rel=1e-4))
 
 
 @pytest.mark.parametrize("is_signed", [pytest.param(False, marks=control), True])
@@ -89,7 +89,8 @@ def test_l57_a_vrt_does_not_give_one_tile_the_crs_of_another(cli, code):
     Path("second.tif.xml").write_bytes(METADATA.replace(b"2263", code))
     gdal.BuildVRT(here("all.vrt"), [here("first.tif"), here("second.tif")]).FlushCache()
     found = result_or_none(cli, "all.vrt")
-    assert (found is None and code != b"2263") or area_of(found) == pytest.approx(sum(area_of(cli.census(f"{each}.tif")) for each in ("first", "second")))
+    both = pytest.approx(sum(area_of(cli.census(f"{each}.tif")) for each in ("first", "second")))
+    assert (found and area_of(found)) == (both if code == b"2263" else None)
 
 
 @contextlib.contextmanager

@@ -113,7 +113,7 @@ def test_e34_a_side_file_that_fails_beneath_an_inline_vrt_is_noticed(program, si
     if is_nested:
         Path("top.vrt").write_text(inline_vrt(name))
     result = result_or_none(program, "top.vrt" if is_nested else name)
-    assert (status and result is None) or cells_by_class(result) == counts_of(np.where(LAND == 1, 7, LAND))
+    assert result and cells_by_class(result) == counts_of(np.where(LAND == 1, 7, LAND))
 
 
 def test_e35_one_download_needs_no_version(program, site):

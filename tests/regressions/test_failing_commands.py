@@ -22,7 +22,8 @@ def test_a4_a_layer_that_did_not_fit_on_the_disk_is_an_error(invoke, extension):
     invoke("synth", "map.tif", "--size", "200x150", "--preset", "dense", check=True)
     name = f"out.{extension}"
     job = ("run", "map.tif", "--polygons", name, "--threads", 1, "--overwrite")
-    if invoke(*job).returncode in FAILED_OR_REFUSED and extension != "fgb":
+    assert invoke(*job).returncode == (0 if extension == "fgb" else 2)
+    if extension != "fgb":
         return  # The format is no longer offered.
     whole = read(name)
     limits = range(len(whole) // 4096 * 4096, 0, -4096) if extension == "fgb" else [len(whole) - 10]
@@ -42,9 +43,9 @@ def test_a7_a_table_on_redirected_stdout_is_not_written_over_by_the_summary(invo
     invoke("run", "map.tif", "--patches", "control.csv", check=True)
     with open("out.csv", "w") as out:  # As with "> out.csv".
         done = invoke("run", "map.tif", "--patches", "/dev/stdout", stdout=out)
-    if done.returncode not in FAILED_OR_REFUSED:
-        lost = set(lines("control.csv")) - set(lines("out.csv"))
-        assert not lost, f"{len(lost)} lines of the table are gone"
+    assert done.returncode == 0
+    lost = set(lines("control.csv")) - set(lines("out.csv"))
+    assert not lost, f"{len(lost)} lines of the table are gone"
 
 
 def test_a7_a_download_to_appended_stdout_keeps_what_the_file_held(invoke, new_cluster, monkeypatch):
@@ -143,7 +144,7 @@ def test_a12_focal_reads_a_map_in_strips_piece_by_piece(invoke):
 def test_a13_synth_with_more_parts_than_tiles_does_not_crash(invoke):
     invoke("synth", "--tiles", "control", "--size", "100x100", "--part", "1/100", check=True)
     done = invoke("synth", "--tiles", "third", "--size", "100x100", "--part", "3/100")
-    assert done.returncode in (0, *FAILED_OR_REFUSED), f"killed by {signal.Signals(-done.returncode).name}"
+    assert done.returncode == 0, done.stderr
 
 
 def test_a16_a_warning_that_cannot_be_written_does_not_abort_the_program(invoke):
@@ -152,7 +153,7 @@ def test_a16_a_warning_that_cannot_be_written_does_not_abort_the_program(invoke)
         invoke("run", "map.tif", stderr=full, check=True)
         with_a_warning = invoke("run", "map.tif", "--reclass", "99=1", stderr=full)
         with_an_error = invoke("run", "no-such-map.tif", stderr=full)
-    assert with_a_warning.returncode in (0, *FAILED_OR_REFUSED)
+    assert with_a_warning.returncode == 0
     assert with_an_error.returncode == 2
 
 

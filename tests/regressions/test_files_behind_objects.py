@@ -50,7 +50,7 @@ def test_t21_gaps_are_not_class_0_when_another_value_is_no_data(in_python, raste
         import rasterio, rioxarray
         from rasterio.vrt import WarpedVRT
         answer = unless_refused(lambda: patchcensus.run({raster}, nodata={nodata}).classes.index.tolist())
-    """) in (None, CLASSES)
+    """) == (CLASSES if nodata == 0 else None)
 
 
 @pytest.mark.parametrize("is_cut", [pytest.param(False, marks=control), True])

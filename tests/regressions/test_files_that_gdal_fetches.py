@@ -63,7 +63,7 @@ def serve_map(site, fault):
 def test_e50_a_side_file_that_cannot_be_fetched_is_not_absent(program, site, wrap, fault):  # noqa: F811
     serve_map(site, fault)
     result = result_or_none(program, wrap(inline_vrt(*(f"/vsicurl/{site.url}/{each}.tif" for each in ("first", "map")))))
-    assert (fault and result is None) or cells_by_class(result) == counts_of(np.where(LAND == 1, 7, LAND))
+    assert result and cells_by_class(result) == counts_of(np.where(LAND == 1, 7, LAND))
 
 
 def write_ozi_map(image):
@@ -77,7 +77,7 @@ def test_e50_nor_if_another_driver_names_the_file(cli, site, fault):
     serve_map(site, fault)
     write_ozi_map(f"/vsicurl/{site.url}/map.tif")
     result = result_or_none(cli, "land.map")
-    assert result is None or 1 not in cells_by_class(result)
+    assert result is None
     del site.files["map.tif.aux.xml"]
     site.RequestHandlerClass = Ranges
     assert cells_by_class(cli.census("land.map")) == counts_of(LAND)

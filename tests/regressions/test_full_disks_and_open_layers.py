@@ -64,7 +64,7 @@ def test_y51_a_layer_whose_file_was_replaced_is_counted_as_it_is_held(in_qgis, i
         counted = [int(row["class"]) for row in core.QgsVectorLayer("out/classes.csv").getFeatures()] if has_succeeded else None
         answer = [layer.dataProvider().sample(layer.extent().center(), 1)[0], counted]
     """)
-    assert counted == [held] or (counted is None and not is_reloaded)
+    assert counted == ([held] if is_reloaded else None)
 
 
 def test_y51_a_layer_is_refused_only_if_it_differs_from_its_file(in_qgis):  # noqa: F811

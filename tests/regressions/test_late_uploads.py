@@ -55,9 +55,8 @@ def test_b70_a_late_file_of_an_upload_mixes_no_two_maps(small, bucket, invoke, l
     if lands == "before":
         land()
     job = cluster.wait(cluster.submit({"name": "land", "upload": upload}, "/v1/maps"))
-    if job["state"] == "done":  # Or it may fail, as it does for the pieces of a GeoTIFF.
+    assert job["state"] == ("done" if lands == "never" else "failed")
+    if lands == "never":
         result = json.loads(cluster.run("submit", "land", "--wait", "--format", "json").stdout)
         assert {each["class"]: each["metrics"]["ca"] for each in result["classes"]} == {3: 50, 4: 50}
-    else:
-        assert lands != "never"
     go.set()

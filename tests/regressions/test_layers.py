@@ -24,8 +24,8 @@ def test_a5_geojson_of_a_crs_without_a_code_lies_where_the_map_does(invoke, outp
     nlcd = "+proj=aea +lat_0=23 +lon_0=-96 +lat_1=29.5 +lat_2=45.5 +datum=WGS84"
     write_bytes_map("map.tif", np.ones((4, 4)), (1_258_665, 30, 0, 1_251_015, 0, -30), nlcd)
     invoke("run", "map.tif", output, "control.gpkg", check=True)
-    if invoke("run", "map.tif", output, "out.geojson").returncode not in FAILED_OR_REFUSED:
-        assert middle_in_degrees("out.geojson") == pytest.approx(middle_in_degrees("control.gpkg"), abs=1e-4)
+    invoke("run", "map.tif", output, "out.geojson", check=True)
+    assert middle_in_degrees("out.geojson") == pytest.approx(middle_in_degrees("control.gpkg"), abs=1e-4)
 
 
 @pytest.mark.parametrize("name", ["out.shp", "OUT.SHP"])
@@ -64,8 +64,8 @@ def test_a6_a_shapefile_keeps_the_names_of_regions(invoke):
     job = ("run", "map.tif", "--regions", "regions.geojson", "--polygons")
     invoke(*job, "control.gpkg", check=True)
     assert {fields["region"] for fields, _ in features("control.gpkg")} == set(names)
-    if invoke(*job, "out.shp").returncode not in FAILED_OR_REFUSED:
-        assert {fields["region"] for fields, _ in features("out.shp")} == set(names)
+    invoke(*job, "out.shp", check=True)
+    assert {fields["region"] for fields, _ in features("out.shp")} == set(names)
 
 
 @pytest.mark.parametrize("new_size", ["900x900", "200x100"])
@@ -81,23 +81,22 @@ def test_a11_regions_out_draws_the_squares_of_the_map_that_the_job_read(invoke, 
 
     invoke("synth", "--name", "map", "--size", new_size, "--overwrite", check=True)
     done = invoke(*job, "again.gpkg")
-    assert done.returncode in (0, *FAILED_OR_REFUSED), done.stderr
-    if done.returncode == 0:
-        assert [square for _, square in features("again.gpkg")] == [square for _, square in features("first.gpkg")]
+    assert done.returncode == 0, done.stderr
+    assert [square for _, square in features("again.gpkg")] == [square for _, square in features("first.gpkg")]
 
 
 def test_a14_a_flatgeobuf_without_rows_can_be_opened(invoke):
     write_bytes_map("map.tif", noise(10, 10))
     invoke("run", "map.tif", "--min-cells", 1000, "--polygons", "control.gpkg", check=True)
     assert features("control.gpkg") == []
-    if invoke("run", "map.tif", "--min-cells", 1000, "--polygons", "out.fgb").returncode not in FAILED_OR_REFUSED:
-        assert os.path.getsize("out.fgb") > 0
-        assert features("out.fgb") == []
+    invoke("run", "map.tif", "--min-cells", 1000, "--polygons", "out.fgb", check=True)
+    assert os.path.getsize("out.fgb") > 0
+    assert features("out.fgb") == []
 
 
-def test_a17_a_long_outline_is_written_as_geojson_or_refused_for_the_true_reason(invoke):
+def test_a17_a_long_outline_is_written_as_geojson(invoke):
     invoke("synth", "map.tif", "--size", "1200x1200", "--preset", "percolation", check=True)
     job = ("run", "map.tif", "--min-cells", 100_000, "--polygons")
     invoke(*job, "control.gpkg", check=True)
     done = invoke(*job, "out.geojson", timeout=900)  # It takes 36 s of processor time on Debian 13.
-    assert done.returncode == 0 or "has room" not in done.stderr, done.stderr
+    assert done.returncode == 0, done.stderr

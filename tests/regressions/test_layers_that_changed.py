@@ -91,8 +91,7 @@ def test_z70_a_map_on_a_server_is_replaced(in_qgis, is_edited):  # noqa: F811
 
 
 def test_z71_a_map_on_a_server_is_replaced_by_one_of_its_length(in_qgis):  # noqa: F811
-    shown, *counted = replaced_on_a_server(in_qgis, ONES + 1)
-    assert all(each in (None, [shown]) for each in counted)
+    assert replaced_on_a_server(in_qgis, ONES + 1) == [1, None, None]
 
 
 LONG_AGO = 1_600_000_030  # 13 September 2020, 12:27:10 UTC

@@ -8,7 +8,7 @@ from cli.conftest import cli_of_wheel  # noqa: F401
 
 from .small_maps import here, write_map
 from .test_facts_beside_a_map import METADATA, NEW_YORK, area_of, program  # noqa: F401
-from .test_other_mosaics import CELLS, as_index, as_stac, is_right_or_refused, write_tiles
+from .test_other_mosaics import CELLS, as_index, as_stac, is_counted, write_tiles
 
 control = pytest.mark.control
 HECTARES = 10_800 * (1200 / 3937) ** 2  # If the cells are in US survey feet.
@@ -39,7 +39,7 @@ def test_l31_the_next_page_counts_without_quotes_too(cli_of_wheel, name):  # noq
     Path("next.json").write_text(json.dumps(items | {"features": items["features"][2:]}))
     links = [{"rel": "next", "href": here("next.json"), "type": "application/json"}]
     Path("items.json").write_text(json.dumps(items | {"features": items["features"][:2], "links": links}))
-    is_right_or_refused(cli_of_wheel, name, CELLS, CELLS, CELLS)
+    is_counted(cli_of_wheel, name, CELLS, CELLS, CELLS)
 
 
 @pytest.mark.parametrize("code", [pytest.param(b"2263", marks=control), b"32632"])

@@ -38,7 +38,7 @@ def test_i4_a_map_that_was_reprojected_from_kilometres_keeps_its_area(netcdf_in_
     advised = "+proj=laea +lon_0=-84.3 +lat_0=37.6 +datum=WGS84"
     gdal.Warp("equal-area.tif", netcdf_in_kilometres, dstSRS=advised, dstAlpha=True)
     result = census_or_none("equal-area.tif")
-    assert result is None or result["landscape"]["metrics"]["ta"] == pytest.approx(1.09e6, rel=0.01)
+    assert result is None
 
 
 def test_i4_a_tile_has_the_same_area_alone_and_in_its_folder():
@@ -48,8 +48,7 @@ def test_i4_a_tile_has_the_same_area_alone_and_in_its_folder():
     tile = gdal.Open("tiles/a.tif", gdal.GA_Update)
     tile.SetMetadata({"x#units": "km", "y#units": "km"})
     del tile
-    areas = {result["landscape"]["metrics"]["ta"] for result in (census_or_none("tiles/a.tif"), census_or_none("tiles")) if result}
-    assert len(areas) <= 1
+    assert (census_or_none("tiles/a.tif"), census_or_none("tiles")) == (None, None)
 
 
 @pytest.fixture
@@ -88,7 +87,7 @@ def test_i5_a_vrt_of_signed_bytes_has_the_classes_of_its_file(as_in_the_wheel):
     expected = cells_by_class(census_or_none("land.tif"))
     assert sorted(expected) == [-2, -1, 0, 1, 2]
     result = census_or_none("land.vrt")
-    assert result is None or cells_by_class(result) == expected
+    assert result and cells_by_class(result) == expected
 
 
 def test_k9_a_vrt_keeps_the_classes_of_members_with_other_no_data_values(cli):
@@ -96,7 +95,7 @@ def test_k9_a_vrt_keeps_the_classes_of_members_with_other_no_data_values(cli):
     members = [save(here("west.tif"), west, nodata=0), save(here("east.tif"), east, nodata=255, at=(4e6 + 2700, 3e6))]
     gdal.BuildVRT(here("both.vrt"), members)
     result = result_or_none(cli, "both.vrt")
-    assert result is None or cells_by_class(result) == counts_of(west, east)
+    assert result is None
 
 
 def netcdf(name, cells, kind="NETCDF4", placed=True):
@@ -119,7 +118,7 @@ def netcdf(name, cells, kind="NETCDF4", placed=True):
 def test_k17_a_netcdf_file_without_coordinates_has_the_rows_of_its_array(cli):
     cells = np.repeat(np.uint8([1, 2]), 30)[:, None].repeat(90, axis=1)  # Class 1 lies in the first rows.
     result = result_or_none(cli, netcdf("map.nc", cells, placed=False), "--window", "0,0,90,30")
-    assert result is None or cells_by_class(result) == {1: 2700}
+    assert result and cells_by_class(result) == {1: 2700}
 
 
 def test_k18_negative_netcdf_bytes_keep_their_sign_beneath_a_vrt(cli):
@@ -127,7 +126,7 @@ def test_k18_negative_netcdf_bytes_keep_their_sign_beneath_a_vrt(cli):
     gdal.Translate(here("map.vrt"), netcdf(here("map.nc"), cells, "NETCDF3_CLASSIC"), format="VRT")
     assert cells_by_class(cli.census("map.nc")) == counts_of(cells)
     result = result_or_none(cli, "map.vrt")
-    assert result is None or cells_by_class(result) == counts_of(cells)
+    assert result is None
 
 
 @pytest.mark.parametrize("driver, name", [("ENVI", "map.bin"), ("GPKG", "map.gpkg")])
@@ -136,7 +135,7 @@ def test_k19_one_degree_cells_without_a_crs_get_the_warning_in_every_format(cli,
     assert "no CRS" in " ".join(cli.census(source)["warnings"])
     gdal.Translate(here(name), source, format=driver)
     result = result_or_none(cli, name)
-    assert result is None or result["warnings"], f"silently {result['landscape']['metrics']['ta']} ha"
+    assert result and result["warnings"], f"silently {result['landscape']['metrics']['ta']} ha"
 
 
 @pytest.mark.parametrize("job", [("--reclass", "2=1"), ("--window", "0,0,900,600"), ("--grid", "900")])

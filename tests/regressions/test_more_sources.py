@@ -45,7 +45,7 @@ def test_f2_a_file_that_changes_behind_a_redirect_gives_no_mixture(cli, site, ow
     assert cli.census(f"/vsicurl/{site.url}/link.tif")["digest"] == digests[0]
     replace_halfway(site, *contents)
     result = result_or_none(cli, f"/vsicurl/{site.url}/link.tif", "--threads", 1)
-    assert result is None or result["digest"] in digests, f"a mixture: {cells_by_class(result)}"
+    assert result is None, f"counted {cells_by_class(result)}"
 
 
 def test_f2_a_redirect_whose_own_etag_changes_is_no_change_of_the_file(cli, site):
@@ -86,7 +86,7 @@ def test_f5_a_gzipped_envi_file_that_fails_its_checksum_is_refused(cli):
     for at in range(len(packed) // 2, len(packed) - 8, len(packed) // 40):
         Path("map.dat").write_bytes(packed[:at] + bytes([packed[at] ^ 8]) + packed[at + 1 :])
         result = result_or_none(cli, "map.dat")
-        assert result is None or cells_by_class(result) == counts_of(LAND), f"a bit of byte {at}"
+        assert result is None, f"a bit of byte {at}"
 
 
 @pytest.mark.parametrize("name, driver", [("map.png", "PNG"), ("map.bmp", "BMP"), ("map.gif", "GIF"), ("map.jpeg", "JPEG"),

@@ -11,7 +11,7 @@ from osgeo import gdal
 
 from .small_maps import cells_by_class, census_or_none, counts_of, here, result_or_none, write_map
 from .test_facts_beside_a_map import program  # noqa: F401
-from .test_other_mosaics import CELLS, as_index, as_stac, as_vrt, beneath_a_vrt, is_right_or_refused, write_tiles
+from .test_other_mosaics import CELLS, as_index, as_stac, as_vrt, beneath_a_vrt, is_counted, write_tiles
 
 control = pytest.mark.control
 
@@ -27,7 +27,7 @@ def test_p20_the_next_page_of_stac_items_is_counted(cli_of_wheel, link):  # noqa
     Path("next.json").write_text(json.dumps(items | {"features": items["features"][2:]}))
     links = [{"rel": "next", "href": here("next.json"), **link}]
     Path("items.json").write_text(json.dumps(items | {"features": items["features"][:2], "links": links}))
-    is_right_or_refused(cli_of_wheel, "items.json", CELLS, CELLS, CELLS)
+    is_counted(cli_of_wheel, "items.json", CELLS, CELLS, CELLS)
 
 
 @pytest.mark.parametrize("resampling", [pytest.param("nearest", marks=control), "mode"])
@@ -38,7 +38,7 @@ def test_p21_a_tile_index_keeps_its_resampling(cli_of_wheel, resampling):  # noq
         f"<GDALTileIndexDataset><IndexDataset>{as_index([write_map(here('0.tif'), cells)])}</IndexDataset>"
         f"<ResX>90</ResX><ResY>90</ResY><Resampling>{resampling}</Resampling></GDALTileIndexDataset>")
     result = result_or_none(cli_of_wheel, "map.gti")
-    assert result is None or cells_by_class(result) == {1 if resampling == "mode" else 2: 100}
+    assert result and cells_by_class(result) == {1 if resampling == "mode" else 2: 100}
 
 
 @pytest.mark.parametrize("join", [pytest.param(lambda tiles: tiles[0], marks=control, id="alone"), as_vrt, as_index, as_stac])
@@ -52,7 +52,7 @@ def test_p23_another_driver_hides_no_skipped_asset(cli, prefix):
     items = three_items()
     del items["features"][2]["assets"]["map"]["proj:shape"]
     Path("items.json").write_text(json.dumps(items))
-    is_right_or_refused(cli, prefix + "items.json", CELLS, CELLS, CELLS)
+    assert "Not every item" in cli.refusal("run", prefix + "items.json")
 
 
 @pytest.mark.parametrize("path", [pytest.param("/elsewhere", marks=control), "/", "/vsizip/"])
@@ -85,7 +85,7 @@ def test_e41_an_item_whose_only_asset_is_skipped_is_no_gap(program):  # noqa: F8
     assets["cover"] = assets.pop("map")
     del assets["cover"]["proj:shape"]
     Path("items.json").write_text(json.dumps(items))
-    is_right_or_refused(program, "items.json", CELLS, CELLS, CELLS)
+    assert "Not every item" in program.refusal("run", "items.json")
     assert cells_by_class(program.census('STACIT:"items.json":asset=map')) == counts_of(CELLS, CELLS)
 
 

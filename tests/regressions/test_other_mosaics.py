@@ -10,7 +10,7 @@ import pytest
 from cli.conftest import cli_of_wheel  # noqa: F401
 from osgeo import gdal
 
-from .small_maps import LAND, cells_by_class, counts_of, here, result_or_none, write_map
+from .small_maps import LAND, cells_by_class, counts_of, here, write_map
 
 control = pytest.mark.control
 CELLS = LAND[::10, ::10][:10, :10].copy()
@@ -52,9 +52,8 @@ def beneath_a_vrt(name, folder=""):
     return f"{folder}top.vrt"
 
 
-def is_right_or_refused(program, name, *cells):
-    result = result_or_none(program, name)
-    assert result is None or cells_by_class(result) == counts_of(*cells)
+def is_counted(program, name, *cells):
+    assert cells_by_class(program.census(name)) == counts_of(*cells)
 
 
 @pytest.mark.parametrize("join", [pytest.param(as_vrt, marks=control), as_index, as_stac])
@@ -66,7 +65,7 @@ def test_u5_the_gaps_of_any_mosaic_are_no_class(cli_of_wheel, join):  # noqa: F8
 @pytest.mark.parametrize("join", [pytest.param(as_vrt, marks=control), as_index, as_stac])
 def test_u5_no_mosaic_hides_a_class_as_another_tiles_no_data(cli_of_wheel, join):  # noqa: F811
     name = join(write_tiles([(0, 0), (1, 0)], [4, 3]))
-    is_right_or_refused(cli_of_wheel, name, CELLS[CELLS != 4], CELLS[CELLS != 3])
+    assert "another member's no-data value" in cli_of_wheel.refusal("run", name)
 
 
 @pytest.mark.parametrize("count", [pytest.param(1000, marks=control), 1100])
@@ -106,15 +105,15 @@ def test_e36_such_a_mosaic_is_counted_beneath_a_vrt(cli_of_wheel, join, folder):
 @pytest.mark.parametrize("nodatas", [[None, None], [4, 3]])
 def test_u5_such_a_mosaic_makes_up_and_hides_nothing_beneath_a_vrt(cli_of_wheel, join, nodatas):  # noqa: F811
     top = beneath_a_vrt(join(write_tiles([(0, 0), (1, 1)], nodatas)))
-    is_right_or_refused(cli_of_wheel, top, *(CELLS[CELLS != each] for each in nodatas))
+    assert ("another member's" if nodatas[0] else "class 0") in cli_of_wheel.refusal("run", top)
 
 
 def test_u5_one_whose_name_does_not_show_what_it_is_makes_up_nothing_beneath_a_vrt(cli_of_wheel):  # noqa: F811
     Path(as_stac(write_tiles([(0, 0), (1, 1)], [None, None]))).rename("items")
-    is_right_or_refused(cli_of_wheel, beneath_a_vrt("items"), CELLS, CELLS)
+    assert "class 0" in cli_of_wheel.refusal("run", beneath_a_vrt("items"))
     with zipfile.ZipFile("top.zip", "w") as archive:
         archive.write(beneath_a_vrt(here("items")))
-    is_right_or_refused(cli_of_wheel, "/vsizip/top.zip/top.vrt", CELLS, CELLS)
+    assert "class 0" in cli_of_wheel.refusal("run", "/vsizip/top.zip/top.vrt")
 
 
 @pytest.mark.parametrize("program", ["cli", "cli_of_wheel"])
@@ -122,7 +121,7 @@ def test_u6_an_item_that_gdal_would_skip_is_no_gap(request, program):
     items = json.loads(Path(as_stac(write_tiles([(0, 0), (1, 0)], [255, 255]))).read_text())
     items["features"][1]["stac_extensions"] = []
     Path("items.json").write_text(json.dumps(items))
-    is_right_or_refused(request.getfixturevalue(program), "items.json", CELLS, CELLS)
+    assert "Not every item" in request.getfixturevalue(program).refusal("run", "items.json")
 
 
 @pytest.mark.parametrize("join", [as_index, as_stac])
@@ -139,6 +138,6 @@ def test_u5_the_answers_for_remote_tiles_are_checked(cli_of_wheel, site, join): 
 def test_u6_another_driver_hides_no_item_and_no_gap(request, program):
     cli = request.getfixturevalue(program)
     tiles = write_tiles([(i % 50, i // 50) for i in range(1001)], [255] * 1001)
-    is_right_or_refused(cli, "vrt://" + as_stac(tiles), np.tile(CELLS, 1001))
+    is_counted(cli, "vrt://" + as_stac(tiles), np.tile(CELLS, 1001))
     gappy = as_vrt(write_tiles([(0, 0), (1, 1)], [None, None]))
     assert "name map.vrt itself" in cli.refusal("run", "DERIVED_SUBDATASET:AMPLITUDE:" + gappy)

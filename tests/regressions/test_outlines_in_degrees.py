@@ -31,7 +31,8 @@ def holds(outline, x, y):
 def test_f7_outlines_across_the_antimeridian_or_a_pole_stay_in_place(cli, name, extension):
     transform, crs = MAPS[name]
     done = cli.attempt("run", write_map(here("map.tif"), CELLS, transform, crs), "--polygons", f"out.{extension}")
-    if done.returncode == 2 and name != "control":
+    assert done.returncode == (0 if name == "control" else 2), done.stderr
+    if name != "control":
         return
     dataset = ogr.Open(f"out.{extension}")
     outlines = [(int(each["class"]), each.GetGeometryRef().Clone()) for each in dataset.GetLayer(0)]

@@ -25,7 +25,7 @@ def test_t52_a_leftover_missing_value_hides_no_class_once_no_data_is_unset(cli, 
     del file
     gdal.Translate("map.tif", "first.tif", options=f"-a_nodata {nodata}").FlushCache()
     result = result_or_none(cli, "map.tif")
-    assert result is None or cells_by_class(result) == counts_of(LAND - 1)
+    assert result is None
     assert cells_by_class(cli.census("map.tif", "--nodata", nodata)) == counts_of(LAND - 1)
 
 
@@ -62,8 +62,7 @@ def test_t53_withheld_metadata_is_an_error(cli, site, forbidden):
     site.files = {"map.tif": Path(write_map("map.tif", transform=NEW_YORK, crs=None)).read_bytes(), "map.tif.xml": METADATA}
     site.forbidden = forbidden
     result = result_or_none(cli, site.url + "/map.tif")
-    if result is not None or not forbidden:
-        assert result and area_of(result) == pytest.approx(HECTARES)
+    assert (result and area_of(result)) == (None if forbidden else pytest.approx(HECTARES))
 
 
 @pytest.mark.parametrize("step", [pytest.param("land", marks=control), "land.where(land > 1)"])
@@ -100,17 +99,18 @@ def test_t59_the_first_image_has_the_no_data_value_of_its_file(program):  # noqa
 def test_t59_a_derived_dataset_makes_no_class_of_no_data(program):  # noqa: F811
     name = "DERIVED_SUBDATASET:AMPLITUDE:" + write_map("map.tif", nodata=1)
     result = result_or_none(program, name)
-    assert result is None or cells_by_class(result) == counts_of(LAND[LAND != 1])
+    assert result is None
     assert cells_by_class(program.census(name, "--nodata=1")) == counts_of(LAND[LAND != 1])
 
 
 def test_e52_a_fax_is_refused_wherever_it_is_cut(cli):
     gdal.Translate(here("map.cal"), write_map(here("map.tif"), (BLOBS[:200, :300] > 2).astype("uint8"), options=["NBITS=1"])).FlushCache()
-    whole, right = Path("map.cal").read_bytes(), cli.census("map.cal")["digest"]
+    whole = Path("map.cal").read_bytes()
+    cli.census("map.cal")
     for lost_bytes in range(28, 38):
         Path("map.cal").write_bytes(whole[:-lost_bytes])
         result = result_or_none(cli, "map.cal")
-        assert result is None or result["digest"] == right, lost_bytes
+        assert result is None, lost_bytes
 
 
 @pytest.mark.parametrize("nodata", [pytest.param(None, marks=control), 255])

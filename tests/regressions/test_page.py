@@ -84,7 +84,7 @@ def test_i11_one_class_against_the_rest_is_that_class_alone(shared_cluster, on_t
         await button.click();
         return shownJob();
     """)
-    assert job is None or cells_by_class(result_of(shared_cluster, job))[1] == np.sum(LAND == 1)
+    assert job and cells_by_class(result_of(shared_cluster, job))[1] == np.sum(LAND == 1)
 
 
 def cancelled_job(cluster, request):
@@ -110,7 +110,7 @@ RUN_AGAIN = """
 def test_i12_running_a_cancelled_job_again_keeps_its_reclass(shared_cluster, on_the_page):
     first = cancelled_job(shared_cluster, {"reclass": {str(code): code % 2 for code in range(1000)}})
     job = on_the_page(f"jobs/{first}", RUN_AGAIN + "return shownJob();")
-    assert job is None or sorted(cells_by_class(result_of(shared_cluster, job))) == [0, 1]
+    assert job and sorted(cells_by_class(result_of(shared_cluster, job))) == [0, 1]
 
 
 def test_i12_whole_map_in_the_form_means_the_whole_map(shared_cluster, on_the_page):
@@ -119,7 +119,7 @@ def test_i12_whole_map_in_the_form_means_the_whole_map(shared_cluster, on_the_pa
         await page.getByRole("button", { name: "Whole map" }).click();
         return shownJob();
     """)
-    assert job is None or result_of(shared_cluster, job)["landscape"]["cells"] == LAND.size
+    assert job and result_of(shared_cluster, job)["landscape"]["cells"] == LAND.size
 
 
 def write_layer(path, named_shapes, name_type=ogr.OFTString):
@@ -153,7 +153,7 @@ def test_i13_the_page_reads_a_shapefile_by_its_index(shared_cluster, on_the_page
     expected = regions_of(census_or_none(write_map("land.tif"), "--regions=plots.shp"))
     assert expected == [("a", 3000), ("b", 10_000), ("c", 10_000)]
     job = on_the_page("maps/land", 'return drop("plots.zip");')
-    assert job is None or regions_of(result_of(shared_cluster, job)) == expected
+    assert job and regions_of(result_of(shared_cluster, job)) == expected
 
 
 def test_i13_the_page_keeps_every_digit_of_a_regions_number(shared_cluster, on_the_page):
@@ -162,7 +162,7 @@ def test_i13_the_page_keeps_every_digit_of_a_regions_number(shared_cluster, on_t
     expected = regions_of(census_or_none(write_map("land.tif"), "--regions=plots.gpkg"))
     assert [name for name, _ in expected] == list(map(str, numbers))
     job = on_the_page("maps/land", 'return drop("plots.gpkg");')
-    assert job is None or regions_of(result_of(shared_cluster, job)) == expected
+    assert job and regions_of(result_of(shared_cluster, job)) == expected
 
 
 def test_i14_the_table_gives_the_units_of_the_convention():

@@ -52,7 +52,7 @@ def test_u7_the_page_saves_no_download_that_broke_off(shared_cluster, on_the_pag
             const file = await Promise.race([download, alert.first().waitFor().then(() => null, () => null)]);
             return file && require("fs").statSync(await file.path()).size;
         """)
-    assert saved_bytes == len(whole) or (saved_bytes is None and fault != "none")
+    assert saved_bytes == (len(whole) if fault == "none" else None)
 
 
 @pytest.mark.parametrize("crs, transform, point", [

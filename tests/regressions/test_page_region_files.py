@@ -24,10 +24,10 @@ def check(shared_cluster, on_the_page):  # noqa: F811
     def regions_of(result):
         return [(each["region"], each["landscape"]["cells"], each["digest"]) for each in result["regions"]]
 
-    def compare(path, dropped=None, may_refuse=False):
+    def compare(path, dropped=None, is_refused=False):
         expected = regions_of(census_or_none(write_map("land.tif"), f"--regions={path}"))
         job = on_the_page("maps/land", f'return drop("{dropped or path}");')
-        assert (job is None and may_refuse) or regions_of(result_of(shared_cluster, job)) == expected
+        assert (job and regions_of(result_of(shared_cluster, job))) == (None if is_refused else expected)
 
     return compare
 
@@ -51,7 +51,7 @@ def test_l4_a_geopackage_whose_saved_edits_are_still_in_its_log(check):
         editor.execute("PRAGMA journal_mode = WAL")
         editor.execute("DELETE FROM plots WHERE name = 'a'")
         editor.commit()
-        check("plots.gpkg", may_refuse=True)
+        check("plots.gpkg", is_refused=True)
 
 
 @pytest.mark.parametrize("encoding, has_cpg", [

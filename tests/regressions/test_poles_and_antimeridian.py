@@ -81,10 +81,8 @@ def test_n4_enn_is_a_true_distance_on_a_map_that_is_wider_than_half_the_earth(at
     cells[10, 0] = cells[10, -1] = 1
     path = write_tiled_map(tmp_path / "map.tif", cells, (-179.2, 0.1, 0, 53, 0, -0.1), 4326, nodata=0)
     done = attempt_json("run", path, "--metrics", "enn_mn")
-    if done.returncode == 2:
-        return  # A refusal will do, and so will no value.
     true_m = pyproj.Geod(ellps="WGS84").inv(-179.15, 51.95, 179.75, 51.95)[2]
-    assert printed_result(done)["landscape"]["metrics"]["enn_mn"] in (None, pytest.approx(true_m, rel=0.01))
+    assert printed_result(done)["landscape"]["metrics"]["enn_mn"] == pytest.approx(true_m, rel=0.01)
 
 
 def test_n9_the_deviation_of_prox_does_not_overflow_beside_a_pole(attempt_json, tmp_path):
@@ -93,8 +91,6 @@ def test_n9_the_deviation_of_prox_does_not_overflow_beside_a_pole(attempt_json, 
     path = write_tiled_map(tmp_path / "map.tif", corner, (0, 1 / 12000, 0, 90, 0, -1 / 12000), 4326, size=(36000, 36000))
     done = attempt_json("run", path, "--metrics", "prox", "--radius", "20m", "--patches", tmp_path / "patches.csv",
                    "--patch-metrics", "prox")
-    if done.returncode == 2:
-        return  # A refusal will do.
     values = [float(row["prox"]) for row in rows_of(tmp_path / "patches.csv").values() if row["class"] == "0"]
     metrics = printed_result(done)["classes"][0]["metrics"]
     assert metrics["prox_mn"] == pytest.approx(np.mean(values))
@@ -116,9 +112,9 @@ def test_k11_the_nearest_neighbour_on_a_map_in_degrees_is_the_nearest(cli, own, 
     true_m, other_m = (pyproj.Geod(ellps="WGS84").inv(*own, *each)[2] for each in (nearest, other))
     assert true_m < other_m
     result = result_or_none(cli, world, "--patches", "patches.csv", "--patch-metrics", "enn")
-    if result is not None:
-        (patch,) = [row for row in read_csv("patches.csv") if (int(row["row"]), int(row["col"])) == cell_at(*own)]
-        assert float(patch["enn"]) == pytest.approx(true_m, rel=0.005)
+    assert result
+    (patch,) = [row for row in read_csv("patches.csv") if (int(row["row"]), int(row["col"])) == cell_at(*own)]
+    assert float(patch["enn"]) == pytest.approx(true_m, rel=0.005)
 
 
 def with_the_wheels_gdal(program, venv_bin, folder):
@@ -149,7 +145,7 @@ def test_k24_a_polygon_round_the_whole_world_holds_the_cells_on_the_earth(cli, v
         return result and result["regions"][0]["landscape"]["cells"]
 
     assert cells_in(box(-180, -90, 180, 90), "EPSG:4326") == on_the_earth
-    assert cells_in(box(-2e7, -1e7, 2e7, 1e7), "ESRI:54009") in (None, on_the_earth)
+    assert cells_in(box(-2e7, -1e7, 2e7, 1e7), "ESRI:54009") == on_the_earth
 
 
 def test_a18_links_near_a_pole_do_not_depend_on_the_tile(invoke):
@@ -158,8 +154,7 @@ def test_a18_links_near_a_pole_do_not_depend_on_the_tile(invoke):
     tables = []
     for tile in (100, 1, 2, 3):
         done = invoke("run", "map.tif", "--radius", "250m", "--links", "links.csv", "--tile", tile, "--overwrite")
-        if done.returncode in FAILED_OR_REFUSED:
-            return
+        assert done.returncode == 0, done.stderr
         with open("links.csv") as file:
             tables.append(list(csv.DictReader(file)))
     assert tables == [tables[0]] * 4

@@ -24,7 +24,7 @@ def test_i6_a_rasterio_dataset_is_not_taken_for_another_file_of_its_name(in_pyth
         later = rasterio.open("{name}")
         answer = held, unless_refused(lambda: patchcensus.run(earlier).classes.index.tolist())
     """)
-    assert classes in ([[1, 2, 3, 4, 5], [1, 2, 3, 4, 5]], [[1, 2, 3, 4, 5], None])
+    assert classes == [[1, 2, 3, 4, 5]] * 2
 
 
 @pytest.mark.parametrize("opened, bands, cell_type", [
@@ -42,11 +42,11 @@ def test_i15_an_alpha_band_is_a_mask_in_python_too(in_python, opened, bands, cel
         result = unless_refused(lambda: patchcensus.run({opened}, band=1))
         answer = result and (int(result.classes["cells"].sum()), result.warnings)
     """)
-    assert found is None or found[0] == 80_000, found
+    assert found and found[0] == 80_000, found
 
 
 @pytest.mark.parametrize("crs", ["{'init': 'epsg:2263'}", "('EPSG', 2263)"], ids=["dictionary", "pair"])
-def test_i16_a_crs_is_used_or_refused(in_python, crs):
+def test_i16_a_crs_is_used(in_python, crs):
     """pyproj takes both forms. The CRS is in feet."""
     expected, found = in_python(f"""
         def area(crs):
@@ -54,7 +54,7 @@ def test_i16_a_crs_is_used_or_refused(in_python, crs):
             return result.landscape["ta"].item(), result.warnings
         answer = area("EPSG:2263"), unless_refused(lambda: area({crs}))
     """)
-    assert found is None or found[0] == pytest.approx(expected[0]), (found, expected)
+    assert found and found[0] == pytest.approx(expected[0]), (found, expected)
 
 
 def test_i17_names_that_look_like_dates_stay_as_they_are():
@@ -74,7 +74,7 @@ def test_i17_a_results_regions_keep_their_polygons(in_python, names):
         plots = geopandas.read_file("plots.geojson").assign(name={names})
         answer = unless_refused(lambda: patchcensus.run("land.tif", regions=plots).regions.area.fillna(0).tolist())
     """)
-    assert areas in (None, [9e6, 9e6])
+    assert areas == [9e6, 9e6]
 
 
 def test_i20_a_result_from_another_process_keeps_its_table(in_python):
@@ -89,4 +89,4 @@ def test_i20_a_result_from_another_process_keeps_its_table(in_python):
             result = outcome.result()
             answer = result.landscape["patches"].item(), unless_refused(lambda: len(result.patches()))
     """)
-    assert found is None or found[0] == found[1], found
+    assert found and found[0] == found[1], found

@@ -75,4 +75,4 @@ def test_t51_the_landscape_does_not_replace_the_classes(in_qgis, how):  # noqa: 
         rows = in_qgis("census", "CLASSES", f"INPUT='land.tif', CLASSES={table('o.gpkg', 'classes')!r}, LANDSCAPE={landscape!r}")
     except AssertionError:  # The table under that name has no column ca.
         rows = []
-    assert rows is None or len(rows) == 5
+    assert (None if rows is None else len(rows)) == (5 if how == "another table" else None)

@@ -37,7 +37,7 @@ def test_u9_a_class_that_qgis_cannot_read_is_not_class_0(in_qgis, code):
     (region,) = census_or_none(write_map("land.tif"), "--regions=plots.geojson")["regions"]
     (area,) = [each["metrics"]["ca"] for each in region["classes"] if each["class"] == 2]
     parameters = f"INPUT='land.tif', POLYGONS='plots.geojson', CLASS={code}, OUTPUT='out.gpkg'"
-    assert in_qgis("metricsbypolygon", "OUTPUT", parameters) in ([[area]] if code == "2" else [None, [area]])
+    assert in_qgis("metricsbypolygon", "OUTPUT", parameters) == ([area] if code in ("2", "numpy.uint8(2)") else None)
 
 
 @pytest.mark.parametrize("table", [pytest.param("other.gpkg", marks=control), "land.gpkg"])

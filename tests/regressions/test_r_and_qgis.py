@@ -73,7 +73,7 @@ def test_i9_a_named_bbox_is_read_by_its_names(in_r):
         answer <- list(cropped = area(terra::crop(land, corner)),
                        boxed = tryCatch(area(land, bbox = as.vector(corner)), patchcensus_error = function(...) NULL))
     """)
-    assert found["boxed"] in (None, found["cropped"]), found
+    assert found["boxed"] == found["cropped"], found
 
 
 def test_i21_lsm_p_shape_has_that_packages_definition_on_oblong_cells(in_r):
@@ -81,5 +81,4 @@ def test_i21_lsm_p_shape_has_that_packages_definition_on_oblong_cells(in_r):
     cells[2, 1:5] = 2  # 80 m by 50 m.
     write_map("land.tif", cells, (500_000, 20, 0, 5_800_000, 0, -50))
     (shape,) = in_r('answer <- tryCatch(lsm_p_shape("land.tif")$value[2], condition = function(...) NA)')
-    is_admitted = "square" in (ROOT / "r/man/calculate_lsm.Rd").read_text()
-    assert is_admitted or shape in (None, pytest.approx(0.25 * 260 / 4000**0.5))
+    assert shape == pytest.approx(0.25 * 260 / 4000**0.5)

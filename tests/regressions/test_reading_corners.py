@@ -10,7 +10,7 @@ from osgeo import gdal, ogr
 
 from .servers import Ranges
 from .small_maps import BLOBS, LAND, PLAIN, cells_by_class, census_or_none, counts_of, here, run_program, write_map
-from .test_other_mosaics import CELLS, as_stac, is_right_or_refused, write_tiles
+from .test_other_mosaics import CELLS, as_stac, is_counted, write_tiles
 from .test_side_files_in_another_case import write_masked_map
 
 control = pytest.mark.control
@@ -25,8 +25,10 @@ def test_f20_an_item_whose_asset_gdal_would_skip_is_no_gap(cli, lacking):
     for each in items["features"]:
         each["assets"]["licence"] = {"href": "licence.txt"}
     Path("items.json").write_text(json.dumps(items))
-    is_right_or_refused(cli, "items.json", CELLS, CELLS, CELLS)
-    assert lacking != "nothing" or census_or_none("items.json")
+    if lacking == "nothing":
+        is_counted(cli, "items.json", CELLS, CELLS, CELLS)
+    else:
+        assert "Not every item" in cli.refusal("run", "items.json")
 
 
 @pytest.mark.parametrize("kind", ["uint8", "int16", "uint16"])
@@ -35,7 +37,7 @@ def test_f21_a_warp_by_the_mode_moves_no_class_off_its_no_data_value(kind, resam
     cells = (LAND - 1).astype(kind)
     gdal.Warp(here("map.vrt"), write_map(here("map.tif"), cells), options=f"-of VRT -r {resampling} -tr 60 60 -dstnodata 0")
     result, coarse = census_or_none("map.vrt"), cells[::2, ::2]
-    assert result is None or cells_by_class(result) == counts_of(coarse[coarse != 0])
+    assert (result and cells_by_class(result)) == (counts_of(coarse[coarse != 0]) if resampling == "near" else None)
 
 
 @pytest.mark.parametrize("side", [pytest.param("LAND.TIF.aux.xml", marks=control), "LAND.TIF.AUX.XML"])
@@ -70,7 +72,7 @@ def test_f24_the_text_of_an_error_is_never_cells(site, status):
 
     site.RequestHandlerClass = Errs
     result = census_or_none(f"/vsicurl?url={site.url}/map.tif", "--threads=1")
-    assert result is None or cells_by_class(result) == counts_of(np.tile(BLOBS, (2, 2)))
+    assert result and cells_by_class(result) == counts_of(np.tile(BLOBS, (2, 2)))
 
 
 @pytest.mark.parametrize("west", [pytest.param(-1e4, marks=control), -7.5e3])

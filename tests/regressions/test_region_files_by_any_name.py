@@ -102,9 +102,9 @@ def test_t24_no_client_passes_over_a_member_that_is_no_feature(names_sent, in_r)
         answer <- lapply(c({json.dumps(files)[1:-1]}), function(file) tryCatch(
           census("land.tif", regions = file, metrics = "ta")$region, patchcensus_error = function(...) "refused"))
     """) == whole + [["refused"]] * 6
-    for file in files:  # Whether these can be read depends on the version of GDAL.
+    for file in files:
         result = census_or_none("land.tif", f"--regions={file}")
-        assert result is None or len(result["regions"]) == 3
+        assert (result and len(result["regions"])) == (3 if file in files[:-2] else None), file
 
 
 def test_t24_python_reads_past_a_count_of_features_that_is_too_low(names_sent):

@@ -38,7 +38,7 @@ def test_k12_a_file_that_changes_on_a_server_without_etags_gives_no_mixture(cli,
     site.sends_etag = False
     replace_halfway(site, *contents)
     result = result_or_none(cli, f"{site.url}/map.tif", "--threads", 1)
-    assert result is None or result["digest"] in digests, f"a mixture: {cells_by_class(result)}"
+    assert result is None, f"counted {cells_by_class(result)}"
 
 
 def test_k13_a_remote_file_that_changes_beneath_a_warped_vrt_gives_no_mixture(cli, site):
@@ -52,7 +52,7 @@ def test_k13_a_remote_file_that_changes_beneath_a_warped_vrt_gives_no_mixture(cl
     assert result_or_none(cli, "mosaic.vrt", "--threads", 1) is None, "without the warp it is noticed"
     replace_halfway(site, *contents)
     result = result_or_none(cli, "warped.vrt", "--threads", 1)
-    assert result is None or result["digest"] in digests, f"a mixture: {cells_by_class(result)}"
+    assert result is None, f"counted {cells_by_class(result)}"
 
 
 @pytest.mark.parametrize("fault", ["a shifted range", "another version for a while"])
@@ -65,7 +65,7 @@ def test_k14_each_answer_through_vsicurl_is_checked(cli, site, fault):
         replace_halfway(site, *contents, and_back=True)  # Its ETag says so.
     assert result_or_none(cli, f"{site.url}/map.tif", "--threads", 1) is None, "a plain URL is checked"
     result = result_or_none(cli, f"/vsicurl/{site.url}/map.tif", "--threads", 1)
-    assert result is None or result["digest"] in digests, f"counted {cells_by_class(result)}"
+    assert result is None, f"counted {cells_by_class(result)}"
 
 
 def test_k15_a_side_file_that_the_server_withholds_is_not_taken_for_absent(cli, site):
@@ -91,7 +91,7 @@ def test_k16_the_gaps_of_a_remote_vrt_are_no_class_whatever_its_name(cli, site):
         Path("top.vrt").write_text(Path("outer.vrt").read_text().replace('"1">inner.vrt', f'"0">{site.url}/{name}'))
         results.append(result_or_none(cli, "top.vrt"))
     assert cells_by_class(results[0]) == counts_of(tile, tile)
-    assert results[1] is None or cells_by_class(results[1]) == counts_of(tile, tile)
+    assert results[1] is None
 
 
 @pytest.mark.parametrize("shift", [pytest.param(0, marks=pytest.mark.control), 100])
@@ -103,4 +103,4 @@ def test_v1_each_answer_from_a_bucket_has_the_range_that_was_asked_for(cli, site
                         "AWS_VIRTUAL_HOSTING": "FALSE", "AWS_NO_SIGN_REQUEST": "YES"}.items():
         monkeypatch.setenv(name, value)
     result = result_or_none(cli, "s3://bucket/map.tif", "--threads", 1)
-    assert (result is None and shift) or result["digest"] == digests[0], f"counted {cells_by_class(result)}"
+    assert (result and result["digest"]) == (None if shift else digests[0])

@@ -74,8 +74,8 @@ def test_a3_a_replaced_geopackage_is_not_spoilt_by_the_old_ones_log(invoke):
     with open("out.gpkg-wal", "wb") as file:
         file.write(log)
 
-    if invoke("run", "new.tif", "--polygons", "out.gpkg", "--overwrite").returncode not in FAILED_OR_REFUSED:
-        assert sorted(features("out.gpkg"), key=str) == sorted(features("control/out.gpkg"), key=str)
+    invoke("run", "new.tif", "--polygons", "out.gpkg", "--overwrite", check=True)
+    assert sorted(features("out.gpkg"), key=str) == sorted(features("control/out.gpkg"), key=str)
 
 
 def test_a3_a_replaced_shapefile_is_not_read_through_the_old_ones_index(invoke):
@@ -87,17 +87,17 @@ def test_a3_a_replaced_shapefile_is_not_read_through_the_old_ones_index(invoke):
     dataset.ExecuteSQL("CREATE SPATIAL INDEX ON out")  # As QGIS does.
     dataset = None
 
-    if invoke("run", "new.tif", "--polygons", "out.shp", "--overwrite").returncode not in FAILED_OR_REFUSED:
-        box = (500_000, 4_998_200, 500_900, 5_000_000)
-        assert len(features("out.shp", box)) == len(features("control.shp", box))
+    invoke("run", "new.tif", "--polygons", "out.shp", "--overwrite", check=True)
+    box = (500_000, 4_998_200, 500_900, 5_000_000)
+    assert len(features("out.shp", box)) == len(features("control.shp", box))
 
 
 def test_a3_a_replaced_shapefile_does_not_keep_the_old_ones_crs(invoke):
     write_bytes_map("old.tif", noise(10, 10))
     write_bytes_map("new.tif", noise(10, 10), crs=None)
     invoke("run", "old.tif", "--polygons", "out.shp", check=True)
-    if invoke("run", "new.tif", "--polygons", "out.shp", "--overwrite").returncode not in FAILED_OR_REFUSED:
-        assert crs_of_layer("out.shp") is None
+    invoke("run", "new.tif", "--polygons", "out.shp", "--overwrite", check=True)
+    assert crs_of_layer("out.shp") is None
 
 
 def test_a3_a_replaced_map_does_not_show_the_old_ones_pyramids(invoke):
@@ -106,10 +106,10 @@ def test_a3_a_replaced_map_does_not_show_the_old_ones_pyramids(invoke):
     job = ("out.tif", "--forest", 1, "--side", 3, "--overwrite")
     invoke("density", "old.tif", *job, check=True)
     subprocess.run(["gdaladdo", "-q", "-ro", "--config", "USE_RRD", "YES", "out.tif", "2"], check=True)
-    if invoke("density", "new.tif", *job).returncode not in FAILED_OR_REFUSED:
-        dataset = gdal.Open("out.tif")
-        assert set(dataset.ReadAsArray().flat) == {101}
-        assert set(dataset.ReadAsArray(buf_xsize=200, buf_ysize=200).flat) == {101}
+    invoke("density", "new.tif", *job, check=True)
+    dataset = gdal.Open("out.tif")
+    assert set(dataset.ReadAsArray().flat) == {101}
+    assert set(dataset.ReadAsArray(buf_xsize=200, buf_ysize=200).flat) == {101}
 
 
 def test_i18_a_shapefile_replaces_no_other_file_unasked():

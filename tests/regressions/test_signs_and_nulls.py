@@ -22,7 +22,7 @@ def test_t76_an_array_of_unsigned_bytes_has_its_files_classes(in_python, is_deco
         array = xarray.open_dataarray("cci.nc", mask_and_scale={is_decoded})
         answer = [unless_refused(lambda: patchcensus.run(each).classes.index.tolist()) for each in (array, array.astype("f4"), "cci.nc")]
     """)
-    assert of_array == of_file == [10, 50, 190] and of_computed in (of_file, None)
+    assert of_array == of_file == [10, 50, 190] and of_computed == (of_file if is_decoded else None)
 
 
 @pytest.mark.parametrize("name", [pytest.param("out.gpkg", marks=CONTROL), "out.tab"])
@@ -69,4 +69,4 @@ def test_q70_a_geotiff_keeps_its_sign_whatever_it_inherited_from_netcdf(in_pytho
 def test_q70_nodata_may_be_given_as_the_array_shows_it(in_python):
     assert in_python(CCI + """
     answer = unless_refused(lambda: classes(xarray.open_dataarray("cci.nc", mask_and_scale=False), nodata=-1))
-    """) in ([10, 50, 190], None)
+    """) is None

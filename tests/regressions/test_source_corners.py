@@ -33,7 +33,7 @@ def test_e1_the_gaps_of_a_remote_vrt_beneath_a_warp_are_no_class(site, name, is_
         Path("mosaic.vrt").write_text(Path("mosaic.vrt").read_text().replace('"1">inner.vrt', f'"0">/vsicurl/{site.url}/{name}'))
         Path("top.vrt").write_text(Path("warp.vrt").read_text().replace("inner.vrt", "mosaic.vrt"))
     result = census_or_none("top.vrt")
-    assert result is None or cells_by_class(result) == counts_of(tile, tile)
+    assert result is None
 
 
 @pytest.mark.parametrize("status, body", [
@@ -90,7 +90,7 @@ def test_e4_a_redirects_etag_is_no_version_of_a_file_that_has_none(site, has_eta
     site.RequestHandlerClass, site.sends_etag, site.files["m.tif"] = Redirect, False, old
     site.before = lambda name, first: first > len(old) // 2 and site.files.update({"m.tif": new})
     result = census_or_none(f"/vsicurl/{site.url}/r/m.tif", "--threads", 1)
-    assert result is None or len(result["classes"]) == 1
+    assert result is None
 
 
 @pytest.mark.parametrize("size", [control(LAND.size), LAND.size // 2])
@@ -135,7 +135,9 @@ def test_e7_a_style_that_the_job_reads_as_its_legend_is_not_replaced(output):
 @pytest.mark.parametrize("output, name", [control("out.gpkg", 'Łódź "a"'), ("out.gmt", 'a "b"')])
 def test_e10_a_layer_keeps_the_names_of_regions(output, name):
     Path("plots.geojson").write_text(json.dumps(collection([(name, plot(0, 300))])))
-    if run_program("run", write_map("m.tif"), "--regions=plots.geojson", "--patches", output).returncode != 2:
+    status = run_program("run", write_map("m.tif"), "--regions=plots.geojson", "--patches", output).returncode
+    assert status == (2 if output.endswith(".gmt") else 0)
+    if status == 0:
         layers = ogr.Open(output)
         assert {patch["region"] for patch in layers.GetLayer(0)} == {name}
 

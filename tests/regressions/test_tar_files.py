@@ -59,7 +59,7 @@ def test_l14_a_long_name_hides_no_side_file(letters):
         for each in Path().glob("x*"):
             archive.add(each)
     result = census_or_none(f"/vsitar/maps.tar/{Path(name).name}")
-    assert (result is None and letters > 88) or sorted(cells_by_class(result)) == [2, 3, 4, 5]
+    assert (result and sorted(cells_by_class(result))) == (None if letters > 88 else [2, 3, 4, 5])
 
 
 def test_l14_a_gzipped_tar_file_is_held_to_its_checksum():

@@ -257,8 +257,8 @@ def test_a82_a_kind_of_source_that_gdal_does_not_know_is_not_left_out(request, p
     text = text.replace("ComplexSource", "NoDataFromMaskSource", 2 if way == "one of three" else -1)
     Path("map.vrt").write_text(text)
     name = {"nested": "outer.vrt", "inline": text}.get(way, "map.vrt")
-    program = request.getfixturevalue(program)
-    if found := result_or_none(program, name):
-        assert cells_by_class(found) == counts_of(CELLS, CELLS, CELLS)
+    is_known, program = program == "cli_of_wheel", request.getfixturevalue(program)
+    if is_known:
+        assert cells_by_class(program.census(name)) == counts_of(CELLS, CELLS, CELLS)
     else:
         assert "cannot read the NoDataFromMaskSource" in program.refusal("run", name)

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from .small_maps import cells_by_class, counts_of, result_or_none
+from .small_maps import cells_by_class, counts_of
 from .test_other_mosaics import CELLS, as_vrt
 from .test_tiles_off_the_grid import three_tiles
 
@@ -22,16 +22,14 @@ def test_m80_a_remark_in_a_band_is_no_source(cli, end):
 def test_m81_an_unknown_source_is_not_left_out_beneath_a_vrt_url(cli, name):
     file = Path(as_vrt(three_tiles(0)))
     file.write_text(file.read_text().replace("ComplexSource", "NoDataFromMaskSource", 2))
-    found = result_or_none(cli, name)
-    assert found is None or cells_by_class(found) == ALL
+    assert "cannot read the NoDataFromMaskSource" in cli.refusal("run", name)
 
 
 @pytest.mark.parametrize("scheme", [pytest.param("vrt", marks=pytest.mark.control), "VRT"])
 def test_r81_an_unknown_source_is_not_left_out_beneath_a_view_in_capitals(cli, scheme):
     file = Path(as_vrt(three_tiles(0)))
     file.write_text(file.read_text().replace("ComplexSource", "NoDataFromMaskSource", 2))
-    found = result_or_none(cli, f"{scheme}://{file.resolve()}?bands=1")
-    assert found is None or cells_by_class(found) == ALL
+    assert "cannot read the NoDataFromMaskSource" in cli.refusal("run", f"{scheme}://{file.resolve()}?bands=1")
 
 
 def test_r82_a_nested_remark_is_no_source_either(cli):
