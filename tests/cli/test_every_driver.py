@@ -25,7 +25,7 @@ OPTIONS = {"GTiff": ["COMPRESS=DEFLATE"], "COG": ["COMPRESS=DEFLATE"], "Zarr": [
 WITH_CHECKSUMS = {"GTiff", "COG", "PNG", "MRF", "Zarr", "netCDF", "GPKG"}
 WITHOUT_LENGTH = {"XYZ"}
 # Their files have bytes on which no cell depends, in places that differ with GDAL's version. Damage there does no harm.
-WITH_SPARE_BYTES = {"ELAS", "GPKG", "ISIS3", "PCIDSK", "Zarr"}
+WITH_SPARE_BYTES = {"ELAS", "GPKG", "ISIS3", "PCIDSK", "USGSDEM", "Zarr"}
 
 
 def write_with(driver):

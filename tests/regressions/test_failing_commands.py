@@ -13,7 +13,7 @@ import pytest
 from osgeo import gdal
 
 from .census_maps import write_tiled_map
-from .output_files import FAILED_OR_REFUSED, noise, read, write, write_bytes_map
+from .output_files import noise, read, write, write_bytes_map
 
 
 @pytest.mark.parametrize("extension", ["fgb", "gml", "sql"])

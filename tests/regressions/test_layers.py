@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from osgeo import ogr, osr
 
-from .output_files import FAILED_OR_REFUSED, crs_of_layer, features, noise, write, write_bytes_map
+from .output_files import crs_of_layer, features, noise, write, write_bytes_map
 
 
 def middle_in_degrees(path):

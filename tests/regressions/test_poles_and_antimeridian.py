@@ -17,7 +17,7 @@ from sample_maps import save
 from shapely.geometry import box
 
 from .census_maps import cells_by_region, point, printed_result, rectangle, rows_of, write_features, write_tiled_map
-from .output_files import FAILED_OR_REFUSED, write_bytes_map
+from .output_files import write_bytes_map
 from .small_maps import result_or_none
 
 

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from .qgis_scripts import run_in_qgis
-from .small_maps import ROOT, collection, last_line_as_json, plot, write_map
+from .small_maps import collection, last_line_as_json, plot, write_map
 
 
 def test_i7_polygons_that_share_an_id_get_their_own_metrics(tmp_path):
