@@ -103,7 +103,8 @@ class Evidence {
     // in which the other classes are scattered, and seldom meet.
     if (of_value_.size() < 3 || all.cells - own.cells < least_land_cells) return false;
     const uint64_t faces_between_others = (all.land_faces - 2 * own.land_faces) / 2;
-    if (code == 0 && faces_between_others <= std::min(own.land_faces / 8, 2 * all.enclosed)) return false;
+    if (code == 0 && faces_between_others <= std::min(own.land_faces / 8, 2 * all.enclosed))
+      return false;
     // A class with this share of the rim would have had a few patches inland.
     const double share = share_of_rim(own);
     const bool is_no_chance = share >= 1.0 / 16 && share * static_cast<double>(all.enclosed) >= 4;

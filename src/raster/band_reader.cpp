@@ -217,11 +217,11 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
 // Writers fill the gaps of a continuous raster with one of a few values, and often fail to say so.
 // A rule that names the value, or has two ends, is taken at its word.
 bool BandReader::is_undeclared_fill(double value) const {
-  if (value > -9'999 && value < INT16_MAX) return false;
+  if ((value > -9'999 && value < INT16_MAX) || is_fill_settled_) return false;
   constexpr std::array<double, 8> usual{-9'999,     -99'999,   INT16_MIN, INT16_MAX,
                                         UINT16_MAX, INT32_MIN, INT32_MAX, UINT32_MAX};
   const bool is_usual = std::ranges::count(usual, value) > 0;
-  if (std::abs(value) < 1e30 && (!is_usual || is_fill_settled_)) return false;
+  if (std::abs(value) < 1e30 && !is_usual) return false;
   const auto bounds_it = [&](const Reclass::Range& range) {
     return range.holds(value) && std::isfinite(range.low) && std::isfinite(range.high);
   };
@@ -264,8 +264,8 @@ Result<> BandReader::encode_as(Cells& cells) const {
       if (to && to != background_code && is_undeclared_fill(value)) [[unlikely]] {
         return fail(Problem::bad_input,
                     "{0} holds the value {1} at row {2}, column {3}, which looks like no-data but "
-                    "would fall under * or an open range; give --fill {1}, or if it is a true "
-                    "value, a range with two ends that holds it.",
+                    "would fall under * or an open range; give --fill {1} to leave it out, or "
+                    "--fill none to count it.",
                     name_, +values[i], cells.rect().row + i / cells.rect().cols,
                     cells.rect().col + i % cells.rect().cols);
       }

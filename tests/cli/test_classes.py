@@ -61,9 +61,10 @@ def test_an_undeclared_fill_value_does_not_vanish_into_a_class(cli, dtype, fill)
     cover[30:] = fill
     path = save("cover.tif", cover)
     for rules in "30..99=1,*=0", "..<30=0,30..=1":
-        assert "row 30, column 0" in cli.refusal("run", path, "--reclass", rules)
-        assert cli.census(path, "--reclass", rules, f"--nodata={fill}")["landscape"]["cells"] == 1200
-    assert cli.census(path, "--reclass", "-1e39..99999=1")["landscape"]["cells"] == 1600
+        assert f"give --fill {fill:g} to leave it out" in cli.refusal("run", path, "--reclass", rules)
+        for flag in "--nodata", "--fill":
+            assert cli.census(path, "--reclass", rules, f"{flag}={fill}")["landscape"]["cells"] == 1200
+        assert cli.census(path, "--reclass", rules, "--fill=none")["landscape"]["cells"] == 1600
 
 
 @pytest.mark.parametrize("rules", ["10=1,20=1", "10=20,80=nodata", "..30=1,*=2"])

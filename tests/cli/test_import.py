@@ -35,7 +35,8 @@ def test_an_interrupted_import_does_not_look_whole_and_can_be_repeated(cli, how)
     # The last piece is on a server that never answers: the import cannot finish.
     silent = socket.create_server(("127.0.0.1", 0))
     write_mosaic(f"http://127.0.0.1:{silent.getsockname()[1]}/last.tif")
-    with silent, subprocess.Popen(cli.command("import", "map.vrt", "--to", "imported")) as importing:
+    command = cli.command("import", "map.vrt", "--to", "imported", "--fill", "none")  # So no sample is read first.
+    with silent, subprocess.Popen(command) as importing:
         deadline = time.monotonic() + 60
         while not (packs := list(Path("imported").glob("*.cells"))) and time.monotonic() < deadline:
             time.sleep(0.01)
