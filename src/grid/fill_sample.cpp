@@ -9,7 +9,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr uint64_t small_map_cells = 1 << 20;
+constexpr uint64_t small_map_cells = 1 << 18;
 constexpr int64_t square_side = 64;
 
 // Stands for all values below 0 together.
@@ -28,6 +28,7 @@ struct Traces {
   uint64_t no_data_faces = 0;  // Towards no-data.
   uint64_t land_faces = 0;     // Towards other values.
   uint64_t enclosed = 0;       // Patches that touch neither no-data nor the side of their square.
+  uint64_t enclosed_4_way = 0;  // The same, if cells do not join at their corners.
 
   void operator+=(const Traces& other) {
     cells += other.cells;
@@ -36,52 +37,70 @@ struct Traces {
     no_data_faces += other.no_data_faces;
     land_faces += other.land_faces;
     enclosed += other.enclosed;
+    enclosed_4_way += other.enclosed_4_way;
   }
 };
+
+int sides_at(int64_t col, int64_t row, const Rect& rect) {
+  return int{col == rect.col} + int{col + 1 == rect.end_col()} + int{row == rect.row} +
+         int{row + 1 == rect.end_row()};
+}
+
+// For each byte of one square of `map`.
+std::array<Traces, 256> traces_in(const Cells& square, const Palette& palette, const Rect& map) {
+  const Rect& rect = square.rect();
+  const auto cols = static_cast<uint32_t>(rect.cols);
+  const auto last = static_cast<uint32_t>(rect.cell_count());
+  std::array<Traces, 256> of_byte{};
+  // Cells are numbered from 1. The set of 0 holds the patches that are not enclosed.
+  DisjointSets patches;
+  patches.reset(last + 1);
+  const uint8_t* const bytes = square.data() - 1;
+  const auto join_if_alike = [&](uint32_t a, uint32_t b) {
+    const bool are_alike = palette[bytes[a]] == palette[bytes[b]];
+    if (are_alike) patches.unite(a, b);
+    return are_alike;
+  };
+  const auto meet = [&](uint32_t a, uint32_t b) {
+    if (join_if_alike(a, b)) return;
+    const bool is_rim = palette[bytes[a]] == no_data || palette[bytes[b]] == no_data;
+    for (const uint32_t cell : {a, b}) {
+      ++(is_rim ? of_byte[bytes[cell]].no_data_faces : of_byte[bytes[cell]].land_faces);
+      if (is_rim) patches.unite(0, cell);
+    }
+  };
+  const auto count_patches = [&](uint64_t Traces::* count) {
+    for (uint32_t cell = 1; cell <= last; ++cell) {
+      if (patches.parent(cell) == cell) ++(of_byte[bytes[cell]].*count);
+    }
+  };
+  uint32_t cell = 1;
+  for (int64_t row = rect.row; row < rect.end_row(); ++row) {
+    for (int64_t col = rect.col; col < rect.end_col(); ++col, ++cell) {
+      Traces& own = of_byte[bytes[cell]];
+      ++own.cells;
+      if (col > rect.col) meet(cell - 1, cell);
+      if (row > rect.row) meet(cell - cols, cell);
+      if (sides_at(col, row, rect) == 0) continue;
+      patches.unite(0, cell);
+      own.edge_faces += sides_at(col, row, map);
+      own.corners += sides_at(col, row, map) == 2 && map.cols > 1 && map.rows > 1 ? 1 : 0;
+    }
+  }
+  count_patches(&Traces::enclosed_4_way);
+  for (cell = cols + 1; cell <= last; ++cell) {
+    if ((cell - 1) % cols == 0) continue;
+    join_if_alike(cell - cols - 1, cell);
+    join_if_alike(cell - cols, cell - 1);
+  }
+  count_patches(&Traces::enclosed);
+  return of_byte;
+}
 
 class Evidence {
  public:
   void add(const Cells& square, const Palette& palette, const Rect& map) {
-    const Rect& rect = square.rect();
-    std::array<Traces, 256> of_byte{};
-    // Cells are numbered from 1. The set of 0 holds the patches that are not enclosed.
-    DisjointSets patches;
-    patches.reset(rect.cell_count() + 1);
-    const uint8_t* const bytes = square.data() - 1;
-    const auto meet = [&](uint32_t a, uint32_t b) {
-      const Code first = palette[bytes[a]];
-      const Code second = palette[bytes[b]];
-      if (first == second) return patches.unite(a, b);
-      const bool is_rim = first == no_data || second == no_data;
-      for (const uint32_t cell : {a, b}) {
-        ++(is_rim ? of_byte[bytes[cell]].no_data_faces : of_byte[bytes[cell]].land_faces);
-        if (is_rim) patches.unite(0, cell);
-      }
-    };
-    const auto touch = [&](uint32_t a, uint32_t b) {
-      if (palette[bytes[a]] == palette[bytes[b]]) patches.unite(a, b);
-    };
-    uint32_t cell = 1;
-    for (int64_t row = rect.row; row < rect.end_row(); ++row) {
-      for (int64_t col = rect.col; col < rect.end_col(); ++col, ++cell) {
-        ++of_byte[bytes[cell]].cells;
-        if (col > rect.col) meet(cell - 1, cell);
-        if (row > rect.row) meet(cell - rect.cols, cell);
-        if (row > rect.row && col > rect.col) {  // A bay may be open only at a corner.
-          touch(cell - rect.cols - 1, cell);
-          touch(cell - rect.cols, cell - 1);
-        }
-        if (sides_at(col, row, rect) == 0) continue;
-        patches.unite(0, cell);
-        of_byte[bytes[cell]].edge_faces += sides_at(col, row, map);
-      }
-    }
-    for (const int64_t row : {map.row, map.end_row() - 1}) {
-      for (const int64_t col : {map.col, map.end_col() - 1}) {
-        if (rect.contains({col, row, 1, 1})) ++of_byte[*square.at(col, row)].corners;
-      }
-    }
-    while (--cell > 0) of_byte[bytes[cell]].enclosed += patches.parent(cell) == cell ? 1 : 0;
+    const auto of_byte = traces_in(square, palette, map);
     for (size_t byte = 0; byte < of_byte.size(); ++byte) {
       if (of_byte[byte].cells == 0) continue;
       (palette[byte] == no_data ? of_no_data_ : of_value_[palette[byte]]) += of_byte[byte];
@@ -112,11 +131,6 @@ class Evidence {
   }
 
  private:
-  static int sides_at(int64_t col, int64_t row, const Rect& rect) {
-    return int{col == rect.col} + int{col + 1 == rect.end_col()} + int{row == rect.row} +
-           int{row + 1 == rect.end_row()};
-  }
-
   [[nodiscard]] Traces total() const {
     Traces all;
     for (const auto& [code, traces] : of_value_) all += traces;
@@ -133,11 +147,13 @@ class Evidence {
     return static_cast<double>(rim_faces(own)) / std::max(1.0, static_cast<double>(rim_faces(all)));
   }
 
-  // A clipped shape may have holes, but far fewer than its average class has patches.
+  // A clipped shape may have holes, but far fewer than its average class has patches. A few more
+  // are bays that are open only at a corner. Many such are a class that covers half of the map.
   [[nodiscard]] bool has_only_holes(const Traces& own) const {
     const uint64_t of_others = total().enclosed - own.enclosed;
     const uint64_t of_average_class = of_others / std::max<size_t>(1, of_value_.size() - 1);
-    return own.enclosed <= of_average_class / 20 + (own.corners >= 3 && of_others >= 8 ? 1 : 0);
+    const uint64_t most = of_average_class / 20 + (own.corners >= 3 && of_others >= 8 ? 1 : 0);
+    return own.enclosed <= most && own.enclosed_4_way <= 2 * most + own.corners;
   }
 
   std::map<Code, Traces> of_value_;

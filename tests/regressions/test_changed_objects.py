@@ -140,11 +140,11 @@ def test_e37_a_window_of_a_map_whose_rows_run_north_has_its_own_cells(in_r, is_m
         file.CreateMaskBand(gdal.GMF_PER_DATASET)
         file.GetRasterBand(1).GetMaskBand().WriteArray(255 * (cells > 0))
     del file
-    expected = cells_by_class(census_or_none("map.tif", "--window=30,20,100,80"))
+    expected = cells_by_class(census_or_none("map.tif", "--window=30,20,100,80", "--fill=none"))
     assert in_r("""
         x <- terra::rast("map.tif")
         terra::window(x) <- terra::ext(500900, 503900, 5791600, 5794000)
-        patches <- patch_table(x)
+        patches <- patch_table(x, fill = "none")
         answer <- as.list(tapply(patches$cells, patches$class, sum))
     """) == {str(code): [count] for code, count in expected.items()}
 

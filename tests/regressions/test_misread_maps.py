@@ -139,11 +139,10 @@ def test_k19_one_degree_cells_without_a_crs_get_the_warning_in_every_format(cli,
 
 
 @pytest.mark.parametrize("job", [("--reclass", "2=1"), ("--window", "0,0,900,600"), ("--grid", "900")])
-def test_k20_undeclared_zeros_round_a_clipped_map_get_their_warning_in_every_job(cli, job):
+def test_k20_undeclared_zeros_round_a_clipped_map_are_asked_about_in_every_job(cli, job):
     row, col = np.indices(BLOBS.shape)
     clipped = save("map.tif", np.where(np.hypot(row - 300, col - 450) < 280, BLOBS, 0).astype(np.uint8))
-    assert "class 0 looks like" in " ".join(cli.census(clipped)["warnings"])
-    assert "class 0" in " ".join(cli.census(clipped, *job)["warnings"])
+    assert "give --fill 0" in cli.refusal("run", clipped, *job)
 
 
 @pytest.mark.parametrize("name", [pytest.param("Land.tfw", marks=pytest.mark.control), "land.tfw", "LAND.Tfw"])

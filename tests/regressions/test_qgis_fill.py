@@ -9,7 +9,7 @@ def test_fill_answers_the_question_about_padding(tmp_path):
     save("map.tif", squares([1, 2, 3]) * disc())
     question, left_out, counted, background = run_in_qgis(tmp_path, """
         def classes(**more):
-            job = dict(INPUT="map.tif", METRICS="pland", CLASSES=core.QgsProcessing.TEMPORARY_OUTPUT, **more)
+            job = dict(INPUT="map.tif", METRICS="pland", CLASSES="TEMPORARY_OUTPUT", LANDSCAPE="TEMPORARY_OUTPUT", **more)
             try:
                 output = processing.run("patchcensus:census", job)["CLASSES"]
             except core.QgsProcessingException as error:
