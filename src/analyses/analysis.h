@@ -45,6 +45,10 @@ struct Analysis {
   // it is cut. It may be null if there is only one map.
   std::function<std::vector<size_t>(std::string_view carried)> maps_of_pass;
 
+  // Whether the job has only one pass, so that a query can be cut into tasks that store nothing. It
+  // may be null if no job has.
+  std::function<bool(const Job& job)> has_one_pass;
+
   // The same result by a slow and obvious method, which shares no pass with the other.
   std::function<Result<ResultDocument>(const Inputs& inputs, const PassListener& on_pass)> verify;
 };

@@ -35,11 +35,13 @@ struct Inputs {
 
   std::shared_ptr<Store> store;
   std::string folder;       // In the store.
+  std::string scratch;      // Begins the keys of what one pass leaves to another. It lies in `folder`.
   std::string regions_key;  // As in Order.
   Destinations outputs;     // Of those that the job wants.
   Sinks sinks;
   uint32_t grain_side = 0;          // As in PlanSettings.
   bool is_local = false;            // If so, answers are never sent anywhere.
+  bool is_query = false;            // If so, there is no store, and all travels with the tasks.
   bool has_listed_patches = false;  // In an earlier pass, so this one does not.
 
   [[nodiscard]] Frame frame() const { return job.frame(map->info()); }
@@ -48,6 +50,10 @@ struct Inputs {
     return regions && !job.crosses_borders() ? regions->bounds() : frame().bounds;
   }
   [[nodiscard]] MeasureSet measure_set() const { return job.measure_set(map->info()); }
+
+  [[nodiscard]] EntryWriter entry_writer() const {
+    return is_query ? EntryWriter() : EntryWriter(*store, folder);
+  }
 
   // A shape that holds a chunk of each map. Beside a map in tiles, one in strips would otherwise be
   // decoded again for each tile along a strip.

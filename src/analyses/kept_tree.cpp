@@ -47,7 +47,7 @@ void give_back_scouts_memory(const Inputs& inputs) {
 }  // namespace
 
 KeptTree::KeptTree(Inputs inputs, const std::string& name)
-    : inputs_(std::move(inputs)), prefix_(inputs_.folder + name), bounds_(inputs_.bounds()) {}
+    : inputs_(std::move(inputs)), prefix_(inputs_.scratch + name), bounds_(inputs_.bounds()) {}
 
 Result<> KeptTree::keep(const std::vector<Part>& parts,
                         const std::vector<ByRegion<Summary>>& summaries) const {

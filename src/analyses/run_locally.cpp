@@ -6,6 +6,12 @@
 namespace patchcensus {
 
 Result<ResultDocument> run_locally(Inputs inputs, int threads, const PassListener& on_pass) {
+  LeafWatch watch;
+  return run_locally(std::move(inputs), threads, watch, on_pass);
+}
+
+Result<ResultDocument> run_locally(Inputs inputs, int threads, LeafWatch& watch,
+                                   const PassListener& on_pass) {
   inputs.is_local = true;
   inputs.store = std::make_shared<MemoryStore>();  // For what one pass leaves to the next.
   std::vector<std::string> entries(inputs.regions ? inputs.regions->size() : 0);
@@ -20,8 +26,9 @@ Result<ResultDocument> run_locally(Inputs inputs, int threads, const PassListene
   Outcome outcome{.next_pass = ""};
   while (outcome.next_pass) {
     TRY_ASSIGN(const auto pass, analysis_of(inputs.job).open_pass(inputs, *outcome.next_pass));
-    const uint64_t cells = pass->local_cuts(threads).bounds.cell_count();
-    LeafWatch watch{.on_progress = on_pass ? on_pass(pass->activity(), cells) : nullptr};
+    if (on_pass) {
+      watch.on_progress = on_pass(pass->activity(), pass->local_cuts(threads).bounds.cell_count());
+    }
     TRY_ASSIGN(Outcome of_pass, pass->run_locally(threads, watch));
     outcome.add(std::move(of_pass));
   }

@@ -9,4 +9,8 @@ namespace patchcensus {
 [[nodiscard]] Result<ResultDocument> run_locally(Inputs inputs, int threads,
                                                  const PassListener& on_pass = {});
 
+// The same under a watch that may call it off.
+[[nodiscard]] Result<ResultDocument> run_locally(Inputs inputs, int threads, LeafWatch& watch,
+                                                 const PassListener& on_pass = {});
+
 }  // namespace patchcensus

@@ -2,7 +2,9 @@
 
 #include "analyses/import/import_workload.h"
 #include "analyses/import/survey_workload.h"
+#include "analyses/layer_orders.h"
 #include "analyses/regions/region_workload.h"
+#include "analyses/whole_query.h"
 #include "census/absent_classes.h"
 #include "census/imported_map.h"
 #include "exec/within_memory.h"
@@ -13,6 +15,8 @@ namespace patchcensus {
 constexpr const char* import_prefix = "source of ";
 
 std::vector<std::string> folders_of_pass(const Order& order) {
+  if (order.form == OrderForm::whole_query) return order.map_folders;
+  if (!order.layers.empty()) return order_of_layer(order, layer_of_pass(order)).map_folders;
   const auto analysis = std::ranges::find(all_analyses(), order.kind, &Analysis::name);
   if (analysis == all_analyses().end() || !analysis->maps_of_pass ||
       analysis->maps.size() != order.map_folders.size()) {
@@ -35,6 +39,11 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
     }));
     return import_workload(order, std::move(source), store_, cache_);
   }
+  if (order.form == OrderForm::whole_query) return open_whole_query(order, scope);
+  if (!order.layers.empty()) {
+    TRY_ASSIGN(auto pass, open(order_of_layer(order, layer_of_pass(order)), plan, scope));
+    return as_pass_of_layers(order, std::move(pass));
+  }
   TRY_ASSIGN(Inputs inputs, inputs_of(order, scope));
   inputs.grain_side = plan.grain_side;
   inputs.outputs =
@@ -43,12 +52,26 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
   return analysis.open_pass(std::move(inputs), order.carried);
 }
 
+// The first layer's regions serve them all.
+Result<std::shared_ptr<const Workload>> Workloads::open_whole_query(Order order,
+                                                                    const TaskScope* scope) {
+  TRY_ASSIGN(Inputs first, inputs_of(order.layers.empty() ? order : order_of_layer(order, 0), scope));
+  order.regions = first.regions;
+  return whole_query(std::move(first), std::max<size_t>(order.layers.size(), 1),
+                     [this, order](size_t layer) { return inputs_of(order_of_layer(order, layer), nullptr); });
+}
+
 void Workloads::close_idle_imports(int rounds) {
   sources_.drop_idle(import_prefix, rounds);
 }
 
 Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
-  Inputs inputs{.store = store_, .folder = order.output_folder, .regions_key = order.regions_key};
+  const bool is_query = order.form != OrderForm::job;
+  Inputs inputs{.store = is_query ? nullptr : store_,
+                .folder = order.output_folder,
+                .scratch = order.output_folder + order.scratch_prefix,
+                .regions_key = order.regions_key,
+                .is_query = is_query};
   Json request = Json::parse(order.request, nullptr, false);
   const bool is_as_stored = request.is_object() && request.erase(window_as_stored) > 0;
   TRY_ASSIGN(inputs.job, read_job(std::move(request)));
@@ -75,7 +98,7 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
     return absent_from_map(job, maps.front()->info(), classes);
   };
   if (inputs.job.has_regions()) {
-    auto kept = scope != nullptr ? nullptr : kept_regions_.take(order.regions_key);
+    auto kept = is_query || scope != nullptr ? order.regions : kept_regions_.take(order.regions_key);
     TRY_ASSIGN(inputs.regions,
                load_regions(order, scope, std::move(kept), inputs.job, *map, *store_));
   }

@@ -51,13 +51,14 @@ class Workloads {
   [[nodiscard]] const WorkerCache& cache() const { return cache_; }
 
  private:
+  Result<std::shared_ptr<const Workload>> open_whole_query(Order order, const TaskScope* scope);
   Result<Inputs> inputs_of(const Order& order, const TaskScope* scope);
 
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
   StoreSettings s3_;
   uint64_t task_memory_bytes_;
-  Recent<CellSource> sources_{16, 96 << 20};
+  Recent<CellSource> sources_{2 * max_layers, 96 << 20};
   Recent<RegionSet> kept_regions_{16, 64 << 20};
 };
 

@@ -1,5 +1,4 @@
 add_layer(api control net OpenSSL::SSL ZLIB::ZLIB)
-target_compile_definitions(api PUBLIC PATCHCENSUS_VERSION="${PROJECT_VERSION}")
 
 # The server answers with the very description that the documents hold.
 set(openapi ${PROJECT_SOURCE_DIR}/docs/openapi.json)

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "census/choose_measures.h"
 #include "census/class_options.h"
+#include "census/picked_regions.h"
 #include "grid/known_legends.h"
 #include "label/cores.h"
 #include "metrics/catalogue.h"
@@ -67,6 +68,7 @@ std::vector<Option> landscape_options() {
        .type = any_text("NAME"),
        .help = R"(The field that names a region; by default "name".)",
        .store = [](const Json& v, Job& job) { job.region_field = v; }},
+      region_option(),
       {.name = "radii",
        .type = lengths(),
        .help = "Takes points in place of polygons, and makes a region of the cells within each of "

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/compression.h"
+#include "census/layers.h"
 #include "regions/layer.h"
 #include "store/promised.h"
 
@@ -48,7 +49,7 @@ std::vector<EntryBlock> read_blocks(Reader& in, uint64_t& text_bytes_left) {
     in.require(!block.entries.empty());
     uint32_t region = 0;
     for (EntryInfo& entry : block.entries) {
-      region += static_cast<uint32_t>(in.number_up_to(max_regions - 1 - region));
+      region += static_cast<uint32_t>(in.number_up_to(max_layers * max_regions - 1 - region));
       entry = {region, in.number_up_to(text_bytes_left)};
       text_bytes_left -= entry.text_bytes;
     }
@@ -88,6 +89,39 @@ size_t RegionEntries::count() const {
   size_t entries = 0;
   for_each_entry([&](const EntryInfo& /*entry*/) { ++entries; });
   return entries;
+}
+
+void RegionEntries::append(RegionEntries later) {
+  const auto renumber = [first = static_cast<uint32_t>(count())](std::vector<EntryBlock>& blocks) {
+    for (EntryBlock& block : blocks) {
+      for (EntryInfo& entry : block.entries) entry.region += first;
+    }
+  };
+  for (EntryPart& part : later.parts) renumber(part.blocks);
+  renumber(later.inline_blocks);
+  std::ranges::move(later.parts, std::back_inserter(parts));
+  std::ranges::move(later.inline_blocks, std::back_inserter(inline_blocks));
+  inline_bytes += later.inline_bytes;
+}
+
+bool unpack_entries(const EntryBlock& block, std::string_view compressed,
+                    const std::function<void(const EntryInfo&, std::string_view)>& take) {
+  std::string plain(block.text_bytes(), '\0');
+  if (!decompress(compressed, plain.data(), plain.size())) return false;
+  Reader in(plain);
+  for (const EntryInfo& entry : block.entries) take(entry, in.raw(entry.text_bytes));
+  return true;
+}
+
+Result<std::vector<std::string>> RegionEntries::inline_texts() const {
+  std::vector<std::string> texts(count());
+  const auto keep = [&](const EntryInfo& entry, std::string_view text) { texts[entry.region] = text; };
+  Reader in(inline_bytes);
+  for (const EntryBlock& block : inline_blocks) {
+    if (unpack_entries(block, in.raw(block.compressed_bytes), keep)) continue;
+    return fail(Problem::failed, "A worker's answer cannot be read; please report this as a bug.");
+  }
+  return texts;
 }
 
 void write(Writer& out, const RegionEntries& entries) {
@@ -156,10 +190,10 @@ void EntryWriter::compress_waiting() {
 }
 
 Result<> EntryWriter::store_inline_over(size_t bytes) {
-  if (entries_.inline_bytes.size() <= bytes) return {};
+  if (store_ == nullptr || entries_.inline_bytes.size() <= bytes) return {};
   const std::string sealed = seal(part_tag, std::exchange(entries_.inline_bytes, {}));
   entries_.parts.push_back({seal_of(sealed), std::exchange(entries_.inline_blocks, {})});
-  return store_.put(entry_part_key(folder_, seal_of(sealed)), sealed);
+  return store_->put(entry_part_key(folder_, seal_of(sealed)), sealed);
 }
 
 Result<std::string> read_entry_part(Store& store, const std::string& folder,

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,11 @@ struct EntryBlock {
   [[nodiscard]] uint64_t text_bytes() const;
 };
 
+// Gives `take` the text of each entry. False if the bytes are not that block's.
+[[nodiscard]] bool unpack_entries(
+    const EntryBlock& block, std::string_view compressed,
+    const std::function<void(const EntryInfo&, std::string_view)>& take);
+
 // Blocks that lie one after another in one object of the store, which is named by its checksum.
 struct EntryPart {
   uint64_t checksum = 0;
@@ -61,6 +67,12 @@ struct RegionEntries {
   // Whether there is exactly one entry for each of the regions 0 to `regions` - 1.
   [[nodiscard]] bool has_each_once(size_t regions) const;
   [[nodiscard]] size_t count() const;
+
+  // Numbers the regions of `later` after these.
+  void append(RegionEntries later);
+
+  // By region. Requires: there are no parts, and each region has one entry.
+  [[nodiscard]] Result<std::vector<std::string>> inline_texts() const;
 };
 
 void write(Writer& out, const RegionEntries& entries);
@@ -70,7 +82,8 @@ void write(Writer& out, const RegionEntries& entries);
 // cannot contradict each other. Every method may block on the store.
 class EntryWriter {
  public:
-  EntryWriter(Store& store, std::string folder) : store_(store), folder_(std::move(folder)) {}
+  EntryWriter(Store& store, std::string folder) : store_(&store), folder_(std::move(folder)) {}
+  EntryWriter() = default;  // It keeps them all inline.
 
   [[nodiscard]] Result<> add(uint32_t region, std::string text);
 
@@ -84,7 +97,7 @@ class EntryWriter {
   void compress_waiting();
   Result<> store_inline_over(size_t bytes);
 
-  Store& store_;
+  Store* store_ = nullptr;
   std::string folder_;
   std::vector<std::pair<uint32_t, std::string>> waiting_;
   uint64_t waiting_bytes_ = 0;

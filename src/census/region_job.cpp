@@ -1,6 +1,7 @@
 #include "census/region_job.h"
 
 #include "base/check.h"
+#include "census/picked_regions.h"
 #include "census/region_entries.h"
 #include "metrics/catalogue.h"
 #include "raster/vector/region_geometry.h"
@@ -84,6 +85,10 @@ Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job
 Result<> check_region_options(const Job& job, const MapInfo& map) {
   if (!job.radii.empty() && job.region_field.empty()) {
     return fail(Problem::bad_input, "--radii needs points; name them with --points.");
+  }
+  if (picks_regions(job) && job.region_field.empty()) {
+    return fail(Problem::bad_input,
+                "--region picks from a file or a set; name one with --regions or --region-set.");
   }
   if (job.grid && !job.region_field.empty()) {
     return fail(Problem::bad_input, "A job has either regions or a grid; leave one of them out.");

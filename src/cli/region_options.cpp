@@ -1,5 +1,6 @@
 #include "cli/region_options.h"
 
+#include "census/picked_regions.h"
 #include "census/region_job.h"
 #include "census/region_package.h"
 #include "regions/geojson.h"
@@ -59,6 +60,7 @@ Result<GivenRegions> RegionOptions::load(const Job& job, const MapInfo& map,
     TRY_ASSIGN(given.layer, read_regions(path_, job.region_field, layer_, job.features(), outputs,
                                          has_output() ? &given.attributes : nullptr));
     if (!crs_.empty()) given.layer.crs = is_stand_in_for_no_crs(crs_) ? "" : crs_;
+    TRY_ASSIGN(given.layer, regions_picked_by(job, std::move(given.layer)));
     return given;
   }
   if (!job.grid) return fail(Problem::bad_input, "Name a file of polygons with --regions.");

@@ -36,6 +36,7 @@ class Driver final : public Runner, public EngineListener {
                       const std::shared_ptr<const RegionSet>& set) override {
     runtime_.workloads.keep_regions(key, set);
   }
+  [[nodiscard]] uint32_t cores() const override { return best_lane() ? pools_.cores() : 0; }
   [[nodiscard]] std::vector<std::string> live_workers() const override;
 
   void on_lane_up(Lane lane) override;

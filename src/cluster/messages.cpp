@@ -32,8 +32,9 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
                     v.regions_key, v.carried, v.user, v.flow, v.stamp, v.probe_folder,
-                    v.max_stored_bytes, v.submitted_ms);
+                    v.max_stored_bytes, v.submitted_ms, v.form, v.layers);
   }
+  if constexpr (is_same_v<Plain, OrderedLayer>) return std::tie(v.name, v.regions_key);
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {
     return std::tie(v.cpu_microseconds, v.store_bytes, v.cache_bytes, v.cache_misses, v.tiles,
@@ -108,6 +109,8 @@ void get(Reader& in, T& value) {
     value = static_cast<T>(in.number_up_to(std::numeric_limits<T>::max()));
   } else if constexpr (std::is_same_v<T, Problem>) {
     value = static_cast<Problem>(in.number_up_to(static_cast<uint64_t>(Problem::failed)));
+  } else if constexpr (std::is_same_v<T, OrderForm>) {
+    value = static_cast<OrderForm>(in.number_up_to(static_cast<uint64_t>(OrderForm::whole_query)));
   } else if constexpr (std::is_same_v<T, std::string>) {
     value = in.text();
   } else if constexpr (std::is_same_v<T, Rect>) {
@@ -126,7 +129,8 @@ void get(Reader& in, T& value) {
 
 bool is_usable(const Task& task) {
   return task.plan.pools > 0 && task.plan.fan_in > 1 && task.branch.leaves > 0 &&
-         !task.branch.rect.empty() && task.order.flow < flows;
+         !task.branch.rect.empty() && task.order.flow < flows &&
+         (task.order.layers.empty() || task.order.layers.size() == task.order.map_folders.size());
 }
 
 template <class T>

@@ -113,6 +113,9 @@ class Runner {
   virtual void expect_regions(const std::string& /*key*/,
                               const std::shared_ptr<const RegionSet>& /*set*/) {}
 
+  // Of all the workers heard lately.
+  [[nodiscard]] virtual uint32_t cores() const { return live_workers().size(); }
+
   // The names of the workers heard lately, of our own format version.
   [[nodiscard]] virtual std::vector<std::string> live_workers() const = 0;
 };

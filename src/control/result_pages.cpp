@@ -5,8 +5,6 @@
 
 #include <numeric>
 
-#include "base/compression.h"
-#include "census/result_text.h"
 #include "store/promised.h"
 
 namespace patchcensus {
@@ -14,13 +12,13 @@ namespace patchcensus {
 ResultPages::ResultPages(ResultFile result, std::string folder, uint64_t page_bytes)
     : entries_(std::move(result.entries)),
       folder_(std::move(folder)),
+      layout_(std::move(result.document), entries_.count()),
+      ending_(layout_.ending() + '\n'),
       offsets_(entries_.count() + 1),
       page_starts_{0} {
   const auto regions = static_cast<uint32_t>(offsets_.size() - 1);
-  ending_ = regions == 0 ? std::move(result.document) : text_after_entries(result.document);
-  ending_ += '\n';
   entries_.for_each_entry([&](const EntryInfo& entry) {
-    offsets_[entry.region + 1] = text_before_entry(entry.region).size() + entry.text_bytes;
+    offsets_[entry.region + 1] = layout_.before(entry.region).size() + entry.text_bytes;
   });
   std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
   for (uint32_t region = 1; region < regions; ++region) {
@@ -38,7 +36,7 @@ Result<std::string> ResultPages::begin_page(size_t page) const {
   std::string text;
   text.reserve(offsets_[end] - offsets_[first] + ending.size());
   for (uint32_t region = first; region < end; ++region) {
-    text += text_before_entry(region);
+    text += layout_.before(region);
     text.resize(offsets_[region + 1] - offsets_[first]);
   }
   text += ending;
@@ -86,20 +84,16 @@ bool ResultPages::is_on_page(const EntryBlock& block, size_t page) const {
 Result<> ResultPages::copy_entries(const std::vector<EntryBlock>& blocks,
                                    std::string_view compressed, size_t page, char* text) const {
   Reader in(compressed);
-  std::string plain;
   for (const EntryBlock& block : blocks) {
     const std::string_view frame = in.raw(block.compressed_bytes);
     if (!is_on_page(block, page)) continue;
-    plain.resize(block.text_bytes());
-    if (!decompress(frame, plain.data(), plain.size())) {
-      return damaged_object(folder_, "holds entries that cannot be decompressed", submit_again);
-    }
-    Reader entries(plain);
-    for (const EntryInfo& entry : block.entries) {
-      const std::string_view one = entries.raw(entry.text_bytes);
-      if (!is_on_page(entry, page)) continue;
+    const auto copy = [&](const EntryInfo& entry, std::string_view one) {
+      if (!is_on_page(entry, page)) return;
       const uint64_t end = offsets_[entry.region + 1] - offsets_[page_starts_[page]];
       std::ranges::copy(one, text + end - one.size());
+    };
+    if (!unpack_entries(block, frame, copy)) {
+      return damaged_object(folder_, "holds entries that cannot be decompressed", submit_again);
     }
   }
   return {};

@@ -43,6 +43,7 @@ class ResultPages {
 
   RegionEntries entries_;
   std::string folder_;
+  ResultLayout layout_;
   std::string ending_;                 // All that follows the last entry.
   std::vector<uint64_t> offsets_;      // Of the text before each entry, and then of the ending.
   std::vector<uint32_t> page_starts_;  // Each page's first region, and then the number of regions.

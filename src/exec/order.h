@@ -8,10 +8,26 @@
 #include "base/json.h"
 #include "base/memory_meter.h"
 #include "base/result.h"
+#include "census/layers.h"
 #include "census/region_entries.h"
 #include "outputs/stored_output.h"
 
 namespace patchcensus {
+
+class RegionSet;
+
+// One map of an order for several (analyses/layer_orders.h).
+struct OrderedLayer {
+  std::string name;
+  std::string regions_key;  // The job's polygons, as they lie on this map.
+};
+
+// How an order is carried out. A query writes nothing to the store, and has no output_folder.
+enum class OrderForm : uint8_t {
+  job,
+  query_in_parts,  // It is cut by place, as a job is. It has only one pass.
+  whole_query,     // One worker does all of it (analyses/whole_query.h).
+};
 
 // The executors pass this on. Only analyses/workloads.cpp knows the kinds and their requests.
 struct Order {
@@ -36,6 +52,15 @@ struct Order {
 
   // A busy driver makes few and large leaves, unless this is set. Workers are not told of it.
   bool needs_usual_leaves = false;
+
+  OrderForm form = OrderForm::job;
+  std::vector<OrderedLayer> layers;  // Empty, or one for each of `map_folders`.
+
+  // A query's polygons, in place of `regions_key`. Workers get them as their tasks' attachments.
+  std::shared_ptr<const RegionSet> regions;
+
+  // Begins the names of what its passes leave to each other. Only order_of_layer sets it.
+  std::string scratch_prefix;
 };
 
 // The error of an import that has passed Order::max_stored_bytes.
@@ -53,6 +78,12 @@ struct Outcome {
   std::vector<StoredOutput> outputs;  // Those that the pass has completed.
   RegionEntries entries;              // With regions, the document lacks these.
 
+  // An order with layers, and every query, gives these. Its document then has only a `run`, and its
+  // entries are those of each layer in turn. A whole query has them as text.
+  std::vector<LayerResult> layers;
+  std::vector<std::string> entry_texts;
+  bool ends_layer = false;  // With this pass, the document so far is a layer's whole result.
+
   // If set, the job goes on with another pass, which is told this. Every task carries it.
   std::optional<std::string> next_pass;
 
@@ -60,13 +91,7 @@ struct Outcome {
   std::vector<std::shared_ptr<const MemoryMeter>> meters;
 
   // A job's outcome is that of all its passes together.
-  void add(Outcome later) {
-    document.update(later.document, /*merge_objects=*/true);
-    std::ranges::move(later.outputs, std::back_inserter(outputs));
-    std::ranges::move(later.meters, std::back_inserter(meters));
-    entries = std::move(later.entries);
-    next_pass = std::move(later.next_pass);
-  }
+  void add(Outcome later);
 };
 
 }  // namespace patchcensus

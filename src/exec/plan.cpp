@@ -216,7 +216,20 @@ void Plan::split(std::vector<Part>& parts, size_t at) const {
   if (both) parts.insert(parts.begin() + static_cast<std::ptrdiff_t>(at), first);
 }
 
+Part Plan::one_leaf() const {
+  const Rect& bounds = work_area_.bounds;
+  const Rect centre{bounds.col + bounds.cols / 2, bounds.row + bounds.rows / 2, 1, 1};
+  Branch shard{work_area_.map, 0, shards_};
+  while (!shard.is_leaf()) {
+    const auto [first, second] = bisect_leaves(shard);
+    shard = first.branch.rect.contains(centre) ? first.branch : second.branch;
+  }
+  const Branch leaf{bounds, shard.first_leaf * numbers_per_shard_};
+  return {.branch = leaf, .pool = pool_for(leaf)};
+}
+
 std::vector<Part> Plan::parts_of(const Branch& branch) const {
+  if (work_area_.is_one_leaf) return {one_leaf()};
   // The leaves that the job covers, roughly. Parts that fit one lead are not cut further, unless
   // all their leaves fit this one: a lead with two parts would only add a hop.
   const auto leaves_of = [&](const Part& part) {

@@ -63,6 +63,8 @@ struct WorkArea {
   // Set if `cost_of` is only a guess, which must stay because the shards were cut by it. A shard
   // that is far costlier than that then gets more leaves than the others.
   std::function<double(const Rect&)> true_cost_of;
+  // If so, the bounds are not cut. They go to the pool that owns their centre.
+  bool is_one_leaf = false;
 };
 
 struct Part {
@@ -96,6 +98,7 @@ class Plan {
   [[nodiscard]] Branch counting_leaves(Branch shards) const;
   [[nodiscard]] uint32_t leaves_of_shard(const Rect& shard) const;
   [[nodiscard]] std::pair<Part, Part> bisect(const Branch& branch) const;
+  [[nodiscard]] Part one_leaf() const;
   void split(std::vector<Part>& parts, size_t at) const;
   [[nodiscard]] uint32_t owner_of(uint32_t shard) const;
   [[nodiscard]] uint32_t pool_for(const Branch& leaf) const;

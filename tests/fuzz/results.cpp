@@ -70,7 +70,7 @@ const Frame around_labelled{.bounds = {0, 0, 50, 20}};
 
 KeptTree tree_in(MemoryStore& store) {
   static const auto map = std::make_shared<const DrawnMap>(Shape{50, 20}, std::vector<Code>());
-  return {{.map = map, .store = {&store, [](Store*) {}}, .folder = "job/"}, "counted"};
+  return {{.map = map, .store = {&store, [](Store*) {}}, .scratch = "job/"}, "counted"};
 }
 
 MemoryStore labelled_map() {

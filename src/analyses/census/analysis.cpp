@@ -40,6 +40,11 @@ Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
   return std::make_shared<CensusPass>(std::move(inputs), std::move(medians));
 }
 
+bool has_one_pass(const Job& job) {
+  return !job.crosses_borders() && !job.measures.needs.whole_patches && !job.labels &&
+         job.median_variables().empty();
+}
+
 Result<ResultDocument> label_plainly(const Inputs& inputs, const RegionHooks& hooks,
                                      const PassListener& on_pass) {
   const CellSource& map = *inputs.map;
@@ -83,6 +88,7 @@ Analysis census_analysis() {
           .check = check,
           .outputs = outputs,
           .open_pass = open_pass,
+          .has_one_pass = has_one_pass,
           .verify = verify};
 }
 

@@ -28,7 +28,7 @@ size_t first_bounds_sent(const Inputs& inputs) {
 }
 
 std::string key_of(const Inputs& inputs, uint64_t checksum) {
-  return fmt::format("{}{:016x}.medians", inputs.folder, checksum);
+  return fmt::format("{}{:016x}.medians", inputs.scratch, checksum);
 }
 
 // Objects are named by their checksums, so attempts cannot contradict each other.

@@ -10,7 +10,7 @@ namespace {
 constexpr FormatTag census_tag = "PCdat001";
 
 std::string census_key(const Inputs& of_date) {
-  return of_date.folder + "census";
+  return of_date.scratch + "census";
 }
 
 // The census of one date. If the job wants fates, it is cut into the same leaves as the pass that
@@ -65,7 +65,7 @@ Inputs inputs_at(Date date, Inputs inputs) {
   if (date == after) inputs.map = inputs.further_maps.front();
   inputs.further_maps.clear();
   inputs.outputs.clear();
-  inputs.folder += fmt::format("{}-", date_names[date]);
+  inputs.scratch += fmt::format("{}-", date_names[date]);
   // A class that only one of the maps lacks is no mistake.
   inputs.absent_classes = [] { return std::set<Code>(); };
   return inputs;

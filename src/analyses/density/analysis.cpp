@@ -102,7 +102,7 @@ Result<PassPointer> open_pass(const Inputs& inputs, std::string_view /*carried*/
 
 Analysis density_analysis() {
   std::vector<Option> options = with_common_options({forest, side, measure, density});
-  for (const char* name : {"regions", "region_field", "radii", "grid"}) {
+  for (const char* name : {"regions", "region_field", "region", "radii", "grid"}) {
     options.push_back(census_option(name));
   }
   std::ranges::find(options, "regions", &Option::name)->help =
@@ -115,6 +115,7 @@ Analysis density_analysis() {
       .outputs =
           [](const Inputs& inputs) { return OutputForms{{density.name, layout_of(inputs)}}; },
       .open_pass = open_pass,
+      .has_one_pass = [](const Job&) { return true; },
       .verify = [](const Inputs& inputs,
                    const PassListener&) { return count_plainly(inputs, question_of(inputs.job)); }};
 }

@@ -36,7 +36,7 @@ class DensityReducer final : public Reducer<DensityAnswer> {
         watch_(watch),
         ruler_(inputs.map->info(), inputs.map->info().cell),
         outputs_(inputs.outputs),
-        entries_(*inputs.store, inputs.folder) {}
+        entries_(inputs.entry_writer()) {}
 
   Result<OpenSums> leaf(const Rect& rect) override {
     OpenSums open{rect};

@@ -36,9 +36,11 @@ size_t threads_for(const RegionSet& set, const std::vector<Part>& parts) {
                             threads_for_vertices(count_vertices(set.regions())));
 }
 
-// An attachment's first byte. The subset follows, or else the checksum of the object that holds it.
+// An attachment's first byte. The subset follows, or the checksum of the object that holds it, or a
+// whole set.
 constexpr char is_inline = 0;
 constexpr char is_stored = 1;
+constexpr char is_whole_set = 2;
 
 // The user waits while a job's polygons are stored, and S3 takes several small objects at once
 // sooner than one large one. So they are cut into slices, of which only the last is shorter.
@@ -80,6 +82,12 @@ Result<> store_sliced(Store& store, const std::string& key, std::string_view byt
     }
   });
   return error.result();
+}
+
+std::string subset_for(const Branch& branch, const RegionSet& set, const Frame& frame) {
+  const Rect rect = intersect(branch.rect, set.bounds());
+  const Rect near = frame.neighbourhood_of(rect);
+  return encode_subset(set, set.placed_polygons_for(rect, near, set.placed_polygons()), near);
 }
 
 Result<std::string> store_subset(std::string_view subset, Store& store, const std::string& folder) {
@@ -177,10 +185,7 @@ Result<std::vector<std::string>> attach_regions(const RegionSet& set, const Fram
     return true;
   };
   const auto attach = [&](const Branch& branch) -> Result<std::string> {
-    const Rect rect = intersect(branch.rect, set.bounds());
-    const Rect near = frame.neighbourhood_of(rect);
-    const std::string subset =
-        encode_subset(set, set.placed_polygons_for(rect, near, set.placed_polygons()), near);
+    const std::string subset = subset_for(branch, set, frame);
     const size_t most_bytes = branch.is_leaf() ? max_attached_bytes : max_bytes_for_a_lead;
     if (subset.size() <= most_bytes && fits_budget(subset.size())) return is_inline + subset;
     return store_subset(subset, store, folder);
@@ -198,17 +203,30 @@ Result<std::vector<std::string>> attach_regions(const RegionSet& set, const Fram
   return attachments;
 }
 
+std::vector<std::string> attach_regions(const RegionSet& set, const Frame& frame,
+                                        const std::vector<Part>& parts) {
+  std::vector<std::string> attachments;
+  attachments.reserve(parts.size());
+  for (const Part& part : parts) attachments.push_back(is_inline + subset_for(part.branch, set, frame));
+  return attachments;
+}
+
+std::string attach_whole_set(const RegionSet& set) {
+  return is_whole_set + encode(set);
+}
+
 Result<RegionSet> attached_regions(std::string_view attachment, const Rect& window, Store& store,
                                    const std::string& folder) {
   Reader in(attachment);
-  if (in.fixed<char>() == is_stored) {
+  const auto form = in.fixed<char>();
+  if (form == is_stored) {
     return fetch(store, region_set_key(folder, in.fixed<uint64_t>()),
                  [&](std::string_view sealed) -> Result<RegionSet> {
                    TRY_ASSIGN(const std::string_view subset, unseal(subset_tag, sealed));
                    return decode_subset(subset, window);
                  });
   }
-  auto set = decode_subset(in.rest(), window);
+  auto set = form == is_whole_set ? decode_region_set(in.rest(), window) : decode_subset(in.rest(), window);
   if (set) return set;
   return fail(Problem::failed, "A task's polygons cannot be read; please report this as a bug.");
 }

@@ -51,6 +51,13 @@ namespace patchcensus {
                                                               size_t budget_bytes, Store& store,
                                                               const std::string& folder);
 
+// For a query, which stores nothing: all of them travel with their tasks.
+[[nodiscard]] std::vector<std::string> attach_regions(const RegionSet& set, const Frame& frame,
+                                                      const std::vector<Part>& parts);
+
+// For a task that is all of its job.
+[[nodiscard]] std::string attach_whole_set(const RegionSet& set);
+
 [[nodiscard]] Result<RegionSet> attached_regions(std::string_view attachment, const Rect& window,
                                                  Store& store, const std::string& folder);
 

@@ -38,7 +38,7 @@ class RegionReducer final : public Reducer<RegionAnswer> {
         medians_(medians),
         set_(*inputs.regions),
         output_(inputs, watch),
-        entries_(*inputs.store, inputs.folder),
+        entries_(inputs.entry_writer()),
         summarizer_(*inputs.map, inputs.job, set_,
                     inputs.sinks.entries ? inputs.sinks.entries
                                          : EntrySink([this](auto region, auto entry) {
@@ -226,8 +226,8 @@ Result<RegionSet> regions_for(const TaskScope* scope, const Order& order, const 
   const Rect window = job.frame(map).bounds;
   if (job.grid) {
     TRY_ASSIGN(const int64_t side, grid_side_cells(job, map));
-    return RegionSet::grid(side, window,
-                           scope != nullptr ? intersect(scope->rect, window) : window);
+    const bool is_part = scope != nullptr && order.form != OrderForm::whole_query;
+    return RegionSet::grid(side, window, is_part ? intersect(scope->rect, window) : window);
   }
   if (scope != nullptr)
     return attached_regions(scope->attachment, window, store, order.output_folder);
@@ -310,11 +310,15 @@ Result<std::vector<std::string>> polygons_for_parts(const Inputs& inputs,
                                                     const std::vector<Part>& parts) {
   if (inputs.job.grid) return {};
   const MapInfo& map = inputs.map->info();
-  return attach_regions(*inputs.regions, inputs.job.frame(map, map.rect()), parts,
-                        attachment_budget(*inputs.regions, parts), *inputs.store, inputs.folder);
+  const Frame frame = inputs.job.frame(map, map.rect());
+  if (inputs.is_query) return attach_regions(*inputs.regions, frame, parts);
+  return attach_regions(*inputs.regions, frame, parts, attachment_budget(*inputs.regions, parts),
+                        *inputs.store, inputs.folder);
 }
 
+// Of several layers, only the first keeps its polygons.
 Result<> store_outlines(const Inputs& inputs) {
+  if (inputs.is_query || inputs.scratch != inputs.folder) return {};
   return copy_region_set(*inputs.store, inputs.regions_key, inputs.folder);
 }
 

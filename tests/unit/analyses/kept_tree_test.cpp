@@ -14,7 +14,7 @@ TEST(KeptTree, ALateWriteOfAnotherPlansSummariesReplacesNothing) {
   const std::vector<Part> new_plan{{{{0, 0, 4, 2}}}, {{{4, 0, 4, 2}}}};
   const std::vector<Part> old_plan{{{{0, 0, 2, 2}}}, {{{2, 0, 6, 2}}}};
   const KeptTree tree(
-      {.map = borrowed(map), .store = std::make_shared<MemoryStore>(), .folder = "job/"}, "tree");
+      {.map = borrowed(map), .store = std::make_shared<MemoryStore>(), .scratch = "job/"}, "tree");
   for (const auto& plan : {new_plan, old_plan}) {
     Findings findings;
     const auto summary_of = [&](const Part& part) {

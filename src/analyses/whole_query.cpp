@@ -1,0 +1,87 @@
+#include "analyses/whole_query.h"
+
+#include "analyses/census/census_workload.h"
+#include "analyses/regions/region_attachments.h"
+#include "analyses/run_locally.h"
+
+namespace patchcensus {
+namespace {
+
+class WholeQuery final : public Workload {
+ public:
+  WholeQuery(Inputs first, size_t layers, std::function<Result<Inputs>(size_t)> open_layer)
+      : first_(std::move(first)), layers_(layers), open_layer_(std::move(open_layer)) {}
+
+  [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
+    WorkArea area = census_work_area(first_.map, first_.bounds(), plan);
+    area.is_one_leaf = true;
+    return area;
+  }
+
+  Result<std::vector<std::string>> attachments(const std::vector<Part>& /*parts*/) const override {
+    if (!first_.regions || first_.job.grid) return {};
+    return std::vector{attach_whole_set(*first_.regions)};
+  }
+
+  Result<Product> run_leaf(const Rect& /*rect*/, LeafWatch& watch) const override {
+    Writer out;
+    for (size_t layer = 0; layer < layers_; ++layer) {
+      TRY_ASSIGN(Inputs inputs, layer == 0 ? first_ : open_layer_(layer));
+      TRY_ASSIGN(ResultDocument result, run_locally(std::move(inputs), /*threads=*/1, watch));
+      const LayerResult text = as_layer(std::move(result.json), result.regions.size());
+      out.text(text.document);
+      out.text(text.run);
+      out.number(text.regions);
+      for (const std::string& entry : result.regions) out.text(entry);
+      TRY(check_query_result_bytes(out.size()));
+    }
+    return Product{seal(answer_tag, out.take())};
+  }
+
+  Result<Product> combine(const std::vector<Part>& /*parts*/,
+                          const std::vector<std::string>& answers) const override {
+    TRY(decode(answers.front()));
+    return Product{answers.front()};
+  }
+
+  Result<Outcome> conclude(const std::string& answer) const override { return decode(answer); }
+
+ private:
+  static constexpr FormatTag answer_tag = "PCqry001";
+
+  Result<Outcome> decode(std::string_view answer) const {
+    Reader in(unseal(answer_tag, answer).value_or(""));
+    Outcome outcome;
+    for (size_t layer = 0; layer < layers_ && in.ok(); ++layer) {
+      const LayerResult& result = outcome.layers.emplace_back(
+          LayerResult{std::string(in.text()), std::string(in.text()), in.count()});
+      in.require(result.regions == (first_.regions ? first_.regions->size() : 0));
+      for (size_t left = result.regions; left > 0 && in.ok(); --left) {
+        outcome.entry_texts.emplace_back(in.text());
+      }
+    }
+    if (in.finished()) return outcome;
+    return fail(Problem::failed, "A worker's answer cannot be read; please report this as a bug.");
+  }
+
+  Inputs first_;
+  size_t layers_;
+  std::function<Result<Inputs>(size_t)> open_layer_;
+};
+
+}  // namespace
+
+Result<> check_query_result_bytes(uint64_t text_bytes) {
+  if (text_bytes <= max_query_result_bytes) return {};
+  return fail(Problem::bad_input,
+              "The result would take more than {} MiB, which is too much for a query; ask for "
+              "fewer --metrics, maps or regions, or submit a job.",
+              max_query_result_bytes >> 20);
+}
+
+std::shared_ptr<const Workload> whole_query(
+    Inputs first, size_t layers, std::function<Result<Inputs>(size_t layer)> open_layer) {
+  return std::make_shared<WholeQuery>(std::move(first), layers, std::move(open_layer));
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,17 @@
+// A small query, as one task. A worker runs every pass of every layer in its own memory, as `run`
+// does, and answers with the results' text. So a control node merges and formats nothing.
+#pragma once
+
+#include "analyses/inputs.h"
+
+namespace patchcensus {
+
+// Clients and control nodes hold a query's result whole.
+inline constexpr uint64_t max_query_result_bytes = uint64_t{128} << 20;
+[[nodiscard]] Result<> check_query_result_bytes(uint64_t text_bytes);
+
+// `first` is for the first of so many layers, which all lie on its grid and share its regions.
+[[nodiscard]] std::shared_ptr<const Workload> whole_query(
+    Inputs first, size_t layers, std::function<Result<Inputs>(size_t layer)> open_layer);
+
+}  // namespace patchcensus

@@ -1,0 +1,163 @@
+#include "control/admission/placer.h"
+
+#include <malloc.h>
+
+#include "census/fit_to_map.h"
+#include "census/imported_map.h"
+#include "census/region_job.h"
+#include "control/region_sets.h"
+#include "raster/sandboxed/placing.h"
+#include "regions/geojson.h"
+
+namespace patchcensus {
+namespace {
+
+// The processor time for one job's polygons. Checking takes about 0.2 s for a million vertices.
+// Placing the world's countries on a 250 m map in Goode's interrupted projection took 7 s.
+constexpr double checking_seconds = 3;
+constexpr double placing_seconds = 12;
+constexpr double seconds_per_vertex = 5e-6;
+
+// Polygons are held as they were drawn, as they lie on the map, and as they are stored.
+constexpr uint64_t copies_of_polygons = 3;
+
+// A sandbox moves them into the map's CRS, and both sides hold its request meanwhile.
+constexpr uint64_t copies_while_moving = copies_of_polygons + 1;
+
+// Polygons are up to millions of small blocks, which each thread's heap would keep for itself.
+constexpr size_t bytes_worth_a_trim = 1 << 20;
+
+// Each takes as much time and memory as the first.
+constexpr size_t max_grids = 8;
+
+Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::string& folder) {
+  TRY_ASSIGN(const auto map, open_imported_map(borrowed(store), folder));
+  return std::make_shared<const MapFacts>(MapFacts{map->info(), map->manifest().classes,
+                                                   map->is_transposed(), grid_key(map->info())});
+}
+
+}  // namespace
+
+bool Placing::is_current(const LiveRecords& live) const {
+  const auto* now = find_in(live.region_sets, set.name);
+  return resolved.is_current(live) &&
+         (set.name.empty() || (now != nullptr && now->record.upload_id == set.upload_id));
+}
+
+void name_region_field(Json& request) {
+  if (request["region_field"].is_null()) request["region_field"] = default_region_field;
+}
+
+Result<Placing> placing_for(const LiveRecords& live, Json request, SharedGeoJson geojson,
+                            std::optional<JobRecord> earlier) {
+  Placing placing{.geojson = std::move(geojson), .earlier = std::move(earlier)};
+  TRY_ASSIGN(placing.resolved, resolve(live, std::move(request)));
+  const Job& job = placing.resolved.job;
+  if (placing.earlier && picks_regions(job)) {
+    return fail(Problem::bad_input,
+                "\"region\" picks from GeoJSON or a set, and not from a job's regions; send those.");
+  }
+  if (placing.has_polygons() || job.region_field.empty()) return placing;
+  if (job.region_set.empty()) return lacks_regions();
+  TRY_ASSIGN(const auto set, find_region_set(live, job.region_set));
+  placing.set = set.record;
+  return placing;
+}
+
+// A set's upload never changes, so what was parsed of it stays true.
+Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& reserve) {
+  const Job& job = placing.resolved.job;
+  const auto parse = [&](const std::string& text) {
+    return regions_from_geojson(JsonView::of_checked_object(text), job.region_field,
+                                job.features());
+  };
+  const auto read_set = [&]() -> Result<RegionLayer> {
+    TRY(reserve(memory_per_geojson_byte * placing.set.size_bytes));
+    return read_region_set(store_, placing.set).and_then(parse);
+  };
+  if (placing.geojson) {
+    return parse(*placing.geojson).and_then(std::bind_front(regions_picked_by, std::cref(job)));
+  }
+  if (!picks_regions(job)) return read_set();
+  const std::string key =
+      fmt::format("{} {} {}", placing.set.upload_id, job.radii.empty(), job.region_field);
+  TRY_ASSIGN(const auto all, sets_.get(key, [&] {
+    return read_set().map(
+        [](RegionLayer layer) { return std::make_shared<const RegionsByName>(std::move(layer)); });
+  }));
+  return all->picked_by(job);
+}
+
+Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record, const Job& job,
+                                   const Placing& placing, const Reserve& reserve) {
+  const uint64_t text_bytes = placing.geojson ? placing.geojson->size() : 0;
+  const auto reserve_for = [&](const std::vector<Region>& regions) {
+    return reserve(text_bytes + copies_of_polygons * memory_bytes_of(regions));
+  };
+  if (placing.earlier) {
+    TRY_ASSIGN(RegionSet set,
+               read_earlier_regions(store_, *placing.earlier, job, map, record.version, reserve));
+    TRY(reserve_for(set.regions()));
+    return set;
+  }
+  TRY_ASSIGN(RegionLayer layer, layer_for(placing, reserve));
+  const uint64_t copies = layer.crs.empty() ? copies_of_polygons : copies_while_moving;
+  const uint64_t usual_bytes = text_bytes + copies * memory_bytes_of(layer.regions);
+  const auto reserve_extra = [&](uint64_t bytes) { return reserve(usual_bytes + bytes); };
+  TRY(reserve(usual_bytes));
+  const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
+  TRY_ASSIGN(auto regions,
+             check_and_reproject(std::move(layer), map.info, checking_seconds + for_size,
+                                 placing_seconds + for_size, reserve_extra));
+  TRY_ASSIGN(regions, with_radii(std::move(regions), job, map.info));
+  TRY(reserve_for(regions));
+  return RegionSet::place(std::move(regions), map.info, job.frame(map.info).bounds);
+}
+
+Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reserve& reserve) {
+  const Resolved& resolved = placing.resolved;
+  std::vector<PlacedMap> placed;
+  for (const auto& map : resolved.maps) {
+    const std::string& folder = map.record.folder;
+    TRY_ASSIGN(placed.emplace_back().facts,
+               maps_.get(folder, [&] { return read_facts(store_, folder); }));
+  }
+  if (!placing.has_polygons()) return placed;
+
+  std::map<std::string, std::shared_ptr<const RegionSet>> by_grid;
+  uint64_t held_bytes = 0;
+  const auto place_layer = [&](size_t layer) -> Result<> {
+    const MapFacts& map = *placed[layer].facts;
+    auto& regions = by_grid[map.grid_key];
+    if (by_grid.size() > max_grids) {
+      return fail(Problem::bad_input,
+                  "A request with polygons may have maps on {} grids at most; send several.",
+                  max_grids);
+    }
+    if (!regions) {
+      Job job = resolved.job;
+      TRY(fit_to_map(job, map.info));
+      TRY(check_job(job, map.info));
+      TRY_ASSIGN(RegionSet set, place_on(map, resolved.maps[layer].record, job, placing,
+                                         [&](uint64_t more) { return reserve(held_bytes + more); }));
+      TRY(check_regions(set, job, map.info));
+      TRY(check_largest_result(set, job, map.classes));
+      held_bytes += set.memory_bytes();
+      regions = std::make_shared<const RegionSet>(std::move(set));
+    }
+    placed[layer].regions = regions;
+    return {};
+  };
+  for (size_t layer = 0; layer < resolved.layer_count(); ++layer) {
+    const Result<> done = place_layer(layer);
+    if (done) continue;
+    // Polygons that are refused have taken their memory too.
+    const size_t text_bytes = placing.geojson ? placing.geojson->size() : placing.set.size_bytes;
+    if (text_bytes > bytes_worth_a_trim) malloc_trim(0);
+    return fail(layer == 0 ? done.error() : about_layer(resolved, layer, done.error()));
+  }
+  if (held_bytes > bytes_worth_a_trim) malloc_trim(0);
+  return placed;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,60 @@
+// Moves a request's polygons into the cell coordinates of its maps, once for each grid.
+//
+// That is the only step of a census that needs GDAL, and it runs in a sandbox. Whoever computes
+// the census reads the same numbers, whatever its own PROJ would have made of them.
+#pragma once
+
+#include "base/recent.h"
+#include "census/picked_regions.h"
+#include "control/admission/earlier_regions.h"
+#include "control/admission/resolve.h"
+
+namespace patchcensus {
+
+// A JSON object that has been checked.
+using SharedGeoJson = std::shared_ptr<const std::string>;
+
+// A request, and where its polygons come from, if it has any.
+struct Placing {
+  Resolved resolved;
+  SharedGeoJson geojson;
+  std::optional<JobRecord> earlier;  // The job whose regions the request names.
+  RegionSetRecord set;
+
+  [[nodiscard]] bool has_polygons() const { return geojson || earlier || !set.name.empty(); }
+
+  // If not, whatever went wrong in reading its maps or its set may be no damage, but their removal.
+  [[nodiscard]] bool is_current(const LiveRecords& live) const;
+};
+
+// Gives a request that has polygons the usual "region_field", unless it has one.
+void name_region_field(Json& request);
+
+[[nodiscard]] Result<Placing> placing_for(const LiveRecords& live, Json request,
+                                          SharedGeoJson geojson, std::optional<JobRecord> earlier);
+
+struct PlacedMap {
+  std::shared_ptr<const MapFacts> facts;
+  std::shared_ptr<const RegionSet> regions;  // Maps on one grid share them. Null without polygons.
+};
+
+// For many threads at once. It remembers what it has read of the latest maps and sets.
+class Placer {
+ public:
+  explicit Placer(Store& store) : store_(store) {}
+
+  // One for each of the request's maps. This blocks.
+  [[nodiscard]] Result<std::vector<PlacedMap>> place(const Placing& placing,
+                                                     const Reserve& reserve);
+
+ private:
+  Result<RegionLayer> layer_for(const Placing& placing, const Reserve& reserve);
+  Result<RegionSet> place_on(const MapFacts& map, const MapRecord& record, const Job& job,
+                             const Placing& placing, const Reserve& reserve);
+
+  Store& store_;
+  Recent<MapFacts> maps_{2 * max_layers, 32 << 20};
+  Recent<RegionsByName> sets_{16, 256 << 20};  // Those that requests have picked from.
+};
+
+}  // namespace patchcensus

@@ -1,0 +1,185 @@
+#include "control/admission/resolve.h"
+
+#include <fnmatch.h>
+
+#include "analyses/layer_orders.h"
+#include "census/region_job.h"
+#include "control/maps.h"
+#include "control/names.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr uint64_t max_tiles = 250'000'000;
+
+// A region costs a report, which with many classes takes as long as labeling this many tiles.
+constexpr uint64_t tiles_per_region = 32;
+
+// Regions take up `cells`, which may be fewer or more than the bounds hold.
+uint64_t tiles_asked_for(const Job& job, const Rect& bounds, uint64_t cells) {
+  if (!job.tile) return 1;
+  const int64_t side = std::min(*job.tile, max_side_cells);
+  const uint64_t in_bounds = divide_up(bounds.cols, side) * divide_up(bounds.rows, side);
+  return static_cast<uint64_t>(Uint128{in_bounds} * cells / bounds.cell_count());
+}
+
+uint64_t squares_of(const Job& job, const MapInfo& map) {
+  const Rect bounds = job.frame(map).bounds;
+  const int64_t side = grid_side_cells(job, map).value();
+  return divide_up(bounds.cols, side) * divide_up(bounds.rows, side);
+}
+
+Result<std::string> map_name_in(const Json& value, const std::string& field) {
+  if (!value.is_string()) {
+    return fail(Problem::bad_input, "The request must be a JSON object whose \"{}\" names a map.",
+                field);
+  }
+  TRY(check_name("map", value.get<std::string>()));
+  return value.get<std::string>();
+}
+
+bool is_pattern(const Json& value) {
+  return value.is_string() && value.get_ref<const std::string&>().find('*') != std::string::npos;
+}
+
+// A pattern's other characters are those of a name, so only its stars mean anything to fnmatch.
+Result<std::vector<const Stored<MapRecord>*>> maps_matching(const LiveRecords& live,
+                                                            const std::string& pattern) {
+  std::string as_name = pattern;
+  std::ranges::replace(as_name, '*', 'x');
+  if (!check_name("map", as_name)) TRY(check_name("map", pattern));
+  const std::string prefix = pattern.substr(0, pattern.find('*'));
+  std::vector<const Stored<MapRecord>*> found;
+  for (auto map = live.maps.lower_bound(prefix);
+       map != live.maps.end() && map->first.starts_with(prefix); ++map) {
+    if (fnmatch(pattern.c_str(), map->first.c_str(), 0) == 0) found.push_back(&map->second);
+  }
+  if (!found.empty()) return found;
+  return fail(Problem::not_found, "No map's name matches {}; `patchcensus maps` lists them.",
+              pattern);
+}
+
+Result<std::vector<Stored<MapRecord>>> maps_named(const LiveRecords& live, const Json& names) {
+  std::vector<Stored<MapRecord>> maps;
+  for (const Json& each : names) {
+    if (is_pattern(each)) {
+      TRY_ASSIGN(const auto matching, maps_matching(live, each));
+      for (const auto* map : matching) {
+        if (maps.size() <= max_layers) maps.push_back(*map);
+      }
+    } else {
+      TRY_ASSIGN(maps.emplace_back(), find_map(live, each));
+    }
+    if (maps.size() > max_layers) {
+      return fail(Problem::bad_input, "A request may name {} maps at most; send several.",
+                  max_layers);
+    }
+  }
+  return maps;
+}
+
+Result<> check_each_is_named_once(const std::vector<Stored<MapRecord>>& maps) {
+  std::set<std::string_view> seen;
+  for (const auto& map : maps) {
+    if (seen.insert(map.record.name).second) continue;
+    return fail(Problem::bad_input, "The request names the map {} twice; name it once.",
+                map.record.name);
+  }
+  return {};
+}
+
+Json legends_of(const std::vector<Stored<MapRecord>>& maps) {
+  std::map<std::string_view, std::vector<std::string>> names_by_legend;
+  for (const auto& map : maps) {
+    if (!map.record.legend.empty()) names_by_legend[map.record.legend].push_back(map.record.name);
+  }
+  Json legends = Json::array();
+  for (const auto& [legend, names] : names_by_legend) {
+    legends.push_back({{"maps", names}, {"legend", Json::parse(legend, nullptr, false)}});
+  }
+  return legends;
+}
+
+// A legend in the ledger comes after the request's, and before the map's own.
+Result<> add_legends(Resolved& found, Json request) {
+  const bool takes_one =
+      !request.contains("legend") &&
+      std::ranges::count(analysis_of(found.job).options, "legend", &Option::name) > 0;
+  const std::string& first = found.maps.front().record.legend;
+  if (takes_one && !found.has_layers && !first.empty()) {
+    request["legend"] = Json::parse(first, nullptr, false);
+    TRY_ASSIGN(found.job, read_job(std::move(request)));
+  }
+  Json ordered = found.job.request;
+  if (takes_one && found.has_layers) {
+    if (Json legends = legends_of(found.maps); !legends.empty()) {
+      ordered[map_legends] = std::move(legends);
+    }
+  }
+  found.request = ordered.dump();
+  return {};
+}
+
+}  // namespace
+
+bool Resolved::is_current(const LiveRecords& live) const {
+  return std::ranges::all_of(maps, [&](const Stored<MapRecord>& map) {
+    const auto* now = find_in(live.maps, map.record.name);
+    return now != nullptr && now->record.version == map.record.version;
+  });
+}
+
+Result<std::string> take_map_name(Json& request, const std::string& field) {
+  TRY_ASSIGN(std::string name,
+             map_name_in(request.is_object() ? request.value(field, Json()) : Json(), field));
+  request.erase(field);
+  return name;
+}
+
+Result<Resolved> resolve(const LiveRecords& live, Json request) {
+  Json names = request.is_object() ? request.value("raster", Json()) : Json();
+  const bool is_list = names.is_array() || is_pattern(names);
+  if (!names.is_array() || names.empty()) names = Json::array({names});
+  for (const Json& each : names) {
+    if (!is_pattern(each)) TRY(map_name_in(each, "raster"));
+  }
+  request.erase("raster");
+  Resolved found;
+  TRY_ASSIGN(found.job, read_job(request));
+  found.has_layers = is_list && analysis_of(found.job).maps.size() == 1;
+  if (!found.has_layers && std::ranges::none_of(names, is_pattern)) {
+    TRY(check_map_count(found.job, names.size()));
+  }
+  TRY_ASSIGN(found.maps, maps_named(live, names));
+  TRY(check_map_count(found.job, found.maps_per_layer()));
+  if (found.has_layers) {
+    TRY(check_each_is_named_once(found.maps));
+    TRY(check_may_have_layers(found.job));
+  }
+  TRY(add_legends(found, std::move(request)));
+  return found;
+}
+
+uint64_t tiles_of_work(const Extent& extent) {
+  return extent.tiles + extent.regions * tiles_per_region;
+}
+
+Result<Extent> fit_and_measure(Job& job, std::span<const MapInfo> maps,
+                               const std::optional<PolygonCount>& polygons) {
+  Extent extent;
+  TRY_ASSIGN(extent.cost, fit_job(job, maps));
+  const Rect bounds = job.frame(maps.front()).bounds;
+  extent.cells = polygons ? polygons->covered_cells : bounds.cell_count();
+  extent.regions = job.grid ? squares_of(job, maps.front()) : polygons ? polygons->regions : 0;
+  extent.tiles = tiles_asked_for(job, bounds, extent.cells);
+  if (tiles_of_work(extent) <= max_tiles) return extent;
+  return fail(Problem::bad_input, "That makes {} tiles, and a job may have {}; use larger ones.",
+              tiles_of_work(extent), max_tiles);
+}
+
+Error about_layer(const Resolved& resolved, size_t layer, Error error) {
+  if (!resolved.has_layers) return error;
+  return about_layer(resolved.maps[layer].record.name, std::move(error));
+}
+
+}  // namespace patchcensus

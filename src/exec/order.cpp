@@ -1,0 +1,18 @@
+#include "exec/order.h"
+
+namespace patchcensus {
+
+void Outcome::add(Outcome later) {
+  document.update(later.document, /*merge_objects=*/true);
+  std::ranges::move(later.outputs, std::back_inserter(outputs));
+  std::ranges::move(later.meters, std::back_inserter(meters));
+  std::ranges::move(later.layers, std::back_inserter(layers));
+  std::ranges::move(later.entry_texts, std::back_inserter(entry_texts));
+  if (later.ends_layer) {
+    layers.push_back(as_layer(std::exchange(document, Json::object()), later.entries.count()));
+  }
+  entries.append(std::move(later.entries));
+  next_pass = std::move(later.next_pass);
+}
+
+}  // namespace patchcensus
