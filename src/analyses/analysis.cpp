@@ -78,6 +78,15 @@ Result<> check_map_count(const Job& job, size_t count) {
               analysis.name, analysis.maps.size(), fmt::join(analysis.maps, " and "));
 }
 
+Result<> check_may_have_layers(const Job& job) {
+  const auto outputs = outputs_asked_for(job);
+  if (outputs.empty()) return {};
+  return fail(Problem::bad_input,
+              "The output '{}' is made for one map at a time; name one map, without a list or a "
+              "pattern, or leave the output out.",
+              outputs.begin()->first);
+}
+
 Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps) {
   const Analysis& analysis = analysis_of(job);
   TRY(check_map_count(job, maps.size()));

@@ -69,6 +69,9 @@ struct Analysis {
 
 [[nodiscard]] Result<> check_map_count(const Job& job, size_t count);
 
+// Refuses a job that cannot be done for several maps in one request.
+[[nodiscard]] Result<> check_may_have_layers(const Job& job);
+
 // Fits the job to these maps (fit_to_map), checks that it makes sense on them, and gives its cost.
 [[nodiscard]] Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps);
 

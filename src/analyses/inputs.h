@@ -34,8 +34,8 @@ struct Inputs {
   std::vector<Region> polygons;  // For `verify` alone: the regions, in the map's coordinates.
 
   std::shared_ptr<Store> store;
-  std::string folder;       // In the store.
-  std::string scratch;      // Begins the keys of what one pass leaves to another. It lies in `folder`.
+  std::string folder;   // In the store.
+  std::string scratch;  // Begins the keys of what one pass leaves to another. It lies in `folder`.
   std::string regions_key;  // As in Order.
   Destinations outputs;     // Of those that the job wants.
   Sinks sinks;

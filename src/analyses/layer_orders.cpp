@@ -39,7 +39,8 @@ class LayerPass final : public Workload {
     TRY_ASSIGN(Outcome outcome, pass_->conclude(answer));
     outcome.ends_layer = !outcome.next_pass;
     const size_t next = outcome.ends_layer ? layer_ + 1 : layer_;
-    if (next < layers_) outcome.next_pass = fmt::format("{}:{}", next, outcome.next_pass.value_or(""));
+    if (next < layers_)
+      outcome.next_pass = fmt::format("{}:{}", next, outcome.next_pass.value_or(""));
     return outcome;
   }
 
@@ -63,8 +64,13 @@ std::string request_of_layer(const std::string& text, const std::string& name) {
 }  // namespace
 
 size_t layer_of_pass(const Order& order) {
-  const std::string_view number = std::string_view(order.carried).substr(0, order.carried.find(':'));
+  const std::string_view number =
+      std::string_view(order.carried).substr(0, order.carried.find(':'));
   return std::min(parse_number<size_t>(number).value_or(0), order.layers.size() - 1);
+}
+
+std::string carried_within_layer(const Order& order) {
+  return order.carried.substr(order.carried.find(':') + 1);
 }
 
 // Each layer keeps what its passes leave to each other under names of its own, where no late write
@@ -75,7 +81,7 @@ Order order_of_layer(const Order& order, size_t layer) {
   own.request = request_of_layer(order.request, order.layers[layer].name);
   own.map_folders = {order.map_folders[layer]};
   own.regions_key = order.layers[layer].regions_key;
-  own.carried = order.carried.substr(order.carried.find(':') + 1);
+  own.carried = carried_within_layer(order);
   if (layer > 0) own.scratch_prefix = fmt::format("layer-{}-", layer);
   return own;
 }

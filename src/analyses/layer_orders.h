@@ -15,6 +15,7 @@ inline constexpr const char* map_legends = "map_legends";
 
 // The one that the order's present pass is for.
 [[nodiscard]] size_t layer_of_pass(const Order& order);
+[[nodiscard]] std::string carried_within_layer(const Order& order);
 
 // What would be ordered for that map alone.
 [[nodiscard]] Order order_of_layer(const Order& order, size_t layer);

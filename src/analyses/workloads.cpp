@@ -16,7 +16,7 @@ constexpr const char* import_prefix = "source of ";
 
 std::vector<std::string> folders_of_pass(const Order& order) {
   if (order.form == OrderForm::whole_query) return order.map_folders;
-  if (!order.layers.empty()) return order_of_layer(order, layer_of_pass(order)).map_folders;
+  if (!order.layers.empty()) return {order.map_folders[layer_of_pass(order)]};
   const auto analysis = std::ranges::find(all_analyses(), order.kind, &Analysis::name);
   if (analysis == all_analyses().end() || !analysis->maps_of_pass ||
       analysis->maps.size() != order.map_folders.size()) {
@@ -40,25 +40,35 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
     return import_workload(order, std::move(source), store_, cache_);
   }
   if (order.form == OrderForm::whole_query) return open_whole_query(order, scope);
-  if (!order.layers.empty()) {
-    TRY_ASSIGN(auto pass, open(order_of_layer(order, layer_of_pass(order)), plan, scope));
-    return as_pass_of_layers(order, std::move(pass));
-  }
-  TRY_ASSIGN(Inputs inputs, inputs_of(order, scope));
+  const bool has_layers = !order.layers.empty();
+  TRY_ASSIGN(Inputs inputs, has_layers ? inputs_of_layer(order, layer_of_pass(order), scope)
+                                       : inputs_of(order, scope));
   inputs.grain_side = plan.grain_side;
   inputs.outputs =
       destinations_in(*store_, inputs.folder, output_forms(inputs), inputs.map->info());
   const Analysis& analysis = analysis_of(inputs.job);
-  return analysis.open_pass(std::move(inputs), order.carried);
+  if (!has_layers) return analysis.open_pass(std::move(inputs), order.carried);
+  TRY_ASSIGN(auto pass, analysis.open_pass(std::move(inputs), carried_within_layer(order)));
+  return as_pass_of_layers(order, std::move(pass));
 }
 
 // The first layer's regions serve them all.
 Result<std::shared_ptr<const Workload>> Workloads::open_whole_query(Order order,
                                                                     const TaskScope* scope) {
-  TRY_ASSIGN(Inputs first, inputs_of(order.layers.empty() ? order : order_of_layer(order, 0), scope));
+  TRY_ASSIGN(Inputs first,
+             order.layers.empty() ? inputs_of(order, scope) : inputs_of_layer(order, 0, scope));
   order.regions = first.regions;
-  return whole_query(std::move(first), std::max<size_t>(order.layers.size(), 1),
-                     [this, order](size_t layer) { return inputs_of(order_of_layer(order, layer), nullptr); });
+  return whole_query(
+      std::move(first), std::max<size_t>(order.layers.size(), 1),
+      [this, order](size_t layer) { return inputs_of_layer(order, layer, nullptr); });
+}
+
+Result<Inputs> Workloads::inputs_of_layer(const Order& order, size_t layer,
+                                          const TaskScope* scope) {
+  return inputs_of(order_of_layer(order, layer), scope).map_error([&](Error error) {
+    const bool is_about_map = error.problem == Problem::bad_input && order.layers.size() > 1;
+    return is_about_map ? about_layer(order.layers[layer].name, std::move(error)) : error;
+  });
 }
 
 void Workloads::close_idle_imports(int rounds) {
@@ -98,7 +108,8 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
     return absent_from_map(job, maps.front()->info(), classes);
   };
   if (inputs.job.has_regions()) {
-    auto kept = is_query || scope != nullptr ? order.regions : kept_regions_.take(order.regions_key);
+    auto kept =
+        is_query || scope != nullptr ? order.regions : kept_regions_.take(order.regions_key);
     TRY_ASSIGN(inputs.regions,
                load_regions(order, scope, std::move(kept), inputs.job, *map, *store_));
   }

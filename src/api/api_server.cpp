@@ -66,8 +66,9 @@ void identify(Control& control, Access access, const std::string& secret,
   if (access == Access::picture || !caller_with(control.context.live(), sha256_of(secret))) {
     return control.tokens.identify_unhurried(secret, reply);
   }
-  access == Access::submission ? control.tokens.identify_quickly(secret, reply)
-                               : control.tokens.identify(secret, reply);
+  access == Access::submission || access == Access::query
+      ? control.tokens.identify_quickly(secret, reply)
+      : control.tokens.identify(secret, reply);
 }
 
 void parse_and_handle(const ApiRoute& route, Call call, const std::string& text) {

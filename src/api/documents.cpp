@@ -63,6 +63,7 @@ Json document_of(const JobStatus& status) {
     document["further_rasters"].push_back(
         {{"raster", job.maps[i].name}, {"version", job.maps[i].version}});
   }
+  if (job.has_layers) document["layers"] = true;
   if (!job.outputs.empty()) document["outputs"] = job.outputs;
   if (!job.request_omits.empty()) document["request_omits"] = job.request_omits;
   add_state(status, document);

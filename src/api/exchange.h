@@ -20,6 +20,7 @@ struct RequestHead {
   std::string range;                      // These headers are empty if they were not sent.
   std::string if_range;
   std::string accept_encoding;
+  std::string visitor;
 
   // Whether the client has hung up by now. It may be called from any thread.
   std::function<bool()> is_abandoned = [] { return false; };

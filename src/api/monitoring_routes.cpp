@@ -104,6 +104,16 @@ void add_jobs(const Meters& meters, Exposition& out) {
   for (const auto& [kind, waits] : meters.kinds) out.histogram(label_of(kind), waits.until_done);
 }
 
+void add_queries(const QueryMeters& meters, Exposition& out) {
+  out.family("queries_total", "counter", "Queries that this node ended.");
+  out.sample(R"(outcome="answered")", meters.answered);
+  out.sample(R"(outcome="bad_input")", meters.bad_input);
+  out.sample(R"(outcome="refused")", meters.refused);
+  out.sample(R"(outcome="failed")", meters.failed);
+  out.family("query_wait_seconds", "histogram", "From a query's arrival until it was answered.");
+  out.histogram(R"(outcome="answered")", meters.until_answered);
+}
+
 void add_work(const Meters& meters, Exposition& out) {
   out.single("tasks_total", meters.tasks, "Tasks whose answers were used.");
   out.single("task_retries_total", meters.retries, "Tasks and jobs that were sent out again.");
@@ -122,6 +132,7 @@ void get_metrics(const Call& call) {
   add_queue(call.control(), out);
   add_holdings(call.context().live(), out);
   add_jobs(call.context().meters, out);
+  add_queries(call.context().meters.queries, out);
   add_work(call.context().meters, out);
   call.exchange->respond({200, {{"Content-Type", "text/plain; version=0.0.4"}}, out.text});
 }

@@ -12,6 +12,7 @@ enum class Access {
   open,        // No token.
   token,       // Checked against the ledger as it is now.
   submission,  // Checked by the transaction that enters the job.
+  query,       // Checked by the query's own read of the ledger.
   picture,     // As token, but in batches, so that panning a map does not load the ledger.
 };
 
@@ -35,7 +36,9 @@ struct ApiRoute {
   // So each try that is not confirmed leaves one behind, and we first make sure that it can be.
   bool makes_one_each_time = false;
 
-  [[nodiscard]] bool is_change() const { return method != "GET" && method != "HEAD"; }
+  [[nodiscard]] bool is_change() const {
+    return method != "GET" && method != "HEAD" && access != Access::query;
+  }
 };
 
 [[nodiscard]] std::span<const ApiRoute> api_routes();
@@ -43,6 +46,9 @@ struct ApiRoute {
 // submit_routes.cpp
 void submit_census(const Call& call);
 void submit_import(const Call& call);
+
+// query_routes.cpp
+void ask_query(const Call& call);
 
 // job_routes.cpp
 void list_jobs(const Call& call);

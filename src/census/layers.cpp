@@ -63,6 +63,11 @@ std::string document_of_one(std::span<const LayerName> names, const LayerResult&
   return fmt::format("{{{}}}", std::string_view(members).substr(1));
 }
 
+Error about_layer(const std::string& name, Error error) {
+  error.message = fmt::format("The map {}: {}", name, error.message);
+  return error;
+}
+
 std::vector<NamedResult> layers_of(const ResultDocument& result) {
   Json usual_run = result.json.at("run");
   usual_run.erase("maps");

@@ -38,6 +38,8 @@ struct LayerName {
 [[nodiscard]] std::string document_of_one(std::span<const LayerName> names,
                                           const LayerResult& result, const Json& more_run);
 
+[[nodiscard]] Error about_layer(const std::string& name, Error error);
+
 struct NamedResult {
   std::string name;
   ResultDocument result;

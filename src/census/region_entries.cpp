@@ -115,7 +115,9 @@ bool unpack_entries(const EntryBlock& block, std::string_view compressed,
 
 Result<std::vector<std::string>> RegionEntries::inline_texts() const {
   std::vector<std::string> texts(count());
-  const auto keep = [&](const EntryInfo& entry, std::string_view text) { texts[entry.region] = text; };
+  const auto keep = [&](const EntryInfo& entry, std::string_view text) {
+    texts[entry.region] = text;
+  };
   Reader in(inline_bytes);
   for (const EntryBlock& block : inline_blocks) {
     if (unpack_entries(block, in.raw(block.compressed_bytes), keep)) continue;

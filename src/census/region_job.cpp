@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "census/picked_regions.h"
 #include "census/region_entries.h"
+#include "grid/grid_bytes.h"
 #include "metrics/catalogue.h"
 #include "raster/vector/region_geometry.h"
 #include "regions/box.h"
@@ -80,6 +81,15 @@ Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job
                                                const MapInfo& map) {
   TRY_ASSIGN(auto regions, reproject(std::move(layer), map));
   return with_radii(std::move(regions), job, map);
+}
+
+std::string grid_key(MapInfo map) {
+  map.legend.clear();
+  map.warnings.clear();
+  map.nodata = {};
+  Writer out;
+  write_map_info(out, map);
+  return out.take();
 }
 
 Result<> check_region_options(const Job& job, const MapInfo& map) {

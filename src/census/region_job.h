@@ -24,6 +24,9 @@ namespace patchcensus {
 [[nodiscard]] Result<std::vector<Region>> with_radii(std::vector<Region> regions, const Job& job,
                                                      const MapInfo& map);
 
+// Regions take the same cells on all maps for which this is the same.
+[[nodiscard]] std::string grid_key(MapInfo map);
+
 // The part of check_job that is about regions, which needs no polygons.
 [[nodiscard]] Result<> check_region_options(const Job& job, const MapInfo& map);
 

@@ -18,7 +18,8 @@ ResultLayout::ResultLayout(std::string document, size_t entries) {
     ending_ = std::move(document);
     return;
   }
-  Json json = document.starts_with(R"({"layers":[)") ? Json::parse(document, nullptr, false) : Json();
+  Json json =
+      document.starts_with(R"({"layers":[)") ? Json::parse(document, nullptr, false) : Json();
   if (!json.is_object()) {
     openings_[0] = fmt::format("{{{}{}", regions_key, list_opening);
     ending_ = fmt::format("{},{}", list_closing, std::string_view(document).substr(1));

@@ -1,4 +1,4 @@
-// patchcensus submit, status, result, cancel and jobs.
+// patchcensus query, submit, status, result, cancel and jobs.
 #include "cli/job_options.h"
 #include "cli/output_files.h"
 #include "cli/print_result.h"
@@ -46,8 +46,8 @@ Result<Json> status_of(ApiClient& client, const Options& options) {
 
 Result<ResultDocument> result_of(ApiClient& client, const Json& status) {
   TRY(check_done(status));
-  const bool may_be_large =
-      status.at("request").contains("region_field") || status.at("request").contains("grid");
+  const bool may_be_large = status.at("request").contains("region_field") ||
+                            status.at("request").contains("grid") || status.contains("layers");
   const std::string id = status.at("id");
   TRY_ASSIGN(const std::string text,
              may_be_large ? client.fetch_result(id)
@@ -56,14 +56,33 @@ Result<ResultDocument> result_of(ApiClient& client, const Json& status) {
   return parse_result(text);
 }
 
-Result<Json> send(ApiClient& client, const Options& options, const Job& job,
-                  const RegionLayer& layer) {
+Json request_of(const Options& options, const Job& job) {
   const auto& names = options.map_names;
   Json request = {{"raster", names.size() == 1 ? Json(names.front()) : Json(names)}};
   request.update(job.request);
-  const std::string geojson =
-      options.job.regions.has_file() ? to_geojson(layer, job.region_field, Geometries::wkb) : "";
-  return submit_job(client, "/v1/jobs", request, options.idempotency_key, geojson);
+  return request;
+}
+
+// What `submit` and `query` read on this machine before they ask.
+struct Prepared {
+  Job job;
+  GivenRegions given;
+  std::string geojson;
+};
+
+Result<Prepared> prepare(const Options& options) {
+  Prepared prepared;
+  auto& [job, given, geojson] = prepared;
+  TRY_ASSIGN(job, options.job.job());
+  TRY(options.job.check_outputs(job));
+  const auto& names = options.map_names;
+  if (names.size() > analysis_of(job).maps.size() || names.front().find('*') != std::string::npos) {
+    TRY(options.job.regions.check_no_output());
+  }
+  if (!options.job.regions.has_file()) return prepared;
+  TRY_ASSIGN(given, as_bad_input(options.job.regions.load(job, {}, options.job.output_paths())));
+  geojson = to_geojson(given.layer, job.region_field, Geometries::wkb);
+  return prepared;
 }
 
 // From the result alone, since the map's name may stand for another map by now.
@@ -74,16 +93,39 @@ Result<GivenRegions> squares_of(const RegionOptions& regions, const Json& run) {
   return regions.load(job, {.transform = run.at("map").at("transform")}, {});
 }
 
-Result<> submit(ApiClient& client, const Options& options) {
-  TRY_ASSIGN(const Job job, options.job.job());
-  TRY(options.job.check_outputs(job));
-  GivenRegions given;
-  if (options.job.regions.has_file()) {
-    TRY_ASSIGN(given, as_bad_input(options.job.regions.load(job, {}, options.job.output_paths())));
+// `package` is what RegionOptions::stage gave.
+Result<> deliver(const ResultDocument& result, const Options& options, Prepared& prepared,
+                 Publication& publication, const StagedOutput* package) {
+  if (package && prepared.job.grid) {
+    TRY_ASSIGN(prepared.given, squares_of(options.job.regions, result.json.at("run")));
   }
+  if (package) TRY(RegionOptions::save(*package, std::move(prepared.given), result));
+  TRY(publication.publish());
+  return print_after_outputs(result, options.format, options.job.output_paths());
+}
+
+// It goes to a node that has just answered, which then gets all the time that a query may take.
+Result<> query(ApiClient& client, const Options& options) {
+  constexpr std::chrono::seconds longest_query(61);
+  TRY_ASSIGN(Prepared prepared, prepare(options));
   Publication publication(options.overwrite);
   TRY_ASSIGN(const StagedOutput* package, options.job.regions.stage(publication));
-  TRY_ASSIGN(Json status, send(client, options, job, given.layer));
+  const std::string body = body_of_job(request_of(options, prepared.job), prepared.geojson);
+  if (client.server_count() > 1) TRY(client.ask_for_text({.path = "/healthz"}));
+  TRY_ASSIGN(const std::string text,
+             client.ask_for_text(
+                 {.method = "POST", .path = "/v1/query", .body = body, .takes = longest_query}));
+  TRY_ASSIGN(const ResultDocument result, parse_result(text));
+  return deliver(result, options, prepared, publication, package);
+}
+
+Result<> submit(ApiClient& client, const Options& options) {
+  TRY_ASSIGN(Prepared prepared, prepare(options));
+  const Job& job = prepared.job;
+  Publication publication(options.overwrite);
+  TRY_ASSIGN(const StagedOutput* package, options.job.regions.stage(publication));
+  TRY_ASSIGN(Json status, submit_job(client, "/v1/jobs", request_of(options, job),
+                                     options.idempotency_key, prepared.geojson));
   const std::string id = status.at("id");
   if (!options.wait) {
     return options.format == "json" ? print_status(status, "json") : print_to_stdout(id + '\n');
@@ -91,12 +133,7 @@ Result<> submit(ApiClient& client, const Options& options) {
   client.persist_for(wait_through_outage);
   TRY_ASSIGN(status, wait_for_job(client, status));
   TRY_ASSIGN(const ResultDocument result, result_of(client, status));
-  if (package && job.grid) {
-    TRY_ASSIGN(given, squares_of(options.job.regions, result.json.at("run")));
-  }
-  if (package) TRY(RegionOptions::save(*package, std::move(given), result));
-  TRY(publication.publish());
-  TRY(print_after_outputs(result, options.format, options.job.output_paths()));
+  TRY(deliver(result, options, prepared, publication, package));
   for (const auto& [name, kind] : outputs_asked_for(job)) {
     fmt::print(stderr, "For its {}: patchcensus download {} {} FILE.{}\n", name_of(kind), id, name,
                kind == OutputKind::table ? "parquet" : "tif");
@@ -138,22 +175,39 @@ Result<> list_jobs(ApiClient& client, const Options& options) {
   return print_statuses({{"jobs", jobs}}, jobs, options.format);
 }
 
-void add_submit(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("submit", "Take a census on a cluster");
-  const auto options = std::make_shared<Options>();
-  command.add_option("name", options->map_names, "A map that `maps` lists")->required();
+std::shared_ptr<Options> add_census_options(CLI::App& command) {
+  auto options = std::make_shared<Options>();
+  command
+      .add_option("name", options->map_names,
+                  "Maps that `maps` lists, or a pattern such as 'brazil_*'")
+      ->required();
   options->job.add_to(command, /*on_a_cluster=*/true);
-  command.get_option("--regions-out")
-      ->needs(
-          command.add_flag("--wait", options->wait, "Print the result instead of the job's id"));
   // Saves removing an old file first, which was not measured. Off so that a slip destroys nothing;
   // turn it on to replace one. See journal/bug-a3-old-side-files.md.
   command.add_flag("--overwrite", options->overwrite, "Replace the GeoPackage if it exists");
+  add_format_option(command, options->format);
+  return options;
+}
+
+void add_query(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("query", "Ask a cluster for a census, and store nothing");
+  const auto options = add_census_options(command);
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_name().starts_with("--keep-")) option->group("");
+  }
+  on_run_remote(command, [options](ApiClient& client) { return query(client, *options); });
+}
+
+void add_submit(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("submit", "Take a census on a cluster, as a durable job");
+  const auto options = add_census_options(command);
+  command.get_option("--regions-out")
+      ->needs(
+          command.add_flag("--wait", options->wait, "Print the result instead of the job's id"));
   command
       .add_option("--idempotency-key", options->idempotency_key,
                   "Submitting again with the same key gives the same job")
       ->type_name("KEY");
-  add_format_option(command, options->format);
   on_run_remote(command, [options](ApiClient& client) { return submit(client, *options); });
 }
 
@@ -179,6 +233,7 @@ void add_jobs(CLI::App& app) {
 }  // namespace
 
 void add_job_commands(CLI::App& app) {
+  add_query(app);
   add_submit(app);
   add_about_one_job(*app.add_subcommand("status", "Show how a job stands"), show_status);
   add_about_one_job(*app.add_subcommand("result", "Print a job's result"), show_result);

@@ -7,6 +7,7 @@
 #include "base/csv.h"
 #include "base/printable.h"
 #include "census/class_rows.h"
+#include "census/layers.h"
 #include "cli/change_tables.h"
 #include "cli/result_tables.h"
 #include "metrics/wording.h"
@@ -17,11 +18,12 @@ namespace {
 constexpr std::string_view tidy_header = "layer,level,class,id,metric,value";
 
 // landscapemetrics' tidy table. Each row ends in `more`.
-std::string tidy_rows(const Json& result, const std::string& more = "") {
+std::string tidy_rows(const Json& result, const std::string& layer = "1",
+                      const std::string& more = "") {
   std::string csv;
   const auto add = [&](const Json& subject, const char* level, const std::string& code) {
     for (const auto& [name, value] : subject.at("metrics").items()) {
-      csv += fmt::format("1,{},{},NA,{},{}{}\n", level, code, name,
+      csv += fmt::format("{},{},{},NA,{},{}{}\n", layer, level, code, name,
                          value.is_null() ? "NA" : value.dump(), more);
     }
   };
@@ -188,6 +190,16 @@ std::string as_table_of_landscapes(const ResultDocument& result) {
                      result.json.at("run").value("seconds", 0.0));
 }
 
+Result<> print_tidy_regions(const ResultDocument& result, const std::string& layer) {
+  const ClassRows rows(result);
+  for (const std::string& entry : result.regions) {
+    const Json region = rows.region_from(entry);
+    TRY(print_to_stdout(
+        tidy_rows(region, layer, "," + csv_field(region.at("region").get<std::string>()))));
+  }
+  return {};
+}
+
 Result<> print_regions(const ResultDocument& result, const std::string& format) {
   if (format == "json") {
     TRY(print_to_stdout(to_text(result.json, result.regions)));
@@ -198,13 +210,7 @@ Result<> print_regions(const ResultDocument& result, const std::string& format) 
                                                        : as_table_of_landscapes(result));
   }
   TRY(print_to_stdout(fmt::format("{},region\n", tidy_header)));
-  const ClassRows rows(result);
-  for (const std::string& entry : result.regions) {
-    const Json region = rows.region_from(entry);
-    TRY(print_to_stdout(
-        tidy_rows(region, "," + csv_field(region.at("region").get<std::string>()))));
-  }
-  return {};
+  return print_tidy_regions(result, "1");
 }
 
 // Of any analysis but the census. CSV is the tidy table if there are metrics, or else the first.
@@ -230,6 +236,72 @@ std::string text_of_other_kind(const Json& result, const std::string& format) {
   return text;
 }
 
+Result<> print_rows_of_layer(const NamedResult& layer, bool with_header) {
+  const ResultDocument& result = layer.result;
+  const std::string name = csv_field(layer.name);
+  if (!result.regions.empty() || result.json.contains("landscape")) {
+    if (with_header)
+      TRY(print_to_stdout(
+          fmt::format("{}{}\n", tidy_header, result.regions.empty() ? "" : ",region")));
+    return result.regions.empty() ? print_to_stdout(tidy_rows(result.json, name))
+                                  : print_tidy_regions(result, name);
+  }
+  Json named = result.json;
+  for (Json& table : named) {
+    const auto add_name = [&](Json& row) {
+      Json whole{{"layer", layer.name}};
+      whole.update(row);
+      row = std::move(whole);
+    };
+    if (table.is_object()) add_name(table);
+    if (table.is_array() && !table.empty() && table[0].is_object())
+      std::ranges::for_each(table, add_name);
+  }
+  const std::string text = text_of_other_kind(named, "csv");
+  return print_to_stdout(with_header ? text : text.substr(text.find('\n') + 1));
+}
+
+// A sentence that is true of every map is said once.
+std::vector<std::string> warnings_of_layers(const std::vector<NamedResult>& layers) {
+  std::vector<std::pair<std::string, std::vector<std::string>>> names_by_sentence;
+  for (const auto& [name, result] : layers) {
+    for (const std::string& sentence : warnings_of(result)) {
+      auto known = std::ranges::find_if(names_by_sentence,
+                                        [&](const auto& each) { return each.first == sentence; });
+      if (known == names_by_sentence.end()) known = names_by_sentence.insert(known, {sentence, {}});
+      known->second.push_back(name);
+    }
+  }
+  std::vector<std::string> sentences;
+  sentences.reserve(names_by_sentence.size());
+  for (const auto& [sentence, names] : names_by_sentence) {
+    sentences.push_back(names.size() == layers.size()
+                            ? sentence
+                            : fmt::format("In {}: {}", fmt::join(names, ", "), sentence));
+  }
+  return sentences;
+}
+
+Result<> print_layers(const ResultDocument& result, const std::string& format) {
+  const std::vector<NamedResult> layers = layers_of(result);
+  print_warnings(warnings_of_layers(layers));
+  if (format == "json") return print_to_stdout(to_text(result.json, result.regions) + '\n');
+  for (const NamedResult& layer : layers) {
+    const bool is_first = &layer == layers.data();
+    if (format == "csv") {
+      TRY(print_rows_of_layer(layer, is_first));
+      continue;
+    }
+    TRY(print_to_stdout(fmt::format("{}{}\n", is_first ? "" : "\n", printable(layer.name))));
+    const Json& json = layer.result.json;
+    TRY(!layer.result.regions.empty()
+            ? print_regions(layer.result, format)
+            : print_to_stdout(is_of_a_census(json) ? as_table(json)
+                                                   : text_of_other_kind(json, format)));
+  }
+  return {};
+}
+
 }  // namespace
 
 void add_format_option(CLI::App& command, std::string& format) {
@@ -241,6 +313,7 @@ void add_format_option(CLI::App& command, std::string& format) {
 
 Result<> print_result(const ResultDocument& result, const std::string& format) {
   const Json& json = result.json;
+  if (json.contains("layers")) return print_layers(result, format);
   print_warnings(warnings_of(result));
   if (!result.regions.empty()) return print_regions(result, format);
   if (format == "json") return print_to_stdout(json.dump(1) + '\n');

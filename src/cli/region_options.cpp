@@ -49,6 +49,12 @@ Result<> RegionOptions::check_output(const Job& job) const {
   return {};
 }
 
+Result<> RegionOptions::check_no_output() const {
+  if (!has_output()) return {};
+  return fail(Problem::bad_input,
+              "--regions-out takes the metrics of one map; name one, or use --format csv.");
+}
+
 Result<const StagedOutput*> RegionOptions::stage(Publication& publication) const {
   return has_output() ? publication.add(output_path_) : nullptr;
 }

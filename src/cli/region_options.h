@@ -24,6 +24,9 @@ class RegionOptions {
   // Whether the GeoPackage, if one is wanted, can be written for this job.
   [[nodiscard]] Result<> check_output(const Job& job) const;
 
+  // For a request with several maps, whose metrics would need the same columns.
+  [[nodiscard]] Result<> check_no_output() const;
+
   // Adds the GeoPackage to `publication`. Null if none is wanted.
   [[nodiscard]] Result<const StagedOutput*> stage(Publication& publication) const;
 

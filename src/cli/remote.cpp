@@ -120,10 +120,14 @@ Result<> delete_name(ApiClient& client, const std::string& kind, const std::stri
   return {};
 }
 
+std::string body_of_job(const Json& request, std::string_view geojson) {
+  std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
+  return geojson.empty() ? body : fmt::format(R"({{"regions":{},{})", geojson, body.substr(1));
+}
+
 Result<Json> submit_job(ApiClient& client, const std::string& path, const Json& request,
                         std::string idempotency_key, std::string_view geojson) {
-  std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
-  if (!geojson.empty()) body = fmt::format(R"({{"regions":{},{})", geojson, body.substr(1));
+  const std::string body = body_of_job(request, geojson);
   Question question{
       .method = "POST", .path = path, .body = body, .idempotency_key = std::move(idempotency_key)};
   if (!geojson.empty()) question.takes = time_to_take_in(geojson.size());

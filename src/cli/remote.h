@@ -45,8 +45,10 @@ struct SeenName {
 [[nodiscard]] Result<> delete_name(ApiClient& client, const std::string& kind,
                                    const std::string& name);
 
-// Posts a census or an import, at most once however often it is sent, and gives its status.
 // `geojson`, if there is any, goes as the request's "regions".
+[[nodiscard]] std::string body_of_job(const Json& request, std::string_view geojson);
+
+// Posts a census or an import, at most once however often it is sent, and gives its status.
 [[nodiscard]] Result<Json> submit_job(ApiClient& client, const std::string& path,
                                       const Json& request, std::string idempotency_key = "",
                                       std::string_view geojson = {});

@@ -8,6 +8,7 @@
 #include "census/report.h"
 #include "cli/job_options.h"
 #include "cli/keep_freed_memory.h"
+#include "cli/layer_names.h"
 #include "cli/output_files.h"
 #include "cli/print_result.h"
 #include "cli/progress_bar.h"
@@ -35,6 +36,9 @@ struct PlacedRegions {
   std::vector<Region> regions;  // In the map's coordinates. A grid's layer is in those already.
   std::shared_ptr<const RegionSet> set;
 };
+
+// What the maps of one command have in common.
+using RegionsByGrid = std::map<std::string, PlacedRegions>;
 
 Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job) {
   PlacedRegions placed;
@@ -73,9 +77,13 @@ void add_late_warnings(const Job& job, const Maps& maps, Json& document) {
   }
 }
 
-Result<ResultDocument> take_census(const RunOptions& options, const Job& job, const Maps& maps) {
+Result<ResultDocument> take_census(const RunOptions& options, const Job& job, const Maps& maps,
+                                   RegionsByGrid& known) {
   const MapInfo& map = maps.front()->info();
-  TRY_ASSIGN(PlacedRegions placed, place_regions(options, map, job));
+  PlacedRegions& placed = known[grid_key(map)];
+  if (!placed.set) {
+    TRY_ASSIGN(placed, place_regions(options, map, job));
+  }
   std::deque<ClassWatcher> watchers;
   for (const auto& each : maps) watchers.emplace_back(*each, job);
   Inputs inputs{job, borrowed(watchers.front().source()), placed.set,
@@ -112,12 +120,12 @@ Result<ResultDocument> take_census(const RunOptions& options, const Job& job, co
 }
 
 // If the reader of any map has to apply the reclass, all maps are read with it applied.
-Result<Maps> open_maps(const RunOptions& options, Job& job) {
+Result<Maps> open_maps(const RunOptions& options, std::span<const RasterArgument> rasters,
+                       Job& job) {
   Maps maps;
   bool is_applied = false;
-  for (size_t i = 0; i <= options.further_paths.size(); ++i) {
-    RasterArgument raster = options.raster;
-    if (i > 0) raster.path = options.further_paths[i - 1];
+  for (size_t i = 0; i < rasters.size(); ++i) {
+    RasterArgument raster = rasters[i];
     if (const auto own = options.of_each_map.find(i); own != options.of_each_map.end()) {
       if (own->second.band) raster.band = own->second.band;
       if (own->second.nodata) raster.nodata = own->second.nodata;
@@ -131,17 +139,46 @@ Result<Maps> open_maps(const RunOptions& options, Job& job) {
   return maps;
 }
 
+Result<ResultDocument> count_maps(const RunOptions& options,
+                                  std::span<const RasterArgument> rasters, Job job,
+                                  RegionsByGrid& known) {
+  TRY_ASSIGN(const Maps maps, open_maps(options, rasters, job));
+  std::vector<MapInfo> infos;
+  for (const auto& map : maps) infos.push_back(map->info());
+  TRY(fit_job(job, infos));
+  return take_census(options, job, maps, known);
+}
+
+Result<ResultDocument> count_layers(const RunOptions& options,
+                                    const std::vector<RasterArgument>& rasters, const Job& job) {
+  TRY(check_may_have_layers(job));
+  TRY(options.job.regions.check_no_output());
+  TRY_ASSIGN(const auto names, names_of_layers(rasters));
+  RegionsByGrid known;
+  std::vector<LayerResult> layers;
+  ResultDocument all;
+  for (size_t i = 0; i < rasters.size(); ++i) {
+    auto result = count_maps(options, {&rasters[i], 1}, job, known);
+    if (!result) return fail(about_layer(names[i].name, std::move(result.error())));
+    layers.push_back(as_layer(std::move(result->json), result->regions.size()));
+    std::ranges::move(result->regions, std::back_inserter(all.regions));
+  }
+  all.json = Json::parse(document_of_layers(names, layers, Json::object()));
+  return all;
+}
+
 Result<ResultDocument> result_of(const RunOptions& options) {
   keep_freed_memory();
   const auto started = std::chrono::steady_clock::now();
   const std::clock_t cpu_started = std::clock();
-  TRY_ASSIGN(Job job, options.job.job());
+  TRY_ASSIGN(const Job job, options.job.job());
   TRY(options.job.check_outputs(job));
-  TRY_ASSIGN(const Maps maps, open_maps(options, job));
-  std::vector<MapInfo> infos;
-  for (const auto& map : maps) infos.push_back(map->info());
-  TRY(fit_job(job, infos));
-  TRY_ASSIGN(ResultDocument result, take_census(options, job, maps));
+  std::vector<RasterArgument> rasters(1 + options.further_paths.size(), options.raster);
+  for (size_t i = 1; i < rasters.size(); ++i) rasters[i].path = options.further_paths[i - 1];
+  const bool has_layers = rasters.size() > 1 && analysis_of(job).maps.size() == 1;
+  RegionsByGrid known;
+  TRY_ASSIGN(ResultDocument result, has_layers ? count_layers(options, rasters, job)
+                                               : count_maps(options, rasters, job, known));
 
   Json& run = result.json["run"];
   run["seconds"] =
@@ -175,7 +212,11 @@ void add_command(CLI::App& command, bool reference, const Analysis* analysis = n
   const auto options = std::make_shared<RunOptions>();
   options->reference = reference;
   options->raster.add_to(command);
-  if (analysis == nullptr) command.add_option("further", options->further_paths)->group("");
+  if (analysis == nullptr)
+    command
+        .add_option("further", options->further_paths,
+                    "More maps, such as other years. Each gives a layer of the result")
+        ->type_name("RASTER");
   for (size_t i = 1; analysis && i < analysis->maps.size(); ++i) {
     const auto note = [options](const std::string& path) {
       options->further_paths.push_back(path);

@@ -11,6 +11,7 @@
 #include "control/garbage/trash_review.h"
 #include "control/jobs.h"
 #include "control/ledger_while_fit.h"
+#include "control/query/queries.h"
 #include "control/scheduling/scheduler.h"
 #include "control/spare_clock.h"
 #include "control/tokens.h"
@@ -22,7 +23,7 @@ struct Control {
   // With this many threads for offloads, none of Control's ever waits for a thread.
   static constexpr int offload_threads =
       26 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
-      Admission::offload_threads + RegionAdmission::offload_threads +
+      Admission::offload_threads + RegionAdmission::offload_threads + Queries::offload_threads +
       TransposedMaps::offload_threads;
 
   // Begins when the loop runs.
@@ -40,7 +41,9 @@ struct Control {
   Jobs jobs{context, scheduler, marked_changes};
   Admission admission{context, jobs};
   UploadQuota upload_quota{context};
-  RegionAdmission region_admission{context, jobs, admission};
+  std::shared_ptr<Placer> placer = std::make_shared<Placer>(context.store);
+  RegionAdmission region_admission{context, jobs, admission, placer};
+  Queries queries{context, jobs, placer};
   Collector collector{context};
   TrashReview trash_review{context};
   TransposedMaps transposed_maps{context};

@@ -39,6 +39,18 @@ void WaitHistogram::add(double seconds) {
   sum_seconds += seconds;
 }
 
+void QueryMeters::count(const Error* error, double seconds) {
+  if (error == nullptr) {
+    ++answered;
+    until_answered.add(seconds);
+  } else if (error->problem == Problem::overloaded || error->problem == Problem::unavailable) {
+    ++refused;
+  } else {
+    ++(error->problem == Problem::damaged || error->problem == Problem::failed ? failed
+                                                                               : bad_input);
+  }
+}
+
 void Meters::on_start(const JobRecord& job, int64_t wall_clock_ms) {
   const double seconds = seconds_since_submission(job, wall_clock_ms);
   kinds[job.kind].until_start.add(seconds);

@@ -32,7 +32,18 @@ struct KindMeters {
   WaitHistogram until_done;
 };
 
+struct QueryMeters {
+  uint64_t answered = 0;
+  uint64_t bad_input = 0;
+  uint64_t refused = 0;  // For now.
+  uint64_t failed = 0;
+  WaitHistogram until_answered;
+
+  void count(const Error* error, double seconds);  // Null if it was answered.
+};
+
 struct Meters {
+  QueryMeters queries;
   std::map<JobKind, KindMeters> kinds{
       {JobKind::census, {}}, {JobKind::small_census, {}}, {JobKind::import, {}}};
 

@@ -15,4 +15,12 @@ void Outcome::add(Outcome later) {
   next_pass = std::move(later.next_pass);
 }
 
+uint64_t Outcome::text_bytes() const {
+  uint64_t bytes = 0;
+  for (const LayerResult& layer : layers) bytes += layer.document.size() + layer.run.size();
+  for (const std::string& entry : entry_texts) bytes += entry.size();
+  entries.for_each_entry([&](const EntryInfo& entry) { bytes += entry.text_bytes; });
+  return bytes;
+}
+
 }  // namespace patchcensus

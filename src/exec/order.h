@@ -92,6 +92,9 @@ struct Outcome {
 
   // A job's outcome is that of all its passes together.
   void add(Outcome later);
+
+  // Of its layers and its entries.
+  [[nodiscard]] uint64_t text_bytes() const;
 };
 
 }  // namespace patchcensus

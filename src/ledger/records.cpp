@@ -19,14 +19,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CellSize, width_m, height_m, kno
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Activity, progress, waiting_for, age_ms,
                                                 source_outage_ms, stuck_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BoundMap, name, version, folder, has_usual_axes)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, analysis, maps, outputs,
-                                                map_name, request, request_key, request_omits,
-                                                submitted_ms, input_folder, replaces, driver,
-                                                takeovers, state, ended_ms, ended_clock_ms, attempt,
-                                                expired, due_clock_ms, error, cancelled, retry_key,
-                                                upload_bytes, regions_key, crashes, reserved_bytes,
-                                                if_revision, free_since, crash_ids, passed_deadline,
-                                                stored_upload_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    JobRecord, id, user, kind, analysis, maps, outputs, map_name, request, request_key,
+    request_omits, submitted_ms, input_folder, replaces, driver, takeovers, state, ended_ms,
+    ended_clock_ms, attempt, expired, due_clock_ms, error, cancelled, retry_key, upload_bytes,
+    regions_key, crashes, reserved_bytes, if_revision, free_since, crash_ids, passed_deadline,
+    stored_upload_bytes, has_layers, further_regions_keys)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, transform, lon_lat, size_bytes, imported_ms,
                                                 accepted, legend, generation, named, wraps,

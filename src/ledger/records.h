@@ -59,6 +59,9 @@ struct JobRecord {
   uint64_t stored_upload_bytes = 0;  // Of its objects, as it closed. Version 0.2.0 wrote none.
   uint64_t reserved_bytes = 0;       // Of its user's room for maps, while an import is pending.
   std::string regions_key;           // A census's polygons, in an upload that is kept likewise.
+  bool has_layers = false;           // If so, it is done for each of its maps.
+  // By the name of each map on another grid than the first: the polygons as they lie there.
+  std::map<std::string, std::string> further_regions_keys;
   Replaces replaces = Replaces::nothing;
   Revision if_revision = any_revision;  // The one that an import's name must still have at its end.
   Revision free_since = any_revision;   // If that is `absent`. See control/freed_names.h.

@@ -207,7 +207,8 @@ std::vector<std::string> attach_regions(const RegionSet& set, const Frame& frame
                                         const std::vector<Part>& parts) {
   std::vector<std::string> attachments;
   attachments.reserve(parts.size());
-  for (const Part& part : parts) attachments.push_back(is_inline + subset_for(part.branch, set, frame));
+  for (const Part& part : parts)
+    attachments.push_back(is_inline + subset_for(part.branch, set, frame));
   return attachments;
 }
 
@@ -226,7 +227,8 @@ Result<RegionSet> attached_regions(std::string_view attachment, const Rect& wind
                    return decode_subset(subset, window);
                  });
   }
-  auto set = form == is_whole_set ? decode_region_set(in.rest(), window) : decode_subset(in.rest(), window);
+  auto set = form == is_whole_set ? decode_region_set(in.rest(), window)
+                                  : decode_subset(in.rest(), window);
   if (set) return set;
   return fail(Problem::failed, "A task's polygons cannot be read; please report this as a bug.");
 }

@@ -20,6 +20,7 @@ struct MapFacts {
   MapInfo info;
   std::vector<Code> classes;
   bool is_transposed = false;  // As in PackedMap.
+  std::string grid_key;
 };
 
 // The ID, if the request's regions are those of a job. No set of regions can have such a name.

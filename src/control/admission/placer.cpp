@@ -32,8 +32,8 @@ constexpr size_t max_grids = 8;
 
 Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::string& folder) {
   TRY_ASSIGN(const auto map, open_imported_map(borrowed(store), folder));
-  return std::make_shared<const MapFacts>(MapFacts{map->info(), map->manifest().classes,
-                                                   map->is_transposed(), grid_key(map->info())});
+  return std::make_shared<const MapFacts>(
+      MapFacts{map->info(), map->manifest().classes, map->is_transposed(), grid_key(map->info())});
 }
 
 }  // namespace
@@ -54,8 +54,9 @@ Result<Placing> placing_for(const LiveRecords& live, Json request, SharedGeoJson
   TRY_ASSIGN(placing.resolved, resolve(live, std::move(request)));
   const Job& job = placing.resolved.job;
   if (placing.earlier && picks_regions(job)) {
-    return fail(Problem::bad_input,
-                "\"region\" picks from GeoJSON or a set, and not from a job's regions; send those.");
+    return fail(
+        Problem::bad_input,
+        "\"region\" picks from GeoJSON or a set, and not from a job's regions; send those.");
   }
   if (placing.has_polygons() || job.region_field.empty()) return placing;
   if (job.region_set.empty()) return lacks_regions();
@@ -138,8 +139,9 @@ Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reser
       Job job = resolved.job;
       TRY(fit_to_map(job, map.info));
       TRY(check_job(job, map.info));
-      TRY_ASSIGN(RegionSet set, place_on(map, resolved.maps[layer].record, job, placing,
-                                         [&](uint64_t more) { return reserve(held_bytes + more); }));
+      TRY_ASSIGN(RegionSet set,
+                 place_on(map, resolved.maps[layer].record, job, placing,
+                          [&](uint64_t more) { return reserve(held_bytes + more); }));
       TRY(check_regions(set, job, map.info));
       TRY(check_largest_result(set, job, map.classes));
       held_bytes += set.memory_bytes();

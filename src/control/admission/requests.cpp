@@ -1,11 +1,8 @@
 #include "control/admission/requests.h"
 
-#include "analyses/analysis.h"
-#include "census/region_job.h"
 #include "control/admission/import_source.h"
 #include "control/garbage/trash.h"
 #include "control/maps.h"
-#include "control/names.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
 #include "control/transposed_maps.h"
@@ -15,43 +12,15 @@
 namespace patchcensus {
 namespace {
 
-constexpr uint64_t max_tiles = 250'000'000;
-
 // A small job costs no more than a modest census, and is tiny or covers a small part of its map.
 constexpr uint64_t modest_cells = uint64_t{1} << 27;
 constexpr uint64_t small_part = 8;
 constexpr uint64_t few_tiles = 4'096;
 
-// A region costs a report, which with many classes takes as long as labeling this many tiles.
-constexpr uint64_t tiles_per_region = 32;
-
-// Regions take up `cells`, which may be fewer or more than the bounds hold.
-uint64_t tiles_asked_for(const Job& job, const Rect& bounds, uint64_t cells) {
-  if (!job.tile) return 1;
-  const int64_t side = std::min(*job.tile, max_side_cells);
-  const uint64_t in_bounds = divide_up(bounds.cols, side) * divide_up(bounds.rows, side);
-  return static_cast<uint64_t>(Uint128{in_bounds} * cells / bounds.cell_count());
-}
-
-uint64_t squares_of(const Job& job, const MapInfo& map) {
-  const Rect bounds = job.frame(map).bounds;
-  const int64_t side = grid_side_cells(job, map).value();
-  return divide_up(bounds.cols, side) * divide_up(bounds.rows, side);
-}
-
-bool is_small(Cost cost, uint64_t cells, uint64_t tiles, const MapInfo& map, uint64_t tiny_cells) {
-  const bool is_cheap = Uint128{cells} * cost.per_cell <= modest_cells;
-  return is_cheap && tiles <= few_tiles &&
-         (cells <= tiny_cells || cells * small_part <= map.rect().cell_count());
-}
-
-Result<std::string> map_name_in(const Json& value, const std::string& field) {
-  if (!value.is_string()) {
-    return fail(Problem::bad_input, "The request must be a JSON object whose \"{}\" names a map.",
-                field);
-  }
-  TRY(check_name("map", value.get<std::string>()));
-  return value.get<std::string>();
+bool is_small(const Extent& extent, size_t layers, const MapInfo& map, uint64_t tiny_cells) {
+  const bool is_cheap = Uint128{extent.cells} * extent.cost.per_cell * layers <= modest_cells;
+  return is_cheap && tiles_of_work(extent) * layers <= few_tiles &&
+         (extent.cells <= tiny_cells || extent.cells * small_part <= map.rect().cell_count());
 }
 
 Result<Replaces> take_overwrite(Json& request, const Caller& caller) {
@@ -107,35 +76,19 @@ Result<> hand_over_upload(const LiveRecords& live, const Caller& caller, Json& s
 
 Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions,
                            Proposal& proposal) {
-  if (regions.key.empty()) {
-    return fail(Problem::bad_input, "A job with a \"region_field\" needs \"regions\"; add them.");
-  }
+  if (regions.layers.empty()) return lacks_regions();
+  JobRecord& job = proposal.job;
   const auto* upload = find_in(live.uploads, regions.upload_id);
-  if (!upload || regions.map_version != proposal.job.maps.front().version)
+  if (!upload || !std::ranges::equal(regions.map_versions, job.maps, {}, {}, &BoundMap::version))
     return outdated_regions();
-  proposal.job.regions_key = regions.key;
+  job.regions_key = regions.layers.front().key;
+  for (size_t layer = 1; layer < regions.layers.size(); ++layer) {
+    const std::string& key = regions.layers[layer].key;
+    if (key != job.regions_key) job.further_regions_keys[job.maps[layer].name] = key;
+  }
   proposal.transaction.conditions.push_back({keys::uploads + regions.upload_id, upload->revision});
   remove_live(proposal.transaction, keys::uploads + regions.upload_id);
   return {};
-}
-
-// A job that will fit its maps only once their records are transposed is early, and not wrong.
-Result<> check_job_fits_before_transposing(const Context& context, const JobOnMaps& asked,
-                                           const std::vector<MapInfo>& maps) {
-  std::vector<MapInfo> later = maps;
-  const MapRecord* waiting = nullptr;
-  for (size_t at = 0; at < maps.size(); ++at) {
-    const auto awaited = context.awaited_records.find(asked.maps[at].record.folder);
-    if (awaited == context.awaited_records.end() || !has_swapped_axes(maps[at])) continue;
-    later[at] = grid_of(awaited->second);
-    waiting = &asked.maps[at].record;
-  }
-  const auto fits = [&](const std::vector<MapInfo>& grids) {
-    Job trial = asked.job;
-    return fit_job(trial, grids).has_value();
-  };
-  if (!waiting || fits(maps) || !fits(later)) return {};
-  return check_record_is_corrected(*waiting, /*is_transposed=*/true);
 }
 
 }  // namespace
@@ -149,69 +102,35 @@ bool is_about_outdated_regions(const Error& refusal) {
   return refusal.message == outdated_regions().value().message;
 }
 
-Result<std::string> take_map_name(Json& request, const std::string& field) {
-  TRY_ASSIGN(std::string name,
-             map_name_in(request.is_object() ? request.value(field, Json()) : Json(), field));
-  request.erase(field);
-  return name;
-}
-
-Result<JobOnMaps> job_on_maps(const LiveRecords& live, Json request) {
-  Json listed = request.is_object() ? request.value("raster", Json()) : Json();
-  if (!listed.is_array() || listed.empty()) listed = Json::array({listed});
-  std::vector<std::string> names;
-  for (const Json& each : listed) {
-    TRY_ASSIGN(names.emplace_back(), map_name_in(each, "raster"));
-  }
-  request.erase("raster");
-  JobOnMaps found;
-  TRY_ASSIGN(found.job, read_job(request));
-  TRY(check_map_count(found.job, names.size()));
-  for (const std::string& name : names) {
-    TRY_ASSIGN(found.maps.emplace_back(), find_map(live, name));
-  }
-  const std::string& legend = found.maps.front().record.legend;
-  const auto& options = analysis_of(found.job).options;
-  if (!legend.empty() && !request.contains("legend") &&
-      std::ranges::count(options, "legend", &Option::name) > 0) {
-    request["legend"] = Json::parse(legend, nullptr, false);
-    TRY_ASSIGN(found.job, read_job(std::move(request)));
-  }
-  return found;
-}
-
 Result<Proposal> propose_census(const Context& context, Json request,
                                 const Result<StoredRegions>& regions) {
   TRY(regions);
-  TRY_ASSIGN(JobOnMaps asked, job_on_maps(context.live(), std::move(request)));
-  Job& job = asked.job;
-  Proposal proposal;
+  TRY_ASSIGN(const Resolved asked, resolve(context.live(), std::move(request)));
+  Proposal proposal{.job = {.kind = JobKind::small_census,
+                            .analysis = analysis_of(asked.job).name,
+                            .map_name = asked.maps.front().record.name,
+                            .request = asked.request}};
+  proposal.job.has_layers = asked.has_layers;
   std::vector<MapInfo> maps;
   for (const auto& [record, revision, created] : asked.maps) {
     maps.push_back(grid_of(record));
-    proposal.job.maps.push_back(
-        {record.name, record.version, record.folder, !has_swapped_axes(maps.back())});
+    proposal.job.maps.push_back({record.name, record.version, record.folder});
     proposal.transaction.conditions.push_back({keys::maps + record.name, revision});
   }
-  TRY(check_job_fits_before_transposing(context, asked, maps));
-  TRY_ASSIGN(const Cost cost, fit_job(job, maps));
-  const MapInfo& map = maps.front();
-  const Rect bounds = job.frame(map).bounds;
-  const uint64_t cells = regions->key.empty() ? bounds.cell_count() : regions->covered_cells;
-  const uint64_t region_count = job.grid ? squares_of(job, map) : regions->count;
-  const uint64_t tiles = tiles_asked_for(job, bounds, cells) + region_count * tiles_per_region;
-  if (tiles > max_tiles) {
-    return fail(Problem::bad_input, "That makes {} tiles, and a job may have {}; use larger ones.",
-                tiles, max_tiles);
+  for (size_t layer = 0; layer < asked.layer_count(); ++layer) {
+    Job job = asked.job;
+    std::optional<PolygonCount> polygons;
+    if (layer < regions->layers.size()) polygons = regions->layers[layer].count;
+    const auto extent =
+        fit_and_measure(job, std::span(maps).subspan(layer, asked.maps_per_layer()), polygons);
+    if (!extent) return fail(about_layer(asked, layer, extent.error()));
+    if (!is_small(*extent, asked.layer_count(), maps[layer], context.settings.tiny_job_cells))
+      proposal.job.kind = JobKind::census;
+    if (!asked.has_layers) proposal.job.request = job.request.dump();
   }
-  const bool small = is_small(cost, cells, tiles, map, context.settings.tiny_job_cells);
-  proposal.job.kind = small ? JobKind::small_census : JobKind::census;
-  proposal.job.analysis = analysis_of(job).name;
-  proposal.job.map_name = proposal.job.maps.front().name;
-  proposal.job.request = job.request.dump();
-  for (const auto& [name, kind] : outputs_asked_for(job))
+  for (const auto& [name, kind] : outputs_asked_for(asked.job))
     proposal.job.outputs[name] = name_of(kind);
-  if (!job.region_field.empty() || !job.region_set.empty()) {
+  if (!asked.job.region_field.empty() || !asked.job.region_set.empty()) {
     TRY(hand_over_regions(context.live(), *regions, proposal));
   }
   return proposal;

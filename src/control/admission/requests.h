@@ -2,7 +2,7 @@
 // fields.
 #pragma once
 
-#include "census/job.h"
+#include "control/admission/resolve.h"
 #include "control/context.h"
 #include "control/tokens.h"
 
@@ -15,28 +15,20 @@ struct Proposal {
 
 // A job's polygons, as the RegionAdmission has stored them. All is empty if it has none.
 struct StoredRegions {
+  struct OfLayer {
+    std::string key;
+    PolygonCount count;
+  };
+
   std::string upload_id;
-  std::string key;
-  std::string map_version;  // In whose cell coordinates they are.
-  uint64_t covered_cells = 0;
-  uint64_t count = 0;
+  std::vector<std::string> map_versions;  // In whose cell coordinates they are.
+  std::vector<OfLayer> layers;
 };
 
 [[nodiscard]] tl::unexpected<Error> outdated_regions();
 
 // After that refusal, unlike others of its Problem, the job is known not to have been entered.
 [[nodiscard]] bool is_about_outdated_regions(const Error& refusal);
-
-// Removes the field, leaving what another reader is to judge.
-[[nodiscard]] Result<std::string> take_map_name(Json& request, const std::string& field);
-
-struct JobOnMaps {
-  Job job;
-  std::vector<Stored<MapRecord>> maps;  // At least one.
-};
-
-// The request's "raster" is the name of a map, or a list of them.
-[[nodiscard]] Result<JobOnMaps> job_on_maps(const LiveRecords& live, Json request);
 
 [[nodiscard]] Result<Proposal> propose_census(const Context& context, Json request,
                                               const Result<StoredRegions>& regions);

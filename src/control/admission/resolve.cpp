@@ -160,6 +160,10 @@ Result<Resolved> resolve(const LiveRecords& live, Json request) {
   return found;
 }
 
+tl::unexpected<Error> lacks_regions() {
+  return fail(Problem::bad_input, "A job with a \"region_field\" needs \"regions\"; add them.");
+}
+
 uint64_t tiles_of_work(const Extent& extent) {
   return extent.tiles + extent.regions * tiles_per_region;
 }

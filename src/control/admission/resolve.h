@@ -26,6 +26,8 @@ struct Resolved {
 // Removes the field, leaving what another reader is to judge.
 [[nodiscard]] Result<std::string> take_map_name(Json& request, const std::string& field);
 
+[[nodiscard]] tl::unexpected<Error> lacks_regions();
+
 // How much work one layer is.
 struct Extent {
   Cost cost;

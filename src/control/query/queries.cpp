@@ -31,21 +31,14 @@ QueryQueue::Limits limits_of(uint32_t cores, Duration longest_wait, size_t place
   return {longest_wait, cores * cells_per_core_second * (longest_wait / 1s), places};
 }
 
-uint64_t text_bytes_of(const Outcome& outcome) {
-  uint64_t bytes = 0;
-  for (const LayerResult& layer : outcome.layers) bytes += layer.document.size() + layer.run.size();
-  for (const std::string& entry : outcome.entry_texts) bytes += entry.size();
-  outcome.entries.for_each_entry([&](const EntryInfo& entry) { bytes += entry.text_bytes; });
-  return bytes;
-}
-
 // The counts and the processor time of all pieces together.
 Json effort_of(const std::vector<Outcome>& outcomes) {
   Json run = {{"core_seconds", 0.0}};
   for (const Outcome& outcome : outcomes) {
     const Json& own = outcome.document.at("run");
     run["core_seconds"] = run["core_seconds"].get<double>() + own.value("core_seconds", 0.0);
-    for (const char* key : {"cache_misses", "tasks", "retries", "store_bytes_read", "cache_bytes_read"}) {
+    for (const char* key :
+         {"cache_misses", "tasks", "retries", "store_bytes_read", "cache_bytes_read"}) {
       run[key] = run.value(key, uint64_t{0}) + own.value(key, uint64_t{0});
     }
   }
@@ -109,15 +102,14 @@ Queries::Queries(Context& context, Jobs& jobs, std::shared_ptr<Placer> placer)
              [&runner = context.runner] {
                return limits_of(runner.cores(), longest_wait_of_small, 2 * runner.cores() + 2);
              }),
-      large_(context.loop,
-             [&runner = context.runner] {
-               return limits_of(runner.cores(), longest_wait_of_large, places_for_large);
-             }) {}
+      large_(context.loop, [&runner = context.runner] {
+        return limits_of(runner.cores(), longest_wait_of_large, places_for_large);
+      }) {}
 
 std::function<void()> Queries::ask(Query query, Reply<std::string> reply) {
   const uint64_t number = ++asked_so_far_;
-  const auto asked =
-      std::make_shared<Asked>(Asked{std::move(query), number, context_.loop.now(), std::move(reply)});
+  const auto asked = std::make_shared<Asked>(
+      Asked{std::move(query), number, context_.loop.now(), std::move(reply)});
   unanswered_[number] = asked;
   if (const Result<> room = check_room(*asked); !room) {
     end(*asked, fail(room.error()));
@@ -155,14 +147,15 @@ void Queries::begin(Asked& asked) {
     const auto id = same.geojson ? std::nullopt : job_with_regions(same.request);
     if (!id) return prepare(same, std::nullopt);
     jobs_.status(*id, for_this_try(same, [this](Asked& still, const Result<JobStatus>& found) {
-                   found ? prepare(still, found->job) : end(still, fail(found.error()));
-                 }));
+      found ? prepare(still, found->job) : end(still, fail(found.error()));
+    }));
   }));
 }
 
 void Queries::prepare(Asked& asked, std::optional<JobRecord> earlier) {
   auto placing = placing_for(context_.live(), asked.request, asked.geojson, std::move(earlier));
-  const Result<> is_query = placing ? check_is_a_query(placing->resolved.job) : fail(placing.error());
+  const Result<> is_query =
+      placing ? check_is_a_query(placing->resolved.job) : fail(placing.error());
   if (!is_query) return end(asked, fail(is_query.error()));
   asked.placing = std::make_shared<const Placing>(std::move(*placing));
   gate_.offload_or_give_up(
@@ -182,7 +175,8 @@ void Queries::prepare(Asked& asked, std::optional<JobRecord> earlier) {
 void Queries::enqueue(Asked& asked, QueryPlan plan) {
   asked.place_while_preparing.reset();
   if (context_.runner.cores() == 0) {
-    return end(asked, fail(Problem::unavailable, "No workers are alive; try again when one joins."));
+    return end(asked,
+               fail(Problem::unavailable, "No workers are alive; try again when one joins."));
   }
   QueryQueue& queue = plan.is_small ? small_ : large_;
   if (const Result<> room = queue.check_room(asked.asker()); !room) {
@@ -198,9 +192,9 @@ void Queries::enqueue(Asked& asked, QueryPlan plan) {
     order.job_id = fmt::format("query-{}-{}", id, piece);
     order.user = asked.caller.user;
     order.submitted_ms = context_.surroundings.wall_clock_ms();
-    asked.tickets.push_back(queue.enter(
-        asked.asker(), cost,
-        for_this_try(asked, [this, piece](Asked& same) { start_piece(same, piece); })));
+    asked.tickets.push_back(
+        queue.enter(asked.asker(), cost,
+                    for_this_try(asked, [this, piece](Asked& same) { start_piece(same, piece); })));
   }
 }
 
@@ -215,7 +209,7 @@ void Queries::start_piece(Asked& asked, size_t piece) {
 void Queries::on_outcome(Asked& asked, size_t piece, Result<Outcome> outcome) {
   asked.tickets[piece].reset();
   if (!outcome) return fail_or_begin_again(asked, outcome.error());
-  asked.text_bytes += text_bytes_of(*outcome);
+  asked.text_bytes += outcome->text_bytes();
   const Result<> fits = check_query_result_bytes(asked.text_bytes).and_then([&] {
     return asked.reserve(copies_of_result * asked.text_bytes);
   });
@@ -232,7 +226,8 @@ void Queries::write_answer(Asked& asked) {
   Json run = {{"seconds", Seconds(context_.loop.now() - asked.came).count()}};
   run.update(effort_of(asked.outcomes));
   const auto write = [placing = asked.placing, run,
-                      outcomes = std::make_shared<std::vector<Outcome>>(std::move(asked.outcomes))] {
+                      outcomes =
+                          std::make_shared<std::vector<Outcome>>(std::move(asked.outcomes))] {
     return text_of(placing->resolved, std::move(*outcomes), run);
   };
   if (asked.text_bytes <= most_bytes_on_the_loop) return end(asked, write());
@@ -248,7 +243,8 @@ void Queries::fail_or_begin_again(Asked& asked, const Error& error) {
   if (error.problem == Problem::bad_input || error.problem == Problem::overloaded) {
     return end(asked, fail(error));
   }
-  context_.ledger.catch_up(for_this_try(asked, [this, error](Asked& same, const Result<>& caught_up) {
+  context_.ledger.catch_up(for_this_try(asked, [this, error](Asked& same,
+                                                             const Result<>& caught_up) {
     if (!caught_up) return end(same, fail(caught_up.error()));
     if (same.placing->is_current(context_.live())) return end(same, fail(error));
     if (same.tries < most_tries) return begin(same);

@@ -1,7 +1,8 @@
 // Answers a census in one request. A query acknowledges nothing, so it has no record in the ledger,
 // needs no proof of the store, and writes nothing (journal/queries.md).
 //
-//     read the ledger -> resolve -> place and plan -> wait for a turn -> run -> put the text together
+//     read the ledger -> resolve -> place and plan -> wait for a turn -> run -> put the text
+//     together
 //
 // The read of the ledger begins after the query came, so the query sees every change that was
 // confirmed before. Nothing keeps its maps from being removed meanwhile. A version's cells never

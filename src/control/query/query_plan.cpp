@@ -50,16 +50,19 @@ Result<LayerPlan> plan_layer(Job job, std::span<const PlacedMap> placed, uint64_
       cells * extent.cost.per_cell + (job.crosses_borders() ? bounds.cell_count() : 0);
   const uint64_t fixed = cost_of_a_layer + cost_of_a_tile * tiles_of_work(extent);
 
-  const bool is_worth_cutting = of_cells + fixed - cost_of_a_layer > most_cost_of_whole_layer * tiny_cells ||
-                                bounds.cell_count() > most_bounds_of_whole_layer * tiny_cells;
+  const bool is_worth_cutting =
+      of_cells + fixed - cost_of_a_layer > most_cost_of_whole_layer * tiny_cells ||
+      bounds.cell_count() > most_bounds_of_whole_layer * tiny_cells;
   const auto& has_one_pass = analysis_of(job).has_one_pass;
   if (is_worth_cutting && has_one_pass && has_one_pass(job)) {
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
     const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid;
-    return LayerPlan{fixed + (is_indexed ? std::max(at_borders, of_cells / cells_over_index) : of_cells)};
+    return LayerPlan{fixed +
+                     (is_indexed ? std::max(at_borders, of_cells / cells_over_index) : of_cells)};
   }
   if (of_cells + fixed > max_cost_on_one_worker) {
-    return too_costly(of_cells + fixed, max_cost_on_one_worker, "a query that takes several passes");
+    return too_costly(of_cells + fixed, max_cost_on_one_worker,
+                      "a query that takes several passes");
   }
   return LayerPlan{of_cells + fixed, /*is_whole=*/true};
 }
@@ -90,16 +93,19 @@ Result<QueryPlan> plan_query(const Resolved& resolved, std::span<const PlacedMap
     const bool is_like_last =
         layer > 0 && placed[layer].facts->grid_key == placed[layer - 1].facts->grid_key;
     if (!is_like_last) {
-      auto own = plan_layer(resolved.job, placed.subspan(layer, resolved.maps_per_layer()), tiny_cells);
+      auto own =
+          plan_layer(resolved.job, placed.subspan(layer, resolved.maps_per_layer()), tiny_cells);
       if (!own) return fail(about_layer(resolved, layer, std::move(own.error())));
       each = *own;
     }
-    if (!is_like_last || !each.is_whole || plan.pieces.back().cost + each.cost > most_cost_of_piece) {
-      plan.pieces.push_back({{.kind = analysis_of(resolved.job).name,
-                              .request = resolved.request,
-                              .needs_usual_leaves = true,
-                              .form = each.is_whole ? OrderForm::whole_query : OrderForm::query_in_parts,
-                              .regions = placed[layer].regions}});
+    if (!is_like_last || !each.is_whole ||
+        plan.pieces.back().cost + each.cost > most_cost_of_piece) {
+      plan.pieces.push_back(
+          {{.kind = analysis_of(resolved.job).name,
+            .request = resolved.request,
+            .needs_usual_leaves = true,
+            .form = each.is_whole ? OrderForm::whole_query : OrderForm::query_in_parts,
+            .regions = placed[layer].regions}});
     }
     add_layer(resolved, layer, plan.pieces.back().order);
     plan.pieces.back().cost += each.cost;

@@ -24,8 +24,8 @@ class QueryQueue {
   // These follow the number of workers, so they are asked for each time.
   struct Limits {
     Duration longest_wait{};
-    uint64_t cost = 0;   // What the whole cluster does in that time.
-    size_t places = 1;   // For the pieces of one account.
+    uint64_t cost = 0;  // What the whole cluster does in that time.
+    size_t places = 1;  // For the pieces of one account.
   };
 
   // A piece waits and then holds its place for as long as this lives.

@@ -37,10 +37,19 @@ Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::st
   return check_whole(store, folder, outcome.outputs, outcome.entries);
 }
 
+std::string document_of(const JobRecord& job, const Outcome& outcome) {
+  if (!job.has_layers) return on_one_line(outcome.document);
+  std::vector<LayerName> names;
+  names.reserve(job.maps.size());
+  for (const BoundMap& map : job.maps) names.push_back({map.name, map.version});
+  return document_of_layers(names, outcome.layers, outcome.document.at("run"));
+}
+
 Result<> store_result(Store& store, const JobRecord& job, const std::string& attempt,
                       const Outcome& outcome) {
   const WorkingFor working(job.id);
-  const ResultFile result{on_one_line(outcome.document), outcome.outputs, outcome.entries};
+  TRY(check_result_bytes(outcome.text_bytes()));
+  const ResultFile result{document_of(job, outcome), outcome.outputs, outcome.entries};
   return write_result(store, result_folder(job.id, attempt), result);
 }
 
@@ -185,7 +194,13 @@ Order Attempt::order() const {
               .probe_folder = probes,
               .submitted_ms = static_cast<uint64_t>(job.submitted_ms),
               .needs_usual_leaves = needs_usual_leaves_};
-  for (const BoundMap& map : job.maps) order.map_folders.push_back(map.folder);
+  for (const BoundMap& map : job.maps) {
+    order.map_folders.push_back(map.folder);
+    if (!job.has_layers) continue;
+    const auto own = job.further_regions_keys.find(map.name);
+    order.layers.push_back(
+        {map.name, own == job.further_regions_keys.end() ? job.regions_key : own->second});
+  }
   return order;
 }
 

@@ -1,0 +1,53 @@
+#include "api/job_body.h"
+
+#include "api/geojson_body.h"
+#include "base/bytes.h"
+
+namespace patchcensus {
+namespace {
+
+// Keeps only that part of the text. Moving it within its memory is much quicker than a copy.
+SharedGeoJson cut_down(std::string text, size_t start, size_t length) {
+  text.resize(start + length);
+  text.erase(0, start);
+  return std::make_shared<std::string>(std::move(text));
+}
+
+void parse_and_use(const UseJob& use, Call call, std::string text) {
+  const auto whole = JsonView::of_object(text);
+  if (!whole) return call.refuse(whole.error());
+  std::string_view regions;
+  std::string rest = "{";
+  for (auto member = whole->begin(); member != whole->end(); ++member) {
+    if (regions.empty() && (*member).is_object() &&
+        (member.key().string() == "regions" || member.key().string() == "points")) {
+      regions = (*member).text();
+    } else if (rest.size() <= max_json_bytes) {
+      rest += fmt::format("{}{}:{}", rest.size() > 1 ? "," : "", member.key().text(),
+                          (*member).text().substr(0, max_json_bytes));
+    }
+  }
+  rest += '}';
+  if (rest.size() > max_json_bytes) {
+    return call.exchange->respond(problem_response(
+        413, fmt::format("Apart from its regions, a job may have {} bytes at most; send less.",
+                         max_json_bytes)));
+  }
+  const auto request = parse_body(rest);
+  if (!request) return call.refuse(request.error());
+  call.body = std::make_shared<const Json>(*request);
+  const size_t start = regions.empty() ? 0 : regions.data() - text.data();
+  const auto geojson = regions.empty() ? nullptr : cut_down(std::move(text), start, regions.size());
+  const bool may_repeat = geojson && call.exchange->head().idempotency_key;
+  const std::string hash = may_repeat ? std::to_string(checksum(*geojson)) : "";
+  call.run_in_turn([use, call, geojson, hash] { use(call, {geojson, hash}); });
+}
+
+}  // namespace
+
+void with_job_body(const Call& call, uint64_t most_bytes, const UseJob& use) {
+  if (call.body) return use(call, {});
+  with_geojson_body(call, most_bytes, std::bind_front(parse_and_use, use));
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,19 @@
+// Reads the body of a job or a query. Its GeoJSON stays text, since it may be very large.
+#pragma once
+
+#include "api/call.h"
+
+namespace patchcensus {
+
+struct JobPolygons {
+  SharedGeoJson geojson;  // Null unless the body holds some.
+  std::string hash;       // Of those, if the request has an idempotency key.
+};
+
+// It runs on the loop's thread, in the user's turn. Call::body is then the rest of the request.
+using UseJob = std::function<void(const Call& call, const JobPolygons& polygons)>;
+
+// Either refuses the call or runs `use`.
+void with_job_body(const Call& call, uint64_t most_bytes, const UseJob& use);
+
+}  // namespace patchcensus
