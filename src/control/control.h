@@ -7,6 +7,7 @@
 #include "control/admission/admission.h"
 #include "control/admission/region_admission.h"
 #include "control/admission/upload_quota.h"
+#include "control/earlier_records.h"
 #include "control/garbage/collector.h"
 #include "control/garbage/trash_review.h"
 #include "control/jobs.h"
@@ -15,7 +16,6 @@
 #include "control/scheduling/scheduler.h"
 #include "control/spare_clock.h"
 #include "control/tokens.h"
-#include "control/transposed_maps.h"
 
 namespace patchcensus {
 
@@ -24,7 +24,7 @@ struct Control {
   static constexpr int offload_threads =
       26 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
       Admission::offload_threads + RegionAdmission::offload_threads + Queries::offload_threads +
-      TransposedMaps::offload_threads;
+      EarlierRecords::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
@@ -46,7 +46,7 @@ struct Control {
   Queries queries{context, jobs, placer};
   Collector collector{context};
   TrashReview trash_review{context};
-  TransposedMaps transposed_maps{context};
+  EarlierRecords earlier_records{context};
 };
 
 }  // namespace patchcensus

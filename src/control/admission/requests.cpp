@@ -1,12 +1,11 @@
 #include "control/admission/requests.h"
 
 #include "control/admission/import_source.h"
+#include "control/freed_names.h"
 #include "control/garbage/trash.h"
 #include "control/maps.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
-#include "control/transposed_maps.h"
-#include "grid/way_round.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -33,7 +32,8 @@ Result<Replaces> take_overwrite(Json& request, const Caller& caller) {
 }
 
 Result<> take_free_since(Json& request, JobRecord& import) {
-  if (!request.contains("free_since")) return {};
+  if (!request.contains("free_since"))
+    return import.if_revision == absent ? lacks_free_since() : Result<>();
   const Json since = request["free_since"];
   request.erase("free_since");
   if (!since.is_number_integer() || since.get<Revision>() < absent ||
