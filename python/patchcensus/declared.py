@@ -37,6 +37,8 @@ class DeclaredOptions(TypedDict, total=False):
     """Polygons. Those with the same name are one region, which is a landscape of its own."""
     region_field: str | None
     """The field that names a region; by default "name"."""
+    region: str | int | Iterable[str | int] | None
+    """Counts only the regions with these names, out of a file or a set of regions."""
     radii: str | Iterable[str] | None
     """Takes points in place of polygons, and makes a region of the cells within each of these
     distances of each point: 500m,1km."""
@@ -120,6 +122,7 @@ OPTION_TYPES = {
     "bbox": "bbox",
     "regions": "regions",
     "region_field": "text",
+    "region": "region_names",
     "radii": "names",
     "grid": "distance",
     "metrics": "names",

@@ -86,7 +86,7 @@ def test_each_layer_has_its_own_maps_legend(cluster):
     for name in "named_a", "named_b", "named_c":
         cluster.run("import", cluster.files[0], "--name", name)
     for name in "a", "b":
-        assert cluster.request("PUT", f"/v1/maps/named_{name}/legend", json={"10": {"name": name}}).ok
+        assert cluster.request("PUT", f"/v1/maps/named_{name}/legend", json={"legend": {"10": {"name": name}}}).ok
     for words in ["query", "named_*"], ["submit", "named_*", "--wait"]:
         layers = census(cluster, *words)["layers"]
         names = [next(each.get("name") for each in layer["classes"] if each["class"] == 10) for layer in layers]

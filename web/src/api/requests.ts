@@ -19,6 +19,8 @@ export interface CensusRequest {
   regions?: RegionFile | string;
   /** The field that names a region; by default "name". */
   region_field?: string;
+  /** Counts only the regions with these names, out of a file or a set of regions. */
+  region?: string | string[];
   /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
@@ -123,6 +125,8 @@ export interface DensityRequest {
   regions?: RegionFile | string;
   /** The field that names a region; by default "name". */
   region_field?: string;
+  /** Counts only the regions with these names, out of a file or a set of regions. */
+  region?: string | string[];
   /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
