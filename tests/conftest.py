@@ -10,25 +10,27 @@ from pathlib import Path
 import pytest
 
 from support.s3_server import S3Server
+from support.schedule import Stopwatch, mark_quiet_and_slow, put_longest_first
 
 ROOT = Path(__file__).resolve().parent.parent
 
 # A script's background jobs and all their children ignore SIGINT, so tests that send it would hang.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
-# The longest tests begin first, or the run would end with a few of them on idle cores.
-FIRST = ("test_examples.py", "[file-archive]", "test_r_package.py", "test_wheel.py", "test_openapi.py",
-         "[cores]", "tests/faults/", "tests/regressions/", "tests/cluster/", "tests/deploy/", "test_python_current.py",
-         "test_outputs.py", "test_s3.py", "test_lon_lat.py", "test_tile_sets.py")
+
+def pytest_addoption(parser):
+    parser.addoption("--seconds-to", metavar="FILE", help="append each test's seconds there; write it with `=`")
+
+
+def pytest_configure(config):
+    if config.getoption("seconds_to") and not hasattr(config, "workerinput"):
+        config.pluginmanager.register(Stopwatch(config.getoption("seconds_to")))
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """For `--dist loadgroup`, which hands out tests one by one, but those that share a cluster together."""
-    items.sort(key=lambda item: [*(part in item.nodeid for part in FIRST), True].index(True))
-    for item in items:
-        if "new_module_cluster" in item.fixturenames:
-            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+    mark_quiet_and_slow(items)
+    put_longest_first(items)
 
 
 @pytest.fixture(scope="session")

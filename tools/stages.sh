@@ -11,7 +11,7 @@ step() {
 begin_stages() {
   rm -rf $logs
   mkdir -p $logs
-  touch $logs/outcomes
+  touch $logs/outcomes $logs/tests.tsv
   trap interrupt_background EXIT
 }
 
@@ -29,7 +29,7 @@ stage() {
     flock 3
     step "$1: $outcome"
     cat "$log"
-    printf '%s %5d s  %s\n' $outcome $((SECONDS - began)) "$1" >&3
+    printf '%s %5d s, from %4d s  %s\n' $outcome $((SECONDS - began)) $began "$1" >&3
   } 3>>$logs/outcomes
 }
 

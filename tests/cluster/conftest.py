@@ -1,8 +1,25 @@
 import contextlib
+import os
 import shutil
+import signal
+from pathlib import Path
 
 import pytest
-from local_cluster import Cluster
+from local_cluster import Cluster, eventually, is_alive
+
+
+def kill_nodes(cluster):
+    """Saves the seconds that `cluster down` gives a node to leave in good order. That command ends what this misses."""
+    badge = os.fsencode(f"PATCHCENSUS_LOCAL_NODE={cluster.dir.resolve()}/")
+    killed = []
+    with contextlib.suppress(OSError, ValueError, KeyError, TypeError):  # The test may have damaged cluster.json.
+        for pid in cluster.pids():
+            with contextlib.suppress(OSError):
+                if badge in Path(f"/proc/{pid}/environ").read_bytes():
+                    os.kill(pid, signal.SIGKILL)
+                    killed.append(pid)
+    with contextlib.suppress(AssertionError):
+        eventually(lambda: not any(map(is_alive, killed)), seconds=5)
 
 
 @contextlib.contextmanager
@@ -19,6 +36,7 @@ def cluster_maker(program, tmp_path_factory):
         yield make
     finally:
         for cluster in clusters:
+            kill_nodes(cluster)
             cluster.run("cluster", "down", "--dir", cluster.dir, check=False)
             cluster.release_ports()
             # The logs stay. Each control node's disk takes 128 MB.

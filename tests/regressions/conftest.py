@@ -16,15 +16,19 @@ from .known_issues import bug_of, open_bugs
 from .servers import Bucket, Site, serving
 from .small_maps import ROOT, last_line_as_json, write_map
 
+# The test of U80 must hit a window of one second, and can miss it on a busy machine.
+MAY_NOT_SHOW = {"U80"}
+
 
 def pytest_collection_modifyitems(items):
-    """Without a cluster there is no race that could hide a bug, so a pass means that its row must go."""
+    """A test of an open bug fails the suite if it passes, because that bug's row must then go."""
     still_open = open_bugs()
     for item in items:
         if item.path.parent == Path(__file__).parent and (bug := bug_of(item.name)) in still_open:
             if not item.get_closest_marker("control"):
-                has_races = not {"new_cluster", "new_module_cluster"}.isdisjoint(item.fixturenames)
-                item.add_marker(pytest.mark.xfail(reason=f"{bug} is a known issue", strict=not has_races))
+                item.add_marker(pytest.mark.xfail(reason=f"{bug} is a known issue", strict=bug not in MAY_NOT_SHOW))
+                if not {"new_cluster", "new_module_cluster"}.isdisjoint(item.fixturenames):
+                    item.add_marker(pytest.mark.quiet)  # On a busy machine, a race could hide the bug.
 
 
 @pytest.fixture

@@ -35,4 +35,4 @@ def test_p26_a_node_whose_writes_of_results_hang_keeps_no_job_for_a_minute(new_c
                 del pending[job]
     finally:
         over.set()
-    assert max(oldest, default=(0,))[0] < 60
+    assert max((seconds for seconds, *_ in oldest), default=0) < 60, oldest

@@ -95,9 +95,12 @@ def test_a14_a_flatgeobuf_without_rows_can_be_opened(invoke):
         assert features("out.fgb") == []
 
 
-def test_a17_a_long_outline_is_written_as_geojson_or_refused_for_the_true_reason(invoke):
+def test_a17_a_long_outline_is_written_as_geojson(invoke):
     invoke("synth", "map.tif", "--size", "1200x1200", "--preset", "percolation", check=True)
     job = ("run", "map.tif", "--min-cells", 100_000, "--polygons")
     invoke(*job, "control.gpkg", check=True)
-    done = invoke(*job, "out.geojson", timeout=900)  # It takes 36 s of processor time on Debian 13.
-    assert done.returncode == 0 or "has room" not in done.stderr, done.stderr
+    invoke(*job, "out.geojson", check=True, timeout=900)  # It takes 36 s of processor time on Debian 13.
+    with open("out.geojson") as file:  # GDAL refuses to read so long a feature.
+        written = [(each["properties"]["cells"], len(each["geometry"]["coordinates"])) for each in json.load(file)["features"]]
+    control = ogr.Open("control.gpkg")
+    assert written and written == [(each["cells"], each.GetGeometryRef().GetGeometryCount()) for each in control.GetLayer(0)]
