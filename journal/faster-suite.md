@@ -22,7 +22,7 @@ The last column is arithmetic.
 | Six fault trials at once in place of four | | A third of that stage, less the new trial below |
 | Tests begin in the order of `tests/slowest.tsv`, not of a list of folders | Several that mostly sleep take 60 to 145 s | No such test begins last. Up to its own length. |
 | clang-tidy begins with the tests, not after the unit tests and the page's | | It is no longer at the end of the longest chain |
-| Tests that watch the clock run beside the fault trials | 24 cases: 203 s on 5 processes | About 800 test-seconds leave the busy phase |
+| Tests that watch the clock run beside the fault trials | 24 cases: 203 s on 5 processes | About 750 test-seconds leave the busy phase |
 | A short run of `tests/promises` joins the trials | 143 s; and 220 s with 325 core-seconds when more crowded | It costs one trial's place |
 
 That suggests one minute to build, six for the first phase and six for the second. `build/logs` now has the seconds of each stage and each test.
