@@ -124,9 +124,16 @@ class Client:
         return Job(self._connection, job_id)
 
     def jobs(self, limit: int = 100) -> pd.DataFrame:
-        """Your newest jobs, up to 500."""
-        answer = self._connection.ask("GET", "/v1/jobs", params={"limit": limit})
-        return _table(answer.json()["jobs"], "id")
+        """Your newest jobs."""
+        jobs: list[dict[str, Any]] = []
+        after = ""
+        while True:  # The cluster gives them a page at a time.
+            asked = {"limit": limit - len(jobs), "after": after}
+            page = self._connection.ask("GET", "/v1/jobs", params=asked).json()
+            jobs += page["jobs"]
+            after = page.get("next")
+            if not after or len(jobs) >= limit:
+                return _table(jobs, "id")
 
     def maps(self) -> pd.DataFrame:
         return _table(self._connection.ask("GET", "/v1/maps").json()["maps"], "name")
@@ -148,6 +155,11 @@ class Client:
 
         `reclass`, `group` and `legend` are as in a job, but change the imported map for good.
         """
+        if not isinstance(raster, (str, os.PathLike)):
+            raise BadInput(
+                f"import_map takes a path or a URL, not a {type(raster).__name__}; "
+                "save the map as a GeoTIFF, and import that."
+            )
         classes = request_of({"reclass": reclass, "group": group, "legend": legend})
         flags = {"name": name, "band": band, "nodata": nodata, "overwrite": overwrite or None}
         flags["job"] = json.dumps(classes)

@@ -169,6 +169,11 @@ def _one_layer(array: Any, band: int | None) -> Any:
     stacks = [dim for dim in array.dims if dim in LAYER_DIMENSIONS and array.sizes[dim] > 1]
     if len(stacks) == 1 and band in range(1, array.sizes[stacks[0]] + 1):
         array, band = array.isel({stacks[0]: (band or 1) - 1}), None
+    elif len(stacks) == 1 and band is not None:
+        raise BadInput(
+            f"The array has no band {band}; give band a number from 1 to {array.sizes[stacks[0]]}, "
+            f"or choose a layer by its label with .sel({stacks[0]}={band!r})."
+        )
     singles = [dim for dim in array.dims if array.sizes[dim] == 1]
     singles.sort(key=lambda dim: dim not in LAYER_DIMENSIONS)
     array = array.squeeze(singles[: max(0, array.ndim - 2)])

@@ -2,7 +2,7 @@
 
 Left alone, it keeps the last of two equal keys. In a sequence of features it takes a name such as
 12-03-01 for a date, and may stop after the first feature. In a collection it passes over a member
-that is no Feature, or else over the last one.
+that is no Feature, or else over the last one. It drops a ring that has a null in it.
 """
 
 import contextlib
@@ -19,6 +19,7 @@ from .errors import BadInput
 
 _PADDING = b" \t\r\n\x1e\xef\xbb\xbf"  # With the record separator and the byte order mark.
 _TYPE = re.compile(rb'\s*"(\w+)"')
+_NULL_VERTEX = re.compile(rb'"coordinates"\s*:\s*\[\s*\[[^"}n]*null')
 _TOKEN = re.compile(rb'("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|[{}]')
 
 
@@ -27,6 +28,8 @@ def safe_to_read(path: str, text_field: str | None = None) -> Iterator[str]:
     """That path, or that of a copy. A sequence of features is a collection there, and in TopoJSON
     `text_field` is kept as text."""
     text = _json_in(path)
+    if _NULL_VERTEX.search(text):
+        raise BadInput(f"{path} has a vertex that is not a pair of numbers; correct or remove it.")
     starts = _starts_of_objects(text, path)
     if text_field:
         text = _with_field_as_text(text, text_field)

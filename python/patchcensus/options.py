@@ -1,11 +1,13 @@
 """From the keywords of a job to its JSON."""
 
 import json
+import math
 import os
 from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
+import pandas as pd
 
 from .declared import OPTION_TYPES, DeclaredOptions, FilePath
 from .errors import BadInput
@@ -70,6 +72,10 @@ def request_of(options: JobOptions) -> dict[str, Any]:
         elif OPTION_TYPES.get(name) == "legend" and _names_a_file(value):
             words = ["legend", "--format=json", "--", os.path.abspath(value)]
             request[name] = json.loads(call_program(words, False))
+        elif OPTION_TYPES.get(name) == "reclass" and isinstance(value, dict):
+            request[name] = {rule: _class_of(target) for rule, target in value.items()}
+        elif not _is_finite(value):
+            raise BadInput(f"The job's {name} has a missing or infinite number; leave that out.")
     return request
 
 
@@ -101,6 +107,19 @@ def _in_order(option: str, value: Any) -> Any:
     elif not isinstance(value, (set, frozenset)):
         return value
     raise BadInput(f"Give the {option} as a plain tuple: ({', '.join(names[0] for names in wanted)}).")
+
+
+def _class_of(target: Any) -> Any:
+    """An empty cell of a table means no-data, and makes floats of the rest of its column."""
+    if pd.isna(target) is True:
+        return None
+    return int(target) if isinstance(target, float) and target.is_integer() else target
+
+
+def _is_finite(value: Any) -> bool:
+    if isinstance(value, (dict, list)):
+        return all(map(_is_finite, value.values() if isinstance(value, dict) else value))
+    return math.isfinite(value) if isinstance(value, float) else value is not pd.NA
 
 
 def _names_a_file(value: Any) -> bool:

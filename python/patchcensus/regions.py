@@ -13,15 +13,23 @@ import pandas as pd
 from .engines import gdal_name, read_every_feature
 from .errors import BadInput
 from .json_files import may_be_rewritten, safe_to_read
-from .options import JobOptions, regions_in
+from .options import JobOptions, flags_of, regions_in
+from .program import call_program
 from .shapes import import_geopandas, one_row_each
+
+# Tables of sites and archives, in which the program finds more than geopandas does.
+_READ_BY_THE_PROGRAM = (".csv", ".tsv", ".txt", ".xlsx", ".ods", ".dbf", ".zip")
 
 
 class Regions:
     """A GeoDataFrame, a GeoSeries or a file; or else a function that fetches a GeoDataFrame."""
 
-    def __init__(self, given: Any, field: str | None = None, layer: str | None = None) -> None:
+    def __init__(
+        self, given: Any, field: str | None = None, layer: str | None = None, are_points: bool = False
+    ) -> None:
         self._field = field or "name"
+        self._layer = layer
+        self._are_points = are_points
         self._given = given.copy() if hasattr(given, "geometry") else given
         self._unreadable = ""
         self.path: str | None = None
@@ -49,7 +57,8 @@ class Regions:
     def of_job(options: JobOptions) -> "Regions | None":
         if (given := regions_in(options)) is None:
             return None
-        return Regions(given, options.get("region_field"), options.get("region_layer"))
+        are_points = options.get("radii") is not None
+        return Regions(given, options.get("region_field"), options.get("region_layer"), are_points)
 
     @staticmethod
     def fetched_by(fetch_geojson: Callable[[], dict[str, Any]]) -> "Regions":
@@ -60,6 +69,20 @@ class Regions:
         table = self._features()
         table = table[[self._field, table.geometry.name]].reset_index(drop=True)
         return table.assign(**{self._field: _as_sent(table[self._field])})
+
+    def read_by_the_program(self) -> dict[str, Any] | None:
+        """The file as GeoJSON, if geopandas may have missed its shapes, their CRS or some subfolders."""
+        name = (self.path or "").lower()
+        if self._unreadable:
+            is_doubtful = name.endswith(_READ_BY_THE_PROGRAM)
+        elif name.endswith((".kml", ".kmz")):
+            is_doubtful = bool(self._layer)
+        else:
+            is_doubtful = name.endswith(".zip") and self._features().crs is None
+        if not is_doubtful:
+            return None
+        flags = {"region_field": self._field, "region_layer": self._layer, "points": self._are_points or None}
+        return dict(json.loads(call_program(["shapes", *flags_of(flags), "--", str(self.path)], False)))
 
     def name_type(self) -> type:
         """int, float or str. The program makes names text, and pandas joins only like types."""
@@ -95,6 +118,8 @@ class Regions:
             table = table.reset_index(drop=True).to_frame("geometry").assign(**{field: table.index})
         if field not in table.columns and field == table.index.name:
             table = table.reset_index()
+        if field == "name" and not (field in table.columns and _has_text(table[field]).any()):
+            table = table.assign(name=range(1, len(table) + 1))  # As the program numbers them.
         if field not in table.columns:
             columns = ", ".join(str(name) for name in table.columns if name != table.geometry.name)
             raise BadInput(
@@ -107,6 +132,10 @@ def _own_spelling(field: str, table: Any) -> str:
     """The program ignores the case of a file's field, such as KML's Name, unless one matches exactly."""
     alike = [name for name in table.columns if name.lower() == field.lower()]
     return str(alike[0]) if alike and field not in alike else field
+
+
+def _has_text(cells: Any) -> Any:
+    return cells.notna() & (cells.astype(object) != "")
 
 
 def _fetch(fetch_geojson: Callable[[], dict[str, Any]]) -> Any:
@@ -133,6 +162,8 @@ def _as_sent(names: Any) -> Any:
 
 def geojson_of(regions: Any, field: str | None = None, layer: str | None = None) -> dict[str, Any]:
     given = regions if isinstance(regions, Regions) else Regions(regions, field, layer)
+    if read := given.read_by_the_program():
+        return read
     table = given.named_polygons()
     crs = "map" if table.crs is None else table.crs.to_wkt()
     # Polygons travel as WKB, since writing their coordinates as text takes seconds.
@@ -170,12 +201,24 @@ def _read(path: str, layer: str | None, text_field: str | None = None) -> Any:
             if layers[:1] == ["regions"]:  # What --regions-out writes repeats them for each class.
                 layers = [name for name in layers if not name.startswith("class_")]
             if len(layers) == 1:
-                return read_every_feature(file, layer=layers[0], **_open_options(file))
+                return _checked(read_every_feature(file, layer=layers[0], **_open_options(file)), path)
     except BadInput:
         raise
     except Exception as error:  # Each of geopandas's engines has exceptions of its own.
         raise BadInput(f"{path} cannot be read as polygons ({error}).") from error
     raise BadInput(f"Choose a layer of {path} with region_layer, among: {', '.join(layers)}.")
+
+
+def _checked(table: Any, path: str) -> Any:
+    """Refuses a .prj file that gave no CRS, and drops a spreadsheet's blank rows."""
+    stem, ending = os.path.splitext(path)
+    if hasattr(table, "geometry") and table.crs is None and ending.lower() in (".shp", ".dbf", ".csv"):
+        for prj in filter(os.path.exists, (stem + ".prj", stem + ".PRJ")):
+            raise BadInput(
+                f"{prj} is empty, or does not begin with a CRS in WKT; write it again, "
+                "or remove it if the regions are in the map's CRS."
+            )
+    return table[_has_text(pd.DataFrame(table)).any(axis="columns")] if ending.lower() == ".csv" else table
 
 
 def _open_options(path: str) -> dict[str, str]:

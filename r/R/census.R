@@ -89,7 +89,8 @@ run_job <- function(map, options, files = character(), overwrite = FALSE) {
   }
   outputs <- setdiff(intersect(names(options), output_options), names(files))
   if (length(outputs) > 0) refuse("For the output `", outputs[1], "`, see ?patch_table.")
-  regions <- named_polygons(options[["regions"]], options[["region_field"]])
+  regions <- named_polygons(options[["regions"]], options[["region_field"]],
+                            are_points = !is.null(options[["radii"]]))
   if (!is.null(regions)) {
     if (!is.null(options[["region_set"]])) refuse("Give either regions or a region_set.")
     options[c("regions", "region_field")] <- NULL

@@ -1,7 +1,7 @@
 # Files of regions in JSON, which GDAL must read as the program has it read them.
 #
 # Left alone, it keeps the last of two equal keys. In a sequence of features it takes a name such as
-# 12-03-01 for a date, and may stop after the first feature.
+# 12-03-01 for a date, and may stop after the first feature. It drops a ring that has a null in it.
 
 # Spaces, the record separator and the byte order mark.
 json_padding <- as.raw(c(9, 10, 13, 30, 32, 239, 187, 191))
@@ -56,6 +56,9 @@ first_bytes_by_gdal <- function(name, count) {
 # That file, or for a sequence of features `copy`, which then has them as a collection.
 safe_to_read <- function(file, bytes, copy) {
   if (length(bytes) == 0) return(file)
+  if (grepl('"coordinates"\\s*:\\s*\\[\\s*\\[[^"}n]*+null', rawToChar(bytes), perl = TRUE, useBytes = TRUE)) {
+    refuse(file, " has a vertex that is not a pair of numbers; correct or remove it.")
+  }
   starts <- starts_of_objects(bytes, file)
   if (length(starts) < 2 && bytes[1] != as.raw(30)) return(file)
   records <- Map(function(start, end) {

@@ -1,14 +1,16 @@
 # Polygons on their way to the program or to a cluster.
 
 # The polygons with their names as text, and the values from which the names came.
-named_polygons <- function(regions, field) {
+named_polygons <- function(regions, field, are_points = FALSE) {
   if (is.null(regions)) return(NULL)
   need_package("sf")
-  if (is.character(regions)) regions <- read_polygons(regions, if (is.null(field)) "name" else field)
+  if (is.character(regions)) {
+    regions <- read_shapes(regions, if (is.null(field)) "name" else field, are_points)
+  }
   regions <- sf::st_as_sf(regions)
   if (nrow(regions) == 0) refuse("The regions have no rows; give at least one polygon.")
   columns <- setdiff(names(regions), attr(regions, "sf_column"))
-  if (is.null(field) && "name" %in% columns) field <- "name"
+  if (is.null(field) && "name" %in% columns && any(has_text(regions[["name"]]))) field <- "name"
   if (!is.null(field) && !field %in% columns) {
     refuse("The regions have no column ", field, "; set region_field to one of: ",
            toString(columns), ".")
@@ -41,6 +43,48 @@ set_for_gdal <- function(name, value) {
   before <- Sys.getenv(name, NA)
   set(value)
   function() if (is.na(before)) Sys.unsetenv(name) else set(before)
+}
+
+has_text <- function(values) !is.na(values) & nzchar(as.character(values))
+
+# In tables of sites and in archives, the program finds more than sf does.
+read_shapes <- function(file, field, are_points) {
+  if (!grepl("[.](csv|tsv|txt|xlsx|ods|dbf|zip)$", file, ignore.case = TRUE)) {
+    return(check_prj(read_polygons(file, field), file))
+  }
+  table <- tryCatch(read_polygons(file, field), patchcensus_error = function(...) NULL)
+  is_whole <- inherits(table, "sf") && !is.na(sf::st_crs(table))
+  if (inherits(table, "sf") && grepl("[.]csv$", file, ignore.case = TRUE)) {
+    cells <- lapply(sf::st_drop_geometry(table), has_text)
+    return(check_prj(table, file)[Reduce(`|`, cells, !sf::st_is_empty(table)), ])
+  }
+  if (is_whole) table else shapes_from_program(file, field, are_points)
+}
+
+check_prj <- function(table, file) {
+  prj <- Filter(file.exists, paste0(tools::file_path_sans_ext(file), c(".prj", ".PRJ")))
+  if (length(prj) > 0 && grepl("[.](shp|csv)$", file, ignore.case = TRUE) && is.na(sf::st_crs(table))) {
+    refuse(prj[1], " is empty, or does not begin with a CRS in WKT; write it again, or remove it if ",
+           "the regions are in the map's CRS.")
+  }
+  table
+}
+
+shapes_from_program <- function(file, field, are_points) {
+  words <- c("shapes", paste0("--region-field=", field), if (are_points) "--points")
+  found <- jsonlite::parse_json(call_program(c(words, "--", path.expand(file))))
+  ring_of <- function(vertices) matrix(as.double(unlist(vertices)), ncol = 2, byrow = TRUE)
+  shapes <- lapply(found$features, function(feature) {
+    places <- feature$geometry$coordinates
+    if (are_points) sf::st_point(as.double(places)) else sf::st_multipolygon(lapply(places, lapply, ring_of))
+  })
+  crs <- found$crs$properties$name
+  table <- sf::st_sf(
+    name = vapply(found$features, function(feature) feature$properties[[1]], ""),
+    geometry = sf::st_sfc(shapes, crs = if (crs == "map") sf::NA_crs_ else crs)
+  )
+  names(table)[1] <- field
+  table
 }
 
 read_polygons <- function(file, field) {
@@ -77,8 +121,8 @@ read_polygons <- function(file, field) {
   table <- read()
   # The program ignores the case of a file's field, such as KML's Name, unless one matches exactly.
   # KML has that field even if nothing is named.
-  has_text <- function(name) any(nzchar(as.character(table[[name]]), keepNA = TRUE), na.rm = TRUE)
-  alike <- Filter(has_text, names(table)[tolower(names(table)) == tolower(field)])
+  is_used <- function(name) any(has_text(table[[name]]))
+  alike <- Filter(is_used, names(table)[tolower(names(table)) == tolower(field)])
   own <- c(intersect(field, names(table)), alike, field)[1]
   # TopoJSON and a sequence do not heed that setting.
   is_rewritten <- function(drivers) any(layers$driver %in% drivers) && inherits(table[[own]], c("Date", "POSIXt"))

@@ -40,9 +40,10 @@ Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map) {
   const auto squares =
       static_cast<size_t>(divide_up(window.cols, side) * divide_up(window.rows, side));
   if (squares > max_regions) {
+    // A window is no remedy, since it would cut the whole patches that mesh_cbc measures.
     return fail(Problem::bad_input,
-                "That grid has {} squares, and a job may have {} regions; make them larger, or use "
-                "a --window.",
+                "That grid has {} squares, and a job may have {} regions; make them larger, or "
+                "give them as polygons to several jobs, with --regions.",
                 squares, max_regions);
   }
   TRY(check_result_size(job, squares));

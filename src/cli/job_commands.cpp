@@ -80,6 +80,7 @@ Result<> submit(ApiClient& client, const Options& options) {
   GivenRegions given;
   if (options.job.regions.has_file()) {
     TRY_ASSIGN(given, as_bad_input(options.job.regions.load(job, {}, options.job.output_paths())));
+    print_warnings(given.layer.warnings);
   }
   Publication publication(options.overwrite);
   TRY_ASSIGN(const StagedOutput* package, options.job.regions.stage(publication));

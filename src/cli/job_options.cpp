@@ -1,7 +1,8 @@
 #include "cli/job_options.h"
 
-#include "base/repeated_keys.h"
+#include "base/parse_json.h"
 #include "base/valid_text.h"
+#include "census/table_filters.h"
 #include "cli/output_file.h"
 #include "cli/start_again.h"
 #include "raster/publishing/output_names.h"
@@ -174,6 +175,7 @@ Result<> JobOptions::check_outputs(const Job& job) const {
     taken.insert(taken.end(), names.begin(), names.end());
   }
   TRY(check_no_option_names(output_paths()));
+  TRY(check_filters_have_a_table(job));
   return regions.check_output(job);
 }
 
@@ -185,10 +187,7 @@ Result<> JobOptions::check_no_option_names(const std::vector<std::string>& paths
 }
 
 Result<Json> JobOptions::given_json() const {
-  Json request = Json::parse(json_, nullptr, false);
-  if (!request.is_object()) return fail(Problem::bad_input, "--job must be a JSON object.");
-  TRY(check_no_repeated_key(json_, "--job"));
-  return request;
+  return parse_json_object(json_, "--job");
 }
 
 Result<Job> JobOptions::shared_options() const {

@@ -45,12 +45,10 @@ std::string cell_text(const Json& metrics, const std::string& name) {
   return metrics.contains(name) ? value_text(metrics.at(name)) : "";
 }
 
-std::vector<const Metric*> shown_metrics(const Json& result, bool by_class) {
+std::vector<const Metric*> shown_metrics(const Json& result) {
   const Json job = result.at("run").value("job", Json::object());
   const bool with_cores = job.contains("edge_depth");
-  std::vector<std::string> usual{"np", "area_mn", "ed", "lpi"};
-  usual.insert(usual.begin(), by_class ? "pland" : "ta");
-  if (by_class) usual.insert(usual.begin(), "ca");
+  std::vector<std::string> usual{"ca", "pland", "np", "area_mn", "ed", "lpi"};
   if (with_cores) usual.insert(usual.end(), {"tca", "cpland", "ndca", "cai_am"});
   return select_metrics(job.value("metrics", usual), with_cores)
       .value_or(std::vector<const Metric*>());
@@ -64,8 +62,8 @@ Convention convention_of(const Json& result) {
 // Two columns of labels, and then one for each metric.
 class MetricTable {
  public:
-  MetricTable(const Json& result, const char* first_title, const char* second_title, bool by_class)
-      : metrics_(shown_metrics(result, by_class)), rows_{{first_title, second_title}, {"", ""}} {
+  MetricTable(const Json& result, const char* first_title, const char* second_title)
+      : metrics_(shown_metrics(result)), rows_{{first_title, second_title}, {"", ""}} {
     for (const Metric* metric : metrics_) {
       const Wording words = wording_of(*metric, convention_of(result));
       rows_[0].push_back(words.title);
@@ -134,7 +132,7 @@ std::string how_cells_were_read(const Json& run) {
 }
 
 std::string as_table(const Json& result) {
-  MetricTable table(result, "class", "", /*by_class=*/true);
+  MetricTable table(result, "class", "");
   for (const Json& each : result.at("classes")) {
     table.add(each.at("class").dump(), each.value("name", ""), each);
   }
@@ -145,26 +143,31 @@ std::string as_table(const Json& result) {
                      rule_and_time(result.at("run")), result.at("digest").get<std::string>());
 }
 
-// A few regions are shown class by class, and more with a row each.
+// A region's own row is seldom the wanted one: it counts a road network as a patch. So each class
+// has a row too. The table is laid out in memory, which limits its length.
 std::string as_table_of_regions(const ResultDocument& result) {
-  constexpr size_t few_regions = 5;
-  const bool by_class = result.regions.size() <= few_regions;
-  MetricTable table(result.json, "region", by_class ? "class" : "cells", by_class);
-  const auto rows = by_class ? std::optional<ClassRows>(result) : std::nullopt;
+  constexpr size_t most_regions = 10'000;
+  MetricTable table(result.json, "region", "class");
+  const ClassRows rows(result);
   std::set<Json> shares;
-  for (const std::string& entry : result.regions) {
-    const Json region = by_class ? rows->region_from(entry) : parse_without_classes(entry);
-    for (size_t i = 0; by_class && i < region.at("classes").size(); ++i) {
-      const Json& each = region.at("classes")[i];
+  for (size_t i = 0; i < result.regions.size(); ++i) {
+    const std::string& entry = result.regions[i];
+    const Json region = i < most_regions ? rows.region_from(entry) : parse_without_classes(entry);
+    if (!region.at("left_out").is_null()) shares.insert(region.at("left_out"));
+    if (i >= most_regions) continue;
+    for (const Json& each : region.at("classes")) {
       table.add(region.at("region"), each.at("class").dump(), each);
     }
-    if (!region.at("left_out").is_null()) shares.insert(region.at("left_out"));
-    const Json& whole = region.at("landscape");
-    table.add(region.at("region"), by_class ? "all" : with_commas(whole.at("cells"), 0), whole);
+    table.add(region.at("region"), "all", region.at("landscape"));
+  }
+  std::string text = table.text("lr");
+  if (result.regions.size() > most_regions) {
+    text += fmt::format("These are the first {} regions; --format csv or json has all.\n",
+                        with_commas(most_regions, 0));
   }
   std::string left_out = percentage(shares.empty() ? Json() : *shares.begin());
   if (shares.size() > 1) left_out += " to " + percentage(*shares.rbegin());
-  return fmt::format("{}{}; {} of a region's cells left out\n{} {}, {}\n", table.text("lr"),
+  return fmt::format("{}{}; {} of a region's cells left out\n{} {}, {}\n", text,
                      how_cells_were_read(result.json.at("run")), left_out,
                      with_commas(static_cast<double>(result.regions.size()), 0),
                      result.regions.size() == 1 ? "region" : "regions",

@@ -36,6 +36,7 @@ Result<> add_set(ApiClient& client, const Options& options) {
   TRY_ASSIGN(const SeenName seen, look_up(client, "regions", options.name));
   TRY_ASSIGN(RegionLayer layer, read_regions(options.path, options.field, options.layer));
   TRY(check_polygons(layer.regions));
+  print_warnings(layer.warnings);
   layer.crs = code_of_crs(layer.crs).value_or(layer.crs);  // The page knows CRSs by their codes.
   const std::string body = to_geojson(layer, options.field);
   const auto put = [&](const SeenName& sent) {

@@ -98,6 +98,7 @@ Result<ResultDocument> take_census(const RunOptions& options, const Job& job, co
                                             : run_locally(inputs, options.threads, show));
   for (const auto& each : maps) TRY(each->check_unchanged());  // Before any output file appears.
   add_late_warnings(job, maps, result.json);
+  add_warnings(placed.given.layer.warnings, result.json);
   TRY(files.finish());
   for (const auto& [name, kind] : outputs_asked_for(job)) {
     if (kind != OutputKind::raster) continue;

@@ -5,6 +5,7 @@
 #include <array>
 #include <climits>
 
+#include "base/parse_json.h"
 #include "base/repeated_keys.h"
 #include "net/url.h"
 #include "node/json_members.h"
@@ -142,11 +143,7 @@ std::string host_name() {
 Result<Config> config_as_written(const fs::path& file) {
   const auto text = read_file(file);
   if (!text) return fail(Error{Problem::bad_input, text.error().message});
-  const Json json = Json::parse(*text, nullptr, false);
-  if (!json.is_object()) {
-    return fail(Problem::bad_input, "{} is not a JSON object; correct it.", file.string());
-  }
-  TRY(check_no_repeated_key(*text, file.string()));
+  TRY_ASSIGN(const Json json, parse_json_object(*text, file.string()));
   TRY_ASSIGN(Config config, read_strictly<Config>(json, file));
   TRY(check(config.settings));
   if (config.control.empty() || config.dir.empty() || config.store.location.empty()) {

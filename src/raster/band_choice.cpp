@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "base/valid_text.h"
 #include "raster/advice.h"
 #include "raster/crs/coordinate_arrays.h"
 #include "raster/files/snapshot.h"
@@ -84,6 +85,22 @@ void warn_of_the_file(GDALDatasetH dataset, std::vector<std::string>& warnings) 
   }
 }
 
+// Such as " (1 is cover_2018, 2 is cover_2019)". Empty if the bands have no names.
+std::string names_of_bands(GDALDatasetH dataset) {
+  constexpr int most_listed = 100;
+  constexpr size_t longest_name_bytes = 60;
+  std::string list;
+  for (int number = 1; number <= std::min(GDAL(GDALGetRasterCount)(dataset), most_listed);
+       ++number) {
+    const std::string name =
+        text_of(GDAL(GDALGetDescription)(GDAL(GDALGetRasterBand)(dataset, number)));
+    if (name.empty()) continue;
+    list += fmt::format("{}{} is {}", list.empty() ? " (" : ", ", number,
+                        shortened(name, longest_name_bytes));
+  }
+  return list.empty() ? "" : list + ")";
+}
+
 }  // namespace
 
 Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> asked,
@@ -92,13 +109,13 @@ Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> ask
   if (count == 0) return fail(no_bands(dataset, file_name));
   if (!asked && count > (alpha_of(dataset) == nullptr ? 1 : 2)) {
     return fail(Problem::bad_input,
-                "{} has {} bands; choose the one that holds the classes with --band.", file_name,
-                count);
+                "{} has {} bands; choose the one that holds the classes with --band{}.", file_name,
+                count, names_of_bands(dataset));
   }
   const int number = asked.value_or(1);
   if (number < 1 || number > count) {
-    return fail(Problem::bad_input, "{} has no band {}; give --band a number from 1 to {}.",
-                file_name, number, count);
+    return fail(Problem::bad_input, "{} has no band {}; give --band a number from 1 to {}{}.",
+                file_name, number, count, names_of_bands(dataset));
   }
   GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, number);
   const GDALDataType type = GDAL(GDALGetRasterDataType)(band);

@@ -32,6 +32,11 @@ bool is_class(std::string_view cell) {
   return class_in(cell).has_value();
 }
 
+bool is_number(std::string_view cell) {
+  return cell.find_first_of("0123456789") != std::string_view::npos &&
+         cell.find_first_not_of("0123456789+-.,%Ee \xc2\xa0") == std::string_view::npos;
+}
+
 bool starts_with_digit(std::string_view cell) {
   return !cell.empty() && std::isdigit(static_cast<unsigned char>(cell[0])) != 0;
 }
@@ -141,9 +146,10 @@ Result<size_t> column_of_classes(const TextTable& table) {
   Columns found = all_columns(table);
   std::erase_if(found, [&](size_t column) {
     const std::string& title = table.titles[column];
-    return !most_cells(table, column, is_class) || is_titled(title, other_titles) ||
-           is_titled(title, name_titles) || is_titled(title, colour_titles) ||
-           (title.empty() && numbers_the_rows(table, column));
+    // A titled column whose numbers cannot be read must be refused, and not passed over.
+    return !most_cells(table, column, has_title(column) ? is_number : is_class) ||
+           is_titled(title, other_titles) || is_titled(title, name_titles) ||
+           is_titled(title, colour_titles) || (title.empty() && numbers_the_rows(table, column));
   });
   prefer(found, has_title);
   prefer(found, [&](size_t column) { return !has_repeats(table, column); });
@@ -187,9 +193,7 @@ size_t column_of_colours(const TextTable& table) {
 
 Result<size_t> column_of_names(const TextTable& table, size_t classes, size_t colours) {
   if (const size_t titled = first_titled(table, name_titles); titled != no_column) return titled;
-  const auto is_word = [](std::string_view cell) {
-    return cell.find_first_not_of("0123456789+-.,% ") != std::string_view::npos;
-  };
+  const auto is_word = [](std::string_view cell) { return !cell.empty() && !is_number(cell); };
   Columns found = all_columns(table);
   std::erase_if(found, [&](size_t column) {
     return column == classes || column == colours || !most_cells(table, column, is_word) ||

@@ -114,17 +114,30 @@ Result<std::string> name_of(JsonView feature, size_t number, const std::string& 
   return unnamed_feature(number, field, fields);
 }
 
+// So a feature that was drawn in a web tool needs no name.
+bool has_no_name(JsonView feature) {
+  return feature["properties"][default_region_field].is_null();
+}
+
+// `field` is empty if the features are numbered.
 Result<Region> region_from(JsonView feature, size_t number, const std::string& field,
                            Features kind) {
   Region region;
-  TRY_ASSIGN(region.name, name_of(feature, number, field));
+  TRY_ASSIGN(region.name, field.empty() ? std::to_string(number) : name_of(feature, number, field));
   const JsonView geometry = feature["geometry"];
   if (kind == Features::polygons) {
     TRY(add_polygons(geometry, region.name, region.polygons));
     return region;
   }
-  const auto point = geometry["coordinates"].first_two_numbers();
-  if (geometry["type"].string() != "Point" || !point) return not_a_point(region.name);
+  const std::string type = geometry["type"].string();
+  JsonView place = type == "Point" ? geometry["coordinates"] : JsonView();
+  if (const JsonView parts = geometry["coordinates"]; type == "MultiPoint" && parts.is_array()) {
+    if (auto part = parts.begin(); part != parts.end()) {
+      if (const JsonView first = *part; ++part == parts.end()) place = first;
+    }
+  }
+  const auto point = place.first_two_numbers();
+  if (!point) return not_a_point(region.name);
   region.disc = Disc{{point->front(), point->back()}};
   return region;
 }
@@ -193,8 +206,8 @@ bool is_stand_in_for_no_crs(std::string_view wkt) {
   return wkt.substr(wkt.find('[') + 1).starts_with("\"Undefined ");
 }
 
-Result<RegionLayer> regions_from_geojson(JsonView geojson, const std::string& field,
-                                         Features kind) {
+Result<RegionLayer> regions_from_geojson(JsonView geojson, std::string field, Features kind,
+                                         Nameless nameless) {
   const auto [type_value, listed, crs] = geojson.members<3>({"type", "features", "crs"});
   const std::string type = type_value.string();
   const JsonView features = type == "FeatureCollection" ? listed : JsonView();
@@ -203,6 +216,12 @@ Result<RegionLayer> regions_from_geojson(JsonView geojson, const std::string& fi
   }
   RegionLayer layer;
   TRY_ASSIGN(layer.crs, crs_named_in(crs));
+  bool is_numbered = nameless == Nameless::numbered && field == default_region_field &&
+                     (type != "Feature" || has_no_name(geojson));
+  for (auto each = features.begin(); is_numbered && each != features.end(); ++each) {
+    is_numbered = has_no_name(*each);
+  }
+  if (is_numbered) field.clear();
   RegionGatherer gatherer;
   if (type == "Feature") TRY(add_features({&geojson, 1}, 1, field, kind, gatherer));
   auto next = features.begin();

@@ -11,11 +11,15 @@ inline constexpr std::string_view lon_lat_crs = "OGC:CRS84";
 // For the text, and for what it is parsed into.
 inline constexpr uint64_t memory_per_geojson_byte = 6;
 
+// What becomes of features if the field is the default one, and none of them has it.
+enum class Nameless { refused, numbered };
+
 // From a FeatureCollection or a Feature. Its CRS is longitude and latitude unless a "crs" member
 // names an EPSG or ESRI code, holds WKT, or says "map" for the map's own coordinates. The regions
 // take at most five times the memory of their text, whatever else that holds.
-[[nodiscard]] Result<RegionLayer> regions_from_geojson(JsonView geojson, const std::string& field,
-                                                       Features kind = Features::polygons);
+[[nodiscard]] Result<RegionLayer> regions_from_geojson(JsonView geojson, std::string field,
+                                                       Features kind = Features::polygons,
+                                                       Nameless nameless = Nameless::refused);
 
 // As the standard writes them, or as {"type": "WKB", "base64": "..."}. Only this program reads the
 // second form, which is half the size and needs no decimal conversions.

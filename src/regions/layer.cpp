@@ -114,6 +114,14 @@ Result<std::vector<Region>> RegionGatherer::finish() {
 }
 
 tl::unexpected<Error> invalid_polygon(const std::string& name, std::string_view flaw) {
+  return fail(
+      Problem::bad_input,
+      "The region '{}' has an invalid polygon ({}); correct its coordinates, or leave it out.",
+      name, flaw);
+}
+
+// Only this kind of flaw is repaired by GEOS.
+tl::unexpected<Error> tangled_polygon(const std::string& name, std::string_view flaw) {
   return fail(Problem::bad_input,
               "The region '{}' has an invalid polygon ({}); repair the file with: ogr2ogr "
               "-makevalid repaired.gpkg INPUT",

@@ -58,6 +58,7 @@ struct Region {
 struct RegionLayer {
   std::string crs;  // Such as "EPSG:5070", or WKT. Empty for the map's own coordinates.
   std::vector<Region> regions;
+  std::vector<std::string> warnings;  // About how a file was read.
 };
 
 [[nodiscard]] size_t count_vertices(const Polygon& polygon);
@@ -88,6 +89,7 @@ class RegionGatherer {
 
 // What is wrong with a file and with GeoJSON is said in the same words.
 [[nodiscard]] tl::unexpected<Error> invalid_polygon(const std::string& name, std::string_view flaw);
+[[nodiscard]] tl::unexpected<Error> tangled_polygon(const std::string& name, std::string_view flaw);
 [[nodiscard]] tl::unexpected<Error> not_a_polygon(const std::string& name, std::string_view type);
 [[nodiscard]] tl::unexpected<Error> not_a_point(const std::string& name);
 [[nodiscard]] tl::unexpected<Error> unnamed_feature(size_t number, const std::string& field,

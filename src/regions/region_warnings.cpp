@@ -64,6 +64,14 @@ std::vector<bool> which_have_cells(const RegionSet& set, const MapInfo& map) {
   return has_cells;
 }
 
+// If so, it is not the CRS that leaves the region empty.
+bool lies_on_the_map(const Region& region, const MapInfo& map) {
+  Box box;
+  if (region.disc && region.disc->box.rows > 0) box = {region.disc->centre, region.disc->centre};
+  for (const Polygon& polygon : region.polygons) box.add(box_around(polygon.front()));
+  return box.meets(box_of(map.rect()));
+}
+
 }  // namespace
 
 std::vector<std::string> warnings_about(const RegionSet& set, const MapInfo& map) {
@@ -81,7 +89,13 @@ std::vector<std::string> warnings_about(const RegionSet& set, const MapInfo& map
     if (region.goes_the_long_way) long_way.push_back(fmt::format("'{}'", region.name));
   }
   std::vector<std::string> warnings;
-  if (empty.size() == set.size()) {
+  const auto is_on_the_map = [&](const Region& region) { return lies_on_the_map(region, map); };
+  if (empty.size() == set.size() && std::ranges::all_of(set.regions(), is_on_the_map)) {
+    warnings.emplace_back(
+        "No region holds any cell's centre, so every result is empty; they lie on the map, so "
+        "check "
+        "that they or their radii are larger than a cell, and that any window includes them.");
+  } else if (empty.size() == set.size()) {
     warnings.emplace_back(
         "No region holds any cell of the map or its window, so every result is empty; check that "
         "the regions and the map each have their true CRS, which a shapefile keeps in its .prj.");

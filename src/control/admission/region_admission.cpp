@@ -69,7 +69,8 @@ bool is_outdated(const Placing& placing, const LiveRecords& live) {
 Result<RegionLayer> layer_for(Store& store, const Placing& placing, const Reserve& reserve) {
   const auto parse = [&](const std::string& text) {
     return regions_from_geojson(JsonView::of_checked_object(text), placing.job.region_field,
-                                placing.job.features());
+                                placing.job.features(),
+                                placing.geojson ? Nameless::numbered : Nameless::refused);
   };
   if (placing.geojson) return parse(*placing.geojson);
   TRY(reserve(memory_per_geojson_byte * placing.set.size_bytes));

@@ -2,6 +2,7 @@
 
 #include "analyses/analysis.h"
 #include "census/region_job.h"
+#include "census/table_filters.h"
 #include "control/admission/import_source.h"
 #include "control/garbage/trash.h"
 #include "control/maps.h"
@@ -167,6 +168,7 @@ Result<JobOnMaps> job_on_maps(const LiveRecords& live, Json request) {
   JobOnMaps found;
   TRY_ASSIGN(found.job, read_job(request));
   TRY(check_map_count(found.job, names.size()));
+  TRY(check_filters_have_a_table(found.job));
   for (const std::string& name : names) {
     TRY_ASSIGN(found.maps.emplace_back(), find_map(live, name));
   }

@@ -1,10 +1,12 @@
 #include "raster/vector/check_polygons.h"
 
 #include <mutex>
+#include <set>
 #include <stdexcept>
 
 #include "base/in_parallel.h"
 #include "raster/vector/region_geometry.h"
+#include "regions/box.h"
 #include "regions/simple_ring.h"
 #include "regions/threads_for_vertices.h"
 
@@ -22,8 +24,32 @@ void interrupt_if_late() {
   }
 }
 
-bool is_valid(const Polygon& polygon, const TimeLimit& limit) {
-  if (polygon.size() == 1 && is_surely_simple(polygon.front())) return true;
+// Outlines that were traced from a raster touch themselves and their holes at corners. What lies
+// inside them is not in doubt, unless they also have a flaw that GEOS has not come to. So this
+// cuts the rings wherever they meet, which must add no vertex and drop no edge.
+bool only_touches_itself(const Polygon& polygon, OGRGeometryH geometry) {
+  const Box outline = box_around(polygon.front());
+  std::set<std::pair<double, double>> vertices;
+  for (const Ring& ring : polygon) {
+    for (const Vertex v : ring) vertices.emplace(v.x, v.y);
+    if (!outline.contains(box_around(ring))) return false;
+  }
+  const Geometry rings(GDAL(OGR_G_Boundary)(geometry));
+  const Geometry cut(rings ? GDAL(OGR_G_Union)(rings.get(), rings.get()) : nullptr);
+  if (!cut) return false;
+  for (int i = 0; i < GDAL(OGR_G_GetGeometryCount)(cut.get()); ++i) {
+    OGRGeometryH piece = GDAL(OGR_G_GetGeometryRef)(cut.get(), i);
+    for (const int end : {0, GDAL(OGR_G_GetPointCount)(piece) - 1}) {
+      if (!vertices.contains({GDAL(OGR_G_GetX)(piece, end), GDAL(OGR_G_GetY)(piece, end)}))
+        return false;
+    }
+  }
+  return GDAL(OGR_G_Length)(cut.get()) >= (1 - 1e-9) * GDAL(OGR_G_Length)(rings.get());
+}
+
+// Nothing if there is none.
+std::optional<std::string> flaw_in(const Polygon& polygon, const TimeLimit& limit) {
+  if (polygon.size() == 1 && is_surely_simple(polygon.front())) return std::nullopt;
   static std::once_flag once;
   std::call_once(once, [] {
     using Register = void* (*)(void (*)());
@@ -31,9 +57,13 @@ bool is_valid(const Polygon& polygon, const TimeLimit& limit) {
   });
   const Geometry geometry = geometry_of({&polygon, 1});
   limit_of_this_thread = &limit;
-  const bool valid = GDAL(OGR_G_IsValid)(geometry.get()) == 1;  // An error gives 2.
+  const bool is_valid = GDAL(OGR_G_IsValid)(geometry.get()) == 1;  // An error gives 2.
+  const std::string flaw = text_of(GDAL(CPLGetLastErrorMsg)());
+  const bool touches =
+      flaw.starts_with("Ring Self-intersection") || flaw.starts_with("Interior is disconnected");
+  const bool is_usable = is_valid || (touches && only_touches_itself(polygon, geometry.get()));
   limit_of_this_thread = nullptr;
-  return valid;
+  return is_usable ? std::nullopt : std::optional(flaw);
 }
 
 // GEOS cannot be interrupted while it tests each hole against the rings around it.
@@ -47,9 +77,10 @@ Result<> check_region(const Region& region, const TimeLimit& limit) {
   for (const Polygon& polygon : region.polygons) {
     GDAL(CPLErrorReset)();
     const bool has_time = limit.has_left(seconds_for_holes(polygon));
-    if (has_time && is_valid(polygon, limit)) continue;
-    if (has_time && !limit.has_passed()) {
-      return invalid_polygon(region.name, text_of(GDAL(CPLGetLastErrorMsg)()));
+    if (has_time) {
+      const auto flaw = flaw_in(polygon, limit);
+      if (!flaw) continue;
+      if (!limit.has_passed()) return tangled_polygon(region.name, *flaw);
     }
     return fail(Problem::bad_input,
                 "Checking the polygons takes too long at the region '{}'; simplify it, or cut it "

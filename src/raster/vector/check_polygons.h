@@ -1,4 +1,4 @@
-// Judges polygons by the OGC's rules, with GEOS.
+// Judges polygons by the OGC's rules, with GEOS. But rings may touch themselves and each other.
 #pragma once
 
 #include "regions/layer.h"

@@ -7,9 +7,8 @@
 #include <set>
 
 #include "base/text.h"
-#include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
-#include "raster/vector/region_file.h"
+#include "raster/vector/open_layer.h"
 #include "raster/vector/region_geometry.h"
 #include "regions/geojson.h"
 
@@ -18,24 +17,6 @@ namespace {
 
 // Chords this short lose under a millionth of a circle's area. GDAL's default loses a thousandth.
 constexpr double arc_step_degrees = 0.1;
-
-Result<OGRLayerH> choose_layer(GDALDatasetH dataset, const std::string& path,
-                               const std::string& wanted) {
-  std::vector<std::string> names;
-  std::vector<OGRLayerH> fitting;
-  for (int i = 0; i < GDAL(GDALDatasetGetLayerCount)(dataset); ++i) {
-    OGRLayerH layer = GDAL(GDALDatasetGetLayer)(dataset, i);
-    if (GDAL(OGR_L_GetGeomType)(layer) == wkbNone) continue;
-    names.push_back(text_of(GDAL(OGR_L_GetName)(layer)));
-    // In what --regions-out writes, the layer of each class only repeats the regions.
-    if (wanted.empty() && names[0] == "regions" && names.back().starts_with("class_")) continue;
-    if (wanted.empty() || wanted == names.back()) fitting.push_back(layer);
-  }
-  if (fitting.size() == 1) return fitting.front();
-  if (names.empty()) return fail(Problem::bad_input, "{} holds no polygons; check the file.", path);
-  return fail(Problem::bad_input, "Choose a layer of {} with --region-layer, among: {}.", path,
-              fmt::join(names, ", "));
-}
 
 std::string crs_of_layer(OGRLayerH layer) {
   OGRSpatialReferenceH crs = GDAL(OGR_L_GetSpatialRef)(layer);
@@ -52,6 +33,42 @@ int index_of_field(OGRLayerH layer, const std::string& name) {
   return GDAL(OGR_FD_GetFieldIndex)(fields, name.c_str());
 }
 
+std::vector<std::string> fields_of(OGRLayerH layer) {
+  OGRFeatureDefnH definition = GDAL(OGR_L_GetLayerDefn)(layer);
+  std::vector<std::string> fields(GDAL(OGR_FD_GetFieldCount)(definition));
+  for (int i = 0; std::string & field : fields) {
+    field = text_of(GDAL(OGR_Fld_GetNameRef)(GDAL(OGR_FD_GetFieldDefn)(definition, i++)));
+  }
+  return fields;
+}
+
+// The bytes as GDAL has them. Empty for a null, and for a negative index.
+const char* raw_text(OGRFeatureH feature, int index) {
+  return index < 0 ? "" : GDAL(OGR_F_GetFieldAsString)(feature, index);
+}
+
+// Whether the user has chosen no field, and no feature has a value in the default one.
+bool is_nameless(OGRLayerH layer, const std::string& field) {
+  if (field != default_region_field || field == text_of(GDAL(OGR_L_GetFIDColumn)(layer)))
+    return false;
+  const int index = index_of_field(layer, field);
+  if (index < 0) return true;
+  bool has_name = false;
+  for (Feature each; !has_name && (each = Feature(GDAL(OGR_L_GetNextFeature)(layer)));) {
+    has_name = *raw_text(each.get(), index) != '\0';
+  }
+  GDAL(OGR_L_ResetReading)(layer);
+  return !has_name;
+}
+
+// Spreadsheets leave rows of bare separators.
+bool is_blank_row(OGRFeatureH feature) {
+  for (int i = 0; i < GDAL(OGR_F_GetFieldCount)(feature); ++i) {
+    if (!trimmed(raw_text(feature, i)).empty()) return false;
+  }
+  return true;
+}
+
 // A GeoPackage's key is no field to OGR, though every other program shows it as one.
 Result<std::string> name_of(OGRFeatureH feature, OGRLayerH layer, size_t number,
                             const std::string& field) {
@@ -59,19 +76,14 @@ Result<std::string> name_of(OGRFeatureH feature, OGRLayerH layer, size_t number,
   if (index < 0 && field == text_of(GDAL(OGR_L_GetFIDColumn)(layer))) {
     return std::to_string(GDAL(OGR_F_GetFID)(feature));
   }
-  const auto definition = [&](int i) { return GDAL(OGR_F_GetFieldDefnRef)(feature, i); };
   if (index >= 0 && GDAL(OGR_F_IsFieldSetAndNotNull)(feature, index) != 0) {
-    const OGRFieldType type = GDAL(OGR_Fld_GetType)(definition(index));
+    const OGRFieldType type = GDAL(OGR_Fld_GetType)(GDAL(OGR_F_GetFieldDefnRef)(feature, index));
     if (type == OFTReal) return fmt::format("{}", GDAL(OGR_F_GetFieldAsDouble)(feature, index));
     std::string name = text_of(GDAL(OGR_F_GetFieldAsString)(feature, index));
     if (type == OFTDate) std::ranges::replace(name, '/', '-');  // As every client writes a date.
     return name;
   }
-  std::vector<std::string> fields(GDAL(OGR_F_GetFieldCount)(feature));
-  for (int i = 0; std::cmp_less(i, fields.size()); ++i) {
-    fields[i] = text_of(GDAL(OGR_Fld_GetNameRef)(definition(i)));
-  }
-  return unnamed_feature(number, field, fields);
+  return unnamed_feature(number, field, fields_of(layer));
 }
 
 Polygon polygon_from(OGRGeometryH geometry) {
@@ -81,11 +93,15 @@ Polygon polygon_from(OGRGeometryH geometry) {
     Ring& ring = polygon.emplace_back(GDAL(OGR_G_GetPointCount)(line));
     if (ring.empty()) continue;
     GDAL(OGR_G_GetPoints)(line, &ring[0].x, sizeof(Vertex), &ring[0].y, sizeof(Vertex), nullptr, 0);
+    if (ring.front() != ring.back()) ring.push_back(ring.front());  // KML is often written so.
   }
   return polygon;
 }
 
 std::optional<Vertex> point_from(OGRGeometryH geometry) {
+  if (geometry != nullptr && GDAL(OGR_G_GetGeometryCount)(geometry) == 1) {
+    return point_from(GDAL(OGR_G_GetGeometryRef)(geometry, 0));  // Such as a multipoint.
+  }
   if (geometry == nullptr || GDAL(OGR_G_IsEmpty)(geometry) != 0 ||
       GDAL(OGR_GT_Flatten)(GDAL(OGR_G_GetGeometryType)(geometry)) != wkbPoint) {
     return std::nullopt;
@@ -180,39 +196,49 @@ Result<> add_shape(const std::string& name, OGRFeatureH feature, Features kind,
   return gatherer.add(name, std::move(polygons));
 }
 
+std::string warning_of_encoding(const std::string& path) {
+  return fmt::format(
+      "The names in {} are not in UTF-8, so they are read in the encoding Latin-1; if they look "
+      "wrong, save the file in UTF-8, or put a shapefile's encoding, such as GBK, in a .cpg file.",
+      path);
+}
+
 Result<RegionLayer> read_layer(const std::string& path, const std::string& field,
                                const std::string& layer_name, Features kind,
                                RegionAttributes* attributes) {
   register_all_drivers();
   const ErrorTrap trap;
-  const auto unreadable = [&] {
-    return fail(Problem::bad_input, "{} cannot be read as regions ({}); check it with ogrinfo.",
-                path, trap.reason());
-  };
   RegionFile source;
-  TRY_ASSIGN(GDALDatasetH dataset, source.open(path, field));
-  if (const std::filesystem::path file = path; dataset == nullptr && file.has_extension() &&
-                                               vector_driver_for(file, GDAL_DCAP_OPEN) == nullptr) {
-    return fail(Problem::bad_input,
-                "{} cannot be read as regions, because the GDAL in use has no driver for {} files "
-                "of polygons; convert it to a GeoPackage, or in Python pass a GeoDataFrame.",
-                path, file.extension().string());
-  }
-  if (dataset == nullptr) return unreadable();
-  TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset, path, layer_name));
-  TRY(source.check_not_rewritten(layer, index_of_field(layer, field)));
+  TRY_ASSIGN(OGRLayerH layer, open_layer(source, path, field, layer_name, trap));
+  const int name_index = index_of_field(layer, field);
+  TRY(source.check_not_rewritten(layer, name_index));
+  const bool is_numbered = is_nameless(layer, field);
+  const bool is_csv = source.driver() == "CSV";
+  bool is_utf8 = true;
   RegionGatherer gatherer;
   size_t number = 0;
   while (const Feature feature{GDAL(OGR_L_GetNextFeature)(layer)}) {
-    TRY_ASSIGN(const std::string name, name_of(feature.get(), layer, ++number, field));
+    if (is_csv && is_blank_row(feature.get())) continue;
+    ++number;
+    TRY_ASSIGN(const std::string name,
+               is_numbered ? std::to_string(number) : name_of(feature.get(), layer, number, field));
+    is_utf8 &= GDAL(CPLIsUTF8)(raw_text(feature.get(), name_index), -1) != 0;
     TRY(add_shape(name, feature.get(), kind, gatherer));
     if (attributes != nullptr) add_attributes(name, feature.get(), *attributes);
   }
-  if (trap.sprung()) return unreadable();
+  if (trap.sprung()) return unreadable_regions(path, trap);
   TRY(source.check_count(number, path));
   if (attributes != nullptr && source.is_json()) find_dates(*attributes);
-  TRY_ASSIGN(auto regions, gatherer.finish());
-  return RegionLayer{crs_of_layer(layer), std::move(regions)};
+  RegionLayer found{crs_of_layer(layer)};
+  TRY_ASSIGN(found.regions, gatherer.finish());
+  if (!is_utf8) found.warnings.push_back(warning_of_encoding(path));
+  if (const auto fields = fields_of(layer); is_numbered && number > 1 && !fields.empty()) {
+    found.warnings.push_back(
+        fmt::format("The features have no names, so they are numbered from 1; to name them, choose "
+                    "a --region-field among: {}.",
+                    fmt::join(fields, ", ")));
+  }
+  return found;
 }
 
 }  // namespace

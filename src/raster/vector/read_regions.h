@@ -23,7 +23,8 @@ struct RegionAttributes {
   [[nodiscard]] Json of_region(const std::string& name) const;
 };
 
-// `layer_name` may be empty if only one layer has geometries. Arcs become short straight edges.
+// `layer_name` may be empty if only one layer has geometries. Arcs become short straight edges,
+// and open rings are closed. If no feature has a value in the default field, they are numbered.
 // `outputs` are as in RasterOptions. If `attributes` is given, it is filled in the same pass, and
 // so from the same version of the file.
 [[nodiscard]] Result<RegionLayer> read_regions(const std::string& path, const std::string& field,

@@ -50,6 +50,26 @@ std::vector<std::string_view> records_in(std::string_view text) {
   return records;
 }
 
+// A polygon's coordinates must be lists of numbers.
+Result<> check_coordinates(std::string_view text, const std::string& path) {
+  constexpr std::string_view key = R"("coordinates")";
+  for (size_t at = 0; (at = text.find(key, at)) != text.npos;) {
+    at = text.find_first_not_of(": \t\r\n", at + key.size());
+    if (at == text.npos || text[at] != '[') continue;
+    const std::string_view list = text.substr(at, nested_length(text.substr(at)));
+    const size_t flaw = std::min(list.find("null"), list.find('"'));
+    // A flat list is a point's, whose loss shows, or else a property's.
+    if (flaw == list.npos || list.find('[', 1) == list.npos) {
+      at += list.size();
+      continue;
+    }
+    return fail(Problem::bad_input,
+                "{} has a vertex in line {} that is not a pair of numbers; correct or remove it.",
+                path, 1 + std::ranges::count(text.substr(0, at + flaw), '\n'));
+  }
+  return {};
+}
+
 bool is_taken_for_dates(OGRLayerH layer, int field) {
   if (field < 0) return false;
   OGRFieldDefnH definition = GDAL(OGR_FD_GetFieldDefn)(GDAL(OGR_L_GetLayerDefn)(layer), field);
@@ -122,6 +142,7 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path, const std::string
   const bool has_prefix = strncasecmp(path.c_str(), prefix.c_str(), prefix.size()) == 0;
   const std::string text = text_in(path.substr(has_prefix ? prefix.size() : 0));
   TRY(check_no_repeated_key(text, path));
+  TRY(check_coordinates(text, path));
   if (prefix == "TopoJSON:" && !text.empty() && has_dates_in(dataset_.get(), field)) {
     return open_in_memory(with_field_as_text(text, field));
   }
@@ -145,13 +166,17 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path, const std::string
                                     fmt::join(records, ",")));
 }
 
-GDALDatasetH RegionFile::open_in_memory(std::string text) {
+GDALDatasetH RegionFile::open_in_memory(std::string text, const char* extension) {
   collection_ = std::move(text);
-  collection_path_ = fmt::format("/vsimem/regions-{}.geojson", fmt::ptr(this));
+  collection_path_ = fmt::format("/vsimem/regions-{}.{}", fmt::ptr(this), extension);
   const File in_memory(GDAL(VSIFileFromMemBuffer)(collection_path_.c_str(),
                                                   reinterpret_cast<GByte*>(collection_.data()),
                                                   collection_.size(), /*bTakeOwnership=*/FALSE));
-  dataset_ = open_vectors(collection_path_);
+  return replace_with(open_vectors(collection_path_));
+}
+
+GDALDatasetH RegionFile::replace_with(Dataset dataset) {
+  dataset_ = std::move(dataset);
   return dataset_.get();
 }
 

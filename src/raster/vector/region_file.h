@@ -1,7 +1,7 @@
 // Opens a file of regions so that GDAL changes and drops nothing, if the file is JSON.
 //
-// Left alone, GDAL takes a name such as 12-03-01 for a date, keeps the last of two equal keys, and
-// may stop after the first of a sequence of features.
+// Left alone, GDAL takes a name such as 12-03-01 for a date, keeps the last of two equal keys,
+// drops a ring that has a null in it, and may stop after the first of a sequence of features.
 #pragma once
 
 #include "raster/gdal.h"
@@ -21,6 +21,7 @@ class RegionFile {
 
   // The rest require that it is open.
   [[nodiscard]] bool is_json() const;
+  [[nodiscard]] std::string driver() const { return driver_of(dataset_.get()); }
 
   // Fails if GDAL has taken that field's text for dates all the same.
   [[nodiscard]] Result<> check_not_rewritten(OGRLayerH layer, int field) const;
@@ -28,9 +29,11 @@ class RegionFile {
   // Fails if GDAL has passed over a member, as its newer versions do with one that has no type.
   [[nodiscard]] Result<> check_count(size_t features_read, const std::string& path) const;
 
- private:
-  [[nodiscard]] GDALDatasetH open_in_memory(std::string text);
+  // Each of these closes what was open. `extension` has no dot.
+  [[nodiscard]] GDALDatasetH open_in_memory(std::string text, const char* extension = "geojson");
+  [[nodiscard]] GDALDatasetH replace_with(Dataset dataset);
 
+ private:
   ThreadSetting dates_as_text_{"OGR_GEOJSON_DATE_AS_STRING", "YES"};
   std::string collection_;  // What GDAL reads in place of the file.
   std::string collection_path_;
