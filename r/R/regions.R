@@ -52,17 +52,18 @@ read_shapes <- function(file, field, are_points) {
   if (!grepl("[.](csv|tsv|txt|xlsx|ods|dbf|zip)$", file, ignore.case = TRUE)) {
     return(check_prj(read_polygons(file, field), file))
   }
-  table <- tryCatch(read_polygons(file, field), patchcensus_error = function(...) NULL)
-  is_whole <- inherits(table, "sf") && !is.na(sf::st_crs(table))
+  # sf prints a complaint about a file that it cannot open.
+  utils::capture.output(table <- tryCatch(read_polygons(file, field), patchcensus_error = function(...) NULL))
   if (inherits(table, "sf") && grepl("[.]csv$", file, ignore.case = TRUE)) {
     cells <- lapply(sf::st_drop_geometry(table), has_text)
     return(check_prj(table, file)[Reduce(`|`, cells, !sf::st_is_empty(table)), ])
   }
+  is_whole <- inherits(table, "sf") && !is.na(sf::st_crs(table))
   if (is_whole) table else shapes_from_program(file, field, are_points)
 }
 
 check_prj <- function(table, file) {
-  prj <- Filter(file.exists, paste0(tools::file_path_sans_ext(file), c(".prj", ".PRJ")))
+  prj <- Filter(file.exists, paste0(sub("[.][^.]*$", "", file), c(".prj", ".PRJ")))
   if (length(prj) > 0 && grepl("[.](shp|csv)$", file, ignore.case = TRUE) && is.na(sf::st_crs(table))) {
     refuse(prj[1], " is empty, or does not begin with a CRS in WKT; write it again, or remove it if ",
            "the regions are in the map's CRS.")

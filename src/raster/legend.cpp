@@ -4,7 +4,11 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <filesystem>
 #include <vector>
+
+#include "raster/files/snapshot.h"
+#include "raster/legend_file.h"
 
 namespace patchcensus {
 namespace {
@@ -118,6 +122,24 @@ void read_attribute_table(GDALRasterBandH band, Legend& legend) {
   }
 }
 
+// ArcGIS keeps the attribute table in a file beside the map, which GDAL passes over.
+void read_arcgis_table(GDALRasterBandH band, Legend& legend) {
+  Snapshot* source = Snapshot::current();
+  const auto has_name = [](const auto& item) { return !item.second.name.empty(); };
+  if (source == nullptr || source->options().untrusted || std::ranges::any_of(legend, has_name))
+    return;
+  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
+  const std::string path = std::string(GDAL(GDALGetDescription)(dataset)) + ".vat.dbf";
+  std::error_code absent;
+  if (std::filesystem::file_size(path, absent) > max_legend_file_bytes || absent) return;
+  const Snapshot::Scope outside(nullptr);  // It changes no cell, so it need not be of one version.
+  const auto table = read_legend_file(path);
+  if (!table) return source->warn("The classes have no names. " + table.error().message);
+  for (const auto& [code, style] : table->legend) {
+    if (!style.name.empty() || !style.colour.empty()) legend[code] = style;
+  }
+}
+
 GDALColorEntry entry_of(const std::string& colour) {
   unsigned rgb = 0;
   if (!colour.empty()) std::from_chars(colour.data() + 1, colour.data() + colour.size(), rgb, 16);
@@ -132,6 +154,7 @@ Legend read_legend(GDALRasterBandH band) {
   read_metadata(band, legend);
   read_categories(band, legend);
   read_attribute_table(band, legend);
+  read_arcgis_table(band, legend);
   read_colour_table(band, legend);
   std::erase_if(legend,
                 [](const auto& item) { return item.first < min_code || item.first > max_code; });

@@ -6,7 +6,8 @@
 
 namespace patchcensus {
 
-// From the band's attribute table, category names, colour table and CLASS_n metadata.
+// From the band's attribute table or a local .vat.dbf, category names, colour table and CLASS_n
+// metadata.
 [[nodiscard]] Legend read_legend(GDALRasterBandH band);
 
 // Names go in twice. GIS programs show category names, but a GeoTIFF keeps those in a side file,

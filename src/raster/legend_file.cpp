@@ -12,8 +12,6 @@
 namespace patchcensus {
 namespace {
 
-constexpr size_t max_file_bytes = 4 << 20;
-
 // A paletted style has <paletteEntry> elements, and a pseudocolour one has <item>.
 void add_entries(const CPLXMLNode* first, Legend& legend) {
   for (const CPLXMLNode* node = first; node != nullptr; node = node->psNext) {
@@ -68,12 +66,12 @@ Result<LegendFile> read_any_form(const std::string& path, std::string text) {
 
 Result<LegendFile> read_legend_file(const std::string& path) {
   std::ifstream file(path, std::ios::binary);
-  std::string text(max_file_bytes + 1, '\0');
+  std::string text(max_legend_file_bytes + 1, '\0');
   text.resize(file.read(text.data(), std::ssize(text)).gcount());
-  if (text.empty() || text.size() > max_file_bytes) {
+  if (text.empty() || text.size() > max_legend_file_bytes) {
     return fail(Problem::bad_input,
                 "The legend {} cannot be read, is empty or has over {} MiB; check the file's name.",
-                path, max_file_bytes >> 20);
+                path, max_legend_file_bytes >> 20);
   }
   TRY(load_gdal());
   auto found = read_any_form(path, std::move(text));

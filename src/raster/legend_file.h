@@ -8,6 +8,8 @@
 
 namespace patchcensus {
 
+inline constexpr size_t max_legend_file_bytes = 4 << 20;
+
 struct LegendFile {
   Legend legend;              // Every class that the file lists, those below too.
   std::set<Code> background;  // In a FRAGSTATS descriptor, those whose IsBackground is true,

@@ -152,6 +152,9 @@ Result<size_t> column_of_classes(const TextTable& table) {
            is_titled(title, colour_titles) || (title.empty() && numbers_the_rows(table, column));
   });
   prefer(found, has_title);
+  if (!table.columns_titled("count").empty()) {  // An attribute table.
+    prefer(found, [&](size_t column) { return is_titled(table.titles[column], "value"); });
+  }
   prefer(found, [&](size_t column) { return !has_repeats(table, column); });
   prefer(found, [&](size_t column) {
     return is_titled(table.titles[column], "id") && !numbers_the_rows(table, column);

@@ -8,6 +8,7 @@
 #include "raster/band_reader.h"
 #include "raster/blocks.h"
 #include "raster/crs/georeference.h"
+#include "raster/crs/prj_file.h"
 #include "raster/files/snapshot.h"
 #include "raster/layout.h"
 #include "raster/legend.h"
@@ -32,6 +33,7 @@ class Raster final : public CellSource {
     // This reader is not kept. GDAL's errors are no reason to refuse a CRS or a legend here, but a
     // dataset that has raised one is unfit to read cells.
     TRY_ASSIGN(BandReader reader, take_reader());
+    TRY(check_prj_of_raster(reader.dataset()));
     TRY_ASSIGN(Georeference found, read_georeference(reader.dataset()));
     info_ = std::move(found.map);
     is_transposed_ = found.is_transposed;

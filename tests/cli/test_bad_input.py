@@ -132,8 +132,8 @@ def test_a_result_that_cannot_be_printed(cli):
 
 def test_a_format_that_this_gdal_lacks_is_named(cli):
     """The wheel's GDAL has fewer drivers than Debian's."""
-    Path("wards.csv").write_text('name,WKT\na,"POLYGON ((0 0,1 0,1 1,0 0))"\n')
-    lacking = os.environ | {"GDAL_SKIP": "CSV FlatGeobuf"}
+    Path("wards.fgb").write_bytes(b"fgb\x03fgb\x00")
+    lacking = os.environ | {"GDAL_SKIP": "FlatGeobuf"}
     raster = save("map.tif", land(9, 9))
-    assert "no driver for .csv" in cli.refusal("run", raster, "--regions", "wards.csv", env=lacking)
+    assert "no driver for .fgb" in cli.refusal("run", raster, "--regions", "wards.fgb", env=lacking)
     assert "no driver for .fgb" in cli.refusal("run", raster, "--patches", "all.fgb", env=lacking)

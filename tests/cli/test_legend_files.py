@@ -100,3 +100,15 @@ def test_an_unclear_table_is_refused_with_a_remedy_that_works(cli, text, words, 
 @pytest.mark.parametrize("encoding", ["cp1252", "utf-16"])
 def test_another_encoding_is_named_and_not_guessed(cli, encoding):
     assert "UTF-8" in cli.refusal("legend", write(LAYOUTS["tabs"], encoding=encoding))
+
+
+def test_the_attribute_table_that_arcgis_keeps_beside_a_map_names_its_classes(cli):
+    path = save("map.tif", land(40, 40, tuple(NAMES)))
+    text = table(["Value,Count,Code,Class_Name"], '{code},2500,31{row},"{name}"')
+    gdal.VectorTranslate("table.dbf", write(text), format="ESRI Shapefile")
+    Path("table.dbf").rename("map.tif.vat.dbf")
+    cli("import", path, "--to", "imported")
+    for source in path, "imported":
+        assert {each["class"]: each["name"] for each in cli.census(source)["classes"]} == NAMES
+    write("cut", "map.tif.vat.dbf")
+    assert "map.tif.vat.dbf" in cli.census(path)["warnings"][0]

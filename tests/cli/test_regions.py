@@ -234,7 +234,7 @@ def test_the_table_the_tidy_csv_and_the_geopackage_agree_with_the_json(cli):
     [
         ("POLYGON ((0 0, 9 9, 9 0, 0 9, 0 0))", "Self-intersection"),
         ("POLYGON ((0 0, 9 0, 9 9, 0 0), (20 20, 21 20, 21 21, 20 20))", "Hole lies outside"),
-        ("POLYGON ((0 0, 9 0, 9 9, 0 9))", "not closed"),
+        ("POLYGON ((0 0, 9 0, 0 0))", "fewer than four"),
         ("POLYGON ((0 0, 1e30 0, 9 9, 0 0))", "far from the map"),
         ("LINESTRING (0 0, 9 9)", "Line String"),
     ],
@@ -257,7 +257,7 @@ def test_mistaken_options_are_refused(cli):
     with open("metres.geojson", "w") as file:
         json.dump(feature, file)
     for options, words in [
-        (("--regions", "r.gpkg"), "among: district"),
+        (("--regions", "r.gpkg", "--region-field", "ward"), "among: district"),
         (("--regions", "absent.gpkg"), "absent.gpkg"),
         (("--regions", "metres.geojson"), "longitude and latitude"),
         (("--regions", "r.gpkg", "--grid", 5), "either"),

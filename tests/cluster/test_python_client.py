@@ -127,7 +127,21 @@ def test_grids_and_kept_sets_of_regions(shared, tmp_path):
     assert kept.landscape.loc["abroad", "cells"] == 0
     assert kept.regions.area["corner"] == pytest.approx(squares.regions.area["r0c0"], rel=1e-4)
     with pytest.raises(patchcensus.BadInput, match="set region_field to one of: park"):
-        client.run("land", regions=parks)
+        client.run("land", regions=parks, region_field="reserve")
+
+
+def test_the_list_of_jobs_goes_beyond_one_page(shared):
+    client = client_of(shared)
+    with ThreadPoolExecutor(8) as pool:
+        ids = set(pool.map(lambda _: client_of(shared).submit("land", window=(0, 0, 1, 1)).id, range(505)))
+    assert set(client.jobs(limit=505).index) == ids and client.jobs(limit=5000).index.is_unique
+    for job in ids:
+        client.job(job).result()
+
+
+def test_import_map_says_that_it_takes_no_array(shared):
+    with pytest.raises(patchcensus.BadInput, match="takes a path or a URL, not a list"):
+        client_of(shared).import_map([[1, 2]], "array")
 
 
 def test_a_downloaded_table_makes_the_same_points_as_a_local_run(shared, tmp_path):

@@ -9,6 +9,7 @@
 #include "raster/advice.h"
 #include "raster/archive_member.h"
 #include "raster/crs/georeference.h"
+#include "raster/crs/prj_file.h"
 #include "raster/files/locations.h"
 #include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
@@ -33,7 +34,7 @@ tl::unexpected<Error> ask_for_layer(const std::string& path, const std::vector<s
 
 // The files of the first kind that a zip archive has, in any of its folders.
 std::vector<std::string> layer_files_in(const std::string& archive) {
-  const std::string folder = fmt::format("/vsizip/{{{}}}/", gdal_path_of(archive));
+  const std::string folder = fmt::format("/vsizip/{{{}}}", gdal_path_of(archive));
   char** list = GDAL(VSIReadDirRecursive)(folder.c_str());
   const std::vector<std::string> members(list, list + GDAL(CSLCount)(list));
   GDAL(CSLDestroy)(list);
@@ -42,7 +43,7 @@ std::vector<std::string> layer_files_in(const std::string& archive) {
     for (const std::string& member : members) {
       // A Mac adds a file named ._NAME for each one.
       const bool is_hidden = fs::path(member).filename().string().starts_with('.');
-      if (ends_in(member, endings) && !is_hidden) found.push_back(folder + member);
+      if (ends_in(member, endings) && !is_hidden) found.push_back(fmt::format("{}/{}", folder, member));
     }
     if (!found.empty()) break;
   }
@@ -128,22 +129,6 @@ Result<OGRLayerH> choose_layer(GDALDatasetH dataset, const LayerName& wanted) {
                        driver_of(dataset).ends_with("KML") ? ", or '*' for all" : "");
 }
 
-std::optional<std::string> prj_beside(fs::path file) {
-  for (const char* ending : {".prj", ".PRJ"}) {
-    if (open_file(file.replace_extension(ending))) return file;
-  }
-  return std::nullopt;
-}
-
-tl::unexpected<Error> unreadable_prj(const std::string& prj) {
-  return fail(Problem::bad_input,
-              "{} is empty, or does not begin with a CRS in WKT; write it again with a command "
-              "such as `gdalsrsinfo -o wkt_esri --single-line EPSG:32632`, or remove it if the "
-              "regions are in the map's CRS.",
-              prj);
-}
-
-// GDAL takes such a layer to have no CRS, and its coordinates would then pass for the map's.
 Result<> check_prj(GDALDatasetH dataset, OGRLayerH layer) {
   if (GDAL(OGR_L_GetSpatialRef)(layer) != nullptr) return {};
   for (const fs::path file : files_of(dataset)) {

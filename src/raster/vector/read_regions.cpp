@@ -1,6 +1,7 @@
 #include "raster/vector/read_regions.h"
 #include "raster/files/snapshot.h"
 
+#include <cpl_string.h>
 #include <fmt/format.h>
 #include <algorithm>
 #include <chrono>

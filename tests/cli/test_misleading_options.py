@@ -1,0 +1,70 @@
+"""Options, tables and advice that could be taken for what they are not."""
+
+import numpy as np
+import pandas as pd
+import patchcensus
+import pytest
+import xarray
+from osgeo import gdal
+from sample_maps import land, save
+from sample_regions import box, polygon, save_regions
+
+
+@pytest.fixture(autouse=True)
+def a_map(cli, monkeypatch):
+    monkeypatch.setenv("PATCHCENSUS", str(cli.path))
+    save("map.tif", land(60, 60, (1, 2)))
+
+
+@pytest.mark.parametrize("flag, value", [("--min-area", 0.5), ("--min-cells", 9), ("--patch-classes", 1)])
+def test_a_filter_of_patches_needs_a_table(cli, flag, value):
+    assert flag in cli.refusal("run", "map.tif", flag, value)
+    assert flag in cli.refusal("run", "map.tif", flag, value, "--labels", "labels.tif")
+    cli("run", "map.tif", flag, value, "--patches", "patches.csv")
+
+
+def test_the_advice_for_too_large_a_grid_keeps_patches_whole(cli):
+    advice = cli.refusal("run", save("large.tif", land(600, 600)), "--grid", 1, "--metrics", "mesh_cbc")
+    assert "--regions" in advice and "--window" not in advice
+    square = save_regions("square.gpkg", [("r0c0", polygon("map.tif", box(0, 0, 20, 20)))])
+    of_grid = cli.census("map.tif", "--grid", 20, "--metrics", "mesh_cbc")["regions"][0]
+    assert cli.census("map.tif", "--regions", square, "--metrics", "mesh_cbc")["regions"] == [of_grid]
+
+
+def test_the_table_of_many_regions_shows_each_class(cli):
+    rows = [line.split()[:2] for line in cli("run", "map.tif", "--grid", 20).splitlines()]
+    assert [row[1] for row in rows if row[:1] == ["r2c2"]] == ["1", "2", "all"]
+    table = cli("run", save("large.tif", land(101, 100, (1,))), "--grid", 1, "--metrics", "ca")
+    assert "first 10,000 regions" in table and "r99c99 " in table and "r100c0 " not in table
+
+
+def test_a_refusal_of_a_band_lists_their_names(cli):
+    file = gdal.Open(save("stack.tif", np.stack([land(9, 9)] * 3)), gdal.GA_Update)
+    for band in range(3):
+        file.GetRasterBand(band + 1).SetDescription(f"cover_{2018 + band}")
+    del file
+    assert "3 is cover_2020" in cli.refusal("run", "stack.tif")
+    assert "3 is cover_2020" in cli.refusal("run", "stack.tif", "--band", 2020)
+
+
+def test_a_year_given_as_a_band_is_out_of_range():
+    cube = xarray.DataArray(np.ones((2, 9, 9), np.uint8), {"year": [2010, 2011]}, ("year", "y", "x"))
+    with pytest.raises(patchcensus.BadInput, match=r"from 1 to 2, or .*\.sel\(year=2011\)"):
+        patchcensus.run(cube, band=2011)
+
+
+@pytest.mark.parametrize("dtype", ["float64", "Int64"])
+def test_an_empty_cell_of_a_reclass_table_is_no_data(dtype):
+    rules = pd.Series({1: 5, 2: None}, dtype=dtype)
+    assert list(patchcensus.run("map.tif", reclass=rules).classes.index) == [5]
+    with pytest.raises(patchcensus.BadInput, match="group has a missing"):
+        patchcensus.run("map.tif", group={"wood": rules})
+
+
+def test_a_mistake_in_json_is_located(cli):
+    assert "line 3, column 1" in cli.refusal("run", "map.tif", "--job", '{\n"connectivity": 4,\n}')
+    init = "cluster", "init", "--control", "127.0.0.1", "--store", "/store", "--dir"
+    with open("edited.json", "w") as file:
+        file.write('{\n"secret_key": "hidden" "dir": "a"}')
+    sentence = cli.refusal(*init, "second", "--renew", "edited.json")
+    assert "line 2" in sentence and "hidden" not in sentence
