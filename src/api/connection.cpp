@@ -249,7 +249,6 @@ class HttpConnection final : public Connection,
     if (error || !is_open()) return refuse_or_close(error);
     ConnectionTable::note_activity(place_);
     *descriptor_ = tcp().socket().native_handle();
-    parser_->head.is_abandoned = [descriptor = descriptor_] { return has_hung_up(*descriptor); };
     if (parser_->is_done()) watch_for_hang_up();
     site_.handler(
         relayed_exchange(parser_->head, answered_, this->weak_from_this(), site_.mailbox));
