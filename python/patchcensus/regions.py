@@ -17,8 +17,8 @@ from .options import JobOptions, flags_of, regions_in
 from .program import call_program
 from .shapes import import_geopandas, one_row_each
 
-# Tables of sites and archives, in which the program finds more than geopandas does.
-_READ_BY_THE_PROGRAM = (".csv", ".tsv", ".txt", ".xlsx", ".ods", ".dbf", ".zip")
+# Tables of sites, archives and KML, in which the program finds more than geopandas does.
+_READ_BY_THE_PROGRAM = (".csv", ".tsv", ".txt", ".xlsx", ".ods", ".dbf", ".zip", ".kml", ".kmz")
 
 
 class Regions:

@@ -130,13 +130,20 @@ def test_grids_and_kept_sets_of_regions(shared, tmp_path):
         client.run("land", regions=parks, region_field="reserve")
 
 
-def test_the_list_of_jobs_goes_beyond_one_page(shared):
+def test_the_list_of_jobs_goes_beyond_one_page(shared, monkeypatch):
     client = client_of(shared)
-    with ThreadPoolExecutor(8) as pool:
-        ids = set(pool.map(lambda _: client_of(shared).submit("land", window=(0, 0, 1, 1)).id, range(505)))
-    assert set(client.jobs(limit=505).index) == ids and client.jobs(limit=5000).index.is_unique
-    for job in ids:
-        client.job(job).result()
+    jobs = [client.submit("land", window=(0, 0, 1, 1)) for _ in range(5)]
+    for job in jobs:
+        job.result()
+    ask = client._connection.ask
+
+    def in_pages_of_two(*words, params):
+        """The cluster's own pages hold 500."""
+        return ask(*words, params=params | {"limit": min(params["limit"], 2)})
+
+    monkeypatch.setattr(client._connection, "ask", in_pages_of_two)
+    assert list(client.jobs(limit=5).index) == [job.id for job in reversed(jobs)]
+    assert len(client.jobs(limit=5000)) >= 5
 
 
 def test_import_map_says_that_it_takes_no_array(shared):

@@ -92,7 +92,9 @@ Request draw_census(uint64_t number, Shape map, Dice& dice) {
     body["metrics"] = Json::array({"np", "ed", "tca", "ncore_sd", "dcore_md"});
   }
   if (dice.chance(0.25)) draw_measures(dice, body);
-  if (dice.chance(0.1)) body["min_cells"] = 2;
+  const auto has = [&](const char* table) { return body.value(table, false); };
+  if (dice.chance(0.1) && (has("patches") || has("polygons") || has("links")))
+    body["min_cells"] = 2;
   if (dice.chance(0.2)) body["reclass"]["10"] = dice.one_of<Json>({Json(20), Json()});
   if (dice.chance(0.1)) {  // Too long for the ledger.
     for (int code = 1'000; code < 1'300; ++code) body["reclass"][std::to_string(code)] = 10;

@@ -43,7 +43,8 @@ std::vector<std::string> layer_files_in(const std::string& archive) {
     for (const std::string& member : members) {
       // A Mac adds a file named ._NAME for each one.
       const bool is_hidden = fs::path(member).filename().string().starts_with('.');
-      if (ends_in(member, endings) && !is_hidden) found.push_back(fmt::format("{}/{}", folder, member));
+      if (ends_in(member, endings) && !is_hidden)
+        found.push_back(fmt::format("{}/{}", folder, member));
     }
     if (!found.empty()) break;
   }
