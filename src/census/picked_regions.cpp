@@ -55,7 +55,7 @@ Result<RegionLayer> RegionsByName::picked_by(const Job& job) const {
     }
     positions.insert(found->second);
   }
-  RegionLayer picked{layer_.crs};
+  RegionLayer picked{.crs = layer_.crs, .warnings = layer_.warnings};
   for (const size_t position : positions) picked.regions.push_back(layer_.regions[position]);
   return picked;
 }

@@ -81,6 +81,7 @@ Result<Prepared> prepare(const Options& options) {
   }
   if (!options.job.regions.has_file()) return prepared;
   TRY_ASSIGN(given, as_bad_input(options.job.regions.load(job, {}, options.job.output_paths())));
+  print_warnings(given.layer.warnings);
   geojson = to_geojson(given.layer, job.region_field, Geometries::wkb);
   return prepared;
 }

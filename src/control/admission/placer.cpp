@@ -53,11 +53,6 @@ Result<Placing> placing_for(const LiveRecords& live, Json request, SharedGeoJson
   Placing placing{.geojson = std::move(geojson), .earlier = std::move(earlier)};
   TRY_ASSIGN(placing.resolved, resolve(live, std::move(request)));
   const Job& job = placing.resolved.job;
-  if (placing.earlier && picks_regions(job)) {
-    return fail(
-        Problem::bad_input,
-        "\"region\" picks from GeoJSON or a set, and not from a job's regions; send those.");
-  }
   if (placing.has_polygons() || job.region_field.empty()) return placing;
   if (job.region_set.empty()) return lacks_regions();
   TRY_ASSIGN(const auto set, find_region_set(live, job.region_set));
@@ -69,8 +64,8 @@ Result<Placing> placing_for(const LiveRecords& live, Json request, SharedGeoJson
 Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& reserve) {
   const Job& job = placing.resolved.job;
   const auto parse = [&](const std::string& text) {
-    return regions_from_geojson(JsonView::of_checked_object(text), job.region_field,
-                                job.features());
+    return regions_from_geojson(JsonView::of_checked_object(text), job.region_field, job.features(),
+                                placing.geojson ? Nameless::numbered : Nameless::refused);
   };
   const auto read_set = [&]() -> Result<RegionLayer> {
     TRY(reserve(memory_per_geojson_byte * placing.set.size_bytes));
@@ -99,7 +94,9 @@ Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record,
     TRY_ASSIGN(RegionSet set,
                read_earlier_regions(store_, *placing.earlier, job, map, record.version, reserve));
     TRY(reserve_for(set.regions()));
-    return set;
+    if (!picks_regions(job)) return set;
+    TRY_ASSIGN(RegionLayer picked, regions_picked_by(job, {.regions = set.regions()}));
+    return RegionSet(std::move(picked.regions), job.frame(map.info).bounds);
   }
   TRY_ASSIGN(RegionLayer layer, layer_for(placing, reserve));
   const uint64_t copies = layer.crs.empty() ? copies_of_polygons : copies_while_moving;

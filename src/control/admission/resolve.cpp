@@ -4,6 +4,7 @@
 
 #include "analyses/layer_orders.h"
 #include "census/region_job.h"
+#include "census/table_filters.h"
 #include "control/maps.h"
 #include "control/names.h"
 
@@ -146,6 +147,7 @@ Result<Resolved> resolve(const LiveRecords& live, Json request) {
   request.erase("raster");
   Resolved found;
   TRY_ASSIGN(found.job, read_job(request));
+  TRY(check_filters_have_a_table(found.job));
   found.has_layers = is_list && analysis_of(found.job).maps.size() == 1;
   if (!found.has_layers && std::ranges::none_of(names, is_pattern)) {
     TRY(check_map_count(found.job, names.size()));
