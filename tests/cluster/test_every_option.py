@@ -89,7 +89,7 @@ KINDS_AND_OPTIONS = [
     ("morphology", "forest group window morphology"),
 ]
 ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
-NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet"}, density={"grid", "radii", "regions", "region", "region_field"})
+NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet", "region"}, density={"grid", "radii", "regions", "region", "region_field"})
 
 IN_QGIS = """
 import json, os, sys

@@ -23,7 +23,7 @@ def cluster(new_module_cluster):
         cluster.run("synth", file, "--size", "900x700", "--preset", "typical", "--seed", seed + 1)
     gdal.Translate(str(folder / "coarse.tif"), str(cluster.files[2]), width=750, height=500)
     (folder / "coarse.tif").replace(cluster.files[2])
-    for name, file in zip(YEARS, cluster.files):
+    for name, file in zip(YEARS, cluster.files, strict=True):
         cluster.run("import", file, "--name", name)
     features = [(f"n{i % 12}", shape) for i, shape in enumerate(awkward_polygons(cluster.files[0], 20, 3))]
     features.append(("off", polygon(cluster.files[0], box(-90, 0, 9, 9))))
