@@ -24,6 +24,19 @@ groups:
         annotations:
           summary: The ledger will soon be full; raise max_ledger_bytes or shorten job_expiry_seconds.
 
+      - alert: PatchcensusStoreLosses
+        expr: max(patchcensus_store_losses{flaw!="archived"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The store has lost objects; keep every copy of it, and run `patchcensus store check`.
+
+      - alert: PatchcensusStoreUnchecked
+        expr: min(patchcensus_store_check_age_seconds) > 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: No node has checked the whole store in 30 days; see the log, or raise store_check_objects.
+
       - alert: PatchcensusControlNodeOut
         expr: up{job="patchcensus"} == 0 or patchcensus_ledger_votes == 0
         for: 5m

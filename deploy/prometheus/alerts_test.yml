@@ -14,6 +14,9 @@ tests:
       - {series: 'patchcensus_ledger_used_bytes{instance="b"}', values: 20x70}
       - {series: 'patchcensus_ledger_quota_bytes{instance="b"}', values: 100x70}
       - {series: 'patchcensus_workers{instance="b"}', values: 800x10 780x60}
+      - {series: 'patchcensus_store_losses{flaw="archived"}', values: 9x70}
+      - {series: 'patchcensus_store_losses{flaw="unreadable"}', values: 0x10 1 0x59}
+      - {series: patchcensus_store_check_age_seconds, values: 600000+60x70}
       - {series: 'patchcensus_jobs_ended_total{outcome="failed"}', values: 0x70}
       - {series: 'patchcensus_jobs_ended_total{outcome="bad_input"}', values: 0+1x70}
       - {series: patchcensus_oldest_census_seconds, values: 2x70}
@@ -33,6 +36,8 @@ tests:
       - {series: 'patchcensus_ledger_used_bytes{instance="b"}', values: 60x40 70x30}
       - {series: 'patchcensus_ledger_quota_bytes{instance="b"}', values: 100x70}
       - {series: 'patchcensus_workers{instance="b"}', values: 800x10 400x20 0x40}
+      - {series: 'patchcensus_store_losses{flaw="missing"}', values: 0x10 1x60}
+      - {series: patchcensus_store_check_age_seconds, values: 2591000+60x70}
       - {series: 'patchcensus_jobs_ended_total{outcome="failed"}', values: 0x20 1x50}
       - {series: patchcensus_oldest_census_seconds, values: 0+60x70}
       - {series: patchcensus_submissions_refused_total, values: 0+5x70}
@@ -46,6 +51,8 @@ tests:
           - {labels: '{alertname="PatchcensusUnavailable"}', value: 1}
           - {labels: '{alertname="PatchcensusLedgerFull"}', value: 1}
           - {labels: '{alertname="PatchcensusLedgerFilling"}', value: 1}
+          - {labels: '{alertname="PatchcensusStoreLosses"}', value: 1}
+          - {labels: '{alertname="PatchcensusStoreUnchecked"}', value: 1}
           - {labels: '{alertname="PatchcensusControlNodeOut"}', value: 2}
           - {labels: '{alertname="PatchcensusNoWorkers"}', value: 1}
           - {labels: '{alertname="PatchcensusWorkersMissing"}', value: 1}

@@ -87,6 +87,15 @@ void add_holdings(const LiveRecords& live, Exposition& out) {
   out.single("map_bytes", map_bytes, "Their size in the store.");
 }
 
+void add_store_check(const BackgroundCheck& check, Exposition& out) {
+  out.family("store_losses", "gauge", "Objects that this node found so, and nobody has accepted.");
+  for (size_t flaw = 0; flaw < flaw_names.size(); ++flaw)
+    out.sample(fmt::format(R"(flaw="{}")", flaw_names[flaw]), check.losses()[flaw]);
+  out.single("store_check_age_seconds", check.age() / std::chrono::seconds(1),
+             "Since this node last finished checking the store, or started.");
+  out.single("store_checked_objects_total", check.objects_read(), "What it has read for that.");
+}
+
 void add_jobs(const Meters& meters, Exposition& out) {
   out.single("submissions_accepted_total", meters.accepted, "Submissions answered with 202.");
   out.single("submissions_refused_total", meters.refused_for_now, "Those with 429 or 503.");
@@ -121,6 +130,7 @@ void get_metrics(const Call& call) {
   add_node(call.context(), out);
   add_queue(call.control(), out);
   add_holdings(call.context().live(), out);
+  add_store_check(call.control().background_check, out);
   add_jobs(call.context().meters, out);
   add_work(call.context().meters, out);
   call.exchange->respond({200, {{"Content-Type", "text/plain; version=0.0.4"}}, out.text});

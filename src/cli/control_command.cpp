@@ -1,4 +1,5 @@
-// patchcensus control, patchcensus ledger backup|restore|take-over, and patchcensus store claim
+// patchcensus control, patchcensus ledger backup|restore|take-over, and patchcensus store
+// claim|check|accept-losses
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -6,7 +7,9 @@
 #include "cli/output_file.h"
 #include "node/backup.h"
 #include "node/control_node.h"
+#include "node/store_commands.h"
 #include "node/store_watch.h"
+#include "store/files.h"
 
 namespace patchcensus {
 namespace {
@@ -16,6 +19,7 @@ struct Options {
   ConfigOverrides overrides;
   std::string local_cluster;
   std::string backup_file;
+  std::string losses_file;
   bool overwrite = false;
   bool rehearsal = false;
   bool accepts_loss = false;
@@ -131,6 +135,53 @@ void add_claim(CLI::App& store) {
   });
 }
 
+void add_check(CLI::App& store) {
+  auto& command = *store.add_subcommand(
+      "check", "Read all that the ledger needs, and list what is missing, damaged or archived");
+  on_run(command, [options = add_config_options(command)]() -> Result<> {
+    TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
+    const auto extent = [](const StoreCheck& check) {
+      return fmt::format("Read {} objects and {} MiB", check.objects_read(),
+                         check.bytes_read() >> 20);
+    };
+    const auto show_progress = [&](const StoreCheck& so_far) {
+      if (isatty(STDERR_FILENO) == 0) return;
+      fmt::print(stderr, "\r\033[K{}", so_far.has_read_all() ? "" : extent(so_far));
+    };
+    TRY_ASSIGN(const StoreCheck check, check_whole_store(config, show_progress));
+    const std::vector<Loss> losses = check.losses();
+    const std::vector<Loss> accepted = check.losses(/*are_accepted=*/true);
+    TRY_ASSIGN(OutputFile out, OutputFile::stream("/dev/stdout"));
+    for (const Loss& loss : losses) TRY(out.write(loss.line()));
+    for (const Loss& loss : accepted) TRY(out.write(loss.line()));
+    TRY(out.close());
+    if (!losses.empty()) {
+      return fail(Problem::damaged,
+                  "{}, and found {} lost that nobody has accepted; put them back, or give this "
+                  "list to `patchcensus store accept-losses`.",
+                  extent(check), losses.size());
+    }
+    fmt::print(stderr, "{}. {}\n", extent(check),
+               accepted.empty() ? "Nothing is lost." : "All losses have been accepted.");
+    return {};
+  });
+}
+
+void add_accept_losses(CLI::App& store) {
+  auto& command = *store.add_subcommand(
+      "accept-losses", "Let the cluster go on without the objects that `store check` has listed");
+  const auto options = add_config_options(command);
+  command.add_option("LIST", options->losses_file, "What `store check` printed")->required();
+  on_run(command, [options]() -> Result<> {
+    TRY_ASSIGN(const Config config, load_config(options->config_file, options->overrides));
+    TRY_ASSIGN(const std::string lines, as_bad_input(read_file(options->losses_file)));
+    TRY_ASSIGN(const std::vector<Loss> losses, parse_losses(lines));
+    TRY(accept_losses_of(config, losses));
+    fmt::print(stderr, "Losses that are now accepted: {}.\n", losses.size());
+    return {};
+  });
+}
+
 }  // namespace
 
 void add_control_commands(CLI::App& app) {
@@ -159,7 +210,11 @@ void add_control_commands(CLI::App& app) {
   add_restore(ledger);
   add_take_over(ledger);
 
-  add_claim(*app.add_subcommand("store", "Set up a cluster's store")->require_subcommand(1));
+  auto& store = *app.add_subcommand("store", "Set up or check a cluster's store");
+  store.require_subcommand(1);
+  add_claim(store);
+  add_check(store);
+  add_accept_losses(store);
 }
 
 }  // namespace patchcensus

@@ -26,6 +26,7 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
     marked_changes.on_poll();
     jobs.on_poll();
     jobs.end_those_cancelled();
+    background_check.on_poll();
     collector.on_poll();
     transposed_maps.on_poll();
   };

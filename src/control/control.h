@@ -7,6 +7,7 @@
 #include "control/admission/admission.h"
 #include "control/admission/region_admission.h"
 #include "control/admission/upload_quota.h"
+#include "control/check/background_check.h"
 #include "control/garbage/collector.h"
 #include "control/garbage/trash_review.h"
 #include "control/jobs.h"
@@ -21,9 +22,9 @@ namespace patchcensus {
 struct Control {
   // With this many threads for offloads, none of Control's ever waits for a thread.
   static constexpr int offload_threads =
-      26 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
-      Admission::offload_threads + RegionAdmission::offload_threads +
-      TransposedMaps::offload_threads;
+      26 + BackgroundCheck::offload_threads + LedgerSession::offload_threads +
+      Context::trash_threads + TrashReview::offload_threads + Admission::offload_threads +
+      RegionAdmission::offload_threads + TransposedMaps::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
@@ -42,6 +43,7 @@ struct Control {
   UploadQuota upload_quota{context};
   RegionAdmission region_admission{context, jobs, admission};
   Collector collector{context};
+  BackgroundCheck background_check{context};
   TrashReview trash_review{context};
   TransposedMaps transposed_maps{context};
 };

@@ -52,6 +52,8 @@ struct ControlSettings {
   Duration upload_expiry = std::chrono::days(1);
   Duration collect_every = std::chrono::minutes(1);
 
+  uint32_t store_check_objects = 30;  // In each step of the clock. See check/background_check.h.
+
   // See cluster/failure_policy.h.
   Duration stall_limit = std::chrono::minutes(10);
   MemoryBudget memory;

@@ -37,6 +37,9 @@ inline const std::string upgraded = "upgraded/";
 
 inline const std::string spare_clock = "spare-clock";  // See control/spare_clock.h.
 
+// + hash of a place + "/" + flaw + "/" + an object's key: nothing. See control/check/losses.h.
+inline const std::string accepted = "accepted/";
+
 inline const std::string hold = "hold";  // A HoldRecord, if the ledger was ever restored.
 
 inline const std::string cluster = "cluster";  // The id of the cluster. Version 0.2.0 wrote none.

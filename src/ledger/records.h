@@ -185,7 +185,10 @@ struct GarbageRecord {
 struct StampRecord {
   std::string key;
   uint64_t generation = 0;  // Of the ledger.
-  std::string store;        // ClusterStore::instance().
+  std::string store;        // Its place. See control/proof/store_place.h.
+
+  // The last move that the node knew of when it came to trust that place.
+  Revision last_move = std::numeric_limits<Revision>::max();
 };
 
 // Ties an Idempotency-Key to the one job that it made.

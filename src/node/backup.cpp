@@ -196,15 +196,18 @@ Result<> check_may_be_removed(const fs::path& folder, const std::optional<fs::pa
 
 }  // namespace
 
-Result<> back_up_ledger(const Config& config, const fs::path& file) {
+Result<> as_visitor(const Config& config, const std::function<Result<>(const Config&)>& work) {
   TRY(control_node_number(config));
-  // A folder of our own for the certificates, since the node's may be on another machine.
   Config visitor = config;
   visitor.dir = fs::temp_directory_path() / ("patchcensus-" + random_hex(8));
   TRY(make_private_folder(visitor.dir));
-  auto saved = save_snapshot(visitor, file);
+  auto outcome = work(visitor);
   TRY(remove_folder(visitor.dir));
-  return saved;
+  return outcome;
+}
+
+Result<> back_up_ledger(const Config& config, const fs::path& file) {
+  return as_visitor(config, [&](const Config& visitor) { return save_snapshot(visitor, file); });
 }
 
 Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file,
@@ -300,12 +303,11 @@ Result<> take_over_store(const Config& config) {
   };
   // If the store is too full for these, the former ledger must still be able to free some of it.
   TRY(note_present_folders());
-  TRY_ASSIGN(const std::string instance, store->instance());
   const uint64_t former = witness.generation();
   Witness former_marks(store, name_of_former_marks(config, former), config.control.size());
   TRY(former_marks.record(witness.marks()));
   TRY(refound_ledger(restored, node, witness));
-  TRY(void_stamps_before(*store, witness.generation(), instance));
+  TRY(void_stamps_before(*store, witness.generation()));
   TRY(remove_folder(must_be_best_file(restored)));
   std::this_thread::sleep_for(former_owners_last_steps);
   TRY(witness.refresh());

@@ -13,6 +13,10 @@
 
 namespace patchcensus {
 
+// `work` gets a folder of its own for the certificates, since the node's may be on another machine.
+[[nodiscard]] Result<> as_visitor(const Config& config,
+                                  const std::function<Result<>(const Config&)>& work);
+
 // While the cluster runs, from any machine that has a control node's configuration. The file holds
 // everything that was acknowledged before the call.
 [[nodiscard]] Result<> back_up_ledger(const Config& config, const std::filesystem::path& file);

@@ -31,6 +31,7 @@ void for_each_setting(auto& settings, const auto& visit) {
       census_slots, small_census_slots, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
       etcdctl_program, nats_program, import_uploaded_geotiffs, basemap_url, basemap_attribution))
 #undef SETTING
+  visit("store_check_objects", settings.store_check_objects);
   visit("task_memory_bytes", settings.memory.task_bytes);
   visit("job_stall_seconds", settings.stall_limit, seconds(1));
   visit("take_over_after_ms", settings.take_over_after, milliseconds(1));

@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 #include <algorithm>
 
-#include "base/timestamp.h"
 #include "store/files.h"
 #include "store/folder_store.h"
 #include "store/keys.h"
@@ -60,12 +59,32 @@ Result<> check_owner(Store& store, const std::string& location, const std::strin
 
 Result<struct statx> facts_of(const std::filesystem::path& file) {
   struct statx facts{};
-  if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &facts) == 0)
-    return facts;
+  if (statx(AT_FDCWD, file.c_str(), 0, STATX_INO | STATX_BTIME, &facts) == 0) return facts;
   return file_error("look at", file, {errno, std::generic_category()});
 }
 
+// No copy keeps a time of birth or an inode, and a change of rights alters neither. A hard link
+// keeps both, but no folder can be linked. In the original, the file is younger than its folders.
+Result<std::string> place_of_folder(const std::filesystem::path& identity) {
+  TRY_ASSIGN(const auto file, facts_of(identity));
+  TRY_ASSIGN(const auto folder, facts_of(identity.parent_path()));
+  TRY_ASSIGN(const auto root, facts_of(identity.parent_path().parent_path()));
+  if ((file.stx_mask & STATX_BTIME) == 0) return fmt::format("{} {}", folder.stx_ino, file.stx_ino);
+  const auto birth = [](const struct statx& facts) {
+    return std::pair(facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec);
+  };
+  const auto [seconds, nanoseconds] = std::max({birth(file), birth(folder), birth(root)});
+  return fmt::format("{}.{}", seconds, nanoseconds);
+}
+
 }  // namespace
+
+Result<> check_has_an_identity(Store& store) {
+  const auto owners = identities_in(store);
+  if (!owners) return fail(Error{Problem::unavailable, owners.error().message});
+  if (!owners->empty()) return {};
+  return fail(Problem::unavailable, "The store has no cluster's identity; mount the real one.");
+}
 
 // Of two clusters that claim a store at once, at least one sees the other and withdraws.
 Result<> claim_store(Store& store, const std::string& location, const std::string& cluster_id) {
@@ -192,35 +211,14 @@ bool ClusterStore::is_wrong() const {
   return is_wrong_;
 }
 
-// No copy keeps a file's time of birth or its inode, and a change of its rights alters neither. A
-// folder's location is left out, since each node may have it mounted elsewhere. A bucket's replica
-// on another server can have both its name and its times.
-Result<std::string> ClusterStore::instance() {
-  if (const auto file = file_of(identity_folder + cluster_id_)) {
-    TRY_ASSIGN(const auto facts, facts_of(*file));
-    if ((facts.stx_mask & STATX_BTIME) == 0) return std::to_string(facts.stx_ino);
-    return fmt::format("{}.{}", facts.stx_btime.tv_sec, facts.stx_btime.tv_nsec);
-  }
-  TRY_ASSIGN(const std::string version, version_of_identity());
-  return fmt::format("{} {} {}", endpoint_, location_, version);
-}
-
-// A bucket's times may be whole seconds, so within one second the answer is yes.
-Result<bool> ClusterStore::was_made_after(int64_t since_1970_ms) {
-  if (const auto file = file_of(identity_folder + cluster_id_)) {
-    TRY_ASSIGN(const auto facts, facts_of(*file));
-    const auto made = (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime : facts.stx_ctime;
-    return made.tv_sec * 1000 + made.tv_nsec / 1'000'000 > since_1970_ms;
-  }
-  TRY_ASSIGN(const std::string version, version_of_identity());
-  const std::string time = rfc3339(since_1970_ms);
-  return version.substr(version.rfind(' ') + 1) >= time.substr(0, time.find('.'));
-}
-
-Result<std::string> ClusterStore::version_of_identity() {
+// A folder's location is left out, since each node may have it mounted elsewhere. A bucket's
+// replica on another server can have both its name and its times.
+Result<std::string> ClusterStore::place() {
+  if (const auto file = file_of(identity_folder + cluster_id_)) return place_of_folder(*file);
   TRY_ASSIGN(const auto objects, list(identity_folder));
   const auto identity = std::ranges::find(objects, identity_folder + cluster_id_, &ObjectInfo::key);
-  return identity == objects.end() ? "" : identity->version;
+  return fmt::format("{} {} {}", endpoint_, location_,
+                     identity == objects.end() ? "" : identity->version);
 }
 
 // The second check catches a folder that was covered during the call.

@@ -26,6 +26,9 @@ namespace patchcensus {
 // Requires: that cluster has never run.
 [[nodiscard]] Result<> withdraw_claim(Store& store, const std::string& cluster_id);
 
+// Problem::unavailable unless the store answers, and is some cluster's.
+[[nodiscard]] Result<> check_has_an_identity(Store& store);
+
 // While the store is not the cluster's, every call gives Problem::unavailable and says why.
 class ClusterStore final : public Store {
  public:
@@ -57,11 +60,8 @@ class ClusterStore final : public Store {
   // Whether the last check found something other than the store, rather than no answer.
   [[nodiscard]] bool is_wrong() const;
 
-  // Tells the store from any copy that was made object by object. It blocks.
-  [[nodiscard]] Result<std::string> instance();
-
-  // Whether its identity object is younger than that wall-clock time, as a copy's is. It blocks.
-  [[nodiscard]] Result<bool> was_made_after(int64_t since_1970_ms);
+  // Tells the store from any copy that was made object by object, or of hard links. It blocks.
+  [[nodiscard]] Result<std::string> place();
 
   // The store without any of these checks, for finding out what it is.
   [[nodiscard]] Store& unchecked() const { return *store_; }
@@ -94,7 +94,6 @@ class ClusterStore final : public Store {
     bool is_found = false;
   };
 
-  [[nodiscard]] Result<std::string> version_of_identity();
   [[nodiscard]] Result<> check_stamps();
   [[nodiscard]] std::vector<Stamp> stamps_to_find() const;
   [[nodiscard]] Result<> check_no_doubt(const std::string& key) const;

@@ -41,12 +41,8 @@ Result<std::vector<Stamp>> list_stamps(Store& store) {
   return stamps;
 }
 
-Result<> void_stamps_before(Store& store, uint64_t generation, const std::string& instance) {
-  return store.put(void_prefix + std::to_string(generation), instance);
-}
-
-Result<std::string> instance_taken_over(Store& store, uint64_t generation) {
-  return store.get(void_prefix + std::to_string(generation));
+Result<> void_stamps_before(Store& store, uint64_t generation) {
+  return store.put(void_prefix + std::to_string(generation), "");
 }
 
 Result<uint64_t> first_generation_with_stamps(Store& store) {

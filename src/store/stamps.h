@@ -1,10 +1,8 @@
 // Empty objects by which nodes tell the cluster's store from a copy of it.
 //
 //     ledger/stamps/2_417_5f3a9c0e12b47d68    control node 2, its 417th stamp, and a random number
-//     ledger/stamps/void_1799000000000        the ledger of that generation took this store as it
-//     was
-//
-//     ledger/retired/2_5f3a9c0e/2_417_5f3a9c0e12b47d68    the last stamp of a process of long ago
+//     ledger/stamps/void_1799000000000        the ledger of that generation took over this store
+//     ledger/retired/2_5f3a9c0e/2_417_...     the last stamp of a process of long ago
 //
 // A copy has everything that the store had at some moment, and nothing that was put there later.
 // So whoever finds a stamp has the store that it was put in, or a copy of all that came before it.
@@ -43,11 +41,7 @@ struct Stamp {
 [[nodiscard]] Result<std::vector<Stamp>> list_stamps(Store& store);
 
 // Only an operator's take-over says that a store will do although it may lack earlier stamps.
-[[nodiscard]] Result<> void_stamps_before(Store& store, uint64_t generation,
-                                          const std::string& instance);
-
-// That does not go for a later copy, so the object holds the store's ClusterStore::instance().
-[[nodiscard]] Result<std::string> instance_taken_over(Store& store, uint64_t generation);
+[[nodiscard]] Result<> void_stamps_before(Store& store, uint64_t generation);
 
 // The highest generation that has taken over, or zero.
 [[nodiscard]] Result<uint64_t> first_generation_with_stamps(Store& store);

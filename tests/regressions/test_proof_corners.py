@@ -10,6 +10,7 @@ import threading
 import time
 
 import pytest
+from cluster.test_store_check import accept_all_losses
 from local_cluster import eventually
 
 from .attacker import analyst, import_geotiff, tiff
@@ -286,7 +287,6 @@ def test_g21_a_store_that_has_lost_an_object_is_used_and_can_be_moved(new_cluste
     shutil.copytree(first, moved)
     for file in A, "worker":
         set_store(cluster, file, location=str(moved))
-    ledger(cluster, "restore", "--from-disk")
-    ledger(cluster, "take-over")
     cluster.start(A, "worker-0")
+    accept_all_losses(cluster)
     assert cluster.wait(cluster.submit({"raster": "sea"}))["state"] == "done"

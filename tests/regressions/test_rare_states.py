@@ -8,6 +8,7 @@ import time
 
 import pytest
 from api_checks import stop_workers
+from cluster.test_store_check import accept_all_losses
 from local_cluster import eventually
 
 from .operator_steps import A, B, C, CONTROL, QUICK_COLLECTOR, answer, back_up, ledger, map_names, within
@@ -61,6 +62,8 @@ def test_o21_a_store_that_has_lost_nothing_in_a_move_is_not_refused(new_cluster,
     if touch == "move":
         shutil.copytree(store.rename(tmp_path / "former"), store)
     cluster.start(A)
+    if touch == "move":  # At a new place, an operator must say that the purged result is not missed.
+        assert [key.split("/")[:2] for key in accept_all_losses(cluster)] == [["results", job]]
     send = lambda: cluster.request("POST", "/v1/jobs", json={"raster": "land"})
     assert within(15, lambda: send().ok), (send().text, cluster.request("DELETE", "/v1/maps/old").status_code)
 

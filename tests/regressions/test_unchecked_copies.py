@@ -4,10 +4,11 @@ import shutil
 
 import pytest
 from cluster.test_keeping_disks import etcdctl
+from cluster.test_store_check import accept_all_losses, check, metric
 from local_cluster import eventually
 
 from .attacker import analyst, tiff, upload
-from .operator_steps import A, SQUARE, answer, ledger
+from .operator_steps import A, QUICK_COLLECTOR, SQUARE, answer, ledger
 from .servers import Bucket
 from .test_proof import data_in, set_store
 from .test_unfinished_restores import control
@@ -50,12 +51,15 @@ def test_r54_a_copy_is_checked_if_the_ledger_has_recorded_no_store_yet(as_of_0_2
     assert is_refused_after_a_move_without(as_of_0_2_0, tmp_path, "maps/*/*/*.cells")
 
 
-@pytest.mark.control
-def test_r54_a_lost_object_does_not_stop_the_upgrade_of_a_store_that_was_never_moved(as_of_0_2_0):
+def is_used_once_its_losses_are_accepted(cluster):
+    return verdict(cluster) == "refused" and accept_all_losses(cluster) and eventually(lambda: verdict(cluster) == "accepted")
+
+
+def test_r54_a_lost_object_stops_the_upgrade_from_0_2_0_only_until_it_is_accepted(as_of_0_2_0):
     as_of_0_2_0.kill()
     next(as_of_0_2_0.dir.glob("store/maps/*/*/*.cells")).unlink()
     as_of_0_2_0.start(A)
-    assert verdict(as_of_0_2_0) == "accepted"
+    assert is_used_once_its_losses_are_accepted(as_of_0_2_0)
 
 
 def test_g72_a_copy_that_0_2_0_has_taken_over_may_lack_what_was_collected_since_the_backup(as_of_0_2_0, tmp_path):
@@ -67,7 +71,7 @@ def test_g72_a_copy_that_0_2_0_has_taken_over_may_lack_what_was_collected_since_
     for file in [store / "held", *store.glob("ledger/stamps/void_*")]:  # That version wrote neither.
         file.unlink()
     cluster.start(A)
-    assert verdict(cluster) == "accepted"
+    assert is_used_once_its_losses_are_accepted(cluster)
 
 
 @pytest.mark.parametrize("left_out", [control("maps/*/*/*.cells"), "results/*/*/result"])
@@ -175,9 +179,12 @@ def test_r70_a_replica_of_a_bucket_is_checked_though_it_has_the_same_name_and_ti
 
 
 def test_v71_a_replica_of_a_bucket_is_checked_though_it_has_the_same_address_too(new_cluster, bucket):
-    cluster = new_cluster(*bucket.options, "--control-nodes", 1, workers=1)
+    """No node can tell it from the original, so it is the background check that finds the loss."""
+    cluster = new_cluster(*bucket.options, *QUICK_COLLECTOR, "--control-nodes", 1, workers=1)
     cluster.wait(cluster.submit_synth("land"))
     cluster.kill()
-    bucket.objects = {name: content for name, content in bucket.objects.items() if not name.endswith(".cells")}
+    (left_out,) = [name for name in data_in(bucket) if name.endswith(".cells")]
+    del bucket.objects[left_out]
     cluster.start(A)
-    assert verdict(cluster) == "refused"
+    eventually(lambda: metric(cluster, 'store_losses{flaw="missing"}') == 1)
+    assert check(cluster) == (1, {left_out: "missing"})

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 
 import pytest
+from cluster.test_store_check import accept_all_losses
 from local_cluster import eventually
 
 from .operator_steps import A, B, C, CONTROL, answer, back_up, ledger, within
@@ -86,12 +87,14 @@ def test_o84_a_copy_whose_maps_may_not_be_read_is_not_taken_for_whole(new_cluste
     got = eventually(lambda: ((got := cluster.request("DELETE", "/v1/maps/none")).status_code != 503 or "AccessDenied" in got.text) and [got])[0]
     assert got.status_code == 503
     copy.fault = lambda *_: None
-    assert verdict(cluster) == "refused"
+    eventually(lambda: ".cells of the map land is missing" in cluster.request("DELETE", "/v1/maps/none").text)
 
 
 def test_v84_a_copy_of_a_map_whose_manifest_is_archived_is_checked(new_cluster, bucket):
     cluster, _ = copy_without_cells(new_cluster, bucket, (403, "InvalidObjectState"))
     assert verdict(cluster) == "refused"
+    assert [(key.split("/")[-1], flaw) for key, flaw in accept_all_losses(cluster).items()] == [("manifest", "archived")]
+    eventually(lambda: verdict(cluster) == "accepted")
 
 
 def test_o80_nodes_that_see_one_store_at_two_endpoints_do_not_take_it_for_moved(new_cluster, bucket):

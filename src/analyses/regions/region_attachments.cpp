@@ -56,8 +56,8 @@ std::string key_of_slice(const std::string& key, size_t slice) {
 }
 
 template <class Decode>
-Result<RegionSet> fetch(Store& store, const std::string& key, Decode decode,
-                        const Reserve& reserve = reserve_nothing) {
+auto fetch(Store& store, const std::string& key, Decode decode,
+           const Reserve& reserve = reserve_nothing) -> decltype(decode(std::string())) {
   std::string bytes;
   for (size_t slice = 0; bytes.size() == slice * slice_bytes; ++slice) {
     TRY_ASSIGN(const auto more, get_promised(store, key_of_slice(key, slice), submit_again));
@@ -119,14 +119,11 @@ std::string key_of_copy(const std::string& key, const std::string& folder) {
   return folder + key.substr(key.rfind('/') + 1);
 }
 
-std::vector<std::string> slices_of_region_set(const std::string& key,
-                                              const std::vector<ObjectInfo>& listed) {
-  std::vector<std::string> keys;
-  while (true) {
-    const ObjectInfo* slice =
-        find_promised(listed, keys.emplace_back(key_of_slice(key, keys.size())));
-    if (slice == nullptr || slice->size_bytes < slice_bytes) return keys;
-  }
+Result<> check_region_set(Store& store, const std::string& key) {
+  return fetch(store, key, [](std::string_view sealed) -> Result<> {
+    if (is_intact(sealed)) return {};
+    return fail(Problem::damaged, "does not match its checksum");
+  });
 }
 
 Result<RegionSet> fetch_region_set(Store& store, const std::string& key, const Rect& window,

@@ -25,10 +25,8 @@ namespace patchcensus {
                                        const std::string& folder);
 [[nodiscard]] std::string key_of_copy(const std::string& key, const std::string& folder);
 
-// The keys of its slices, as far as a sorted listing of their folder tells. A copy of the store
-// that lacks some of those polygons lacks one of these keys.
-[[nodiscard]] std::vector<std::string> slices_of_region_set(const std::string& key,
-                                                            const std::vector<ObjectInfo>& listed);
+// Reads them, and compares their checksum.
+[[nodiscard]] Result<> check_region_set(Store& store, const std::string& key);
 
 [[nodiscard]] Result<RegionSet> fetch_region_set(Store& store, const std::string& key,
                                                  const Rect& window,

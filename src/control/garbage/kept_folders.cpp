@@ -1,6 +1,5 @@
 #include "control/garbage/kept_folders.h"
 
-#include <sys/stat.h>
 #include <sstream>
 
 #include "base/bytes.h"
@@ -40,16 +39,6 @@ Result<std::set<std::string>> read_kept_folders(Store& store) {
   std::istringstream lines{std::string(*body)};
   for (std::string line; std::getline(lines, line);) folders.insert(line);
   return folders;
-}
-
-// Some tools give every file one early time, such as that of 1970. No take-over is that old.
-std::optional<int64_t> time_of_kept_folders_ms(const Store& store) {
-  constexpr int64_t start_of_2020_s = 1'577'836'800;
-  const auto file = store.file_of(kept_key);
-  struct stat facts{};
-  if (!file || stat(file->c_str(), &facts) != 0 || facts.st_mtim.tv_sec < start_of_2020_s)
-    return std::nullopt;
-  return facts.st_mtim.tv_sec * 1000 + facts.st_mtim.tv_nsec / 1'000'000;
 }
 
 }  // namespace patchcensus

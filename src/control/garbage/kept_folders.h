@@ -7,7 +7,6 @@
 // removes one of them only after a user has deleted it. These functions block.
 #pragma once
 
-#include <optional>
 #include <set>
 #include <string>
 
@@ -19,8 +18,5 @@ namespace patchcensus {
 
 // Empty if the ledger was never restored.
 [[nodiscard]] Result<std::set<std::string>> read_kept_folders(Store& store);
-
-// When that note was written, or later if it has been copied since. Only a folder tells.
-[[nodiscard]] std::optional<int64_t> time_of_kept_folders_ms(const Store& store);
 
 }  // namespace patchcensus

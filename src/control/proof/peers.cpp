@@ -5,8 +5,8 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag question_tag = "PCask001";
-constexpr FormatTag answer_tag = "PCsaw002";
+constexpr FormatTag question_tag = "PCask002";
+constexpr FormatTag answer_tag = "PCsaw003";
 
 // A question can pass the one before it on another lane. Ids start at random in each process, so
 // one that is a little lower than the last is from the same process, and is out of date.
@@ -27,9 +27,18 @@ Result<bool> agrees_with(Store& store, const StoreQuestion& question) {
   return stamps_so_far(store).map([&](uint64_t ours) { return ours <= question.stamps_so_far; });
 }
 
+Result<StoreAnswer> answer_to(ClusterStore& store, const StoreQuestion& question) {
+  StoreAnswer answer;
+  TRY_ASSIGN(answer.agrees, agrees_with(store, question));
+  if (answer.agrees && question.wants_place) {
+    TRY_ASSIGN(answer.place, store.place());
+  }
+  return answer;
+}
+
 }  // namespace
 
-Peers::Peers(Loop& loop, Engine& engine, Store& store, PeerSettings settings, Hooks hooks)
+Peers::Peers(Loop& loop, Engine& engine, ClusterStore& store, PeerSettings settings, Hooks hooks)
     : looks_(loop),
       engine_(engine),
       store_(store),
@@ -40,6 +49,7 @@ void Peers::ask(const StoreQuestion& question) {
   Writer out = message_from(settings_, question.id);
   out.text(question.stamp ? question.stamp->key() : "");
   out.number(question.stamps_so_far);
+  out.number(question.wants_place ? 1 : 0);
   send_on_all_lanes(seal(question_tag, out.take()));
 }
 
@@ -52,11 +62,13 @@ bool Peers::take(Lane lane, std::string_view message) {
   in.require(sender != settings_.node);
   const uint64_t id = in.number();
   if (is_question) {
-    const StoreQuestion question{id, Stamp::from_key(std::string(in.text())), in.number()};
+    const StoreQuestion question{id, Stamp::from_key(std::string(in.text())), in.number(),
+                                 in.number() == 1};
     if (in.finished()) on_question(lane, sender, question);
   } else {
     const uint64_t asker = in.number();
-    const StoreAnswer answer{.agrees = in.number() == 1, .claim = in.number()};
+    const StoreAnswer answer{
+        .agrees = in.number() == 1, .claim = in.number(), .place = std::string(in.text())};
     if (in.finished() && asker == settings_.node) hooks_.on_answer(sender, id, answer);
   }
   return true;
@@ -66,22 +78,22 @@ void Peers::on_question(Lane lane, uint32_t asker, const StoreQuestion& question
   Asked& asked = asked_[asker];
   if (is_overtaken(question.id, asked.question.id)) return;
   if (question.id != asked.question.id) asked = {question, std::nullopt, asked.is_looking};
-  if (asked.agrees) return engine_.send(lane, control_address, answer_for(asker));
+  if (asked.answer) return engine_.send(lane, control_address, answer_for(asker));
   if (!asked.is_looking) look(asker);
 }
 
 void Peers::look(uint32_t asker) {
   const StoreQuestion question = asked_.at(asker).question;
   asked_.at(asker).is_looking = true;
-  looks_.offload_or_give_up([&store = store_, question] { return agrees_with(store, question); },
-                            [this, asker, question](const Result<bool>& agrees) {
+  looks_.offload_or_give_up([&store = store_, question] { return answer_to(store, question); },
+                            [this, asker, question](const Result<StoreAnswer>& answer) {
                               Asked& asked = asked_.at(asker);
                               asked.is_looking = false;
                               if (asked.question.id != question.id) return look(asker);
-                              if (!agrees) return;
-                              asked.agrees = *agrees;
+                              if (!answer) return;
+                              asked.answer = *answer;
                               send_on_all_lanes(answer_for(asker));
-                              if (!*agrees && question.stamp) hooks_.on_missing_stamp();
+                              if (!answer->agrees && question.stamp) hooks_.on_missing_stamp();
                             });
 }
 
@@ -89,8 +101,9 @@ std::string Peers::answer_for(uint32_t asker) const {
   const Asked& asked = asked_.at(asker);
   Writer out = message_from(settings_, asked.question.id);
   out.number(asker);
-  out.number(asked.agrees == true ? 1 : 0);
+  out.number(asked.answer->agrees ? 1 : 0);
   out.number(hooks_.own_claim());
+  out.text(asked.answer->place);
   return seal(answer_tag, out.take());
 }
 

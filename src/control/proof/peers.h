@@ -1,9 +1,7 @@
 // Control nodes ask each other whether they have the same store.
 //
-// Questions and answers go to every control node on every lane, so any one lane is enough. They
-// have a format of their own, which lets nodes of two releases answer each other in an upgrade.
-// Workers may send to that address but not listen there, so a secret in each message keeps them
-// out.
+// Questions and answers go to every control node on every lane, so any one lane is enough. Workers
+// may send to that address but not listen there, so a secret in each message keeps them out.
 #pragma once
 
 #include <map>
@@ -12,7 +10,7 @@
 #include "base/hang_watch.h"
 #include "control/reply.h"
 #include "engine/engine.h"
-#include "store/stamps.h"
+#include "store/cluster_store.h"
 
 namespace patchcensus {
 
@@ -28,23 +26,25 @@ struct StoreQuestion {
   uint64_t id = 0;  // One more than that of the node's last question.
   std::optional<Stamp> stamp;
   uint64_t stamps_so_far = 0;
+  bool wants_place = false;
 };
 
 struct StoreAnswer {
   bool agrees = false;
   uint64_t claim = 0;  // Of the process that answers. See Witness::claim.
+  std::string place;   // Where it found the stamp, if that was wanted. See store_place.h.
 };
 
 // Used from the loop's thread. A node whose store does not answer says nothing.
 class Peers {
  public:
   struct Hooks {
-    std::function<void(uint32_t node, uint64_t id, StoreAnswer answer)> on_answer;
+    std::function<void(uint32_t node, uint64_t id, const StoreAnswer& answer)> on_answer;
     std::function<uint64_t()> own_claim;
     std::function<void()> on_missing_stamp;  // Then either the asker or this node has a copy.
   };
 
-  Peers(Loop& loop, Engine& engine, Store& store, PeerSettings settings, Hooks hooks);
+  Peers(Loop& loop, Engine& engine, ClusterStore& store, PeerSettings settings, Hooks hooks);
 
   // It may be lost, so ask again until the answers have come.
   void ask(const StoreQuestion& question);
@@ -56,7 +56,7 @@ class Peers {
   // The latest question of one other node.
   struct Asked {
     StoreQuestion question;
-    std::optional<bool> agrees;
+    std::optional<StoreAnswer> answer;
     bool is_looking = false;
   };
 
@@ -67,7 +67,7 @@ class Peers {
 
   HangWatch looks_;
   Engine& engine_;
-  Store& store_;
+  ClusterStore& store_;
   const PeerSettings settings_;
   const Hooks hooks_;
   std::map<uint32_t, Asked> asked_;

@@ -91,10 +91,11 @@ Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in
   if (!stamped_.newest()) TRY(stamped_.note_earlier_processes(node_));
   if (is_in_doubt || !stamped_.newest()) {
     TRY(stamped_.check_recorded_stamps());
-    TRY(stamped_.check_complete_if_moved());
+    TRY(place_.check_if_elsewhere());
   }
   TRY(stamped_.check_own_stamp());
-  Prepared prepared{.question = {id}, .generation = generation()};
+  Prepared prepared{.question = {.id = id, .wants_place = place_.has_moved()},
+                    .generation = generation()};
   Stamp stamp{node_, 0, nonce};
   if (const auto newest = stamped_.newest()) {
     stamp.number = newest->number + 1;
@@ -149,7 +150,7 @@ void Prover::on_prepared(const Prepared& prepared) {
   patience_ = std::clamp(2 * (round_->asked - round_->began), patience_, most_patience);
   const auto on_checked = [this](const Result<>& checked) { on_own_check(checked); };
   calls_.offload_or_give_up([this] { return stamped_.check_recorded_stamps(); }, on_checked);
-  calls_.offload_or_give_up([this] { return stamped_.check_complete_if_moved(); }, on_checked);
+  calls_.offload_or_give_up([this] { return place_.check_if_elsewhere(); }, on_checked);
   calls_.offload_or_give_up(
       [this, prepared] {
         return check_marks(prepared.generation, prepared.question.stamp.has_value());
@@ -186,7 +187,7 @@ void Prover::keep_asking(uint64_t id) {
   parts_.loop.after(ask_again_after, [this, id] { keep_asking(id); });
 }
 
-void Prover::on_answer(uint32_t node, uint64_t id, StoreAnswer answer) {
+void Prover::on_answer(uint32_t node, uint64_t id, const StoreAnswer& answer) {
   if (!is_asking(id) || parts_.ledger.is_superseded(node, answer.claim)) return;
   round_->answers[node] = answer;
   if (verdict_of_peers()) {
@@ -246,6 +247,7 @@ void Prover::end_round(const Result<>& trusted) {
   round_time_ = has_proof_ ? parts_.loop.now() - round.began : Duration{};
   Result<std::string> outcome;
   if (has_proof_) {
+    for (const auto& [node, answer] : round.answers) place_.on_shared_with(answer.place);
     std::ignore = exchange_last_written(std::nullopt);
     last_proven_ = round.prepared->question.stamp;
     stamped_.note_proven(*last_proven_, round.prepared->generation);

@@ -3,7 +3,8 @@
 //     1. Put a fresh stamp in our store (store/stamps.h).
 //     2. Ask the other control nodes whether it is in theirs (peers.h). The live store is the one
 //        that a majority shares. No clock is involved, so a copy of any age is found out.
-//     3. Meanwhile, see that the store has all that any node has confirmed (stamped_ledger.h).
+//     3. Meanwhile, see that the store has all that any node has confirmed (stamped_ledger.h),
+//        and that it is whole if it is at a new place (store_place.h).
 //     4. Meanwhile too, wait for its marks, and then read from them that our ledger still owns it.
 //        That also shows whether any of these nodes has been replaced by a clone.
 //
@@ -109,7 +110,7 @@ class Prover final : public Proof, public EngineListener {
   void on_own_check(const Result<>& checked);
   void on_prepared(const Prepared& prepared);
   void keep_asking(uint64_t id);
-  void on_answer(uint32_t node, uint64_t id, StoreAnswer answer);
+  void on_answer(uint32_t node, uint64_t id, const StoreAnswer& answer);
   [[nodiscard]] bool is_asking(uint64_t id) const;
   [[nodiscard]] size_t answers_of(bool agrees) const;
   [[nodiscard]] std::optional<Result<>> verdict_of_peers() const;
@@ -124,7 +125,8 @@ class Prover final : public Proof, public EngineListener {
   const uint32_t node_;
   const uint32_t nodes_;
   const uint64_t life_ = parts_.random() >> 32;  // See Stamp::life.
-  StampedLedger stamped_{parts_.ledger, parts_.store};
+  StorePlace place_{parts_.ledger, parts_.store, parts_.loop};
+  StampedLedger stamped_{parts_.ledger, parts_.store, place_};
   Peers peers_;
   HangWatch calls_{parts_.loop};
 

@@ -1,0 +1,230 @@
+#include "control/check/needs.h"
+
+#include "analyses/regions/region_attachments.h"
+#include "control/admission/long_requests.h"
+#include "control/garbage/tombstones.h"
+#include "control/region_sets.h"
+#include "control/result_file.h"
+#include "control/store_layout.h"
+#include "control/whole.h"
+#include "ledger/keys.h"
+#include "ledger/live_records.h"
+#include "packed/overview.h"
+#include "packed/pack.h"
+#include "packed/shrink.h"
+#include "store/promised.h"
+
+namespace patchcensus {
+namespace {
+
+using Needs = std::vector<Need>;
+using For = std::shared_ptr<const Purpose>;
+
+constexpr uint32_t jobs_per_page = 512;
+
+For purpose(std::string name, std::string folder, std::string result_key = "") {
+  return std::make_shared<const Purpose>(
+      Purpose{std::move(name), std::move(folder), std::move(result_key)});
+}
+
+// An object that names no others. `read` is given the store, and returns any Result.
+Need leaf(const For& purpose, std::string key, auto read) {
+  return {purpose, std::move(key), [read](Store& store) -> Result<Needs> {
+            TRY(read(store));
+            return {};
+          }};
+}
+
+// `decode` is as for read_promised.
+Need decoded(const For& purpose, const std::string& key, auto decode) {
+  return leaf(purpose, key,
+              [=](Store& store) { return read_promised(store, key, import_again, decode); });
+}
+
+Need pack(const For& map, const Manifest& manifest, size_t index) {
+  const PackEntry& entry = manifest.packs[index];
+  return decoded(map, map->folder + pack_name(index, entry.checksum),
+                 [entry, rect = manifest.grid().rect_of(index)](std::string_view bytes) {
+                   if (bytes.size() != entry.size_bytes)
+                     return Result<>(fail(Problem::damaged, "has the wrong length"));
+                   Pack whole;
+                   whole.bytes = bytes;
+                   return whole.open(rect, entry);
+                 });
+}
+
+Need view(const For& map, const Manifest& manifest, size_t index) {
+  const PackEntry& entry = manifest.packs[index];
+  return decoded(map, map->folder + view_name(index, entry),
+                 [entry, rect = shrunk(manifest.grid().rect_of(index), view_level)](
+                     std::string_view bytes) { return decode_view(bytes, rect, entry); });
+}
+
+Need map(const For& purpose) {
+  const std::string key = purpose->folder + manifest_name;
+  return {purpose, key, [=](Store& store) -> Result<Needs> {
+            TRY_ASSIGN(Manifest manifest, read_promised(store, key, import_again, decode_manifest));
+            Needs needs;
+            for (size_t index = 0; index < manifest.packs.size(); ++index) {
+              if (manifest.packs[index].uniform) continue;
+              needs.push_back(pack(purpose, manifest, index));
+              needs.push_back(view(purpose, manifest, index));
+            }
+            needs.push_back(decoded(purpose, purpose->folder + overview_name,
+                                    [manifest = std::move(manifest)](std::string_view bytes) {
+                                      return decode_overview(bytes, manifest);
+                                    }));
+            return needs;
+          }};
+}
+
+Need region_set(const std::string& name, const RegionSetRecord& set) {
+  return leaf(purpose(name, upload_folder(set.upload_id)), geojson_key(set.upload_id),
+              [set](Store& store) { return read_region_set(store, set); });
+}
+
+Need polygons(const For& purpose, const std::string& key) {
+  return leaf(purpose, key, [key](Store& store) { return check_region_set(store, key); });
+}
+
+Needs parts_of(const For& purpose, ResultFile result) {
+  Needs needs;
+  for (EntryPart& part : result.entries.parts) {
+    const std::string key = entry_part_key(purpose->folder, part.checksum);
+    needs.push_back(leaf(purpose, key, [purpose, part = std::move(part)](Store& store) {
+      return read_entry_part(store, purpose->folder, part);
+    }));
+  }
+  for (StoredOutput& output : result.outputs) {
+    for (const OutputPart& part : std::exchange(output.parts, {})) {
+      needs.push_back(leaf(purpose, output.key_of(part),
+                           [=](Store& store) { return output.read_part(store, part); }));
+    }
+  }
+  return needs;
+}
+
+std::optional<Need> result(const Entry& ended, uint64_t clock_ms) {
+  const auto stored = decode_record<JobRecord>(ended);
+  if (!stored) return std::nullopt;
+  const JobRecord& job = stored->record;
+  if (job.state != JobState::done || (job.expired && job.due_clock_ms <= clock_ms))
+    return std::nullopt;
+  const For of = purpose(fmt::format("the result of the job {}", job.id),
+                         result_folder(job.id, job.attempt), ended.key);
+  return Need{of, result_key(of->folder),
+              [of, regions_key = job.regions_key](Store& store) -> Result<Needs> {
+                TRY_ASSIGN(ResultFile head, read_result(store, of->folder));
+                Needs needs = parts_of(of, std::move(head));
+                if (!regions_key.empty())
+                  needs.push_back(polygons(of, key_of_copy(regions_key, of->folder)));
+                return needs;
+              }};
+}
+
+// A user may have sent too little. So only the bytes that the upload had as it closed tell whether
+// it lacks anything. Of an import that version 0.2.0 accepted, we know only that it had some.
+Result<Needs> files_of_upload(Store& store, const For& upload, const JobRecord& import) {
+  TRY_ASSIGN(const uint64_t bytes, stored_bytes_in(store, upload->folder));
+  if (bytes < import.stored_upload_bytes || (bytes == 0 && import.upload_bytes > 0))
+    return fail(Problem::not_found, "The upload {} lacks some of its files.", upload->folder);
+  TRY_ASSIGN(const auto listed, store.list(upload->folder));
+  Needs needs;
+  for (const ObjectInfo& object : listed) {
+    if (!object.key.ends_with(".piece")) continue;
+    needs.push_back(decoded(upload, object.key, [](std::string_view sealed) -> Result<> {
+      if (is_intact(sealed)) return {};
+      return fail(Problem::damaged, "does not match its checksum");
+    }));
+  }
+  const std::string key = upload->folder + manifest_name;
+  if (find_promised(listed, key) == nullptr) return needs;
+  TRY_ASSIGN(const Manifest manifest, read_promised(store, key, import_again, decode_manifest));
+  for (size_t index = 0; index < manifest.packs.size(); ++index) {
+    Need cells = pack(upload, manifest, index);
+    if (find_promised(listed, cells.key) != nullptr) needs.push_back(std::move(cells));
+  }
+  return needs;
+}
+
+void add_inputs(const JobRecord& job, Needs& needs) {
+  const std::string name = fmt::format("the input of the job {}", job.id);
+  for (const BoundMap& bound : job.maps) needs.push_back(map(purpose(name, bound.folder)));
+  if (!job.regions_key.empty())
+    needs.push_back(polygons(purpose(name, job.regions_key), job.regions_key));
+  if (!job.request_key.empty()) {
+    needs.push_back(leaf(purpose(name, job.request_key), job.request_key,
+                         [job](Store& store) { return read_long_request(store, job); }));
+  }
+  if (job.input_folder.empty()) return;
+  const For upload = purpose(name, job.input_folder);
+  needs.push_back({upload, job.input_folder,
+                   [=](Store& store) { return files_of_upload(store, upload, job); }});
+}
+
+}  // namespace
+
+Result<Needs> live_needs(KeyValue& ledger) {
+  TRY_ASSIGN(const auto entries, ledger.list(keys::live));
+  LiveRecords live;
+  for (const Entry& entry : entries) live.put(entry);
+  Needs needs;
+  for (const auto& [name, each] : live.maps)
+    needs.push_back(map(purpose("the map " + name, each.record.folder)));
+  for (const auto& [name, each] : live.region_sets)
+    needs.push_back(region_set("the regions " + name, each.record));
+  for (const auto& [id, each] : live.trash) {
+    const TrashRecord& item = each.record;
+    if (item.due_clock_ms <= live.clock.record.clock_ms) continue;
+    const std::string name =
+        fmt::format("the {} {} in the trash", item.is_map() ? "map" : "regions", item.name());
+    needs.push_back(item.is_map() ? map(purpose(name, item.folder))
+                                  : region_set(name, item.region_set));
+  }
+  for (const auto& [id, each] : live.pending) {
+    if (!each.record.cancelled) add_inputs(each.record, needs);
+  }
+  Needs distinct;
+  std::set<std::string> keys;
+  for (Need& need : needs) {
+    if (keys.insert(need.key).second) distinct.push_back(std::move(need));
+  }
+  return distinct;
+}
+
+Result<ResultNeeds> result_needs(KeyValue& ledger, const std::string& page) {
+  const Read read{.key = keys::ended, .prefix = true, .after = page, .limit = jobs_per_page};
+  TRY_ASSIGN(const Answer answer, ledger.transact({.reads = {read}, .may_be_slow = true}));
+  const std::vector<Entry>& entries = answer.found.front();
+  if (entries.empty()) return {};
+  TRY_ASSIGN(const auto clock, read_clock(ledger));
+  ResultNeeds found{.next_page = entries.size() < jobs_per_page ? "" : entries.back().key};
+  for (const Entry& entry : entries) {
+    if (auto need = result(entry, clock.record.clock_ms)) found.needs.push_back(std::move(*need));
+  }
+  return found;
+}
+
+Result<std::set<std::string>> still_needed(KeyValue& ledger, const Needs& needs) {
+  std::set<std::string> result_keys;
+  for (const Need& need : needs) result_keys.insert(need.purpose->result_key);
+  std::set<std::string> folders;
+  if (result_keys.erase("") > 0) {
+    TRY_ASSIGN(const Needs live, live_needs(ledger));
+    for (const Need& need : live) folders.insert(need.purpose->folder);
+  }
+  while (!result_keys.empty()) {
+    Transaction reading{.may_be_slow = true};
+    while (!result_keys.empty() && reading.reads.size() < jobs_per_page)
+      reading.reads.push_back({.key = result_keys.extract(result_keys.begin()).value()});
+    TRY_ASSIGN(const Answer answer, ledger.transact(reading));
+    TRY_ASSIGN(const auto clock, read_clock(ledger));
+    for (const std::vector<Entry>& found : answer.found) {
+      const auto need = found.empty() ? std::nullopt : result(found.front(), clock.record.clock_ms);
+      if (need) folders.insert(need->purpose->folder);
+    }
+  }
+  return folders;
+}
+
+}  // namespace patchcensus

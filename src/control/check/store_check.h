@@ -1,0 +1,71 @@
+// Reads every object that the ledger needs (needs.h), and remembers those that are lost.
+//
+// That can take hours, so it goes in steps, and a step that fails can be repeated. The cluster may
+// run meanwhile: an object that the collector has removed since the check began is no loss.
+//
+// A StoreCheck is a plain value. So a step works on a copy, and one that hangs spoils nothing.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "control/check/losses.h"
+#include "control/check/needs.h"
+
+namespace patchcensus {
+
+class StoreCheck {
+ public:
+  struct Limits {
+    size_t objects = SIZE_MAX;
+    std::function<bool()> is_time_up = [] { return false; };  // Asked from many threads.
+    bool uses_threads = true;
+  };
+
+  // `place` is as for accepted_losses().
+  explicit StoreCheck(std::optional<std::string> place) : place_(std::move(place)) {}
+
+  // Reads lost objects again until one is still lost, and then goes on to new ones. It fails if the
+  // store or the ledger does not answer. It blocks.
+  [[nodiscard]] Result<> step(KeyValue& ledger, Store& store, const Limits& limits);
+
+  // Each loss stays until its object has been read again. It blocks.
+  [[nodiscard]] Result<> begin_again(KeyValue& ledger);
+
+  [[nodiscard]] bool has_read_all() const { return stage_ == Stage::over && unread_.empty(); }
+  [[nodiscard]] uint64_t objects_read() const { return objects_read_; }
+  [[nodiscard]] uint64_t bytes_read() const { return bytes_read_; }
+
+  // Those that have been accepted, or the others. The worst flaws come first.
+  [[nodiscard]] std::vector<Loss> losses(bool are_accepted = false) const;
+
+ private:
+  enum class Stage : uint8_t { live, results, over };
+
+  struct Lost {
+    Need need;
+    Loss loss;
+    bool is_accepted = false;
+  };
+
+  [[nodiscard]] std::vector<const Lost*> worst_first(bool are_accepted) const;
+  [[nodiscard]] Result<> note_acceptances(KeyValue& ledger);
+  [[nodiscard]] Result<> forget_unneeded(KeyValue& ledger, const std::vector<Need>& lost);
+  [[nodiscard]] Result<> read_losses_again(KeyValue& ledger, Store& store, const Limits& limits,
+                                           size_t& objects_left);
+  [[nodiscard]] Result<> find_more(KeyValue& ledger);
+
+  // Gives how many it got to, from the first.
+  [[nodiscard]] Result<size_t> read(KeyValue& ledger, Store& store, const Limits& limits,
+                                    const std::vector<Need>& needs);
+
+  std::optional<std::string> place_;
+  Stage stage_ = Stage::live;
+  std::string next_page_;
+  std::deque<Need> unread_;
+  std::map<std::string, Lost> lost_;  // By the need's key.
+  uint64_t objects_read_ = 0;
+  uint64_t bytes_read_ = 0;
+};
+
+}  // namespace patchcensus

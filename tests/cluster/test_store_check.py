@@ -1,0 +1,233 @@
+"""`patchcensus store check`, and the same check as nodes run it: at a new place, and in the background."""
+
+import json
+import re
+import shutil
+import subprocess
+import time
+
+import pytest
+from local_cluster import eventually
+
+A = "control-0"
+CONTROL = ("control-0", "control-1", "control-2")
+QUICK = ("--set", "collect_every_seconds=0")
+SQUARE = {"type": "Polygon", "coordinates": [[[-500, -500], [500, -500], [500, 500], [-500, 500], [-500, -500]]]}
+WARDS = {"type": "FeatureCollection", "crs": {"type": "name", "properties": {"name": "map"}},
+         "features": [{"type": "Feature", "properties": {"name": "east"}, "geometry": SQUARE}]}  # fmt: skip
+
+
+def check(cluster, config=None):
+    """Its exit status, and the flaw of each key that it names."""
+    done = cluster.run("store", "check", "--config", config or cluster.config_file(A), check=False)
+    assert done.returncode in (0, 1), done.stderr
+    return done.returncode, {line.split("\t")[1]: line.split("\t")[0] for line in done.stdout.splitlines()}
+
+
+def accept(cluster, losses, check=True):
+    file = cluster.dir / "losses.txt"
+    file.write_text("".join(f"{flaw}\t{key}\n" for key, flaw in losses.items()))
+    return cluster.run("store", "accept-losses", "--config", cluster.config_file(A), file, check=check)
+
+
+def accept_all_losses(cluster):
+    """As an operator would. Returns them."""
+    losses = check(cluster)[1]
+    accept(cluster, losses)
+    return losses
+
+
+def refusal(cluster, via=A):
+    """The sentence with which the node refuses its store, or "" once it takes changes."""
+
+    def decided():
+        got = cluster.request("DELETE", "/v1/maps/none", via)
+        return [""] if got.status_code == 404 else "incomplete copy" in got.text and [got.text]
+
+    return eventually(decided)[0]
+
+
+def metric(cluster, name):
+    return int(re.search(rf"^patchcensus_{re.escape(name)} (\d+)$", cluster.request("GET", "/metrics").text, re.M)[1])
+
+
+def flip_a_bit(file, at=-1):
+    content = bytearray(file.read_bytes())
+    content[at] ^= 1
+    file.write_bytes(content)
+
+
+def key_of(cluster, pattern):
+    store = cluster.dir / "store"
+    return str(next(store.glob(pattern)).relative_to(store))
+
+
+def move(cluster, to, *copy):
+    """The store's folder is now a copy, and the original lies at `to`."""
+    store = cluster.dir / "store"
+    subprocess.run([*(copy or ("cp", "-a")), store.rename(to), store], check=True)
+    return store
+
+
+@pytest.fixture
+def one(new_cluster):
+    """one(*options): a cluster of one control node, with the map "land"."""
+
+    def make(*options):
+        cluster = new_cluster("--control-nodes", 1, *options, workers=1)
+        cluster.wait(cluster.submit_synth("land", (900, 900)))
+        return cluster
+
+    return make
+
+
+def test_every_kind_of_object_is_named_if_it_is_missing_or_has_one_wrong_bit(one):
+    cluster = one()
+    store = cluster.dir / "store"
+    cluster.wait(cluster.submit_synth("marsh"))
+    assert cluster.request("PUT", "/v1/regions/wards", json=WARDS).ok
+    cluster.wait(cluster.submit({"raster": "land", "regions": "wards", "patches": True}))
+    cluster.wait(cluster.submit({"raster": "land", "labels": "id"}))
+    assert cluster.request("DELETE", "/v1/maps/marsh").ok
+    cluster.kill("worker-0")
+    closed = set(store.glob("uploads/*/*.regions"))
+    cluster.submit({"raster": "land", "regions": WARDS})
+    assert check(cluster) == (0, {})
+
+    scratch = (".summaries", ".rim")  # Only the job's own later passes read these.
+    files = [file for area in ("maps", "results", "uploads") for file in (store / area).rglob("*")
+             if file.is_file() and file not in closed and file.suffix not in scratch]  # fmt: skip
+    kinds = {file.suffix or file.name for file in files}
+    assert kinds >= {"manifest", ".cells", ".view", "overview", "geojson", "result", ".regions", ".patches", ".labels"}
+    for file in files:
+        key, whole = str(file.relative_to(store)), file.read_bytes()
+        flip_a_bit(file, len(whole) // 2)
+        assert check(cluster) == (1, {key: "damaged"})
+        file.unlink()
+        assert check(cluster) == (1, {key: "missing"})
+        file.write_bytes(whole)
+
+
+def write(file, content):
+    file.write_text(json.dumps(content))
+    return file
+
+
+def test_what_has_been_purged_is_no_loss(one):
+    cluster = one(*QUICK)
+    version = cluster.request("GET", "/v1/maps/land").json()["version"]
+    job = cluster.wait(cluster.submit({"raster": "land"}))["id"]
+    assert cluster.request("DELETE", "/v1/maps/land").ok
+    for each in version, job:
+        cluster.run("trash", "purge", each)
+    eventually(lambda: not any((cluster.dir / "store" / each).exists() for each in (f"maps/{version}", f"results/{job}")))
+    assert check(cluster) == (0, {})
+
+
+def test_a_copy_can_be_checked_while_the_cluster_runs_on_the_original(one, tmp_path):
+    cluster = one()
+    cells = key_of(cluster, "maps/*/*/*.cells")
+    shutil.copytree(cluster.dir / "store", tmp_path / "copy", ignore=shutil.ignore_patterns("*.cells", "stamps"))
+    config = json.loads(cluster.config_file(A).read_text())
+    config["store"]["location"] = str(tmp_path / "copy")
+    assert check(cluster, write(tmp_path / "copy.json", config)) == (1, {cells: "missing"})
+    assert refusal(cluster) == ""
+
+
+def test_a_damaged_copy_takes_no_change_until_each_loss_is_mended_or_accepted_there(one, tmp_path):
+    cluster = one()
+    cells, view, overview = (key_of(cluster, f"maps/*/*/*{name}") for name in (".cells", ".view", "overview"))
+    cluster.kill()
+    store = move(cluster, tmp_path / "first")
+    for key in cells, view, overview:
+        flip_a_bit(store / key)
+    cluster.start(A)
+    assert f"{cells} of the map land is damaged" in refusal(cluster)
+
+    accept(cluster, {view: "damaged", overview: "missing"})
+    shutil.copy(tmp_path / "first" / cells, store / cells)
+    eventually(lambda: overview in refusal(cluster))
+    assert accept_all_losses(cluster) == {view: "damaged", overview: "damaged"}
+    eventually(lambda: refusal(cluster) == "")
+    assert check(cluster) == (0, {view: "damaged", overview: "damaged"})
+    assert cluster.request("PUT", "/v1/regions/wards", json=WARDS).ok
+
+    cluster.kill()
+    move(cluster, tmp_path / "second")
+    cluster.start(A)
+    assert view in refusal(cluster)
+
+
+def test_a_copy_made_of_hard_links_is_checked(one, tmp_path):
+    cluster = one()
+    cells = key_of(cluster, "maps/*/*/*.cells")
+    cluster.kill()
+    (move(cluster, tmp_path / "first", "cp", "-al") / cells).unlink()
+    cluster.start(A)
+    assert cells in refusal(cluster)
+
+
+def test_a_restored_ledger_checks_a_store_that_it_has_never_used(one, tmp_path):
+    cluster = one()
+    cells = key_of(cluster, "maps/*/*/*.cells")
+    cluster.kill()
+    (move(cluster, tmp_path / "first") / cells).unlink()
+    for step in ("restore", "--from-disk"), ("take-over",):
+        cluster.run("ledger", *step, "--config", cluster.config_file(A))
+    cluster.start(A)
+    assert cells in refusal(cluster)
+
+
+def test_one_acceptance_lets_all_nodes_go_on(new_cluster, tmp_path):
+    cluster = new_cluster(workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.kill()
+    shutil.rmtree(move(cluster, tmp_path / "first") / "maps")
+    cluster.run("cluster", "start", "--dir", cluster.dir, *CONTROL, check=False)
+    assert all("manifest of the map land is missing" in refusal(cluster, node) for node in CONTROL)
+    accept_all_losses(cluster)
+    eventually(lambda: not any(refusal(cluster, node) for node in CONTROL))
+
+
+def test_the_background_check_counts_losses_until_they_are_mended_or_accepted(one):
+    cluster = one(*QUICK)
+    cells, view = (cluster.dir / "store" / key_of(cluster, f"maps/*/*/*.{kind}") for kind in ("cells", "view"))
+    cluster.kill(A)
+    whole = cells.read_bytes()
+    cells.unlink()
+    flip_a_bit(view)
+    cluster.start(A)
+
+    def losses():
+        return [metric(cluster, f'store_losses{{flaw="{flaw}"}}') for flaw in ("missing", "damaged")]
+
+    eventually(lambda: losses() == [1, 1])
+    eventually(lambda: f"{cells.name} of the map land is missing" in cluster.log(A))
+    assert refusal(cluster) == ""
+    cells.write_bytes(whole)
+    eventually(lambda: losses() == [0, 1])
+    accept_all_losses(cluster)
+    eventually(lambda: losses() == [0, 0])
+
+
+def test_the_background_check_keeps_to_its_pace_and_then_rests(one):
+    cluster = one(*QUICK, "--set", "store_check_objects=1")
+    cluster.kill(A)
+    began = time.monotonic()
+    cluster.start(A)
+    objects = 5  # The map's manifest, cells, view and overview, and its import's result.
+    eventually(lambda: metric(cluster, "store_checked_objects_total") == objects)
+    assert time.monotonic() - began > objects * 0.25
+    time.sleep(1)
+    assert metric(cluster, "store_checked_objects_total") == objects
+
+
+def test_mistakes_get_a_clear_error(one):
+    cluster = one()
+    wrong = accept(cluster, {"maps/a": "missing", "maps/b": "gone"}, check=False)
+    assert (wrong.returncode, "Line 2" in wrong.stderr) == (2, True)
+    cluster.kill()
+    stopped = cluster.run("store", "check", "--config", cluster.config_file(A), check=False)
+    assert (stopped.returncode, stopped.stdout, "start the control nodes" in stopped.stderr) == (3, "", True)
+    shutil.rmtree(cluster.dir / "store" / "identity")
+    assert "no cluster's identity" in cluster.run("store", "check", "--config", cluster.config_file(A), check=False).stderr
