@@ -8,6 +8,7 @@
 #include "control/admission/region_admission.h"
 #include "control/admission/upload_quota.h"
 #include "control/check/background_check.h"
+#include "control/earlier_records.h"
 #include "control/garbage/collector.h"
 #include "control/garbage/trash_review.h"
 #include "control/jobs.h"
@@ -15,16 +16,15 @@
 #include "control/scheduling/scheduler.h"
 #include "control/spare_clock.h"
 #include "control/tokens.h"
-#include "control/transposed_maps.h"
 
 namespace patchcensus {
 
 struct Control {
   // With this many threads for offloads, none of Control's ever waits for a thread.
   static constexpr int offload_threads =
-      26 + BackgroundCheck::offload_threads + LedgerSession::offload_threads +
-      Context::trash_threads + TrashReview::offload_threads + Admission::offload_threads +
-      RegionAdmission::offload_threads + TransposedMaps::offload_threads;
+      26 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
+      Admission::offload_threads + RegionAdmission::offload_threads +
+      EarlierRecords::offload_threads + BackgroundCheck::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
@@ -45,7 +45,7 @@ struct Control {
   Collector collector{context};
   BackgroundCheck background_check{context};
   TrashReview trash_review{context};
-  TransposedMaps transposed_maps{context};
+  EarlierRecords earlier_records{context};
 };
 
 }  // namespace patchcensus
