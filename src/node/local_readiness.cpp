@@ -28,7 +28,9 @@ std::string ask_api(const Roster& roster, size_t node, size_t workers) {
       http_call({.url = roster.servers[node] + "/readyz", .tls = {roster.ca_file}, .timeout = 2s});
   if (!response) return fmt::format("{} does not answer.", name);
   const Json body = Json::parse(response->body, nullptr, false);
-  if (response->status != 200 || !body.is_object()) return fmt::format("{} is not ready.", name);
+  if (!body.is_object()) return fmt::format("{} is not ready.", name);
+  if (response->status != 200)
+    return fmt::format("{} is not ready. {}", name, body.value("detail", ""));
   const auto heard = body.value("workers", size_t{0});
   return heard >= workers ? "" : fmt::format("{} hears {} of {} workers.", name, heard, workers);
 }

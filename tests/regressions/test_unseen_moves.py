@@ -3,6 +3,7 @@
 import json
 import shutil
 import subprocess
+import time
 
 import pytest
 from cluster.test_store_check import accept_all_losses
@@ -95,6 +96,21 @@ def test_v84_a_copy_of_a_map_whose_manifest_is_archived_is_checked(new_cluster, 
     assert verdict(cluster) == "refused"
     assert [(key.split("/")[-1], flaw) for key, flaw in accept_all_losses(cluster).items()] == [("manifest", "archived")]
     eventually(lambda: verdict(cluster) == "accepted")
+
+
+def test_a_long_check_shows_its_progress_serves_reads_and_fails_no_pending_job(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, "--set", "job_stall_seconds=5", workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.kill("worker-0")
+    job = cluster.submit({"raster": "land"})
+    cluster.kill()
+    slow = {name for name in bucket.objects if name.endswith(("/manifest", "/overview", "/result"))}
+    bucket.fault = lambda method, name, _: name in slow and (slow.discard(name), time.sleep(4))[0]
+    set_store(cluster, A, endpoint=f"http://localhost:{bucket.server.server_port}")
+    cluster.start(A, "worker-0")
+    eventually(lambda: "is being checked (" in cluster.request("GET", "/readyz").text)
+    assert cluster.request("GET", "/v1/maps/land").ok
+    assert cluster.wait(job)["state"] == "done"
 
 
 def test_o80_nodes_that_see_one_store_at_two_endpoints_do_not_take_it_for_moved(new_cluster, bucket):

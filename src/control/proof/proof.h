@@ -35,6 +35,9 @@ class Proof {
   // gives no proof, but is trusted, so that it can be emptied.
   [[nodiscard]] virtual std::string doubt() const = 0;
 
+  // Whether it is checking a store at a new place, which can take hours (store_place.h).
+  [[nodiscard]] virtual bool is_checking_store() const { return false; }
+
   // Whether the node has trusted its store at any time since it started.
   [[nodiscard]] virtual bool has_begun() const = 0;
 

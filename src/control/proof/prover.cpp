@@ -266,7 +266,9 @@ void Prover::set_doubt(const Result<>& trusted) {
   doubt_ = trusted ? "" : trusted.error().message;
   has_begun_ |= trusted.has_value();
   parts_.store.set_doubt(doubt_);
-  if (trusted || trusted.error().problem == Problem::conflict)
+  // A refusal lasts as long as the check, and must not go on naming a loss that has been mended.
+  const bool is_still_refused = place_.is_checking() && !parts_.store.refusal().empty();
+  if (trusted || trusted.error().problem == Problem::conflict || is_still_refused)
     parts_.store.set_copy_refusal(doubt_);
 }
 

@@ -57,6 +57,7 @@ class Prover final : public Proof, public EngineListener {
   [[nodiscard]] bool is_current() const override;
   [[nodiscard]] Duration usual_time() const override { return round_time_; }
   [[nodiscard]] std::string doubt() const override { return doubt_; }
+  [[nodiscard]] bool is_checking_store() const override { return place_.is_checking(); }
   [[nodiscard]] bool has_begun() const override { return has_begun_; }
   [[nodiscard]] uint64_t generation() const override { return parts_.ledger.generation(); }
   [[nodiscard]] Revision marked_revision(uint64_t generation) const override {

@@ -1,5 +1,7 @@
 #include "control/proof/store_place.h"
 
+#include <spdlog/spdlog.h>
+
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -49,7 +51,7 @@ Result<> verdict_of(const StoreCheck& check) {
 
 Result<> StorePlace::check_if_elsewhere() {
   TRY_ASSIGN(const std::string place, store_.place());
-  if (const std::lock_guard lock(mutex_); place == trusted_.first) return {};
+  if (const std::lock_guard lock(mutex_); place == trusted_.first && !check_) return {};
   TRY_ASSIGN(const auto stamps, ledger_.list(keys::stamps));
   return check(place, stamps);
 }
@@ -71,6 +73,8 @@ Result<> StorePlace::check(const std::string& place, const std::vector<Entry>& s
   const bool is_new = !in_use.contains(place);
   if (is_new) TRY(step(occasion));
   const std::lock_guard lock(mutex_);
+  if (is_new && check_ && check_->objects_read() > 0)
+    spdlog::info("The store at its new place has passed its check.");
   has_moved_ = is_new && (has_moved_ || place != trusted_.first);
   trusted_ = occasion;
   has_fallen_behind_ = false;
@@ -94,7 +98,15 @@ Result<> StorePlace::step(const Occasion& occasion) {
   if (place != occasion.first || check_ != so_far)
     return fail(Problem::unavailable, "This node's store is being checked; try again.");
   check_ = check;
+  if (so_far->objects_read() == 0 && check->objects_read() > 0 && !check->has_read_all())
+    spdlog::warn(
+        "The store is at a new place. This node confirms nothing until it has checked it.");
   return stepped ? verdict_of(*check) : fail(Error{Problem::unavailable, stepped.error().message});
+}
+
+bool StorePlace::is_checking() const {
+  const std::lock_guard lock(mutex_);
+  return check_ != nullptr;
 }
 
 void StorePlace::on_fallen_behind() {

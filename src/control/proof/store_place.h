@@ -29,6 +29,8 @@ class StorePlace {
   [[nodiscard]] Result<> check_if_elsewhere();
   [[nodiscard]] Result<> check_if_left(const std::vector<Entry>& stamps);
 
+  [[nodiscard]] bool is_checking() const;
+
   // The store lacks a stamp, so an earlier check says nothing about how it catches up.
   void on_fallen_behind();
 

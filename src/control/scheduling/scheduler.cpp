@@ -280,7 +280,7 @@ void Scheduler::note_setbacks() {
   const Instant now = context_.loop.now();
   const LiveRecords& live = context_.live();
   setbacks_.observe(live, now, context_.surroundings.store_silence());
-  if (!has_workers()) return;
+  if (!has_workers() || context_.proof().is_checking_store()) return;
   for (const auto& [id, attempt] : attempts_) {
     if (live.pending.contains(id))
       setbacks_.note(id, attempt->work_done(), attempt->activity().waiting_for);
