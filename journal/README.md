@@ -66,6 +66,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Sharing a control node](sharing-a-node.md) | Memory, threads and sockets, counted for each user. |
 | [Group commit](group-commit.md) | What a burst of jobs, and no job at all, cost the control nodes. |
 | [Untrusted text](untrusted-text.md) | Names in spreadsheets and on terminals, and what schemathesis found. |
+| [One check of the store](store-check.md) | Reading every object, in place of guessing whether a copy is whole. |
 | [Deleting needs proof](deleting-needs-proof.md) | Tombstones, the trash, and a store that names its cluster. |
 | [Conditional names](conditional-names.md) | Why a late request needs both a receipt and a revision. |
 | [Results in parts](results-in-parts.md) | Regions finish by place, and are read in order, a page at a time. |

@@ -1,4 +1,4 @@
-# M82 (open): one node's new endpoint makes the others check a store that never moved
+# M82: one node's new endpoint makes the others check a store that never moved
 
 Found by a tester of [D84](bug-d84-node-that-never-left.md), whose fix caused it.
 
@@ -6,6 +6,8 @@ Found by a tester of [D84](bug-d84-node-that-never-left.md), whose fix caused it
 
 **Cause.** C notes its move only with its first change. The others cannot tell that from a real move, and compare their store.
 
-**Why it is open.** No fix was tried. D84 lost data, so its fix stays.
+**Why it stayed open in 0.3.0.** No fix was tried. D84 lost data, so its fix stays.
 
-**Test.** `test_m82_` in `tests/regressions/test_new_endpoint.py`, which is expected to fail.
+**Fix.** A node notes no move if a node at a place in use has found its fresh stamp ([why](store-check.md)).
+
+**Test.** `test_m82_` in `tests/regressions/test_new_endpoint.py`.

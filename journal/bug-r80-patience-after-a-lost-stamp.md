@@ -1,4 +1,4 @@
-# R80 (open): after a hang that lost a stamp, a node waits long for one that is down
+# R80: after a hang that lost a stamp, a node waits long for one that is down
 
 Found by a tester of [H88](bug-h88-first-round-on-a-slow-store.md), whose fix caused it.
 
@@ -6,6 +6,8 @@ Found by a tester of [H88](bug-h88-first-round-on-a-slow-store.md), whose fix ca
 
 **Cause.** The round's patience has grown to twice the hang. The live node's quick "no" decides nothing, so the round waits for the other.
 
-**Why it is open.** No fix was tried. Going back to the earlier patience after a "no" might do. H88's fix stays, since a slow store is the commoner fault.
+**Why it stayed open in 0.3.0.** No fix was tried. Going back to the earlier patience after a "no" might do. H88's fix stays, since a slow store is the commoner fault.
 
-**Test.** `test_r80_` in `tests/regressions/test_lost_stamps.py`, which is expected to fail.
+**Fix.** A round still waits for twice its own calls' time, but only until some node has answered no. Setting the patience back after every answer was rejected: with one quick node on a copy and one slow node, no round would ever succeed.
+
+**Test.** `test_r80_` in `tests/regressions/test_lost_stamps.py`.

@@ -1,4 +1,4 @@
-# V71 (open): a bucket's replica behind the same address is not checked
+# V71: a bucket's replica behind the same address is not checked
 
 What remains of [R70](bug-r70-replica-with-the-same-times.md). Its developer named the limit, and a tester reproduced it.
 
@@ -15,4 +15,6 @@ What is left is to let the operator ask for the comparison after such a switch.
 Refusing would let one lost object and one restart stop every change, even the import that replaces it. And the address can be switched while the nodes run, when no start would look.
 Nor does an ETag, a version id or an object of the node's own tell the two apart, since a replica may have them all.
 
-**Test.** `test_v71_` in `tests/regressions/test_unchecked_copies.py`, which is expected to fail.
+**Fix.** `store check` and the background check now find the loss ([how](store-check.md)). That no node refuses such a replica is a stated limit, and the test asks for the metric and the command's list instead.
+
+**Test.** `test_v71_` in `tests/regressions/test_unchecked_copies.py`.

@@ -1,4 +1,4 @@
-# V72 (open): a store that 0.2.0 took over is only partly checked if it moves with the upgrade
+# V72: a store that 0.2.0 took over is only partly checked if it moves with the upgrade
 
 What remains of [G72](bug-g72-restored-under-0-2-0.md). Its developer named the limit, and a tester reproduced it with 0.2.0 itself.
 
@@ -17,4 +17,6 @@ If a node's clock was far ahead of the store's, a whole copy may be refused. The
 
 Checking each result of which the copy has a part was rejected: `kept` lists no results, so one that was half collected at the take-over would refuse a whole store.
 
-**Test.** `test_v72_` in `tests/regressions/test_unchecked_copies.py`, which is expected to fail. Its control lacks an earlier map, and is refused.
+**Fix.** Nothing is excused any more. A store whose place the ledger has not recorded is [checked whole](store-check.md), and an operator accepts what was already gone.
+
+**Test.** `test_v72_` in `tests/regressions/test_unchecked_copies.py`. Its control lacks an earlier map, and is refused.

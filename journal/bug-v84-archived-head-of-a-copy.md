@@ -1,4 +1,4 @@
-# V84 (open): a copied map or result whose head is archived is not checked
+# V84: a copied map or result whose head is archived is not checked
 
 What remains of [O84](bug-o84-copy-that-may-not-be-read.md).
 
@@ -8,4 +8,6 @@ What remains of [O84](bug-o84-copy-that-may-not-be-read.md).
 
 **What was weighed.** No code was written. Without the head, a whole folder cannot be told from a part. Refusing both would stop every change after a move until all archived results had been fetched back.
 
-**Test.** `test_v84_` in `tests/regressions/test_unseen_moves.py`, which is expected to fail.
+**Fix.** An archived object is now a loss that [the check](store-check.md) names. An operator fetches it back, or accepts it.
+
+**Test.** `test_v84_` in `tests/regressions/test_unseen_moves.py`.

@@ -326,7 +326,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [M73: the advice for freeing an upload purged a map from the trash](bug-m73-purge-of-an-import.md)
 - [M80: a remark in a VRT was taken for an unknown source](bug-m80-remark-taken-for-a-source.md)
 - [M81: beneath `vrt://`, an unknown kind of source was still left out](bug-m81-unknown-source-beneath-a-view.md)
-- [M82 (open): one node's new endpoint makes the others check a store that never moved](bug-m82-new-endpoint-of-one-node.md)
+- [M82: one node's new endpoint makes the others check a store that never moved](bug-m82-new-endpoint-of-one-node.md)
 - [M83 (open): a rounded size in degrees that drifts by half a cell within one tile](bug-m83-drift-within-one-tile.md)
 - [N50, N51, N52, N55: cylindrical maps did not go round the Earth as maps in degrees do](bug-n50-cylindrical-maps.md)
 - [N53: QGIS's tables were cut short, or replaced by a job that failed](bug-n53-files-of-qgis.md)
@@ -383,7 +383,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [P54: Python and R could not send polygons through a slow tunnel](bug-p54-polygons-through-a-tunnel.md)
 - [P70: `run` refused a map's folder that had only a spare manifest](bug-p70-run-on-a-spare-manifest.md)
 - [P71: a take-over overlooked a set of regions that had only a spare](bug-p71-spare-not-kept.md)
-- [P72 (open): reads stop while a store's folder is away](bug-p72-reads-without-the-folder.md)
+- [P72: reads stop while a store's folder is away](bug-p72-reads-without-the-folder.md)
 - [P73: only a restore got a cluster past an unreadable `live/clock`](bug-p73-unreadable-clock.md)
 - [P74 (open): on a map that 0.2.0 imported, a `bbox` across 180° is accepted and then fails](bug-p74-bbox-on-an-earlier-record.md)
 - [P80: QGIS missed a new map on a server that had the old length and date](bug-p80-same-length-and-date.md)
@@ -429,7 +429,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [R71: an admin could not remove an unreadable record of an ended job or a closed upload](bug-r71-unreadable-ended-job.md)
 - [R72: an `init` that failed kept the store for a cluster that never existed](bug-r72-init-keeps-the-store.md)
 - [R73: a start that failed turned a clean stop into a death](bug-r73-note-of-a-clean-stop.md)
-- [R80 (open): after a hang that lost a stamp, a node waits long for one that is down](bug-r80-patience-after-a-lost-stamp.md)
+- [R80: after a hang that lost a stamp, a node waits long for one that is down](bug-r80-patience-after-a-lost-stamp.md)
 - [R81: `VRT://` in capitals got past the checks of a view](bug-r81-view-in-capitals.md)
 - [R82 (open): two sound VRTs are refused for an unknown source](bug-r82-needless-refusal-of-a-source.md)
 - [S20: a small GeoTIFF could fill the store](bug-s20-import-past-the-quota.md)
@@ -490,8 +490,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [U80 (open): a job fails although the store returned just before its deadline](bug-u80-store-returns-before-the-deadline.md)
 - [V1: the range of an answer from a bucket was not checked](bug-v1-range-from-a-bucket.md)
 - [V70: an old disk could still lose jobs to elections that the store never heard of](bug-v70-terms-that-nobody-noted.md)
-- [V71 (open): a bucket's replica behind the same address is not checked](bug-v71-replica-at-the-same-address.md)
-- [V72 (open): a store that 0.2.0 took over is only partly checked if it moves with the upgrade](bug-v72-taken-over-and-moved.md)
+- [V71: a bucket's replica behind the same address is not checked](bug-v71-replica-at-the-same-address.md)
+- [V72: a store that 0.2.0 took over is only partly checked if it moves with the upgrade](bug-v72-taken-over-and-moved.md)
 - [V73: a former collector can destroy an archived item that was restored](bug-v73-archived-head-without-a-spare.md)
 - [V74: a node whose store turns into a copy can show an end after a take-over](bug-v74-copy-during-a-take-over.md)
 - [V75 (open): a flipped counter in the leader can make the sound member leave](bug-v75-counters-of-a-changed-key.md)
@@ -499,7 +499,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [V81 (open): a node that took part in forgotten elections is no half of a quorum](bug-v81-no-quorum-beside-forgotten-terms.md)
 - [V82 (open): a former collector of 0.2.0 can destroy an item that its successor restores](bug-v82-former-collector-of-0-2-0.md)
 - [V83 (open): a sound member whose last term was never marked may give up its vote](bug-v83-rejoin-after-an-unmarked-election.md)
-- [V84 (open): a copied map or result whose head is archived is not checked](bug-v84-archived-head-of-a-copy.md)
+- [V84: a copied map or result whose head is archived is not checked](bug-v84-archived-head-of-a-copy.md)
 - [W9: a worker never raised its limit of open files](bug-w9-open-files.md)
 - [W10: a task that was repeated on a new thread named no job](bug-w10-crash-on-a-new-thread.md)
 - [W11: all the answers to a lead arrived at once, outside its budget](bug-w11-answers-on-their-way.md)

@@ -46,7 +46,8 @@ std::string label_of(JobKind kind) {
 void add_node(const Context& context, Exposition& out) {
   out.family("build_info", "gauge", "Workers serve only control nodes of their own format.");
   out.sample(fmt::format(R"(version="{}",format="{}")", PATCHCENSUS_VERSION, format_version), 1);
-  const bool is_up = !context.ledger.is_lost() && check_founded(context.live());
+  const bool is_up = !context.ledger.is_lost() && check_founded(context.live()) &&
+                     context.surroundings.store_refusal().empty();
   out.single("ledger_up", is_up ? 1 : 0, "Whether this node reaches a majority of the ledger.");
   if (context.meters.votes) {
     out.single("ledger_votes", context.meters.votes() ? 1 : 0,

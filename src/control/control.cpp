@@ -4,7 +4,7 @@ namespace patchcensus {
 
 Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
                  const ControlSettings& settings, Surroundings surroundings)
-    : ledger_while_fit(key_value, surroundings.store_refusal),
+    : ledger_while_fit(key_value, surroundings),
       context{loop,
               ledger_while_fit,
               store,
@@ -14,10 +14,12 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
               LedgerSession(loop, ledger_while_fit, settings.poll_every,
                             settings.poll_at_rest_every())} {
   LedgerSession::Hooks hooks;
-  hooks.heartbeat = [this] { return scheduler.heartbeat(); };
+  // Polls go on while the store's folder is away, but only so that reads are answered.
+  const auto lacks_store = [this] { return !context.surroundings.store_refusal().empty(); };
+  hooks.heartbeat = [=, this] { return lacks_store() ? std::nullopt : scheduler.heartbeat(); };
   hooks.is_awaited = [this] { return jobs.awaits_other_nodes(); };
-  hooks.on_poll = [this] {
-    if (context.surroundings.refusal_of_changes) return jobs.on_poll();
+  hooks.on_poll = [=, this] {
+    if (context.surroundings.refusal_of_changes || lacks_store()) return jobs.on_poll();
     tokens.on_poll();
     spare_clock.on_poll();
     context.result_usage.on_poll(context.live());

@@ -2,29 +2,32 @@
 //
 // Everything that a control node does begins with the ledger. So a node that is cut off from it
 // here admits nothing, answers nothing and sends no heartbeat, and the other nodes take over its
-// jobs.
+// jobs. If its folder is only away, it may still read, as in the outage of a bucket.
 #pragma once
 
-#include <functional>
-
+#include "control/surroundings.h"
 #include "ledger/key_value.h"
 
 namespace patchcensus {
 
 class LedgerWhileFit final : public KeyValue {
  public:
-  LedgerWhileFit(KeyValue& ledger, std::function<std::string()> refusal)
-      : ledger_(ledger), refusal_(std::move(refusal)) {}
+  LedgerWhileFit(KeyValue& ledger, const Surroundings& surroundings)
+      : ledger_(ledger),
+        refusal_(surroundings.store_refusal),
+        is_away_(surroundings.is_store_away) {}
 
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override {
     std::string reason = refusal_();
-    if (reason.empty()) return ledger_.transact(transaction);
+    if (reason.empty() || (!transaction.writes() && is_away_()))
+      return ledger_.transact(transaction);
     return fail(Error{Problem::unavailable, std::move(reason)});
   }
 
  private:
   KeyValue& ledger_;
   std::function<std::string()> refusal_;
+  std::function<bool()> is_away_;
 };
 
 }  // namespace patchcensus

@@ -32,6 +32,7 @@ struct Surroundings {
   // Why the node must take no work, while its store is not the cluster's. It does not block, and is
   // asked from many threads.
   std::function<std::string()> store_refusal = [] { return ""; };
+  std::function<bool()> is_store_away = [] { return false; };  // If that is the only reason.
 
   Proof* proof = &no_proof_needed();
 

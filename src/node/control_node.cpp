@@ -120,6 +120,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   surroundings.was_stopped_cleanly = !read_note(config).empty();
   surroundings.memory_bytes = memory_with_sandboxes_bytes;
   surroundings.store_refusal = [store] { return store->refusal(); };
+  surroundings.is_store_away = [store] { return store->is_away(); };
   surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
   surroundings.store_silence = [store] { return store->silence(); };
   Control control(loop, prover.ledger(), *store, driver, control_settings(config),

@@ -119,6 +119,7 @@ Result<> ClusterStore::check() {
     return check_owner(*store_, location_, cluster_id_).and_then([&] { return check_stamps(); });
   });
   const std::lock_guard lock(mutex_);
+  is_away_ = kind_ == Kind::folder && !owned && owned.error().problem == Problem::unavailable;
   if (owned) {
     refusal_.clear();
     is_wrong_ = false;
@@ -209,6 +210,11 @@ std::string ClusterStore::refusal() const {
 bool ClusterStore::is_wrong() const {
   const std::lock_guard lock(mutex_);
   return is_wrong_;
+}
+
+bool ClusterStore::is_away() const {
+  const std::lock_guard lock(mutex_);
+  return is_away_ && copy_refusal_.empty();
 }
 
 // A folder's location is left out, since each node may have it mounted elsewhere. A bucket's

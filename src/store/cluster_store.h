@@ -60,6 +60,9 @@ class ClusterStore final : public Store {
   // Whether the last check found something other than the store, rather than no answer.
   [[nodiscard]] bool is_wrong() const;
 
+  // Whether refusal() is only for a folder that is gone or gives no answer. It does not block.
+  [[nodiscard]] bool is_away() const;
+
   // Tells the store from any copy that was made object by object, or of hard links. It blocks.
   [[nodiscard]] Result<std::string> place();
 
@@ -116,6 +119,7 @@ class ClusterStore final : public Store {
   std::map<std::string, FailedReads> unreadable_;  // By key.
   std::string refusal_ = "The node has not yet read its store's identity.";
   bool is_wrong_ = false;
+  bool is_away_ = false;
   Instant trusted_until_;
   std::map<uint32_t, Expected> expected_;  // By control node.
   std::string doubt_;

@@ -91,18 +91,18 @@ def test_every_kind_of_object_is_named_if_it_is_missing_or_has_one_wrong_bit(one
     assert cluster.request("DELETE", "/v1/maps/marsh").ok
     cluster.kill("worker-0")
     closed = set(store.glob("uploads/*/*.regions"))
-    cluster.submit({"raster": "land", "regions": WARDS})
+    pending = cluster.submit({"raster": "land", "regions": WARDS})
     assert check(cluster) == (0, {})
 
     scratch = (".summaries", ".rim")  # Only the job's own later passes read these.
     files = [file for area in ("maps", "results", "uploads") for file in (store / area).rglob("*")
-             if file.is_file() and file not in closed and file.suffix not in scratch]  # fmt: skip
+             if file.is_file() and file not in closed and file.suffix not in scratch and pending not in file.parts]  # fmt: skip
     kinds = {file.suffix or file.name for file in files}
     assert kinds >= {"manifest", ".cells", ".view", "overview", "geojson", "result", ".regions", ".patches", ".labels"}
     for file in files:
         key, whole = str(file.relative_to(store)), file.read_bytes()
         flip_a_bit(file, len(whole) // 2)
-        assert check(cluster) == (1, {key: "damaged"})
+        assert check(cluster) == (1, {key: "damaged"}), key
         file.unlink()
         assert check(cluster) == (1, {key: "missing"})
         file.write_bytes(whole)
@@ -111,6 +111,23 @@ def test_every_kind_of_object_is_named_if_it_is_missing_or_has_one_wrong_bit(one
 def write(file, content):
     file.write_text(json.dumps(content))
     return file
+
+
+def test_the_upload_of_a_pending_import_is_read(one, tmp_path):
+    cluster = one()
+    cluster.kill("worker-0")
+    cluster.run("synth", "--size", "900x900", "--to", tmp_path / "packed")
+    upload = cluster.request("POST", "/v1/uploads").json()["id"]
+    for file in (tmp_path / "packed").iterdir():
+        if file.suffix == ".cells" or file.name == "manifest":
+            assert cluster.request("PUT", f"/v1/uploads/{upload}/{file.name}", data=file.read_bytes()).ok
+    cluster.submit({"name": "sea", "upload": upload}, "/v1/maps")
+    assert check(cluster) == (0, {})
+    cells = key_of(cluster, f"uploads/{upload}/*.cells")
+    flip_a_bit(cluster.dir / "store" / cells)
+    assert check(cluster) == (1, {cells: "damaged"})
+    (cluster.dir / "store" / cells).unlink()
+    assert check(cluster) == (1, {f"uploads/{upload}/": "missing"})
 
 
 def test_what_has_been_purged_is_no_loss(one):

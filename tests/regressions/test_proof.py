@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 from api_checks import bearer, problem, start_workers, stop_workers
+from cluster.test_store_check import accept_all_losses
 from local_cluster import eventually
 
 from .operator_steps import A, B, C, CONTROL, QUICK_COLLECTOR, SQUARE, answer, key, ledger, map_names
@@ -152,7 +153,8 @@ def test_all_nodes_refuse_an_old_copy_until_a_restore_but_follow_a_move(new_clus
     cluster.kill()
     shutil.copytree(tmp_path / "first", tmp_path / "moved")
     restart_on("moved")
-    assert cluster.wait(cluster.submit_synth("sea"))["state"] == "done"
+    sea = cluster.wait(cluster.submit_synth("sea"))
+    assert sea["state"] == "done"
 
     cluster.kill()
     restart_on("first")
@@ -163,6 +165,7 @@ def test_all_nodes_refuse_an_old_copy_until_a_restore_but_follow_a_move(new_clus
     ledger(cluster, "restore", "--from-disk")
     ledger(cluster, "take-over")
     restart_on("first")
+    assert {key.split("/")[1] for key in accept_all_losses(cluster)} == {sea["id"]}
     assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
 
 

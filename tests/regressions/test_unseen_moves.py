@@ -109,7 +109,7 @@ def test_a_long_check_shows_its_progress_serves_reads_and_fails_no_pending_job(n
     set_store(cluster, A, endpoint=f"http://localhost:{bucket.server.server_port}")
     cluster.start(A, "worker-0")
     eventually(lambda: "is being checked (" in cluster.request("GET", "/readyz").text)
-    assert cluster.request("GET", "/v1/maps/land").ok
+    assert cluster.request("GET", f"/v1/jobs/{job}").json()["state"] == "pending"
     assert cluster.wait(job)["state"] == "done"
 
 

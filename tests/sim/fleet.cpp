@@ -22,6 +22,7 @@ Surroundings surroundings_of(World& world, const Process& process, const Cluster
           .random = [&] { return world.dice.next(); },
           .memory_bytes = [&] { return process.memory_bytes(); },
           .store_refusal = [&] { return store.refusal(); },
+          .is_store_away = [&] { return store.is_away(); },
           .proof = &proof,
           .store_silence = [&] { return store.silence(); },
           .was_stopped_cleanly = was_stopped_cleanly};

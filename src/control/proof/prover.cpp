@@ -145,9 +145,6 @@ void Prover::mark(Reply<> reply) {
 void Prover::on_prepared(const Prepared& prepared) {
   round_->prepared = prepared;
   round_->asked = parts_.loop.now();
-  // A store that was slow for us will be slow for the others, and each round that is given up too
-  // soon makes the next one longer.
-  patience_ = std::clamp(2 * (round_->asked - round_->began), patience_, most_patience);
   const auto on_checked = [this](const Result<>& checked) { on_own_check(checked); };
   calls_.offload_or_give_up([this] { return stamped_.check_recorded_stamps(); }, on_checked);
   calls_.offload_or_give_up([this] { return place_.check_if_elsewhere(); }, on_checked);
@@ -178,9 +175,13 @@ bool Prover::is_asking(uint64_t id) const {
 
 void Prover::keep_asking(uint64_t id) {
   if (!is_asking(id)) return;
-  if (parts_.loop.now() - round_->asked >= patience_) {
+  // A store that was slow for us will be slow for the others, and each round that is given up too
+  // soon makes the next one longer. But once one of them has answered no, our stamp may be lost.
+  const Duration own_time = answers_of(false) > 0 ? Duration{} : round_->asked - round_->began;
+  const Duration patience = std::clamp(2 * own_time, patience_, most_patience);
+  if (parts_.loop.now() - round_->asked >= patience) {
     round_->has_waited_enough = true;
-    patience_ = std::min(2 * patience_, most_patience);
+    patience_ = std::min(2 * patience, most_patience);
     return end_round_if_decided();
   }
   peers_.ask(round_->prepared->question);
