@@ -36,7 +36,14 @@ Noting the move earlier would have passed M82's test too, and kept that stop. Re
 
 ## What it costs
 
-MEASUREMENTS
+Each figure is the range of three runs of `store check` on four cores of a busy machine, with the start of the program (0.07 s).
+
+| Store | Objects | Seconds | Of a core |
+|---|--:|--:|--:|
+| A folder in the page cache, with one map of 4.3 billion cells (316 MiB), 8 threads | 515 | 0.15 to 0.20 | 0.24 to 0.27 |
+| The tests' bucket with 20 ms a call, 1,000 results, 16 threads | 1,005 | 1.8 to 1.9 | 0.34 to 0.37 |
+
+So a disk, or a bucket's latency, sets the pace: 16 calls of 20 ms allow 800 objects a second, and we saw 540. Each object took one GET.
 
 In the background, three nodes read at most 3.9 million objects a month, which is $1.56 at $0.40 a million. With 100,000 results of one object each, a pass takes 2.3 days and is repeated weekly: $0.52 a month.
 Those are calculations. A step reads nothing else from a bucket, unless something is lost. Bytes that leave a cloud are charged besides.
