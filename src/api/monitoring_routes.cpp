@@ -46,7 +46,8 @@ std::string label_of(JobKind kind) {
 void add_node(const Context& context, Exposition& out) {
   out.family("build_info", "gauge", "Workers serve only control nodes of their own format.");
   out.sample(fmt::format(R"(version="{}",format="{}")", PATCHCENSUS_VERSION, format_version), 1);
-  const bool is_up = !context.ledger.is_lost() && check_founded(context.live());
+  const bool is_up = !context.ledger.is_lost() && check_founded(context.live()) &&
+                     context.surroundings.store_refusal().empty();
   out.single("ledger_up", is_up ? 1 : 0, "Whether this node reaches a majority of the ledger.");
   if (context.meters.votes) {
     out.single("ledger_votes", context.meters.votes() ? 1 : 0,
@@ -85,6 +86,15 @@ void add_holdings(const LiveRecords& live, Exposition& out) {
   for (const auto& [name, map] : live.maps) map_bytes += map.record.size_bytes;
   out.single("maps", live.maps.size(), "The cluster's maps.");
   out.single("map_bytes", map_bytes, "Their size in the store.");
+}
+
+void add_store_check(const BackgroundCheck& check, Exposition& out) {
+  out.family("store_losses", "gauge", "Objects that this node found so, and nobody has accepted.");
+  for (size_t flaw = 0; flaw < flaw_names.size(); ++flaw)
+    out.sample(fmt::format(R"(flaw="{}")", flaw_names[flaw]), check.losses()[flaw]);
+  out.single("store_check_age_seconds", check.age() / std::chrono::seconds(1),
+             "Since this node last finished checking the store, or started.");
+  out.single("store_checked_objects_total", check.objects_read(), "What it has read for that.");
 }
 
 void add_jobs(const Meters& meters, Exposition& out) {
@@ -131,6 +141,7 @@ void get_metrics(const Call& call) {
   add_node(call.context(), out);
   add_queue(call.control(), out);
   add_holdings(call.context().live(), out);
+  add_store_check(call.control().background_check, out);
   add_jobs(call.context().meters, out);
   add_queries(call.context().meters.queries, out);
   add_work(call.context().meters, out);

@@ -7,6 +7,7 @@
 #include "control/admission/admission.h"
 #include "control/admission/region_admission.h"
 #include "control/admission/upload_quota.h"
+#include "control/check/background_check.h"
 #include "control/earlier_records.h"
 #include "control/garbage/collector.h"
 #include "control/garbage/trash_review.h"
@@ -24,7 +25,7 @@ struct Control {
   static constexpr int offload_threads =
       26 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
       Admission::offload_threads + RegionAdmission::offload_threads + Queries::offload_threads +
-      EarlierRecords::offload_threads;
+      EarlierRecords::offload_threads + BackgroundCheck::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
@@ -45,6 +46,7 @@ struct Control {
   RegionAdmission region_admission{context, jobs, admission, placer};
   Queries queries{context, jobs, placer};
   Collector collector{context};
+  BackgroundCheck background_check{context};
   TrashReview trash_review{context};
   EarlierRecords earlier_records{context};
 };
