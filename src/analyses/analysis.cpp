@@ -53,7 +53,7 @@ tl::unexpected<Error> has_no_regions(const Analysis& analysis) {
 Result<Job> read_job(Json request) {
   TRY_ASSIGN(const Analysis* analysis, analysis_named_in(request));
   if (request.is_object()) request.erase("kind");
-  for (const char* name : {"regions", "region_field", "grid", "radii"}) {
+  for (const char* name : {"regions", "region_field", "region", "grid", "radii"}) {
     if (request.contains(name) && std::ranges::count(analysis->options, name, &Option::name) == 0) {
       return has_no_regions(*analysis);
     }
@@ -79,6 +79,15 @@ Result<> check_map_count(const Job& job, size_t count) {
   if (count == analysis.maps.size()) return {};
   return fail(Problem::bad_input, "This job names {} maps, but a {} job takes {}: {}.", count,
               analysis.name, analysis.maps.size(), fmt::join(analysis.maps, " and "));
+}
+
+Result<> check_may_have_layers(const Job& job) {
+  const auto outputs = outputs_asked_for(job);
+  if (outputs.empty()) return {};
+  return fail(Problem::bad_input,
+              "The output '{}' is made for one map at a time; name one map, without a list or a "
+              "pattern, or leave the output out.",
+              outputs.begin()->first);
 }
 
 Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps) {

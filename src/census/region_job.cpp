@@ -1,7 +1,9 @@
 #include "census/region_job.h"
 
 #include "base/check.h"
+#include "census/picked_regions.h"
 #include "census/region_entries.h"
+#include "grid/grid_bytes.h"
 #include "metrics/catalogue.h"
 #include "raster/vector/region_geometry.h"
 #include "regions/box.h"
@@ -40,9 +42,10 @@ Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map) {
   const auto squares =
       static_cast<size_t>(divide_up(window.cols, side) * divide_up(window.rows, side));
   if (squares > max_regions) {
+    // A window is no remedy, since it would cut the whole patches that mesh_cbc measures.
     return fail(Problem::bad_input,
-                "That grid has {} squares, and a job may have {} regions; make them larger, or use "
-                "a --window.",
+                "That grid has {} squares, and a job may have {} regions; make them larger, or "
+                "give them as polygons to several jobs, with --regions.",
                 squares, max_regions);
   }
   TRY(check_result_size(job, squares));
@@ -81,9 +84,22 @@ Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job
   return with_radii(std::move(regions), job, map);
 }
 
+std::string grid_key(MapInfo map) {
+  map.legend.clear();
+  map.warnings.clear();
+  map.nodata = {};
+  Writer out;
+  write_map_info(out, map);
+  return out.take();
+}
+
 Result<> check_region_options(const Job& job, const MapInfo& map) {
   if (!job.radii.empty() && job.region_field.empty()) {
     return fail(Problem::bad_input, "--radii needs points; name them with --points.");
+  }
+  if (picks_regions(job) && job.region_field.empty()) {
+    return fail(Problem::bad_input,
+                "--region picks from a file or a set; name one with --regions or --region-set.");
   }
   if (job.grid && !job.region_field.empty()) {
     return fail(Problem::bad_input, "A job has either regions or a grid; leave one of them out.");

@@ -7,6 +7,7 @@
 #include "base/csv.h"
 #include "base/printable.h"
 #include "census/class_rows.h"
+#include "census/layers.h"
 #include "cli/change_tables.h"
 #include "cli/result_tables.h"
 #include "metrics/wording.h"
@@ -17,11 +18,12 @@ namespace {
 constexpr std::string_view tidy_header = "layer,level,class,id,metric,value";
 
 // landscapemetrics' tidy table. Each row ends in `more`.
-std::string tidy_rows(const Json& result, const std::string& more = "") {
+std::string tidy_rows(const Json& result, const std::string& layer = "1",
+                      const std::string& more = "") {
   std::string csv;
   const auto add = [&](const Json& subject, const char* level, const std::string& code) {
     for (const auto& [name, value] : subject.at("metrics").items()) {
-      csv += fmt::format("1,{},{},NA,{},{}{}\n", level, code, name,
+      csv += fmt::format("{},{},{},NA,{},{}{}\n", layer, level, code, name,
                          value.is_null() ? "NA" : value.dump(), more);
     }
   };
@@ -45,12 +47,10 @@ std::string cell_text(const Json& metrics, const std::string& name) {
   return metrics.contains(name) ? value_text(metrics.at(name)) : "";
 }
 
-std::vector<const Metric*> shown_metrics(const Json& result, bool by_class) {
+std::vector<const Metric*> shown_metrics(const Json& result) {
   const Json job = result.at("run").value("job", Json::object());
   const bool with_cores = job.contains("edge_depth");
-  std::vector<std::string> usual{"np", "area_mn", "ed", "lpi"};
-  usual.insert(usual.begin(), by_class ? "pland" : "ta");
-  if (by_class) usual.insert(usual.begin(), "ca");
+  std::vector<std::string> usual{"ca", "pland", "np", "area_mn", "ed", "lpi"};
   if (with_cores) usual.insert(usual.end(), {"tca", "cpland", "ndca", "cai_am"});
   return select_metrics(job.value("metrics", usual), with_cores)
       .value_or(std::vector<const Metric*>());
@@ -64,8 +64,8 @@ Convention convention_of(const Json& result) {
 // Two columns of labels, and then one for each metric.
 class MetricTable {
  public:
-  MetricTable(const Json& result, const char* first_title, const char* second_title, bool by_class)
-      : metrics_(shown_metrics(result, by_class)), rows_{{first_title, second_title}, {"", ""}} {
+  MetricTable(const Json& result, const char* first_title, const char* second_title)
+      : metrics_(shown_metrics(result)), rows_{{first_title, second_title}, {"", ""}} {
     for (const Metric* metric : metrics_) {
       const Wording words = wording_of(*metric, convention_of(result));
       rows_[0].push_back(words.title);
@@ -134,7 +134,7 @@ std::string how_cells_were_read(const Json& run) {
 }
 
 std::string as_table(const Json& result) {
-  MetricTable table(result, "class", "", /*by_class=*/true);
+  MetricTable table(result, "class", "");
   for (const Json& each : result.at("classes")) {
     table.add(each.at("class").dump(), each.value("name", ""), each);
   }
@@ -145,26 +145,31 @@ std::string as_table(const Json& result) {
                      rule_and_time(result.at("run")), result.at("digest").get<std::string>());
 }
 
-// A few regions are shown class by class, and more with a row each.
+// A region's own row is seldom the wanted one: it counts a road network as a patch. So each class
+// has a row too. The table is laid out in memory, which limits its length.
 std::string as_table_of_regions(const ResultDocument& result) {
-  constexpr size_t few_regions = 5;
-  const bool by_class = result.regions.size() <= few_regions;
-  MetricTable table(result.json, "region", by_class ? "class" : "cells", by_class);
-  const auto rows = by_class ? std::optional<ClassRows>(result) : std::nullopt;
+  constexpr size_t most_regions = 10'000;
+  MetricTable table(result.json, "region", "class");
+  const ClassRows rows(result);
   std::set<Json> shares;
-  for (const std::string& entry : result.regions) {
-    const Json region = by_class ? rows->region_from(entry) : parse_without_classes(entry);
-    for (size_t i = 0; by_class && i < region.at("classes").size(); ++i) {
-      const Json& each = region.at("classes")[i];
+  for (size_t i = 0; i < result.regions.size(); ++i) {
+    const std::string& entry = result.regions[i];
+    const Json region = i < most_regions ? rows.region_from(entry) : parse_without_classes(entry);
+    if (!region.at("left_out").is_null()) shares.insert(region.at("left_out"));
+    if (i >= most_regions) continue;
+    for (const Json& each : region.at("classes")) {
       table.add(region.at("region"), each.at("class").dump(), each);
     }
-    if (!region.at("left_out").is_null()) shares.insert(region.at("left_out"));
-    const Json& whole = region.at("landscape");
-    table.add(region.at("region"), by_class ? "all" : with_commas(whole.at("cells"), 0), whole);
+    table.add(region.at("region"), "all", region.at("landscape"));
+  }
+  std::string text = table.text("lr");
+  if (result.regions.size() > most_regions) {
+    text += fmt::format("These are the first {} regions; --format csv or json has all.\n",
+                        with_commas(most_regions, 0));
   }
   std::string left_out = percentage(shares.empty() ? Json() : *shares.begin());
   if (shares.size() > 1) left_out += " to " + percentage(*shares.rbegin());
-  return fmt::format("{}{}; {} of a region's cells left out\n{} {}, {}\n", table.text("lr"),
+  return fmt::format("{}{}; {} of a region's cells left out\n{} {}, {}\n", text,
                      how_cells_were_read(result.json.at("run")), left_out,
                      with_commas(static_cast<double>(result.regions.size()), 0),
                      result.regions.size() == 1 ? "region" : "regions",
@@ -188,6 +193,16 @@ std::string as_table_of_landscapes(const ResultDocument& result) {
                      result.json.at("run").value("seconds", 0.0));
 }
 
+Result<> print_tidy_regions(const ResultDocument& result, const std::string& layer) {
+  const ClassRows rows(result);
+  for (const std::string& entry : result.regions) {
+    const Json region = rows.region_from(entry);
+    TRY(print_to_stdout(
+        tidy_rows(region, layer, "," + csv_field(region.at("region").get<std::string>()))));
+  }
+  return {};
+}
+
 Result<> print_regions(const ResultDocument& result, const std::string& format) {
   if (format == "json") {
     TRY(print_to_stdout(to_text(result.json, result.regions)));
@@ -198,13 +213,7 @@ Result<> print_regions(const ResultDocument& result, const std::string& format) 
                                                        : as_table_of_landscapes(result));
   }
   TRY(print_to_stdout(fmt::format("{},region\n", tidy_header)));
-  const ClassRows rows(result);
-  for (const std::string& entry : result.regions) {
-    const Json region = rows.region_from(entry);
-    TRY(print_to_stdout(
-        tidy_rows(region, "," + csv_field(region.at("region").get<std::string>()))));
-  }
-  return {};
+  return print_tidy_regions(result, "1");
 }
 
 // Of any analysis but the census. CSV is the tidy table if there are metrics, or else the first.
@@ -230,6 +239,72 @@ std::string text_of_other_kind(const Json& result, const std::string& format) {
   return text;
 }
 
+Result<> print_rows_of_layer(const NamedResult& layer, bool with_header) {
+  const ResultDocument& result = layer.result;
+  const std::string name = csv_field(layer.name);
+  if (!result.regions.empty() || result.json.contains("landscape")) {
+    if (with_header)
+      TRY(print_to_stdout(
+          fmt::format("{}{}\n", tidy_header, result.regions.empty() ? "" : ",region")));
+    return result.regions.empty() ? print_to_stdout(tidy_rows(result.json, name))
+                                  : print_tidy_regions(result, name);
+  }
+  Json named = result.json;
+  for (Json& table : named) {
+    const auto add_name = [&](Json& row) {
+      Json whole{{"layer", layer.name}};
+      whole.update(row);
+      row = std::move(whole);
+    };
+    if (table.is_object()) add_name(table);
+    if (table.is_array() && !table.empty() && table[0].is_object())
+      std::ranges::for_each(table, add_name);
+  }
+  const std::string text = text_of_other_kind(named, "csv");
+  return print_to_stdout(with_header ? text : text.substr(text.find('\n') + 1));
+}
+
+// A sentence that is true of every map is said once.
+std::vector<std::string> warnings_of_layers(const std::vector<NamedResult>& layers) {
+  std::vector<std::pair<std::string, std::vector<std::string>>> names_by_sentence;
+  for (const auto& [name, result] : layers) {
+    for (const std::string& sentence : warnings_of(result)) {
+      auto known = std::ranges::find_if(names_by_sentence,
+                                        [&](const auto& each) { return each.first == sentence; });
+      if (known == names_by_sentence.end()) known = names_by_sentence.insert(known, {sentence, {}});
+      known->second.push_back(name);
+    }
+  }
+  std::vector<std::string> sentences;
+  sentences.reserve(names_by_sentence.size());
+  for (const auto& [sentence, names] : names_by_sentence) {
+    sentences.push_back(names.size() == layers.size()
+                            ? sentence
+                            : fmt::format("In {}: {}", fmt::join(names, ", "), sentence));
+  }
+  return sentences;
+}
+
+Result<> print_layers(const ResultDocument& result, const std::string& format) {
+  const std::vector<NamedResult> layers = layers_of(result);
+  print_warnings(warnings_of_layers(layers));
+  if (format == "json") return print_to_stdout(to_text(result.json, result.regions) + '\n');
+  for (const NamedResult& layer : layers) {
+    const bool is_first = &layer == layers.data();
+    if (format == "csv") {
+      TRY(print_rows_of_layer(layer, is_first));
+      continue;
+    }
+    TRY(print_to_stdout(fmt::format("{}{}\n", is_first ? "" : "\n", printable(layer.name))));
+    const Json& json = layer.result.json;
+    TRY(!layer.result.regions.empty()
+            ? print_regions(layer.result, format)
+            : print_to_stdout(is_of_a_census(json) ? as_table(json)
+                                                   : text_of_other_kind(json, format)));
+  }
+  return {};
+}
+
 }  // namespace
 
 void add_format_option(CLI::App& command, std::string& format) {
@@ -241,6 +316,7 @@ void add_format_option(CLI::App& command, std::string& format) {
 
 Result<> print_result(const ResultDocument& result, const std::string& format) {
   const Json& json = result.json;
+  if (json.contains("layers")) return print_layers(result, format);
   print_warnings(warnings_of(result));
   if (!result.regions.empty()) return print_regions(result, format);
   if (format == "json") return print_to_stdout(json.dump(1) + '\n');

@@ -5,6 +5,7 @@
 #include <array>
 #include <climits>
 
+#include "base/parse_json.h"
 #include "base/repeated_keys.h"
 #include "net/url.h"
 #include "node/json_members.h"
@@ -31,6 +32,7 @@ void for_each_setting(auto& settings, const auto& visit) {
       census_slots, small_census_slots, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
       etcdctl_program, nats_program, import_uploaded_geotiffs, basemap_url, basemap_attribution))
 #undef SETTING
+  visit("store_check_objects", settings.store_check_objects);
   visit("task_memory_bytes", settings.memory.task_bytes);
   visit("job_stall_seconds", settings.stall_limit, seconds(1));
   visit("take_over_after_ms", settings.take_over_after, milliseconds(1));
@@ -142,11 +144,7 @@ std::string host_name() {
 Result<Config> config_as_written(const fs::path& file) {
   const auto text = read_file(file);
   if (!text) return fail(Error{Problem::bad_input, text.error().message});
-  const Json json = Json::parse(*text, nullptr, false);
-  if (!json.is_object()) {
-    return fail(Problem::bad_input, "{} is not a JSON object; correct it.", file.string());
-  }
-  TRY(check_no_repeated_key(*text, file.string()));
+  TRY_ASSIGN(const Json json, parse_json_object(*text, file.string()));
   TRY_ASSIGN(Config config, read_strictly<Config>(json, file));
   TRY(check(config.settings));
   if (config.control.empty() || config.dir.empty() || config.store.location.empty()) {

@@ -53,6 +53,7 @@ VALUES = {
     "regions": ("plots.geojson", "plots.geojson", '"plots.geojson"'),
     "points": ("points.geojson", "points.geojson", '"points.geojson"'),
     "region_field": ("site", "site", '"site"'),
+    "region": ("007", ["007"], 'list("007")'),
     "radii": ("200m,1km", ["200m", "1km"], 'c("200m", "1km")'),
     "patch_metrics": ("shape,enn", ["shape", "enn"], 'c("shape", "enn")'),
     "min_area": ("1.5", 1.5, "1.5"),
@@ -67,6 +68,7 @@ KINDS_AND_OPTIONS = [
     ("census", "group bbox"),
     ("census", "grid window"),
     ("census", "regions region_field group"),
+    ("census", "regions region_field region"),
     ("census", "points region_field radii min_cells patches"),
     ("census", "window radius patch_metrics min_area min_cells patch_classes patches polygons links"),
     ("census", "window min_cells geoparquet patches"),
@@ -76,7 +78,7 @@ KINDS_AND_OPTIONS = [
     ("change", "group bbox"),
     ("density", "forest side measure reclass bbox density"),
     ("density", "forest side points region_field radii"),
-    ("density", "forest side regions region_field"),
+    ("density", "forest side regions region_field region"),
     ("density", "forest side grid window"),
     ("density", "forest side group window density"),
     ("focal", "metric of_class side stride window count_boundary convention focal"),
@@ -87,7 +89,7 @@ KINDS_AND_OPTIONS = [
     ("morphology", "forest group window morphology"),
 ]
 ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
-NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet"}, density={"grid", "radii", "regions", "region_field"})
+NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet", "region"}, density={"grid", "radii", "regions", "region", "region_field"})
 
 IN_QGIS = """
 import json, os, sys

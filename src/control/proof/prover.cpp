@@ -91,10 +91,11 @@ Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in
   if (!stamped_.newest()) TRY(stamped_.note_earlier_processes(node_));
   if (is_in_doubt || !stamped_.newest()) {
     TRY(stamped_.check_recorded_stamps());
-    TRY(stamped_.check_complete_if_moved());
+    TRY(place_.check_if_elsewhere());
   }
   TRY(stamped_.check_own_stamp());
-  Prepared prepared{.question = {id}, .generation = generation()};
+  Prepared prepared{.question = {.id = id, .wants_place = place_.has_moved()},
+                    .generation = generation()};
   Stamp stamp{node_, 0, nonce};
   if (const auto newest = stamped_.newest()) {
     stamp.number = newest->number + 1;
@@ -144,12 +145,9 @@ void Prover::mark(Reply<> reply) {
 void Prover::on_prepared(const Prepared& prepared) {
   round_->prepared = prepared;
   round_->asked = parts_.loop.now();
-  // A store that was slow for us will be slow for the others, and each round that is given up too
-  // soon makes the next one longer.
-  patience_ = std::clamp(2 * (round_->asked - round_->began), patience_, most_patience);
   const auto on_checked = [this](const Result<>& checked) { on_own_check(checked); };
   calls_.offload_or_give_up([this] { return stamped_.check_recorded_stamps(); }, on_checked);
-  calls_.offload_or_give_up([this] { return stamped_.check_complete_if_moved(); }, on_checked);
+  calls_.offload_or_give_up([this] { return place_.check_if_elsewhere(); }, on_checked);
   calls_.offload_or_give_up(
       [this, prepared] {
         return check_marks(prepared.generation, prepared.question.stamp.has_value());
@@ -177,16 +175,20 @@ bool Prover::is_asking(uint64_t id) const {
 
 void Prover::keep_asking(uint64_t id) {
   if (!is_asking(id)) return;
-  if (parts_.loop.now() - round_->asked >= patience_) {
+  // A store that was slow for us will be slow for the others, and each round that is given up too
+  // soon makes the next one longer. But once one of them has answered no, our stamp may be lost.
+  const Duration own_time = answers_of(false) > 0 ? Duration{} : round_->asked - round_->began;
+  const Duration patience = std::clamp(2 * own_time, patience_, most_patience);
+  if (parts_.loop.now() - round_->asked >= patience) {
     round_->has_waited_enough = true;
-    patience_ = std::min(2 * patience_, most_patience);
+    patience_ = std::min(2 * patience, most_patience);
     return end_round_if_decided();
   }
   peers_.ask(round_->prepared->question);
   parts_.loop.after(ask_again_after, [this, id] { keep_asking(id); });
 }
 
-void Prover::on_answer(uint32_t node, uint64_t id, StoreAnswer answer) {
+void Prover::on_answer(uint32_t node, uint64_t id, const StoreAnswer& answer) {
   if (!is_asking(id) || parts_.ledger.is_superseded(node, answer.claim)) return;
   round_->answers[node] = answer;
   if (verdict_of_peers()) {
@@ -246,6 +248,7 @@ void Prover::end_round(const Result<>& trusted) {
   round_time_ = has_proof_ ? parts_.loop.now() - round.began : Duration{};
   Result<std::string> outcome;
   if (has_proof_) {
+    for (const auto& [node, answer] : round.answers) place_.on_shared_with(answer.place);
     std::ignore = exchange_last_written(std::nullopt);
     last_proven_ = round.prepared->question.stamp;
     stamped_.note_proven(*last_proven_, round.prepared->generation);
@@ -264,7 +267,9 @@ void Prover::set_doubt(const Result<>& trusted) {
   doubt_ = trusted ? "" : trusted.error().message;
   has_begun_ |= trusted.has_value();
   parts_.store.set_doubt(doubt_);
-  if (trusted || trusted.error().problem == Problem::conflict)
+  // A refusal lasts as long as the check, and must not go on naming a loss that has been mended.
+  const bool is_still_refused = place_.is_checking() && !parts_.store.refusal().empty();
+  if (trusted || trusted.error().problem == Problem::conflict || is_still_refused)
     parts_.store.set_copy_refusal(doubt_);
 }
 
