@@ -139,9 +139,11 @@ std::string as_table(const Json& result) {
     table.add(each.at("class").dump(), each.value("name", ""), each);
   }
   table.add("all", "", result.at("landscape"));
-  return fmt::format("{}{}; {} of cells left out\n{} cells, {}; digest {}\n", table.text("rl"),
+  const double background = result.at("landscape").value("background_cells", 0.0);
+  return fmt::format("{}{}; {} of cells left out\n{} cells{}, {}; digest {}\n", table.text("rl"),
                      how_cells_were_read(result.at("run")), percentage(result.at("left_out")),
                      with_commas(result.at("landscape").at("cells"), 0),
+                     background > 0 ? " and " + with_commas(background, 0) + " of background" : "",
                      rule_and_time(result.at("run")), result.at("digest").get<std::string>());
 }
 

@@ -23,11 +23,11 @@ bool is_usual_fill(Code code) {
 // What the squares show of one value.
 struct Traces {
   uint64_t cells = 0;
-  uint64_t corners = 0;        // Of the raster.
-  uint64_t edge_faces = 0;     // On the raster's edge.
-  uint64_t no_data_faces = 0;  // Towards no-data.
-  uint64_t land_faces = 0;     // Towards other values.
-  uint64_t enclosed = 0;       // Patches that touch neither no-data nor the side of their square.
+  uint64_t corners = 0;         // Of the raster.
+  uint64_t edge_faces = 0;      // On the raster's edge.
+  uint64_t no_data_faces = 0;   // Towards no-data.
+  uint64_t land_faces = 0;      // Towards other values.
+  uint64_t enclosed = 0;        // Patches that touch neither no-data nor the side of their square.
   uint64_t enclosed_4_way = 0;  // The same, if cells do not join at their corners.
 
   void operator+=(const Traces& other) {

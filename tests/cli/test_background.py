@@ -96,6 +96,7 @@ def test_a_landscape_may_be_all_background(cli):
     result = cli.census(save("map.tif", some_land(10, 10)), "--reclass", "*=background", "--medians")
     assert (result["classes"], result["landscape"]["background_cells"], result["left_out"]) == ([], 100, 0)
     assert result["landscape"]["metrics"]["ta"] == pytest.approx(9)
+    assert "0 cells and 100 of background" in cli("run", "map.tif", "--reclass", "*=background")
 
 
 def test_a_descriptors_background_is_heeded(cli):
