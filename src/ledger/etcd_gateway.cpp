@@ -48,11 +48,9 @@ Result<Json> EtcdGateway::call(std::string_view method, const Json& request,
               "The ledger's member at {} answered {} ({}).", url_, response.status, reason);
 }
 
-bool EtcdGateway::is_running() const {
-  return http_call({.url = peer_url_ + "/version",
-                    .tls = tls_,
-                    .timeout = usual_timeout,
-                    .skips_proxy = true})
+bool EtcdGateway::is_running(std::chrono::milliseconds timeout) const {
+  return http_call(
+             {.url = peer_url_ + "/version", .tls = tls_, .timeout = timeout, .skips_proxy = true})
       .has_value();
 }
 

@@ -67,7 +67,7 @@ class EtcdGateway {
 
   // Asked on the port for peers, where a member answers even before it has had a quorum.
   // Requires: the peer URL was given.
-  [[nodiscard]] bool is_running() const;
+  [[nodiscard]] bool is_running(std::chrono::milliseconds timeout = usual_timeout) const;
 
   // These two tell what this member believes, which may be stale.
   [[nodiscard]] Result<MemberStatus> status(

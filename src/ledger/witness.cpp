@@ -79,9 +79,11 @@ bool contains(const std::vector<std::string>& names, const std::string& name) {
 
 }  // namespace
 
-Witness::Witness(std::shared_ptr<Store> store, const std::string& cluster_id, size_t nodes)
+Witness::Witness(std::shared_ptr<Store> store, const std::string& cluster_id, size_t nodes,
+                 const std::string& release)
     : store_(std::move(store)),
       folder_(fmt::format("ledger/{}/", cluster_id)),
+      release_name_(release.empty() ? "" : "release_" + release),
       marks_(nodes),
       claims_(nodes) {}
 
@@ -199,6 +201,8 @@ Result<> Witness::claim(size_t node) {
   lock.lock();
   own_node_ = node;
   own_claim_ = claim;
+  lock.unlock();
+  std::ignore = note_release();  // Or tidy() does.
   return {};
 }
 
@@ -220,6 +224,24 @@ bool Witness::is_superseded(size_t node, uint64_t claim) const {
 bool Witness::has_lost_claim() const {
   const std::lock_guard lock(mutex_);
   return own_claim_ != 0 && own_claim_ < claims_[own_node_];
+}
+
+Result<> Witness::note_release() {
+  return release_name_.empty() ? Result<>() : put(release_name_);
+}
+
+bool Witness::has_note_of_release() const {
+  const std::lock_guard lock(mutex_);
+  return contains(names_, release_name_);
+}
+
+Result<> Witness::leave_bait(const std::string& word) {
+  return put("bait_" + word);
+}
+
+bool Witness::has_bait(const std::string& word) const {
+  const std::lock_guard lock(mutex_);
+  return contains(names_, "bait_" + word);
 }
 
 Result<> Witness::note_skip(uint64_t term) {
@@ -250,6 +272,7 @@ Marks Witness::markable(Marks positions) const {
 Result<> Witness::tidy(Duration budget) {
   TRY(refresh());
   TRY(remove_outdated(budget));
+  std::ignore = note_release();
   const std::lock_guard lock(mutex_);
   to_remove_ = outdated_names();
   return {};
@@ -296,7 +319,7 @@ std::vector<std::string> Witness::outdated_names() const {
   std::vector<std::string> outdated = names_;
   const bool summed_up = contains(names_, name_of(marks_));
   std::erase_if(outdated, [&](const std::string& name) {
-    if (name == skip_name(highest_skip_)) return true;
+    if (name == skip_name(highest_skip_) || name == release_name_) return true;
     const auto marks = marks_in(name, marks_.size());
     if (marks && summed_up) return *marks == marks_;
     for (size_t node = 0; node < marks_.size(); ++node) {

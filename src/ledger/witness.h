@@ -12,6 +12,7 @@
 //     ledger/<cluster>/alone_1_0_5f3a9c0e        node 1 may be ending generation 0, to go on alone
 //     ledger/<cluster>/claim_2_1799000000000417  the latest process that votes as node 2
 //     ledger/<cluster>/skip_454                  some node may have moved to term 454
+//     ledger/<cluster>/release_0.3.0-45          nodes of this release were the last to run
 //
 // The marks also say which ledger owns the store. A ledger that is founded anew from one disk or a
 // backup skips to the next *generation* of terms, and only members of the newest may run.
@@ -39,9 +40,12 @@ using Marks = std::vector<std::optional<LogPosition>>;  // One for each control 
 // May be used from many threads. The methods that return a Result wait for the store.
 class Witness {
  public:
-  Witness(std::shared_ptr<Store> store, const std::string& cluster_id, size_t nodes);
+  Witness(std::shared_ptr<Store> store, const std::string& cluster_id, size_t nodes,
+          const std::string& release = "");
 
   [[nodiscard]] Result<> refresh();
+
+  [[nodiscard]] bool has_been_read() const { return !marks().empty(); }
 
   // The highest that we have read or recorded. Empty until a refresh has succeeded.
   [[nodiscard]] Marks marks() const;
@@ -74,12 +78,20 @@ class Witness {
 
   // A disk can be cloned, and then two machines have one vote. So a process claims its node before
   // it votes, and what an earlier one says no longer counts. A claim is a number that only rises.
-  // After an error this process has none, as in version 0.2.0. Requires: it has none yet.
+  // After an error this process has none. Requires: it has none yet.
   [[nodiscard]] Result<> claim(size_t node);
   void drop_claim();
   [[nodiscard]] uint64_t own_claim() const;  // Zero for none, which nothing supersedes.
   [[nodiscard]] bool is_superseded(size_t node, uint64_t claim) const;
   [[nodiscard]] bool has_lost_claim() const;
+
+  // A claim notes the release too, and each release removes the notes of all others.
+  [[nodiscard]] Result<> note_release();
+  [[nodiscard]] bool has_note_of_release() const;
+
+  // An object that means nothing, so that any running node removes it.
+  [[nodiscard]] Result<> leave_bait(const std::string& word);
+  [[nodiscard]] bool has_bait(const std::string& word) const;
 
   // A term to which a node skips may never show in a mark, so the node notes it first.
   [[nodiscard]] Result<> note_skip(uint64_t term);
@@ -102,6 +114,7 @@ class Witness {
 
   const std::shared_ptr<Store> store_;
   const std::string folder_;
+  const std::string release_name_;  // Empty if no release was given.
 
   mutable std::mutex mutex_;
   Marks marks_;

@@ -15,6 +15,7 @@
 #include "node/ledger_copy.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
+#include "node/release.h"
 #include "store/cluster_store.h"
 #include "store/files.h"
 #include "store/hang_guard.h"
@@ -71,6 +72,7 @@ Result<> save_snapshot(const Config& config, const fs::path& file) {
     if (saved) return publish_backup(unchecked, file);
     error = saved.error();
   }
+  TRY(check_no_older_release_runs(config));
   return fail(error);
 }
 
@@ -277,8 +279,9 @@ Result<> take_over_store(const Config& config) {
   TRY(explain_damage(restored.dir, check_member_files(ledger_dir(restored), config.cluster_id)));
   TRY(write_tls_files(restored));
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
-  Witness witness(store, config.cluster_id, config.control.size());
+  Witness witness(store, config.cluster_id, config.control.size(), this_release());
   TRY(witness.refresh());
+  TRY(wait_for_another_release_to_end(witness));
   if (std::error_code ignored; fs::exists(must_be_best_file(restored), ignored)) {
     const bool gives_back = read_file(must_be_best_file(restored)) == among_former_disks;
     // Then the take-over that this disk has missed is our own, which was broken off.
@@ -310,6 +313,7 @@ Result<> take_over_store(const Config& config) {
   std::this_thread::sleep_for(former_owners_last_steps);
   TRY(witness.refresh());
   TRY(former_marks.record(witness.marks_left_by(former)));
+  TRY(witness.note_release());
   // Only now can the former ledger confirm nothing that they would miss.
   TRY(note_present_folders());
   const fs::path data = ledger_dir(config);

@@ -2,6 +2,7 @@
 
 #include "node/engine_server.h"
 #include "node/etcd_command.h"
+#include "node/release.h"
 #include "store/hang_guard.h"
 
 namespace patchcensus {
@@ -23,7 +24,8 @@ void wait_while_wrong(const std::stop_token& stop, const std::shared_ptr<Cluster
 ControlServers::ControlServers(const Config& config, size_t node,
                                const std::shared_ptr<ClusterStore>& store, NodeState& state)
     : state_(state),
-      witness_(guarded_against_hangs(store), config.cluster_id, config.control.size()),
+      witness_(guarded_against_hangs(store), config.cluster_id, config.control.size(),
+               this_release()),
       etcd_(ledger_members(config), node,
             [this](Revision revision) { witnessed_.look_for(revision); }),
       witnessed_(etcd_, ledger_members(config), witness_),

@@ -2,7 +2,9 @@
 
 #include <openssl/pem.h>
 #include <openssl/rand.h>
+#include <openssl/sha.h>
 #include <openssl/x509v3.h>
+#include <array>
 #include <memory>
 
 #include "base/check.h"
@@ -64,6 +66,16 @@ std::string alternative_names(const std::vector<std::string>& hosts) {
   return names;
 }
 
+std::string certificate_of(const Identity& identity) {
+  return pem_text([&](BIO* out) { return PEM_write_bio_X509(out, identity.certificate.get()); });
+}
+
+std::string key_of(const Identity& identity) {
+  return pem_text([&](BIO* out) {
+    return PEM_write_bio_PrivateKey(out, identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
 }  // namespace
 
 std::string random_hex(size_t bytes) {
@@ -89,17 +101,35 @@ Result<Credentials> make_credentials(const std::vector<std::string>& hosts) {
       !certify(node, "patchcensus control nodes", for_node, authority)) {
     return fail(Problem::bad_input, "Cannot make certificates; check the control nodes' hosts.");
   }
-  const auto certificate_of = [](const Identity& identity) {
-    return pem_text([&](BIO* out) { return PEM_write_bio_X509(out, identity.certificate.get()); });
-  };
-  const std::string key = pem_text([&](BIO* out) {
-    return PEM_write_bio_PrivateKey(out, node.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
   return Credentials{.engine_password = "pw" + random_hex(24),
                      .ca = certificate_of(authority),
                      .certificate = certificate_of(node),
-                     .key = key,
+                     .key = key_of(node),
                      .first_admin_token = random_hex(24)};
+}
+
+// Ed25519 makes a key of any 32 bytes, and signs without randomness.
+Result<CertificateAndKey> derive_certificate(const std::string& model, const std::string& secret) {
+  const Owned<BIO> text(BIO_new_mem_buf(model.data(), static_cast<int>(model.size())),
+                        BIO_free_all);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> seed{};
+  SHA256(reinterpret_cast<const unsigned char*>(secret.data()), secret.size(), seed.data());
+  const Identity derived{
+      {EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()),
+       EVP_PKEY_free},
+      {PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free}};
+  X509* certificate = derived.certificate.get();
+  if (certificate != nullptr && derived.key) {
+    X509_EXTENSION_free(X509_delete_ext(
+        certificate, X509_get_ext_by_NID(certificate, NID_authority_key_identifier, -1)));
+    X509_set_issuer_name(certificate, X509_get_subject_name(certificate));
+    X509_set_pubkey(certificate, derived.key.get());
+    if (X509_sign(certificate, derived.key.get(), nullptr) > 0)
+      return CertificateAndKey{certificate_of(derived), key_of(derived)};
+  }
+  return fail(Problem::bad_input,
+              "The certificate in this node's configuration cannot be read; use the file that "
+              "`patchcensus init` wrote.");
 }
 
 }  // namespace patchcensus

@@ -15,4 +15,14 @@ namespace patchcensus {
 // and as client. The authority's key is thrown away, so no other certificate can ever be made.
 [[nodiscard]] Result<Credentials> make_credentials(const std::vector<std::string>& hosts);
 
+struct CertificateAndKey {
+  std::string certificate;
+  std::string key;
+};
+
+// A certificate that is its own authority, for the same hosts as `model`. The same arguments always
+// give the same bytes, so nodes that share `secret` trust each other with no exchange.
+[[nodiscard]] Result<CertificateAndKey> derive_certificate(const std::string& model,
+                                                           const std::string& secret);
+
 }  // namespace patchcensus

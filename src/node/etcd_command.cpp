@@ -54,7 +54,7 @@ Command command_with(const Config& config, size_t node, const std::vector<std::s
       "--advertise-client-urls=" + url_of("https", address.host, address.ledger_port),
       "--initial-advertise-peer-urls=" + peer_url(address),
       "--initial-cluster-token=" + config.cluster_id};
-  add_tls_flags(tls_files(config), words);
+  add_tls_flags(ledger_tls_files(config), words);
   for (const auto& more : {tuning_flags(config.settings), flags}) {
     words.insert(words.end(), more.begin(), more.end());
   }
@@ -88,8 +88,8 @@ std::vector<EtcdGateway> ledger_members(const Config& config) {
   std::vector<EtcdGateway> members;
   members.reserve(config.control.size());
   for (const ControlAddress& address : config.control) {
-    members.emplace_back(url_of("https", address.host, address.ledger_port), tls_files(config),
-                         peer_url(address));
+    members.emplace_back(url_of("https", address.host, address.ledger_port),
+                         ledger_tls_files(config), peer_url(address));
   }
   return members;
 }

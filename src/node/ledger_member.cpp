@@ -10,6 +10,7 @@
 #include "node/founding.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
+#include "node/release.h"
 
 namespace patchcensus {
 namespace {
@@ -70,6 +71,10 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   TRY(write_tls_files(config_));
   TRY(check_no_twin_runs(config_, node_));
   TRY(check_ports_are_free(config_, node_));
+  if (!vouched_) {
+    const auto upgraded = check_no_older_release_runs(config_);
+    if (!upgraded && !others_have_quorum(stop)) return upgraded;
+  }
   may_have_forgotten_ = may_have_forgotten_ || !vouched_;
   TRY_ASSIGN(const Command command, choose_command());
   // A quorum of the others knows all that we may have forgotten, and we would unseat its leader.
@@ -98,7 +103,7 @@ LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& sto
   left_out_for_ = {};
   while (!etcd.ends_within(voting_ ? 200ms : 25ms)) {
     if (stop.stop_requested() || audit_.damage_of(member_id_)) return Ending::by_us;
-    if (witness_.generation() != generation_) {
+    if (witness_.has_been_read() && witness_.generation() != generation_) {
       spdlog::warn("A newer ledger has taken over the store; stopping this one.");
       return Ending::by_us;
     }
@@ -224,6 +229,7 @@ Result<Command> LedgerMember::choose_command() {
                  vouched ? "etcd keeps failing on this node." : vouched.error().message);
     state_.set_waiting_for(still_starting);
     witness_.drop_claim();
+    skipper_.note_rejoin();
     // A node may rejoin while the store is away, and must not wait for it then.
     if (vouched || vouched.error().problem != Problem::unavailable)
       std::ignore = witness_.claim(node_);
@@ -255,7 +261,9 @@ bool LedgerMember::may_belong_to_the_stores_ledger() const {
 
 Result<> LedgerMember::vouch_for_disk() {
   const Result<> refreshed = vouched_ ? Result<>() : witness_.refresh();
-  generation_ = witness_.generation();
+  // Without the store, we may join only the ledger that our disk is of.
+  generation_ = witness_.has_been_read() ? witness_.generation()
+                                         : generation_of(end_of_raft_log(ledger_dir(config_)));
   if (!refreshed) {
     return fail(Problem::unavailable, "{} needs the store to know that its disk is current. {}",
                 config_.name, refreshed.error().message);

@@ -1,6 +1,7 @@
 // Keeps a control node's etcd member running, but never on a disk that has forgotten something
 // or is damaged.
 //
+//     an older release runs, and ours has no quorum        wait, and say how to upgrade
 //     the files are sound, and the log reaches its mark    carry on, with or without a quorum
 //     otherwise, or the store cannot say                   rejoin through a quorum of the others
 //     ... and the others have no quorum                    stand aside, wait, and say what for
@@ -10,6 +11,7 @@
 //     we said so ourselves, and were cut off               finish that, or else take it back
 //     we carry on, and the others have no quorum           first skip terms, in case we forgot some
 //     the store has missed too many terms                  skip once it takes a note, or else wait
+//     an election comes before we have read the store      stop, and rejoin if that can be
 //     our port is taken, or etcd cannot run even empty     wait, and keep the disk
 //     etcd fails on our data, or does not join a quorum    restart it, and then rejoin
 //     every node runs or stands aside, and no quorum forms make way for one to go on alone
@@ -82,7 +84,7 @@ class LedgerMember {
   const std::vector<EtcdGateway> members_;
   TermSkipper skipper_;
 
-  uint64_t generation_ = 0;          // The store's, when etcd was last started.
+  uint64_t generation_ = 0;          // Of the ledger that etcd was last started for.
   uint64_t member_id_ = 0;           // Of the data on the disk, once etcd has told it.
   bool vouched_ = false;             // For the disk, since this process began.
   bool learning_ = false;            // From a rejoin until the vote.

@@ -136,9 +136,8 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   // A cluster that is paused does not answer, and one in another container cannot be seen either.
   // It still holds its ports.
   const bool may_be_copy = was_elsewhere && has_a_taken_port(common);
-  const bool is_copy =
-      (may_be_copy && !running_nodes(former_dir / "nodes").empty()) ||
-      (resuming && std::ranges::any_of(ledger_members(common), &EtcdGateway::is_running));
+  const bool is_copy = (may_be_copy && !running_nodes(former_dir / "nodes").empty()) ||
+                       (resuming && (member_runs(common, 0) || other_running_member(common, 0)));
   if (is_copy && (!names_own_store(dir, common.store) || fs::is_symlink(dir / "store", ignored))) {
     return fail(
         Problem::conflict,

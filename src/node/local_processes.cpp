@@ -73,13 +73,13 @@ std::vector<NodeProcess> node_processes(const fs::path& nodes_dir) {
     const std::string environment = '\0' + proc_file(pid, "environ");
     const fs::path node_dir = value_in(environment, node_variable);
     if (node_dir.empty()) continue;
-    const std::string began_in = value_in(environment, folder_variable);  // Version 0.2.0 has none.
+    const std::string began_in = value_in(environment, folder_variable);
     const bool began_here = !ours.empty() && began_in == ours;
     const bool writes_here =
         node_dir.parent_path() == nodes_dir ||
         (began_here && identity_of(node_dir.parent_path().parent_path()) == ours);
     if (!began_here && !writes_here) continue;
-    processes.push_back({pid, node_dir.filename(), !began_in.empty() && began_here != writes_here});
+    processes.push_back({pid, node_dir.filename(), began_here != writes_here});
   }
   return processes;
 }

@@ -9,6 +9,7 @@
 #include "node/etcd_command.h"
 #include "node/node_dir.h"
 #include "node/ports.h"
+#include "node/release.h"
 
 namespace patchcensus {
 namespace {
@@ -109,8 +110,12 @@ Result<> remove_former_data(const Config& config) {
   return remove_folder(former_data_dir(config));
 }
 
+bool member_runs(const Config& config, size_t node) {
+  return ledger_members(config)[node].is_running() || runs_older_release(config, node);
+}
+
 Result<> check_no_twin_runs(const Config& config, size_t node) {
-  if (!ledger_members(config)[node].is_running()) return {};
+  if (!member_runs(config, node)) return {};
   return fail(Problem::conflict,
               "{} already runs at {}; stop one of the two. To rehearse a restore, run `patchcensus "
               "ledger restore` first.",
@@ -149,9 +154,8 @@ bool etcd_runs_without_data(const Config& config, size_t node, const std::stop_t
 }
 
 std::optional<std::string> other_running_member(const Config& config, size_t node) {
-  const std::vector<EtcdGateway> members = ledger_members(config);
-  for (size_t other = 0; other < members.size(); ++other) {
-    if (other != node && members[other].is_running()) return config.control[other].name;
+  for (size_t other = 0; other < config.control.size(); ++other) {
+    if (other != node && member_runs(config, other)) return config.control[other].name;
   }
   return std::nullopt;
 }

@@ -24,6 +24,9 @@ namespace patchcensus {
 // Once the new member votes.
 [[nodiscard]] Result<> remove_former_data(const Config& config);
 
+// Whether one of this release or of an older one answers at that node's address.
+[[nodiscard]] bool member_runs(const Config& config, size_t node);
+
 // Problem::conflict if a member answers at this node's own address. Rejoining would throw it out.
 // These two require that this node's etcd does not run.
 [[nodiscard]] Result<> check_no_twin_runs(const Config& config, size_t node);

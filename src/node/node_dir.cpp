@@ -8,7 +8,8 @@
 
 #include "cluster/pools.h"
 #include "engine/server_config.h"
-#include "net/sha256.h"
+#include "node/credentials.h"
+#include "node/release.h"
 #include "store/files.h"
 
 namespace patchcensus {
@@ -107,9 +108,17 @@ Result<> write_tls_files(const Config& config) {
   if (!config.tls && credentials.key.empty()) return {};
   const TlsFiles files = tls_files(config);
   TRY(make_private_folder(fs::path(files.ca_file).parent_path()));
+  const TlsFiles ledger_files = ledger_tls_files(config);
+  CertificateAndKey of_ledger;
+  if (credentials.are_a_control_nodes()) {
+    TRY_ASSIGN(of_ledger,
+               derive_certificate(credentials.certificate, secret_of_release(config, "ledger")));
+  }
   for (const auto& [file, text] : {std::pair(files.ca_file, credentials.ca),
                                    std::pair(files.cert_file, credentials.certificate),
-                                   std::pair(files.key_file, credentials.key)}) {
+                                   std::pair(files.key_file, credentials.key),
+                                   std::pair(ledger_files.cert_file, of_ledger.certificate),
+                                   std::pair(ledger_files.key_file, of_ledger.key)}) {
     // Leaving a good file alone lets a node start on a full disk.
     if (!text.empty() && read_file(file) != text) TRY(write_file(file, text, 0600));
   }
@@ -121,13 +130,18 @@ TlsFiles tls_files(const Config& config) {
   return {folder / "ca.pem", folder / "certificate.pem", folder / "key.pem"};
 }
 
+TlsFiles ledger_tls_files(const Config& config) {
+  const fs::path folder = fs::path(config.dir) / "tls";
+  return {folder / "ledger.pem", folder / "ledger.pem", folder / "ledger-key.pem"};
+}
+
 NatsSettings engine_settings(const Config& config) {
   std::random_device random;
   // The control nodes share a key that workers lack, so their password needs no place of its own.
   const Credentials& credentials = config.credentials;
   const bool is_control = credentials.are_a_control_nodes();
   NatsSettings settings{.user = is_control ? nats_control_user : nats_worker_user,
-                        .password = is_control ? "pw" + sha256_of("engine " + credentials.key)
+                        .password = is_control ? "pw" + secret_of_release(config, "engine")
                                                : credentials.engine_password,
                         .tls = {.ca_file = config.tls ? tls_files(config).ca_file : ""},
                         .address = fmt::format("{}-{:08x}{:08x}", config.name, random(), random()),

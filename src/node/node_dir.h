@@ -59,9 +59,10 @@ void keep_note(const Config& config, const std::string& note);
 [[nodiscard]] std::string read_note(const Config& config);
 [[nodiscard]] std::string take_note(const Config& config);
 
-// Writes what tls_files names. Claiming the folder does this too.
+// Writes what the two functions below name. Claiming the folder does this too.
 [[nodiscard]] Result<> write_tls_files(const Config& config);
 [[nodiscard]] TlsFiles tls_files(const Config& config);
+[[nodiscard]] TlsFiles ledger_tls_files(const Config& config);  // See node/release.h.
 
 // How this node reaches the lanes, at an address that no earlier process had.
 [[nodiscard]] NatsSettings engine_settings(const Config& config);

@@ -43,6 +43,7 @@ Result<> TermSkipper::prepare_start(const std::function<bool()>& may_have_forgot
 bool TermSkipper::must_stop(const Result<MemberStatus>& status) {
   if (config_.control.size() == 1) return false;
   follow(status);
+  if (!witness_.has_been_read()) return has_seen_an_election();
   const auto now = Clock::now();
   if (!status || !status->has_leader || !is_unmarkable()) last_markable_ = now;
   if (now - last_skip_ > 10 * patience()) skips_in_a_row_ = 0;
@@ -58,6 +59,19 @@ bool TermSkipper::must_stop(const Result<MemberStatus>& status) {
   return true;
 }
 
+// Without the store's terms we know no ceiling, and any allowance would be granted again at each
+// restart. So the member stays only for the term of the quorum that it joined.
+bool TermSkipper::has_seen_an_election() {
+  if (term_ == joined_in_.value_or(term_)) {
+    joined_in_ = term_;
+    return false;
+  }
+  spdlog::warn(
+      "The ledger has held an election, and this node has not read the store since it started; "
+      "stopping etcd.");
+  return true;
+}
+
 // How long the ledger may stay in a term that cannot be marked, as another node may have just
 // skipped. It grows, since nodes on a slow store, or on two copies of one, would keep skipping past
 // each other. A node that seems to have a copy leaves the skip to the others.
@@ -69,7 +83,7 @@ TermSkipper::Clock::duration TermSkipper::patience() const {
 // etcd shows the term of what it has applied. Leaders that commit nothing show only in the log.
 void TermSkipper::follow(const Result<MemberStatus>& status) {
   const uint64_t quarter_step = witness_.known_terms().quarter_step();
-  const std::chrono::milliseconds read_the_log_after(quarter_step *
+  const std::chrono::milliseconds read_the_log_after((witness_.has_been_read() ? quarter_step : 4) *
                                                      config_.settings.ledger_election_ms / 2);
   uint64_t term = 0;
   if (status && std::exchange(applied_index_, status->applied.index) != status->applied.index) {
@@ -80,7 +94,7 @@ void TermSkipper::follow(const Result<MemberStatus>& status) {
     return;
   }
   term_seen_ = Clock::now();
-  if (term >= term_ + 2 * quarter_step) jumped_to_ = term;
+  if (term_ > 0 && term >= term_ + 2 * quarter_step) jumped_to_ = term;
   term_ = std::max(term_, term);
 }
 

@@ -46,7 +46,7 @@ def call_etcd(cluster, method, **fields):
     tls = Path(cluster.node(CONTROL[0])["dir"]) / "tls"
     body = {name: base64.b64encode(value).decode() for name, value in fields.items()}
     return requests.post(f"https://127.0.0.1:{port}/v3/kv/{method}", json=body, timeout=30,
-                         verify=tls / "ca.pem", cert=(tls / "certificate.pem", tls / "key.pem"))  # fmt: skip
+                         verify=tls / "ledger.pem", cert=(tls / "ledger.pem", tls / "ledger-key.pem"))  # fmt: skip
 
 
 def put_junk(cluster, key):

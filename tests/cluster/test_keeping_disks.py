@@ -28,8 +28,8 @@ def address_of(cluster, node):
 
 def etcdctl(cluster, via, *words):
     tls = Path(cluster.node(via)["dir"]) / "tls"
-    command = ["etcdctl", f"--endpoints=https://127.0.0.1:{address_of(cluster, via)['ledger_port']}", f"--cacert={tls}/ca.pem",
-               f"--cert={tls}/certificate.pem", f"--key={tls}/key.pem", *words]  # fmt: skip
+    command = ["etcdctl", f"--endpoints=https://127.0.0.1:{address_of(cluster, via)['ledger_port']}", f"--cacert={tls}/ledger.pem",
+               f"--cert={tls}/ledger.pem", f"--key={tls}/ledger-key.pem", *words]  # fmt: skip
     return subprocess.run(command, env={**os.environ, "ETCDCTL_API": "3"}, capture_output=True, text=True).stdout
 
 

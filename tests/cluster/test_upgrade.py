@@ -65,9 +65,11 @@ def ledger(cluster, verb, *words):
 def restart_on(cluster, kept, token, only=()):
     """Gives the cluster the store and the ledger in that folder, and starts all nodes or `only` those."""
     cluster.down()
+    (note,) = cluster.dir.glob("store/ledger/*/release_*")
     shutil.rmtree(cluster.dir / "store")
     shutil.copytree(kept / "store", cluster.dir / "store")
     (identity,) = (kept / "store" / "identity").iterdir()
+    (cluster.dir / "store/ledger" / identity.name / note.name).touch()  # This spares the take-over its minute of watching.
     for file in (cluster.dir / "config").glob("*.json"):
         config = {**json.loads(file.read_text()), "cluster_id": identity.name}
         config["credentials"]["first_admin_token"] = token

@@ -20,8 +20,8 @@ def member(cluster, node):
     """A function that calls that node's etcd."""
     session, tls = requests.Session(), path_of(cluster, node, "tls")
     url = f"https://127.0.0.1:{address_of(cluster, node)['ledger_port']}/v3/"
-    return lambda path, **body: session.post(url + path, json=body, timeout=10, verify=tls / "ca.pem",
-                                             cert=(tls / "certificate.pem", tls / "key.pem")).json()
+    return lambda path, **body: session.post(url + path, json=body, timeout=10, verify=tls / "ledger.pem",
+                                             cert=(tls / "ledger.pem", tls / "ledger-key.pem")).json()
 
 
 def status_of(cluster, node):

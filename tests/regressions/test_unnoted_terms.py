@@ -158,21 +158,56 @@ def test_v81_two_nodes_serve_though_one_took_part_in_forgotten_elections(new_clu
     assert within(30, lambda: cluster.request("GET", f"/v1/jobs/{job}", B).ok)
 
 
-def test_d81_nodes_that_rejoin_without_the_store_hold_no_more_elections_than_a_skip_passes(new_cluster, bucket):
+def let_lead(cluster, node):
+    def leads():
+        statuses = {each: status_of(cluster, each) for each in CONTROL}
+        own_id = statuses[node]["header"]["member_id"]
+        for each, status in statuses.items():
+            if each != node and status["leader"] == status["header"]["member_id"]:
+                member(cluster, each)("maintenance/transfer-leadership", targetID=own_id)
+        return all(status["leader"] == own_id for status in statuses.values())
+
+    eventually(leads)
+
+
+def test_d81_nodes_that_rejoin_without_the_store_stop_at_the_first_election(new_cluster, bucket):
     cluster = cluster_at_term(new_cluster, bucket, 890_000)
-    marked = marked_term(bucket)
+    let_lead(cluster, B)
     bucket.fault = away
     for node in A, C:
         cluster.kill(node)
         cluster.start(node)
         cluster.wait_until_all_vote()
+    joined_in = term_of(cluster, A)
     cluster.kill(B)
 
     def has_stopped():
-        return any("too many elections" in cluster.node(node)["waiting_for"] for node in (A, C))
+        return any("needs the store" in cluster.node(node)["waiting_for"] for node in (A, C))
 
-    within(30, lambda: has_stopped() or time.sleep(0.25) or elect_another(cluster) > marked + 40)
-    assert has_stopped(), f"{term_of(cluster, A) - marked} elections"
+    terms = [joined_in]
+    within(30, lambda: has_stopped() or time.sleep(0.25) or terms.append(elect_another(cluster)) or terms[-1] > joined_in + 40)
+    assert has_stopped() and max(terms) <= joined_in + 5, terms
+    bucket.fault = lambda *_: None
+    cluster.start(B)
+    assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
+    cluster.wait_until_all_vote()
+
+
+def test_a_node_of_a_restored_ledger_rejoins_while_the_store_is_away(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    cluster.down()
+    ledger(cluster, "restore", "--from-disk", "--accept-loss")
+    ledger(cluster, "take-over")
+    cluster.up()
+    cluster.wait_until_all_vote()
+    let_lead(cluster, A)
+    cluster.kill(C)
+    bucket.fault = away
+    cluster.start(C)
+    cluster.wait_until_all_vote()
+    assert "rejoins the ledger as a learner" in cluster.log(C).rpartition("needs the store")[2]
+    assert answer(cluster, "GET", "/v1/maps/land").ok
 
 
 def test_d83_two_good_disks_serve_though_one_had_just_rejoined(new_cluster, bucket):

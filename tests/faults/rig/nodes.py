@@ -130,9 +130,9 @@ class Cluster:
         self._worker_numbers = itertools.count()
         self.add_workers(workers)
         tls = self.controls[0].dir / "tls"
-        self._ledger_tls = ssl.create_default_context(cafile=tls / "ca.pem")
+        self._ledger_tls = ssl.create_default_context(cafile=tls / "ledger.pem")
         self._ledger_tls.check_hostname = False
-        self._ledger_tls.load_cert_chain(tls / "certificate.pem", tls / "key.pem")
+        self._ledger_tls.load_cert_chain(tls / "ledger.pem", tls / "ledger-key.pem")
 
     def add_workers(self, count):
         """They have new names and empty disks, and are not started yet."""

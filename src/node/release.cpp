@@ -1,0 +1,70 @@
+#include "node/release.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "cluster/messages.h"
+#include "net/sha256.h"
+#include "node/credentials.h"
+#include "node/etcd_command.h"
+#include "node/node_dir.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A node that is missed is kept out all the same, so a frozen one need not hold up each start.
+constexpr auto time_for_a_look = 250ms;
+
+// For the last removals of a ledger that has just been stopped to reach the store.
+constexpr auto quiet_time = 60s;
+
+}  // namespace
+
+std::string this_release() {
+  return fmt::format("{}-{}", PATCHCENSUS_VERSION, format_version);
+}
+
+std::string secret_of_release(const Config& config, std::string_view purpose) {
+  return sha256_of(fmt::format("{} {} {}", purpose, this_release(), config.credentials.key));
+}
+
+bool runs_older_release(const Config& config, size_t node, std::chrono::milliseconds timeout) {
+  return EtcdGateway("", tls_files(config), peer_url(config.control[node])).is_running(timeout);
+}
+
+Result<> check_no_older_release_runs(const Config& config) {
+  for (size_t node = 0; node < config.control.size(); ++node) {
+    if (!runs_older_release(config, node, time_for_a_look)) continue;
+    return fail(Problem::conflict,
+                "{} runs an older release, and control nodes upgrade together; stop all that run "
+                "it, and start them with this one.",
+                config.control[node].name);
+  }
+  return {};
+}
+
+// A running node of any release moves the marks as it works, and removes strange names beside them
+// within seconds even when it is idle.
+Result<> wait_for_another_release_to_end(Witness& witness) {
+  const Marks marks = witness.marks();
+  if (highest(marks) == LogPosition{} || witness.has_note_of_release()) return {};
+  spdlog::warn("Another release has last used the store. Watching it for {} s first.",
+               quiet_time.count());
+  const std::string word = random_hex(4);
+  TRY(witness.leave_bait(word));
+  const auto end = std::chrono::steady_clock::now() + quiet_time;
+  while (std::chrono::steady_clock::now() < end) {
+    std::this_thread::sleep_for(1s);
+    TRY(witness.refresh());
+    if (witness.marks() == marks && witness.has_bait(word)) continue;
+    return fail(Problem::conflict,
+                "A control node of another release still uses the store; stop all the former "
+                "control nodes, or withdraw their access to the store, and try again.");
+  }
+  return {};
+}
+
+}  // namespace patchcensus
