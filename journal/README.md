@@ -61,6 +61,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Recovery](recovery.md) | The extra wait under each fault, and a node that loses only the store. |
 | [Old and empty disks](old-disks.md) | Closing the case in which etcd loses a write. |
 | [A full ledger](full-ledger.md) | A share for each user, long requests in the store, and upkeep of etcd. |
+| [Control nodes upgrade together](upgrades.md) | Why rolling upgrades went, and how two releases are kept apart. |
 | [One ledger owns a store](one-owner.md) | Why a restore has two steps, and how a rehearsal used to delete real data. |
 | [A damaged ledger](damaged-ledger.md) | One flipped bit on one control node, and why two members give each answer. |
 | [Sharing a control node](sharing-a-node.md) | Memory, threads and sockets, counted for each user. |

@@ -7,4 +7,4 @@ Found by the tester who made [the second check of the promises](promise-check-2.
 **Cause.** That is [C22](bug-c22-free-names.md), in the old program. It reads neither the record of a freed name nor the request's `free_since`.
 
 **No fix is possible in the new program.** An old node ends the imports that it accepts itself, and asks no other node. The bug ends with the upgrade's last control node,
-and the manual now says so. No test is in the suite, because it would need the old program.
+and the control nodes now [upgrade together](upgrades.md). No test is in the suite, because it would need the old program.

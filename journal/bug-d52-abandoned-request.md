@@ -6,7 +6,7 @@ What was left of [C22](bug-c22-free-names.md), which outside reviewers found.
 
 **Cause.** Such a request has the same bytes as a fresh one for a name that was deleted.
 
-**Fix.** The connection tells them apart. The node looks at the ledger, and then at the socket. If the client has hung up, any delete that the ledger remembers gives 409. [D53](bug-d53-request-held-by-a-proxy.md) remains.
+**Fix.** The connection tells them apart. The node looks at the ledger, and then at the socket. If the client has hung up, any delete that the ledger remembers gives 409. The fix of [D53](bug-d53-request-held-by-a-proxy.md) has since replaced this.
 
 **Test.** `test_d52_` in `tests/regressions/test_late_free_names.py`.
 
@@ -15,6 +15,5 @@ What was left of [C22](bug-c22-free-names.md), which outside reviewers found.
 **Cost.** One system call for each such request. A client that closes its sending side before the answer needs `free_since` to use a deleted name again.
 
 **What failed.** At first the socket was looked at only as the body ended. A tester of the fixes paused the node just after that, and an import undid the delete (F50).
-The test is `TrashTest.AnImportWhoseClientHangsUpWhileItIsJudgedDoesNotUndoADelete`.
 
 A second tester ran the case of F50 three times with that change, and it held.

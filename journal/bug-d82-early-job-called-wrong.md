@@ -13,3 +13,5 @@ Found by a tester. The fix of [P81](bug-p81-job-run-by-020.md) made it last, whe
 **Cost.** None. Until a node has read the map's manifest, a moment after its start, it still answers 400.
 
 **Attacked** by a tester, by reading only: the new check can turn a 400 into a 503, and cannot admit or refuse another job. Its test was run, and fails with the earlier program.
+
+**Replaced.** The control nodes now [upgrade together](upgrades.md), and old records are corrected once. The test now checks that.

@@ -13,3 +13,5 @@ Found by a tester of [Q55](bug-q55-earlier-import-with-swapped-axes.md), whose f
 **Cost.** One more field in a job's record, which 0.2.0 ignores, and a key in such a job's order.
 
 **Attacked.** A tester ran the finder's script, and submitted windows in the middle of a rolling upgrade. It held for an upgraded node, but not for the last node of 0.2.0 ([Q73](bug-q73-window-admitted-by-020.md)).
+
+**Replaced.** The control nodes now [upgrade together](upgrades.md), and old records are corrected once. The test now checks that.

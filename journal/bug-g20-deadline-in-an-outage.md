@@ -1,4 +1,4 @@
-# G20 (open): a job that fails at its deadline while the store is away can run again
+# G20 (a limit): a job that fails at its deadline while the store is away can run again
 
 What remains of [G2](bug-g2-unmarked-ending.md), which a tester of the proof of the store found.
 
@@ -12,4 +12,4 @@ The only way out is not to show the failure. Then a client would wait for as lon
 
 **A second opinion.** Another developer agrees. Only the workers and the clients could remember the failure besides. Workers keep nothing that must last, and may have lost power too.
 
-**Test.** `test_g20_` in `tests/regressions/test_shown_ends.py`, which is expected to fail.
+**Test.** `test_a_failure_at_the_deadline_` in `tests/regressions/test_shown_ends.py` pins both outcomes. The manual has this among [its limits](../docs/reference/limits.md#on-a-cluster).

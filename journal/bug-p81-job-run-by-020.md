@@ -19,3 +19,5 @@ It then passed 57 runs of 57 at a load of 60 to 140, and a reading of the start-
 **Not chosen.** Keeping such jobs from the old node. It takes over whatever it finds, and admits jobs itself.
 
 **Attacked** by a tester, with one control node of three down. Whole maps, grids and distances matched a new import, before and after that node started. Until then a bbox, or a change against a new import, was called bad input instead of getting the 503 (D82).
+
+**Replaced.** The control nodes now [upgrade together](upgrades.md), and old records are corrected once. The test now checks that.

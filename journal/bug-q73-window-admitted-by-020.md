@@ -17,3 +17,5 @@ Found by a tester of [F73](bug-f73-window-of-a-waiting-job.md), whose fix caused
 **Not chosen.** A field in the map's record would go when the map is deleted, or when 0.2.0 changes its legend.
 
 **Attacked.** A tester read the change and reran its test, and found no fault. No other attack was tried.
+
+**Replaced.** The control nodes now [upgrade together](upgrades.md), and old records are corrected once. The test now checks that.

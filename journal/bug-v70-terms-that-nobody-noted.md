@@ -22,7 +22,7 @@ A node that makes its skip on a copy of the store costs the others a skip of the
 
 **Limits.** The ceiling is kept by the node's process, which looks five times a second. It must not stand still for a quarter of a skip's elections while its etcd runs.
 At first the ceiling did not hold on a full store, nor once the skips were worn down: [V80](bug-v80-elections-without-a-ceiling.md).
-It still does not on nodes that start while the store is away: [D81](bug-d81-ceiling-without-the-store.md).
+Nor did it on nodes that started while the store was away: [D81](bug-d81-ceiling-without-the-store.md).
 
 **What was rejected.** A check that a log contains the marked entry comes too late for a node that was only frozen, as its etcd leads at once.
 Keeping a node with an unnoted skip out of the proof is not enough, since the nodes that give a proof need not be those whose members hold the change.

@@ -155,7 +155,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [B71: a machine that woke replaced its successor's stamp in the ledger](bug-b71-stamp-of-a-woken-machine.md)
 - [B73: `restore --from-disk` named a disk that was no better](bug-b73-wrong-better-disk.md)
 - [B74: a cluster accepted a `bbox` across 180° of a cylindrical map, and then failed the job](bug-b74-bad-bbox-accepted.md)
-- [B75: the key of an import was accepted for a delete (open)](bug-b75-one-key-for-two-changes.md)
+- [B75: the key of an import was accepted for a delete](bug-b75-one-key-for-two-changes.md)
 - [B76: what a paused node deleted had no time left in the trash](bug-b76-late-delete.md)
 - [B80: a flood of new connections slows users at known addresses (open)](bug-b80-flood-of-connections.md)
 - [C27: good disks that returned as the last node went on alone confirmed jobs that were then lost](bug-c27-two-ledgers.md)
@@ -177,14 +177,14 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [D50: a machine that woke after it had been replaced made the cluster refuse its own store](bug-d50-stamp-of-a-paused-machine.md)
 - [D51: a control node and its clone were in two quorums](bug-d51-cloned-node.md)
 - [D52: a late request of an older client undid a delete](bug-d52-abandoned-request.md)
-- [D53 (open): a request that a proxy has held back can undo a delete](bug-d53-request-held-by-a-proxy.md)
+- [D53: a request that a proxy has held back can undo a delete](bug-d53-request-held-by-a-proxy.md)
 - [D54: `cluster up` replaced good S3 keys with wrong ones](bug-d54-untried-s3-keys.md)
 - [D55: a renewal moved a relative `shared_cache`](bug-d55-relative-cache-in-a-renewal.md)
 - [D56: failed imports added up past their owner's quota](bug-d56-failed-imports-add-up.md)
 - [D57: an incomplete copy of a bucket passed beneath running nodes](bug-d57-incomplete-bucket.md)
 - [D58: a key that was used again for another revision succeeded, and changed nothing](bug-d58-key-for-another-revision.md)
 - [D80: nodes with endpoints of their own took a restart for a move](bug-d80-restart-taken-for-a-move.md)
-- [D81 (open): nodes that start while the store is away keep no true ceiling on elections](bug-d81-ceiling-without-the-store.md)
+- [D81: nodes that start while the store is away keep no true ceiling on elections](bug-d81-ceiling-without-the-store.md)
 - [D82: in the middle of an upgrade, a sound job was called a bad request](bug-d82-early-job-called-wrong.md)
 - [D83: two good disks formed no quorum if one had just rejoined](bug-d83-promotion-not-on-disk.md)
 - [D84: a node that stayed on the first store did not check it when the others came back](bug-d84-node-that-never-left.md)
@@ -245,7 +245,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [F84: a derived subdataset made class 0 of cells outside a valid range](bug-f84-invalid-cells-in-a-derived-subdataset.md)
 - [G2: a job that ended while the store was away moved back after two old disks](bug-g2-unmarked-ending.md)
 - [G4: a worker on a replica that is kept up to date failed large jobs](bug-g4-worker-on-a-replica.md)
-- [G20 (open): a job that fails at its deadline while the store is away can run again](bug-g20-deadline-in-an-outage.md)
+- [G20 (a limit): a job that fails at its deadline while the store is away can run again](bug-g20-deadline-in-an-outage.md)
 - [G21: a copy of the store that was broken off passed for the store](bug-g21-incomplete-copy.md)
 - [G22: a write that was under way landed on a folder that covered the store](bug-g22-write-on-a-cover.md)
 - [G23: a damaged leader's snapshot made the sound member leave](bug-g23-damaged-snapshot.md)
@@ -385,7 +385,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [P71: a take-over overlooked a set of regions that had only a spare](bug-p71-spare-not-kept.md)
 - [P72 (open): reads stop while a store's folder is away](bug-p72-reads-without-the-folder.md)
 - [P73: only a restore got a cluster past an unreadable `live/clock`](bug-p73-unreadable-clock.md)
-- [P74 (open): on a map that 0.2.0 imported, a `bbox` across 180° is accepted and then fails](bug-p74-bbox-on-an-earlier-record.md)
+- [P74: on a map that 0.2.0 imported, a `bbox` across 180° is accepted and then fails](bug-p74-bbox-on-an-earlier-record.md)
 - [P80: QGIS missed a new map on a server that had the old length and date](bug-p80-same-length-and-date.md)
 - [P81: in the middle of an upgrade, a node of 0.2.0 could count other ground](bug-p81-job-run-by-020.md)
 - [Q1: R, and Python on a cluster, counted a file of regions that was cut short](bug-q1-cut-regions.md)
@@ -497,7 +497,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [V75 (open): a flipped counter in the leader can make the sound member leave](bug-v75-counters-of-a-changed-key.md)
 - [V80: on a full store, or with worn skips, an old disk could lose jobs to forgotten elections](bug-v80-elections-without-a-ceiling.md)
 - [V81 (open): a node that took part in forgotten elections is no half of a quorum](bug-v81-no-quorum-beside-forgotten-terms.md)
-- [V82 (open): a former collector of 0.2.0 can destroy an item that its successor restores](bug-v82-former-collector-of-0-2-0.md)
+- [V82: a former collector of 0.2.0 can destroy an item that its successor restores](bug-v82-former-collector-of-0-2-0.md)
 - [V83 (open): a sound member whose last term was never marked may give up its vote](bug-v83-rejoin-after-an-unmarked-election.md)
 - [V84 (open): a copied map or result whose head is archived is not checked](bug-v84-archived-head-of-a-copy.md)
 - [W9: a worker never raised its limit of open files](bug-w9-open-files.md)

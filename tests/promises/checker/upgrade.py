@@ -6,7 +6,7 @@ import time
 from checker.faults import fault
 from checker.trial import Trial
 
-UPGRADE = "rolling-upgrade"
+UPGRADE = "upgrade"
 
 
 class Upgrade(Trial):
@@ -21,8 +21,8 @@ class Upgrade(Trial):
 
 
 @fault(UPGRADE)
-def rolling_upgrade(episode):
-    """In the order of docs/operations/operations.md. Each mix of releases serves for a while."""
+def upgrade(episode):
+    """In the order of docs/operations/operations.md. But first one control node is replaced alone, and must get no vote."""
     rig = episode.rig
 
     def reason_to_wait(nodes):
@@ -31,12 +31,21 @@ def rolling_upgrade(episode):
             return None
         return f"{nodes[0].name} lacks its vote or workers"
 
-    for nodes in (rig.workers[::2], *([node] for node in rig.controls), rig.workers[1::2]):
+    def replace(nodes):
         time.sleep(4)
         rig.terminate(nodes)
         for node in nodes:
             node.program = None
         rig.start(nodes)
-        if nodes[0].ports and not rig.heals("an upgrade", nodes, reason_to_wait):
-            break
+
+    def reason_to_think_it_joins(nodes):
+        return None if "runs an older release" in rig.page(nodes[0], "/readyz") else f"{nodes[0].name} does not refuse the older nodes"
+
+    replace(rig.workers[::2])
+    replace(rig.controls[:1])
+    rig.heals("an upgrade of one node", rig.controls[:1], reason_to_think_it_joins)
+    replace(rig.controls)
+    for node in rig.controls:
+        rig.heals("an upgrade", [node], reason_to_wait)
+    replace(rig.workers[1::2])
     yield
