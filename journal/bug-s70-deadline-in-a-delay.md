@@ -15,7 +15,7 @@ It replaces a replay of the seed, whose story had since changed. At b3e8c895 tha
 
 **Cost.** A job that kills workers silently goes on for 33 s more.
 
-**Left.** After a long outage of the store, retries are up to 15 s apart, and those have no such allowance. That is [U80](bug-u80-store-returns-before-the-deadline.md).
+**Left.** After a long outage of the store, retries are up to 15 s apart, and those had no such allowance. That was [U80](bug-u80-store-returns-before-the-deadline.md).
 
 **Attacked** by a tester, only briefly: on real nodes, a job whose only worker was killed 30 times until just before its deadline was done, though it never got to the long delays.
 With kills that went on, the status had the new sentence from the 33rd. That run ended at 170 s with the job still pending under a deadline of 100 s, so its failure was not seen.

@@ -1,4 +1,4 @@
-# U80 (open): a job fails although the store returned just before its deadline
+# U80: a job fails although the store returned just before its deadline
 
 A sibling of [S70](bug-s70-deadline-in-a-delay.md), shown on real nodes by a tester. The program before that fix has it too.
 
@@ -8,6 +8,8 @@ That breaks promise 11. No number is wrong, and nothing is lost.
 **Cause.** `timing::retry_delay` grows to 15 s, and `Slot::note_fault` counts the whole delay against the deadline, though the fault may be over. The job fails without another try.
 So only an outage that ends within one such delay of the deadline shows it. The delay is 3 s after a minute.
 
-**Why it is open.** No fix was tried. The deadline could wait for the retry that is already planned, as it does for S70.
+**Fix.** Once a task's retries are more than a second apart, which takes some 15 s of an outage, its job gets the allowance of S70: the deadline is 33 s later.
 
-**Test.** `test_u80_` in `tests/regressions/test_late_store.py` ends the outage, and the last try, 1 s before a deadline of 75 s. It failed four times of four. With 6 s instead, the job was done.
+**Cost.** In an outage that does not end, a job fails after 633 s and not 600. With a `job_stall_seconds` under 20, an outage that ends in the last second can still fail a job.
+
+**Test.** `test_u80_` in `tests/regressions/test_late_store.py` ends the outage, and the last try, 1 s before a deadline of 75 s. Without the fix it failed four times of four. `HeldBackRetries` pins the default deadline from both sides.

@@ -487,7 +487,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [U70: two of five members confirmed each other's stale answers](bug-u70-two-stale-members.md)
 - [U71: a sound member that had missed a skip of terms gave up its vote](bug-u71-needless-rejoin.md)
 - [U72: an old disk skipped to the same term as a node that was cut off, and jobs were lost](bug-u72-unmarked-skip.md)
-- [U80 (open): a job fails although the store returned just before its deadline](bug-u80-store-returns-before-the-deadline.md)
+- [U80: a job fails although the store returned just before its deadline](bug-u80-store-returns-before-the-deadline.md)
 - [V1: the range of an answer from a bucket was not checked](bug-v1-range-from-a-bucket.md)
 - [V70: an old disk could still lose jobs to elections that the store never heard of](bug-v70-terms-that-nobody-noted.md)
 - [V71 (open): a bucket's replica behind the same address is not checked](bug-v71-replica-at-the-same-address.md)

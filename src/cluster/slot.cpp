@@ -221,10 +221,13 @@ void Slot::on_failure(const Failure& failure, Instant now) {
   // A process dies once, however often we hear of it.
   if (is_killed_over_budget(failure.error) && !dead_workers_.insert(failure.worker).second) return;
   holders_.erase(failure.worker);
-  retry_at(now + timing::retry_delay(retries_));
+  const Duration delay = timing::retry_delay(retries_);
+  retry_at(now + delay);
   if (is_outage(failure.error)) {
     // Waiting for other tasks to leave room in memory is time in a queue.
-    note_fault(is_short_of_room(failure.error) ? "" : failure.error.message, now);
+    std::string sentence = failure.error.message;
+    if (delay > std::chrono::seconds(1)) sentence += retries_are_held_back;
+    note_fault(is_short_of_room(failure.error) ? "" : std::move(sentence), now);
     pool_lacks_store_ = true;
     ++outages_;
     return;

@@ -92,6 +92,29 @@ TEST(HeldBackRetries, AJobWhoseWorkersStopDyingBeforeItsDeadlineGetsItsRetry) {
   }
 }
 
+// The same for a task that fails at once for as long as the store is away.
+std::optional<Duration> wait_in_an_outage(Duration outage) {
+  LiveRecords live;
+  live.pending["job"] = {};
+  Setbacks node({.node_name = "control-0", .stall_limit = 600s}, true);
+  Instant now;
+  Slot slot(/*is_leaf=*/true, /*needs_cache=*/false, /*job_hash=*/0, now);
+  for (Duration waited{}; true; now += 100ms, waited += 100ms) {
+    if (slot.review(now, std::nullopt) != Slot::Publish::no) {
+      if (waited >= outage) return std::nullopt;
+      slot.on_failure({.worker = "worker", .error = {Problem::unavailable, "It is away."}}, now);
+    }
+    node.observe(live, now);
+    node.note("job", 0, slot.waiting_for());
+    if (!node.verdicts().empty()) return waited;
+  }
+}
+
+TEST(HeldBackRetries, AJobWhoseStoreReturnsBeforeItsDeadlineGetsItsRetry) {
+  for (Duration outage = 580s; outage < 600s; outage += 1s) EXPECT_FALSE(wait_in_an_outage(outage));
+  EXPECT_EQ(wait_in_an_outage(1h), 633s);
+}
+
 TEST_F(SetbacksTest, CleanRestartsAreNotEvenNoted) {
   for (int stop = 0; stop < 20; ++stop) restart(/*cleanly=*/true);
   EXPECT_TRUE(node.records().empty());
