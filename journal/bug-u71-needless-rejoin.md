@@ -12,6 +12,6 @@ Any other member is restarted twice, and rejoins after 140 s, as it did before.
 **Test.** `test_u71_` in `tests/regressions/test_forgetful_members.py`, which fails without the fix. With the tester's script, B and C served after 1.3 s.
 
 **Cost.** A member with forgotten terms that shows neither sign, and that the comparison does not catch, is of no use for 140 s instead of 20.
-A sound one still rejoins early if it stopped in the second between an election and its mark, misses a skip, and is then left out for 20 s: [V83](bug-v83-rejoin-after-an-unmarked-election.md).
+A sound one still rejoined early if it had stopped in the second between an election and its mark, missed a skip, and was then left out for 20 s: [V83](bug-v83-rejoin-after-an-unmarked-election.md).
 
 **What was rejected.** Having a leader is no sign: a sound member that waits for a large snapshot has one, and a restarted one with forgotten terms answers nothing.

@@ -1,4 +1,4 @@
-# V83 (open): a sound member whose last term was never marked may give up its vote
+# V83: a sound member whose last term was never marked may give up its vote
 
 What remains of [U71](bug-u71-needless-rejoin.md), whose developer named it.
 
@@ -7,6 +7,10 @@ No data can be lost by that, since a node rejoins only through a quorum of the o
 
 **Cause.** A log that ends in a term that was never marked for it is taken as a sign of forgotten elections. Only the leader's log could tell, and etcd does not show it.
 
-**What was weighed.** No code was written. Without that sign, a member that does hold forgotten terms would be of no use for 140 s, which is the same risk for longer.
+**Fix.** That sign now counts only while the other members receive messages from this one. A member with forgotten terms keeps answering its leader, and one that is cut off does not.
 
-**Test.** `test_v83_` in `tests/regressions/test_forgetful_members.py`, which is expected to fail.
+**What was rejected.** Without the sign at all, a member that does hold forgotten terms would be of no use for 140 s, which is the same risk for longer.
+
+**Limits.** Such a sound member still rejoins early if it is in touch with the leader but needs over 20 s to catch up, or gets back in touch just as the 20 s end.
+
+**Test.** `test_v83_` in `tests/regressions/test_forgetful_members.py`.

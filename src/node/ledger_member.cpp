@@ -317,13 +317,14 @@ Result<> LedgerMember::vouch_for_disk() {
 
 // A member that took part in forgotten elections has committed entries which the others lack. etcd
 // then follows their leader but takes nothing from it, and no restart helps. One that is only cut
-// off or slow must keep its vote, so we want a sign: its log ends in a term that was never marked
-// for it, or it passes for current although it lacks the leader's term.
+// off or slow must keep its vote, so we want a sign: it passes for current although it lacks the
+// leader's term, or the others hear it and its log ends in a term that was never marked for it.
 bool LedgerMember::holds_forgotten_terms() const {
   const bool passes_for_current = members_[node_].reach_quorum().has_value();
   const LogPosition end = end_of_raft_log(ledger_dir(config_));
   return is_before_a_skip(end) &&
-         (passes_for_current || end.term > witness_.marks()[node_].value_or(end).term);
+         (passes_for_current || (end.term > witness_.marks()[node_].value_or(end).term &&
+                                 is_heard_by_others(config_, node_)));
 }
 
 bool LedgerMember::is_before_a_skip(LogPosition position) const {

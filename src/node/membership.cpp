@@ -106,6 +106,17 @@ Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node,
   return fail(Problem::not_found, "The other control nodes have no quorum.");
 }
 
+bool is_heard_by_others(const Config& config, size_t node) {
+  const std::vector<EtcdGateway> gateways = ledger_members(config);
+  for (size_t other = 0; other < gateways.size(); ++other) {
+    if (other == node) continue;
+    for (const Member& member : gateways[other].members().value_or(std::vector<Member>())) {
+      if (member.name == config.name) return others_hear_from(config, node, member.id);
+    }
+  }
+  return false;
+}
+
 Result<> remove_former_data(const Config& config) {
   return remove_folder(former_data_dir(config));
 }

@@ -21,6 +21,9 @@ namespace patchcensus {
 [[nodiscard]] Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node,
                                                             uint64_t generation);
 
+// Whether another member is receiving messages from this node's.
+[[nodiscard]] bool is_heard_by_others(const Config& config, size_t node);
+
 // Once the new member votes.
 [[nodiscard]] Result<> remove_former_data(const Config& config);
 
