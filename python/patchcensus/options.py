@@ -74,7 +74,7 @@ def request_of(options: JobOptions) -> dict[str, Any]:
             request[name] = json.loads(call_program(words, False))
         elif OPTION_TYPES.get(name) == "reclass" and isinstance(value, dict):
             request[name] = {rule: _class_of(target) for rule, target in value.items()}
-        elif not _is_finite(value):
+        if not _is_finite(request[name]):
             raise BadInput(f"The job's {name} has a missing or infinite number; leave that out.")
     return request
 

@@ -31,6 +31,7 @@ class Regions:
         self._layer = layer
         self._are_points = are_points
         self._given = given.copy() if hasattr(given, "geometry") else given
+        self._is_file = isinstance(given, (str, os.PathLike))
         self._unreadable = ""
         self.path: str | None = None
         """Of a file in which the program finds the same names as this does."""
@@ -119,7 +120,8 @@ class Regions:
         if field not in table.columns and field == table.index.name:
             table = table.reset_index()
         if field == "name" and not (field in table.columns and _has_text(table[field]).any()):
-            table = table.assign(name=range(1, len(table) + 1))  # As the program numbers them.
+            # The program numbers a file's features from 1. A caller will join a table by its index.
+            table = table.assign(name=range(1, len(table) + 1) if self._is_file else table.index)
         if field not in table.columns:
             columns = ", ".join(str(name) for name in table.columns if name != table.geometry.name)
             raise BadInput(

@@ -79,6 +79,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Such as " at /settings/fan_in". Empty if the value lies in a list that is empty by default.
+std::string place_of_wrong_kind(const Json& json, const Json& usual) {
+  const Json leaves = usual.flatten();
+  for (const auto& [path, leaf] : leaves.items()) {
+    const Json::json_pointer place(path);
+    if (!json.contains(place) || usual.at(place).is_null()) continue;
+    if (std::string_view(json.at(place).type_name()) != usual.at(place).type_name())
+      return " at " + path;
+  }
+  return "";
+}
+
 // A misspelt name, or a number out of range, does not survive being read and written again.
 template <class T>
 Result<T> read_strictly(const Json& json, const std::string& source) {
@@ -91,8 +103,8 @@ Result<T> read_strictly(const Json& json, const std::string& source) {
     }
     return value;
   } catch (const Json::exception& error) {
-    return fail(Problem::bad_input, "{} has a value of the wrong kind ({}); correct it.", source,
-                error.what());
+    return fail(Problem::bad_input, "{} has a value of the wrong kind{} ({}); correct it.", source,
+                place_of_wrong_kind(json, T{}), error.what());
   }
 }
 

@@ -68,3 +68,6 @@ def test_a_mistake_in_json_is_located(cli):
         file.write('{\n"secret_key": "hidden" "dir": "a"}')
     sentence = cli.refusal(*init, "second", "--renew", "edited.json")
     assert "line 2" in sentence and "hidden" not in sentence
+    with open("edited.json", "w") as file:
+        file.write('{"settings": {"fan_in": "8"}}')
+    assert "at /settings/fan_in" in cli.refusal(*init, "second", "--renew", "edited.json")

@@ -96,6 +96,12 @@ def test_features_without_names_are_numbered(cli):
     assert "Feature 1" in refusal(cli, shapefile("some.shp", {"": square(10, 10), "b": square(40, 10)}))
 
 
+def test_a_misspelt_type_does_not_make_features_nameless(cli):
+    file = Path(saved.geojson("typed.geojson", saved.polygon(square(10, 10)), properties={"name": "A"}))
+    file.write_text(file.read_text().replace('"Feature"', '"feature"'))
+    assert '"type": "Feature"' in refusal(cli, file)
+
+
 def test_names_in_an_unstated_encoding_get_a_warning_whose_remedy_works(cli):
     table = Path(shapefile("area.shp", {"XXXX": square(10, 10)})).with_suffix(".dbf")
     data = bytearray(table.read_bytes().replace(b"XXXX", "北区".encode("gbk")))

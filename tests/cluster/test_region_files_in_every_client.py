@@ -3,6 +3,7 @@
 import json
 import subprocess
 
+import geopandas
 import patchcensus
 import pytest
 import saved_layers as saved
@@ -82,6 +83,8 @@ def test_python(shared, where):
 
     assert_as_expected({file: outcome(file) for file in shared.cases}, shared.cases)
     assert list(run(regions="wards.shp").regions["ward"]) == ["a", "b"]
+    frame = geopandas.read_file("wards.shp")
+    assert list(frame.join(run(regions=frame).landscape)["cells"]) == [400, 100]
     folder = run(regions=saved.nested_kml("nested.kml"), region_layer="Reserves")
     assert cells_in(folder.document) == {"A": 400, "B": 100}
     with pytest.raises(patchcensus.BadInput, match="changes no metric"):

@@ -109,7 +109,7 @@ def test_l7_a_result_from_a_cluster_can_be_pickled(in_python, signed_in):
 def test_l7_a_request_that_is_no_json_is_not_taken_for_an_outage(in_python, signed_in):
     assert in_python("""
         cluster = patchcensus.Client(retry_seconds=1)
-        answer = unless_refused(lambda: cluster.run("land", reclass={1: np.nan}).classes.index.tolist())
+        answer = unless_refused(lambda: cluster.run("land", reclass={1: np.inf}).classes.index.tolist())
     """) is None
 
 

@@ -156,6 +156,8 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path, const std::string
   }
   if (!has_several && (prefix != "GeoJSONSeq:" || records.empty())) {
     if (prefix == "GeoJSON:" && !records.empty()) members_ = features_in(records.front());
+    // If no member has that type, GDAL 3.6 reads their shapes and drops their properties.
+    if (text.find(R"("Feature")") == text.npos) TRY(check_count(0, path));
     return dataset_.get();
   }
   members_ = records.size();
