@@ -156,6 +156,7 @@ std::string as_table_of_regions(const ResultDocument& result) {
     if (!region.at("left_out").is_null()) shares.insert(region.at("left_out"));
     if (i >= most_regions) continue;
     for (const Json& each : region.at("classes")) {
+      if (each.at("metrics").empty()) continue;  // Only the landscape's were named.
       table.add(region.at("region"), each.at("class").dump(), each);
     }
     table.add(region.at("region"), "all", region.at("landscape"));

@@ -4,6 +4,7 @@
 #include <cpl_string.h>
 #include <fmt/format.h>
 #include <algorithm>
+#include <array>
 #include <cctype>
 
 #include "base/text.h"
@@ -47,7 +48,8 @@ std::vector<TextRow> rows_in(std::string& text, char separator, size_t most_rows
 }
 
 char separator_in(std::string& text) {
-  return std::ranges::max({'\t', ';', ','}, {}, [&](char separator) {
+  constexpr std::array separators{'\t', ';', ','};
+  return *std::ranges::max_element(separators, {}, [&](char separator) {
     return std::ranges::count_if(rows_in(text, separator, rows_that_show_the_separator),
                                  [](const TextRow& row) { return row.cells.size() > 1; });
   });

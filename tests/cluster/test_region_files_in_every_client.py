@@ -1,12 +1,14 @@
 """Sites and study areas as people save them give the same cells in each client, here and on a cluster."""
 
 import json
+import os
 import subprocess
 
 import geopandas
 import patchcensus
 import pytest
 import saved_layers as saved
+from osgeo import gdal
 from sample_maps import land, save
 from saved_layers import shapefile, sites, square, write
 
@@ -102,6 +104,15 @@ def test_r(shared, r_package, source):
         cat(jsonlite::toJSON(sapply(commandArgs(TRUE), outcome, simplify = FALSE), auto_unbox = TRUE))"""
     said = subprocess.check_output(["Rscript", write("job.R", script), *shared.cases])
     assert_as_expected(json.loads(said), shared.cases)
+
+
+def test_an_import_keeps_the_names_in_arcgiss_attribute_table(shared):
+    table = write("table.csv", "Value,Count,Cover\n1,9,Wood\n2,9,Field\n")
+    gdal.VectorTranslate("table.dbf", table, format="ESRI Shapefile")
+    os.rename("table.dbf", "named.tif.vat.dbf")
+    client = patchcensus.Client()
+    client.import_map(save("named.tif", land(40, 40, (1, 2))), "named")
+    assert list(client.run("named").classes["name"]) == ["Wood", "Field"]
 
 
 def test_the_api_numbers_features_that_have_no_names_but_not_those_of_a_set(shared):

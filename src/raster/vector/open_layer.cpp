@@ -79,7 +79,7 @@ Result<LayerName> look_into_archive(LayerName given) {
 tl::unexpected<Error> why_not_opened(const std::string& path, const ErrorTrap& trap) {
   const ErrorTrap ignored;
   const fs::path file = path;
-  if (ends_in(file, ".zip")) {
+  if (ends_in(file, ".zip") && open_file(path)) {
     return fail(Problem::bad_input,
                 "{} is no zip archive with a shapefile or another layer in it; unpack it, and name "
                 "the file of polygons.",
