@@ -2,7 +2,9 @@
 
 #include "analyses/import/import_workload.h"
 #include "analyses/import/survey_workload.h"
+#include "analyses/layer_orders.h"
 #include "analyses/regions/region_workload.h"
+#include "analyses/whole_query.h"
 #include "census/absent_classes.h"
 #include "census/imported_map.h"
 #include "exec/within_memory.h"
@@ -12,6 +14,8 @@ namespace patchcensus {
 constexpr const char* import_prefix = "source of ";
 
 std::vector<std::string> folders_of_pass(const Order& order) {
+  if (order.form == OrderForm::whole_query) return order.map_folders;
+  if (!order.layers.empty()) return {order.map_folders[layer_of_pass(order)]};
   const auto analysis = std::ranges::find(all_analyses(), order.kind, &Analysis::name);
   if (analysis == all_analyses().end() || !analysis->maps_of_pass ||
       analysis->maps.size() != order.map_folders.size()) {
@@ -34,12 +38,36 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
     }));
     return import_workload(order, std::move(source), store_, cache_);
   }
-  TRY_ASSIGN(Inputs inputs, inputs_of(order, scope));
+  if (order.form == OrderForm::whole_query) return open_whole_query(order, scope);
+  const bool has_layers = !order.layers.empty();
+  TRY_ASSIGN(Inputs inputs, has_layers ? inputs_of_layer(order, layer_of_pass(order), scope)
+                                       : inputs_of(order, scope));
   inputs.grain_side = plan.grain_side;
   inputs.outputs =
       destinations_in(*store_, inputs.folder, output_forms(inputs), inputs.map->info());
   const Analysis& analysis = analysis_of(inputs.job);
-  return analysis.open_pass(std::move(inputs), order.carried);
+  if (!has_layers) return analysis.open_pass(std::move(inputs), order.carried);
+  TRY_ASSIGN(auto pass, analysis.open_pass(std::move(inputs), carried_within_layer(order)));
+  return as_pass_of_layers(order, std::move(pass));
+}
+
+// The first layer's regions serve them all.
+Result<std::shared_ptr<const Workload>> Workloads::open_whole_query(Order order,
+                                                                    const TaskScope* scope) {
+  TRY_ASSIGN(Inputs first,
+             order.layers.empty() ? inputs_of(order, scope) : inputs_of_layer(order, 0, scope));
+  order.regions = first.regions;
+  return whole_query(
+      std::move(first), std::max<size_t>(order.layers.size(), 1),
+      [this, order](size_t layer) { return inputs_of_layer(order, layer, nullptr); });
+}
+
+Result<Inputs> Workloads::inputs_of_layer(const Order& order, size_t layer,
+                                          const TaskScope* scope) {
+  return inputs_of(order_of_layer(order, layer), scope).map_error([&](Error error) {
+    const bool is_about_map = error.problem == Problem::bad_input && order.layers.size() > 1;
+    return is_about_map ? about_layer(order.layers[layer].name, std::move(error)) : error;
+  });
 }
 
 void Workloads::close_idle_imports(int rounds) {
@@ -47,7 +75,12 @@ void Workloads::close_idle_imports(int rounds) {
 }
 
 Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
-  Inputs inputs{.store = store_, .folder = order.output_folder, .regions_key = order.regions_key};
+  const bool is_query = order.form != OrderForm::job;
+  Inputs inputs{.store = is_query ? nullptr : store_,
+                .folder = order.output_folder,
+                .scratch = order.output_folder + order.scratch_prefix,
+                .regions_key = order.regions_key,
+                .is_query = is_query};
   TRY_ASSIGN(inputs.job, read_job(Json::parse(order.request, nullptr, false)));
   std::vector<std::shared_ptr<const PackedMap>> maps;
   std::vector<MapInfo> infos;
@@ -67,7 +100,8 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
     return absent_from_map(job, maps.front()->info(), classes);
   };
   if (inputs.job.has_regions()) {
-    auto kept = scope != nullptr ? nullptr : kept_regions_.take(order.regions_key);
+    auto kept =
+        is_query || scope != nullptr ? order.regions : kept_regions_.take(order.regions_key);
     TRY_ASSIGN(inputs.regions,
                load_regions(order, scope, std::move(kept), inputs.job, *map, *store_));
   }
