@@ -87,23 +87,58 @@ Result<std::string> text_of(Store& store, const std::string& folder, const Resul
   return text;
 }
 
-Result<> check_regions(Store& store, const std::string& folder, const ResultFile& result,
-                       const Request& request, const Job& job, const CellSource& map) {
-  std::string expected_rows;
+// What the plain labeler makes of a request.
+struct Expected {
+  Job job;
+  Json result;
+  std::string rows;  // Of the patch table.
+};
+
+Result<> expect_of_regions(const Request& request, const CellSource& map, Expected& expected) {
+  const Job& job = expected.job;
   const auto keep = [&](const std::string& region, PatchList closed) -> Result<> {
-    if (job.patches) expected_rows += csv_of(closed, job.table_form(map.info()), region);
+    if (job.patches) expected.rows += csv_of(closed, job.table_form(map.info()), region);
     return {};
   };
   TRY_ASSIGN(const auto regions, regions_of(request, job, map.info()));
   const ClassWatcher watcher(map, job);
-  TRY_ASSIGN(auto expected, run_regions_by_reference(map, job, regions, {.patches = keep}));
+  TRY_ASSIGN(auto plain, run_regions_by_reference(map, job, regions, {.patches = keep}));
   TRY_ASSIGN(const auto set, RegionSet::place(regions, map.info(), job.frame(map.info()).bounds));
   TRY_ASSIGN(const auto absent, watcher.absent());
-  if (!job.grid) add_warnings(warnings_about(set, map.info()), expected.json);
-  add_warnings(warnings_about_classes(job, map.info(), absent, nullptr), expected.json);
-  TRY_ASSIGN(const std::string text, text_of(store, folder, result));
-  TRY(check_document(text, Json::parse(to_text(expected.json, expected.regions))));
-  return check_table(store, result, job, map.info(), expected_rows);
+  if (!job.grid) add_warnings(warnings_about(set, map.info()), plain.json);
+  add_warnings(warnings_about_classes(job, map.info(), absent, nullptr), plain.json);
+  expected.result = Json::parse(to_text(plain.json, plain.regions));
+  return {};
+}
+
+Result<Expected> expected_of(const Request& request, const CellSource& map) {
+  Json fields = request.body;
+  fields.erase("raster");
+  Expected expected;
+  TRY_ASSIGN(expected.job, job_from_json(fields));
+  const Job& job = expected.job;
+  if (job.has_regions()) {
+    TRY(expect_of_regions(request, map, expected));
+    return expected;
+  }
+  const auto keep = [&](PatchList closed) -> Result<> {
+    if (job.patches) expected.rows += csv_of(closed, job.table_form(map.info()));
+    return {};
+  };
+  const ClassWatcher watcher(map, job);
+  TRY_ASSIGN(const Totals totals, run_reference(watcher.source(), job, {.patches = keep}));
+  TRY_ASSIGN(const auto absent, watcher.absent());
+  expected.result = report(totals, job, map.info(), absent);
+  return expected;
+}
+
+// A request for a list of maps gets one layer.
+Result<> check_text(const std::string& text, const Request& request, const Json& expected) {
+  if (request.body.at("raster") == map_name) return check_document(text, expected);
+  Json layer = {{"layer", map_name}};
+  layer.update(expected);
+  layer.erase("run");
+  return check_document(text, {{"layers", Json::array({layer})}});
 }
 
 }  // namespace
@@ -111,21 +146,16 @@ Result<> check_regions(Store& store, const std::string& folder, const ResultFile
 Result<> check_census(Store& store, const std::string& result_folder, const Request& request,
                       const CellSource& map) {
   TRY_ASSIGN(const ResultFile result, read_result(store, result_folder));
-  Json fields = request.body;
-  fields.erase("raster");
-  TRY_ASSIGN(const Job job, job_from_json(fields));
-  if (job.has_regions()) return check_regions(store, result_folder, result, request, job, map);
-  std::string expected_rows;
-  const auto keep = [&](PatchList closed) -> Result<> {
-    if (job.patches) expected_rows += csv_of(closed, job.table_form(map.info()));
-    return {};
-  };
-  const ClassWatcher watcher(map, job);
-  TRY_ASSIGN(const Totals totals, run_reference(watcher.source(), job, {.patches = keep}));
-  TRY_ASSIGN(const auto absent, watcher.absent());
-  TRY(check_document(result.document, report(totals, job, map.info(), absent)));
-  if (job.labels) TRY(check_labels(store, result, job, map));
-  return check_table(store, result, job, map.info(), expected_rows);
+  TRY_ASSIGN(const Expected expected, expected_of(request, map));
+  TRY_ASSIGN(const std::string text, text_of(store, result_folder, result));
+  TRY(check_text(text, request, expected.result));
+  if (expected.job.labels) TRY(check_labels(store, result, expected.job, map));
+  return check_table(store, result, expected.job, map.info(), expected.rows);
+}
+
+Result<> check_query(const std::string& text, const Request& request, const CellSource& map) {
+  TRY_ASSIGN(const Expected expected, expected_of(request, map));
+  return check_text(text, request, expected.result);
 }
 
 Result<> check_import(Store& store, const std::string& map_folder, const CellSource& source) {

@@ -62,6 +62,13 @@ void Clients::plan_errands() {
       run_errand();
     });
   }
+  for (uint32_t left = dice_.below(4); left > 0; --left) {
+    ++open_errands_;
+    world_.after(dice_.any_scale(fleet_.scenario.storm), [this] {
+      --open_errands_;
+      query();
+    });
+  }
 }
 
 void Clients::run_errand() {
@@ -81,6 +88,9 @@ void Clients::run_errand() {
                         Poison::meets_stopping_drivers, Poison::meets_pausing_workers});
     }
     request.body["patches"] = true;
+  }
+  if (request.body["patches"] == false && !request.body.contains("labels") && dice_.chance(0.3)) {
+    request.body["raster"] = Json::array({map_name});
   }
   submit(request);
 }
@@ -180,6 +190,33 @@ void Clients::cancel(const std::string& job_id) {
       call.close(hear(status, call.asked));
     });
   });
+}
+
+// Nothing was promised to a query, so its client gives up after a few refusals. Some hang up.
+void Clients::query() {
+  const Request& request = judge_.enter(draw_query(++requests_, fleet_.scenario.map, dice_));
+  const auto refusals = std::make_shared<uint32_t>();
+  const auto question = [=, this, &request](const Try& call) {
+    Query asked{call.caller, fmt::format("visitor-{}", dice_.below(2)), request.body,
+                request.geojson};
+    const auto is_open = std::make_shared<bool>(true);
+    const auto call_off = call.control.queries.ask(
+        std::move(asked),
+        [=, this, &request, began = judge_.namings()](const Result<std::string>& answer) {
+          world_.require(std::exchange(*is_open, false), "every call is answered",
+                         "a query got a second reply");
+          judge_.on_query_ended(request, answer, began);
+          call.close(answer || !is_passing(answer.error()) || ++*refusals >= 3);
+        });
+    if (!dice_.chance(0.1)) return;
+    call.control.context.loop.after(dice_.any_scale(200ms), [=, this] {
+      if (!std::exchange(*is_open, false)) return;
+      world_.note("queries called off");
+      call_off();
+      call.close(true);
+    });
+  };
+  pursue(question, true);
 }
 
 void Clients::list_jobs() {

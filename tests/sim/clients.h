@@ -38,6 +38,7 @@ class Clients {
   void follow(const std::string& job_id);
   void cancel(const std::string& job_id);
   void list_jobs();
+  void query();
   void import_while_the_name_comes_and_goes();
   void delete_and_restore_the_map();
   bool hear(const Result<JobStatus>& status, uint64_t asked);

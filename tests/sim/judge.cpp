@@ -91,6 +91,36 @@ void Judge::on_commit(const Transaction& transaction) {
     world_.require(jobs_.at(key.substr(keys::pending.size())).end > 0, "no job is lost",
                    "{} was removed without an end", key);
   }
+  const auto* map = find_in(live_.maps, map_name);
+  if (std::string version = map ? map->record.version : ""; version != versions_.back()) {
+    versions_.push_back(std::move(version));
+  }
+}
+
+void Judge::on_query_ended(const Request& request, const Result<std::string>& answer,
+                           size_t began) {
+  const auto was_meant_meanwhile = [&](const std::string& version) {
+    return std::ranges::count(std::span(versions_).subspan(began - 1), version) > 0;
+  };
+  if (answer) {
+    world_.note("queries answered", request.body.dump());
+    const std::string version = Json::parse(*answer).at("run").at("maps").at(0).at("version");
+    world_.require(was_meant_meanwhile(version), "a query sees every earlier change",
+                   "a query counted the version {}", version);
+    const Result<> right = check_query(*answer, request, *jobs_.at(version).request->source);
+    return world_.require(right.has_value(), "exact answers", "a query was answered, but {}",
+                          right ? "" : right.error().message);
+  }
+  const auto& [problem, message] = answer.error();
+  const bool is_for_now = problem == Problem::unavailable || problem == Problem::overloaded;
+  world_.note(is_for_now ? "queries refused for now" : "queries failed", message);
+  const auto is_named = [&sentence = message](const std::string& key) {
+    return sentence.find(key) != std::string::npos;
+  };
+  const bool is_true = problem == Problem::not_found ? was_meant_meanwhile("")
+                       : problem == Problem::damaged ? std::ranges::any_of(damaged_keys_, is_named)
+                                                     : is_for_now;
+  world_.require(is_true, "a failure has a true reason", "a query failed: {}", message);
 }
 
 void Judge::on_named(const Put& put) {

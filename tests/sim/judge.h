@@ -41,6 +41,10 @@ class Judge {
   void on_told(const JobRecord& told, uint64_t asked);
   [[nodiscard]] uint64_t ends() const { return ends_; }
 
+  // `began` is what namings() was as the query reached its node.
+  void on_query_ended(const Request& request, const Result<std::string>& answer, size_t began);
+  [[nodiscard]] size_t namings() const { return versions_.size(); }
+
   [[nodiscard]] bool has_pending_jobs() const { return !live_.pending.empty(); }
   [[nodiscard]] std::string any_pending_job() const { return live_.pending.begin()->first; }
   [[nodiscard]] std::vector<std::string> keys_of_live_maps() const;
@@ -96,6 +100,8 @@ class Judge {
   uint64_t last_named_ = 0;  // The commit that last gave the map its name.
   uint64_t named_by_ = 0;  // The commit that accepted the request which last gave the map its name.
   std::set<std::string> receipts_;
+  std::vector<std::string> versions_{
+      ""};  // All that the map's name has meant, in turn. Empty for nothing.
 };
 
 }  // namespace patchcensus::sim

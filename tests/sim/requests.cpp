@@ -120,6 +120,16 @@ Request draw_census(uint64_t number, Shape map, Dice& dice) {
           .geojson = std::make_shared<const std::string>(regions.dump())};
 }
 
+Request draw_query(uint64_t number, Shape map, Dice& dice) {
+  Request request = draw_census(number, map, dice);
+  Json& body = request.body;
+  for (const char* name : {"patches", "labels", "patch_metrics", "min_cells"}) body.erase(name);
+  // Without medians it has one pass, and may be cut by place.
+  if (dice.chance(0.5)) body["metrics"] = Json::array({"np", "ed", "lpi", "area_sd"});
+  if (dice.chance(0.4)) body["raster"] = dice.one_of<Json>({Json("la*"), Json::array({map_name})});
+  return request;
+}
+
 Request draw_import(uint64_t number, Shape map, Dice& dice) {
   Json body = {{"name", map_name}, {"overwrite", dice.chance(0.8)}};
   if (dice.chance(0.6)) return {number, body, draw_map(map, dice)};

@@ -44,6 +44,9 @@ struct Request {
 
 [[nodiscard]] Request draw_census(uint64_t number, Shape map, Dice& dice);
 
+// A census without outputs.
+[[nodiscard]] Request draw_query(uint64_t number, Shape map, Dice& dice);
+
 // Without "synth" in its body, its source must be uploaded first.
 [[nodiscard]] Request draw_import(uint64_t number, Shape map, Dice& dice);
 
