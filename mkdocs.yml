@@ -27,7 +27,7 @@ nav:
   - Using it:
       - Overview: index.md
       - Tutorial: tutorial.md
-      - How to: [guide/install.md, guide/from-fragstats.md, guide/python.md, guide/r.md, guide/qgis.md, guide/regions.md, guide/*, guide/synth.md]
+      - How to: [guide/install.md, guide/from-fragstats.md, guide/python.md, guide/r.md, guide/qgis.md, guide/regions.md, guide/years.md, guide/*, guide/synth.md]
       - Reference: [reference/interface.md, reference/metrics.md, reference/rasters.md, reference/*]
       - Explanation: [explanation/how-it-works.md, explanation/*]
   - Operations: [operations/operations.md, operations/*, SECURITY.md]

@@ -152,6 +152,8 @@ void add_inputs(const JobRecord& job, Needs& needs) {
   for (const BoundMap& bound : job.maps) needs.push_back(map(purpose(name, bound.folder)));
   if (!job.regions_key.empty())
     needs.push_back(polygons(purpose(name, job.regions_key), job.regions_key));
+  for (const auto& [map_name, key] : job.further_regions_keys)
+    needs.push_back(polygons(purpose(name, key), key));
   if (!job.request_key.empty()) {
     needs.push_back(leaf(purpose(name, job.request_key), job.request_key,
                          [job](Store& store) { return read_long_request(store, job); }));
