@@ -32,6 +32,9 @@ Ed25519 was taken because it signs without randomness. With ECDSA each start wou
 A look remains, for the message only. A node that starts, finds a member with the old certificate, and has no quorum of its own release, waits and says what to do.
 Later releases will be kept apart in the same way, but will say only that they lack a quorum, unless they add a look for this one's certificate.
 
+At first `ledger backup` could not read a running older cluster either, which the trial `upgrade` of `tests/promises` found. The nightly backup would have failed from the installing of the package until the restart.
+So a backup that fails tries the old certificate, if a member answers to that.
+
 ## Taking over
 
 A former ledger may run at addresses that we do not know, so the store must tell. Nodes now keep a note of their release beside the marks, and every release removes names there that it does not know.

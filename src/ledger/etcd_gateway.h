@@ -101,6 +101,7 @@ class EtcdGateway {
   [[nodiscard]] Result<> clear_space_alarms() const;
 
   [[nodiscard]] const std::string& url() const { return url_; }
+  [[nodiscard]] const TlsFiles& tls() const { return tls_; }
 
  private:
   [[nodiscard]] Result<double> metric(const std::string& name) const;

@@ -56,9 +56,8 @@ Result<> publish_backup(const fs::path& checked, const fs::path& file) {
 
 // A member that a majority agrees with has applied every earlier write. The file is replaced only
 // by a copy that has passed the check.
-Result<> save_snapshot(const Config& config, const fs::path& file) {
-  TRY(write_tls_files(config));
-  const std::vector<EtcdGateway> members = ledger_members(config);
+Result<> save_snapshot(const Config& config, const TlsFiles& tls, const fs::path& file) {
+  const std::vector<EtcdGateway> members = ledger_members(config, tls);
   const Comparison comparison = compare_members(members);
   // A name of its own, since another backup may be writing the same file.
   const fs::path unchecked =
@@ -72,7 +71,6 @@ Result<> save_snapshot(const Config& config, const fs::path& file) {
     if (saved) return publish_backup(unchecked, file);
     error = saved.error();
   }
-  TRY(check_no_older_release_runs(config));
   return fail(error);
 }
 
@@ -208,8 +206,14 @@ Result<> as_visitor(const Config& config, const std::function<Result<>(const Con
   return outcome;
 }
 
+// The nightly backup must go on between the installing of a new package and the restart.
 Result<> back_up_ledger(const Config& config, const fs::path& file) {
-  return as_visitor(config, [&](const Config& visitor) { return save_snapshot(visitor, file); });
+  return as_visitor(config, [&](const Config& visitor) -> Result<> {
+    TRY(write_tls_files(visitor));
+    auto saved = save_snapshot(visitor, ledger_tls_files(visitor), file);
+    if (saved || check_no_older_release_runs(visitor)) return saved;
+    return save_snapshot(visitor, tls_files(visitor), file);
+  });
 }
 
 Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file,

@@ -85,11 +85,15 @@ std::string peer_url(const ControlAddress& address) {
 }
 
 std::vector<EtcdGateway> ledger_members(const Config& config) {
+  return ledger_members(config, ledger_tls_files(config));
+}
+
+std::vector<EtcdGateway> ledger_members(const Config& config, const TlsFiles& tls) {
   std::vector<EtcdGateway> members;
   members.reserve(config.control.size());
   for (const ControlAddress& address : config.control) {
-    members.emplace_back(url_of("https", address.host, address.ledger_port),
-                         ledger_tls_files(config), peer_url(address));
+    members.emplace_back(url_of("https", address.host, address.ledger_port), tls,
+                         peer_url(address));
   }
   return members;
 }

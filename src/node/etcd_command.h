@@ -19,6 +19,7 @@ namespace patchcensus {
 
 // One for each control node, in order.
 [[nodiscard]] std::vector<EtcdGateway> ledger_members(const Config& config);
+[[nodiscard]] std::vector<EtcdGateway> ledger_members(const Config& config, const TlsFiles& tls);
 
 // Carries on from the node's data, or without any takes part in founding the cluster's ledger.
 [[nodiscard]] Command etcd_command(const Config& config, size_t node);

@@ -25,7 +25,7 @@ Result<> run_etcdctl(const Config& config, std::vector<std::string> words,
 Result<> save_checked_copy(const Config& config, const EtcdGateway& member, const fs::path& file) {
   constexpr uint64_t least_bytes_per_second = 1 << 20;
   TRY_ASSIGN(const MemberStatus status, member.status());
-  const TlsFiles tls = ledger_tls_files(config);
+  const TlsFiles& tls = member.tls();
   auto saved =
       run_etcdctl(config,
                   {"snapshot", "save", file, "--endpoints=" + member.url(),

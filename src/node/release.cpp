@@ -32,7 +32,7 @@ std::string secret_of_release(const Config& config, std::string_view purpose) {
 }
 
 bool runs_older_release(const Config& config, size_t node, std::chrono::milliseconds timeout) {
-  return EtcdGateway("", tls_files(config), peer_url(config.control[node])).is_running(timeout);
+  return ledger_members(config, tls_files(config))[node].is_running(timeout);
 }
 
 Result<> check_no_older_release_runs(const Config& config) {

@@ -50,7 +50,7 @@ def test_a_node_waits_for_those_of_an_older_release_and_no_job_is_lost(new_clust
         cluster.start(A)
         eventually(lambda: "control-1 runs an older release" in cluster.request("GET", "/v1/maps").text)
         assert cluster.request("POST", "/v1/uploads").status_code == 503
-        assert "runs an older release" in ledger(cluster, "backup", tmp_path / "ledger.db", check=False).stderr
+        assert job.encode() in back_up(cluster, tmp_path / "ledger.db").read_bytes()
         cluster.kill(A)
         assert "control-1 still runs" in ledger(cluster, "take-over", check=False).stderr
         cluster.start(A)
