@@ -19,6 +19,7 @@ struct SynthOptions {
   std::pair<size_t, size_t> part{1, 1};
   std::string name;
   std::string size;
+  std::vector<int32_t> only;
   SynthSpec spec;
   bool overwrite = false;
   bool for_regions = false;
@@ -36,7 +37,9 @@ Result<Shape> parse_size(const std::string& text) {
 
 Json request_for(const SynthSpec& spec) {
   const Json size = {spec.shape.cols, spec.shape.rows};
-  return {{"synth", {{"preset", spec.preset}, {"size", size}, {"seed", spec.seed}}}};
+  Json synth = {{"preset", spec.preset}, {"size", size}, {"seed", spec.seed}};
+  if (spec.year) synth["year"] = *spec.year;
+  return {{"synth", synth}};
 }
 
 Result<std::vector<Rect>> part_of(const std::vector<Rect>& tiles, std::pair<size_t, size_t> part) {
@@ -60,6 +63,9 @@ Result<> synthesize(SynthOptions options) {
         "Say where the map goes: one of OUT.tif, --tiles FOLDER, --to FOLDER and --name NAME.");
   }
   TRY_ASSIGN(options.spec.shape, parse_size(options.size));
+  if (const auto& only = options.only; !only.empty()) {
+    options.spec.only = Rect{only[0], only[1], only[2], only[3]};
+  }
   TRY_ASSIGN(const auto source, open_synthetic(options.spec));
   if (!options.name.empty()) {
     return import_by_workers(request_for(options.spec), {options.name, options.overwrite});
@@ -109,6 +115,15 @@ void add_synth_command(CLI::App& app) {
   command.add_option("--preset", options->spec.preset, presets_help())->type_name("NAME");
   command.add_option("--seed", options->spec.seed, "The same seed gives the same map")
       ->type_name("N");
+  command.add_option("--year", options->spec.year, "For the preset country: from 1985, the default, to 2100")
+      ->type_name("YEAR");
+  command.add_option("--only", options->only, "Leave no-data in all cells but these")
+      ->type_name("COL,ROW,COLS,ROWS")
+      ->delimiter(',')
+      ->type_size(4)
+      ->expected(1)
+      ->allow_extra_args(false)
+      ->excludes("--name");
   // Saves removing an old file first, which was not measured. Off so that a slip destroys nothing;
   // turn it on to replace one. See journal/bug-a3-old-side-files.md.
   command.add_flag("--overwrite", options->overwrite,

@@ -60,6 +60,7 @@ void deflate(std::vector<uint8_t>& bytes) {
 }
 
 Blocks read_blocks(const CellSource& source, const Rect& chunk) {
+  if (source.is_gap(chunk)) return std::vector<Block>{{chunk, {}}};
   thread_local Cells cells;
   TRY(source.read(chunk, cells));
   std::vector<Block> blocks;

@@ -17,7 +17,7 @@ bool is_sea(Zone zone) {
 
 class Continent final : public Painter {
  public:
-  Continent(Geography geography, Shape shape, Dice dice)
+  Continent(Geography geography, Shape shape, Dice dice, int draft)
       : geography_(std::move(geography)),
         zones_{.top_level = geography_.level(),
                .fill_top = [this](Plane& top) { geography_.fill(top); },
@@ -26,7 +26,7 @@ class Continent final : public Painter {
         points_{.top_level = std::min(joining_level, geography_.level()),
                 .fill_top = [this](Plane& top) { fill_zones_with_land(top); },
                 .texture_of = land_texture,
-                .dice = dice[2]},
+                .dice = dice[2], .draft = draft},
         routes_(plan_routes(shape, dice[3])) {}
 
   void paint(Cells& cells) const override {
@@ -86,8 +86,8 @@ std::unique_ptr<Painter> make_continent(Shape shape, Dice dice) {
   return make_continents(Geography(shape, dice[0]), shape, dice);
 }
 
-std::unique_ptr<Painter> make_continents(Geography geography, Shape shape, Dice dice) {
-  return std::make_unique<Continent>(std::move(geography), shape, dice);
+std::unique_ptr<Painter> make_continents(Geography geography, Shape shape, Dice dice, int draft) {
+  return std::make_unique<Continent>(std::move(geography), shape, dice, draft);
 }
 
 }  // namespace patchcensus::synth

@@ -16,6 +16,11 @@ constexpr const char* equal_area_wkt =
     R"(PARAMETER["false_easting",0],PARAMETER["false_northing",0],UNIT["metre",1],)"
     R"(AXIS["Easting",EAST],AXIS["Northing",NORTH]])";
 
+constexpr const char* wgs84_wkt =
+    R"(GEOGCS["WGS 84",DATUM["WGS_1984",SPHEROID["WGS 84",6378137,298.257223563]],)"
+    R"(PRIMEM["Greenwich",0],UNIT["degree",0.0174532925199433],)"
+    R"(AXIS["Latitude",NORTH],AXIS["Longitude",EAST],AUTHORITY["EPSG","4326"]])";
+
 }  // namespace
 
 MapInfo describe_map(Shape shape) {
@@ -36,6 +41,20 @@ MapInfo describe_map(Shape shape) {
                      {code_of(Cover::wetland), {"Wetland", "#0096a0"}},
                      {code_of(Cover::moss), {"Moss and lichen", "#fae6a0"}},
                      {code_of(Cover::ocean), {"Ocean", "#0a3264"}}}};
+}
+
+MapInfo describe_map_in_degrees(Shape shape, const std::array<double, 6>& transform) {
+  MapInfo map{.shape = shape,
+              .cell = {.known = false},
+              .transform = transform,
+              .crs_wkt = wgs84_wkt,
+              .legend = describe_map(shape).legend};
+  map.lay_on({.radius_m = 6378137,
+              .flattening = 1 / 298.257223563,
+              .top_deg = transform[3],
+              .row_step_deg = transform[5],
+              .col_step_deg = transform[1]});
+  return map;
 }
 
 }  // namespace patchcensus::synth

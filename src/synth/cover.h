@@ -28,4 +28,7 @@ enum class Cover : uint8_t {
 // The legend, and 10 m cells in an equal-area projection with the map's centre at its origin.
 [[nodiscard]] MapInfo describe_map(Shape shape);
 
+// The same legend, in WGS 84.
+[[nodiscard]] MapInfo describe_map_in_degrees(Shape shape, const std::array<double, 6>& transform);
+
 }  // namespace patchcensus::synth

@@ -16,11 +16,6 @@ constexpr int64_t land_percent_of_tiles = 55;
 // Heights are sampled twice along each side of a tile.
 constexpr Shape relief{2 * tile_grid.cols, 2 * tile_grid.rows};
 
-constexpr const char* wgs84_wkt =
-    R"(GEOGCS["WGS 84",DATUM["WGS_1984",SPHEROID["WGS 84",6378137,298.257223563]],)"
-    R"(PRIMEM["Greenwich",0],UNIT["degree",0.0174532925199433],)"
-    R"(AXIS["Latitude",NORTH],AXIS["Longitude",EAST],AUTHORITY["EPSG","4326"]])";
-
 int64_t height_at(Dice dice, int64_t x, int64_t y) {
   constexpr int64_t wavelength = relief.cols / 10;
   int64_t height = hills(dice, x + relief.cols, y, wavelength);
@@ -137,17 +132,7 @@ MapInfo describe_planet(Shape shape) {
   constexpr double top_deg = 84;
   const double col_step_deg = 360 / static_cast<double>(shape.cols);
   const double row_step_deg = -144 / static_cast<double>(shape.rows);
-  MapInfo map{.shape = shape,
-              .cell = {.known = false},
-              .transform = {-180, col_step_deg, 0, top_deg, 0, row_step_deg},
-              .crs_wkt = wgs84_wkt,
-              .legend = describe_map(shape).legend};
-  map.lay_on({.radius_m = 6378137,
-              .flattening = 1 / 298.257223563,
-              .top_deg = top_deg,
-              .row_step_deg = row_step_deg,
-              .col_step_deg = col_step_deg});
-  return map;
+  return describe_map_in_degrees(shape, {-180, col_step_deg, 0, top_deg, 0, row_step_deg});
 }
 
 std::vector<Rect> planet_tiles(Shape shape) {

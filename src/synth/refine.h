@@ -36,6 +36,7 @@ struct Pyramid {
   std::function<void(Plane&)> fill_top;
   Texture (*texture_of)(int level) = nullptr;
   Dice dice;
+  int draft = 0;  // Drafts differ only in the last refinement.
 
   // Fills `plane` with the points of `level`, which is not above the top.
   void fill(int level, Plane& plane) const {
@@ -43,7 +44,7 @@ struct Pyramid {
     Plane coarse;
     coarse.reset(parents_of(plane.rect()));
     fill(level + 1, coarse);
-    refine(coarse, texture_of(level), dice[level], plane);
+    refine(coarse, texture_of(level), dice[level == 0 ? -draft : level], plane);
   }
 };
 

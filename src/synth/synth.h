@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,10 +15,15 @@
 
 namespace patchcensus {
 
+inline constexpr int first_synthetic_year = 1985;
+inline constexpr int last_synthetic_year = 2100;
+
 struct SynthSpec {
   std::string preset = "continent";
   Shape shape;
   uint64_t seed = 1;
+  std::optional<int> year;   // For a preset that is a series. Without it, first_synthetic_year.
+  std::optional<Rect> only;  // The rest of the map is then no-data.
 };
 
 struct SynthPreset {
@@ -29,7 +35,7 @@ struct SynthPreset {
 [[nodiscard]] std::vector<SynthPreset> synth_presets();
 
 // Takes a few milliseconds, whatever the size. Every cell's byte is its class's code, or 255 for
-// no-data, which only `planet` has.
+// no-data, which `planet` and `country` have.
 [[nodiscard]] Result<std::unique_ptr<CellSource>> open_synthetic(const SynthSpec& spec);
 
 // These two require that open_synthetic accepts `spec`.

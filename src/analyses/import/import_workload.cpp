@@ -40,6 +40,7 @@ Result<std::shared_ptr<const CellSource>> open_source(const Order& order,
     SynthSpec spec{.shape = {synth.at("size").at(0), synth.at("size").at(1)}};
     spec.preset = synth.value("preset", spec.preset);
     spec.seed = synth.value("seed", spec.seed);
+    if (synth.contains("year")) spec.year = synth.at("year").get<int>();
     return open_synthetic(spec);
   }
   TRY_ASSIGN(StrangersSource url, url_source_of(source, s3, memory_bytes));

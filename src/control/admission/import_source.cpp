@@ -29,7 +29,7 @@ Result<Json> synth_source(const Json& fields) {
   TRY(check_fields(fields, {"synth"}));
   const Json& synth = fields["synth"];
   if (!synth.is_object()) return fail(Problem::bad_input, "\"synth\" must be an object.");
-  TRY(check_fields(synth, {"preset", "size", "seed"}));
+  TRY(check_fields(synth, {"preset", "size", "seed", "year"}));
   const SynthSpec usual;
   const Json preset = synth.value("preset", Json(usual.preset));
   const Json size = synth.value("size", Json());
@@ -40,10 +40,19 @@ Result<Json> synth_source(const Json& fields) {
                 "\"synth\" takes a \"size\" of [COLS, ROWS], and may name a \"preset\" and a "
                 "\"seed\" of 0 or more.");
   }
-  const SynthSpec spec{preset, {size[0], size[1]}, seed};
+  SynthSpec spec{preset, {size[0], size[1]}, seed};
+  Json source = {{"synth", {{"preset", preset}, {"size", size}, {"seed", seed}}}};
+  if (synth.contains("year")) {
+    if (!is_whole(synth["year"], first_synthetic_year, last_synthetic_year)) {
+      return fail(Problem::bad_input, "\"year\" must be a whole number from {} to {}.",
+                  first_synthetic_year, last_synthetic_year);
+    }
+    spec.year = synth["year"].get<int>();
+    source["synth"]["year"] = *spec.year;
+  }
   TRY(check_fits_a_cluster(spec.shape));
   TRY(open_synthetic(spec));
-  return Json{{"synth", {{"preset", preset}, {"size", size}, {"seed", seed}}}};
+  return source;
 }
 
 bool is_below(const std::string& url, const std::string& prefix) {
