@@ -115,7 +115,9 @@ void add_synth_command(CLI::App& app) {
   command.add_option("--preset", options->spec.preset, presets_help())->type_name("NAME");
   command.add_option("--seed", options->spec.seed, "The same seed gives the same map")
       ->type_name("N");
-  command.add_option("--year", options->spec.year, "For the preset country: from 1985, the default, to 2100")
+  command
+      .add_option("--year", options->spec.year,
+                  "For the preset country: from 1985, the default, to 2100")
       ->type_name("YEAR");
   command.add_option("--only", options->only, "Leave no-data in all cells but these")
       ->type_name("COL,ROW,COLS,ROWS")

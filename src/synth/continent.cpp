@@ -26,7 +26,8 @@ class Continent final : public Painter {
         points_{.top_level = std::min(joining_level, geography_.level()),
                 .fill_top = [this](Plane& top) { fill_zones_with_land(top); },
                 .texture_of = land_texture,
-                .dice = dice[2], .draft = draft},
+                .dice = dice[2],
+                .draft = draft},
         routes_(plan_routes(shape, dice[3])) {}
 
   void paint(Cells& cells) const override {

@@ -15,6 +15,7 @@ namespace patchcensus::synth {
 [[nodiscard]] std::unique_ptr<Painter> make_continent(Shape shape, Dice dice);
 
 // The same kinds of land within any coasts. Drafts differ only in their finest detail.
-[[nodiscard]] std::unique_ptr<Painter> make_continents(Geography geography, Shape shape, Dice dice, int draft = 0);
+[[nodiscard]] std::unique_ptr<Painter> make_continents(Geography geography, Shape shape, Dice dice,
+                                                       int draft = 0);
 
 }  // namespace patchcensus::synth

@@ -1,6 +1,8 @@
 #include "synth/country.h"
 
 #include <algorithm>
+#include <span>
+#include <vector>
 
 #include "synth/continent.h"
 

@@ -29,7 +29,8 @@ struct Maker {
   MapInfo (*describe)(Shape) = synth::describe_map;
   std::vector<Rect> (*tiles)(Shape) = nullptr;  // If the preset has tiles of its own.
   uint64_t least_cells_per_byte = 1;            // Once imported.
-  std::unique_ptr<Painter> (*make_year)(Shape, Dice, int) = nullptr;  // For a series, in place of `make`.
+  std::unique_ptr<Painter> (*make_year)(Shape, Dice,
+                                        int) = nullptr;  // For a series, in place of `make`.
 };
 
 constexpr std::array<Maker, 10> makers{{

@@ -1,0 +1,102 @@
+"""Compares a sample of the answers, to the bit, with what one machine finds in a GeoTIFF of the same cells."""
+
+import json
+import random
+import sys
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from harness import require_same
+from observatory_cluster import CORES, Programs, run
+from observatory_load import Outcome, map_name
+from observatory_mix import Question
+from observatory_places import Box, Country, area_of
+
+# `verify` is slow and holds every cell. Up to the second limit `run` stands in, which uses no index and no cluster.
+MOST_CELLS_FOR_VERIFY = 100e6
+MOST_CELLS_FOR_RUN = 2.5e9
+
+
+def group_of(question: Question) -> str:
+    return "mesh_cbc" if "metrics" in question.options else question.kind
+
+
+def choose_sample(questions: Sequence[Question], each: int, dice: random.Random) -> set[int]:
+    """Of every kind, and twice as many as will be checked, since some may be refused."""
+    groups = defaultdict(list)
+    for number, question in enumerate(questions):
+        groups[group_of(question)].append(number)
+    return {number for group in groups.values() for number in dice.sample(group, min(len(group), 2 * each))}
+
+
+def cells_needed(question: Question, side: int) -> Box:
+    if window := question.options.get("window"):
+        return window[0], window[1], window[0] + window[2], window[1] + window[3]
+    if not question.places or group_of(question) == "mesh_cbc":
+        return 0, 0, side, side
+    west, north, east, south = zip(*(place.bounds() for place in question.places), strict=True)
+    return max(0, min(west)), max(0, min(north)), min(side, max(east)), min(side, max(south))
+
+
+def layers_of(question: Question, outcome: Outcome, country: Country) -> list[dict[str, Any]]:
+    results = list(map(json.loads, outcome.texts))
+    if "layers" not in results[0]:
+        return results
+    layers: list[dict[str, Any]] = results[0]["layers"]
+    if (names := [layer.pop("layer") for layer in layers]) != [map_name(country, year) for year in question.years]:
+        sys.exit(f"WRONG ANSWER: the layers {names} for the years {list(question.years)}")
+    return layers
+
+
+class Checker:
+    def __init__(self, programs: Programs, country: Country, scratch: Path, dice: random.Random) -> None:
+        self.programs, self.country, self.scratch, self.dice = programs, country, scratch, dice
+
+    def _expected(self, command: str, question: Question, year: int, stem: Path) -> dict[str, Any]:
+        west, north, east, south = cells_needed(question, self.country.side)
+        raster, regions = stem.with_suffix(".tif"), stem.with_suffix(".geojson")
+        self.programs.write_map(raster, self.country.side, year, "--only", f"{west},{north},{east - west},{south - north}")
+        words: list[object] = [raster, "--format", "json", "--job", json.dumps(question.options)]
+        if question.places:
+            regions.write_text(self.country.geojson(question.places))
+            words += ["--regions", regions]
+            words += ["--radii", f"{question.places[0].radius_m}m"] if question.places[0].radius_m else []
+        result = json.loads(run(self.programs.tested, command, *words))
+        raster.unlink()
+        return result
+
+    def check(self, questions: Sequence[Question], outcomes: Sequence[Outcome], each: int) -> str:
+        """One year of each, drawn at random. Ends the program at a wrong answer, or says what was checked."""
+        done: dict[str, Counter[str]] = {"verify": Counter(), "run": Counter(), "too large": Counter()}
+        kept = [number for number, outcome in enumerate(outcomes) if outcome.texts]
+        self.dice.shuffle(kept)
+
+        def compare(command: str, number: int, layer: int) -> None:
+            question = questions[number]
+            answer = layers_of(question, outcomes[number], self.country)[layer]
+            expected = self._expected(command, question, question.years[layer], self.scratch / f"check{number}")
+            where = self.country.geojson(question.places)[:2000]
+            require_same(answer, expected, f"{question.kind} in {question.years[layer]}, {question.options}, {where}")
+
+        with ThreadPoolExecutor(min(CORES, 8)) as pool:
+            checks = []
+            for number in kept:
+                question = questions[number]
+                cells = area_of(cells_needed(question, self.country.side))
+                way = "verify" if cells <= MOST_CELLS_FOR_VERIFY else "run" if cells <= MOST_CELLS_FOR_RUN else "too large"
+                if done[way][group_of(question)] < (min(each, 2) if way == "run" else each):
+                    done[way][group_of(question)] += 1
+                    if way != "too large":
+                        checks.append(pool.submit(compare, way, number, self.dice.randrange(len(question.years))))
+            for each_check in checks:
+                each_check.result()
+        titles = {"verify": "Equal to verify", "run": "Equal to run", "too large": "Too large to check"}
+        lines = (
+            f"{titles[way]}: {', '.join(f'{count} {group}' for group, count in sorted(counts.items()))}"
+            for way, counts in done.items()
+            if counts
+        )
+        return "\n".join(lines) or "Nothing was checked."
