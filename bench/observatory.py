@@ -56,6 +56,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(10**6), help="of the questions; by default a new one")
     add("--senders", type=int, default=4, help="processes")
     add("--inline-farms", action="store_true", help="send a farm's polygon in place of its name in a stored set")
+    add("--jobs", action="store_true", help="one job for each year, as for a program that has no queries")
     add("--program", type=Path, default=PROGRAM, help="the one to measure, which may be 0.3.0")
     add("--maker", type=Path, default=PROGRAM, help="the program that writes GeoTIFFs of the maps")
     add("--dir", type=Path, help="keeps the local cluster, with its maps, for further runs")
@@ -99,7 +100,8 @@ def empty_server(processes: int) -> Iterator[list[str]]:
 
 def measure_senders(arguments: argparse.Namespace, country: Country, questions: list[Question]) -> None:
     with empty_server(arguments.senders) as servers:
-        load = Load(Target(country, servers, defaultdict(str), has_queries=True), questions, set(), arguments.senders)
+        target = Target(country, servers, defaultdict(str), has_queries=True, patience=arguments.patience)
+        load = Load(target, questions, set(), arguments.senders)
         asked = [pair for pair in zip(questions, load.run(), strict=True) if pair[0].due >= 0]
     report.print_load(asked, arguments.seconds)
     print(f"They took {1000 * load.cpu_seconds / len(questions):.3f} ms of processor time a question.")
@@ -140,7 +142,7 @@ def measure(arguments: argparse.Namespace, programs: Programs, cluster: Cluster,
     mode, questions = arguments.mode, plan(arguments, askers)
     sample = choose_sample(questions, arguments.check, askers.dice)
     with cluster.tokens_for(sorted({question.account for question in questions})) as tokens:
-        has_queries = programs.has_queries()
+        has_queries = programs.has_queries() and not arguments.jobs
         target = Target(askers.country, cluster.servers, tokens, has_queries, arguments.inline_farms, arguments.patience)
         load = Load(target, questions, sample, arguments.senders if mode in AT_A_RATE else None)
         resting = cluster.usage()

@@ -4,12 +4,11 @@ import json
 import random
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from harness import require_same
 from observatory_cluster import CORES, Programs, run
 from observatory_load import Outcome, map_name
 from observatory_mix import Question
@@ -18,6 +17,9 @@ from observatory_places import Box, Country, area_of
 # `verify` is slow and holds every cell. Up to the second limit `run` stands in, which uses no index and no cluster.
 MOST_CELLS_FOR_VERIFY = 100e6
 MOST_CELLS_FOR_RUN = 2.5e9
+
+# The GeoTIFF holds only the place's cells, so it lacks classes that the map has, and gets a warning for that.
+NOT_COMPARED = {"run": None, "warnings": None}
 
 
 def group_of(question: Question) -> str:
@@ -51,6 +53,17 @@ def layers_of(question: Question, outcome: Outcome, country: Country) -> list[di
     return layers
 
 
+def differences(answer: object, expected: object, path: str = "") -> Iterator[str]:
+    if isinstance(answer, dict) and isinstance(expected, dict):
+        for key in sorted(answer.keys() | expected.keys()):
+            yield from differences(answer.get(key, "absent"), expected.get(key, "absent"), f"{path}/{key}")
+    elif isinstance(answer, list) and isinstance(expected, list) and len(answer) == len(expected):
+        for index, pair in enumerate(zip(answer, expected, strict=True)):
+            yield from differences(*pair, f"{path}/{index}")
+    elif answer != expected:
+        yield f"{path} is {str(answer)[:200]}, and should be {str(expected)[:200]}"
+
+
 class Checker:
     def __init__(self, programs: Programs, country: Country, scratch: Path, dice: random.Random) -> None:
         self.programs, self.country, self.scratch, self.dice = programs, country, scratch, dice
@@ -78,8 +91,9 @@ class Checker:
             question = questions[number]
             answer = layers_of(question, outcomes[number], self.country)[layer]
             expected = self._expected(command, question, question.years[layer], self.scratch / f"check{number}")
-            where = self.country.geojson(question.places)[:2000]
-            require_same(answer, expected, f"{question.kind} in {question.years[layer]}, {question.options}, {where}")
+            if wrong := list(differences(answer | NOT_COMPARED, expected | NOT_COMPARED)):
+                asked = f"{question.years[layer]} with {question.options}: {self.country.geojson(question.places)[:2000]}"
+                sys.exit("\n".join([f"WRONG ANSWER for a {question.kind} in {asked}", *wrong[:10]]))
 
         with ThreadPoolExecutor(min(CORES, 8)) as pool:
             checks = []

@@ -115,8 +115,8 @@ class Cluster:
             list(pool.map(cancel_one, jobs))
 
     def usage(self) -> "Usage":
-        revision_and_more = self.client().fetch("GET", "/metrics").decode()
-        used = re.search(r"^\w*ledger_used_bytes\S* (\S+)", revision_and_more, re.MULTILINE)
+        metrics = self.client().fetch("GET", "/metrics").decode()
+        used = re.search(r"^\w*ledger_used_bytes\S* (\S+)", metrics, re.MULTILINE)
         ledger_bytes = float(used[1]) if used else 0
         if not self.folder:
             return Usage(time.monotonic(), Counter(), ledger_bytes, None)

@@ -67,7 +67,7 @@ class Askers:
 
     def some_options(self, kind: str) -> dict[str, Any]:
         roll = self.dice.random()
-        options = {"reclass": OFFICIAL_RECLASS} if roll < 0.65 else {} if roll < 0.9 else self.own_legend()
+        options: dict[str, Any] = {"reclass": OFFICIAL_RECLASS} if roll < 0.65 else {} if roll < 0.9 else self.own_legend()
         if self.dice.random() < 1 / 20 and kind != "country":  # No border cuts the country's patches.
             options["metrics"] = ["default", "mesh_cbc"]
         return options

@@ -41,7 +41,7 @@ def up_to_a_town(asked: Asked) -> Asked:
 
 def print_waits(asked: Asked) -> None:
     kinds = [*KINDS, "window", "polygon"]
-    rows = {kind: [pair for pair in asked if pair[0].kind == kind] for kind in kinds}
+    rows: dict[str, Asked] = {kind: [pair for pair in asked if pair[0].kind == kind] for kind in kinds}
     if sum(map(bool, rows.values())) > 1:
         rows["up to a town"] = small = up_to_a_town(asked)
         rows["  new"] = those(small, lambda question: not question.is_repeat)

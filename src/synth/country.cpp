@@ -12,7 +12,7 @@ namespace {
 constexpr Shape spot_shape{4, 2};
 constexpr uint8_t abroad = code_of(Cover::ocean);
 
-// In 65,536ths of a turn a year. Fitted so that 1.15% of the land changes.
+// In 65,536ths of a turn a year. Fitted so that 1.2% of the land changes.
 constexpr int64_t least_pace = 6'000;
 constexpr int64_t range_of_paces = 12'000;
 

@@ -69,7 +69,7 @@ TEST(Synth, EveryProcessorGivesTheSameCells) {
       {"dense", 0xa507bf979d9a6559},     {"sparse", 0x891d10e337675a4f},
       {"ocean", 0x86b815ff7cd0055},      {"checkerboard", 0xba4040bebda4d0b9},
       {"spiral", 0xf342ae6f7dbe0f3d},    {"percolation", 0x8bcdea9887ed1899},
-      {"planet", 0x1a01b91dfb2c2177},    {"country", 0x1}};
+      {"planet", 0x1a01b91dfb2c2177},    {"country", 0xedc735a4d005735c}};
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
     hwy::SetSupportedTargetsForTest(target);
     for (const SynthPreset& preset : synth_presets()) {
