@@ -49,6 +49,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [A second attack](second-attack.md) | New wrong answers of the old classes, what held, and what is left. |
 | [Georeferencing](georeferencing.md) | One function places files and arrays alike, and a result says what it measured. |
 | [Synthetic landscapes](synthetic-landscapes.md) | Maps of any size that are as ragged as real ones. |
+| [A synthetic series](synthetic-series.md) | Years that differ as real ones do, and a benchmark that asks about them. |
 
 | The cluster | |
 |---|---|
