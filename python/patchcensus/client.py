@@ -143,7 +143,7 @@ class Client:
         raster: FilePath,
         name: str,
         *,
-        band: int | None = None,
+        band: int | str | None = None,
         nodata: int | str | None = None,
         fill: float | str | None = None,
         reclass: Mapping[Any, int | None] | str | None = None,

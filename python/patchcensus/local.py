@@ -72,7 +72,7 @@ def _remove(folder: Path, owner: int) -> None:
 def run(
     raster: Any,
     *,
-    band: int | None = None,
+    band: int | str | None = None,
     nodata: float | str | None = None,
     fill: float | str | None = None,
     cell_size: CellSize | None = None,
@@ -121,7 +121,7 @@ def change(
 @dataclass
 class _Map:
     raster: Any
-    band: int | None
+    band: int | str | None
     nodata: float | str | None
     fill: float | str | None
     flag_prefix: str = ""
@@ -142,6 +142,8 @@ class _Map:
                 raise BadInput("A file says where it lies; leave out cell_size, origin and crs.")
             flags = {f"{prefix}band": self.band, f"{prefix}nodata": _whole_if_possible(self.nodata)}
             return os.fspath(raster), flags | {f"{prefix}fill": self.fill}, []
+        if isinstance(self.band, str):
+            raise BadInput("Only a file's band can be chosen by its name; give band a number.")
         in_memory = _array_map(raster, self.band, self.nodata)
         in_memory.place(*place)
         folder.mkdir()

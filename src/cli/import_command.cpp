@@ -1,5 +1,6 @@
 // patchcensus import
 
+#include "base/text.h"
 #include "cli/import_to_cluster.h"
 #include "cli/import_to_folder.h"
 #include "cli/raster_to_import.h"
@@ -23,7 +24,14 @@ bool is_url(const std::string& path) {
 
 Result<> import_url(const RasterArgument& raster, const MapTarget& target) {
   Json source = {{"url", raster.path}};
-  if (raster.band) source["band"] = *raster.band;
+  if (raster.band) {
+    const auto number = parse_number<int>(*raster.band);
+    if (!number) {
+      return fail(Problem::bad_input,
+                  "The workers take a band only by its number; give that, or add --upload.");
+    }
+    source["band"] = *number;
+  }
   if (raster.nodata) source["nodata"] = *raster.nodata;
   if (raster.fill) source["fill"] = *raster.fill;
   return import_by_workers(source, target);

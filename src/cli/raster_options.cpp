@@ -102,7 +102,9 @@ void RasterArgument::add_to(CLI::App& command) {
                   "Anything that GDAL reads, a folder of GeoTIFF tiles, or an imported folder")
       ->type_name("RASTER")
       ->required();
-  command.add_option("--band", band, "Which band holds the classes, from 1")->type_name("N");
+  command
+      .add_option("--band", band, "Which band holds the classes: its number, from 1, or its name")
+      ->type_name("N|NAME");
   command.add_option("--nodata", nodata, "In place of the file's no-data value")
       ->type_name("VALUE|none");
   command.add_option("--fill", fill, "Padding, which is left out beside the no-data value")
@@ -112,7 +114,9 @@ void RasterArgument::add_to(CLI::App& command) {
 Result<std::shared_ptr<const CellSource>> RasterArgument::open(
     Job& job, const std::vector<std::string>& outputs) const {
   if (!is_imported(path)) {
-    RasterOptions options{.band = band, .outputs = outputs};
+    RasterOptions options{.outputs = outputs};
+    if (band) options.band = parse_number<int>(*band);
+    if (!options.band) options.band_name = band;
     if (nodata) {
       TRY_ASSIGN(options.nodata, parse_nodata(*nodata));
     }

@@ -12,7 +12,7 @@ namespace patchcensus {
 
 struct RasterArgument {
   std::string path;
-  std::optional<int> band;
+  std::optional<std::string> band;  // A number or a name.
   std::optional<std::string> nodata;
   std::optional<std::string> fill;
 

@@ -101,12 +101,30 @@ std::string names_of_bands(GDALDatasetH dataset) {
   return list.empty() ? "" : list + ")";
 }
 
+Result<int> band_named(GDALDatasetH dataset, const std::string& name,
+                       const std::string& file_name) {
+  std::vector<int> found;
+  for (int number = 1; number <= GDAL(GDALGetRasterCount)(dataset); ++number) {
+    GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, number);
+    if (!name.empty() && text_of(GDAL(GDALGetDescription)(band)) == name) found.push_back(number);
+  }
+  if (found.size() == 1) return found.front();
+  return fail(Problem::bad_input, "{} has {} named '{}'; give --band a number from 1 to {}{}.",
+              file_name, found.empty() ? "no band" : "several bands", name,
+              GDAL(GDALGetRasterCount)(dataset), names_of_bands(dataset));
+}
+
 }  // namespace
 
 Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> asked,
                                     const std::string& file_name) {
   const int count = GDAL(GDALGetRasterCount)(dataset);
   if (count == 0) return fail(no_bands(dataset, file_name));
+  if (const Snapshot* source = Snapshot::current(); !asked && source != nullptr) {
+    if (const auto& name = source->options().band_name) {
+      TRY_ASSIGN(asked, band_named(dataset, *name, file_name));
+    }
+  }
   if (!asked && count > (alpha_of(dataset) == nullptr ? 1 : 2)) {
     return fail(Problem::bad_input,
                 "{} has {} bands; choose the one that holds the classes with --band{}.", file_name,

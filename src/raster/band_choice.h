@@ -10,7 +10,8 @@
 
 namespace patchcensus {
 
-// The band asked for, or else the only one. Refuses a band of complex numbers.
+// The band asked for, or that which the current Snapshot's options name, or else the only one.
+// Refuses a band of complex numbers.
 [[nodiscard]] Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> asked,
                                                   const std::string& file_name);
 

@@ -30,6 +30,7 @@ struct FileVersion {
 struct RasterOptions {
   // Counted from 1. Needed if the file has several, not counting an alpha band.
   std::optional<int> band;
+  std::optional<std::string> band_name;  // In place of that. Not for an untrusted source.
 
   // Takes the place of the file's no-data values. `no_data` itself, which is no class, stands for
   // "none": every cell of the file that is not NaN then counts, whatever its mask says.

@@ -38,13 +38,24 @@ def test_the_table_of_many_regions_shows_each_class(cli):
     assert "first 10,000 regions" in table and "r99c99 " in table and "r100c0 " not in table
 
 
-def test_a_refusal_of_a_band_lists_their_names(cli):
-    file = gdal.Open(save("stack.tif", np.stack([land(9, 9)] * 3)), gdal.GA_Update)
-    for band in range(3):
-        file.GetRasterBand(band + 1).SetDescription(f"cover_{2018 + band}")
-    del file
-    assert "3 is cover_2020" in cli.refusal("run", "stack.tif")
-    assert "3 is cover_2020" in cli.refusal("run", "stack.tif", "--band", 2020)
+def stack_of_years(name, years, **place):
+    """Each band's class is its year."""
+    file = gdal.Open(save(name, np.stack([np.full((9, 9), year, np.int16) for year in years]), **place), gdal.GA_Update)
+    for number, year in enumerate(years, 1):
+        file.GetRasterBand(number).SetDescription(f"cover_{year}")
+    return name
+
+
+def test_a_band_is_chosen_by_its_name_in_each_file(cli, tmp_path):
+    (tmp_path / "tiles").mkdir()
+    stack = stack_of_years("tiles/west.tif", [2018, 2019, 2020])
+    stack_of_years("tiles/east.tif", [2020, 2021, 2022], at=(4e6 + 270, 3e6))
+    cli("import", "tiles", "--band", "cover_2020", "--to", "imported")
+    assert [(each["class"], each["cells"]) for each in cli.census("imported")["classes"]] == [(2020, 162)]
+    assert list(patchcensus.run(stack, band="cover_2019").classes.index) == [2019]
+    for words in (), ("--band", 2020), ("--band", "cover_2021"):
+        assert "3 is cover_2020" in cli.refusal("run", stack, *words)
+    assert "no band named 'cover'" in cli.refusal("run", "map.tif", "--band", "cover")
 
 
 def test_a_year_given_as_a_band_is_out_of_range():
