@@ -39,38 +39,80 @@ bool stands_for(double nodata, double cell) {
 
 }  // namespace
 
-Result<BandReader> BandReader::open(const std::string& name, const RasterOptions& options) {
+Result<BandReader> BandReader::open(const std::string& name, const RasterOptions& options,
+                                    const TileReading* listed) {
   BandReader reader;
   reader.name_ = name;
   TRY_ASSIGN(reader.dataset_, open_dataset(name));
   const ErrorTrap trap;
-  reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
+  // A VRT has placed its tiles with their rows in GDAL's order.
+  if (listed == nullptr) reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
   if (!reader.dataset_) return unreadable(name, trap);
   // A netCDF file of several variables has no band, but its length can be checked all the same.
   if (GDAL(GDALGetRasterCount)(reader.dataset()) == 0 && driver_of(reader.dataset()) == "netCDF") {
     TRY(check_stated_length(reader.dataset()));
   }
-  TRY_ASSIGN(reader.band_, choose_band(reader.dataset(), options.band, name));
+  TRY_ASSIGN(reader.band_,
+             choose_band(reader.dataset(), listed != nullptr ? listed->band : options.band, name));
   TRY(check_block_sizes(reader.band_, options, name));
   TRY(check_file_is_whole(reader.dataset()));
-  if (const auto value = stand_in_for_invalid(reader.band_)) {
-    GDAL(GDALSetRasterNoDataValue)(reader.band_, *value);  // Only in memory: the file is read-only.
-  }
+  const auto stand_in = stand_in_for_invalid(reader.band_);
+  // Only in memory: the file is read-only.
+  if (stand_in) GDAL(GDALSetRasterNoDataValue)(reader.band_, *stand_in);
   if (reader.has_wide_values() && options.reclass.covers_fractions()) {
     const bool has_floats = GDAL(GDALGetRasterDataType)(reader.band_) == GDT_Float32;
     reader.reclass_ = has_floats ? options.reclass.with_float_ends() : options.reclass;
   }
   reader.signed_ = is_signed(reader.band_);
   reader.is_nodata_stated_ = options.nodata.has_value();
-  reader.checks_sizes_ = !options.says_what_zero_is() && nodata_of(reader.band_) != 0;
-  TRY(check_alpha(reader.band_, options, name));
-  if (options.nodata != no_data) reader.mask_ = mask_of(reader.band_);
+  if (listed == nullptr) TRY(check_alpha(reader.band_, options, name));
+  if (options.nodata != no_data && (listed == nullptr || listed->uses_mask)) {
+    reader.mask_ = mask_of(reader.band_);
+  }
   if (reader.masked()) TRY(check_block_sizes(reader.mask_, options, name));
   reader.nodata_ = nodata_values(reader.band_, options);
-  if (reader.reclass_.empty()) reader.leftovers_ = leftover_markers(reader.band_, options);
-  for (const double value : reader.leftovers_) std::erase(reader.nodata_, value);
+  for (const double value : leftover_markers(reader.band_, options)) {
+    if (!reader.reclass_.empty()) break;
+    reader.doubts_.push_back({value, reader.doubt_about_leftover(value)});
+    std::erase(reader.nodata_, value);
+  }
+  if (listed != nullptr) reader.adopt(*listed, stand_in.has_value());
   if (trap.sprung()) return unreadable(name, trap);
   return reader;
+}
+
+// A VRT knows one no-data value of a tile. If it agrees with that one, the tile's others hold too.
+void BandReader::adopt(const TileReading& listed, bool has_stand_in) {
+  const auto is_listed = [&](double value) { return std::ranges::count(listed.nodata, value) > 0; };
+  const auto own = nodata_of(band_);
+  if (is_nodata_stated_ || (own && !has_stand_in && !is_listed(*own))) {
+    nodata_.clear();
+    doubts_.clear();
+  }
+  if (has_stand_in) nodata_.push_back(own.value_or(NAN));
+  std::erase_if(doubts_, [&](const Doubt& doubt) { return is_listed(doubt.value); });
+  std::ranges::copy(listed.nodata, std::back_inserter(nodata_));
+  std::ranges::copy(listed.doubts, std::back_inserter(doubts_));
+  hidden_ = listed.hidden;
+  signed_ |= listed.has_signed_bytes && !has_wide_values();
+  reclass_ = listed.reclass;
+  left_out_ = reclass_.empty() ? 0 : UINT8_MAX;
+  if (!reclass_.empty()) doubts_.clear();
+}
+
+TileReading BandReader::reading_of_its_tiles() const {
+  return {.nodata = nodata_,
+          .doubts = doubts_,
+          .has_signed_bytes = signed_ && !has_wide_values(),
+          .reclass = reclass_};
+}
+
+ByteSet BandReader::clear_bytes(const Palette& palette) const {
+  ByteSet clear{true};
+  for (size_t byte = 0; byte < clear.size() && reclass_.empty(); ++byte) {
+    clear[byte] = palette[byte] == no_data || palette[byte] == hidden_;
+  }
+  return clear;
 }
 
 bool BandReader::has_wide_values() const {
@@ -84,74 +126,59 @@ NoDataRule BandReader::no_data_rule() const {
   return rule;
 }
 
-Result<> BandReader::read(const MosaicView& view, Cells& cells, const ReadChecks& checks) {
-  const Rect& rect = view.rect;
+Result<> BandReader::read(const Rect& rect, Cells& cells, const ReadChecks& checks) {
   cells.reset(rect);
   if (rect.empty()) return {};
-  TRY(members_.check(view, checks_sizes_));
   const ErrorTrap trap;
-  TRY_ASSIGN(bool done, checks.watch(band_, [&] { return read_validity(rect, view.gaps); }));
-  if (!done) return fail(blame(view, trap));
+  TRY_ASSIGN(bool done, checks.watch(band_, [&] { return read_validity(rect); }));
+  if (!done) return unreadable(name_, trap);
 
-  const bool ready_as_stored = value_bytes_of(band_) == 1 && validity.empty();
+  const bool ready_as_stored = value_bytes_of(band_) == 1 && validity.empty() && reclass_.empty();
   if (!ready_as_stored) stored_values.resize(rect.cell_count() * value_bytes_of(band_));
   uint8_t* values = ready_as_stored ? cells.data() : stored_values.data();
-  TRY_ASSIGN(done, members_.read(view, band_, values, checks));
-  if (!done) {
-    for (const MosaicMember* member : view.members) TRY(checks.check_file(member->path));
-    TRY_ASSIGN(done,
-               checks.watch(band_, [&] { return read_values(band_, rect, values, rect.cols); }));
-  }
-  if (!done || trap.sprung()) return fail(blame(view, trap));
+  TRY_ASSIGN(done,
+             checks.watch(band_, [&] { return read_values(band_, rect, values, rect.cols); }));
+  if (!done || trap.sprung()) return unreadable(name_, trap);
   if (ready_as_stored) {
     name_bytes(cells.palette);
   } else {
     TRY(encode(cells));
   }
-  return check_for_leftovers(cells);
+  return check_doubts(cells);
 }
 
-Result<> BandReader::check_for_leftovers(const Cells& cells) const {
-  for (const double value : leftovers_) {
+Result<> BandReader::check_doubts(const Cells& cells) const {
+  for (const auto& [value, refusal] : doubts_) {
     const auto byte = std::ranges::find(cells.palette, value) - cells.palette.begin();
-    if (byte == std::ssize(cells.palette) ||
-        std::memchr(cells.data(), static_cast<int>(byte), cells.rect().cell_count()) == nullptr) {
-      continue;
+    if (byte < std::ssize(cells.palette) &&
+        std::memchr(cells.data(), static_cast<int>(byte), cells.rect().cell_count()) != nullptr) {
+      return fail(refusal);
     }
-    if (!nodata_of(band_)) {
-      return fail(Problem::bad_input,
-                  "{0} has no no-data value, but holds {1}, which its item missing_value calls "
-                  "no-data; if {1} is a class, pass --nodata none, and if not, --nodata {1}.",
-                  name_, value);
-    }
-    return fail(Problem::bad_input,
-                "{0} has the no-data value {1}, but also holds {2}, which its item missing_value "
-                "calls no-data; if {2} is a class, pass --nodata {1}, and if not, add --reclass "
-                "{2}=nodata to that.",
-                name_, nodata_of(band_).value_or(0), value);
   }
   return {};
 }
 
-// GDAL does not always say which member of a mosaic it could not open.
-Error BandReader::blame(const MosaicView& view, const ErrorTrap& trap) const {
-  for (const MosaicMember* member : view.members) {
-    const auto dataset = open_dataset(member->path);
-    if (!dataset) return dataset.error();
+Error BandReader::doubt_about_leftover(double value) const {
+  if (!nodata_of(band_)) {
+    return {
+        Problem::bad_input,
+        fmt::format("{0} has no no-data value, but holds {1}, which its item missing_value calls "
+                    "no-data; if {1} is a class, pass --nodata none, and if not, --nodata {1}.",
+                    name_, value)};
   }
-  return unreadable(name_, trap).value();
+  return {
+      Problem::bad_input,
+      fmt::format("{0} has the no-data value {1}, but also holds {2}, which its item missing_value "
+                  "calls no-data; if {2} is a class, pass --nodata {1}, and if not, add --reclass "
+                  "{2}=nodata to that.",
+                  name_, nodata_of(band_).value_or(0), value)};
 }
 
-bool BandReader::read_validity(const Rect& rect, std::span<const Rect> gaps) {
+bool BandReader::read_validity(const Rect& rect) {
   validity.clear();
-  if (mask_ == nullptr && gaps.empty()) return true;
-  validity.resize(rect.cell_count(), 1);
-  if (mask_ != nullptr && !read_mask(mask_, rect, validity.data())) return false;
-  for (const Rect& gap : gaps) {
-    for (int64_t row = gap.row; row < gap.end_row(); ++row) {
-      std::memset(&validity[(row - rect.row) * rect.cols + (gap.col - rect.col)], 0, gap.cols);
-    }
-  }
+  if (mask_ == nullptr) return true;
+  validity.resize(rect.cell_count());
+  if (!read_mask(mask_, rect, validity.data())) return false;
   if (std::memchr(validity.data(), 0, validity.size()) == nullptr) validity.clear();
   return true;
 }
@@ -238,9 +265,10 @@ Result<> BandReader::encode_as(Cells& cells) const {
       continue;
     }
     if constexpr (Reclasses) {
-      const auto to = means_no_data(value) ? no_data : reclass_.target_of(value);
+      const bool is_no_data = means_no_data(value);
+      const auto to = is_no_data ? no_data : reclass_.target_of(value);
       if (to == no_data) {
-        out[i] = 0;
+        out[i] = is_no_data ? 0 : left_out_;
         continue;
       }
       if (to && is_undeclared_fill(value)) [[unlikely]] {
@@ -263,7 +291,7 @@ Result<> BandReader::encode_as(Cells& cells) const {
         continue;
       }
       if (!is_code) return fail(not_a_class(+values[i], cells.rect(), i));
-      if (classes == max_classes) {
+      if (classes == max_classes - (left_out_ == 0 ? 0 : 1)) {
         return fail(Problem::bad_input,
                     "{} holds more than {} classes; check that it is a classified map, or group "
                     "its values with ranges, as in --reclass '30..=1,*=0'.",

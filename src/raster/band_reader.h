@@ -1,22 +1,41 @@
 // Turns one band of one open raster into Cells: a byte for each cell, and a palette.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "grid/cells.h"
 #include "raster/open_dataset.h"
 #include "raster/open_raster.h"
-#include "raster/vrt/member_reader.h"
+#include "raster/read_checks.h"
 
 namespace patchcensus {
+
+using ByteSet = std::array<bool, 256>;
+
+// A value that may be a class or no-data. The map is refused if a cell holds it.
+struct Doubt {
+  double value = 0;
+  Error refusal;
+};
+
+// What a VRT says of one of the tiles that it lists. It overrules the tile's own no-data value.
+struct TileReading {
+  int band = 1;
+  std::vector<double> nodata;
+  std::vector<Doubt> doubts;
+  std::optional<double> hidden;  // Lower tiles show through it, even if --nodata makes it a class.
+  bool uses_mask = false;
+  bool has_signed_bytes = false;
+  Reclass reclass;
+};
 
 // It holds its own dataset, and serves one thread at a time, inside Snapshot::run.
 class BandReader {
  public:
   // Refuses a file in which no single band is meant.
   [[nodiscard]] static Result<BandReader> open(const std::string& name,
-                                               const RasterOptions& options);
+                                               const RasterOptions& options,
+                                               const TileReading* listed = nullptr);
 
   [[nodiscard]] GDALDatasetH dataset() const { return dataset_.get(); }
   [[nodiscard]] GDALRasterBandH band() const { return band_; }
@@ -24,19 +43,24 @@ class BandReader {
   [[nodiscard]] bool has_wide_values() const;
   [[nodiscard]] NoDataRule no_data_rule() const;
 
-  // The view's gaps become no-data. A raster that is no mosaic has neither gaps nor members.
-  [[nodiscard]] Result<> read(const MosaicView& view, Cells& cells, const ReadChecks& checks = {});
+  [[nodiscard]] TileReading reading_of_its_tiles() const;
+
+  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells, const ReadChecks& checks = {});
+
+  // Of cells that it has read: the bytes through which a lower tile shows.
+  [[nodiscard]] ByteSet clear_bytes(const Palette& palette) const;
 
  private:
-  [[nodiscard]] Error blame(const MosaicView& view, const ErrorTrap& trap) const;
-  [[nodiscard]] bool read_validity(const Rect& rect, std::span<const Rect> gaps);
+  void adopt(const TileReading& listed, bool has_stand_in);
+  [[nodiscard]] Error doubt_about_leftover(double value) const;
+  [[nodiscard]] bool read_validity(const Rect& rect);
   [[nodiscard]] Result<> encode(Cells& cells) const;
   template <class Value, bool Reclasses = false>
   [[nodiscard]] Result<> encode_as(Cells& cells) const;
   template <class Value>
   [[nodiscard]] Error not_a_class(Value value, const Rect& rect, size_t index) const;
   [[nodiscard]] bool is_undeclared_fill(double value) const;
-  [[nodiscard]] Result<> check_for_leftovers(const Cells& cells) const;
+  [[nodiscard]] Result<> check_doubts(const Cells& cells) const;
   void name_bytes(Palette& palette) const;
 
   std::string name_;
@@ -45,11 +69,14 @@ class BandReader {
   GDALRasterBandH mask_ = nullptr;
   bool signed_ = false;
   bool is_nodata_stated_ = false;
-  bool checks_sizes_ = false;
   std::vector<double> nodata_;
-  std::vector<double> leftovers_;  // Refused if a cell holds one.
-  Reclass reclass_;                // Empty unless it is applied here.
-  MemberReader members_;
+  std::vector<Doubt> doubts_;
+  std::optional<double> hidden_;
+  Reclass reclass_;  // Empty unless it is applied here.
+
+  // The byte for the cells that `reclass_` leaves out. In a listed tile they differ from no-data,
+  // since no lower tile shows through them.
+  uint8_t left_out_ = 0;
 };
 
 }  // namespace patchcensus

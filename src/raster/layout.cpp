@@ -1,7 +1,11 @@
 #include "raster/layout.h"
 
+#include <cmath>
+
 #include "raster/blocks.h"
 #include "raster/open_dataset.h"
+#include "raster/vrt/vrt_band.h"
+#include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
 namespace {
@@ -40,18 +44,25 @@ Storage storage_of_file(GDALRasterBandH band) {
           .top_down_only = stream || has_huge_blocks(band)};
 }
 
-Storage storage_of(GDALRasterBandH band, const MaybeMosaic& members, int depth) {
-  if (!members || members->empty() || depth == deepest_nesting) return storage_of_file(band);
-  const MosaicMember& largest = *std::ranges::max_element(
-      *members, {}, [](const MosaicMember& member) { return member.rect.cell_count(); });
+Result<Storage> storage_of(GDALRasterBandH band, int depth) {
+  TRY_ASSIGN(const auto vrt, read_vrt_band(band));
+  if (!vrt || vrt->kind == VrtKind::warped || depth == deepest_nesting)
+    return storage_of_file(band);
+  const VrtMember& largest = *std::ranges::max_element(vrt->members, {}, [](const VrtMember& each) {
+    return each.spans[0].to_size * each.spans[1].to_size;
+  });
   const auto dataset = open_dataset(largest.path);
   if (!dataset || GDAL(GDALGetRasterCount)(dataset->get()) == 0) {
     return storage_of_file(band);  // Reading that member will say what is wrong with it.
   }
   GDALRasterBandH inner = GDAL(GDALGetRasterBand)(dataset->get(), 1);
-  Storage storage = storage_of(inner, read_mosaic(inner), depth + 1);
-  storage.aligned &= std::ranges::all_of(*members, [&](const MosaicMember& member) {
-    return member.rect.col % storage.block.cols == 0 && member.rect.row % storage.block.rows == 0;
+  TRY_ASSIGN(Storage storage, storage_of(inner, depth + 1));
+  const auto is_aligned = [](const Span& span, int64_t block) {
+    return std::fmod(std::round(span.to), static_cast<double>(block)) == 0;
+  };
+  storage.aligned &= std::ranges::all_of(vrt->members, [&](const VrtMember& member) {
+    return is_aligned(member.spans[0], storage.block.cols) &&
+           is_aligned(member.spans[1], storage.block.rows);
   });
   return storage;
 }
@@ -62,24 +73,24 @@ int64_t whole_blocks(int64_t wanted, int64_t block) {
 
 }  // namespace
 
-Layout choose_layout(GDALRasterBandH band, const MaybeMosaic& members) {
-  const Storage storage = storage_of(band, members, 0);
+Result<Layout> choose_layout(GDALRasterBandH band) {
+  TRY_ASSIGN(const Storage storage, storage_of(band, 0));
   const int64_t map_cols = GDAL(GDALGetRasterBandXSize)(band);
   const auto band_rows = [&](int64_t cols) {
     return std::clamp<int64_t>(band_budget_bytes / value_bytes_of(band) / cols, 1, chunk_side);
   };
-  if (storage.top_down_only) return {{map_cols, band_rows(map_cols)}, true};
+  if (storage.top_down_only) return Layout{{map_cols, band_rows(map_cols)}, true};
   if (storage.striped) {
     // In a wide mosaic a band is as wide as one member, so a strip is decoded twice at worst.
     const bool whole_width = storage.block.cols < chunk_side || 4 * storage.block.cols > map_cols;
     const int64_t cols = whole_width && storage.block.rows <= band_rows(map_cols)
                              ? map_cols
                              : std::min(map_cols, whole_blocks(chunk_side, storage.block.cols));
-    return {{cols, whole_blocks(band_rows(cols), storage.block.rows)}};
+    return Layout{{cols, whole_blocks(band_rows(cols), storage.block.rows)}};
   }
   // A block that straddles two chunks is decoded for both, and larger chunks have fewer such.
   const int64_t side = storage.aligned ? chunk_side : 2 * chunk_side;
-  return {{whole_blocks(side, storage.block.cols), whole_blocks(side, storage.block.rows)}};
+  return Layout{{whole_blocks(side, storage.block.cols), whole_blocks(side, storage.block.rows)}};
 }
 
 Shape chunk_for_tiles(Shape chunk, int64_t tile_cols, const std::vector<Rect>& places) {

@@ -8,7 +8,7 @@
 #pragma once
 
 #include "grid/rect.h"
-#include "raster/vrt/mosaic.h"
+#include "raster/gdal.h"
 
 namespace patchcensus {
 
@@ -17,9 +17,8 @@ struct Layout {
   bool top_down_only = false;
 };
 
-// A mosaic is taken to be stored throughout like its largest member. `members` are what read_mosaic
-// gives for the band.
-[[nodiscard]] Layout choose_layout(GDALRasterBandH band, const MaybeMosaic& members);
+// A mosaic is taken to be stored throughout like its largest member.
+[[nodiscard]] Result<Layout> choose_layout(GDALRasterBandH band);
 
 // For tiles at `places`, if the largest is `tile_cols` wide and alone would be read in `chunk`.
 [[nodiscard]] Shape chunk_for_tiles(Shape chunk, int64_t tile_cols,

@@ -14,9 +14,9 @@
 #include "raster/parallel_reading.h"
 #include "raster/spool.h"
 #include "raster/transposed.h"
-#include "raster/vrt/mosaic.h"
+#include "raster/vrt/computed_vrt.h"
 #include "raster/vrt/sources.h"
-#include "raster/vrt/stray_zeros.h"
+#include "raster/vrt/tile_list.h"
 
 namespace patchcensus {
 namespace {
@@ -41,13 +41,15 @@ class Raster final : public CellSource {
     info_.legend = read_legend(reader.band());
     warn_of_ignored_properties(reader.band(), options_, info_.warnings);
     parallel_ = allows_parallel_reading(reader.dataset());
-    mosaic_ = read_mosaic(reader.band());
-    if (!options_.says_what_zero_is()) {
-      TRY(check_for_stray_zeros(reader.band(), mosaic_, files_->name()));
-    }
     checks_ = std::make_unique<ReadChecks>();
-    TRY(check_sources(reader.band(), mosaic_, *checks_, info_.warnings));
-    layout_ = choose_layout(reader.band(), mosaic_);
+    TRY(check_sources(reader.band(), *checks_, info_.warnings));
+    TRY_ASSIGN(const auto vrt, read_vrt_band(reader.band()));
+    if (vrt && vrt->kind == VrtKind::tile_list) {
+      TRY_ASSIGN(tiles_, open_tile_list(reader, *vrt, *checks_));
+    } else if (vrt) {
+      TRY(check_computed_vrt(reader.band(), *vrt, *checks_));
+    }
+    TRY_ASSIGN(layout_, choose_layout(reader.band()));
     std::ranges::copy(files_->warnings(), std::back_inserter(info_.warnings));
     return {};
   }
@@ -67,19 +69,20 @@ class Raster final : public CellSource {
   }
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
-    return with_reader([&](BandReader& reader) {
-      return reader.read(mosaic_ ? view_of(rect, *mosaic_) : MosaicView{rect}, cells, *checks_);
-    });
+    const auto turn = wait_for_turn();
+    if (tiles_) return tiles_->read(rect, cells);
+    return with_reader([&](BandReader& reader) { return reader.read(rect, cells, *checks_); });
   }
 
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
-    if (mosaic_ && view_of(rect, *mosaic_).members.empty()) return no_data;
-    if (mosaic_ || rect.empty() || layout_.top_down_only) return std::nullopt;
+    if (tiles_) return tiles_->is_gap(rect) ? std::optional(no_data) : std::nullopt;
+    if (rect.empty() || layout_.top_down_only) return std::nullopt;
+    const auto turn = wait_for_turn();
     std::optional<Code> code;
     const auto outcome = with_reader([&](BandReader& reader) -> Result<> {
       if (reader.masked() || !is_left_out(reader.band(), rect)) return {};
       Cells corner;  // GDAL makes up such a block without touching the file.
-      TRY(reader.read({{rect.col, rect.row, 1, 1}}, corner));
+      TRY(reader.read({rect.col, rect.row, 1, 1}, corner));
       code = corner.code_at(rect.col, rect.row);
       return {};
     });
@@ -90,7 +93,6 @@ class Raster final : public CellSource {
   // A reader under which GDAL raised any error is closed, whatever the calls returned. It may have
   // cached zeros for cells that it could not read, or noted such a block as left out of the file.
   [[nodiscard]] Result<> with_reader(const std::function<Result<>(BandReader&)>& use) const {
-    const auto turn = wait_for_turn();
     TRY_ASSIGN(BandReader reader, files_->run_and_confirm_errors([&]() -> Result<BandReader> {
       TRY_ASSIGN(BandReader taken, take_reader());
       const ErrorTrap trap;
@@ -126,8 +128,8 @@ class Raster final : public CellSource {
   const RasterOptions& options_;
   MapInfo info_;
   Layout layout_;
-  MaybeMosaic mosaic_;
   std::unique_ptr<ReadChecks> checks_;
+  std::unique_ptr<TileReader> tiles_;  // Of a VRT that only lists them. GDAL reads any other.
   bool parallel_ = false;
   bool is_transposed_ = false;
   mutable std::mutex reading_mutex_;  // Held during each read, unless `parallel_`.

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "raster/open_dataset.h"
-#include "raster/vrt/mosaic.h"
 #include "raster/vrt/sources.h"
 
 namespace patchcensus {

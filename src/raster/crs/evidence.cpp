@@ -4,7 +4,6 @@
 #include "raster/crs/arcgis_metadata.h"
 #include "raster/crs/coordinate_arrays.h"
 #include "raster/open_dataset.h"
-#include "raster/vrt/mosaic.h"
 #include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {

@@ -6,7 +6,6 @@
 #include "raster/files/shared_file.h"
 #include "raster/files/side_files.h"
 #include "raster/gdal.h"
-#include "raster/vrt/tile_places.h"
 #include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
@@ -128,9 +127,7 @@ std::string with_gdal_paths(std::string_view vrt, const MemberStandIn& stand_in)
   const KeptErrorState state;
   const ErrorTrap ignored;  // GDAL will meet the same error.
   const Xml xml(GDAL(CPLParseXMLString)(text.c_str()));
-  const bool is_off_grid = has_tile_off_grid(xml);
-  if (is_off_grid) snap_tiles_to_grid(xml);
-  if (!rename_members(xml.get(), stand_in) && !is_off_grid) return text;
+  if (!rename_members(xml.get(), stand_in)) return text;
   char* renamed = GDAL(CPLSerializeXMLTree)(xml.get());
   if (renamed != nullptr) text = renamed;
   GDAL(VSIFree)(renamed);

@@ -24,8 +24,7 @@ inline constexpr std::string_view upload_scheme = "upload://";
 // Gives the path that is to be read in place of a VRT's member, or an empty one.
 using MemberStandIn = std::function<std::string(const std::string& name, bool is_relative)>;
 
-// The text of a VRT, with gdal_path_of() applied to the name of each member, and with its tiles
-// moved to whole cells.
+// The text of a VRT, with gdal_path_of() applied to the name of each member.
 [[nodiscard]] std::string with_gdal_paths(std::string_view vrt, const MemberStandIn& stand_in = {});
 
 // Whether it lies within another file, such as a zip archive or a gzip file.

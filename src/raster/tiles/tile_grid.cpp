@@ -17,12 +17,6 @@ namespace {
 namespace geometry = boost::geometry;
 using Box = geometry::model::box<geometry::model::point<int64_t, 2, geometry::cs::cartesian>>;
 
-// Files round their corners and cell sizes. The error from a size with eight digits, such as
-// 0.000083333333, grows with the distance, to 0.02 cells across a global map.
-double tolerance_at(double distance_cells) {
-  return std::min(0.01 + 2e-8 * distance_cells, 0.25);
-}
-
 struct Tile {
   const TileFormat* format;
   const TileHeader* header;
@@ -65,7 +59,8 @@ class Standard {
 
   // False for NaN.
   static bool is_near(Position position, double col, double row) {
-    return std::hypot(position[0] - col, position[1] - row) <= tolerance_at(std::hypot(col, row));
+    return std::hypot(position[0] - col, position[1] - row) <=
+           grid_tolerance_at(std::hypot(col, row));
   }
 
   static std::string cell_size_of(const Tile& tile) {
@@ -134,6 +129,12 @@ Result<Placement> place_all(const std::string& folder, const std::vector<Tile>& 
 
 }  // namespace
 
+// The error from a size with eight digits, such as 0.000083333333, grows with the distance, to 0.02
+// cells across a global map.
+double grid_tolerance_at(double distance_cells) {
+  return std::min(0.01 + 2e-8 * distance_cells, 0.25);
+}
+
 struct TileIndex::Tree {
   geometry::index::rtree<std::pair<Box, size_t>, geometry::index::quadratic<8>> boxes;
 };
@@ -141,7 +142,9 @@ struct TileIndex::Tree {
 TileIndex::TileIndex(const std::vector<Rect>& tiles) {
   std::vector<std::pair<Box, size_t>> boxes;
   boxes.reserve(tiles.size());
-  for (const Rect& tile : tiles) boxes.emplace_back(box_of(tile), boxes.size());
+  for (size_t index = 0; index < tiles.size(); ++index) {
+    if (!tiles[index].empty()) boxes.emplace_back(box_of(tiles[index]), index);
+  }
   tree_ = std::make_shared<Tree>(Tree{{boxes.begin(), boxes.end()}});
 }
 

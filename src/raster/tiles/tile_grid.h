@@ -18,6 +18,10 @@ struct PlacedTile {
   Rect rect;
 };
 
+// In cells. Files round their corners and cell sizes, so a tile may lie this far off the grid of
+// another one at that distance.
+[[nodiscard]] double grid_tolerance_at(double distance_cells);
+
 class TileIndex {
  public:
   explicit TileIndex(const std::vector<Rect>& tiles);

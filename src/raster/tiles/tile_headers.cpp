@@ -45,9 +45,8 @@ Result<TileHeaders> read_header(const Snapshot& folder, const FileVersion& tile)
     return fail(Problem::bad_input, "The tile {} is not a GeoTIFF; convert or remove it.", name);
   }
   const Rect rect = rect_of(reader.band());
-  TileHeader header{.file = tile,
-                    .shape = {rect.cols, rect.rows},
-                    .chunk = choose_layout(reader.band(), std::nullopt).chunk};
+  TRY_ASSIGN(const Layout layout, choose_layout(reader.band()));
+  TileHeader header{.file = tile, .shape = {rect.cols, rect.rows}, .chunk = layout.chunk};
   if (GDAL(GDALGetGeoTransform)(reader.dataset(), header.transform.data()) != CE_None) {
     return fail(
         Problem::bad_input,

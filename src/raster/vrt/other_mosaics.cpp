@@ -3,7 +3,6 @@
 #include <gdal_utils.h>
 #include <ogr_srs_api.h>
 #include <atomic>
-#include <cmath>
 #include <cstring>
 #include <map>
 #include <mutex>
@@ -13,11 +12,10 @@
 #include "raster/files/locations.h"
 #include "raster/files/read_watch.h"
 #include "raster/files/snapshot.h"
-#include "raster/vrt/mosaic.h"
 #include "raster/vrt/stac_items.h"
 #include "raster/vrt/stac_pages.h"
 #include "raster/vrt/tile_index.h"
-#include "raster/vrt/tile_places.h"
+#include "raster/vrt/vrt_band.h"
 #include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
@@ -141,20 +139,6 @@ std::vector<char*> as_list(Names& words) {
   return list;
 }
 
-struct Grid {
-  std::array<double, 4> bounds{};  // West, south, east and north.
-  double cell_width = 0;
-  double cell_height = 0;
-};
-
-Grid grid_of(GDALDatasetH mosaic) {
-  std::array<double, 6> t{};
-  GDAL(GDALGetGeoTransform)(mosaic, t.data());
-  const double east = t[0] + t[1] * GDAL(GDALGetRasterXSize)(mosaic);
-  const double south = t[3] + t[5] * GDAL(GDALGetRasterYSize)(mosaic);
-  return {{t[0], south, east, t[3]}, t[1], -t[5]};
-}
-
 // For gdalbuildvrt.
 Names words_for(const char* option, const std::vector<double>& numbers) {
   Names words{option};
@@ -162,10 +146,13 @@ Names words_for(const char* option, const std::vector<double>& numbers) {
   return words;
 }
 
-Names words_for(const Grid& grid) {
-  Names words = words_for("-te", {grid.bounds.begin(), grid.bounds.end()});
-  std::ranges::copy(words_for("-tr", {grid.cell_width, grid.cell_height}),
-                    std::back_inserter(words));
+Names words_for_grid_of(GDALDatasetH mosaic) {
+  std::array<double, 6> t{};
+  GDAL(GDALGetGeoTransform)(mosaic, t.data());
+  const double east = t[0] + t[1] * GDAL(GDALGetRasterXSize)(mosaic);
+  const double south = t[3] + t[5] * GDAL(GDALGetRasterYSize)(mosaic);
+  Names words = words_for("-te", {t[0], south, east, t[3]});
+  std::ranges::copy(words_for("-tr", {t[1], -t[5]}), std::back_inserter(words));
   return words;
 }
 
@@ -183,10 +170,9 @@ tl::unexpected<Error> cannot_join(const std::string& path, const std::string& re
               without_remote_prefix(path), reason);
 }
 
-// The same tiles, on the grid that `words` give. Those that GDAL's driver would warp or convert are
-// refused.
-Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles& parts, Names words,
-                         const std::string& path) {
+// The same tiles on the same grid. Those that GDAL's driver would warp or convert are refused.
+Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles& parts, const std::string& path) {
+  Names words = words_for_grid_of(mosaic);
   const ErrorTrap trap;
   Names& tiles = parts.tiles;
   words.emplace_back("-strict");  // Or it would leave out the tiles that it cannot use.
@@ -208,61 +194,20 @@ Result<Dataset> vrt_like(GDALDatasetH mosaic, IndexedTiles& parts, Names words,
   return cannot_join(path, trap.sprung() ? trap.reason() : "they have another CRS");
 }
 
-// For tiles that drift off the grid of `first`, since its cell size is rounded. Their corners tell
-// the true one.
-Result<Xml> on_their_true_grid(OtherMosaic& mosaic, const Xml& first, const std::string& path) {
-  const Grid stated = grid_of(mosaic.dataset.get());
-  const Names words = words_for("-tr", {true_size_of_cells(first, "x", stated.cell_width),
-                                        true_size_of_cells(first, "y", stated.cell_height)});
-  TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), mosaic.parts, words, path));
-  // The mosaic's bounds are rounded to its cells, unless it states bounds of its own.
-  const double slack = 1.5 * std::max(stated.cell_width, stated.cell_height);
-  const auto is_near = [&](double one, double other) { return std::abs(one - other) < slack; };
-  Xml xml = xml_of(vrt.get());
-  if (std::ranges::equal(stated.bounds, grid_of(vrt.get()).bounds, is_near) &&
-      snap_tiles_to_grid(xml)) {
-    return xml;
-  }
-  return fail(Problem::bad_input,
-              "The tiles of {} drift off any one grid, since their cells differ slightly in size; "
-              "choose one size, and join them with gdalbuildvrt -tr WIDTH HEIGHT.",
-              without_remote_prefix(path));
-}
-
-bool is_in_degrees(GDALDatasetH mosaic) {
-  OGRSpatialReferenceH crs = GDAL(GDALGetSpatialRef)(mosaic);
-  return crs != nullptr && GDAL(OSRIsGeographic)(crs) != 0;
-}
-
 Result<Dataset> as_vrt(OtherMosaic mosaic, const std::string& path) {
   // One with several subdatasets has no cells of its own.
   if (GDAL(GDALGetRasterCount)(mosaic.dataset.get()) == 0) return std::move(mosaic.dataset);
-  const Grid grid = grid_of(mosaic.dataset.get());
-  TRY_ASSIGN(const Dataset vrt,
-             vrt_like(mosaic.dataset.get(), mosaic.parts, words_for(grid), path));
-  Xml xml = xml_of(vrt.get());
+  TRY_ASSIGN(const Dataset vrt, vrt_like(mosaic.dataset.get(), mosaic.parts, path));
+  TRY_ASSIGN(const auto band, read_vrt_band(GDAL(GDALGetRasterBand)(vrt.get(), 1)));
   // GDAL would take the mean size of STAC items, and that of the first tile of an index.
-  const bool may_resample = mosaic.parts.states_cell_size;
-  if (!may_resample && resamples_a_tile(xml)) {
+  if (band && !mosaic.parts.states_cell_size &&
+      std::ranges::any_of(band->members, &VrtMember::is_resampled)) {
     return fail(Problem::bad_input,
                 "The tiles of {} have cells of different sizes; choose one size, and join them "
-                "with gdalbuildvrt -tr WIDTH HEIGHT.",
+                "with gdalwarp -tr WIDTH HEIGHT -dstnodata VALUE TILES fixed.tif.",
                 without_remote_prefix(path));
   }
-  // In metres or feet a size is believed: 30.48 is exact, though it is a rounding of many others.
-  const bool in_degrees = is_in_degrees(vrt.get());
-  const bool drifts = in_degrees && (has_tiles_on_another_grid(xml, "x", grid.cell_width) ||
-                                     has_tiles_on_another_grid(xml, "y", grid.cell_height));
-  const bool is_rounded = in_degrees && (may_be_coarsely_rounded(grid.cell_width) ||
-                                         may_be_coarsely_rounded(grid.cell_height));
-  // Between tiles of an exact size a gap is real, so no cell is made up to close it.
-  const bool is_exact = !is_rounded && !resamples_a_tile(xml);
-  const bool keeps_cells =
-      snap_tiles_to_grid(xml, is_exact ? NarrowGaps::close_if_harmless : NarrowGaps::close);
-  if (!may_resample && (drifts || !keeps_cells)) {
-    TRY_ASSIGN(xml, on_their_true_grid(mosaic, xml_of(vrt.get()), path));
-  }
-  char* const serialized = GDAL(CPLSerializeXMLTree)(xml.get());
+  char* const serialized = GDAL(CPLSerializeXMLTree)(xml_of(vrt.get()).get());
   const std::string text = text_of(serialized);
   GDAL(VSIFree)(serialized);
   {

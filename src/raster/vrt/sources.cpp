@@ -1,13 +1,13 @@
 #include "raster/vrt/sources.h"
 
-#include "base/text.h"
+#include <cstring>
+
 #include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/crs/georeference.h"
 #include "raster/files/locations.h"
 #include "raster/files/snapshot.h"
 #include "raster/open_dataset.h"
-#include "raster/vrt/member_values.h"
 #include "raster/vrt/other_mosaics.h"
 #include "raster/whole_file.h"
 
@@ -28,56 +28,12 @@ void collect(const CPLXMLNode* node, const std::filesystem::path& folder,
   for (const CPLXMLNode* child : children_of(node)) collect(child, folder, paths);
 }
 
-// A source has, and a remark such as <DataSource>ESA</DataSource> has not.
-bool has_elements(const CPLXMLNode* node) {
-  for (const CPLXMLNode* child = node->psChild; child != nullptr; child = child->psNext) {
-    if (child->eType == CXT_Element) return true;
-  }
-  return false;
-}
-
-// The names of the sources in `node` or after it, but for those that every GDAL knows.
-void collect_newer_sources(const CPLXMLNode* node, std::set<std::string>& kinds) {
-  static const std::set<std::string_view> old{"SimpleSource", "ComplexSource", "AveragedSource",
-                                              "KernelFilteredSource"};
-  for (; node != nullptr; node = node->psNext) {
-    if (node->pszValue == std::string_view("VRTRasterBand")) {
-      for (const CPLXMLNode* child : children_of(node)) {
-        const std::string_view name = child->pszValue;
-        if (name.ends_with("Source") && !old.contains(name) && has_elements(child))
-          kinds.emplace(name);
-      }
-    }
-    collect_newer_sources(node->psChild, kinds);
-  }
-}
-
-// GDAL skips a kind of source that a later version brought, and shows no cells there.
-Result<> check_gdal_knows_its_sources(GDALDatasetH dataset, const Xml& vrt) {
-  const std::string name = text_of(GDAL(GDALGetDescription)(dataset));
-  if (name.empty()) return {};
-  const KeptErrorState state;
-  const ErrorTrap ignored;
-  if (constexpr std::string_view view = "vrt://"; in_lower_case(name).starts_with(view)) {
-    // Such a view has copies of the sources that were loaded, so the VRT beneath it is no member.
-    const auto beneath = open_dataset(name.substr(view.size(), name.find('?') - view.size()));
-    const Xml its_own = beneath ? xml_of(beneath->get()) : Xml();
-    return its_own ? check_gdal_knows_its_sources(beneath->get(), its_own) : Result<>();
-  }
-  const bool is_inline = name.starts_with('<');
-  const Xml written(GDAL(CPLParseXMLString)((is_inline ? name : text_in(name)).c_str()));
-  std::set<std::string> wanted;
-  std::set<std::string> loaded;
-  collect_newer_sources(written.get(), wanted);
-  collect_newer_sources(vrt.get(), loaded);
-  for (const std::string& kind : wanted) {
-    if (loaded.contains(kind)) continue;
-    return fail(Problem::bad_input,
-                "This version of GDAL cannot read the {} in {}; use a newer one, or make one file "
-                "of it with the GDAL that wrote it.",
-                kind, is_inline ? "that VRT" : shown_name_of(name));
-  }
-  return {};
+// Opening each of thousands of members would take seconds, or minutes over a network. So we look at
+// the start of a local file, as GDAL does, and believe the name of a remote TIFF.
+bool may_be_vrt(const std::string& path) {
+  if (const auto start = start_of_local_file(path))
+    return start->find("<VRTDataset") != start->npos;
+  return strcasestr(path.c_str(), ".tif") == nullptr || strcasestr(path.c_str(), "vrt") != nullptr;
 }
 
 // `doubt` gets one sentence, about the first source whose place nothing confirms.
@@ -120,9 +76,7 @@ class SourceChecker {
     }
     const Xml vrt = xml_of(dataset);
     if (!vrt || depth > deepest_nesting) return {};
-    TRY(check_gdal_knows_its_sources(dataset, vrt));
     for (const std::string& path : sources_but_geotiffs(dataset, vrt)) {
-      opened_.insert(path);
       const auto source = open_dataset(path);
       // If it cannot be opened, reading will say why.
       if (!source || GDAL(GDALGetRasterCount)(source->get()) == 0) continue;
@@ -132,70 +86,78 @@ class SourceChecker {
     return {};
   }
 
-  // Of what becomes of the band's members. Requires: check_files has passed.
-  [[nodiscard]] Result<> check_members(GDALRasterBandH band, const MaybeMosaic& members,
-                                       int depth) {
-    if (depth > deepest_nesting) return {};
-    if (const auto warp = members ? std::nullopt : read_warp(band)) {
-      // GDAL has opened it with the warp. If it is a VRT, no later read would start its check.
-      if (const auto source = open_dataset(warp->source.path)) {
-        TRY(check_header(warp->source, source->get()));
-      }
-      return check_member(warp->source, /*is_in_view=*/false, depth);
-    }
-    if (!members) return {};
-    for (const MosaicMember& member : *members) TRY(check_member(member, depth == 0, depth));
-    return {};
-  }
-
   std::string doubt;
 
  private:
-  // We learn that a member is needed from the view that is read, or else from GDAL's reading of its
-  // file. The second is sure only for a GeoTIFF that comes through our file system.
-  [[nodiscard]] Result<> check_member(const MosaicMember& member, bool is_in_view, int depth) {
-    const bool is_opened = opened_.contains(member.path);
-    const bool can_wait = is_in_view || (!is_opened && gdal_path_of(member.path) == member.path);
-    const auto check = [member, can_wait]() -> Result<> {
-      pin_member(member.path);
-      const auto dataset = open_dataset(member.path);
-      if (!dataset) return can_wait ? fail(dataset.error()) : Result<>();  // It may not be needed.
-      TRY(check_header(member, dataset->get()));
-      return check_values(member, dataset->get());
-    };
-    if (can_wait) {
-      checks_.put_off(member.path, check);
-    } else {
-      TRY(check());
-    }
-    const Dataset inner = is_opened ? open_if_vrt(member) : nullptr;
-    if (!inner) return {};
-    GDALRasterBandH band = GDAL(GDALGetRasterBand)(inner.get(), member.band);
-    return check_members(band, read_mosaic(band), depth + 1);
-  }
-
   ReadChecks& checks_;
   bool knows_zero_;
-  std::set<std::string> opened_;
 };
 
 }  // namespace
 
+bool is_plain_geotiff(const std::string& path) {
+  return !is_in_archive(path) && is_geotiff(path);
+}
+
 std::set<std::string> sources_but_geotiffs(GDALDatasetH dataset, const Xml& vrt) {
   std::set<std::string> paths;
   collect(vrt.get(), folder_of(dataset), paths);
-  std::erase_if(paths, [](const auto& path) { return !is_in_archive(path) && is_geotiff(path); });
+  std::erase_if(paths, is_plain_geotiff);
   return paths;
 }
 
-Result<> check_sources(GDALRasterBandH band, const MaybeMosaic& members, ReadChecks& checks,
+Result<> check_sources(GDALRasterBandH band, ReadChecks& checks,
                        std::vector<std::string>& warnings) {
   SourceChecker checker(checks,
                         Snapshot::current()->options().says_what_zero_is() || nodata_of(band) == 0);
   TRY(checker.check_files(GDAL(GDALGetBandDataset)(band), 0));
-  TRY(checker.check_members(band, members, 0));
   if (!checker.doubt.empty()) warnings.push_back(checker.doubt);
   return {};
+}
+
+Result<InnerVrt> open_inner_vrt(const VrtMember& member, int depth) {
+  // If it cannot be opened, reading it will say why.
+  auto dataset = may_be_vrt(member.path) ? open_dataset(member.path) : Dataset();
+  if (!dataset || !*dataset || member.band < 1 ||
+      member.band > GDAL(GDALGetRasterCount)(dataset->get())) {
+    return InnerVrt{};
+  }
+  InnerVrt inner{.band = GDAL(GDALGetRasterBand)(dataset->get(), member.band)};
+  inner.dataset = std::move(*dataset);
+  TRY_ASSIGN(inner.vrt, read_vrt_band(inner.band));
+  if (!inner.vrt || depth < deepest_nesting) return inner;
+  return fail(Problem::bad_input,
+              "{} names itself, or holds VRTs within VRTs more than {} deep; build one VRT "
+              "directly from the files that hold the cells.",
+              Snapshot::current()->name(), deepest_nesting);
+}
+
+Result<> check_header(const VrtMember& member, GDALDatasetH dataset) {
+  const std::string name = shown_name_of(member.path);
+  if (!member.built_from.empty() && member.band >= 1 &&
+      member.band <= GDAL(GDALGetRasterCount)(dataset)) {
+    const std::string now = describe_member(GDAL(GDALGetRasterBand)(dataset, member.band));
+    if (now != member.built_from) {
+      return fail(Problem::bad_input,
+                  "{} has {}, but had {} when its VRT was built; build the VRT again.", name, now,
+                  member.built_from);
+    }
+  }
+  if (driver_of(dataset) == "VRT" && !may_be_vrt(member.path)) {
+    return fail(Problem::bad_input,
+                "{} is named like a GeoTIFF but is a VRT, so its gaps cannot be found; give it a "
+                "name that ends in .vrt.",
+                name);
+  }
+  TRY(check_file_is_whole(dataset));
+  if (std::string loss = warning_of_lossy_compression(dataset); !loss.empty()) {
+    Snapshot::current()->warn(std::move(loss));
+  }
+  if (member.has_stated_unit) return {};
+  TRY_ASSIGN(const auto doubt, doubt_about_gdals_unit(dataset));
+  if (!doubt || (member.crs_unit_m && is_same_length(doubt->stated_m, *member.crs_unit_m)))
+    return {};
+  return fail(refusal_of(*doubt, name));
 }
 
 }  // namespace patchcensus

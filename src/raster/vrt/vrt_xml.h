@@ -12,6 +12,9 @@
 
 namespace patchcensus {
 
+// Of VRTs within VRTs, so that one that names itself comes to an end.
+inline constexpr int deepest_nesting = 4;
+
 struct DestroyXml {
   void operator()(CPLXMLNode* node) const { GDAL(CPLDestroyXMLNode)(node); }
 };

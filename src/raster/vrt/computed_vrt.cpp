@@ -1,0 +1,147 @@
+#include "raster/vrt/computed_vrt.h"
+
+#include <cmath>
+
+#include "raster/band_choice.h"
+#include "raster/blocks.h"
+#include "raster/files/locations.h"
+#include "raster/files/snapshot.h"
+#include "raster/tiles/tile_grid.h"
+#include "raster/vrt/member_values.h"
+#include "raster/vrt/other_mosaics.h"
+#include "raster/vrt/sources.h"
+#include "raster/vrt/tile_list.h"
+
+namespace patchcensus {
+namespace {
+
+// We suggest --nodata only for the VRT that was named. Another's own value would become a class.
+Result<> check_marks_gaps(GDALRasterBandH band, const VrtBand& vrt, int depth) {
+  if (vrt.marks_gaps) return {};
+  const std::string path = text_of(GDAL(GDALGetDescription)(GDAL(GDALGetBandDataset)(band)));
+  const char* remedy =
+      "make it again with gdalbuildvrt -vrtnodata VALUE or gdal_translate -a_nodata";
+  if (stands_in_for_a_mosaic(path)) remedy = "join its tiles with gdalbuildvrt -vrtnodata";
+  if (vrt.kind == VrtKind::warped) remedy = "make it again with gdalwarp -dstnodata";
+  if (vrt.has_function) remedy = "give it one with gdal_edit.py -a_nodata";
+  return fail(Problem::bad_input,
+              "GDAL computes the cells of {}, and would fill any gap with class 0, since {} has no "
+              "no-data value; {} VALUE, where VALUE fits the cells' type and is not a class{}.",
+              Snapshot::current()->name(), depth == 0 ? "it" : vrt.name, remedy,
+              depth > 0
+                  ? ", and then make the VRTs above it again"
+                  : ", or pass --nodata 0 if 0 is no class, or --nodata none if there are no gaps");
+}
+
+Result<> check_passes_on_gaps(GDALRasterBandH band, const VrtBand& vrt, const VrtMember& member,
+                              const VrtBand& inner) {
+  const bool keeps_value = is_same_value(vrt.nodata, inner.nodata) && !member.changes_values;
+  const bool reads_mask =
+      vrt.kind == VrtKind::warped ? !inner.nodata : member.uses_mask || mask_of(band) != nullptr;
+  if (!vrt.marks_gaps || keeps_value || reads_mask || is_same_value(member.hidden, inner.nodata)) {
+    return {};
+  }
+  return fail(Problem::bad_input,
+              "The gaps of {1} would count as a class, since {0} does not take over its no-data "
+              "value or its mask; make {0} again with gdalwarp -dstnodata VALUE, and with no other "
+              "option about no-data.",
+              vrt.name, inner.name);
+}
+
+// Those of which the member covers at least that share, along each axis.
+Rect cells_of(const VrtMember& member, double share, const Rect& map) {
+  const auto within = [](double edge, int64_t limit) {
+    return static_cast<int64_t>(std::fmin(std::fmax(edge, 0), static_cast<double>(limit)));
+  };
+  const auto& [x, y] = member.spans;
+  const int64_t col = within(std::floor(x.to + share), map.cols);
+  const int64_t row = within(std::floor(y.to + share), map.rows);
+  return {col, row, within(std::ceil(x.to_end() - share), map.cols) - col,
+          within(std::ceil(y.to_end() - share), map.rows) - row};
+}
+
+bool is_covered(const Rect& rect, std::span<const Rect> covers) {
+  if (rect.empty() || covers.empty()) return rect.empty();
+  const Rect cut = intersect(rect, covers.front());
+  if (cut.empty()) return is_covered(rect, covers.subspan(1));
+  const std::array rest{Rect{rect.col, rect.row, rect.cols, cut.row - rect.row},
+                        Rect{rect.col, cut.row, cut.col - rect.col, cut.rows},
+                        Rect{cut.end_col(), cut.row, rect.end_col() - cut.end_col(), cut.rows},
+                        Rect{rect.col, cut.end_row(), rect.cols, rect.end_row() - cut.end_row()}};
+  return std::ranges::all_of(rest,
+                             [&](const Rect& part) { return is_covered(part, covers.subspan(1)); });
+}
+
+Result<> check_makes_up_no_cells(const VrtBand& vrt, const Rect& map) {
+  constexpr double rounding = 1e-3;  // GDAL takes an edge that close for a whole number.
+  std::vector<Rect> covered;
+  for (const VrtMember& member : vrt.members)
+    covered.push_back(cells_of(member, 0.5 - rounding, map));
+  const TileIndex index(covered);
+  for (size_t i = 0; i < covered.size(); ++i) {
+    const Rect touched = cells_of(vrt.members[i], rounding, map);
+    if (touched == covered[i]) continue;
+    std::vector<Rect> near;
+    for (const size_t other : index.touching(touched)) near.push_back(covered[other]);
+    if (is_covered(touched, near)) continue;
+    return fail(Problem::bad_input,
+                "In {}, an edge of {} lies between the lines of the grid, and GDAL would make up a "
+                "row or a column there; resample the tiles with gdalwarp -tr WIDTH HEIGHT "
+                "-dstnodata VALUE TILES fixed.tif.",
+                vrt.name, shown_name_of(vrt.members[i].path));
+  }
+  return {};
+}
+
+// We learn that a member is needed when GDAL reads its file. That is sure only for a GeoTIFF that
+// comes through our file system, and that GDAL has not opened along with a warp.
+Result<> check_member(const VrtMember& member, const Conversion& conversion, bool is_warped,
+                      ReadChecks& checks) {
+  const bool can_wait = is_plain_geotiff(member.path) && gdal_path_of(member.path) == member.path;
+  if (const auto source = is_warped ? open_dataset(member.path) : Dataset(); source && *source) {
+    TRY(check_header(member, source->get()));
+  }
+  const auto check = [member, conversion, can_wait]() -> Result<> {
+    pin_member(member.path);
+    const auto dataset = open_dataset(member.path);
+    if (!dataset) return can_wait ? fail(dataset.error()) : Result<>();  // It may not be needed.
+    TRY(check_header(member, dataset->get()));
+    return check_values(member, conversion, dataset->get());
+  };
+  if (!can_wait) return check();
+  checks.put_off(member.path, check);
+  return {};
+}
+
+}  // namespace
+
+Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
+                            int depth) {
+  const bool needs_marks = !Snapshot::current()->options().says_what_zero_is();
+  const bool is_warped = vrt.kind == VrtKind::warped;
+  for (const VrtMember& member : vrt.members) {
+    TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
+    if (!inner.vrt) continue;
+    TRY(check_computed_vrt(inner.band, *inner.vrt, checks, depth + 1));
+    if (needs_marks) TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
+  }
+  if (needs_marks) TRY(check_marks_gaps(band, vrt, depth));
+  TRY(check_share_a_grid(vrt));
+  if (!is_warped) TRY(check_makes_up_no_cells(vrt, rect_of(band)));
+  for (const VrtMember& member : vrt.members) {
+    TRY(check_member(member, conversion_of(member, vrt, band), is_warped, checks));
+  }
+  return {};
+}
+
+Error hidden_class(const VrtMember& member, double value) {
+  return {
+      Problem::bad_input,
+      fmt::format("{0} has cells of class {1}, which its VRT hides because that is another "
+                  "member's no-data value; make the VRT again with gdalbuildvrt -vrtnodata "
+                  "VALUE, where VALUE fits the cells' type and is not a class, or pass --nodata "
+                  "{1} if {1} is no class.",
+                  shown_name_of(member.path), value)};
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,22 @@
+// Decides whether the cells that GDAL computes for a VRT (vrt_band.h) can be counted as they are.
+//
+// - Where no member covers a cell, GDAL makes up a zero. So the VRT, and each one beneath it, must
+//   have a no-data value or a mask, and must pass on the gaps of those beneath it.
+// - GDAL gives a member every cell that it touches. So some member must cover the middle of each.
+// - GDAL must not clamp or hide a member's classes (member_values.h).
+#pragma once
+
+#include "raster/read_checks.h"
+#include "raster/vrt/vrt_band.h"
+
+namespace patchcensus {
+
+// `vrt` describes `band`, and lies beneath `depth` others. What need not be checked before its
+// cells are read is left to `checks`.
+[[nodiscard]] Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt,
+                                          ReadChecks& checks, int depth = 0);
+
+// For a member without that no-data value, which its VRT has taken from another member.
+[[nodiscard]] Error hidden_class(const VrtMember& member, double value);
+
+}  // namespace patchcensus

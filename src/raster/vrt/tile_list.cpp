@@ -1,0 +1,185 @@
+#include "raster/vrt/tile_list.h"
+
+#include <cmath>
+
+#include "raster/blocks.h"
+#include "raster/files/snapshot.h"
+#include "raster/vrt/computed_vrt.h"
+#include "raster/vrt/other_mosaics.h"
+#include "raster/vrt/sources.h"
+
+namespace patchcensus {
+namespace {
+
+using Point = std::array<double, 2>;
+
+// An edge that lies in the middle of a cell goes the way that GDAL's nearest neighbour goes.
+constexpr double half = 0.501;
+
+// A tile, or a list on the way to it. Its places are in cells of the outermost VRT.
+struct Listed {
+  VrtMember member;
+  TileReading reading;
+  Point origin{};  // Of its first cell.
+  Point start{};   // Of the part that is shown.
+  Point end{};
+  bool is_opaque = true;
+  bool must_fill_its_place = false;
+};
+
+Result<> check_on_grid_of(const Listed& first, const Listed& tile, const std::string& vrt) {
+  const double cols = tile.origin[0] - first.origin[0];
+  const double rows = tile.origin[1] - first.origin[1];
+  const double off = std::hypot(std::remainder(cols, 1), std::remainder(rows, 1));
+  if (off <= grid_tolerance_at(std::hypot(cols, rows))) return {};
+  return fail(Problem::bad_input,
+              "In {}, the tile {} lies {:.2f} of a cell off the grid of {}; if their cell size is "
+              "rounded, give each tile the exact one with gdal_edit.py -tr WIDTH -HEIGHT TILE and "
+              "list them again, and if not, resample them with gdalwarp -dstnodata VALUE TILES "
+              "fixed.tif.",
+              vrt, shown_name_of(tile.member.path), off, shown_name_of(first.member.path));
+}
+
+class TileLister {
+ public:
+  TileLister(const VrtBand& top, ReadChecks& checks) : top_(top), checks_(checks) {}
+
+  // Adds the tiles of `list`, which lies at `within`.
+  [[nodiscard]] Result<> add(const VrtBand& list, const Listed& within, int depth) {
+    for (const VrtMember& member : list.members) {
+      Listed tile = inside(within, list, member);
+      TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
+      if (inner.vrt) leave_out(inner.vrt->nodata, tile.reading);
+      if (inner.vrt && inner.vrt->kind == VrtKind::tile_list) {
+        TRY(check_header(member, inner.dataset.get()));
+        TRY(add(*inner.vrt, tile, depth + 1));
+        continue;
+      }
+      if (inner.vrt) {
+        TRY(check_computed_vrt(inner.band, *inner.vrt, checks_, depth + 1));
+        tile.reading.uses_mask = true;
+      }
+      tiles.push_back(std::move(tile));
+    }
+    return {};
+  }
+
+  std::vector<Listed> tiles;
+
+ private:
+  [[nodiscard]] Listed inside(const Listed& within, const VrtBand& list,
+                              const VrtMember& member) const {
+    Listed tile = within;
+    tile.member = member;
+    for (size_t axis = 0; axis < 2; ++axis) {
+      const Span& span = member.spans[axis];
+      tile.origin[axis] += span.origin();
+      tile.start[axis] = std::max(within.start[axis], within.origin[axis] + span.to);
+      tile.end[axis] = std::min(within.end[axis], within.origin[axis] + span.to_end());
+    }
+    tile.is_opaque &= !member.hidden && !member.uses_mask;
+    tile.must_fill_its_place =
+        member.has_place && !list.marks_gaps && !options_.says_what_zero_is();
+    tile.reading.band = member.band;
+    tile.reading.uses_mask |= member.uses_mask;
+    if (list.has_nodata_of_a_member && !is_same_value(member.hidden, list.nodata) &&
+        options_.nodata != list.nodata) {
+      handle_foreign_nodata(*list.nodata, member, tile.reading);
+    }
+    if (member.hidden) tile.reading.hidden = member.hidden;
+    leave_out(member.hidden, tile.reading);
+    return tile;
+  }
+
+  // --nodata takes the place of the outermost VRT's own value, and of no other.
+  void leave_out(std::optional<double> value, TileReading& reading) const {
+    if (!value || (options_.nodata && is_same_value(value, top_.nodata))) return;
+    std::erase_if(reading.doubts, [&](const Doubt& doubt) { return doubt.value == value; });
+    if (std::ranges::count(reading.nodata, *value) == 0) reading.nodata.push_back(*value);
+  }
+
+  // In a tile that has another no-data value, it is a class. In one that has none, it may be fill.
+  static void handle_foreign_nodata(double value, const VrtMember& member, TileReading& reading) {
+    const bool can_be_class = value >= min_code && value <= max_code;
+    if (!can_be_class || (!member.hidden && !reading.reclass.empty())) return;
+    if (std::erase(reading.nodata, value) > 0 && !member.hidden) {
+      reading.doubts.push_back({value, hidden_class(member, value)});
+    }
+  }
+
+  const VrtBand& top_;
+  ReadChecks& checks_;
+  const RasterOptions& options_ = Snapshot::current()->options();
+};
+
+// `offset` is how far the tiles' grid lies from the VRT's.
+TilePlace place_of(const Listed& tile, Point offset, const Rect& map) {
+  const auto nearest = [&](const Point& point, size_t axis) {
+    constexpr double furthest = 4.0 * max_side_cells;
+    return static_cast<int64_t>(
+        std::clamp(std::floor(point[axis] - offset[axis] + half), -furthest, furthest));
+  };
+  const int64_t col = nearest(tile.start, 0);
+  const int64_t row = nearest(tile.start, 1);
+  return {
+      .rect = intersect(map, {col, row, nearest(tile.end, 0) - col, nearest(tile.end, 1) - row}),
+      .first_col = nearest(tile.origin, 0),
+      .first_row = nearest(tile.origin, 1),
+      .is_opaque = tile.is_opaque};
+}
+
+Result<BandReader> open_tile(const Listed& tile, const TilePlace& place, size_t number) {
+  Snapshot& files = *Snapshot::current();
+  pin_member(tile.member.path);
+  TRY_ASSIGN(BandReader reader, BandReader::open(tile.member.path, files.options(), &tile.reading));
+  TRY(files.check_once(fmt::format("tile {}", number),
+                       [&] { return check_header(tile.member, reader.dataset()); }));
+  if (tile.must_fill_its_place && !rect_of(reader.band()).contains(place.in_tile(place.rect))) {
+    return fail(Problem::bad_input,
+                "{} is smaller than its place in the mosaic; build the VRT again.",
+                shown_name_of(tile.member.path));
+  }
+  return reader;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<TileReader>> open_tile_list(const BandReader& reader, const VrtBand& list,
+                                                   ReadChecks& checks) {
+  const Rect map = rect_of(reader.band());
+  TileLister lister(list, checks);
+  TRY(lister.add(list,
+                 {.reading = reader.reading_of_its_tiles(),
+                  .end = {static_cast<double>(map.cols), static_cast<double>(map.rows)}},
+                 0));
+  std::vector<Listed> tiles = std::move(lister.tiles);
+  std::erase_if(tiles, [](const Listed& tile) {
+    return !(tile.start[0] < tile.end[0] && tile.start[1] < tile.end[1]);
+  });
+  std::vector<TilePlace> places;
+  for (const Listed& tile : tiles) {
+    TRY(check_on_grid_of(tiles.front(), tile, list.name));
+    const auto [col, row] = tiles.front().origin;
+    places.push_back(
+        place_of(tile, {col - std::ceil(col - half), row - std::ceil(row - half)}, map));
+  }
+  auto open = [tiles = std::move(tiles), places](size_t index) {
+    return open_tile(tiles[index], places[index], index);
+  };
+  return std::make_unique<TileReader>(*Snapshot::current(), std::move(places), std::move(open),
+                                      checks);
+}
+
+Result<> check_share_a_grid(const VrtBand& vrt) {
+  std::optional<Listed> first;
+  for (const VrtMember& member : vrt.members) {
+    if (!member.has_place || member.is_resampled()) continue;
+    const Listed tile{.member = member,
+                      .origin = {member.spans[0].origin(), member.spans[1].origin()}};
+    if (!first) first = tile;
+    TRY(check_on_grid_of(*first, tile, vrt.name));
+  }
+  return {};
+}
+
+}  // namespace patchcensus
