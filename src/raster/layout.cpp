@@ -46,7 +46,7 @@ Storage storage_of_file(GDALRasterBandH band) {
 
 Result<Storage> storage_of(GDALRasterBandH band, int depth) {
   TRY_ASSIGN(const auto vrt, read_vrt_band(band));
-  if (!vrt || vrt->kind == VrtKind::warped || depth == deepest_nesting)
+  if (!vrt || vrt->members.empty() || vrt->kind == VrtKind::warped || depth == deepest_nesting)
     return storage_of_file(band);
   const VrtMember& largest = *std::ranges::max_element(vrt->members, {}, [](const VrtMember& each) {
     return each.spans[0].to_size * each.spans[1].to_size;

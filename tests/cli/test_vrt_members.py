@@ -35,7 +35,10 @@ def mosaic(east, nodata, **options):
 @pytest.mark.parametrize("nodata", [255, None])
 def test_one_members_no_data_value_is_a_class_of_another(cli, nodata):
     for vrt in mosaic(EAST, nodata):
-        assert "-vrtnodata VALUE" in cli.refusal("run", vrt)
+        if nodata is None or vrt == "warped.vrt":
+            assert "-vrtnodata VALUE" in cli.refusal("run", vrt)
+        else:
+            assert cells_of(cli.census(vrt)) == counts_of(WEST, EAST)
         assert cells_of(cli.census(vrt, "--nodata", 0)) == counts_of(WEST, EAST, but=0)
     for vrt in mosaic(EAST, nodata, VRTNodata=99):
         assert cells_of(cli.census(vrt)) == counts_of(WEST, EAST)
@@ -48,12 +51,20 @@ def test_members_may_differ_in_their_no_data_values_if_no_class_is_lost(cli):
 
 
 @pytest.mark.parametrize("make", [gdal.Translate, gdal.Warp])
-def test_a_value_that_does_not_fit_the_type_of_the_vrt(cli, make):
-    options = {"format": "VRT", "outputType": gdal.GDT_Byte}
+def test_a_value_that_does_not_fit_the_type_of_a_computed_vrt(cli, make):
+    options = {"format": "VRT", "outputType": gdal.GDT_Byte, "xRes": 15, "yRes": 15}
     make(here("fits.vrt"), save(here("fits.tif"), WEST.astype("int16"), 99), **options)
-    assert cells_of(cli.census("fits.vrt")) == counts_of(WEST)
+    assert cells_of(cli.census("fits.vrt")) == counts_of(*[WEST] * 4)
     make(here("clamps.vrt"), save(here("clamps.tif"), WEST.astype("int16") * 200, 99), **options)
     assert "the value 400, which GDAL turns into 255" in cli.refusal("run", "clamps.vrt")
+    make(here("advised.vrt"), here("clamps.tif"), **options | {"outputType": gdal.GDT_Unknown})
+    assert cells_of(cli.census("advised.vrt")) == counts_of(*[WEST.astype("int16") * 200] * 4)
+
+
+def test_a_list_clamps_nothing(cli):
+    wide = WEST.astype("int16") * 200
+    gdal.Translate(here("map.vrt"), save(here("map.tif"), wide, 99), outputType=gdal.GDT_Byte)
+    assert cells_of(cli.census("map.vrt")) == counts_of(wide)
 
 
 def test_negative_bytes_of_a_classic_netcdf_file(cli):
@@ -65,8 +76,9 @@ def test_negative_bytes_of_a_classic_netcdf_file(cli):
             {"spatial_ref": gdal.Open(save(here("map.tif"), WEST)).GetProjection(), "GeoTransform": "4e6 30 0 3e6 0 -30"})
         file["cover"].grid_mapping = "place"
     gdal.Translate(here("map.vrt"), here("map.nc"))
-    assert "name that file" in cli.refusal("run", "map.vrt")
-    assert cells_of(cli.census("map.nc")) == counts_of(SIGNED)
+    gdal.Warp(here("warped.vrt"), here("map.nc"), dstNodata=99)
+    assert "name that file" in cli.refusal("run", "warped.vrt")
+    assert cells_of(cli.census("map.nc")) == cells_of(cli.census("map.vrt")) == counts_of(SIGNED)
 
 
 def signed_vrt(name, width):
@@ -84,13 +96,14 @@ def signed_vrt(name, width):
 
 def test_the_wheels_gdal_has_a_type_for_signed_bytes_that_older_vrts_lack(cli_of_wheel):
     assert cells_of(cli_of_wheel.census(signed_vrt("same.vrt", 90))) == counts_of(SIGNED, but=-128)
-    assert "which GDAL turns into 0" in cli_of_wheel.refusal("run", signed_vrt("doubled.vrt", 180))
+    assert "which GDAL turns into 0" in cli_of_wheel.refusal("run", signed_vrt("doubled.vrt", 180), "--nodata", "none")
 
 
 def test_a_vrt_that_forgets_that_bytes_are_signed(cli):
-    vrt = Path(signed_vrt("map.vrt", 90))
-    vrt.write_text(vrt.read_text().replace("SIGNEDBYTE", ""))
-    assert "which GDAL turns into" in cli.refusal("run", vrt)
+    for vrt in Path(signed_vrt("same.vrt", 90)), Path(signed_vrt("doubled.vrt", 180)):
+        vrt.write_text(vrt.read_text().replace("SIGNEDBYTE", ""))
+    assert cells_of(cli.census("same.vrt")) == counts_of(SIGNED, but=-128)
+    assert "which GDAL turns into" in cli.refusal("run", "doubled.vrt", "--nodata", "none")
 
 
 def test_a_value_that_does_not_fit_the_type_that_a_warp_works_in(cli):

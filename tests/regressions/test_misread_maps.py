@@ -95,7 +95,7 @@ def test_k9_a_vrt_keeps_the_classes_of_members_with_other_no_data_values(cli):
     members = [save(here("west.tif"), west, nodata=0), save(here("east.tif"), east, nodata=255, at=(4e6 + 2700, 3e6))]
     gdal.BuildVRT(here("both.vrt"), members)
     result = result_or_none(cli, "both.vrt")
-    assert result is None
+    assert result and cells_by_class(result) == counts_of(west, east)
 
 
 def netcdf(name, cells, kind="NETCDF4", placed=True):
@@ -126,7 +126,7 @@ def test_k18_negative_netcdf_bytes_keep_their_sign_beneath_a_vrt(cli):
     gdal.Translate(here("map.vrt"), netcdf(here("map.nc"), cells, "NETCDF3_CLASSIC"), format="VRT")
     assert cells_by_class(cli.census("map.nc")) == counts_of(cells)
     result = result_or_none(cli, "map.vrt")
-    assert result is None
+    assert result and cells_by_class(result) == counts_of(cells)
 
 
 @pytest.mark.parametrize("driver, name", [("ENVI", "map.bin"), ("GPKG", "map.gpkg")])

@@ -35,7 +35,7 @@ def test_p21_a_tile_index_keeps_its_resampling(cli_of_wheel, resampling):  # noq
     cells = np.ones((30, 30), np.uint8)
     cells[1::3, 1::3] = 2  # The middle of each coarse cell.
     Path("map.gti").write_text(
-        f"<GDALTileIndexDataset><IndexDataset>{as_index([write_map(here('0.tif'), cells)])}</IndexDataset>"
+        f"<GDALTileIndexDataset><IndexDataset>{as_index([write_map(here('0.tif'), cells, nodata=255)])}</IndexDataset>"
         f"<ResX>90</ResX><ResY>90</ResY><Resampling>{resampling}</Resampling></GDALTileIndexDataset>")
     result = result_or_none(cli_of_wheel, "map.gti")
     assert result and cells_by_class(result) == {1 if resampling == "mode" else 2: 100}

@@ -1,4 +1,4 @@
-"""GDAL's other mosaics, a tile index and a collection of STAC items, are counted rightly or refused."""
+"""GDAL's other mosaics, a tile index and a collection of STAC items, are read as lists of tiles."""
 
 import json
 import subprocess
@@ -65,7 +65,7 @@ def test_u5_the_gaps_of_any_mosaic_are_no_class(cli_of_wheel, join):  # noqa: F8
 @pytest.mark.parametrize("join", [pytest.param(as_vrt, marks=control), as_index, as_stac])
 def test_u5_no_mosaic_hides_a_class_as_another_tiles_no_data(cli_of_wheel, join):  # noqa: F811
     name = join(write_tiles([(0, 0), (1, 0)], [4, 3]))
-    assert "another member's no-data value" in cli_of_wheel.refusal("run", name)
+    is_counted(cli_of_wheel, name, CELLS[CELLS != 4], CELLS[CELLS != 3])
 
 
 @pytest.mark.parametrize("count", [pytest.param(1000, marks=control), 1100])
@@ -105,15 +105,15 @@ def test_e36_such_a_mosaic_is_counted_beneath_a_vrt(cli_of_wheel, join, folder):
 @pytest.mark.parametrize("nodatas", [[None, None], [4, 3]])
 def test_u5_such_a_mosaic_makes_up_and_hides_nothing_beneath_a_vrt(cli_of_wheel, join, nodatas):  # noqa: F811
     top = beneath_a_vrt(join(write_tiles([(0, 0), (1, 1)], nodatas)))
-    assert ("another member's" if nodatas[0] else "class 0") in cli_of_wheel.refusal("run", top)
+    is_counted(cli_of_wheel, top, *(CELLS[CELLS != each] for each in nodatas))
 
 
 def test_u5_one_whose_name_does_not_show_what_it_is_makes_up_nothing_beneath_a_vrt(cli_of_wheel):  # noqa: F811
     Path(as_stac(write_tiles([(0, 0), (1, 1)], [None, None]))).rename("items")
-    assert "class 0" in cli_of_wheel.refusal("run", beneath_a_vrt("items"))
+    is_counted(cli_of_wheel, beneath_a_vrt("items"), CELLS, CELLS)
     with zipfile.ZipFile("top.zip", "w") as archive:
         archive.write(beneath_a_vrt(here("items")))
-    assert "class 0" in cli_of_wheel.refusal("run", "/vsizip/top.zip/top.vrt")
+    is_counted(cli_of_wheel, "/vsizip/top.zip/top.vrt", CELLS, CELLS)
 
 
 @pytest.mark.parametrize("program", ["cli", "cli_of_wheel"])

@@ -139,6 +139,6 @@ def test_e54_the_tiles_of_a_folder_have_the_crs_in_their_metadata(cli, new_clust
 def test_u52_items_of_two_cell_sizes_are_not_resampled_unasked(program):  # noqa: F811
     tiles = [write_map(here("coarse.tif"), LAND[::2, ::2].copy(), (488_000, 60, 0, 5_800_000, 0, -60), nodata=255),
              write_map(here("fine.tif"), nodata=255)]
-    assert "gdalbuildvrt -tr" in program.refusal("run", as_stac(tiles))
+    assert "gdalwarp -tr" in program.refusal("run", as_stac(tiles))
     gdal.BuildVRT(here("all.vrt"), tiles, options="-tr 30 30").FlushCache()
     assert cells_by_class(program.census("all.vrt")) == counts_of(LAND, LAND)

@@ -25,7 +25,10 @@ def tiles_of_two_cell_sizes():
 
 
 def test_e60_a_tile_index_resamples_no_tile_unasked(cli_of_wheel):  # noqa: F811
-    assert "gdalbuildvrt -tr" in cli_of_wheel.refusal("run", as_index(tiles_of_two_cell_sizes()))
+    tiles = tiles_of_two_cell_sizes()
+    assert "gdalwarp -tr WIDTH HEIGHT -dstnodata VALUE TILES fixed.tif" in cli_of_wheel.refusal("run", as_index(tiles))
+    subprocess.run(["gdalwarp", "-q", "-tr", "30", "30", "-dstnodata", "255", *tiles, "fixed.tif"], check=True)
+    assert cells_by_class(cli_of_wheel.census("fixed.tif")) == counts_of(LAND, LAND)
 
 
 @control
@@ -91,23 +94,8 @@ def test_l53_the_advice_gives_the_true_area(in_r):  # noqa: F811
     assert np.ravel(found) == pytest.approx([0.09 * (LAND[:5] != 1).sum(), 9] * 2)
 
 
-@pytest.mark.parametrize("shift", [pytest.param(0, marks=control), 10])
-def test_y54_a_tile_beside_the_grid_of_its_index_gains_no_cells(cli_of_wheel, shift):  # noqa: F811
-    tiles = [write_map(here("west.tif"), nodata=255),
-             write_map(here("east.tif"), transform=(512_000 + shift, 30, 0, 5_800_000, 0, -30), nodata=255)]
-    assert cells_by_class(cli_of_wheel.census(as_index(tiles))) == counts_of(LAND, LAND)
-
-
-@pytest.mark.parametrize("program, join", [("cli", as_stac), ("cli_of_wheel", as_stac), ("cli_of_wheel", as_index)])
-@pytest.mark.parametrize("shift", [-10, 15, 20])
-def test_y54_nor_does_one_between_gaps(request, program, join, shift):
-    corners = (500_000, 5_800_000), (500_900 + shift, 5_799_100 + shift), (501_800, 5_798_200)
-    tiles = [write_map(here(f"{x}.tif"), CELLS, (x, 30, 0, y, 0, -30), nodata=255) for x, y in corners]
-    assert cells_by_class(request.getfixturevalue(program).census(join(tiles))) == counts_of(CELLS, CELLS, CELLS)
-
-
-@pytest.mark.parametrize("side, cols", [(30.1, 100), (30.0002, 30_000)])
-def test_f74_tiles_that_touch_get_no_seam_at_a_stated_resolution(cli_of_wheel, side, cols):  # noqa: F811
+def test_f74_tiles_that_touch_get_no_seam_at_a_stated_resolution(cli_of_wheel):  # noqa: F811
+    side, cols = 30.1, 100
     ones = np.ones((2, cols), np.uint8)
     tiles = [write_map(here(f"{n}.tif"), ones, (cols * side * n, side, 0, 5_800_000, 0, -30), nodata=255) for n in range(6)]
     Path("map.gti").write_text(f"<GDALTileIndexDataset><IndexDataset>{as_index(tiles)}</IndexDataset>"
@@ -116,13 +104,12 @@ def test_f74_tiles_that_touch_get_no_seam_at_a_stated_resolution(cli_of_wheel, s
     assert (found["patches"], found["cells"]) == (1, 2 * round(6 * cols * side / 30))
 
 
-@pytest.mark.parametrize("side, shift", [pytest.param(1 / 3600, 0.5, marks=control), (0.000277778, 0.5), (0.000277777, 0.505)])
-def test_q71_a_tile_half_a_cell_off_keeps_its_size_though_its_cell_size_is_rounded(cli_of_wheel, side, shift):  # noqa: F811
+@pytest.mark.parametrize("side, shift", [(1 / 3600, 0.5), (0.000277778, 0.5), (0.000277777, 0.505)])
+def test_q71_a_tile_half_a_cell_off_is_refused(cli_of_wheel, side, shift):  # noqa: F811
     ones = np.ones((2, 3600), np.uint8)
-    tiles = [write_map(here(f"{west}.tif"), ones * n, (west, width, 0, 50, 0, -1 / 3600), "EPSG:4326", nodata=255)
-             for n, west, width in ((1, 9, 1 / 3600), (2, 11 + shift / 3600, side), (2, 12 + shift / 3600, side))]
-    found = cli_of_wheel.census(as_index(tiles))
-    assert (found["landscape"]["patches"], cells_by_class(found)) == (2, {1: 7200, 2: 14_400})
+    tiles = [write_map(here(f"{west}.tif"), ones, (west, width, 0, 50, 0, -1 / 3600), "EPSG:4326", nodata=255)
+             for west, width in ((9, 1 / 3600), (11 + shift / 3600, side))]
+    assert "off the grid" in cli_of_wheel.refusal("run", as_index(tiles))
 
 
 def test_y54_a_tiny_tile_of_larger_cells_is_refused(cli_of_wheel):  # noqa: F811
@@ -142,7 +129,13 @@ def test_b72_items_whose_cells_differ_by_more_than_rounding_are_refused(cli, sid
 
 def test_n72_a_refusal_names_the_items_beneath_a_vrt_and_its_advice_holds(cli):
     tiles = write_tiles([(0, 0), (1, 1)], [None, None])
-    said = cli.refusal("run", beneath_a_vrt(as_stac(tiles)))
+
+    def rescaled(name):
+        top = Path(beneath_a_vrt(name))
+        top.write_text(top.read_text().replace("SimpleSource", "ComplexSource").replace("</Complex", "<NODATA>255</NODATA><LUT>0:0,9:9</LUT></Complex"))
+        return top
+
+    said = cli.refusal("run", rescaled(as_stac(tiles)))
     assert "since items.json has no no-data value; join its tiles with gdalbuildvrt -vrtnodata" in said
     gdal.BuildVRT(here("joined.vrt"), tiles, options="-vrtnodata 255").FlushCache()
-    assert cells_by_class(cli.census(beneath_a_vrt("joined.vrt"))) == counts_of(CELLS, CELLS)
+    assert cells_by_class(cli.census(rescaled("joined.vrt"))) == counts_of(CELLS, CELLS)

@@ -16,6 +16,9 @@ using Point = std::array<double, 2>;
 // An edge that lies in the middle of a cell goes the way that GDAL's nearest neighbour goes.
 constexpr double half = 0.501;
 
+// Up to this, each cell of a tile is still the nearest to its own place, with room to spare.
+constexpr double most_stretch_cells = 0.25;
+
 // A tile, or a list on the way to it. Its places are in cells of the outermost VRT.
 struct Listed {
   VrtMember member;
@@ -31,13 +34,23 @@ Result<> check_on_grid_of(const Listed& first, const Listed& tile, const std::st
   const double cols = tile.origin[0] - first.origin[0];
   const double rows = tile.origin[1] - first.origin[1];
   const double off = std::hypot(std::remainder(cols, 1), std::remainder(rows, 1));
-  if (off <= grid_tolerance_at(std::hypot(cols, rows))) return {};
+  const auto stretch_of = [](const Span& span) { return std::abs(span.to_size - span.from_size); };
+  const double stretch =
+      std::max(stretch_of(tile.member.spans[0]), stretch_of(tile.member.spans[1]));
+  const bool is_on_grid = off <= grid_tolerance_at(std::hypot(cols, rows));
+  if (is_on_grid && stretch < most_stretch_cells) return {};
+  const std::string finding =
+      is_on_grid ? fmt::format("drifts off the grid by {:.2f} of a cell from end to end", stretch)
+                 : fmt::format("lies {:.2f} of a cell off the grid of {}", off,
+                               shown_name_of(first.member.path));
   return fail(Problem::bad_input,
-              "In {}, the tile {} lies {:.2f} of a cell off the grid of {}; if their cell size is "
-              "rounded, give each tile the exact one with gdal_edit.py -tr WIDTH -HEIGHT TILE and "
-              "list them again, and if not, resample them with gdalwarp -dstnodata VALUE TILES "
-              "fixed.tif.",
-              vrt, shown_name_of(tile.member.path), off, shown_name_of(first.member.path));
+              "In {}, the tile {} {}; if the tiles' cell size is rounded, give each the exact one "
+              "with gdal_edit.py -tr WIDTH -HEIGHT TILE and list them again{}, and if it is not, "
+              "resample them with gdalwarp -dstnodata VALUE TILES fixed.tif.",
+              vrt, shown_name_of(tile.member.path), finding,
+              is_on_grid ? ""
+                         : " (gdalbuildvrt -tr WIDTH HEIGHT will do if the error across a tile is "
+                           "under a quarter of a cell)");
 }
 
 class TileLister {

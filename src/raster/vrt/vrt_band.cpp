@@ -137,7 +137,8 @@ Result<> add_members(GDALRasterBandH band, const CPLXMLNode* element, VrtBand& v
   const bool has_stated_unit = GDAL(GDALGetMetadataItem)(dataset, "x#units", nullptr) != nullptr;
   const double crs_unit_m = unit_of_crs_m(GDAL(GDALGetSpatialRef)(dataset));
   const bool has_integers = GDAL(GDALDataTypeIsInteger)(GDAL(GDALGetRasterDataType)(band)) != 0;
-  vrt.has_function = text_at(element, "subClass") == "VRTDerivedRasterBand";
+  const std::string kind = in_lower_case(std::string(text_at(element, "subClass")));
+  vrt.has_function = !kind.empty() && kind != "vrtsourcedrasterband";
   if (vrt.has_function || mask_of(band) != nullptr) vrt.kind = VrtKind::computed;
   for (size_t i = 0; i < sources.size(); ++i) {
     VrtMember& member = vrt.members[i];
@@ -182,15 +183,16 @@ void add_warp(GDALRasterBandH band, const CPLXMLNode* warp, VrtBand& vrt) {
 
 bool VrtMember::is_resampled() const {
   return !std::ranges::all_of(spans, [](const Span& span) {
-    const double most_cells = std::min(0.25, 1e-3 * (span.from_size + 2));
-    return span.from_size > 0 && std::abs(span.to_size - span.from_size) < most_cells;
+    return span.from_size > 0 &&
+           std::abs(span.to_size - span.from_size) < 1e-3 * (span.from_size + 2);
   });
 }
 
 Result<std::optional<VrtBand>> read_vrt_band(GDALRasterBandH band) {
   GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
   const Xml xml = xml_of(dataset);
-  if (!xml) return std::nullopt;
+  const CPLXMLNode* element = element_of(band, xml.get());
+  if (element == nullptr || text_at(element, "subClass") == "VRTRawRasterBand") return std::nullopt;
   const std::string name = text_of(GDAL(GDALGetDescription)(dataset));
   VrtBand vrt{.name = name.empty() || name.starts_with('<') ? "that VRT" : shown_name_of(name),
               .nodata = nodata_of(band),
@@ -198,9 +200,8 @@ Result<std::optional<VrtBand>> read_vrt_band(GDALRasterBandH band) {
   if (const CPLXMLNode* warp = child_of(xml.get(), "GDALWarpOptions")) {
     add_warp(band, warp, vrt);
   } else {
-    TRY(add_members(band, element_of(band, xml.get()), vrt));
+    TRY(add_members(band, element, vrt));
   }
-  if (vrt.members.empty()) return std::nullopt;
   return vrt;
 }
 

@@ -44,7 +44,7 @@ struct VrtMember {
   bool has_stated_unit = false;
   std::optional<double> crs_unit_m;  // Of the VRT's CRS, unless the VRT is a warp.
 
-  // False if the sizes differ so little that each cell is still the nearest to its own place.
+  // Whether its cells differ in size from the VRT's by more than a rounding, which is a thousandth.
   [[nodiscard]] bool is_resampled() const;
 };
 
@@ -67,8 +67,8 @@ struct VrtBand {
   bool avoids_nodata = false;
 };
 
-// Nothing unless `band` belongs to a VRT that has members. Opens none of them. Fails for a kind of
-// member that this version of GDAL leaves out.
+// Nothing unless `band` belongs to a VRT, nor if it is a raw file's. Opens no member. Fails for a
+// kind of member that this version of GDAL leaves out.
 [[nodiscard]] Result<std::optional<VrtBand>> read_vrt_band(GDALRasterBandH band);
 
 // NaN is the same as NaN, and an absent value is not the same as another.
