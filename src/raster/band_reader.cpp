@@ -42,7 +42,7 @@ bool stands_for(double nodata, double cell) {
 Result<BandReader> BandReader::open(const std::string& name, const RasterOptions& options,
                                     const TileReading* listed) {
   BandReader reader;
-  reader.name_ = name;
+  reader.name_ = reader.map_name_ = name;
   TRY_ASSIGN(reader.dataset_, open_dataset(name));
   const ErrorTrap trap;
   // A VRT has placed its tiles with their rows in GDAL's order.
@@ -76,23 +76,27 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
     reader.doubts_.push_back({value, reader.doubt_about_leftover(value)});
     std::erase(reader.nodata_, value);
   }
-  if (listed != nullptr) reader.adopt(*listed, stand_in.has_value());
+  if (listed != nullptr) reader.adopt(*listed, options, stand_in.has_value());
   if (trap.sprung()) return unreadable(name, trap);
   return reader;
 }
 
 // A VRT knows one no-data value of a tile. If it agrees with that one, the tile's others hold too.
-void BandReader::adopt(const TileReading& listed, bool has_stand_in) {
+void BandReader::adopt(const TileReading& listed, const RasterOptions& options, bool has_stand_in) {
   const auto is_listed = [&](double value) { return std::ranges::count(listed.nodata, value) > 0; };
   const auto own = nodata_of(band_);
-  if (is_nodata_stated_ || (own && !has_stand_in && !is_listed(*own))) {
+  if (options.nodata || (own && !has_stand_in && !is_listed(*own))) {
     nodata_.clear();
     doubts_.clear();
   }
-  if (has_stand_in) nodata_.push_back(own.value_or(NAN));
+  // To GDAL, a no-data value is a mask too.
+  if (own && (has_stand_in || (listed.uses_mask && options.nodata != no_data)))
+    nodata_.push_back(*own);
   std::erase_if(doubts_, [&](const Doubt& doubt) { return is_listed(doubt.value); });
   std::ranges::copy(listed.nodata, std::back_inserter(nodata_));
   std::ranges::copy(listed.doubts, std::back_inserter(doubts_));
+  name_ = without_remote_prefix(name_);
+  map_name_ = listed.list_name;
   hidden_ = listed.hidden;
   signed_ |= listed.has_signed_bytes && !has_wide_values();
   reclass_ = listed.reclass;
@@ -101,7 +105,8 @@ void BandReader::adopt(const TileReading& listed, bool has_stand_in) {
 }
 
 TileReading BandReader::reading_of_its_tiles() const {
-  return {.nodata = nodata_,
+  return {.list_name = name_,
+          .nodata = nodata_,
           .doubts = doubts_,
           .has_signed_bytes = signed_ && !has_wide_values(),
           .reclass = reclass_};
@@ -220,7 +225,7 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
   } else if (const auto declared = nodata_of(band_); !declared || std::isnan(*declared)) {
     // A band has one no-data value. Declaring a second would turn the first into a class.
     advice = "if that value means no-data, declare it with: " +
-             declare_nodata_command(name_, fmt::format("{}", value));
+             declare_nodata_command(map_name_, fmt::format("{}", value));
   }
   return {Problem::bad_input, fmt::format("{}; {}", finding, advice)};
 }

@@ -20,6 +20,7 @@ struct Doubt {
 
 // What a VRT says of one of the tiles that it lists. It overrules the tile's own no-data value.
 struct TileReading {
+  std::string list_name;
   int band = 1;
   std::vector<double> nodata;
   std::vector<Doubt> doubts;
@@ -51,7 +52,7 @@ class BandReader {
   [[nodiscard]] ByteSet clear_bytes(const Palette& palette) const;
 
  private:
-  void adopt(const TileReading& listed, bool has_stand_in);
+  void adopt(const TileReading& listed, const RasterOptions& options, bool has_stand_in);
   [[nodiscard]] Error doubt_about_leftover(double value) const;
   [[nodiscard]] bool read_validity(const Rect& rect);
   [[nodiscard]] Result<> encode(Cells& cells) const;
@@ -64,6 +65,7 @@ class BandReader {
   void name_bytes(Palette& palette) const;
 
   std::string name_;
+  std::string map_name_;  // The same, or that of the VRT that lists this tile.
   Dataset dataset_;
   GDALRasterBandH band_ = nullptr;
   GDALRasterBandH mask_ = nullptr;

@@ -2,7 +2,7 @@
 //
 // A cell is no-data if it holds the no-data value or NaN, if a mask or alpha band hides it, or if
 // it lies in a gap of a VRT mosaic. A cell that cannot be read is an error, never no-data, and so
-// is a VRT whose gaps cannot be found.
+// is a VRT whose gaps GDAL would fill with a class (vrt/vrt_band.h).
 #pragma once
 
 #include <chrono>

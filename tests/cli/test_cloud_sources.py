@@ -59,7 +59,7 @@ def test_so_has_each_for_a_file_that_gdal_names_by_itself(program, site):
     def vrt_of(name):
         return ('<VRTDataset rasterXSize="900" rasterYSize="900"><VRTRasterBand dataType="Byte" band="1">'
                 f"<NoDataValue>9</NoDataValue><ComplexSource><SourceFilename>{escape(name)}</SourceFilename>"
-                "<ScaleRatio>1</ScaleRatio></ComplexSource></VRTRasterBand></VRTDataset>")
+                "<NODATA>9</NODATA><ScaleRatio>1</ScaleRatio></ComplexSource></VRTRasterBand></VRTDataset>")
 
     Path("remote.vrt").write_text(vrt_of(vrt_of("/vsis3/bucket/map.tif")))
     Path("local.vrt").write_text(vrt_of("map.tif"))

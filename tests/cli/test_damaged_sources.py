@@ -111,7 +111,7 @@ def test_a_deflated_block_that_fails_its_checksum(cli, options, repeats):
 
 def test_an_overview_that_fails_its_checksum(cli):
     write("a.tif", "COG", "COMPRESS=DEFLATE", "BLOCKSIZE=128", "RESAMPLING=NEAREST")
-    gdal.Translate(here("halved.vrt"), here("map/a.tif"), widthPct=50, heightPct=50)
+    gdal.Translate(here("halved.vrt"), here("map/a.tif"), widthPct=50, heightPct=50, noData=99)
     cli.census("halved.vrt")
     lengthen_first_block(here("map/a.tif"), lambda file: file.GetRasterBand(1).GetOverview(0))
     assert "checksum" in cli.refusal("run", "halved.vrt")

@@ -89,21 +89,20 @@ def classes_of(result):
         ["build", "translate -scale 0 1 0 2"],
         ["build", "warp -t_srs EPSG:3857"],
         ["build", "translate -tr 15 15", "build"],
-        ["build -srcnodata 2 -vrtnodata None"],
         ["build -vrtnodata -9999", "build -tr 15 15"],
     ],
     ids=", ".join,
 )
 def test_a_vrt_whose_gaps_would_be_class_0_is_refused_until_told_what_0_is(cli, steps):
     path = derive_from_two_tiles(steps)
-    assert "--nodata 0" in cli.refusal("run", path)
+    assert "step0.vrt has no no-data value" in cli.refusal("run", path)
     assert "class 0" in cli.refusal("import", path, "--to", "imported")
     assert 0 not in classes_of(cli.census(path, "--nodata", 0))
     assert 0 in classes_of(cli.census(path, "--nodata", "none"))
 
 
 @pytest.mark.parametrize(
-    "step", ["warp -dstnodata 255", "warp -dstalpha", "translate -tr 15 15 -a_nodata 255"]
+    "step", ["warp -dstnodata 255", "warp -dstnodata 0", "warp -dstalpha", "translate -tr 15 15 -a_nodata 255"]
 )
 def test_no_data_further_out_does_not_find_a_mosaics_gaps(cli, step):
     assert "step0.vrt has no no-data" in cli.refusal("run", derive_from_two_tiles(["build", step]))
@@ -115,8 +114,7 @@ def test_no_data_further_out_does_not_find_a_mosaics_gaps(cli, step):
         ["build -vrtnodata 255", "warp -t_srs EPSG:3857"],
         ["build -vrtnodata 255", "translate -tr 15 15", "build"],
         ["build -addalpha", "warp -t_srs EPSG:3857"],
-        ["build", "warp -t_srs EPSG:3857 -dstnodata 0"],
-        ["build", "warp -t_srs EPSG:3857 -srcnodata 0 -dstnodata 255"],
+        ["build -srcnodata 3 -vrtnodata None"],
         ["build", "translate -srcwin -5 -5 40 20", "build"],
     ],
     ids=", ".join,
@@ -135,12 +133,12 @@ def test_a_mosaics_gaps_are_found_whatever_it_is_called(cli):
 
 @pytest.mark.parametrize("options", ["-tr 15 15", "-dstnodata 255"])
 def test_a_piece_that_has_shrunk_leaves_no_gaps_beneath_a_resampling_or_a_warp(cli, options):
-    gdal.BuildVRT("whole.vrt", [save("map.tif", land(40, 40, (1, 2)))]).FlushCache()
+    gdal.BuildVRT("whole.vrt", [save("map.tif", land(40, 40, (1, 2)))], VRTNodata=255).FlushCache()
     make = gdal.Warp if "nodata" in options else gdal.Translate
     make("outer.vrt", "whole.vrt", options=f"-of VRT {options}").FlushCache()
     assert classes_of(cli.census("outer.vrt")) == [1, 2]
     save("map.tif", land(30, 40, (1, 2)))
-    assert "map.tif is smaller" in cli.refusal("run", "outer.vrt")
+    assert "build the VRT again" in cli.refusal("run", "outer.vrt")
 
 
 def test_a_map_written_over_another_does_not_inherit_its_notes(cli):
@@ -155,7 +153,7 @@ def test_a_map_written_over_another_does_not_inherit_its_notes(cli):
 
 
 def test_a_resampled_map_without_gaps_keeps_its_class_0(cli):
-    gdal.BuildVRT("whole.vrt", [save("map.tif", land(40, 40, (0, 1)))]).FlushCache()
+    gdal.BuildVRT("whole.vrt", [save("map.tif", land(40, 40, (0, 1)))], VRTNodata=255).FlushCache()
     gdal.Translate("finer.vrt", "whole.vrt", options="-tr 15 15").FlushCache()
     assert classes_of(cli.census("finer.vrt")) == [0, 1]
 

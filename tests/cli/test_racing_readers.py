@@ -16,6 +16,7 @@ from sample_maps import land, save
 
 ROWS, COLS = 6000, 2100
 REPEATS = int(os.environ.get("RACE_REPEATS", 3))
+NO_DATA = "<NoDataValue>255</NoDataValue>"
 
 
 @pytest.fixture(scope="module")
@@ -55,12 +56,12 @@ def raw_mask(path):
 
 def derived(path):
     function = "<PixelFunctionType>real</PixelFunctionType>"
-    return write_vrt("derived.vrt", function + source(path), 'subClass="VRTDerivedRasterBand"')
+    return write_vrt("derived.vrt", NO_DATA + function + source(path), 'subClass="VRTDerivedRasterBand"')
 
 
 def looked_up(path):
     file = f"<SourceFilename>{path}</SourceFilename>"
-    return write_vrt("lut.vrt", f"<ComplexSource>{file}<LUT>0:0,255:255</LUT></ComplexSource>")
+    return write_vrt("lut.vrt", f"{NO_DATA}<ComplexSource>{file}<LUT>0:0,255:255</LUT></ComplexSource>")
 
 
 def warped(path):
@@ -69,7 +70,7 @@ def warped(path):
 
 
 def nested(path):
-    gdal.BuildVRT("outer.vrt", [path]).FlushCache()
+    gdal.BuildVRT("outer.vrt", [path], VRTNodata=255).FlushCache()
     return "outer.vrt"
 
 

@@ -40,7 +40,8 @@ def vrts_of(name):
     # GDAL knows open files by name, and an earlier test may have left another of this name open.
     name, plain, halved, warped = map(os.path.abspath, (name, "plain.vrt", "halved.vrt", "warped.vrt"))
     gdal.Translate(plain, name, format="VRT")
-    gdal.Translate(halved, plain, format="VRT", widthPct=50, heightPct=50)
+    nodata = gdal.Info(plain, format="json")["bands"][0].get("noDataValue", 99)
+    gdal.Translate(halved, name, format="VRT", widthPct=50, heightPct=50, noData=nodata)
     gdal.Warp(warped, name, format="VRT", dstNodata=99)
     return "plain.vrt", "halved.vrt", "warped.vrt"
 
@@ -130,7 +131,9 @@ def test_cells_outside_the_valid_range_are_no_data(cli, low, high, as_pair):
     declared = {"valid_range": ends} if as_pair else {"valid_min": ends[0], "valid_max": ends[1]}
     found = {each["class"]: each["cells"] for each in cli.census(netcdf(**declared))["classes"]}
     assert found == {code: np.sum(CELLS == code) for code in range(4) if low <= code <= high}
-    for vrt in vrts_of("map.nc"):
+    plain, *computed = vrts_of("map.nc")
+    assert cli.census(plain)["classes"] == cli.census("map.nc")["classes"]
+    for vrt in computed:
         assert "outside its valid range" in cli.refusal("run", vrt)
 
 

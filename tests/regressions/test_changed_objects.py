@@ -122,7 +122,7 @@ def test_u3_true_zeros_of_a_mosaic_are_counted(in_python):
 
 @pytest.mark.parametrize("is_cut", [pytest.param(False, marks=control), True])
 def test_u2_python_refuses_an_array_whose_netcdf_file_is_cut_short(in_python, is_cut):
-    write_map("map.nc", LAND.astype("int16"), driver="netCDF", options=["FORMAT=NC"])
+    write_map("map.nc", LAND.astype("int16"), driver="netCDF", options=["FORMAT=NC2"])
     if is_cut:
         os.truncate("map.nc", os.path.getsize("map.nc") * 2 // 3)
     assert in_python("""

@@ -68,7 +68,7 @@ def test_t22_a_cut_file_is_refused_under_any_name(in_python, raster, is_cut):
     with zipfile.ZipFile("map.zip", "w") as archive:
         archive.write("map.dat")
         archive.write("map.hdr")
-    write_map("map.nc", LAND.astype("int16"), driver="netCDF", options=["FORMAT=NC"])
+    write_map("map.nc", LAND.astype("int16"), driver="netCDF", options=["FORMAT=NC2"])
     with open("map.nc", "r+b") as file:
         file.truncate(file.seek(0, 2) * (2 if is_cut else 3) // 3)
     assert in_python(f"""
@@ -99,7 +99,7 @@ def test_t21_true_zeros_are_counted_when_another_value_is_no_data(in_python):
 
 @pytest.mark.parametrize("is_cut", [pytest.param(False, marks=control), True])
 def test_t22_so_is_one_of_several_variables(in_python, is_cut):
-    write_map("map.nc", np.stack([LAND, LAND]).astype("int16"), driver="netCDF", options=["FORMAT=NC"])
+    write_map("map.nc", np.stack([LAND, LAND]).astype("int16"), driver="netCDF", options=["FORMAT=NC2"])
     with open("map.nc", "r+b") as file:
         file.truncate(file.seek(0, 2) * (2 if is_cut else 3) // 3)
     assert in_python("""

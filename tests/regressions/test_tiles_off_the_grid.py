@@ -9,7 +9,7 @@ import pytest
 from cli.conftest import cli_of_wheel  # noqa: F401
 from osgeo import gdal
 
-from .small_maps import LAND, cells_by_class, counts_of, here, write_map
+from .small_maps import LAND, cells_by_class, counts_of, here, result_or_none, write_map
 from .test_other_mosaics import CELLS, as_index, as_stac, as_vrt
 
 control = pytest.mark.control
@@ -196,7 +196,7 @@ def test_c81_tiles_a_round_distance_apart_get_no_other_cell_size(request, progra
     if step % side:
         check_is_off_the_grid(program, name)
         return
-    found = program.census(name)
+    found = result_or_none(program, name)
     assert (found["run"]["map"]["transform"][1], found["landscape"]["cells"]) == (side, 3 * (3 * step // side + cols))
 
 

@@ -17,7 +17,7 @@ namespace {
 
 // We suggest --nodata only for the VRT that was named. Another's own value would become a class.
 Result<> check_marks_gaps(GDALRasterBandH band, const VrtBand& vrt, int depth) {
-  if (vrt.marks_gaps) return {};
+  if (vrt.marks_gaps || Snapshot::current()->options().says_what_zero_is()) return {};
   const std::string path = text_of(GDAL(GDALGetDescription)(GDAL(GDALGetBandDataset)(band)));
   const char* remedy =
       "make it again with gdalbuildvrt -vrtnodata VALUE or gdal_translate -a_nodata";
@@ -35,12 +35,14 @@ Result<> check_marks_gaps(GDALRasterBandH band, const VrtBand& vrt, int depth) {
 
 Result<> check_passes_on_gaps(GDALRasterBandH band, const VrtBand& vrt, const VrtMember& member,
                               const VrtBand& inner) {
-  const bool keeps_value = is_same_value(vrt.nodata, inner.nodata) && !member.changes_values;
+  const RasterOptions& options = Snapshot::current()->options();
+  if (!inner.marks_gaps || options.nodata == no_data) return {};
+  const double gap = inner.nodata.value_or(0);
+  const bool is_left_out = is_same_value(options.nodata ? options.nodata : vrt.nodata, gap);
   const bool reads_mask =
       vrt.kind == VrtKind::warped ? !inner.nodata : member.uses_mask || mask_of(band) != nullptr;
-  if (!vrt.marks_gaps || keeps_value || reads_mask || is_same_value(member.hidden, inner.nodata)) {
+  if (reads_mask || is_same_value(member.hidden, gap) || (is_left_out && !member.changes_values))
     return {};
-  }
   return fail(Problem::bad_input,
               "The gaps of {1} would count as a class, since {0} does not take over its no-data "
               "value or its mask; make {0} again with gdalwarp -dstnodata VALUE, and with no other "
@@ -117,15 +119,14 @@ Result<> check_member(const VrtMember& member, const Conversion& conversion, boo
 
 Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
                             int depth) {
-  const bool needs_marks = !Snapshot::current()->options().says_what_zero_is();
   const bool is_warped = vrt.kind == VrtKind::warped;
   for (const VrtMember& member : vrt.members) {
     TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
     if (!inner.vrt) continue;
     TRY(check_computed_vrt(inner.band, *inner.vrt, checks, depth + 1));
-    if (needs_marks) TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
+    TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
   }
-  if (needs_marks) TRY(check_marks_gaps(band, vrt, depth));
+  TRY(check_marks_gaps(band, vrt, depth));
   TRY(check_share_a_grid(vrt));
   if (!is_warped) TRY(check_makes_up_no_cells(vrt, rect_of(band)));
   for (const VrtMember& member : vrt.members) {
