@@ -1,6 +1,7 @@
 #include "raster/tiles/tile_reader.h"
 
 #include <malloc.h>
+#include <cstring>
 
 #include "grid/paste.h"
 #include "raster/blocks.h"
@@ -24,6 +25,13 @@ Result<> add_gap(const Rect& rect, const Palette& palette, Paste& paste) {
   gap.palette[byte] = no_data;
   gap.fill(rect, static_cast<uint8_t>(byte));
   return paste.add(gap);
+}
+
+// For the same reason, a tile without a byte for no-data gives up its last, if no cell holds that.
+void make_room_for_gaps(Cells& tile) {
+  if (std::ranges::count(tile.palette, no_data) > 0) return;
+  if (std::memchr(tile.data(), UINT8_MAX, tile.rect().cell_count()) != nullptr) return;
+  tile.palette.back() = no_data;
 }
 
 // Adds `tile` to `cells`, which `paste` fills. Within `shared`, a cell that has data stays if the
@@ -107,6 +115,7 @@ Result<> TileReader::join(const std::vector<size_t>& tiles, const Rect& rect, bo
     if (!has_gaps && (part.rect() != wanted || !shared.empty()))
       return join(tiles, rect, true, cells);
     if (part.rect().empty()) continue;
+    if (has_gaps) make_room_for_gaps(part);
     if (has_gaps && done.empty()) TRY(add_gap(rect, part.palette, paste));
     const bool hides_all = shared.empty() || places_[index].is_opaque;
     TRY(hides_all ? paste.add(part) : add_over(part, clear, shared, paste, cells));
