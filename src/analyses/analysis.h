@@ -45,6 +45,10 @@ struct Analysis {
   // it is cut. It may be null if there is only one map.
   std::function<std::vector<size_t>(std::string_view carried)> maps_of_pass;
 
+  // Whether the job has only one pass, so that a query can be cut into tasks that store nothing. It
+  // may be null if no job has.
+  std::function<bool(const Job& job)> has_one_pass;
+
   // The same result by a slow and obvious method, which shares no pass with the other.
   std::function<Result<ResultDocument>(const Inputs& inputs, const PassListener& on_pass)> verify;
 };
@@ -64,6 +68,9 @@ struct Analysis {
 [[nodiscard]] Result<> check_same_grid(const MapInfo& map, const MapInfo& other);
 
 [[nodiscard]] Result<> check_map_count(const Job& job, size_t count);
+
+// Refuses a job that cannot be done for several maps in one request.
+[[nodiscard]] Result<> check_may_have_layers(const Job& job);
 
 // Fits the job to these maps (fit_to_map), checks that it makes sense on them, and gives its cost.
 [[nodiscard]] Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps);

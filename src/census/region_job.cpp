@@ -1,7 +1,9 @@
 #include "census/region_job.h"
 
 #include "base/check.h"
+#include "census/picked_regions.h"
 #include "census/region_entries.h"
+#include "grid/grid_bytes.h"
 #include "metrics/catalogue.h"
 #include "raster/vector/region_geometry.h"
 #include "regions/box.h"
@@ -82,9 +84,22 @@ Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job
   return with_radii(std::move(regions), job, map);
 }
 
+std::string grid_key(MapInfo map) {
+  map.legend.clear();
+  map.warnings.clear();
+  map.nodata = {};
+  Writer out;
+  write_map_info(out, map);
+  return out.take();
+}
+
 Result<> check_region_options(const Job& job, const MapInfo& map) {
   if (!job.radii.empty() && job.region_field.empty()) {
     return fail(Problem::bad_input, "--radii needs points; name them with --points.");
+  }
+  if (picks_regions(job) && job.region_field.empty()) {
+    return fail(Problem::bad_input,
+                "--region picks from a file or a set; name one with --regions or --region-set.");
   }
   if (job.grid && !job.region_field.empty()) {
     return fail(Problem::bad_input, "A job has either regions or a grid; leave one of them out.");

@@ -31,14 +31,12 @@ void from_json(const nlohmann::json& json, BoundMap& map) {
          json.value("has_usual_axes", false)};
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobRecord, id, user, kind, analysis, maps, outputs,
-                                                map_name, request, request_key, request_omits,
-                                                submitted_ms, input_folder, replaces, driver,
-                                                takeovers, state, ended_ms, ended_clock_ms, attempt,
-                                                expired, due_clock_ms, error, cancelled, retry_key,
-                                                upload_bytes, regions_key, crashes, reserved_bytes,
-                                                if_revision, free_since, crash_ids, passed_deadline,
-                                                stored_upload_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    JobRecord, id, user, kind, analysis, maps, outputs, map_name, request, request_key,
+    request_omits, submitted_ms, input_folder, replaces, driver, takeovers, state, ended_ms,
+    ended_clock_ms, attempt, expired, due_clock_ms, error, cancelled, retry_key, upload_bytes,
+    regions_key, crashes, reserved_bytes, if_revision, free_since, crash_ids, passed_deadline,
+    stored_upload_bytes, has_layers, further_regions_keys)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, transform, lon_lat, size_bytes, imported_ms,
                                                 accepted, legend, generation, named, wraps,
@@ -54,7 +52,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClosedUploadRecord, upload_id, d
                                                 purged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HoldRecord, take_over_id, until_clock_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GarbageRecord, node, folders)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StampRecord, key, generation, store)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StampRecord, key, generation, store, last_move)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RetryRecord, job_id, request_hash, ordered_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiptRecord, request_hash, made_clock_ms,
                                                 generation, if_revision)
