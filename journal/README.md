@@ -102,6 +102,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 |---|---|
 | [Regions](regions.md) | Polygons as landscapes of their own. |
 | [Sets of tiles](tile-sets.md) | Thousands of GeoTIFFs as one map, with each header read once. |
+| [Mosaics](mosaics.md) | Either we place the tiles or GDAL does, and no cell size is guessed. |
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |
 | [A million vertices](many-polygons.md) | Reading polygons quickly, and sending each task only its own. |
 | [Regions in a second](regions-in-a-second.md) | The wait was bytes on one link: compressed results, shared vertices and early merges. |

@@ -14,3 +14,5 @@ Found by a tester of [C81](bug-c81-exact-cells-taken-for-rounded.md), whose fix 
 
 **Attacked** by a tester: of 130 random indexes and STAC collections, none was refused, and none was wrong that had been right before F81. Both tests fail with that program.
 Nine were wrong with both: each had a size of three digits in degrees, and mostly tiles so wide that one drifts by half a cell (M83).
+
+Since [one rule for mosaics](mosaics.md), such tiles are refused. The tests are now `test_f81_*` and `test_a81_*`.

@@ -1,4 +1,4 @@
-# I80: an aligned VRT without a no-data value is refused beneath one that resamples it (open)
+# I80: an aligned VRT without a no-data value is refused beneath one that resamples it
 
 What is left of [F82](bug-f82-last-cell-of-a-coarser-vrt.md).
 
@@ -6,6 +6,8 @@ What is left of [F82](bug-f82-last-cell-of-a-coarser-vrt.md).
 
 **Cause.** Since [E80](bug-e80-tile-beside-the-grid-of-a-vrt.md), a row or column that the tiles barely touch is a gap. Beneath a VRT that resamples, we cannot tell where gaps end up.
 
-**Why it is open.** To fill those cells again would bring back E80's wrong answer. The refusal's advice, `-vrtnodata`, works.
+**Why it stayed open in 0.3.0.** To fill those cells again would bring back E80's wrong answer. The refusal's advice, `-vrtnodata`, works.
 
-**Test.** `test_i80_*` in `tests/regressions/test_tiles_off_the_grid.py`.
+**Settled** by [one rule for mosaics](mosaics.md). This is a limit now. Every computed VRT needs a no-data value, and this one is refused even then, since GDAL would add a column. `gdalwarp -tap` works.
+
+**Test.** `test_a_mosaic_that_was_resampled_to_an_aligned_grid_needs_a_warp` in `tests/cli/test_mosaics.py`.

@@ -1,4 +1,4 @@
-# I83: a warped VRT is refused for invalid cells that it does not show (open)
+# I83: a warped VRT is refused for invalid cells that it does not show
 
 Found by a tester of [E83](bug-e83-invalid-cells-beneath-a-vrt.md), whose fix caused it.
 
@@ -6,6 +6,8 @@ Found by a tester of [E83](bug-e83-invalid-cells-beneath-a-vrt.md), whose fix ca
 
 **Cause.** A warped VRT does not state which part of its source it uses, so all of it is checked.
 
-**Why it is open.** No fix was tried. It would have to carry the VRT's bounds back into the source. E83's wrong answer was worse than this refusal, so its fix stays.
+**Why it stayed open in 0.3.0.** No fix was tried. It would have to carry the VRT's bounds back into the source. E83's wrong answer was worse than this refusal, so its fix stays.
 
-**Test.** `test_i83_*` in `tests/regressions/test_cropped_warp_of_a_valid_range.py`.
+**Settled** by [one rule for mosaics](mosaics.md). This is a limit now. A `_FillValue` works, and so does a crop by `gdal_translate`, in which invalid cells are no-data.
+
+**Test.** `test_cells_outside_a_valid_range_*` in `tests/cli/test_mosaics.py`.

@@ -1,4 +1,4 @@
-# J80: a source beside the grid of a pixel function gains a row and a column (open)
+# J80: a source beside the grid of a pixel function gains a row and a column
 
 What is left of [E80](bug-e80-tile-beside-the-grid-of-a-vrt.md). Version 0.2.0 did the same.
 
@@ -9,5 +9,7 @@ What is left of [E80](bug-e80-tile-beside-the-grid-of-a-vrt.md). Version 0.2.0 d
 **What failed.** Treating such sources as tiles changed the function's arguments, and the whole map was lost ([C80](bug-c80-arguments-of-a-pixel-function.md)). That was worse, so it was undone.
 
 A tester saw the same with the wheel's GDAL for a `NoDataFromMaskSource`, which is not moved either: 310 cells for 300.
+
+**Settled** by [one rule for mosaics](mosaics.md). Such a VRT is refused, as is any whose tiles are off each other's grid.
 
 **Test.** `test_j80_*` in `tests/regressions/test_tiles_off_the_grid.py`.

@@ -1,4 +1,4 @@
-# J81: tiles with a coarsely rounded size in metres lose a column or get a seam (open)
+# J81: tiles with a coarsely rounded size in metres lose a column or get a seam
 
 What is left of [F81](bug-f81-seam-at-a-narrow-gap.md) and [F83](bug-f83-overlapping-tiles-that-drift.md).
 
@@ -8,5 +8,7 @@ What is left of [F81](bug-f81-seam-at-a-narrow-gap.md) and [F83](bug-f83-overlap
 
 **What failed.** Taking the size from the corners changed the areas of sound mosaics ([C81](bug-c81-exact-cells-taken-for-rounded.md)), also when only its last digit could change.
 Nothing in the files tells a rounded 231.66 from an exact 30.48, so that was undone for metres and feet.
+
+**Settled** by [one rule for mosaics](mosaics.md). No size is guessed any more: such tiles are refused, in a plain VRT too, until they have the exact one.
 
 **Test.** `test_j81_*` in `tests/regressions/test_tiles_off_the_grid.py`.

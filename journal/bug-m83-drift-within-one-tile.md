@@ -1,4 +1,4 @@
-# M83 (open): a rounded size in degrees that drifts by half a cell within one tile
+# M83: a rounded size in degrees that drifts by half a cell within one tile
 
 What is left of [F83](bug-f83-overlapping-tiles-that-drift.md), found by a tester.
 
@@ -6,7 +6,9 @@ What is left of [F83](bug-f83-overlapping-tiles-that-drift.md), found by a teste
 
 **Cause.** By reading: the true size is worked out from the number of cells between two corners, and that number is then rounded to the wrong one.
 
-**Why it is open.** No fix was tried for this case. The tile's own width would give the number, but tiles that overlap by a column, or have a gap of one, look the same.
+**Why it stayed open in 0.3.0.** No fix was tried for this case. The tile's own width would give the number, but tiles that overlap by a column, or have a gap of one, look the same.
 Each of the earlier rules for rounded sizes [spoiled sound mosaics](bug-c81-exact-cells-taken-for-rounded.md) at first. A refusal of such items is left to try.
 
-**Test.** `test_m83_` in `tests/regressions/test_wide_rounded_tiles.py`, which is expected to fail.
+**Settled** by [one rule for mosaics](mosaics.md). Such tiles are refused, in a plain VRT too, until they have the exact size.
+
+**Test.** `test_m83_*` in `tests/regressions/test_tiles_off_the_grid.py`.

@@ -19,3 +19,5 @@ Cells that differ by over a part in 100,000 are refused, unless the index states
 **Mended later.** A VRT that the user made, and a tile that an index stretches, still gained such a row or column ([E80](bug-e80-tile-beside-the-grid-of-a-vrt.md)).
 
 **Attacked.** A tester tried shifts of a third and a half of a cell, and rounded sizes. It held, but tiles of 30.1 m in an index that states 30 m got seams of no-data (F74).
+
+Since [one rule for mosaics](mosaics.md), such tiles are refused. The tests are now `test_e80_*` in `tests/regressions/test_tiles_off_the_grid.py`.

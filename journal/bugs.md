@@ -262,9 +262,9 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [G80: on a busy worker, gaps in the heap still kept a job from running](bug-g80-gaps-on-a-busy-worker.md)
 - [H88: the first round of a proof on a slow store was always given up](bug-h88-first-round-on-a-slow-store.md)
 - [H89: a local cluster's page could be on a port that browsers refuse](bug-h89-port-that-browsers-refuse.md)
-- [I80: an aligned VRT without a no-data value is refused beneath one that resamples it (open)](bug-i80-aligned-vrt-beneath-another.md)
+- [I80: an aligned VRT without a no-data value is refused beneath one that resamples it](bug-i80-aligned-vrt-beneath-another.md)
 - [I81, I82: a finer VRT showed the slivers that resampled tiles leave of a cell](bug-i81-slivers-beneath-a-finer-vrt.md)
-- [I83: a warped VRT is refused for invalid cells that it does not show (open)](bug-i83-cropped-warp-of-a-valid-range.md)
+- [I83: a warped VRT is refused for invalid cells that it does not show](bug-i83-cropped-warp-of-a-valid-range.md)
 - [J20: a node whose reads of maps all hung kept its queue](bug-j20-queue-behind-stuck-jobs.md)
 - [J21, J22: `run` and `verify` disagreed where a turn is no whole number of columns](bug-j21-turns-in-verify.md)
 - [J23: a world grid of half a degree was refused on a map in Mollweide](bug-j23-world-grid.md)
@@ -280,8 +280,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [J71: a worker's unsent answers were on no budget](bug-j71-unsent-answers.md)
 - [J72: idle strangers closed a burst of connections from a new address](bug-j72-burst-from-a-new-address.md)
 - [J73: the buffers that a worker's threads keep were on no budget](bug-j73-buffers-of-threads.md)
-- [J80: a source beside the grid of a pixel function gains a row and a column (open)](bug-j80-tile-beside-the-grid-of-a-pixel-function.md)
-- [J81: tiles with a coarsely rounded size in metres lose a column or get a seam (open)](bug-j81-rounded-size-in-metres.md)
+- [J80: a source beside the grid of a pixel function gains a row and a column](bug-j80-tile-beside-the-grid-of-a-pixel-function.md)
+- [J81: tiles with a coarsely rounded size in metres lose a column or get a seam](bug-j81-rounded-size-in-metres.md)
 - [L1: forked processes got the results of each other's jobs](bug-l1-forked-clients.md)
 - [L2: QGIS dropped any option that came as a list](bug-l2-lists-in-qgis.md)
 - [L3: R lost the names of regions that were not UTF-8](bug-l3-latin-1-names-in-r.md)
@@ -327,7 +327,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [M80: a remark in a VRT was taken for an unknown source](bug-m80-remark-taken-for-a-source.md)
 - [M81: beneath `vrt://`, an unknown kind of source was still left out](bug-m81-unknown-source-beneath-a-view.md)
 - [M82: one node's new endpoint makes the others check a store that never moved](bug-m82-new-endpoint-of-one-node.md)
-- [M83 (open): a rounded size in degrees that drifts by half a cell within one tile](bug-m83-drift-within-one-tile.md)
+- [M83: a rounded size in degrees that drifts by half a cell within one tile](bug-m83-drift-within-one-tile.md)
 - [N50, N51, N52, N55: cylindrical maps did not go round the Earth as maps in degrees do](bug-n50-cylindrical-maps.md)
 - [N53: QGIS's tables were cut short, or replaced by a job that failed](bug-n53-files-of-qgis.md)
 - [N54: `--regions-out` aborted on a full disk](bug-n54-regions-out-on-a-full-disk.md)
@@ -431,7 +431,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [R73: a start that failed turned a clean stop into a death](bug-r73-note-of-a-clean-stop.md)
 - [R80: after a hang that lost a stamp, a node waits long for one that is down](bug-r80-patience-after-a-lost-stamp.md)
 - [R81: `VRT://` in capitals got past the checks of a view](bug-r81-view-in-capitals.md)
-- [R82 (open): two sound VRTs are refused for an unknown source](bug-r82-needless-refusal-of-a-source.md)
+- [R82: two sound VRTs are refused for an unknown source](bug-r82-needless-refusal-of-a-source.md)
 - [S20: a small GeoTIFF could fill the store](bug-s20-import-past-the-quota.md)
 - [S21: GDAL and PROJ handled a stranger's bytes inside a node](bug-s21-libraries-in-the-node.md)
 - [S22: lengths in a worker's answer were not checked](bug-s22-lengths-from-a-worker.md)
