@@ -52,6 +52,7 @@ class BandReader {
   [[nodiscard]] ByteSet clear_bytes(const Palette& palette) const;
 
  private:
+  void add_fill(const RasterOptions& options);
   void adopt(const TileReading& listed, const RasterOptions& options, bool has_stand_in);
   [[nodiscard]] Error doubt_about_leftover(double value) const;
   [[nodiscard]] bool read_validity(const Rect& rect);
@@ -71,6 +72,8 @@ class BandReader {
   GDALRasterBandH mask_ = nullptr;
   bool signed_ = false;
   bool is_nodata_stated_ = false;
+  bool is_fill_settled_ = false;
+  bool hides_negatives_ = false;
   std::vector<double> nodata_;
   std::vector<Doubt> doubts_;
   std::optional<double> hidden_;
