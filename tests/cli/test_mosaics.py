@@ -75,6 +75,24 @@ def test_a_vrt_overrules_the_no_data_value_of_its_file(cli, declared, left_out):
     assert cells_of(cli.census("map.vrt")) == counts_of(CELLS, but=left_out)
 
 
+def test_so_it_does_that_of_a_mosaic_whose_gaps_stay_gaps(cli):
+    shell(f"gdal_translate -a_nodata 255 {joined([tile('a.tif', CELLS, 0, nodata=1), tile('b.tif', CELLS, 50, nodata=1)])} top.vrt")
+    assert cells_of(cli.census("top.vrt")) == counts_of(CELLS, CELLS)
+
+
+@pytest.mark.parametrize("option", ["--nodata", "--fill"])
+def test_a_lower_tile_shows_through_padding_that_an_option_names(cli, option):
+    padded = np.pad(CELLS, ((0, 0), (10, 0)))
+    name = joined([tile("lower.tif", CELLS, 0, nodata=None), tile("upper.tif", padded, 30, nodata=None)])
+    assert cells_of(cli.census(name, option, 0)) == counts_of(CELLS, CELLS)
+
+
+def test_another_no_data_value_makes_no_class_of_the_gaps_of_a_computed_vrt(cli):
+    name = joined([tile("a.tif", CELLS, 0), tile("b.tif", CELLS, 50)], "-tr 15 15")
+    assert "give --fill 3" in cli.refusal("run", name, "--nodata", 3)
+    assert cells_of(cli.census(name, "--fill", 3)) == counts_of(*[CELLS] * 8, but=(3,))
+
+
 @pytest.mark.parametrize("west", [3_999_890, 3_999_895, 3_999_900, 4_000_075, 4_000_310])
 def test_bounds_that_are_off_the_tiles_grid_give_the_nearest_cells(cli, west):
     tiles = [tile("a.tif", CELLS, 0), tile("b.tif", CELLS, 40), tile("c.tif", CELLS, 90, 5)]

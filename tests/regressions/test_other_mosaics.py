@@ -105,6 +105,8 @@ def test_e36_such_a_mosaic_is_counted_beneath_a_vrt(cli_of_wheel, join, folder):
 @pytest.mark.parametrize("nodatas", [[None, None], [4, 3]])
 def test_u5_such_a_mosaic_makes_up_and_hides_nothing_beneath_a_vrt(cli_of_wheel, join, nodatas):  # noqa: F811
     top = beneath_a_vrt(join(write_tiles([(0, 0), (1, 1)], nodatas)))
+    if nodatas[0]:  # Or else the top would overrule the mosaic's no-data value.
+        Path(top).write_text(Path(top).read_text().replace("SimpleSource", "ComplexSource").replace("</Complex", "<NODATA>4</NODATA></Complex"))
     is_counted(cli_of_wheel, top, *(CELLS[CELLS != each] for each in nodatas))
 
 

@@ -33,6 +33,19 @@ Result<> check_marks_gaps(GDALRasterBandH band, const VrtBand& vrt, int depth) {
                   : ", or pass --nodata 0 if 0 is no class, or --nodata none if there are no gaps");
 }
 
+Result<> check_keeps_its_nodata(GDALRasterBandH band, const VrtBand& vrt) {
+  const std::optional<double> stated = Snapshot::current()->options().nodata;
+  if (!stated || stated == no_data || !vrt.nodata || !vrt.marks_gaps || std::isnan(*vrt.nodata) ||
+      stated == vrt.nodata || Snapshot::current()->options().fill.covers(*vrt.nodata) ||
+      mask_of(band) != nullptr) {
+    return {};
+  }
+  return fail(Problem::bad_input,
+              "GDAL fills the gaps of {0} with {1}, which --nodata {2} would make a class; give "
+              "--fill {2} to leave out both, or --nodata none if there are no gaps.",
+              vrt.name, *vrt.nodata, *stated);
+}
+
 Result<> check_passes_on_gaps(GDALRasterBandH band, const VrtBand& vrt, const VrtMember& member,
                               const VrtBand& inner) {
   const RasterOptions& options = Snapshot::current()->options();
@@ -127,6 +140,7 @@ Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks
     TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
   }
   TRY(check_marks_gaps(band, vrt, depth));
+  if (depth == 0) TRY(check_keeps_its_nodata(band, vrt));
   TRY(check_share_a_grid(vrt));
   if (!is_warped) TRY(check_makes_up_no_cells(vrt, rect_of(band)));
   for (const VrtMember& member : vrt.members) {

@@ -55,14 +55,13 @@ Result<> check_on_grid_of(const Listed& first, const Listed& tile, const std::st
 
 class TileLister {
  public:
-  TileLister(const VrtBand& top, ReadChecks& checks) : top_(top), checks_(checks) {}
+  explicit TileLister(ReadChecks& checks) : checks_(checks) {}
 
   // Adds the tiles of `list`, which lies at `within`.
   [[nodiscard]] Result<> add(const VrtBand& list, const Listed& within, int depth) {
     for (const VrtMember& member : list.members) {
       Listed tile = inside(within, list, member);
       TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
-      if (inner.vrt) leave_out(inner.vrt->nodata, tile.reading);
       if (inner.vrt && inner.vrt->kind == VrtKind::tile_list) {
         TRY(check_header(member, inner.dataset.get()));
         TRY(add(*inner.vrt, tile, depth + 1));
@@ -70,7 +69,7 @@ class TileLister {
       }
       if (inner.vrt) {
         TRY(check_computed_vrt(inner.band, *inner.vrt, checks_, depth + 1));
-        tile.reading.uses_mask = true;
+        tile.reading.uses_mask = true;  // Only that, or its no-data value, tells its gaps.
       }
       tiles.push_back(std::move(tile));
     }
@@ -100,15 +99,13 @@ class TileLister {
       handle_foreign_nodata(*list.nodata, member, tile.reading);
     }
     if (member.hidden) tile.reading.hidden = member.hidden;
-    leave_out(member.hidden, tile.reading);
+    // Whether the list's own value is no-data is for those above it to say, or for --nodata.
+    if (member.hidden && !is_same_value(member.hidden, list.nodata)) {
+      const auto is_settled = [&](const Doubt& doubt) { return doubt.value == member.hidden; };
+      std::erase_if(tile.reading.doubts, is_settled);
+      tile.reading.nodata.push_back(*member.hidden);
+    }
     return tile;
-  }
-
-  // --nodata takes the place of the outermost VRT's own value, and of no other.
-  void leave_out(std::optional<double> value, TileReading& reading) const {
-    if (!value || (options_.nodata && is_same_value(value, top_.nodata))) return;
-    std::erase_if(reading.doubts, [&](const Doubt& doubt) { return doubt.value == value; });
-    if (std::ranges::count(reading.nodata, *value) == 0) reading.nodata.push_back(*value);
   }
 
   // In a tile that has another no-data value, it is a class. In one that has none, it may be fill.
@@ -120,7 +117,6 @@ class TileLister {
     }
   }
 
-  const VrtBand& top_;
   ReadChecks& checks_;
   const RasterOptions& options_ = Snapshot::current()->options();
 };
@@ -160,10 +156,12 @@ Result<BandReader> open_tile(const Listed& tile, const TilePlace& place, size_t 
 Result<std::unique_ptr<TileReader>> open_tile_list(const BandReader& reader, const VrtBand& list,
                                                    ReadChecks& checks) {
   const Rect map = rect_of(reader.band());
-  TileLister lister(list, checks);
+  const RasterOptions& options = Snapshot::current()->options();
+  TileLister lister(checks);
   TRY(lister.add(list,
                  {.reading = reader.reading_of_its_tiles(),
-                  .end = {static_cast<double>(map.cols), static_cast<double>(map.rows)}},
+                  .end = {static_cast<double>(map.cols), static_cast<double>(map.rows)},
+                  .is_opaque = !options.nodata && options.fill.values.empty()},
                  0));
   std::vector<Listed> tiles = std::move(lister.tiles);
   std::erase_if(tiles, [](const Listed& tile) {
