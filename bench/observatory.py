@@ -32,7 +32,7 @@ from harness import PROGRAM, options_of
 from observatory_check import Checker, choose_sample
 from observatory_cluster import Cluster, Programs, local_cluster, run
 from observatory_http import serve_blanks
-from observatory_load import Load, Target
+from observatory_load import Load, Target, map_name
 from observatory_mix import Askers, Question, arrivals, the_mix
 from observatory_places import Country
 
@@ -56,6 +56,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(10**6), help="of the questions; by default a new one")
     add("--senders", type=int, default=4, help="processes")
     add("--inline-farms", action="store_true", help="send a farm's polygon in place of its name in a stored set")
+    add("--no-mesh", action="store_true", help="leave mesh_cbc out of the mix, which makes it easier")
     add("--jobs", action="store_true", help="one job for each year, as for a program that has no queries")
     add("--program", type=Path, default=PROGRAM, help="the one to measure, which may be 0.3.0")
     add("--maker", type=Path, default=PROGRAM, help="the program that writes GeoTIFFs of the maps")
@@ -117,20 +118,20 @@ def cluster_for(arguments: argparse.Namespace, scratch: Path) -> contextlib.Abst
 
 def prepare(arguments: argparse.Namespace, programs: Programs, cluster: Cluster, askers: Askers, scratch: Path) -> None:
     country, began = askers.country, time.monotonic()
-    needs_one_year = arguments.mode in ("windows", "polygons", "whole")
-    cluster.add_maps(programs, country, askers.years[-1:] if needs_one_year else askers.years, scratch)
+    years = askers.years[-1:] if arguments.mode in ("windows", "polygons", "whole") else askers.years
+    cluster.add_maps(programs, country, years, scratch)
     if programs.has_queries() and arguments.mode in ("mix", "farm", "prepare"):
         cluster.add_places(country)
         if len(country.farm_sets) > 1:
             print(f"A miss: the farms do not fit in one stored set, and lie in {len(country.farm_sets)}.")
-    warm = cluster.wait_for_caches(country, arguments.settle)
-    print(f"Prepared in {time.monotonic() - began:.0f} s. The coldest map is {warm:.0%} warm.", flush=True)
+    warm = cluster.wait_for_indexes([map_name(country, year) for year in years], arguments.settle)
+    print(f"Prepared in {time.monotonic() - began:.0f} s. {warm.count(1)} of {len(warm)} maps are indexed.", flush=True)
 
 
 def time_command_line(program: Path, cluster: Cluster, askers: Askers, count: int) -> str:
     waits = []
     for question in (askers.farm_in_all_years() for _ in range(count)):
-        farm, maps = question.places[0], [f"{askers.country.name}_{year}" for year in question.years]
+        farm, maps = question.places[0], [map_name(askers.country, year) for year in question.years]
         words = ["--region-set", farm.stored_in, "--region", farm.name, *options_of({"connectivity": 8, **question.options})]
         began = time.monotonic()
         run(program, "query", *maps, *words, "--format", "json", env=cluster.env())
@@ -163,7 +164,8 @@ def measure(arguments: argparse.Namespace, programs: Programs, cluster: Cluster,
         print(time_command_line(programs.tested, cluster, askers, len(asked)))
     print(Checker(programs, askers.country, scratch, askers.dice).check(questions, outcomes, arguments.check))
     if mode == "mix":
-        print(report.headline(f"Up to a town, at {arguments.rate:g} a second", report.up_to_a_town(asked), 0.99))
+        title = f"Up to a town, at {arguments.rate:g} a second{', without mesh_cbc' * arguments.no_mesh}"
+        print(report.headline(title, report.up_to_a_town(asked), 0.99))
     elif mode in AT_A_RATE:
         print(report.headline(f"{mode} at {arguments.rate:g} a second", asked, 0.99))
     else:
@@ -176,7 +178,7 @@ def main() -> None:
     arguments = parse_arguments()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     country = Country(arguments.side)
-    askers = Askers(country, arguments.years, random.Random(arguments.seed))
+    askers = Askers(country, arguments.years, random.Random(arguments.seed), asks_for_mesh=not arguments.no_mesh)
     print(
         f"{arguments.years} maps of {arguments.side**2 / 1e6:,.0f} M cells; {len(country.states)} states, "
         f"{len(country.towns):,} towns and {country.farm_count:,} farms; seed {arguments.seed}",

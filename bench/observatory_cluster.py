@@ -87,13 +87,14 @@ class Cluster:
     def _store(self, name: str, geojson: str) -> None:
         self.client().fetch("PUT", f"/v1/regions/{name}?overwrite=true", geojson.encode())
 
-    def wait_for_caches(self, country: Country, seconds: float) -> float:
-        """Returns how warm the coldest map is, from 0 to 1."""
-        give_up = time.monotonic() + seconds
+    def wait_for_indexes(self, names: Sequence[str], seconds: float) -> list[float]:
+        """Until the maps are indexed, or that has stood still for ten seconds. Returns each one's share."""
+        give_up, most, rose = time.monotonic() + seconds, 0.0, time.monotonic()
         while True:
-            maps = self.client().call("GET", "/v1/maps")["maps"]
-            warm: float = min(each.get("warm", 0) for each in maps if each["name"].startswith(f"{country.name}_"))
-            if warm >= 1 or time.monotonic() > give_up:
+            warm = [each["warm"] for each in self.client().call("GET", "/v1/maps")["maps"] if each["name"] in names]
+            if sum(warm) > most:
+                most, rose = sum(warm), time.monotonic()
+            if min(warm) >= 1 or time.monotonic() > min(give_up, rose + 10):
                 return warm
             time.sleep(0.5)
 

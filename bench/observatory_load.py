@@ -13,7 +13,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
 
-from observatory_http import Connections
+from observatory_http import Connections, Reply
 from observatory_mix import Question
 from observatory_places import Country
 
@@ -76,10 +76,10 @@ class Unanswered(Exception):
     """Its arguments are an Outcome's failure and detail."""
 
 
-def body_of(reply: tuple[int, bytes]) -> bytes:
-    if reply[0] >= 300:
-        raise Unanswered(str(reply[0]), reply[1][:1000].decode(errors="replace"))
-    return reply[1]
+def accepted(reply: Reply) -> Reply:
+    if reply.status >= 300:
+        raise Unanswered(str(reply.status), reply.body[:1000].decode(errors="replace"))
+    return reply
 
 
 class Sender:
@@ -90,17 +90,17 @@ class Sender:
         self.nodes = [Connections(server, most) for server in target.servers]
         self.outcomes: dict[int, Outcome] = {}
 
-    async def _job(self, node: Connections, headers: str, body: bytes, outcome: Outcome) -> bytes:
-        status = json.loads(body_of(await node.ask("POST", "/v1/jobs", headers, body)))
+    async def _job(self, node: Connections, headers: str, body: bytes, outcome: Outcome, is_kept: bool) -> Reply:
+        status = json.loads(accepted(await node.ask("POST", "/v1/jobs", headers, body)).body)
         outcome.abandoned_jobs.add(job := status["id"])
         while status["state"] == "pending":
-            status = json.loads(body_of(await node.ask("GET", f"/v1/jobs/{job}?wait=20", headers)))
+            status = json.loads(accepted(await node.ask("GET", f"/v1/jobs/{job}?wait=20", headers)).body)
         outcome.abandoned_jobs.remove(job)
         if status["state"] != "done":
             raise Unanswered("job failed", status.get("reason", ""))
-        return body_of(await node.ask("GET", f"/v1/jobs/{job}/result", headers))
+        return accepted(await node.ask("GET", f"/v1/jobs/{job}/result", headers, wants_body=is_kept))
 
-    async def _texts(self, number: int, outcome: Outcome) -> list[bytes]:
+    async def _replies(self, number: int, outcome: Outcome) -> list[Reply]:
         question, node = self.questions[number], self.nodes[len(self.outcomes) % len(self.nodes)]
         headers = f"Authorization: Bearer {self.target.tokens[question.account]}\r\n"
         if question.visitor:
@@ -111,8 +111,8 @@ class Sender:
             return b'{"raster":' + json.dumps(raster).encode() + self.members[number]
 
         if self.target.has_queries:
-            return [body_of(await node.ask("POST", "/v1/query", headers, body(names)))]
-        jobs = [asyncio.create_task(self._job(node, headers, body(name), outcome)) for name in names]
+            return [accepted(await node.ask("POST", "/v1/query", headers, body(names), number in self.sample))]
+        jobs = [asyncio.create_task(self._job(node, headers, body(name), outcome, number in self.sample)) for name in names]
         try:
             return await asyncio.gather(*jobs)
         finally:
@@ -123,22 +123,23 @@ class Sender:
         outcome = self.outcomes[number] = Outcome(lateness=time.monotonic() - due)
         try:
             async with asyncio.timeout_at(due + self.target.patience):
-                texts = await self._texts(number, outcome)
-            outcome.bytes_received = sum(map(len, texts))
-            outcome.texts = texts if number in self.sample else []
+                replies = await self._replies(number, outcome)
+            outcome.bytes_received = sum(reply.size for reply in replies)
+            outcome.texts = [reply.body for reply in replies] if number in self.sample else []
         except Unanswered as error:
             outcome.failure, outcome.detail = error.args
         except TimeoutError:
             outcome.failure, outcome.detail = "no answer", f"within {self.target.patience:g} s"
-        except (OSError, EOFError) as error:
+        except OSError as error:
             outcome.failure, outcome.detail = "connection", type(error).__name__
         outcome.wait = time.monotonic() - due
 
     async def on_time(self, start: float) -> None:
         async with asyncio.TaskGroup() as asked:
-            for number in self.members:
+            for count, number in enumerate(self.members):
                 due = start + self.questions[number].due
-                if (early := due - time.monotonic()) > 0:
+                # A sender that has fallen behind still reads answers, or it would open ever more connections.
+                if (early := due - time.monotonic()) > 0 or count % 32 == 0:
                     await asyncio.sleep(early)
                 asked.create_task(self.ask(number, due))
         self._hang_up()

@@ -46,8 +46,8 @@ def arrivals(rate: float, start: float, end: float, dice: random.Random) -> Iter
 class Askers:
     """Each method makes one question."""
 
-    def __init__(self, country: Country, year_count: int, dice: random.Random) -> None:
-        self.country, self.dice = country, dice
+    def __init__(self, country: Country, year_count: int, dice: random.Random, asks_for_mesh: bool = True) -> None:
+        self.country, self.dice, self.asks_for_mesh = country, dice, asks_for_mesh
         self.years = range(FIRST_YEAR, FIRST_YEAR + year_count)
         self.zipf = list(itertools.accumulate(1 / rank for rank in range(1, len(country.towns) + 1)))
 
@@ -68,7 +68,7 @@ class Askers:
     def some_options(self, kind: str) -> dict[str, Any]:
         roll = self.dice.random()
         options: dict[str, Any] = {"reclass": OFFICIAL_RECLASS} if roll < 0.65 else {} if roll < 0.9 else self.own_legend()
-        if self.dice.random() < 1 / 20 and kind != "country":  # No border cuts the country's patches.
+        if self.dice.random() < 1 / 20 and self.asks_for_mesh and kind != "country":  # No border cuts the country's patches.
             options["metrics"] = ["default", "mesh_cbc"]
         return options
 

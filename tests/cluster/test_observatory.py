@@ -106,3 +106,17 @@ def test_towns_tile_the_land_and_farms_have_their_sizes(importable):
     assert sum(town.Area() for town in towns) / len(towns) / STEP_DEG**2 == pytest.approx(2e6, rel=0.1)
     cells = sorted(farm.Area() / STEP_DEG**2 for farm in farms)
     assert (cells[2500], sum(cells) / 5000) == pytest.approx((130, 1000), rel=0.2)
+
+
+@pytest.mark.parametrize("step", [1, 7, 1000])
+@pytest.mark.parametrize("rest", [b"Content-Length: 8\r\n\r\nab0\r\n\r\nc", b"Transfer-Encoding: chunked\r\n\r\n5\r\nab0\r\n\r\n3\r\n\r\nc\r\n0\r\n\r\n"])
+def test_answers_are_read_however_they_are_cut(importable, step, rest):
+    from observatory_http import BUFFER, Peer
+
+    peer, bodies, message = Peer(), [], b"HTTP/1.1 200 OK\r\n" + rest
+    peer.on_message = bodies.append
+    for start in [*range(0, len(message), step)] * 2:
+        piece = message[start : start + step]
+        BUFFER[: len(piece)] = piece
+        peer.buffer_updated(len(piece))
+    assert bodies == [b"ab0\r\n\r\nc"] * 2
