@@ -14,15 +14,23 @@ class Change(Result):
 
     @cached_property
     def transitions(self) -> pd.DataFrame:
-        """A row for each pair of classes that occurs: from, to, cells and area_ha."""
-        table = pd.DataFrame(self.document["transitions"])
+        """A row for each pair of classes that occurs: from, to, cells and area_ha.
+
+        With regions, it has those rows for each of them, and a first column `region`."""
+        columns = ["from", "to", "cells", "area_ha"]
+        if "regions" in self.document:
+            regions = self.document["regions"]
+            rows = [{"region": each["region"], **row} for each in regions for row in each["transitions"]]
+            table = pd.DataFrame(rows, columns=["region", *columns])
+        else:
+            table = pd.DataFrame(self.document["transitions"], columns=columns)
         return table.astype({"from": "Int64", "to": "Int64", "area_ha": float})
 
     def matrix(self, values: str = "area_ha") -> pd.DataFrame:
         """The same as a square: rows are the classes before, and columns the classes after."""
         if values not in ("area_ha", "cells"):
             raise BadInput('A matrix holds "area_ha" or "cells"; choose one of them.')
-        rows = self.document["transitions"]
+        rows = self._of_whole_map("transitions")
         amounts = {(each["from"], each["to"]): each[values] for each in rows}
         found = {code for pair in amounts for code in pair}
         codes = sorted(found, key=lambda code: (code is None, code))
@@ -37,7 +45,7 @@ class Change(Result):
     def differences(self) -> pd.DataFrame:
         """A row for each class and metric: class, metric, before, after and difference."""
         numbers = dict.fromkeys(["before", "after", "difference"], float)
-        table = pd.DataFrame(self.document["differences"], columns=["class", "metric", *numbers])
+        table = pd.DataFrame(self._of_whole_map("differences"), columns=["class", "metric", *numbers])
         return table.astype({"class": "Int64", **numbers})
 
     @cached_property
@@ -52,6 +60,13 @@ class Change(Result):
         """A row for each patch of each map, read as `patches` reads a census's."""
         return self.table("fates", chunksize)
 
+    def _of_whole_map(self, member: str) -> Any:
+        if "regions" in self.document:
+            raise BadInput("A change by region has only the table `transitions`; use that.")
+        return self.document[member]
+
     def _repr_html_(self) -> str:
+        if "regions" in self.document:
+            return str(self.transitions.to_html(max_rows=60))
         is_measured = self.transitions["area_ha"].notna().all()
         return str(self.matrix("area_ha" if is_measured else "cells").to_html())

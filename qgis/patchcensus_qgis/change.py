@@ -6,7 +6,7 @@ from qgis.core import (
     QgsProcessingParameterVectorDestination,
 )
 
-from .algorithm import Algorithm, write_table
+from .algorithm import SET_APART, Algorithm, write_table
 from .options import DECLARED, parameter_for
 from .publication import Publication
 from .sinks import Sink
@@ -27,7 +27,7 @@ class Change(Algorithm):
             name = date.upper()
             self.addParameter(QgsProcessingParameterRasterLayer(name, f"Map {date}"))
             self.addParameter(QgsProcessingParameterBand(f"{name}_BAND", "Its band", None, name, optional=True))
-        self.options = [option for option in DECLARED[self.NAME] if "output" not in option]
+        self.options = [option for option in DECLARED[self.NAME] if "output" not in option and option["name"] not in SET_APART]
         for option in self.options:
             self.addParameter(parameter_for(option))
         for name in TABLES:

@@ -7,12 +7,19 @@ compare_maps <- function(before, after, fates = FALSE, ...) {
   on.exit(unlink(file))
   options <- c(list(..., kind = "change"), if (fates) list(fates = TRUE))
   result <- run_job(pair_of(maps), options, if (fates) c(fates = file) else character())$result
+  if (!is.null(result$regions)) return(list(transitions = transitions_by_region(result$regions)))
   tables <- list(
     transitions = tibble_of(result$transitions, c("from", "to", "cells", "area_ha")),
     differences = tibble_of(result$differences, c("class", "metric", "before", "after", "difference"))
   )
   if (fates) tables$fates <- read_fates(file)
   tables
+}
+
+transitions_by_region <- function(regions) {
+  rows <- lapply(regions, `[[`, "transitions")
+  table <- tibble_of(unlist(rows, recursive = FALSE), c("from", "to", "cells", "area_ha"))
+  tibble::add_column(table, region = rep(vapply(regions, `[[`, "", "region"), lengths(rows)), .before = 1)
 }
 
 # A cluster's job takes two names where it would take one.

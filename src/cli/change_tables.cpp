@@ -1,9 +1,11 @@
 #include "cli/change_tables.h"
 
+#include <fmt/ranges.h>
 #include <algorithm>
 #include <map>
 #include <set>
 
+#include "base/csv.h"
 #include "grid/cells.h"
 
 namespace patchcensus {
@@ -73,6 +75,30 @@ std::vector<std::vector<TableRow>> tables_of_change(const Json& result, TextOf t
   std::vector tables{matrix_of(result.at("transitions")), differences_of(result, text_of)};
   if (result.contains("fates")) tables.push_back(fates_of(result.at("fates"), text_of));
   return tables;
+}
+
+std::string transitions_by_region(const ResultDocument& result, bool as_csv) {
+  const auto class_in = [&](const Json& code) {
+    return class_text(code_in(code), as_csv ? "NA" : "no-data");
+  };
+  const auto amount_in = [&](const Json& value, int decimals) -> std::string {
+    if (value.is_null()) return as_csv ? "NA" : "n/a";
+    return as_csv ? value.dump() : with_commas(value, decimals);
+  };
+  std::vector<TableRow> rows{{"region", "from", "to", "cells", "area_ha"}};
+  for (const std::string& entry : result.regions) {
+    const Json region = Json::parse(entry);
+    const std::string name = region.at("region");
+    for (const Json& each : region.at("transitions")) {
+      rows.push_back({as_csv ? csv_field(name) : name, class_in(each.at("from")),
+                      class_in(each.at("to")), amount_in(each.at("cells"), 0),
+                      amount_in(each.at("area_ha"), 2)});
+    }
+  }
+  if (!as_csv) return format_table(rows, "l");
+  std::string text;
+  for (const TableRow& row : rows) text += fmt::format("{}\n", fmt::join(row, ","));
+  return text;
 }
 
 }  // namespace patchcensus

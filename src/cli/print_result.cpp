@@ -209,6 +209,9 @@ Result<> print_regions(const ResultDocument& result, const std::string& format) 
     TRY(print_to_stdout(to_text(result.json, result.regions)));
     return print_to_stdout("\n");
   }
+  if (result.json.value(Json::json_pointer("/run/job/kind"), "") == "change") {
+    return print_to_stdout(transitions_by_region(result, format == "csv"));
+  }
   if (format == "table") {
     return print_to_stdout(is_of_a_census(result.json) ? as_table_of_regions(result)
                                                        : as_table_of_landscapes(result));

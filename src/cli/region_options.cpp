@@ -39,6 +39,10 @@ Result<> RegionOptions::check_output(const Job& job) const {
   if (!has_file() && !job.grid) {
     return fail(Problem::bad_input, "--regions-out needs --regions or --grid; add one of them.");
   }
+  if (job.request.value("kind", "") == "change") {
+    return fail(Problem::bad_input,
+                "--regions-out writes metrics, and a change by region has none; use --format csv.");
+  }
   if (!job.radii.empty()) {
     return fail(Problem::bad_input,
                 "--regions-out writes polygons, and --radii makes none; use --format csv.");

@@ -175,6 +175,6 @@ def test_maps_on_different_grids_are_refused(cli, other):
     assert "gdalwarp" in cli.refusal("change", *BOTH, "--fates", "fates.csv")
 
 
-def test_regions_are_refused(cli):
+def test_the_options_of_patches_are_refused_with_regions(cli):
     save_both(two_dates(9, 9))
-    assert "takes no regions" in cli.refusal("change", *BOTH, "--grid", 5)
+    assert "leave out --metrics" in cli.refusal("change", *BOTH, "--grid", 5, "--metrics", "np")

@@ -76,6 +76,9 @@ KINDS_AND_OPTIONS = [
     ("change", "window connectivity fates"),
     ("change", f"reclass legend window {MEASURED}"),
     ("change", "group bbox"),
+    ("change", "regions region_field region"),
+    ("change", "points region_field radii"),
+    ("change", "grid window"),
     ("density", "forest side measure reclass bbox density"),
     ("density", "forest side points region_field radii"),
     ("density", "forest side regions region_field region"),
@@ -89,7 +92,8 @@ KINDS_AND_OPTIONS = [
     ("morphology", "forest group window morphology"),
 ]
 ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
-NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet", "region"}, density={"grid", "radii", "regions", "region", "region_field"})
+NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet", "region"}, change={"grid", "radii", "regions", "region", "region_field"},
+                          density={"grid", "radii", "regions", "region", "region_field"})
 
 IN_QGIS = """
 import json, os, sys

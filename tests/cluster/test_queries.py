@@ -71,8 +71,12 @@ def test_a_small_query_is_one_task_and_a_costly_one_is_cut(cluster):
     assert answer(query(cluster, {"raster": YEARS[0], "tile": 4}))["run"]["tasks"] > 3
 
 
-def test_a_change_is_a_query_too(cluster):
-    assert census(cluster, "query", *YEARS[:2], "--kind", "change") == census(cluster, "change", *cluster.files[:2])
+@pytest.mark.parametrize("job", [[], ["--regions", "REGIONS"], ["--grid", "20"]], ids=" ".join)
+def test_a_change_is_a_query_too(cluster, job):
+    job = [cluster.regions if word == "REGIONS" else word for word in job] + ["--kind", "change"]
+    expected = census(cluster, "verify", *cluster.files[:2], *job)
+    assert census(cluster, "query", *YEARS[:2], *job) == expected
+    assert census(cluster, "submit", *YEARS[:2], *job, "--wait") == expected
 
 
 def test_a_list_gives_layers_even_for_one_map_and_run_names_the_versions(cluster):

@@ -1,5 +1,6 @@
 // The change between two maps on one grid. Its stages are a census of each map, the patches' fates
 // if they are wanted, and the transition matrix, whose pass also writes the result.
+#include "analyses/change/by_region.h"
 #include "analyses/change/fate_pass.h"
 #include "analyses/change/plain.h"
 #include "analyses/change/report.h"
@@ -30,9 +31,12 @@ constexpr Cost cost_of_fates{.per_cell = 200};
 
 std::vector<Option> options() {
   std::vector<Option> all;
-  for (const char* name : {"connectivity", "reclass", "group", "legend", "window", "bbox",
-                           "metrics", "medians", "count_boundary", "contrast", "radius",
-                           "similarity", "max_classes", "edge_depth", "convention", "tile"}) {
+  for (const char* name :
+       {"connectivity", "reclass",    "group",        "legend",         "window",
+        "bbox",         "metrics",    "medians",      "count_boundary", "contrast",
+        "radius",       "similarity", "max_classes",  "edge_depth",     "convention",
+        "tile",         "regions",    "region_field", "region",         "radii",
+        "grid"}) {
     all.push_back(census_option(name));
   }
   all.push_back(fates);
@@ -40,6 +44,7 @@ std::vector<Option> options() {
 }
 
 Result<Cost> check(const Job& job, std::span<const MapInfo> maps) {
+  if (job.has_regions()) return check_change_by_region(job).map([] { return cost_of_transitions; });
   TRY_ASSIGN(const Cost census, all_analyses().front().check(job, maps.first(1)));
   return Cost{2 * census.per_cell + cost_of_transitions.per_cell +
               (job.has(fates) ? cost_of_fates.per_cell : 0)};
@@ -69,6 +74,7 @@ class TransitionPass final : public TilePass<Transitions> {
 };
 
 Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
+  if (inputs.regions) return change_by_region(std::move(inputs), cost_of_transitions);
   const std::string_view stage = carried.empty() ? census_before : carried.substr(0, 1);
   if (stage == counting_transitions) return std::make_shared<TransitionPass>(std::move(inputs));
   if (stage == finding_fates)
@@ -97,6 +103,7 @@ Analysis change_analysis() {
           .outputs = [](const Inputs&) { return OutputForms{{fates_output, fate_schema()}}; },
           .open_pass = open_pass,
           .maps_of_pass = maps_of_pass,
+          .has_one_pass = &Job::has_regions,
           .verify = compare_plainly};
 }
 

@@ -1,9 +1,11 @@
 #include "analyses/change/plain.h"
 
+#include "analyses/change/by_region.h"
 #include "analyses/change/fates.h"
 #include "analyses/change/report.h"
 #include "analyses/moving_window.h"
 #include "census/run_reference.h"
+#include "raster/vector/burned_source.h"
 #include "reference/plain_namer.h"
 
 namespace patchcensus {
@@ -68,9 +70,63 @@ Result<Json> fates_of(const Inputs& inputs) {
   return table.totals.report(inputs.map->info().cell);
 }
 
+// A map of one class on another's grid. Where a region sees no-data in it lies outside the region.
+class BlankMap final : public CellSource {
+ public:
+  explicit BlankMap(const CellSource& like) : like_(like) {}
+
+  [[nodiscard]] const MapInfo& info() const override { return like_.info(); }
+  [[nodiscard]] Shape chunk_shape() const override { return like_.chunk_shape(); }
+  Result<> read(const Rect& rect, Cells& cells) const override {
+    cells.reset(rect);
+    std::fill_n(cells.data(), rect.cell_count(), 0);
+    cells.palette.fill(no_data);
+    cells.palette[0] = 1;
+    return {};
+  }
+
+ private:
+  const CellSource& like_;
+};
+
+Result<Transitions> transitions_in(const Region& region, Inputs inputs) {
+  const BlankMap blank(*inputs.map);
+  const BurnedSource burned(blank, region, {});
+  inputs.job.window = intersect(burned.box(), inputs.frame().bounds);
+  Transitions transitions;
+  if (inputs.job.window->empty()) return transitions;
+  std::vector<bool> is_inside;
+  TRY(for_each_row(burned, {.window = inputs.job.window},
+                   [&](const std::vector<Code>& row) -> Result<> {
+                     for (const Code code : row) is_inside.push_back(code != no_data);
+                     return {};
+                   }));
+  size_t cell = 0;
+  TRY(for_each_row_of_both(inputs, [&](const Row& row, uint64_t cell_size) {
+    for (size_t x = 0; x < row[before].size(); ++x) {
+      if (is_inside[cell++]) transitions.add(row[before][x], row[after][x], {1, cell_size});
+    }
+  }));
+  return transitions;
+}
+
+Result<ResultDocument> compare_by_region(Inputs inputs) {
+  TRY(load_gdal());
+  ResultDocument result;
+  Transitions all;
+  for (const Region& region : std::exchange(inputs.polygons, {})) {
+    TRY_ASSIGN(const Transitions own, transitions_in(region, inputs));
+    result.regions.push_back(entry_of(region.name, own, inputs.map->info()));
+    all.add(own);
+  }
+  TRY_ASSIGN(result.json, change_without_regions(inputs, all));
+  return result;
+}
+
 }  // namespace
 
 Result<ResultDocument> compare_plainly(const Inputs& inputs, const PassListener& on_pass) {
+  if (inputs.regions) return compare_by_region(inputs);
   ByDate<Json> censuses;
   for (const Date date : both_dates) {
     TRY_ASSIGN(auto census, all_analyses().front().verify(inputs_at(date, inputs), on_pass));

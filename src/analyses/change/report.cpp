@@ -88,6 +88,17 @@ Result<std::vector<std::string>> warnings_from(const ByDate<Json>& censuses, con
 
 }  // namespace
 
+Json rows_of(const Transitions& transitions, const MapInfo& map) {
+  Json rows = Json::array();
+  for (const auto& [pair, amount] : transitions.amounts) {
+    rows.push_back({{"from", class_or_null(pair.first)},
+                    {"to", class_or_null(pair.second)},
+                    {"cells", amount.cells},
+                    {"area_ha", hectares(map.cell, amount.size)}});
+  }
+  return rows;
+}
+
 Result<Json> report_change(const Inputs& inputs, const ByDate<Json>& censuses,
                            const Transitions& transitions) {
   for (const Date date : both_dates) {
@@ -96,13 +107,6 @@ Result<Json> report_change(const Inputs& inputs, const ByDate<Json>& censuses,
                 "The transitions do not add up to the classes of the map {}; leave the maps "
                 "unchanged while the job runs.",
                 date_names[date]);
-  }
-  Json rows = Json::array();
-  for (const auto& [pair, amount] : transitions.amounts) {
-    rows.push_back({{"from", class_or_null(pair.first)},
-                    {"to", class_or_null(pair.second)},
-                    {"cells", amount.cells},
-                    {"area_ha", hectares(inputs.map->info().cell, amount.size)}});
   }
   Json differences = Json::array();
   Json legend = Json::array();
@@ -114,7 +118,7 @@ Result<Json> report_change(const Inputs& inputs, const ByDate<Json>& censuses,
                   differences);
   TRY_ASSIGN(const auto warnings, warnings_from(censuses, inputs));
   return Json{
-      {"transitions", std::move(rows)},
+      {"transitions", rows_of(transitions, inputs.map->info())},
       {"differences", std::move(differences)},
       {"legend", std::move(legend)},
       {"digests",

@@ -5,6 +5,9 @@
 
 namespace patchcensus {
 
+// A result's "transitions".
+[[nodiscard]] Json rows_of(const Transitions& transitions, const MapInfo& map);
+
 // All but "fates", "run" and the warnings that every job has. It fails unless the matrix adds up to
 // the cells that each census found of each class.
 [[nodiscard]] Result<Json> report_change(const Inputs& inputs, const ByDate<Json>& censuses,

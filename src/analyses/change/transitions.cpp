@@ -52,19 +52,24 @@ HWY_EXPORT(count_pairs);  // NOLINT(readability-identifier-naming)
 // Keeps its memory from tile to tile. One for each thread.
 class PairCounter {
  public:
-  // Requires: both cover one rectangle.
-  void count(const ByDate<Cells>& maps, const Inputs& inputs, Transitions& transitions) {
-    const Rect& rect = maps[before].rect();
+  // Requires: both maps cover the cells.
+  void count(const ByDate<Cells>& maps, std::span<const RowSpan> cells, const Inputs& inputs,
+             Transitions& transitions) {
     const Ground* ground = inputs.map->info().ground.get();
-    for (int64_t row = rect.row; row < rect.end_row(); ++row) {
-      HWY_DYNAMIC_DISPATCH(count_pairs)
-      (maps[before].at(rect.col, row), maps[after].at(rect.col, row), rect.cols,
-       ground != nullptr ? ground->area(row) : 0, cells_.data(), sizes_.data());
-      counted_ += rect.cols;
-      if (row + 1 == rect.end_row() || counted_ + rect.cols > most_narrow_cells) {
-        collect(maps, inputs.job.reclass, ground != nullptr, transitions);
+    const auto collect_all = [&] {
+      collect(maps, inputs.job.reclass, ground != nullptr, transitions);
+    };
+    for (const RowSpan& span : cells) {
+      for (int64_t col = span.col; col < span.end_col; col += most_narrow_cells) {
+        const int64_t cols = std::min<int64_t>(span.end_col - col, most_narrow_cells);
+        if (counted_ + cols > most_narrow_cells) collect_all();
+        HWY_DYNAMIC_DISPATCH(count_pairs)
+        (maps[before].at(col, span.row), maps[after].at(col, span.row), cols,
+         ground != nullptr ? ground->area(span.row) : 0, cells_.data(), sizes_.data());
+        counted_ += cols;
       }
     }
+    collect_all();
   }
 
  private:
@@ -124,13 +129,22 @@ Result<> count_transitions(const Inputs& inputs, const Rect& rect, Transitions& 
     return {};
   }
   thread_local ByDate<Cells> maps;
-  thread_local PairCounter counter;
   for (const Rect& part : tiles_of(rect, {most_narrow_cells, max_side_cells})) {
     TRY(inputs.map->read(part, maps[before]));
     TRY(later.read(part, maps[after]));
-    counter.count(maps, inputs, transitions);
+    std::vector<RowSpan> rows;
+    for (auto row = static_cast<int32_t>(part.row); row < part.end_row(); ++row) {
+      rows.push_back({row, static_cast<int32_t>(part.col), static_cast<int32_t>(part.end_col())});
+    }
+    count_transitions(inputs, maps, rows, transitions);
   }
   return {};
+}
+
+void count_transitions(const Inputs& inputs, const ByDate<Cells>& maps,
+                       std::span<const RowSpan> cells, Transitions& transitions) {
+  thread_local PairCounter counter;
+  counter.count(maps, cells, inputs, transitions);
 }
 
 }  // namespace patchcensus

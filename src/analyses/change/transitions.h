@@ -7,6 +7,7 @@
 #pragma once
 
 #include "analyses/change/dates.h"
+#include "grid/row_span.h"
 
 namespace patchcensus {
 
@@ -34,5 +35,9 @@ struct Transitions {
 // Adds the transitions of the cells of `rect`.
 [[nodiscard]] Result<> count_transitions(const Inputs& inputs, const Rect& rect,
                                          Transitions& transitions);
+
+// Adds those of some cells that have been read of both maps.
+void count_transitions(const Inputs& inputs, const ByDate<Cells>& maps,
+                       std::span<const RowSpan> cells, Transitions& transitions);
 
 }  // namespace patchcensus

@@ -1,7 +1,6 @@
 #include "analyses/density/density.h"
 
-#include "census/region_job.h"
-#include "regions/region_warnings.h"
+#include "analyses/regions/region_workload.h"
 
 namespace patchcensus {
 
@@ -71,12 +70,9 @@ std::string entry_of(const std::string& region, const DensitySums& sums, const C
 
 Result<Json> rest_of_result(const Inputs& inputs, const DensityQuestion& asked,
                             const ClassesSeen& seen) {
-  const Job& job = inputs.job;
   Json result = Json::object();
   TRY(warn_of_absent_classes(inputs, asked.forest, seen, result));
-  if (!job.grid) add_warnings(warnings_about(*inputs.regions, inputs.map->info()), result);
-  add_warnings_and_run(result, job, inputs.map->info());
-  if (job.grid) result["run"]["grid"] = describe_grid(job, inputs.map->info());
+  add_warnings_and_run_of_regions(inputs, result);
   return result;
 }
 

@@ -322,6 +322,13 @@ Result<> store_outlines(const Inputs& inputs) {
   return copy_region_set(*inputs.store, inputs.regions_key, inputs.folder);
 }
 
+void add_warnings_and_run_of_regions(const Inputs& inputs, Json& result) {
+  const MapInfo& map = inputs.map->info();
+  if (!inputs.job.grid) add_warnings(warnings_about(*inputs.regions, map), result);
+  add_warnings_and_run(result, inputs.job, map);
+  if (inputs.job.grid) result["run"]["grid"] = describe_grid(inputs.job, map);
+}
+
 Result<Json> document_without_regions(const Inputs& inputs) {
   Json document = RegionReporter(inputs.job, inputs.map->info(), inputs.regions->size()).rest();
   if (!inputs.job.grid) add_warnings(warnings_about(*inputs.regions, inputs.map->info()), document);

@@ -37,6 +37,9 @@ struct RegionAnswer {
 // For clients to draw. Requires: the job has polygons.
 [[nodiscard]] Result<> store_outlines(const Inputs& inputs);
 
+// For any analysis with regions but the census.
+void add_warnings_and_run_of_regions(const Inputs& inputs, Json& result);
+
 // The result, less its "regions". Requires: the map has been read.
 [[nodiscard]] Result<Json> document_without_regions(const Inputs& inputs);
 

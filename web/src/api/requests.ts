@@ -99,6 +99,16 @@ export interface ChangeRequest {
   convention?: "fragstats" | "landscapemetrics";
   /** Labels the cells in tiles of at most this side. It never changes the answer. */
   tile?: number;
+  /** Polygons. Those with the same name are one region, which is a landscape of its own. */
+  regions?: RegionFile | string;
+  /** The field that names a region; by default "name". */
+  region_field?: string;
+  /** Counts only the regions with these names, out of a file or a set of regions. */
+  region?: string | string[];
+  /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
+  radii?: string[];
+  /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
+  grid?: number | string;
   /** A table of the patches of both maps, with each one's fate: lost, new, split, merged or continued. */
   fates?: boolean;
 }
