@@ -17,14 +17,14 @@ def maps(cli):
     maps = land(300, 1500, seed=1), land(300, 1500, seed=2)
     for name, cells in zip(BOTH, maps, strict=True):
         save(name, cells, nodata=255)
-    plots = {"a, b": box(10, 20, 1200, 200), "off": box(-50, 0, -10, 9)}
+    plots = {"a, b": box(10, 20, 1200, 200), "off": box(-50, 0, 10, 9)}
     save_regions("plots.gpkg", [(name, polygon(BOTH[0], ring)) for name, ring in plots.items()], BOTH[0])
     return maps
 
 
 def test_a_region_has_the_transitions_of_its_own_cells(cli, maps):
     plot, off = cli.census(*BOTH, "--regions", "plots.gpkg", verb="change")["regions"]
-    pairs = zip(*(cells[20:200, 10:1200].ravel().tolist() for cells in maps), strict=True)
+    pairs = zip(*(cells[20:220, 10:1210].ravel().tolist() for cells in maps), strict=True)
     expected = Counter(tuple(None if code == 255 else code for code in pair) for pair in pairs)
     assert {(each["from"], each["to"]): each["cells"] for each in plot["transitions"]} == expected
     assert all(each["area_ha"] == pytest.approx(each["cells"] * 0.09) for each in plot["transitions"])

@@ -209,6 +209,9 @@ void Queries::start_piece(Asked& asked, size_t piece) {
 void Queries::on_outcome(Asked& asked, size_t piece, Result<Outcome> outcome) {
   asked.tickets[piece].reset();
   if (!outcome) return fail_or_begin_again(asked, outcome.error());
+  if (outcome->layers.empty()) {  // An analysis of two maps, which was cut by place.
+    outcome->layers = {as_layer(outcome->document, outcome->entries.count())};
+  }
   asked.text_bytes += outcome->text_bytes();
   const Result<> fits = check_query_result_bytes(asked.text_bytes).and_then([&] {
     return asked.reserve(copies_of_result * asked.text_bytes);
