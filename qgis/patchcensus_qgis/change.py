@@ -27,7 +27,9 @@ class Change(Algorithm):
             name = date.upper()
             self.addParameter(QgsProcessingParameterRasterLayer(name, f"Map {date}"))
             self.addParameter(QgsProcessingParameterBand(f"{name}_BAND", "Its band", None, name, optional=True))
-        self.options = [option for option in DECLARED[self.NAME] if "output" not in option and option["name"] not in SET_APART]
+        self.add_fill()
+        offered = [option for option in DECLARED[self.NAME] if option["name"] not in SET_APART]
+        self.options = [option for option in offered if "output" not in option]
         for option in self.options:
             self.addParameter(parameter_for(option))
         for name in TABLES:
