@@ -78,8 +78,8 @@ struct Outcome {
   std::vector<StoredOutput> outputs;  // Those that the pass has completed.
   RegionEntries entries;              // With regions, the document lacks these.
 
-  // An order with layers, and a whole query, gives these. Its document then has only a `run`, and its
-  // entries are those of each layer in turn. A whole query has them as text.
+  // An order with layers, and a whole query, gives these. Its document then has only a `run`, and
+  // its entries are those of each layer in turn. A whole query has them as text.
   std::vector<LayerResult> layers;
   std::vector<std::string> entry_texts;
   bool ends_layer = false;  // With this pass, the document so far is a layer's whole result.
