@@ -217,7 +217,8 @@ def _array_map(raster: Any, band: int | None, nodata: float | str | None) -> Arr
 def _about_the_array(error: BadInput, path: str) -> BadInput:
     """The program's message names our temporary file, which the caller has never seen."""
     sentence = re.sub(r"with: gdal_translate -a_nodata (\S+) .*", r"with nodata=\1.", str(error))
-    return BadInput(sentence.replace(path, "The array").replace(path.removesuffix("vrt") + "tif", "The array"))
+    cells = path.removesuffix("vrt") + "tif"
+    return BadInput(sentence.replace(path, "The array").replace(cells, "The array"))
 
 
 def _regions_as_file(regions: Regions, folder: Path) -> dict[str, Any]:

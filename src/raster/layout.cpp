@@ -57,7 +57,7 @@ Result<Storage> storage_of(GDALRasterBandH band, int depth) {
   }
   GDALRasterBandH inner = GDAL(GDALGetRasterBand)(dataset->get(), 1);
   TRY_ASSIGN(Storage storage, storage_of(inner, depth + 1));
-  const auto is_aligned = [](const Span& span, int64_t block) {
+  const auto is_aligned = [](const MemberSpan& span, int64_t block) {
     return std::fmod(std::round(span.to), static_cast<double>(block)) == 0;
   };
   storage.aligned &= std::ranges::all_of(vrt->members, [&](const VrtMember& member) {

@@ -21,7 +21,7 @@ def cells_of(result):
 
 def counts_of(*arrays, but=()):
     codes, counts = np.unique(np.concatenate([each.ravel() for each in arrays]), return_counts=True)
-    return {code: count for code, count in zip(codes.tolist(), counts.tolist()) if code not in but}
+    return {code: count for code, count in zip(codes.tolist(), counts.tolist(), strict=True) if code not in but}
 
 
 def shell(command, **placeholders):

@@ -30,7 +30,7 @@ def test_python(in_python, expected):
     """) == [list(expected.values()), None]
 
 
-def test_r(in_r, expected):  # noqa: F811
+def test_r(in_r, expected):
     hectares, refusal = in_r("""
         answer <- list(census("good.vrt", metrics = "ca")$value, tryCatch(census("bad.vrt"), patchcensus_error = conditionMessage))
     """)

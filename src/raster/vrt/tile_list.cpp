@@ -34,7 +34,9 @@ Result<> check_on_grid_of(const Listed& first, const Listed& tile, const std::st
   const double cols = tile.origin[0] - first.origin[0];
   const double rows = tile.origin[1] - first.origin[1];
   const double off = std::hypot(std::remainder(cols, 1), std::remainder(rows, 1));
-  const auto stretch_of = [](const Span& span) { return std::abs(span.to_size - span.from_size); };
+  const auto stretch_of = [](const MemberSpan& span) {
+    return std::abs(span.to_size - span.from_size);
+  };
   const double stretch =
       std::max(stretch_of(tile.member.spans[0]), stretch_of(tile.member.spans[1]));
   const bool is_on_grid = off <= grid_tolerance_at(std::hypot(cols, rows));
@@ -84,7 +86,7 @@ class TileLister {
     Listed tile = within;
     tile.member = member;
     for (size_t axis = 0; axis < 2; ++axis) {
-      const Span& span = member.spans[axis];
+      const MemberSpan& span = member.spans[axis];
       tile.origin[axis] += span.origin();
       tile.start[axis] = std::max(within.start[axis], within.origin[axis] + span.to);
       tile.end[axis] = std::min(within.end[axis], within.origin[axis] + span.to_end());

@@ -66,8 +66,8 @@ VrtMember member_of(const CPLXMLNode* source, const Rect& map,
     const auto at = [&](const char* rect, const char* key, int64_t otherwise) {
       return number_at(source, rect + axis + key).value_or(static_cast<double>(otherwise));
     };
-    return Span{at("SrcRect.", "Off", 0), at("SrcRect.", "Size", cells), at("DstRect.", "Off", 0),
-                at("DstRect.", "Size", cells)};
+    return MemberSpan{at("SrcRect.", "Off", 0), at("SrcRect.", "Size", cells),
+                      at("DstRect.", "Off", 0), at("DstRect.", "Size", cells)};
   };
   return {.path = source_path(child_of(source, "SourceFilename"), folder),
           .band = band_at(source, "SourceBand"),
@@ -82,7 +82,7 @@ VrtMember member_of(const CPLXMLNode* source, const Rect& map,
 // Between cells, any method but the nearest neighbour mixes them.
 bool is_tile(const VrtMember& member, const CPLXMLNode* source) {
   const std::string method = in_lower_case(std::string(text_at(source, "resampling")));
-  const bool is_on_grid = std::ranges::all_of(member.spans, [](const Span& span) {
+  const bool is_on_grid = std::ranges::all_of(member.spans, [](const MemberSpan& span) {
     return std::abs(std::remainder(span.origin(), 1)) < 1e-3;
   });
   return member.band > 0 && !member.changes_values && !member.is_resampled() &&
@@ -182,7 +182,7 @@ void add_warp(GDALRasterBandH band, const CPLXMLNode* warp, VrtBand& vrt) {
 }  // namespace
 
 bool VrtMember::is_resampled() const {
-  return !std::ranges::all_of(spans, [](const Span& span) {
+  return !std::ranges::all_of(spans, [](const MemberSpan& span) {
     return span.from_size > 0 &&
            std::abs(span.to_size - span.from_size) < 1e-3 * (span.from_size + 2);
   });

@@ -16,7 +16,7 @@
 namespace patchcensus {
 
 // A part of a member along x or y, and where it goes in the VRT. Both are in cells.
-struct Span {
+struct MemberSpan {
   double from = 0;
   double from_size = 0;
   double to = 0;
@@ -31,11 +31,11 @@ struct Span {
 struct VrtMember {
   std::string path;
   int band = 1;
-  std::array<Span, 2> spans;     // Along x and y.
-  bool has_place = false;        // Or else the spans cover the whole VRT.
-  std::optional<double> hidden;  // What lies beneath shows through the cells of this value.
-  bool uses_mask = false;        // And through those that the member's mask hides.
-  bool changes_values = false;   // By a scale, a lookup table or a filter.
+  std::array<MemberSpan, 2> spans;  // Along x and y.
+  bool has_place = false;           // Or else the spans cover the whole VRT.
+  std::optional<double> hidden;     // What lies beneath shows through the cells of this value.
+  bool uses_mask = false;           // And through those that the member's mask hides.
+  bool changes_values = false;      // By a scale, a lookup table or a filter.
 
   // Its columns, rows and type of cells when the VRT was built. Empty if the VRT does not say.
   std::string built_from;
