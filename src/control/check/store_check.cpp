@@ -90,6 +90,9 @@ Result<> StoreCheck::step(KeyValue& ledger, Store& store, const Limits& limits) 
     TRY_ASSIGN(const size_t done, read(ledger, store, limits, {after(0), after(count)}));
     unread_.erase(after(0), after(done));
     objects_left -= done;
+    const auto gone = std::exchange(unneeded_, {});
+    if (!gone.empty())
+      std::erase_if(unread_, [&](const Need& need) { return gone.contains(need.purpose->folder); });
   }
   return lost_.size() == losses_before ? Result<>() : note_acceptances(ledger);
 }
@@ -191,7 +194,11 @@ Result<size_t> StoreCheck::read(KeyValue& ledger, Store& store, const Limits& li
     bytes_read_ += reading.bytes;
     std::ranges::move(reading.named, std::back_inserter(unread_));
     const auto earlier = lost_.extract(needs[i].key);
-    if (!reading.loss || !needed.contains(needs[i].purpose->folder)) continue;
+    if (!reading.loss) continue;
+    if (!needed.contains(needs[i].purpose->folder)) {
+      unneeded_.insert(needs[i].purpose->folder);
+      continue;
+    }
     const bool is_accepted =
         earlier && earlier.mapped().is_accepted && earlier.mapped().loss.id() == reading.loss->id();
     lost_[needs[i].key] = {needs[i], std::move(*reading.loss), is_accepted};

@@ -63,6 +63,7 @@ class StoreCheck {
   Stage stage_ = Stage::live;
   std::string next_page_;
   std::deque<Need> unread_;
+  std::set<std::string> unneeded_;    // Purposes that have gone, but may still be among the unread.
   std::map<std::string, Lost> lost_;  // By the need's key.
   uint64_t objects_read_ = 0;
   uint64_t bytes_read_ = 0;

@@ -80,6 +80,21 @@ TEST_F(StoreCheckTest, WhatIsCollectedDuringTheCheckIsNoLoss) {
   EXPECT_EQ(losses(), Ids{"missing/" + head(2)});
 }
 
+TEST_F(StoreCheckTest, TheRestOfWhatWasCollectedIsNotAskedFor) {
+  add_results(1);
+  const std::string folder = result_folder(id(0), "a");
+  StoredOutput table{"patches", OutputKind::table, folder};
+  for (int part = 0; part < 50; ++part) ASSERT_TRUE(table.append_part(bucket, id(part)));
+  ASSERT_TRUE(write_result(bucket, folder, {"{}", {table}}));
+  ASSERT_TRUE(step(1));
+  ASSERT_TRUE(etcd.transact({.removals = {keys::ended + id(0)}}));
+  std::erase_if(bucket.objects.contents,
+                [&](auto& each) { return each.first.starts_with(folder); });
+  ASSERT_TRUE(step(5));
+  EXPECT_TRUE(check.has_read_all());
+  EXPECT_EQ(losses(), Ids{});
+}
+
 TEST_F(StoreCheckTest, ABusyBucketLosesNothingAndTheCheckGoesOnWhereItWas) {
   add_results(3);
   bucket.faults = {{head(1), Problem::unavailable}, {head(2), Problem::denied}};
