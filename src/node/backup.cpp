@@ -15,6 +15,7 @@
 #include "node/ledger_copy.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
+#include "node/release.h"
 #include "store/cluster_store.h"
 #include "store/files.h"
 #include "store/hang_guard.h"
@@ -55,9 +56,8 @@ Result<> publish_backup(const fs::path& checked, const fs::path& file) {
 
 // A member that a majority agrees with has applied every earlier write. The file is replaced only
 // by a copy that has passed the check.
-Result<> save_snapshot(const Config& config, const fs::path& file) {
-  TRY(write_tls_files(config));
-  const std::vector<EtcdGateway> members = ledger_members(config);
+Result<> save_snapshot(const Config& config, const TlsFiles& tls, const fs::path& file) {
+  const std::vector<EtcdGateway> members = ledger_members(config, tls);
   const Comparison comparison = compare_members(members);
   // A name of its own, since another backup may be writing the same file.
   const fs::path unchecked =
@@ -206,8 +206,14 @@ Result<> as_visitor(const Config& config, const std::function<Result<>(const Con
   return outcome;
 }
 
+// The nightly backup must go on between the installing of a new package and the restart.
 Result<> back_up_ledger(const Config& config, const fs::path& file) {
-  return as_visitor(config, [&](const Config& visitor) { return save_snapshot(visitor, file); });
+  return as_visitor(config, [&](const Config& visitor) -> Result<> {
+    TRY(write_tls_files(visitor));
+    auto saved = save_snapshot(visitor, ledger_tls_files(visitor), file);
+    if (saved || check_no_older_release_runs(visitor)) return saved;
+    return save_snapshot(visitor, tls_files(visitor), file);
+  });
 }
 
 Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file,
@@ -280,8 +286,9 @@ Result<> take_over_store(const Config& config) {
   TRY(explain_damage(restored.dir, check_member_files(ledger_dir(restored), config.cluster_id)));
   TRY(write_tls_files(restored));
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
-  Witness witness(store, config.cluster_id, config.control.size());
+  Witness witness(store, config.cluster_id, config.control.size(), this_release());
   TRY(witness.refresh());
+  TRY(wait_for_another_release_to_end(witness));
   if (std::error_code ignored; fs::exists(must_be_best_file(restored), ignored)) {
     const bool gives_back = read_file(must_be_best_file(restored)) == among_former_disks;
     // Then the take-over that this disk has missed is our own, which was broken off.
@@ -312,6 +319,7 @@ Result<> take_over_store(const Config& config) {
   std::this_thread::sleep_for(former_owners_last_steps);
   TRY(witness.refresh());
   TRY(former_marks.record(witness.marks_left_by(former)));
+  TRY(witness.note_release());
   // Only now can the former ledger confirm nothing that they would miss.
   TRY(note_present_folders());
   const fs::path data = ledger_dir(config);
