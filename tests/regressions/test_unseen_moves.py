@@ -99,7 +99,7 @@ def test_v84_a_copy_of_a_map_whose_manifest_is_archived_is_checked(new_cluster, 
 
 
 def test_a_long_check_shows_its_progress_serves_reads_and_fails_no_pending_job(new_cluster, bucket):
-    cluster = new_cluster(*bucket.options, "--control-nodes", 1, "--set", "job_stall_seconds=5", workers=1)
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, "--set", "job_stall_seconds=2", workers=1)
     cluster.wait(cluster.submit_synth("land"))
     cluster.kill("worker-0")
     job = cluster.submit({"raster": "land"})
