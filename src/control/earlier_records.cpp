@@ -111,13 +111,19 @@ void EarlierRecords::correct(const std::string& id, const Stored<Record>& stored
     next_tries_[id] =
         context_.loop.now() + (is_outage(answer.error()) ? pause_in_an_outage : pause_after_damage);
   };
-  gate_.offload_or_give_up(
-      "", [this, stored] { return read_for(context_, stored); },
-      [this, stored, on_answer](const Result<Reading>& reading) {
-        const auto transaction = correcting(context_, stored, reading);
-        transaction ? context_.ledger.transact(*transaction, on_answer)
-                    : on_answer(fail(transaction.error()));
-      });
+  const auto commit = [this, stored, on_answer](const Result<Reading>& reading) {
+    const auto transaction = correcting(context_, stored, reading);
+    transaction ? context_.ledger.transact(*transaction, on_answer)
+                : on_answer(fail(transaction.error()));
+  };
+  const auto read = [this, stored, commit] {
+    gate_.offload_or_give_up("", [this, stored] { return read_for(context_, stored); }, commit);
+  };
+  if (std::is_same_v<Record, MapRecord>) return read();
+  // A job fails if its map is missing, so we must not be looking at a copy of the store.
+  context_.proof().prove([read, on_answer](const Result<std::string>& stamp) {
+    stamp ? read() : on_answer(fail(Error{Problem::unavailable, stamp.error().message}));
+  });
 }
 
 }  // namespace patchcensus
