@@ -113,6 +113,21 @@ def write(file, content):
     return file
 
 
+def test_no_kind_of_job_leaves_a_false_loss(one):
+    cluster = one()
+    cluster.wait(cluster.submit_synth("later", (900, 900), seed=2))
+    cluster.wait(cluster.submit_synth("small", (300, 200)))
+    one_map = [{"grid": 10, "patches": True}, {"regions": WARDS, "metrics": ["enn_mn", "area_md"]},
+               {"kind": "morphology", "forest": [10]},
+               {"kind": "density", "forest": [10], "side": 3, "regions": WARDS}]  # fmt: skip
+    several = [{"raster": ["land", "later"], "kind": "change", "regions": WARDS},
+               {"raster": ["land", "small"], "regions": WARDS}, {"raster": ["small"], "regions": WARDS},
+               {"raster": "la*", "grid": 30}]  # fmt: skip
+    for request in [{"raster": "land", **each} for each in one_map] + several:
+        assert cluster.wait(cluster.submit(request))["state"] == "done"
+        assert check(cluster) == (0, {}), request
+
+
 def test_the_upload_of_a_pending_import_is_read(one, tmp_path):
     cluster = one()
     cluster.kill("worker-0")
