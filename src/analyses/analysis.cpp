@@ -78,10 +78,11 @@ Result<> check_map_count(const Job& job, size_t count) {
               analysis.name, analysis.maps.size(), fmt::join(analysis.maps, " and "));
 }
 
-Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps) {
+Result<Cost> fit_job(Job& job, std::span<const MapInfo> as_opened) {
   const Analysis& analysis = analysis_of(job);
-  TRY(check_map_count(job, maps.size()));
-  for (const MapInfo& other : maps.subspan(1)) TRY(check_same_grid(maps.front(), other));
+  TRY(check_map_count(job, as_opened.size()));
+  for (const MapInfo& other : as_opened.subspan(1)) TRY(check_same_grid(as_opened.front(), other));
+  std::vector<MapInfo> maps(as_opened.begin(), as_opened.end());
   TRY(fit_to_map(job, maps.front()));
   TRY(check_job(job, maps.front()));
   for (const auto& [name, kind] : outputs_asked_for(job)) {

@@ -66,7 +66,7 @@ struct Analysis {
 [[nodiscard]] Result<> check_map_count(const Job& job, size_t count);
 
 // Fits the job to these maps (fit_to_map), checks that it makes sense on them, and gives its cost.
-[[nodiscard]] Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps);
+[[nodiscard]] Result<Cost> fit_job(Job& job, std::span<const MapInfo> as_opened);
 
 // The names of the outputs that the job asks for, and their kinds.
 [[nodiscard]] std::map<std::string, OutputKind> outputs_asked_for(const Job& job);

@@ -5,6 +5,7 @@
 #include "analyses/regions/region_workload.h"
 #include "census/absent_classes.h"
 #include "census/imported_map.h"
+#include "census/measured_map.h"
 #include "exec/within_memory.h"
 #include "grid/transpose.h"
 
@@ -65,8 +66,10 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
   }
   TRY(fit_job(inputs.job, infos));
   const auto& map = maps.front();
-  inputs.map = map;
-  inputs.further_maps.assign(maps.begin() + 1, maps.end());
+  inputs.map = as_measured_by(inputs.job, map);
+  for (const auto& other : std::span(maps).subspan(1)) {
+    inputs.further_maps.push_back(as_measured_by(inputs.job, other));
+  }
   inputs.absent_classes = [maps, job = inputs.job] {
     std::vector<Code> classes;
     for (const auto& each : maps) {

@@ -72,12 +72,13 @@ Json document_of(const JobStatus& status) {
 Json entry_of(const Stored<MapRecord>& stored, const Runner& runner) {
   const MapRecord& map = stored.record;
   const Warmth warmth = runner.warmth_of(map.folder);
+  const bool has_one_size = map.cell.known && !map.is_cylindrical && !map.distortion.spoils().areas;
   return {{"name", map.name},
           {"version", map.version},
           {"revision", shown_revision(&stored)},
           {"owner", map.owner},
           {"size", {map.shape.cols, map.shape.rows}},
-          {"cell_size_m", map.cell.known ? Json{map.cell.width_m, map.cell.height_m} : Json()},
+          {"cell_size_m", has_one_size ? Json{map.cell.width_m, map.cell.height_m} : Json()},
           {"bytes", map.size_bytes},
           {"warm", warmth.share},
           {"copies", warmth.copies},

@@ -137,8 +137,8 @@ std::vector<Option> metric_options() {
        .store = [](const Json& v, Job& job) { job.metric_options.max_classes = v.get<int64_t>(); }},
       {.name = "edge_depth",
        .type = distance(max_edge_depth),
-       .help = "Also reports core areas, which lie this far inside patches: up to 100 cells, or a "
-               "length such as 100m. Naming a core metric implies 1.",
+       .help = "Also reports core areas, which lie this far inside patches: up to 100 steps from "
+               "cell to cell, or a straight distance such as 100m. Naming a core metric implies 1.",
        // fit_to_map turns metres into cells.
        .store = [](const Json& v,
                    Job& job) { job.edge_depth = std::max<int64_t>(distance_from(v).cells, 1); }},
@@ -150,6 +150,13 @@ std::vector<Option> metric_options() {
              if (v == "landscapemetrics")
                job.metric_options.convention = Convention::landscapemetrics;
            }},
+      // Another definition of sizes, so there is no gain to measure. Off because a map's metres
+      // may not be the ground's; turn it on to match FRAGSTATS. See journal/true-metres.md.
+      {.name = "map_units",
+       .type = flag(),
+       .help = "Takes areas and lengths as they are on the map, however its projection distorts "
+               "them, as FRAGSTATS does. A map in degrees is still measured on the ground.",
+       .store = [](const Json& v, Job& job) { job.map_units = v; }},
       {.name = "tile",
        .type = whole_number(1),
        .help = "Labels the cells in tiles of at most this side. It never changes the answer.",
@@ -281,7 +288,7 @@ Json as_run(const Job& job) {
   Json json = with_groups_as_a_list(job.request);
   if (!job.metrics.empty()) json["metrics"] = job.metrics;
   json.erase("medians");
-  if (job.edge_depth > 0) json["edge_depth"] = job.edge_depth;
+  if (job.edge_depth > 0 && job.edge_depth_m == 0) json["edge_depth"] = job.edge_depth;
   if (job.grid && job.grid->cells > 0) json["grid"] = job.grid->cells;
   if (const auto& w = job.window) json["window"] = {w->col, w->row, w->cols, w->rows};
   json.erase("bbox");

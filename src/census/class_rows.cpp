@@ -22,7 +22,7 @@ Json absent_class(const std::vector<const Metric*>& metrics, const MapInfo& map)
   Json values = Json::object();
   for (const Metric* metric : metrics) {
     if (metric->level == Level::of_landscape) continue;
-    const bool is_zero = metric->is_amount && (map.cell.gives_metres() || !metric->needs_metres);
+    const bool is_zero = metric->is_amount && metric->is_defined_on(map.cell);
     values[metric->name] = !is_zero ? Json() : metric->is_count ? Json(0) : Json(0.0);
   }
   return {{"patches", 0}, {"cells", 0}, {"faces", 0}, {"largest", 0}, {"metrics", values}};

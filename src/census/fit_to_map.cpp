@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "census/measured_map.h"
 #include "grid/projection_period.h"
 #include "label/cores.h"
 #include "metrics/ruler.h"
@@ -50,13 +51,49 @@ Result<Rect> window_of(const std::array<double, 4>& box, const MapInfo& map) {
               std::min(t[0], x), std::min(t[3], y), std::max(t[0], x), std::max(t[3], y));
 }
 
-// The width and the height of a cell in metres. Requires: the map gives metres.
-std::pair<double, double> cell_in_the_middle(const Rect& window, const MapInfo& map) {
-  if (!map.ground) return {map.cell.width_m, map.cell.height_m};
-  const int64_t row = std::clamp<int64_t>(window.row + window.rows / 2, 0, map.shape.rows - 1);
-  const GroundUnits& units = map.ground->units();
-  const double height = static_cast<double>(map.ground->height(row)) * units.length_m;
-  return {static_cast<double>(map.ground->area(row)) * units.area_m2 / height, height};
+// The widths and heights of the cells of the landscape's first, middle and last row, and of the one
+// nearest to the equator. Requires: the map gives metres.
+std::array<std::pair<double, double>, 4> cells_of_landscape(const Job& job, const MapInfo& map) {
+  const Rect window = job.window.value_or(map.rect());
+  const GroundCircle sizes = circle_on(map, 0);
+  const double equator = map.ground ? -map.ground->grid().top_deg / map.ground->grid().row_step_deg : 0;
+  return {sizes.cell_m(window.row + window.rows / 2), sizes.cell_m(window.row),
+          sizes.cell_m(window.end_row() - 1),
+          sizes.cell_m(static_cast<int64_t>(std::clamp(equator, static_cast<double>(window.row),
+                                                       static_cast<double>(window.end_row() - 1))))};
+}
+
+Result<> check_metres(const Sizes& relied_on, std::string_view what, const MapInfo& map) {
+  if (map.cell.gives_metres()) {
+    return check_unspoiled(relied_on, fmt::format("the {} in metres", what), map);
+  }
+  return fail(Problem::bad_input,
+              "This map's cells cannot be measured in metres; give the {} in cells.", what);
+}
+
+std::string cells_in_depth(const Job& job, const MapInfo& map) {
+  if (job.edge_depth_m == 0) return fmt::format("{} cells", job.edge_depth);
+  double side_m = HUGE_VAL;
+  for (const auto& [width, height] : cells_of_landscape(job, map)) {
+    side_m = std::min({side_m, width, height});
+  }
+  return fmt::format("{:.0f} cells{}",
+                     std::max<double>(std::floor(job.edge_depth_m / side_m), max_edge_depth + 1),
+                     map.ground ? " where they are smallest" : "");
+}
+
+// landscapemetrics counts steps, so under its convention a length only says how many.
+Result<> fit_edge_depth(const Distance& depth, Job& job, const MapInfo& map) {
+  constexpr std::string_view what = "edge depth";
+  if (depth.cells > 0) return {};
+  TRY(check_metres({.lengths = true}, what, map));
+  if (job.metric_options.convention == Convention::landscapemetrics) {
+    TRY_ASSIGN(job.edge_depth, cells_along(depth, what, job, map));
+    return {};
+  }
+  job.edge_depth_m = depth.metres;
+  TRY_ASSIGN(job.edge_depth, reach_of_circle(depth.metres, max_edge_depth, what, job, map));
+  return {};
 }
 
 }  // namespace
@@ -79,11 +116,8 @@ double turn_along_x(const MapInfo& map) {
 Result<int64_t> cells_along(const Distance& length, std::string_view what, Job& job,
                             const MapInfo& map) {
   if (length.cells > 0) return length.cells;
-  if (!map.cell.gives_metres()) {
-    return fail(Problem::bad_input,
-                "This map's cells cannot be measured in metres; give the {} in cells.", what);
-  }
-  const auto [width, height] = cell_in_the_middle(job.window.value_or(map.rect()), map);
+  TRY(check_metres({.areas = true}, what, map));
+  const auto [width, height] = cells_of_landscape(job, map).front();
   const double cells =
       std::clamp<double>(std::round(length.metres / std::sqrt(width * height)), 1, max_side_cells);
   const auto is_as_asked = [&](double side) {
@@ -100,17 +134,60 @@ Result<int64_t> cells_along(const Distance& length, std::string_view what, Job& 
   return static_cast<int64_t>(cells);
 }
 
-Result<> fit_to_map(Job& job, const MapInfo& map) {
+Result<int64_t> cells_all_round(const Distance& length, std::string_view what, Job& job,
+                                const MapInfo& map) {
+  if (length.cells > 0) return length.cells;
+  TRY(check_metres({.lengths = true}, what, map));
+  const auto cells = cells_of_landscape(job, map);
+  const double side = std::sqrt(cells.front().first * cells.front().second);
+  for (const auto& [width, height] : cells) {
+    if (std::max(std::abs(width - side), std::abs(height - side)) <= tolerated_distortion * side) continue;
+    return fail(Problem::bad_input,
+                "The {} is counted in cells, and this landscape's are too far from equal squares "
+                "for one in metres, as some are {:.4g} by {:.4g} m; give it in cells, or reproject "
+                "the map.",
+                what, width, height);
+  }
+  return cells_along(length, what, job, map);
+}
+
+Result<int64_t> reach_of_circle(double radius_m, int64_t limit, std::string_view what, Job& job,
+                                const MapInfo& map) {
+  TRY(check_metres({.lengths = true}, what, map));
+  double side_m = 0;
+  for (const auto& [width, height] : cells_of_landscape(job, map)) {
+    side_m = std::max({side_m, width, height});
+  }
+  if (radius_m < side_m * (1 - 1e-4)) {
+    job.warnings.push_back(
+        fmt::format("The {} of {} m is less than a cell's side of {:.5g} m, but takes in the four "
+                    "neighbours of each cell all the same.",
+                    what, radius_m, side_m));
+  }
+  const Rect window = job.window.value_or(map.rect());
+  return circle_on(map, radius_m).reach(window.row, window.end_row(), limit);
+}
+
+Result<> fit_to_map(Job& job, MapInfo& map) {
   if (const Option& bbox = census_option("bbox"); job.has(bbox)) {
     TRY_ASSIGN(job.window, window_of(job.get<std::array<double, 4>>(bbox), map));
   }
+  TRY(check_window(job, map));
+  if (map.cell.spoiled.any() && job.window && !job.map_units && map.scales.empty() &&
+      !map.crs_wkt.empty()) {
+    return fail(Problem::failed,
+                "Judging how the map's projection distorts a window needs GDAL; install it on "
+                "every node.");
+  }
+  map = as_measured_by(job, std::move(map));
   if (const Option& depth = census_option("edge_depth"); job.has(depth)) {
-    TRY_ASSIGN(job.edge_depth, cells_along(distance_from(job.get(depth)), "edge depth", job, map));
+    TRY(fit_edge_depth(distance_from(job.get(depth)), job, map));
   }
   if (job.edge_depth > max_edge_depth) {
     return fail(Problem::bad_input,
-                "The edge depth comes to {} cells, and may be {} at most; choose a smaller one.",
-                job.edge_depth, max_edge_depth);
+                "The edge depth comes to {}, and may be {} at most; choose a smaller one{}.",
+                cells_in_depth(job, map), max_edge_depth,
+                map.ground ? ", or a --bbox that keeps further from the poles" : "");
   }
   if (job.grid) {
     TRY_ASSIGN(const int64_t side, cells_along(*job.grid, "grid", job, map));

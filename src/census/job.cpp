@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "census/measured_map.h"
 #include "census/region_job.h"
 #include "metrics/catalogue.h"
 
@@ -37,8 +38,9 @@ Result<> check_radius(const Job& job, const MapInfo& map) {
   const MetricOptions& options = job.metric_options;
   if (options.radius_cells > 0 && map.cell.varies_by_row()) {
     return fail(Problem::bad_input,
-                "The cells of a longitude/latitude map differ in size; give --radius in metres, "
-                "such as 500m.");
+                "The cells of {} differ in size; give --radius in metres, such as 500m{}.",
+                map.is_cylindrical ? "this map on the ground" : "a longitude/latitude map",
+                map.is_cylindrical ? ", or give --map-units" : "");
   }
   if (options.radius_m > 0 && !map.cell.gives_metres()) {
     return fail(Problem::bad_input, "This map's cells cannot be measured; give --radius in cells.");
@@ -115,12 +117,18 @@ std::vector<size_t> Job::median_variables() const {
   return numbers;
 }
 
-Result<> check_job(const Job& job, const MapInfo& map) {
+Result<> check_window(const Job& job, const MapInfo& map) {
   if (job.window && !map.rect().contains(*job.window)) {
     return fail(Problem::bad_input,
                 "The window {} reaches outside the map; keep it within {} columns and {} rows.",
                 to_string(*job.window), map.shape.cols, map.shape.rows);
   }
+  return {};
+}
+
+Result<> check_job(const Job& job, const MapInfo& map) {
+  TRY(check_window(job, map));
+  TRY(check_nothing_spoiled(job, map));
   if (job.filter.min_area_ha > 0 && !map.cell.gives_metres()) {
     return fail(Problem::bad_input,
                 "This map's cells cannot be measured, so its patches have no area in hectares; use "

@@ -34,6 +34,8 @@ struct Job {
   std::optional<LabelWith> labels;  // If set, the job also makes a labelled map.
   size_t painted_measure = 0;       // With LabelWith::measure, its place in all_measures().
   int64_t edge_depth = 0;           // In cells. Zero if core areas are not wanted.
+  double edge_depth_m = 0;          // If set, `edge_depth` is only the most cells that it spans.
+  bool map_units = false;
   MeasureChoice measures;           // For the table and for `metrics`. See choose_measures.
   bool names_mesh_cbc = false;
 
@@ -81,7 +83,8 @@ struct Job {
             map.ground.get(),
             edge_depth,
             map.wraps && bounds.cols == map.shape.cols,
-            measures.needs.margin ? 1 : 0};
+            measures.needs.margin ? 1 : 0,
+ circle_on(map, edge_depth_m)};
   }
   [[nodiscard]] SizeMetrics size_metrics(const MapInfo& map) const {
     return {map.cell, window.value_or(map.rect()).cell_count(), metric_options.convention};
@@ -137,7 +140,9 @@ struct Job {
   return job;
 }
 
-// Whether the job makes sense on this map.
+[[nodiscard]] Result<> check_window(const Job& job, const MapInfo& map);
+
+// Whether the job makes sense on this map, as it measures it (census/measured_map.h).
 [[nodiscard]] Result<> check_job(const Job& job, const MapInfo& map);
 
 }  // namespace patchcensus

@@ -12,7 +12,7 @@ Json cell_size_of(const MapInfo& map) {
   const auto size = [](double width, double height, const Json& unit) {
     return Json{{"cell_size", {width, height}}, {"unit", unit}};
   };
-  if (map.cell.known) return size(map.cell.width_m, map.cell.height_m, "metre");
+  if (map.cell_on_the_map().known) return size(map.cell.width_m, map.cell.height_m, "metre");
   if (map.ground) {
     const LonLatGrid& grid = map.ground->grid();
     return size(grid.col_step_deg, std::abs(grid.row_step_deg), "degree");
@@ -28,8 +28,12 @@ Json how_cells_were_read(const MapInfo& map) {
   facts["nodata"] = map.nodata.values;
   facts["mask"] = map.nodata.has_mask;
   // So that a client can draw links the short way round. In degrees, a cell's size tells it.
-  if (const double turn = turn_cols_of(map); !map.ground && std::isfinite(turn)) {
+  if (const double turn = turn_cols_of(map); (map.wraps || map.turn_cols > 0) && (!map.ground || map.is_cylindrical)) {
     facts["turn_cols"] = turn;
+  }
+  if (map.is_cylindrical) facts["measured_by_row"] = true;
+  if (const Distortion worst = map.distortion.value_or(Distortion()); worst != Distortion()) {
+    facts["distortion"] = {{"area", worst.area / 1000.0}, {"length", worst.length / 1000.0}};
   }
   return facts;
 }

@@ -10,6 +10,7 @@
 #include "census/class_rows.h"
 #include "census/class_styles.h"
 #include "census/measured.h"
+#include "census/measured_map.h"
 #include "census/region_job.h"
 #include "grid/fill_of_zeros.h"
 
@@ -74,8 +75,8 @@ Json largest_of(const ClassTotals& totals, const Job& job, const MapInfo& map) {
   Json patches = Json::array();
   for (const Patch& patch : totals.largest) {
     const auto [x, y] = map.centre_of(col_of(patch.first), row_of(patch.first));
-    const auto if_known = [&](double value) {
-      return map.cell.gives_metres() ? Json(value) : Json();
+    const auto hectares = [&](Uint128 size) {
+      return map.cell.gives_areas() ? Json(area_ha(map.cell, size)) : Json();
     };
     patches.push_back({{"class", patch.code},
                        {"row", row_of(patch.first)},
@@ -84,10 +85,10 @@ Json largest_of(const ClassTotals& totals, const Job& job, const MapInfo& map) {
                        {"y", y},
                        {"cells", patch.area_cells},
                        {"faces", patch.perimeter_faces},
-                       {"area_ha", if_known(area_ha(map.cell, patch))},
-                       {"perimeter_m", if_known(perimeter_m(map.cell, patch))}});
+                       {"area_ha", hectares(patch.size())},
+                       {"perimeter_m", map.cell.gives_lengths() ? Json(perimeter_m(map.cell, patch)) : Json()}});
     if (job.edge_depth == 0) continue;
-    patches.back()["core_ha"] = if_known(area_ha(map.cell, patch.core_size));
+    patches.back()["core_ha"] = hectares(patch.core_size);
     patches.back()["cores"] = patch.cores;
   }
   return patches;
@@ -149,7 +150,7 @@ std::vector<std::string> warnings_about_nulls(const Landscape& land) {
   std::vector<std::string> sentences;
   for (const auto& [measure, totals] : land.whole.measured) {
     const MeasureKind& kind = all_measures()[measure];
-    if (totals.nulls == 0 || (kind.needs_metres && !land.size_metrics.cell().gives_metres())) {
+    if (totals.nulls == 0 || !kind.is_defined_on(land.size_metrics.cell())) {
       continue;
     }
     sentences.push_back(
@@ -197,6 +198,7 @@ void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   std::vector<std::string> of_map = map.warnings;
   if (reclassed(job.asked_reclass(), 0) == no_data) std::erase(of_map, warning_about_fill);
   add_warnings(of_map, json);
+  if (auto sizes = warning_about_sizes(job, map); !sizes.empty()) add_warnings({sizes}, json);
   add_warnings(job.warnings, json);
   add_warnings(job.measures.warnings, json);
   json["run"] = {{"job", as_run(job)}, {"map", how_cells_were_read(map)}};

@@ -4,6 +4,7 @@
 
 #include "analyses/run_locally.h"
 #include "census/absent_classes.h"
+#include "census/measured_map.h"
 #include "census/region_job.h"
 #include "census/report.h"
 #include "cli/job_options.h"
@@ -137,10 +138,11 @@ Result<ResultDocument> result_of(const RunOptions& options) {
   const std::clock_t cpu_started = std::clock();
   TRY_ASSIGN(Job job, options.job.job());
   TRY(options.job.check_outputs(job));
-  TRY_ASSIGN(const Maps maps, open_maps(options, job));
+  TRY_ASSIGN(Maps maps, open_maps(options, job));
   std::vector<MapInfo> infos;
   for (const auto& map : maps) infos.push_back(map->info());
   TRY(fit_job(job, infos));
+  for (auto& map : maps) map = as_measured_by(job, map);
   TRY_ASSIGN(ResultDocument result, take_census(options, job, maps));
 
   Json& run = result.json["run"];

@@ -78,14 +78,17 @@ Result<Stored<MapRecord>> find_map(const LiveRecords& live, const std::string& n
 
 void describe_grid(MapRecord& record, const MapInfo& map) {
   record.shape = map.shape;
-  record.cell = map.cell;
+  record.cell = map.cell_on_the_map();
   record.transform = map.transform;
   record.lon_lat = map.ground ? map.ground->grid() : LonLatGrid();
+  record.is_cylindrical = map.is_cylindrical;
+  record.spacing = map.ground ? map.ground->spacing() : RowSpacing::even;
+  record.distortion = map.distortion.value_or(Distortion());
   record.wraps = map.wraps;
   // The record has no CRS, so it also keeps a turn that only the CRS shows.
   const double turn_cols = turn_along_x(map) / std::abs(map.transform[1]);
   const bool needs_turn =
-      !map.ground && !map.wraps && turn_cols >= 2 && turn_cols <= max_side_cells;
+      !record.cell.varies_by_row() && !map.wraps && turn_cols >= 2 && turn_cols <= max_side_cells;
   record.turn_cols = needs_turn ? turn_cols : 0;
 }
 
@@ -96,6 +99,8 @@ MapInfo grid_of(const MapRecord& record) {
               .wraps = record.wraps,
               .turn_cols = record.turn_cols};
   if (record.cell.varies_by_row()) map.lay_on(record.lon_lat);
+  if (record.is_cylindrical) map.lay_on_cylinder(record.lon_lat, record.spacing);
+  map.set_distortion(record.distortion);
   return map;
 }
 

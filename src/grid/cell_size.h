@@ -1,6 +1,7 @@
 // From what we count to hectares and metres.
 #pragma once
 
+#include "grid/distortion.h"
 #include "grid/ground.h"
 #include "grid/patch.h"
 
@@ -15,10 +16,13 @@ struct CellSize {
   double width_m = 1;
   double height_m = 1;
   bool known = true;   // Whether every cell has that size.
-  GroundUnits ground;  // Zeros, except on a longitude/latitude map.
+  GroundUnits ground;  // Zeros, except on a longitude/latitude or cylindrical map.
+  Sizes spoiled;       // By the projection.
 
   [[nodiscard]] bool varies_by_row() const { return ground.area_m2 > 0; }
   [[nodiscard]] bool gives_metres() const { return known || varies_by_row(); }
+  [[nodiscard]] bool gives_areas() const { return gives_metres() && !spoiled.areas; }
+  [[nodiscard]] bool gives_lengths() const { return gives_metres() && !spoiled.lengths; }
 };
 
 // `size` is as Patch::size counts it. These require that `cell` gives metres.

@@ -1,11 +1,32 @@
 #include "grid/grid_bytes.h"
 
+#include "grid/way_round.h"
+
 namespace patchcensus {
 namespace {
 
 constexpr uint64_t has_ground = 1;
 constexpr uint64_t has_wrapping = 2;
 constexpr uint64_t has_turn = 4;
+
+// One number says how the cells are measured. Versions up to 0.3.0 wrote the first two of these,
+// and read any other as the second. From the last on, the excess is a Distortion's three numbers.
+enum Measuring : uint8_t { not_flat, flat_unjudged, on_cylinder, flat_judged };
+
+uint64_t measuring_of(const MapInfo& info) {
+  if (info.is_cylindrical) return on_cylinder;
+  if (!info.cell.known) return not_flat;
+  if (!info.distortion) return flat_unjudged;
+  const auto [area, length, unevenness] = *info.distortion;
+  return flat_judged + (uint64_t{unevenness} << 32 | uint64_t{length} << 16 | area);
+}
+
+Distortion distortion_in(uint64_t measuring) {
+  const auto part = [&](int shift) {
+    return static_cast<uint16_t>((measuring - flat_judged) >> shift);
+  };
+  return {part(0), part(16), part(32)};
+}
 
 }  // namespace
 
@@ -59,23 +80,26 @@ void write_map_info(Writer& out, const MapInfo& info) {
   write(out, info.rect());
   out.fixed(info.cell.width_m);
   out.fixed(info.cell.height_m);
-  out.number(info.cell.known ? 1 : 0);
+  out.number(measuring_of(info));
   out.fixed(info.transform);
   out.text(info.crs_wkt);
   write_legend(out, info.legend);
   write(out, info.nodata);
   out.number(info.warnings.size());
   for (const std::string& warning : info.warnings) out.text(warning);
-  out.number((info.ground ? has_ground : 0) | (info.wraps ? has_wrapping : 0) |
+  const bool is_in_degrees = info.ground && !info.is_cylindrical;
+  out.number((is_in_degrees ? has_ground : 0) | (info.wraps ? has_wrapping : 0) |
              (info.turn_cols > 0 ? has_turn : 0));
-  if (info.ground) out.fixed(info.ground->grid());
+  if (is_in_degrees) out.fixed(info.ground->grid());
   if (info.turn_cols > 0) out.fixed(info.turn_cols);
 }
 
 MapInfo read_map_info(Reader& in) {
   const Rect rect = read_rect(in);
+  const auto [width_m, height_m] = in.fixed<std::array<double, 2>>();
+  const uint64_t measuring = in.number();
   MapInfo info{.shape = {rect.cols, rect.rows},
-               .cell = {in.fixed<double>(), in.fixed<double>(), in.number() != 0},
+               .cell = {width_m, height_m, measuring != not_flat},
                .transform = in.fixed<Geotransform>(),
                .crs_wkt = std::string(in.text())};
   in.require(!rect.empty() && is_measurable(info.cell.width_m) &&
@@ -93,6 +117,8 @@ MapInfo read_map_info(Reader& in) {
     in.require(!info.ground && turns > 0.5 && turns <= max_projected_turns &&
                info.turn_cols >= 0.5);
   }
+  if (measuring == on_cylinder) in.require(in.ok() && measure_on_cylinder(info));
+  if (measuring >= flat_judged && info.cell.known) info.set_distortion(distortion_in(measuring));
   return info;
 }
 

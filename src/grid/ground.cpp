@@ -2,25 +2,21 @@
 
 #include <atomic>
 #include <cmath>
-#include <numbers>
+#include <utility>
+
+#include "grid/trigonometry.h"
 
 namespace patchcensus {
 namespace {
-
-constexpr double radians_per_degree = std::numbers::pi / 180;
 
 // 128 MiB, or 5.6 million rows. The whole earth at 10 m has 2 million.
 constexpr int64_t most_bands_kept = 5'450;
 std::atomic<int64_t> bands_kept = 0;
 std::atomic<uint64_t> grounds_made = 0;
 
-// The sine of the distance to the nearer pole, by its series, which keeps its precision there.
-double cosine_of(double latitude_deg) {
-  const double x = (90 - std::abs(latitude_deg)) * radians_per_degree;
-  double sum = 1;
-  for (int n = 22; n > 0; n -= 2) sum = 1 - x * x * (1.0 / (n * (n + 1))) * sum;
-  return x * sum;
-}
+struct SpacedGrid : LonLatGrid {
+  RowSpacing spacing;
+};
 
 // The ellipsoid's two radii of curvature at one latitude, the second times its cosine.
 struct Radii {
@@ -37,8 +33,9 @@ Radii radii_at(const LonLatGrid& grid, double latitude_deg) {
 }
 
 // A grid whose cells are centred on a pole reaches half a cell beyond it.
-double latitude_of(const LonLatGrid& grid, int64_t line) {
-  return std::clamp(grid.top_deg + static_cast<double>(line) * grid.row_step_deg, -90.0, 90.0);
+double latitude_of(const SpacedGrid& grid, int64_t line) {
+  return latitude_on_cylinder(
+      grid.spacing, grid.top_deg + static_cast<double>(line) * grid.row_step_deg, grid.flattening);
 }
 
 struct Strip {
@@ -48,9 +45,8 @@ struct Strip {
 
 // One column between two lines, by three-point Gaussian quadrature. The closed formula would take
 // the difference of two nearly equal numbers, and keep four digits of a 10 m cell at the pole.
-Strip strip_between(const LonLatGrid& grid, int64_t first_line, int64_t last_line) {
-  const double from = latitude_of(grid, first_line);
-  const double span = latitude_of(grid, last_line) - from;
+Strip strip_between(const LonLatGrid& grid, double from, double to) {
+  const double span = to - from;
   const int steps = 1 + static_cast<int>(std::abs(span) / 2);
   const double offset = std::sqrt(0.15);
   Strip strip;
@@ -73,20 +69,42 @@ double unit_for(double least, double most, Shape shape) {
   return std::max({least * 0x1p-28, most * most_narrow_cells / 9e18, most * cells * 0x1p-93});
 }
 
-GroundUnits units_for(const LonLatGrid& grid, Shape shape) {
-  const double least_m2 = std::min(strip_between(grid, 0, 1).area_m2,
-                                   strip_between(grid, shape.rows - 1, shape.rows).area_m2);
+Strip cell_of(const SpacedGrid& grid, int64_t row) {
+  return strip_between(grid, latitude_of(grid, row), latitude_of(grid, row + 1));
+}
+
+// Of unevenly spaced rows, the lowest and the highest lie at an end or where the heights turn. They
+// change slowly there, so some samples and a margin will do.
+std::pair<double, double> range_of_heights_m(const SpacedGrid& grid, Shape shape) {
+  if (grid.spacing == RowSpacing::even) {
+    const double height_m =
+        std::abs(grid.row_step_deg) * radians_per_degree * radii_at(grid, 90).meridian_m;
+    return {height_m, height_m};
+  }
+  constexpr int64_t steps = 64;
+  double least_m = HUGE_VAL;
+  double most_m = 0;
+  for (int64_t step = 0; step <= steps; ++step) {
+    const double height_m = cell_of(grid, (shape.rows - 1) * step / steps).height_m;
+    least_m = std::min(least_m, height_m);
+    most_m = std::max(most_m, height_m);
+  }
+  return {least_m, 2 * most_m};
+}
+
+GroundUnits units_for(const SpacedGrid& grid, Shape shape) {
+  double least_m2 = std::min(cell_of(grid, 0).area_m2, cell_of(grid, shape.rows - 1).area_m2);
+  if (grid.spacing != RowSpacing::even) least_m2 /= 2;  // Equal areas differ by their rounding.
   const auto [south_deg, north_deg] =
       std::minmax({latitude_of(grid, 0), latitude_of(grid, shape.rows)});
   const Radii widest = radii_at(grid, std::clamp(0.0, south_deg, north_deg));
 
   // No cell is higher or wider than this.
-  const double height_m =
-      std::abs(grid.row_step_deg) * radians_per_degree * radii_at(grid, 90).meridian_m;
+  const auto [low_m, height_m] = range_of_heights_m(grid, shape);
   const double width_m = grid.col_step_deg * radians_per_degree * widest.parallel_m;
   const double around_m = 2 * (height_m + width_m);
   GroundUnits units{unit_for(least_m2, height_m * width_m, shape),
-                    unit_for(std::min(height_m, least_m2 / height_m), around_m, shape)};
+                    unit_for(std::min(low_m, least_m2 / height_m), around_m, shape)};
   units.most_length_per_area =
       (around_m / units.length_m + 4) / std::max(1.0, least_m2 / units.area_m2 - 1);
   return units;
@@ -98,25 +116,30 @@ uint64_t in_units(double size, double unit, uint64_t least) {
 
 }  // namespace
 
-std::shared_ptr<const Ground> Ground::create(const LonLatGrid& grid, Shape shape) {
+std::shared_ptr<const Ground> Ground::create(const LonLatGrid& grid, Shape shape, RowSpacing spacing) {
+  const SpacedGrid spaced{grid, spacing};
   const auto is_step = [](double degrees) { return degrees >= 1e-9 && degrees <= 360; };
   const auto is_on_globe = [&](int64_t row) {
-    return std::abs(latitude_of(grid, row + 1) - latitude_of(grid, row)) >=
-           std::abs(grid.row_step_deg) / 4;
+    // Mercator's rows shrink towards a pole, to a thousandth within 7 km of it.
+    const double least_share = spacing == RowSpacing::even ? 0.25 : 1e-3;
+    return std::abs(latitude_of(spaced, row + 1) - latitude_of(spaced, row)) >=
+           std::abs(grid.row_step_deg) * least_share;
   };
   if (grid.radius_m >= 1 && grid.radius_m <= 1e9 && grid.flattening >= 0 &&
       grid.flattening <= 0.1 && is_step(std::abs(grid.row_step_deg)) &&
       is_step(grid.col_step_deg) && shape.cols > 0 && shape.rows > 0 && is_on_globe(0) &&
       is_on_globe(shape.rows - 1)) {
-    return std::shared_ptr<const Ground>(new Ground(grid, shape));
+    return std::shared_ptr<const Ground>(new Ground(grid, shape, spacing));
   }
   return nullptr;
 }
 
-Ground::Ground(const LonLatGrid& grid, Shape shape)
+Ground::Ground(const LonLatGrid& grid, Shape shape, RowSpacing spacing)
     : id_(++grounds_made),
       grid_(grid),
-      units_(units_for(grid, shape)),
+      spacing_(spacing),
+ rows_(shape.rows),
+ units_(units_for({grid, spacing}, shape)),
       bands_(shape.rows / band_rows + 1) {}
 
 Ground::~Ground() {
@@ -126,11 +149,14 @@ Ground::~Ground() {
 }
 
 void Ground::weigh(int64_t band, Lines& lines) const {
+  const SpacedGrid spaced{grid_, spacing_};
+  double bottom_deg = latitude_of(spaced, band * band_rows);
   for (int64_t i = 0, row = band * band_rows; i < band_rows; ++i, ++row) {
-    const double radius_m = radii_at(grid_, latitude_of(grid_, row)).parallel_m;
+    const double top_deg = std::exchange(bottom_deg, latitude_of(spaced, row + 1));
+    const double radius_m = radii_at(grid_, top_deg).parallel_m;
     lines[i].width =
         in_units(radius_m * grid_.col_step_deg * radians_per_degree, units_.length_m, 0);
-    const Strip cell = strip_between(grid_, row, row + 1);
+    const Strip cell = strip_between(grid_, top_deg, bottom_deg);
     lines[i + 1].area_above = lines[i].area_above + in_units(cell.area_m2, units_.area_m2, 1);
     lines[i + 1].height_above = lines[i].height_above + in_units(cell.height_m, units_.length_m, 1);
   }

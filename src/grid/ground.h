@@ -1,4 +1,4 @@
-// The true sizes of the cells of a longitude/latitude map, as integers.
+// The true sizes of the cells of a longitude/latitude or cylindrical map, as integers.
 //
 //        /--\        A cell's area and height depend only on its row, and the width of a level face
 //       /    \       only on its line. Each is rounded once, to a unit that the map fixes, and from
@@ -14,11 +14,13 @@
 #include <vector>
 
 #include "base/wide.h"
+#include "grid/cylinder.h"
 #include "grid/rect.h"
 
 namespace patchcensus {
 
-// A grid whose rows follow parallels.
+// A grid whose rows follow parallels. Unless their RowSpacing is even, `top_deg` and
+// `row_step_deg` are no latitudes, but the `y_deg` of latitude_on_cylinder.
 struct LonLatGrid {
   double radius_m = 0;  // At the equator.
   double flattening = 0;
@@ -43,13 +45,16 @@ struct GroundUnits {
 class Ground {
  public:
   // Null unless the grid makes sense, and each of its rows lies at least partly between the poles.
-  [[nodiscard]] static std::shared_ptr<const Ground> create(const LonLatGrid& grid, Shape shape);
+  [[nodiscard]] static std::shared_ptr<const Ground> create(const LonLatGrid& grid, Shape shape,
+ RowSpacing spacing = RowSpacing::even);
 
   Ground(const Ground&) = delete;
   Ground& operator=(const Ground&) = delete;
   ~Ground();
 
   [[nodiscard]] const LonLatGrid& grid() const { return grid_; }
+  [[nodiscard]] RowSpacing spacing() const { return spacing_; }
+  [[nodiscard]] int64_t rows() const { return rows_; }
   [[nodiscard]] const GroundUnits& units() const { return units_; }
 
   // Of one cell.
@@ -83,7 +88,7 @@ class Ground {
     Line end;                      // The last of them, so that a whole band needs no others.
   };
 
-  Ground(const LonLatGrid& grid, Shape shape);
+  Ground(const LonLatGrid& grid, Shape shape, RowSpacing spacing);
   void weigh(int64_t band, Lines& lines) const;
   [[nodiscard]] const Lines& weighed_by_this_thread(int64_t band) const;
   [[nodiscard]] const Band& weighed_band(int64_t band) const;
@@ -93,6 +98,8 @@ class Ground {
 
   uint64_t id_;  // Unlike its address, it is never used again.
   LonLatGrid grid_;
+  RowSpacing spacing_;
+  int64_t rows_;
   GroundUnits units_;
   mutable std::vector<Band> bands_;
 };

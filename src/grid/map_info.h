@@ -4,12 +4,14 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "grid/cell_size.h"
 #include "grid/cells.h"
 #include "grid/geotransform.h"
+#include "grid/ground_circle.h"
 
 namespace patchcensus {
 
@@ -39,7 +41,7 @@ struct MapInfo {
   std::string crs_wkt;  // Empty if the raster has none.
   Legend legend;
   std::vector<std::string> warnings;     // Sentences that every result from this map repeats.
-  std::shared_ptr<const Ground> ground;  // Of a longitude/latitude map.
+  std::shared_ptr<const Ground> ground;  // Of a longitude/latitude or cylindrical map.
   bool wraps = false;  // Whether it spans 360 degrees, so that its last column touches its first.
   NoDataRule nodata;
   bool has_wide_values = false;  // Whether it is read from files with more than a byte for a cell.
@@ -47,6 +49,14 @@ struct MapInfo {
   // The columns of one turn round the Earth, on a map in a cylindrical projection that is over half
   // a turn wide, but not exactly one. Zero on any other map.
   double turn_cols = 0;
+
+  // Whether it is projected and yet has a ground. `cell` then keeps its sides on the map too.
+  bool is_cylindrical = false;
+
+  // Of any other projected map, once PROJ has been asked. If that spoils any sizes, `scales` tell
+  // where. They are never stored.
+  std::optional<Distortion> distortion;
+  std::vector<LocalScale> scales;
 
   // Takes the sizes of the cells from `grid`, if it can be measured.
   bool lay_on(const LonLatGrid& grid) {
@@ -57,6 +67,25 @@ struct MapInfo {
     return true;
   }
 
+  // Likewise, for a projected map whose way round the Earth has been set.
+  bool lay_on_cylinder(const LonLatGrid& grid, RowSpacing spacing) {
+    ground = Ground::create(grid, shape, spacing);
+    if (!ground) return false;
+    cell = {cell.width_m, cell.height_m, /*known=*/false, ground->units()};
+    is_cylindrical = true;
+    return true;
+  }
+
+  void set_distortion(const Distortion& found) {
+    distortion = found;
+    cell.spoiled = found.spoils();
+  }
+
+  // The size of a cell by the map's own coordinates, if those are lengths.
+  [[nodiscard]] CellSize cell_on_the_map() const {
+    return is_cylindrical || cell.known ? CellSize{cell.width_m, cell.height_m} : cell;
+  }
+
   [[nodiscard]] Rect rect() const { return {0, 0, shape.cols, shape.rows}; }
 
   // The centre of a cell as {x, y}, in the map's own coordinates.
@@ -64,5 +93,10 @@ struct MapInfo {
     return transformed(transform, static_cast<double>(col) + 0.5, static_cast<double>(row) + 0.5);
   }
 };
+
+// Requires: the map gives metres, and outlives the circle.
+[[nodiscard]] inline GroundCircle circle_on(const MapInfo& map, double radius_m) {
+  return {radius_m, map.cell.width_m, map.cell.height_m, map.ground.get()};
+}
 
 }  // namespace patchcensus

@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "grid/trigonometry.h"
+
 namespace patchcensus {
 namespace {
 
@@ -58,24 +60,36 @@ double amount_of(Elements found, double if_absent) {
   return found.empty() ? if_absent : number_of(found) * number_of(found.subspan(1));
 }
 
-// The radius of the cylinder, as a share of that of the equator. Zero if there is no cylinder.
+// On a globe whose equator has a radius of one.
+struct CylinderScales {
+  RowSpacing spacing;
+  double x = 1;
+  double y = 1;
+};
+
 // `e2` is the square of the ellipsoid's eccentricity. PROJ takes it for zero in most projections.
-double scale_of_cylinder(Elements method, double e2) {
+std::optional<CylinderScales> scales_of_cylinder(Elements method, double e2) {
+  using enum RowSpacing;
   const auto is = [&](std::string_view name) { return method[0].name.starts_with(name); };
   const double parallel = amount_of(from(method, "PARAMETER", "Latitude of 1st standard"), 0);
-  if (is("Mercator (variant A)")) return amount_of(from(method, "PARAMETER", "Scale factor"), 1);
-  if (is("Mercator (variant B)") || is("Lambert Cylindrical Equal Area")) {
-    return std::cos(parallel) / std::sqrt(1 - e2 * std::pow(std::sin(parallel), 2));
+  const double cosine = cosine_of(parallel / radians_per_degree);
+  const double scale = is("Mercator (variant A)")
+                           ? amount_of(from(method, "PARAMETER", "Scale factor"), 1)
+                           : cosine / std::sqrt(1 - e2 * (1 - cosine * cosine));
+  if (is("Mercator (variant A)") || is("Mercator (variant B)")) {
+    return {{e2 > 0 ? mercator : spherical_mercator, scale, scale}};
   }
-  if (is("Equidistant Cylindrical")) return std::cos(parallel);
-  if (is("Gall Stereographic")) return 1 / std::numbers::sqrt2;
-  constexpr std::array at_the_equator{"Popular Visualisation Pseudo Mercator",
-                                      "Miller Cylindrical",
-                                      "Compact Miller",
-                                      "Patterson",
-                                      "PROJ mill",
-                                      "PROJ cc"};
-  return std::ranges::any_of(at_the_equator, is) ? 1 : 0;
+  if (is("Lambert Cylindrical Equal Area")) {
+    return {{e2 > 0 ? equal_area : spherical_equal_area, scale, 1 / scale}};
+  }
+  if (is("Equidistant Cylindrical")) return {{even, cosine}};
+  if (is("Gall Stereographic")) return {{gall, 1 / std::numbers::sqrt2}};
+  if (is("Popular Visualisation Pseudo Mercator")) return {{spherical_mercator}};
+  if (is("Miller Cylindrical") || is("PROJ mill")) return {{miller}};
+  if (is("Compact Miller")) return {{compact_miller}};
+  if (is("Patterson")) return {{patterson}};
+  if (is("PROJ cc")) return {{central}};
+  return std::nullopt;
 }
 
 // Whether the element comes before the first axes. What follows those belongs to another CRS, such
@@ -86,11 +100,11 @@ bool first_crs_has(Elements all, std::string_view keyword) {
 
 }  // namespace
 
-double period_in_wkt(std::string_view wkt) {
+std::optional<Cylinder> cylinder_in_wkt(std::string_view wkt) {
   const std::vector<Element> all = elements_of(wkt);
   const Elements method = from(from(all, "PROJCRS"), "METHOD");
   const Elements ellipsoid = from(all, "ELLIPSOID");
-  if (method.empty()) return 0;
+  if (method.empty()) return std::nullopt;
   const double inverse_flattening = number_of(ellipsoid, 1);
   const double e2 = inverse_flattening == 0 ? 0 : (2 - 1 / inverse_flattening) / inverse_flattening;
   double radius_m = amount_of(ellipsoid, NAN);
@@ -101,14 +115,25 @@ double period_in_wkt(std::string_view wkt) {
   const Elements remark = from(all, "REMARK", "PROJ CRS string");
   const std::string_view options = remark.empty() ? method[0].name : remark[0].name;
   const auto has = [&](std::string_view word) { return options.find(word) != options.npos; };
-  if (has("R_") && (!has("R_A") || has("+k"))) return 0;
+  if (has("R_") && (!has("R_A") || has("+k"))) return std::nullopt;
   const bool is_sphere = has("R_A") || options == "Miller Cylindrical" ||
                          options == "Lambert Cylindrical Equal Area (Spherical)";
   if (is_sphere) radius_m *= 1 - e2 * (1.0 / 6 + e2 * (17.0 / 360 + e2 * 67 / 3024));
-  const double period = 2 * std::numbers::pi * radius_m *
-                        scale_of_cylinder(method, is_sphere ? 0 : e2) /
-                        number_of(from(from(method, "CS"), "LENGTHUNIT"));
-  return std::isfinite(period) && period > 0 ? period : 0;
+  const auto scales = scales_of_cylinder(method, is_sphere ? 0 : e2);
+  if (!scales) return std::nullopt;
+  const double unit_m = number_of(from(from(method, "CS"), "LENGTHUNIT"));
+  const double period = 2 * std::numbers::pi * radius_m * scales->x / unit_m;
+  if (!std::isfinite(period) || period <= 0) return std::nullopt;
+  double equator_m = amount_of(from(method, "PARAMETER", "False northing"), 0);
+  if (scales->spacing == RowSpacing::even) {
+    equator_m -= radius_m * amount_of(from(method, "PARAMETER", "Latitude of natural origin"), 0);
+  }
+  return Cylinder{scales->spacing, period, equator_m / unit_m,
+                  radius_m * scales->y * radians_per_degree / unit_m};
+}
+
+double period_in_wkt(std::string_view wkt) {
+  return cylinder_in_wkt(wkt).value_or(Cylinder()).period;
 }
 
 bool may_span_an_unusual_cylinder(std::string_view wkt, double extent) {

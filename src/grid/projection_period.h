@@ -4,11 +4,25 @@
 // must ask it in a sandbox. So opening an imported map asks it only where the text does not tell.
 #pragma once
 
+#include <optional>
 #include <string_view>
+
+#include "grid/cylinder.h"
 
 namespace patchcensus {
 
-// In the unit of the CRS. Zero unless it is one of the usual cylindrical projections, in WKT 2.
+// Its lengths are in the unit of the CRS.
+struct Cylinder {
+  RowSpacing spacing = RowSpacing::even;
+  double period = 0;
+  double equator_y = 0;
+  double y_per_degree = 0;  // Of the `y_deg` that latitude_on_cylinder takes.
+};
+
+// Nothing unless it is one of the usual cylindrical projections, in WKT 2.
+[[nodiscard]] std::optional<Cylinder> cylinder_in_wkt(std::string_view wkt);
+
+// That one's period, or else zero.
 [[nodiscard]] double period_in_wkt(std::string_view wkt);
 
 // Whether a map whose longer side is `extent`, in the unit of the CRS, could reach half way round

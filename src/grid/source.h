@@ -43,6 +43,9 @@ class CellSource {
 
   // Only an imported map has one. Such a source also reads any small rectangle cheaply.
   [[nodiscard]] virtual const MapIndex* index() const { return nullptr; }
+
+  // The source itself, unless it only gives another one a different info().
+  [[nodiscard]] virtual const CellSource& beneath() const { return *this; }
 };
 
 // All that there are so far.

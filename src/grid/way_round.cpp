@@ -75,6 +75,25 @@ bool set_way_round(MapInfo& map, double period) {
   return true;
 }
 
+bool measure_on_cylinder(MapInfo& map) {
+  const auto cylinder = cylinder_in_wkt(map.crs_wkt);
+  const auto& t = map.transform;
+  const auto cols = static_cast<double>(map.shape.cols);
+  const bool is_upright = std::abs(t[4]) * cols < 1e-3 * std::abs(t[5]) &&
+                          std::abs(t[2]) * static_cast<double>(map.shape.rows) < 1e-3 * std::abs(t[1]);
+  if (!cylinder || !is_upright || !map.cell.known) return false;
+  double turn = cylinder->period / std::abs(t[1]);
+  if (std::abs(turn - std::round(turn)) < 1e-9 * turn) turn = std::round(turn);
+  if (cols > max_projected_turns * turn) return false;
+  const auto [radius_m, flattening] = ellipsoid_in_wkt(map.crs_wkt);
+  return map.lay_on_cylinder({.radius_m = radius_m,
+                              .flattening = flattening,
+                              .top_deg = (t[3] - cylinder->equator_y) / cylinder->y_per_degree,
+                              .row_step_deg = t[5] / cylinder->y_per_degree,
+                              .col_step_deg = 360 / turn},
+                             cylinder->spacing);
+}
+
 bool has_swapped_axes(const MapInfo& map) {
   const auto& t = map.transform;
   return std::abs(t[1]) * static_cast<double>(map.shape.cols) < 1e-3 * std::abs(t[2]) &&

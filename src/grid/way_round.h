@@ -15,6 +15,10 @@ void warn_of_repeated_columns(MapInfo& map, double turn_cols);
 // returns false if that is zero, or if the rows do not run along x.
 bool set_way_round(MapInfo& map, double period);
 
+// Has a projected map measured row by row, if its CRS is one of the usual cylindrical projections
+// and its rows lie along parallels. Requires: its way round has been set.
+bool measure_on_cylinder(MapInfo& map);
+
 // Whether x runs down the columns, and y along the rows.
 [[nodiscard]] bool has_swapped_axes(const MapInfo& map);
 

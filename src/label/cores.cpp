@@ -13,7 +13,12 @@ namespace {
 class CoreFinder {
  public:
   Summary find(const Cells& cells, const Rect& tile, const Frame& frame) {
-    erode(cells, intersect(grown(tile, frame.edge_depth), cells.rect()), frame.edge_depth, bits_);
+    const Rect near = intersect(grown(tile, frame.edge_depth), cells.rect());
+    if (frame.edge_circle.radius_m > 0) {
+      erode_by_circle(cells, near, frame.edge_circle, frame.edge_depth, tile, bits_);
+    } else {
+      erode(cells, near, frame.edge_depth, bits_);
+    }
     runs_.clear();
     first_run_.assign(1, 0);
     for (int64_t row = tile.row; row < tile.end_row(); ++row) list_runs(cells, tile, row);

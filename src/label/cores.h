@@ -14,7 +14,7 @@ inline constexpr int64_t max_edge_depth = 100;
 
 // A summary whose patches are the cores of `tile`: all of them, in row-major order, and with all
 // four rims. A cell is core if no other class, no no-data and no edge of `cells` lies within the
-// frame's edge depth, counted in steps through faces.
+// frame's edge depth: its circle, if it has one, or else so many steps through faces.
 // Requires: no class has two bytes, and the depth is at least one.
 [[nodiscard]] Summary find_cores(const Cells& cells, const Rect& tile, const Frame& frame);
 

@@ -100,6 +100,11 @@ struct MapRecord {
   bool wraps = false;
   double turn_cols = 0;
 
+  // As in MapInfo, whose cell_on_the_map() is `cell`. Versions up to 0.3.0 set none of these.
+  bool is_cylindrical = false;
+  RowSpacing spacing = RowSpacing::even;
+  Distortion distortion;
+
   uint64_t size_bytes = 0;
   int64_t imported_ms = 0;
 

@@ -77,7 +77,7 @@ void MeasureSet::finish(const StateColumns& states, size_t index, const Finished
   for_each([&](const Measure& measure, size_t i) {
     const MeasureKind& kind = all_measures()[choice_.items[i].measure];
     rows.values.insert(rows.values.end(), kind.columns.size(), undefined);
-    if (kind.needs_metres && !context_.map.cell.gives_metres()) return;
+    if (!kind.is_defined_on(context_.map.cell)) return;
     const auto values = std::span(rows.values).last(kind.columns.size());
     measure.finish({*states[i], index}, patch, values);
     for (double& value : values) value = std::isfinite(value) ? value + 0.0 : undefined;

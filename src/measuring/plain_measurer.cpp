@@ -56,7 +56,10 @@ class PlainLandscape {
       }
     };
     for (int64_t rows = 0; rows < bounds_.rows; ++rows) {
-      if (edge.empty() || rows > -ruler.reach({0, 0, 1, 1}, nearest.squared).row) break;
+      const auto may_reach = [&](Cell cell) {
+        return rows <= ruler.rows_in_reach({cell.col, cell.row, 1, 1}, nearest.squared);
+      };
+      if (std::ranges::none_of(edge, may_reach)) break;
       for (const Cell cell : edge) {
         look_along(cell, cell.row - rows);
         look_along(cell, cell.row + rows);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "metrics/measure.h"
+#include "metrics/reliance.h"
 #include "metrics/wording.h"
 
 namespace patchcensus {
@@ -36,7 +37,7 @@ std::vector<std::string> sets_with(const Metric& metric) {
 }  // namespace
 
 std::optional<double> Metric::value(const Subject& subject, const Landscape& land) const {
-  if (needs_metres && !land.size_metrics.cell().gives_metres()) return std::nullopt;
+  if (!is_defined_on(land.size_metrics.cell())) return std::nullopt;
   const double result = formula(subject, land) + 0.0;  // Adding zero turns -0 into 0.
   return std::isfinite(result) ? std::optional(result) : std::nullopt;
 }
@@ -58,6 +59,7 @@ const std::vector<Metric>& all_metrics() {
     for (Metric& metric : all) {
       metric.counts_cells = in_cells.contains(metric.name.substr(0, metric.name.find('_'))) &&
                             !metric.name.ends_with("_am");
+      metric.relies_on = sizes_relied_on_by(metric.name, metric.needs_metres);
       metric.is_count = counts.contains(metric.name);
       metric.is_amount = amounts.contains(metric.name);
     }

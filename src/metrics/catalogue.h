@@ -39,6 +39,11 @@ struct Metric {
 
   bool crosses_borders = false;  // So it is computed only if it is named.
 
+  Sizes relies_on;  // So it has no value where a projection spoils one of these.
+
+  [[nodiscard]] bool is_defined_on(const CellSize& cell) const {
+    return (!needs_metres || cell.gives_metres()) && !(relies_on & cell.spoiled).any();
+  }
   [[nodiscard]] bool applies_to(const Subject& subject) const {
     return level == Level::both || (level == Level::of_class) == subject.code.has_value();
   }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "metrics/trigonometry.h"
+#include "grid/trigonometry.h"
 
 namespace patchcensus {
 namespace {

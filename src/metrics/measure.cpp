@@ -1,6 +1,7 @@
 #include "metrics/measure.h"
 
 #include "base/check.h"
+#include "metrics/reliance.h"
 #include "metrics/statistics.h"
 
 namespace patchcensus {
@@ -32,6 +33,7 @@ const std::vector<MeasureKind>& all_measures() {
 #define MEASURE_FILE(name) std::ranges::move(name##_measures(), std::back_inserter(all));
 #include "measure_files.inc"
 #undef MEASURE_FILE
+    for (MeasureKind& kind : all) kind.relies_on = sizes_relied_on_by(kind.name, kind.needs_metres);
     CHECK(all.size() <= max_measures, "there are too many measures");
     return all;
   }();

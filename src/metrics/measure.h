@@ -264,6 +264,12 @@ struct MeasureKind {
   // A measure for the first pass, whose two values become PatchFacts::centre.
   std::unique_ptr<Measure> (*make_centre_finder)(const MeasureContext&) = nullptr;
 
+  Sizes relies_on;  // As a Metric's. all_measures() sets it.
+
+  [[nodiscard]] bool is_defined_on(const CellSize& cell) const {
+    return (!needs_metres || cell.gives_metres()) && !(relies_on & cell.spoiled).any();
+  }
+
   // Whether its first column means something alone, which a coordinate does not.
   [[nodiscard]] bool is_one_number() const { return columns.size() == 1 || columns[0] == name; }
 };

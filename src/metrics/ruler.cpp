@@ -1,6 +1,6 @@
 #include "metrics/ruler.h"
 
-#include "metrics/trigonometry.h"
+#include "grid/trigonometry.h"
 
 namespace patchcensus {
 namespace {
@@ -54,6 +54,7 @@ double turn_cols_of(const MapInfo& map) {
 
 Ruler::Ruler(const MapInfo& map, const CellSize& cell)
     : grid_(map.ground ? &map.ground->grid() : nullptr),
+      spacing_(map.ground ? map.ground->spacing() : RowSpacing::even),
       map_rows_(map.shape.rows),
       turn_cols_(turn_cols_of(map)),
       rounded_turn_cols_(std::llround(std::min(turn_cols_, 0x1p60))),
@@ -89,13 +90,40 @@ double Ruler::cols_apart_round_the_earth(int64_t least, int64_t most) const {
 double Ruler::latitude_of(double line) const {
   const double halves = 2 * grid_->top_deg / grid_->row_step_deg;
   const bool mirrors = std::abs(halves - std::round(halves)) <= 1e-11 * std::abs(halves);
-  return std::clamp(mirrors ? (line + std::round(halves) / 2) * grid_->row_step_deg
-                            : grid_->top_deg + line * grid_->row_step_deg,
-                    -90.0, 90.0);
+  const double y_deg = mirrors ? (line + std::round(halves) / 2) * grid_->row_step_deg
+                               : grid_->top_deg + line * grid_->row_step_deg;
+  return latitude_on_cylinder(spacing_, y_deg, grid_->flattening);
+}
+
+double Ruler::remembered_latitude(int64_t line) const {
+  const auto compute = [&] { return latitude_of(static_cast<double>(line)); };
+  return line < 0 ? compute() : remembered(latitudes_, line, compute);
+}
+
+// At least the difference in latitude.
+double Ruler::degrees_between(int64_t line, int64_t other_line) const {
+  if (spacing_ != RowSpacing::even) {
+    return std::abs(remembered_latitude(line) - remembered_latitude(other_line));
+  }
+  return static_cast<double>(std::abs(line - other_line)) * std::abs(grid_->row_step_deg);
+}
+
+// At least the rows of the map, above or below `box`, that lie wholly within so many degrees of it.
+int64_t Ruler::rows_within(const Rect& box, double degrees) const {
+  if (spacing_ == RowSpacing::even) return whole_cells(degrees / std::abs(grid_->row_step_deg));
+  int64_t rows = 0;
+  const auto falls_short = [&](int64_t line, int64_t to) {
+    return (to < line ? to > 0 : to < map_rows_) && degrees_between(line, to) <= degrees * generous;
+  };
+  while (falls_short(box.row, box.row - rows - 1) ||
+         falls_short(box.end_row(), box.end_row() + rows + 1)) {
+    rows += 1 + rows / 8;
+  }
+  return std::min(rows, max_side_cells);
 }
 
 double Ruler::y_of_place(double y) const {
-  if (is_flat()) return y;
+  if (is_flat() || spacing_ != RowSpacing::even) return y;
   const double line = std::floor(y);
   const double top = latitude_of(line);
   const double bottom = latitude_of(line + 1);
@@ -106,11 +134,11 @@ double Ruler::y_of_place(double y) const {
 // The first and last rows may be cut short by a pole.
 Parallel Ruler::parallel_at(double y) const {
   const double line = std::floor(y);
-  const double latitude = (1 - (y - line)) * latitude_of(line) + (y - line) * latitude_of(line + 1);
+  const double latitude = spacing_ != RowSpacing::even ? latitude_of(y) : (1 - (y - line)) * latitude_of(line) + (y - line) * latitude_of(line + 1);
   const double sine = sine_of(latitude);
   const double e2 = squared_eccentricity(*grid_);
   const double normal_m = grid_->radius_m / std::sqrt(1 - e2 * sine * sine);
-  return {normal_m * sine_of(90 - std::abs(latitude)), normal_m * (1 - e2) * sine};
+  return {normal_m * cosine_of(latitude), normal_m * (1 - e2) * sine};
 }
 
 Parallel Ruler::parallel_of(int64_t row) const {
@@ -190,7 +218,12 @@ bool Ruler::are_all_further(int64_t row, int64_t first_row, int64_t last_row, do
   };
   const double to_first = metres_to(first_row);
   const double to_last = last_row == first_row ? to_first : metres_to(last_row);
-  const double span_m = static_cast<double>(last_row - first_row) * std::abs(grid_->row_step_deg) *
+  const double span_deg =
+      spacing_ == RowSpacing::even
+          ? degrees_between(first_row, last_row)
+          : std::abs(latitude_of(static_cast<double>(first_row) + 0.5) -
+                     latitude_of(static_cast<double>(last_row) + 0.5));
+  const double span_m = span_deg *
                         radians_per_degree * grid_->radius_m / (1 - grid_->flattening);
   const double least_m = (to_first + to_last - span_m) / 2 * (1 - 1e-6);
   return least_m > 0 && squared_of(least_m) / generous > squared;
@@ -213,13 +246,17 @@ Shape Ruler::sight(int64_t row, Shape gaps) const {
   }
   const double radius_m = parallel_of(row).radius_m;
   const double col_step = grid_->col_step_deg * radians_per_degree;
-  const double row_m = std::abs(grid_->row_step_deg) * radians_per_degree * grid_->radius_m;
+  const double degree_m = radians_per_degree * grid_->radius_m;
+  // Between centres. Even rows need no spare half of a row at either end.
+  const int64_t spare = spacing_ == RowSpacing::even ? 0 : 1;
+  const double gap_deg = std::max(degrees_between(row - gaps.rows, row + spare),
+                                  degrees_between(row, row + gaps.rows + spare));
   const double gap_m = std::max(static_cast<double>(gaps.cols) * col_step * radius_m,
-                                static_cast<double>(gaps.rows) * row_m / (1 - grid_->flattening));
+                                gap_deg * degree_m / (1 - grid_->flattening));
   if (4 * gap_m > radius_m) return {max_side_cells, max_side_cells};
   const double sight_m = 1.6 * gap_m;
   return {whole_cells(1 + sight_m / ((radius_m - sight_m) * col_step)),
-          whole_cells(1 + sight_m / (row_m * (1 - squared_eccentricity(*grid_))))};
+          1 + rows_within({0, row, 1, 1}, sight_m / (degree_m * (1 - squared_eccentricity(*grid_))))};
 }
 
 double Ruler::arc(double chord_m) const {
@@ -236,29 +273,34 @@ double Ruler::squared_of(double metres) const {
   return length * length * generous;
 }
 
+// A meridian bends most at the equator.
+int64_t Ruler::rows_in_reach(const Rect& box, double squared) const {
+  const double length = std::sqrt(longest_straight(squared));
+  if (is_flat()) return whole_cells(length / height_);
+  const double diameter_m = 2 * grid_->radius_m * (1 - squared_eccentricity(*grid_));
+  if (length * generous >= diameter_m) return max_side_cells;
+  return 1 + rows_within(box, 2 * arcsine_of(length / diameter_m) / radians_per_degree);
+}
+
 Rect Ruler::reach(const Rect& box, double squared) const {
   const double length = std::sqrt(longest_straight(squared));
-  const auto grown_by = [&](int64_t cols, int64_t rows) {
+  const int64_t rows = rows_in_reach(box, squared);
+  const auto grown_by = [&](int64_t cols) {
     return Rect{box.col - cols, box.row - rows, box.cols + 2 * cols, box.rows + 2 * rows};
   };
   if (is_flat()) {
     // Those who look a turn away round it to whole columns.
     const int64_t spare_cols = turn_cols_ == std::round(turn_cols_) ? 0 : 1;
-    return grown_by(whole_cells(length / width_) + spare_cols, whole_cells(length / height_));
+    return grown_by(whole_cells(length / width_) + spare_cols);
   }
 
-  // How many steps a chord of that length can span on a circle.
-  const auto steps = [&](double radius_m, double step_deg) {
-    if (length * generous >= 2 * radius_m) return max_side_cells;
-    return 1 + whole_cells(2 * arcsine_of(length / (2 * radius_m)) / radians_per_degree / step_deg);
-  };
-  // A meridian bends most at the equator, and a parallel is shortest nearest to a pole.
-  const int64_t rows =
-      steps(grid_->radius_m * (1 - squared_eccentricity(*grid_)), std::abs(grid_->row_step_deg));
-  const double least_radius_m =
-      std::min(parallel_of(std::max<int64_t>(0, box.row - rows)).radius_m,
-               parallel_of(std::min(map_rows_, box.end_row() + rows) - 1).radius_m);
-  return grown_by(steps(least_radius_m, grid_->col_step_deg), rows);
+  // A parallel is shortest nearest to a pole.
+  const double diameter_m =
+      2 * std::min(parallel_of(std::max<int64_t>(0, box.row - rows)).radius_m,
+                   parallel_of(std::min(map_rows_, box.end_row() + rows) - 1).radius_m);
+  if (length * generous >= diameter_m) return grown_by(max_side_cells);
+  return grown_by(1 + whole_cells(2 * arcsine_of(length / diameter_m) / radians_per_degree /
+                                  grid_->col_step_deg));
 }
 
 }  // namespace patchcensus

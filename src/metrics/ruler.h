@@ -2,10 +2,10 @@
 // and buffers share.
 //
 // They are kept squared, in the ruler's own unit. On a projected map they are sums of whole numbers
-// as far as the cells allow, so ties are true ties. In a cylindrical projection they go the short
-// way round the Earth too.
+// as far as the cells allow, so ties are true ties. In a cylindrical projection's own units
+// they go the short way round the Earth too.
 //
-// On a longitude/latitude map the distance is the geodesic, to a part in ten million. It goes the
+// On a map that has a ground the distance is the geodesic, to a part in ten million. It goes the
 // short way round, across the antimeridian or a pole, whether or not the map's edges meet. It is
 // kept as the chord of an equally long arc on a sphere, which is nearly the chord through the
 // ellipsoid and so is cheap to find. As in grid/ground.h, every processor rounds it alike.
@@ -72,6 +72,9 @@ class Ruler {
   // also stands for the cells that lie a turn away.
   [[nodiscard]] Rect reach(const Rect& box, double squared) const;
 
+  // The most rows that any cell within that distance of `box` can lie above or below it.
+  [[nodiscard]] int64_t rows_in_reach(const Rect& box, double squared) const;
+
   // How many columns and rows from a cell of `row` another cell can be, if no third lies between
   // them, and the first has others this close on all four sides. See measuring/hidden_runs.h.
   [[nodiscard]] Shape sight(int64_t row, Shape gaps) const;
@@ -122,6 +125,9 @@ class Ruler {
   [[nodiscard]] double cols_apart_round_the_earth(int64_t least, int64_t most) const;
   [[nodiscard]] static Rows between(const Parallel& a, const Parallel& b);
   [[nodiscard]] double latitude_of(double line) const;
+  [[nodiscard]] double remembered_latitude(int64_t line) const;
+  [[nodiscard]] double degrees_between(int64_t line, int64_t other_line) const;
+  [[nodiscard]] int64_t rows_within(const Rect& box, double degrees) const;
   [[nodiscard]] Parallel parallel_at(double y) const;
   [[nodiscard]] Parallel parallel_of(int64_t row) const;
   [[nodiscard]] double remembered_along(double cols) const;
@@ -132,7 +138,8 @@ class Ruler {
   [[nodiscard]] double slack(double squared) const;
   [[nodiscard]] double arc(double chord_m) const;
 
-  const LonLatGrid* grid_;  // Null on a projected map.
+  const LonLatGrid* grid_;  // Null on a plane.
+  RowSpacing spacing_;
   int64_t map_rows_;
   double turn_cols_;
   int64_t rounded_turn_cols_;
@@ -150,6 +157,7 @@ class Ruler {
 
   mutable Memo<Parallel> parallels_;
   mutable Memo<double> alongs_;
+  mutable Memo<double> latitudes_;
 };
 
 }  // namespace patchcensus

@@ -59,11 +59,13 @@ ReadAt reader_of(const FileReader& file) {
 Result<std::unique_ptr<PackedMap>> PackedMap::open(std::shared_ptr<Store> store, std::string folder,
                                                    std::shared_ptr<DiskCache> cache,
                                                    MissingIndex missing_index,
-                                                   const AskForPeriod& ask) {
+                                                   const AskForPeriod& ask,
+ const std::function<Result<>(MapInfo&)>& update_sizes) {
   TRY_ASSIGN(Manifest manifest,
              read_promised(*store, folder + manifest_name, import_again, decode_manifest));
   MapInfo info = manifest.info;
   TRY_ASSIGN(const bool is_transposed, update_way_round(info, ask));
+  if (update_sizes) TRY(update_sizes(info));
   std::unique_ptr<PackedMap> map(new PackedMap(
       std::move(store), std::move(cache), std::move(folder), std::move(manifest), missing_index));
   if (is_transposed) map->as_stored_ = map->manifest_;

@@ -44,7 +44,8 @@ class PackedMap final : public CellSource, public MapIndex {
   // that a user imported, call open_imported_map (census/imported_map.h), which can ask PROJ.
   [[nodiscard]] static Result<std::unique_ptr<PackedMap>> open(
       std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache = {},
-      MissingIndex missing_index = MissingIndex::use_cells, const AskForPeriod& ask = {});
+      MissingIndex missing_index = MissingIndex::use_cells, const AskForPeriod& ask = {},
+ const std::function<Result<>(MapInfo&)>& update_sizes = {});
 
   [[nodiscard]] const std::string& folder() const { return folder_; }
   [[nodiscard]] bool is_remote() const { return store_->is_remote(); }

@@ -44,7 +44,10 @@ Remedies remedies_for_files() {
           .declare_degrees = translate("-a_srs EPSG:4326"),
           .declare_metres = translate("-mo 'x#units=m'"),
           .declare_cell_size = translate("-a_ullr WEST NORTH EAST SOUTH"),
-          .reproject = [](std::string_view crs) { return warp(crs, "INPUT"); }};
+          .reproject = [](std::string_view crs) { return warp(crs, "INPUT"); },
+          .convert_kilometres = [](std::string_view corners) {
+            return translate(fmt::format("-a_ullr {}", corners.empty() ? "WEST NORTH EAST SOUTH" : corners));
+          }};
 }
 
 Remedies remedies_for_file_with_unit(std::string_view crs, std::string_view corners) {
@@ -72,6 +75,9 @@ Remedies remedies_for_arrays() {
           .declare_cell_size = "cell_size=METRES",
           .reproject = [](std::string_view crs) {
             return fmt::format(R"(array.rio.reproject("{}"))", crs);
+          },
+          .convert_kilometres = [](std::string_view /*corners*/) {
+            return "array.assign_coords(x=array.x * 1000, y=array.y * 1000)";
           }};
 }
 

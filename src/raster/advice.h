@@ -30,6 +30,7 @@ struct Remedies {
   std::string declare_metres;
   std::string declare_cell_size;
   std::function<std::string(std::string_view proj_string)> reproject;
+  std::function<std::string(std::string_view corners_in_metres)> convert_kilometres;
 };
 
 [[nodiscard]] Remedies remedies_for_files();

@@ -37,6 +37,9 @@ const Library& library() {
 
 std::atomic<bool> is_confined = false;
 
+constexpr std::string_view want_of_gdal =
+    "Reading and writing rasters needs GDAL, which could not be loaded";
+
 // With these words, a decoder only warns that it has made something up.
 constexpr const char* warnings_of_loss[] = {
     "IO error",                 // libtiff, of a tag that is cut off. That may be the no-data value.
@@ -113,14 +116,16 @@ Result<> load_gdal() {
     return fail(Problem::failed, "A node does not load GDAL itself; please report this as a bug.");
   }
   if (library().handle == nullptr) {
-    return fail(Problem::failed,
-                "Reading and writing rasters needs GDAL, which could not be loaded ({}); "
-                "install it with: apt install gdal-bin",
+    return fail(Problem::failed, "{} ({}); install it with: apt install gdal-bin", want_of_gdal,
                 library().trouble);
   }
   static std::once_flag once;
   std::call_once(once, configure);
   return {};
+}
+
+bool is_for_want_of_gdal(const Error& error) {
+  return error.message.find(want_of_gdal) != std::string::npos;
 }
 
 void confine_gdal() {

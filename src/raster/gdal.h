@@ -32,6 +32,9 @@ inline constexpr char remote_prefix[] = "/vsisource/";
 // Loads and configures the library once, with only the drivers that a GeoTIFF needs. It fails in a
 // node, which has sandboxes do all such work (sandboxed/operations.h).
 [[nodiscard]] Result<> load_gdal();
+
+// Whether the error is load_gdal's, here or in a sandbox, because GDAL is not installed.
+[[nodiscard]] bool is_for_want_of_gdal(const Error& error);
 void register_all_drivers();
 
 // For a sandbox, whatever its kernel enforces. GDAL can then contact no host, and can open only

@@ -6,6 +6,8 @@ namespace patchcensus {
 
 PlainCoreLabeler::PlainCoreLabeler(const Frame& frame)
     : depth_(frame.edge_depth),
+      circle_(frame.edge_circle),
+      row_(frame.bounds.row),
       cols_(frame.bounds.cols),
       wraps_(frame.wraps),
       rows_to_wait_(depth_),
@@ -18,6 +20,8 @@ void PlainCoreLabeler::add_row(std::vector<Code> codes, Findings& findings) {
   rows_.push_back(std::move(codes));
   if (rows_to_wait_-- > 0) return;
   if (depth_ > 0) {
+    find_reaches();
+    ++row_;
     std::vector<Code> cores(cols_);
     for (int64_t x = 0; x < cols_; ++x) cores[x] = is_core(x) ? rows_[depth_][x] : no_data;
     credit(of_cores_.add_row(cores), findings);
@@ -34,10 +38,23 @@ void PlainCoreLabeler::finish(Findings& findings) {
   findings.edges = of_patches_.edges();
 }
 
-bool PlainCoreLabeler::is_core(int64_t x) const {
-  if (!wraps_ && (x < depth_ || x + depth_ >= cols_)) return false;
+void PlainCoreLabeler::find_reaches() {
+  reaches_.clear();
   for (int64_t down = -depth_; down <= depth_; ++down) {
-    const int64_t reach = depth_ - std::abs(down);
+    const auto holds = [&](int64_t cols) {
+      return circle_.radius_m > 0 ? circle_.holds(row_, cols, down)
+                                  : cols + std::abs(down) <= depth_;
+    };
+    int64_t reach = -1;
+    while (reach < depth_ && holds(reach + 1)) ++reach;
+    reaches_.push_back(reach);
+  }
+}
+
+bool PlainCoreLabeler::is_core(int64_t x) const {
+  for (int64_t down = -depth_; down <= depth_; ++down) {
+    const int64_t reach = reaches_[depth_ + down];
+    if (!wraps_ && (x < reach || x + reach >= cols_)) return false;
     for (int64_t other = x - reach; other <= x + reach; ++other) {
       const int64_t col = other >= 0 && other < cols_ ? other : (other % cols_ + cols_) % cols_;
       if (rows_[depth_ + down][col] != rows_[depth_][x]) return false;

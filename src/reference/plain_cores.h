@@ -1,5 +1,6 @@
 // The plain labeler, with core areas if the frame asks for them. It holds each row back until it
-// has seen the rows within the edge depth below, and tries every cell of the diamond around a cell.
+// has seen the rows within the edge depth below, and tries every cell of the diamond or the circle
+// around a cell.
 #pragma once
 
 #include <deque>
@@ -20,10 +21,14 @@ class PlainCoreLabeler {
   void finish(Findings& findings);
 
  private:
+  void find_reaches();
   [[nodiscard]] bool is_core(int64_t x) const;
   void credit(const std::vector<Patch>& cores, Findings& findings);
 
   int64_t depth_;
+  GroundCircle circle_;
+  int64_t row_;  // The one to label next.
+  std::vector<int64_t> reaches_;  // How far the edge depth reaches along each of `rows_`.
   int64_t cols_;
   bool wraps_;
   int64_t rows_to_wait_;

@@ -107,8 +107,9 @@ Disc placed(Disc disc, const MapInfo& map, const Ruler& ruler) {
   disc.centre = {x, ruler.y_of_place(y)};
 
   const double squared = ruler.squared_of(disc.radius_m);
-  const int64_t rows = ruler.reach({0, 0, 1, 1}, squared).rows / 2 + 1;
-  const int64_t top = static_cast<int64_t>(std::floor(y)) - rows;
+  const auto middle = static_cast<int64_t>(std::floor(y));
+  const int64_t rows = ruler.rows_in_reach({0, middle, 1, 1}, squared) + 1;
+  const int64_t top = middle - rows;
   // No row is wider than it would be if it had the shortest cells and ran through the centre.
   const double least_scale = std::min(rows_to_centre(top, disc, ruler).scale,
                                       rows_to_centre(top + 2 * rows, disc, ruler).scale);

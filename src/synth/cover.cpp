@@ -1,5 +1,7 @@
 #include "synth/cover.h"
 
+#include <algorithm>
+
 namespace patchcensus::synth {
 namespace {
 
@@ -21,7 +23,11 @@ constexpr const char* equal_area_wkt =
 MapInfo describe_map(Shape shape) {
   const double west_m = -cell_m * static_cast<double>(shape.cols) / 2;
   const double north_m = cell_m * static_cast<double>(shape.rows) / 2;
-  return {.shape = shape,
+  // It keeps areas, and stretches lengths most at the corners. So no node need ask PROJ.
+  constexpr double diameter_m = 12.756e6;
+  const double squared_sine = (west_m * west_m + north_m * north_m) / (diameter_m * diameter_m);
+  const double stretch = 1 / std::sqrt(std::max(1e-4, 1 - squared_sine));
+  MapInfo map{.shape = shape,
           .cell = {.width_m = cell_m, .height_m = cell_m},
           .transform = {west_m, cell_m, 0, north_m, 0, -cell_m},
           .crs_wkt = equal_area_wkt,
@@ -36,6 +42,8 @@ MapInfo describe_map(Shape shape) {
                      {code_of(Cover::wetland), {"Wetland", "#0096a0"}},
                      {code_of(Cover::moss), {"Moss and lichen", "#fae6a0"}},
                      {code_of(Cover::ocean), {"Ocean", "#0a3264"}}}};
+  map.set_distortion(Distortion::over({{1, stretch}}));
+  return map;
 }
 
 }  // namespace patchcensus::synth

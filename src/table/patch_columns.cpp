@@ -21,9 +21,9 @@ void for_each_column(const TableForm& form, auto column) {
   using enum ColumnEncoding;
   using P = const Patch&;
   const CellSize cell = form.cell;
-  const auto measured = [known = cell.gives_metres()](double value) {
-    return known ? value : std::numeric_limits<double>::quiet_NaN();
-  };
+  constexpr double empty = std::numeric_limits<double>::quiet_NaN();
+  const auto area = [known = cell.gives_areas()](double value) { return known ? value : empty; };
+  const auto length = [known = cell.gives_lengths()](double value) { return known ? value : empty; };
   const auto centre = [&](Place place) {
     return transformed(form.transform, static_cast<double>(col_of(place)) + 0.5,
                        static_cast<double>(row_of(place)) + 0.5);
@@ -34,10 +34,10 @@ void for_each_column(const TableForm& form, auto column) {
   column("col", int32, delta, [](P p) { return col_of(p.first); });
   column("cells", int64, delta, [](P p) { return p.area_cells; });
   column("faces", int64, delta, [](P p) { return p.perimeter_faces; });
-  column("area_ha", real, dictionary, [=](P p) { return measured(area_ha(cell, p)); });
-  column("perimeter_m", real, dictionary, [=](P p) { return measured(perimeter_m(cell, p)); });
+  column("area_ha", real, dictionary, [=](P p) { return area(area_ha(cell, p)); });
+  column("perimeter_m", real, dictionary, [=](P p) { return length(perimeter_m(cell, p)); });
   if (form.cores) {
-    column("core_ha", real, dictionary, [=](P p) { return measured(area_ha(cell, p.core_size)); });
+    column("core_ha", real, dictionary, [=](P p) { return area(area_ha(cell, p.core_size)); });
     column("cores", int64, dictionary, [](P p) { return p.cores; });
   }
   for (size_t i = 0; i < form.measured.size(); ++i) {

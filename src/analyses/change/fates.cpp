@@ -13,7 +13,7 @@ void for_each_column(const MapInfo& map, auto column) {
   using enum ColumnEncoding;
   using P = const LinkedPatch&;
   const auto area = [&](Uint128 size) {
-    return map.cell.gives_metres() ? area_ha(map.cell, size) : undefined;
+    return map.cell.gives_areas() ? area_ha(map.cell, size) : undefined;
   };
   column("class", int32, dictionary, [](P p) { return p.code; });
   column("row", int32, delta, [](P p) { return row_of(p.first); });

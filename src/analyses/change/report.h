@@ -12,7 +12,7 @@ namespace patchcensus {
 
 // Null if the map cannot be measured.
 [[nodiscard]] inline Json hectares(const CellSize& cell, Uint128 size) {
-  return cell.gives_metres() ? Json(area_ha(cell, size)) : Json();
+  return cell.gives_areas() ? Json(area_ha(cell, size)) : Json();
 }
 
 }  // namespace patchcensus

@@ -34,11 +34,11 @@ DensitySums DensitySums::read(Reader& in) {
 
 // The classes' shares are metrics too, so that every table of metrics has them.
 Json summary_of(const DensitySums& sums, const CellSize& cell) {
-  const auto ratio = [](Uint128 part, Uint128 whole) {
-    return whole == 0 ? Json() : Json(static_cast<double>(part) / static_cast<double>(whole));
+  const auto ratio = [&](Uint128 part, Uint128 whole) {
+    return whole == 0 || cell.spoiled.shares ? Json() : Json(static_cast<double>(part) / static_cast<double>(whole));
   };
   const auto hectares = [&](Uint128 size) {
-    return cell.gives_metres() ? Json(area_ha(cell, size)) : Json();
+    return cell.gives_areas() ? Json(area_ha(cell, size)) : Json();
   };
   DensitySums::Amount forest;
   for (const auto& of_class : sums.classes) forest += of_class;

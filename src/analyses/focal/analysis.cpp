@@ -2,6 +2,7 @@
 #include "analyses/focal/focal_pass.h"
 #include "analyses/moving_window.h"
 #include "census/fit_to_map.h"
+#include "census/measured_map.h"
 #include "raster/qgis_style.h"
 
 namespace patchcensus {
@@ -121,6 +122,9 @@ Result<> check_metric(const FocalQuestion& asked, const Job& job, const MapInfo&
                 "This map's cells cannot be measured in metres, which {} needs; give it a CRS.",
                 name);
   }
+  // A window is too small for a distortion to vary within it, so its shares are true.
+  const auto [areas, lengths, shares] = asked.metric->relies_on;
+  TRY(check_unspoiled({areas, lengths}, "the metric " + name, map));
   if (name == "rpr" && !job.metric_options.max_classes) {
     return fail(Problem::bad_input,
                 "rpr needs the number of possible classes; give --max-classes.");
@@ -155,7 +159,13 @@ Result<FocalQuestion> question_of(Job& job, const MapInfo& map) {
     asked.reach = job.get<int64_t>(side) / 2;
     return asked;
   }
-  TRY_ASSIGN(asked.reach, cells_along(distance_from(job.get(radius)), "radius", job, map));
+  const Distance length = distance_from(job.get(radius));
+  if (length.cells > 0 || (map.cell.known && map.cell.width_m == map.cell.height_m)) {
+    TRY_ASSIGN(asked.reach, cells_all_round(length, "radius", job, map));
+  } else {
+    asked.on_ground = circle_on(map, length.metres);
+    TRY_ASSIGN(asked.reach, reach_of_circle(length.metres, 4 * max_radius_cells, "radius", job, map));
+  }
   if (asked.reach > max_radius_cells) {
     return fail(Problem::bad_input,
                 "The radius comes to {} cells, and may be {} at most; choose a smaller one, or a "

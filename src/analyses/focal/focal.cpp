@@ -24,11 +24,16 @@ Result<std::vector<Code>> turn_into_ranks(Cells& cells) {
   return std::vector(codes.begin(), codes.end());
 }
 
-std::vector<int64_t> FocalQuestion::half_widths() const {
+std::vector<int64_t> FocalQuestion::half_widths(int64_t row) const {
+  if (on_ground.radius_m > 0) {
+    CircleRows circles(on_ground, row, row + 1, reach);
+    const auto halves = circles.half_widths(row);
+    return {halves.begin(), halves.end()};
+  }
   std::vector<int64_t> halves;
   for (int64_t rows = -reach; rows <= reach; ++rows) {
     int64_t half = reach;
-    while (!holds(half, rows)) --half;
+    while (!holds(row, half, rows)) --half;
     halves.push_back(half);
   }
   return halves;
@@ -41,7 +46,9 @@ float FocalQuestion::value_in(const Landscape& window) const {
     if (found == window.classes.end()) return static_cast<float>(metric->is_amount ? 0 : undefined);
     subject = &*found;
   }
-  return static_cast<float>(metric->value(*subject, window).value_or(undefined));
+  // The job has been checked against its map, and within a window no projection spoils a share.
+  const double value = metric->formula(*subject, window) + 0.0;  // Adding zero turns -0 into 0.
+  return static_cast<float>(std::isfinite(value) ? value : undefined);
 }
 
 }  // namespace patchcensus

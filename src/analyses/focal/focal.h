@@ -30,6 +30,7 @@ struct FocalQuestion {
   std::optional<Code> code;  // Of the class. Without one, the metric is the landscape's.
   int64_t reach = 0;         // From the window's middle to its rim.
   bool is_circle = false;
+  GroundCircle on_ground;  // If it has a radius, it is the circle, and `reach` the most it spans.
   int64_t stride = 1;  // From one window's middle to the next.
 
   [[nodiscard]] int64_t side() const { return 2 * reach + 1; }
@@ -42,11 +43,15 @@ struct FocalQuestion {
     return {divide_up(rect.cols, stride), divide_up(rect.rows, stride)};
   }
 
-  // For each row of a window, how far it reaches from the middle. Its columns reach equally far.
-  [[nodiscard]] std::vector<int64_t> half_widths() const;
+  // For each row of a window whose middle lies in `row` of the map, how far it reaches from the
+  // middle, or -1 if it has no cell there.
+  [[nodiscard]] std::vector<int64_t> half_widths(int64_t row) const;
 
-  // Whether the window holds the cell that lies so far from its middle.
-  [[nodiscard]] bool holds(int64_t cols, int64_t rows) const {
+  // Whether that window holds the cell that lies so far from its middle.
+  [[nodiscard]] bool holds(int64_t row, int64_t cols, int64_t rows) const {
+    if (on_ground.radius_m > 0) {
+      return std::max(std::abs(cols), std::abs(rows)) <= reach && on_ground.holds(row, cols, rows);
+    }
     return is_circle ? cols * cols + rows * rows <= reach * reach
                      : std::max(std::abs(cols), std::abs(rows)) <= reach;
   }

@@ -21,11 +21,21 @@ class WindowPatches {
   WindowPatches(const Inputs& inputs, const FocalQuestion& asked, const UprightRuns& runs)
       : asked_(asked),
         runs_(runs),
-        halves_(asked.half_widths()),
         landscape_({}, inputs.job.size_metrics(inputs.map->info()), inputs.job.metric_options),
         counter_(*asked.metric, landscape_.size_metrics),
         wing_(runs, inputs.job.connectivity, counter_) {
     if (asked.code) landscape_.classes.resize(1);
+  }
+
+  // For the windows whose middles lie in this row of the map.
+  void start_row(int64_t row) {
+    if (!columns_.empty() && asked_.on_ground.ground == nullptr) return;
+    const std::vector<int64_t> halves = asked_.half_widths(row);
+    half_ = std::ranges::max(halves);
+    columns_.assign(half_ + 1, {INT32_MAX, 0});
+    for (int32_t y = 0; y < std::ssize(halves); ++y) {
+      for (int64_t x = 0; x <= halves[y]; ++x) columns_[x] = {std::min(columns_[x].first, y), y + 1};
+    }
   }
 
   // Of the windows that share a pivot. The first has this corner, and the others follow it.
@@ -37,28 +47,28 @@ class WindowPatches {
     while (!values.empty() && !has_value(values.size() - 1))
       values = values.first(values.size() - 1);
     if (values.empty()) return;
-    const int64_t pivot = left + 2 * asked_.reach;
-    const auto middle = static_cast<int32_t>(top + asked_.reach);
+    const int64_t middle = left + asked_.reach;
+    const int64_t pivot = middle + half_;
+    const auto y = static_cast<int32_t>(top);
     const auto grow = [&](int64_t col) {
-      const auto half = static_cast<int32_t>(halves_[std::min(col, pivot) - left]);
-      wing_.grow(col, middle - half, middle + half + 1);
+      const auto [first, end] = columns_[std::abs(std::min(col, pivot) - middle)];
+      wing_.grow(col, y + first, y + end);
     };
     const auto start = [&](bool owns_pivot) {
-      const auto half = static_cast<int32_t>(halves_.back());
-      wing_.start(pivot, middle - half, middle + half + 1, owns_pivot);
+      wing_.start(pivot, y + columns_.back().first, y + columns_.back().second, owns_pivot);
     };
     counter_.listed.clear();
     western_.resize(std::max(western_.size(), values.size()));
     start(/*owns_pivot=*/true);
     int64_t col = pivot;
     for (size_t i = values.size(); i-- > 0;) {
-      while (col > left_of(i)) grow(--col);
+      while (col > left_of(i) + asked_.reach - half_) grow(--col);
       if (has_value(i)) wing_.summarize(western_[i]);
     }
     start(/*owns_pivot=*/false);
     col = pivot;
     for (size_t i = 0; i < values.size(); ++i) {
-      while (col < left_of(i) + 2 * asked_.reach) grow(++col);
+      while (col < left_of(i) + asked_.reach + half_) grow(++col);
       if (!has_value(i)) continue;
       wing_.summarize(eastern_);
       values[i] = value_of(western_[i], eastern_);
@@ -101,7 +111,8 @@ class WindowPatches {
 
   const FocalQuestion& asked_;
   const UprightRuns& runs_;
-  std::vector<int64_t> halves_;
+  int64_t half_ = 0;  // How many columns the window reaches from its middle.
+  std::vector<std::pair<int32_t, int32_t>> columns_;  // Their first and end rows, from there on.
   Landscape landscape_;  // Of classes, it has only the one that is asked for.
   PatchCounter counter_;
   Wing wing_;
@@ -130,6 +141,7 @@ Result<FocalValues> slide_patches(const Inputs& inputs, const FocalQuestion& ask
   constexpr int64_t cols_between_reports = 256;
   int64_t unreported = 0;
   for (int64_t y = 0; y < windows.rows; ++y) {
+    patches.start_row(rect.row + y * asked.stride);
     for (int64_t x = 0; x < windows.cols; x += abreast) {
       const int64_t count = std::min(abreast, windows.cols - x);
       patches.set_values(x * asked.stride, y * asked.stride,

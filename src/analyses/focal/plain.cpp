@@ -8,7 +8,7 @@ namespace {
 Totals totals_around(int64_t col, int64_t row, const PlainRows& land, const FocalQuestion& asked,
                      const MapInfo& map) {
   const auto code_at = [&](int64_t x, int64_t y) {
-    return asked.holds(x - col, y - row) ? land.code_at(x, y) : no_data;
+    return asked.holds(row, x - col, y - row) ? land.code_at(x, y) : no_data;
   };
   const Frame frame{.ground = map.ground.get()};
   Totals totals;
@@ -63,7 +63,7 @@ PatchSize take_patch(std::pair<int64_t, int64_t> first, const auto& code_at,
 Totals patches_around(int64_t col, int64_t row, const PlainRows& land, const FocalQuestion& asked,
                       const Inputs& inputs, const SizeMetrics& size_metrics) {
   const auto code_at = [&](int64_t x, int64_t y) {
-    return asked.holds(x - col, y - row) ? land.code_at(x, y) : no_data;
+    return asked.holds(row, x - col, y - row) ? land.code_at(x, y) : no_data;
   };
   std::set<std::pair<int64_t, int64_t>> left;
   for (int64_t y = row - asked.reach; y <= row + asked.reach; ++y) {

@@ -32,6 +32,7 @@ class Surroundings {
   }
 
   [[nodiscard]] int64_t cols() const { return cells_.rect().cols; }
+  [[nodiscard]] int64_t first_row() const { return cells_.rect().row; }  // On the map.
   [[nodiscard]] Rank at(int64_t col, int64_t row) const {
     return cells_.data()[row * cols() + col];
   }
@@ -179,9 +180,12 @@ class Square {
 class Circle {
  public:
   Circle(const Surroundings& land, const FocalQuestion& asked)
-      : land_(land), reach_(asked.reach), halves_(asked.half_widths()) {}
+      : land_(land), asked_(asked), reach_(asked.reach) {}
 
-  void start_row(int64_t top, WindowTotals& window) const {
+  void start_row(int64_t top, WindowTotals& window) {
+    if (halves_.empty() || asked_.on_ground.ground != nullptr) {
+      halves_ = asked_.half_widths(land_.first_row() + top + reach_);
+    }
     for (int64_t y = 0; y <= 2 * reach_; ++y) {
       for (int64_t x = -halves_[y]; x <= halves_[y]; ++x) {
         land_.cell<1>(reach_ + x, top + y, window);
@@ -197,11 +201,12 @@ class Circle {
     const int64_t middle = left + reach_;
     for (int64_t y = 0; y <= 2 * reach_; ++y) {
       const int64_t half = halves_[y];
+      if (half < 0) continue;
       land_.cell<-1>(middle - half - 1, top + y, window);
       land_.cell<1>(middle + half, top + y, window);
       land_.east_face<-1>(middle - half - 1, top + y, window);
       land_.east_face<1>(middle + half - 1, top + y, window);
-      if (y == 0) continue;
+      if (y == 0 || halves_[y - 1] < 0) continue;
       const int64_t shared = std::min(half, halves_[y - 1]);
       land_.south_face<-1>(middle - shared - 1, top + y - 1, window);
       land_.south_face<1>(middle + shared, top + y - 1, window);
@@ -210,6 +215,7 @@ class Circle {
 
  private:
   const Surroundings& land_;
+  const FocalQuestion& asked_;
   int64_t reach_;
   std::vector<int64_t> halves_;
 };

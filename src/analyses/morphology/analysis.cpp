@@ -41,7 +41,7 @@ const Option class_map{
 // It warns the job of a width that had to be rounded.
 Result<MorphologyQuestion> question_of(Job& job, const MapInfo& map) {
   TRY_ASSIGN(const int64_t cells,
-             cells_along(distance_from(job.get(edge_width)), "edge width", job, map));
+             cells_all_round(distance_from(job.get(edge_width)), "edge width", job, map));
   if (cells <= max_edge_width) return MorphologyQuestion{job.get<std::set<Code>>(forest), cells};
   return fail(Problem::bad_input,
               "The edge width comes to {} cells, and may be {} at most; choose a smaller one, or "
@@ -79,7 +79,7 @@ Analysis declaration() {
           .summary = "Divides a forest into core, edge, perforation, islet and margin",
           .options = {forest, edge_width, class_map, census_option("connectivity"),
                       census_option("reclass"), census_option("group"), census_option("window"),
-                      census_option("bbox"), census_option("tile")},
+                      census_option("bbox"), census_option("map_units"), census_option("tile")},
           .check = check,
           .outputs = outputs,
           .open_pass = open_pass,

@@ -10,10 +10,6 @@ size_t index_of(Class value) {
   return std::ranges::find(all_classes, value, &ClassInfo::value) - all_classes.begin();
 }
 
-Json percent(Uint128 part, Uint128 whole) {
-  return whole == 0 ? Json() : Json(static_cast<double>(100 * part) / static_cast<double>(whole));
-}
-
 }  // namespace
 
 void Sums::add_cells(Class value, uint64_t count, uint64_t cell_size) {
@@ -58,6 +54,11 @@ Json result_of(const Sums& sums, const Inputs& inputs) {
     forest_cells += all_classes[i].is_forest() ? sums.cells[i] : 0;
     forest_size += all_classes[i].is_forest() ? sums.sizes[i] : 0;
   }
+  const MapInfo& map = inputs.map->info();
+  const auto percent = [&](Uint128 part, Uint128 whole) {
+    if (whole == 0 || map.cell.spoiled.shares) return Json();
+    return Json(static_cast<double>(100 * part) / static_cast<double>(whole));
+  };
   const auto size_of = [&](Class value) { return sums.sizes[index_of(value)]; };
   const Uint128 filled =
       size_of(core) + size_of(edge) + size_of(perforation) + size_of(core_opening);
@@ -68,14 +69,13 @@ Json result_of(const Sums& sums, const Inputs& inputs) {
                  {{"cores", sums.cores},
                   {"islets", sums.islets},
                   {"porosity", percent(size_of(core_opening), filled)}}}}}};
-  const MapInfo& map = inputs.map->info();
   for (size_t i = 0; i < all_classes.size(); ++i) {
     const ClassInfo& each = all_classes[i];
     result["morphology_classes"].push_back(
         {{"name", each.name},
          {"value", int{each.value}},
          {"cells", sums.cells[i]},
-         {"area_ha", map.cell.gives_metres() ? Json(area_ha(map.cell, sums.sizes[i])) : Json()},
+         {"area_ha", map.cell.gives_areas() ? Json(area_ha(map.cell, sums.sizes[i])) : Json()},
          {"percent_of_landscape", percent(sums.sizes[i], size)},
          {"percent_of_forest", each.is_forest() ? percent(sums.sizes[i], forest_size) : Json()}});
   }

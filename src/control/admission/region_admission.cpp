@@ -113,13 +113,14 @@ Result<Placed> place_and_store(Store& store, Recent<MapFacts>& maps, const Placi
   const std::string& folder = placing.map.folder;
   TRY_ASSIGN(const auto facts, maps.get(folder, [&] { return read_facts(store, folder); }));
   TRY(check_record_is_corrected(placing.map, facts->is_transposed));
-  const MapInfo& map = facts->info;
+  MapFacts measured = *facts;
+  const MapInfo& map = measured.info;
   Job job = placing.job;
-  TRY(fit_to_map(job, map));
+  TRY(fit_to_map(job, measured.info));
   TRY(check_job(job, map));
   // Polygons that are refused have taken their memory too.
   TRY_ASSIGN(RegionSet set,
-             set_for(store, placing, job, *facts, reserve).map_error([&](Error error) {
+             set_for(store, placing, job, measured, reserve).map_error([&](Error error) {
                const size_t text_bytes =
                    placing.geojson ? placing.geojson->size() : placing.set.size_bytes;
                if (text_bytes > bytes_worth_a_trim) malloc_trim(0);

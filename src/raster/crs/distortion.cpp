@@ -3,6 +3,7 @@
 #include <cmath>
 #include <optional>
 
+#include "grid/trigonometry.h"
 #include "raster/crs/crs_pair.h"
 
 namespace patchcensus {
@@ -26,9 +27,23 @@ class Globe {
     if (!lon_lat) return;
     GDAL(OSRSetAxisMappingStrategy)(lon_lat.get(), OAMS_TRADITIONAL_GIS_ORDER);
     unproject_ = transform_between(projected, lon_lat.get());
+    project_ = transform_between(lon_lat.get(), projected);
     radians_per_unit_ = GDAL(OSRGetAngularUnits)(lon_lat.get(), nullptr);
     equator_m_ = GDAL(OSRGetSemiMajor)(lon_lat.get(), nullptr);
     squash_ = std::pow(GDAL(OSRGetSemiMinor)(lon_lat.get(), nullptr) / equator_m_, 2);
+  }
+
+  [[nodiscard]] std::optional<Vertex> degrees_at(double x, double y) const {
+    const auto place = moved(unproject_, {x, y});
+    const double degrees = radians_per_unit_ / radians_per_degree;
+    return place ? std::optional(Vertex{place->x * degrees, place->y * degrees}) : std::nullopt;
+  }
+
+  // Beyond the edge of a world map, PROJ often gives a place from its other side.
+  [[nodiscard]] bool returns_to(double x, double y, double tolerance) const {
+    const auto place = moved(unproject_, {x, y});
+    const auto back = place ? moved(project_, *place) : std::nullopt;
+    return back && std::hypot(back->x - x, back->y - y) < tolerance;
   }
 
   // In metres from the globe's centre.
@@ -44,38 +59,130 @@ class Globe {
 
  private:
   Transform unproject_;
+  Transform project_;
   double radians_per_unit_ = 0;
   double equator_m_ = 0;
   double squash_ = 1;  // The square of the polar radius over the equatorial one.
 };
 
-double parallelogram_area(const Vector& corner, const Vector& a, const Vector& b) {
-  const Vector u{a[0] - corner[0], a[1] - corner[1], a[2] - corner[2]};
-  const Vector v{b[0] - corner[0], b[1] - corner[1], b[2] - corner[2]};
-  return std::hypot(u[1] * v[2] - u[2] * v[1], u[2] * v[0] - u[0] * v[2],
-                    u[0] * v[1] - u[1] * v[0]);
+// From the sides of a square on the map, as they lie on the ground.
+LocalScale scale_of_square(const Vector& east, const Vector& north) {
+  const auto dot = [](const Vector& a, const Vector& b) {
+    return (a[0] * b[0] + a[1] * b[1] + a[2] * b[2]) / (square_side_m * square_side_m);
+  };
+  // The semi-axes of the ellipse that a circle on the map is on the ground.
+  const double area =
+      std::sqrt(dot(east, east) * dot(north, north) - dot(east, north) * dot(east, north));
+  const double squares = dot(east, east) + dot(north, north);
+  const double longest =
+      (std::sqrt(squares + 2 * area) + std::sqrt(std::max(0.0, squares - 2 * area))) / 2;
+  const double least = 1 / longest;
+  const double most = longest / area;
+  return {1 / area, most - 1 > 1 - least ? most : least};
+}
+
+LocalScale scale_at(const Globe& globe, double x, double y, double side) {
+  const auto step = [&](double across, double up) -> std::optional<Vector> {
+    const auto from = globe.point_at(x - across / 2, y - up / 2);
+    const auto to = globe.point_at(x + across / 2, y + up / 2);
+    if (!from || !to) return std::nullopt;
+    return Vector{(*to)[0] - (*from)[0], (*to)[1] - (*from)[1], (*to)[2] - (*from)[2]};
+  };
+  const auto east = step(side, 0);
+  const auto north = step(0, side);
+  return east && north ? scale_of_square(*east, *north) : LocalScale{NAN, NAN};
+}
+
+std::array<std::array<double, 2>, 4> corners_times(double factor, const MapInfo& map) {
+  std::array<std::array<double, 2>, 4> corners{};
+  for (int64_t i = 0; i < 4; ++i) {
+    const auto [x, y] = transformed(map.transform, static_cast<double>(i % 2 * map.shape.cols),
+                                    static_cast<double>(i / 2 * map.shape.rows));
+    corners[i] = {factor * x, factor * y};
+  }
+  return corners;
 }
 
 }  // namespace
 
-double worst_area_distortion(const MapInfo& map, OGRSpatialReferenceH crs) {
+std::vector<LocalScale> local_scales(const MapInfo& map, OGRSpatialReferenceH crs) {
   const Globe globe(crs);
   const double side = square_side_m / GDAL(OSRGetLinearUnits)(crs, nullptr);
-  double worst = 0;
-  for (int down = 0; down <= steps_per_side; ++down) {
-    for (int across = 0; across <= steps_per_side; ++across) {
-      const auto [x, y] = map.centre_of((map.shape.cols - 1) * across / steps_per_side,
-                                        (map.shape.rows - 1) * down / steps_per_side);
-      const auto corner = globe.point_at(x, y);
-      const auto east = globe.point_at(x + side, y);
-      const auto north = globe.point_at(x, y + side);
-      if (!corner || !east || !north) continue;
-      const double ratio =
-          square_side_m * square_side_m / parallelogram_area(*corner, *east, *north);
-      if (std::isfinite(ratio)) worst = std::max(worst, std::abs(ratio - 1));
+  const auto scales_at = [&](int64_t per_side) {
+    const auto cell_at = [&](int64_t step, int64_t cells) {
+      return 0.5 + static_cast<double>((cells - 1) * step) / static_cast<double>(per_side - 1);
+    };
+    std::vector<LocalScale> on_the_earth;
+    std::vector<LocalScale> anywhere;
+    for (int64_t i = 0; i < per_side * per_side; ++i) {
+      const auto [x, y] = transformed(map.transform, cell_at(i % per_side, map.shape.cols),
+                                      cell_at(i / per_side, map.shape.rows));
+      anywhere.push_back(scale_at(globe, x, y, side));
+      on_the_earth.push_back(globe.returns_to(x, y, 10 * side) ? anywhere.back()
+                                                               : LocalScale{NAN, NAN});
     }
+    const auto is_known = [](const LocalScale& scale) { return scale.area > 0; };
+    return std::ranges::any_of(on_the_earth, is_known) ? on_the_earth : anywhere;
+  };
+  // Most maps are so small that a few places tell all, and the rest would take milliseconds.
+  constexpr double small_m = 5e5;
+  const double span_m = std::hypot(map.cell.width_m * static_cast<double>(map.shape.cols),
+                                   map.cell.height_m * static_cast<double>(map.shape.rows));
+  if (span_m < small_m) {
+    std::vector<LocalScale> few = scales_at(5);
+    if (!Distortion::over(few).spoils().any()) return few;
   }
-  return worst;
+  return scales_at(scales_per_side);
+}
+
+bool confirms_ground(const MapInfo& map, OGRSpatialReferenceH crs) {
+  const Globe globe(crs);
+  const LonLatGrid& grid = map.ground->grid();
+  const double cols = 1 / grid.col_step_deg;  // To a degree.
+  for (const double share : {0.1, 0.5, 0.9}) {
+    const double line = share * static_cast<double>(map.shape.rows);
+    const double y = map.transform[3] + line * map.transform[5];
+    const auto west = globe.degrees_at(map.transform[0], y);
+    const auto east = globe.degrees_at(map.transform[0] + cols * map.transform[1], y);
+    const double latitude = latitude_on_cylinder(
+        map.ground->spacing(), grid.top_deg + line * grid.row_step_deg, grid.flattening);
+    if (!west || !east) return false;
+    const double apart = std::abs(std::remainder(east->x - west->x, 360));
+    if (!(std::abs(west->y - latitude) < 1e-3 && std::abs(apart - 1) < 1e-5)) return false;
+  }
+  return true;
+}
+
+// A corner at zero is a sign that the map's place was made up, as for a simulated landscape.
+bool is_beside_the_origin(const MapInfo& map) {
+  return std::ranges::all_of(corners_times(1, map), [](const std::array<double, 2>& corner) {
+    return std::hypot(corner[0], corner[1]) < 2e4 && corner[0] != 0 && corner[1] != 0;
+  });
+}
+
+bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
+  if (!is_beside_the_origin(map) || GDAL(OSRGetLinearUnits)(crs, nullptr) != 1) return false;
+  double west = 0;
+  double south = 0;
+  double east = 0;
+  double north = 0;
+  const bool has_area = GDAL(OSRGetAreaOfUse)(crs, &west, &south, &east, &north, nullptr) != 0 &&
+                        std::abs(west) <= 180;
+  // A CRS that states no area of use has its false easting near the middle of it.
+  const double middle_x = GDAL(OSRGetNormProjParm)(crs, SRS_PP_FALSE_EASTING, 0, nullptr);
+  const Globe globe(crs);
+  const auto is_within = [&](const std::array<double, 2>& point, double margin_deg) {
+    if (!has_area) return middle_x >= 1e5 && std::abs(point[0] - middle_x) < 0.9 * middle_x;
+    const auto place = globe.degrees_at(point[0], point[1]);
+    const double half_deg = (east > west ? east - west : 360 + east - west) / 2;
+    return place && place->y > south - margin_deg && place->y < north + margin_deg &&
+           std::abs(std::remainder(place->x - west - half_deg, 360)) < half_deg + margin_deg;
+  };
+  const auto [x, y] = map.centre_of(map.shape.cols / 2, map.shape.rows / 2);
+  // The corners of a country's map reach well beyond the country.
+  const auto is_near = [&](const auto& corner) { return is_within(corner, 30); };
+  return !is_within({x, y}, 0.5) && is_within({1000 * x, 1000 * y}, 0.5) &&
+         (!has_area || std::ranges::all_of(corners_times(1000, map), is_near));
 }
 
 bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs) {

@@ -1,4 +1,4 @@
-// How far a projection's areas are from the truth.
+// How far a projection's sizes are from the truth.
 //
 // At each of a grid of places, a small square on the map is carried back to the ellipsoid and
 // measured there in three dimensions, which needs no special case at a pole or the date line.
@@ -12,9 +12,17 @@
 
 namespace patchcensus {
 
-// The largest |area on the map / area on the ground - 1|, from edge to edge of the map.
-// Places that are not on the globe are passed over. Requires: `crs` is projected.
-[[nodiscard]] double worst_area_distortion(const MapInfo& map, OGRSpatialReferenceH crs);
+// Row by row, `scales_per_side` across and down. Here and below, `crs` must be projected.
+[[nodiscard]] std::vector<LocalScale> local_scales(const MapInfo& map, OGRSpatialReferenceH crs);
+
+// Whether PROJ puts some rows of a cylindrical map where its ground has them.
+[[nodiscard]] bool confirms_ground(const MapInfo& map, OGRSpatialReferenceH crs);
+
+// Whether the map would be on the Earth if its coordinates were a thousand times as large.
+[[nodiscard]] bool is_beside_the_origin(const MapInfo& map);
+
+// Whether it lies outside the area that its CRS is made for, and would then lie inside.
+[[nodiscard]] bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs);
 
 // Whether the western and eastern edges of a projected map are the same line on the ground, as
 // those of a world map in an oblique cylindrical projection are. It needs four columns or more.

@@ -140,6 +140,12 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
         remedies_for_file_with_unit(proj_string_of(map.crs_wkt).value_or(""),
                                     is_converted ? corners_of(map.shape, map.transform) : "");
   }
+  if (const std::string doubt = doubt_about_kilometres(map, reference); !doubt.empty()) {
+    return fail(Problem::bad_input,
+                "The map lies outside the area of its CRS, and would lie inside if its coordinates "
+                "were kilometres; {}",
+                doubt);
+  }
   turn_if_columns_go_round(found, crs.get());
   measure_cells(map, reference);
   return found;

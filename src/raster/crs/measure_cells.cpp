@@ -9,21 +9,14 @@
 #include "grid/way_round.h"
 #include "raster/crs/crs_pair.h"
 #include "raster/crs/distortion.h"
+#include "raster/crs/judge_projection.h"
+#include "raster/crs/stated_unit.h"
 #include "raster/gdal.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr double tolerated_distortion = 0.01;
 constexpr std::string_view check_georeference = "check its CRS and geotransform.";
-
-std::string advice_to_reproject(const MapInfo& map, const Reference& reference) {
-  const auto centre = reference.crs == nullptr ? std::nullopt : centre_on_globe(map, reference.crs);
-  if (!centre) return std::string(check_georeference);
-  return "for true areas, reproject it with: " +
-         reference.remedies.reproject(fmt::format(
-             "+proj=laea +lon_0={:.1f} +lat_0={:.1f} +datum=WGS84", (*centre)[0], (*centre)[1]));
-}
 
 // A step along a row and a step down a column are vectors, since the grid may be rotated.
 void measure_on_plane(MapInfo& map, const Reference& reference, double metres_per_unit) {
@@ -66,15 +59,6 @@ LonLatGrid lon_lat_grid(const MapInfo& map, OGRSpatialReferenceH crs) {
           .top_deg = map.transform[3] * degrees,
           .row_step_deg = map.transform[5] * degrees,
           .col_step_deg = std::abs(map.transform[1]) * degrees};
-}
-
-void warn_of_distortion(MapInfo& map, const Reference& reference) {
-  const double distortion = worst_area_distortion(map, reference.crs);
-  if (distortion <= tolerated_distortion) return;
-  map.warnings.push_back(
-      fmt::format("The map's projection ({}) distorts areas by up to {:.1f}%; {}",
-                  text_of(GDAL(OSRGetName)(reference.crs)), 100 * distortion,
-                  advice_to_reproject(map, reference)));
 }
 
 void measure_in_degrees(MapInfo& map, const Reference& reference) {
@@ -147,9 +131,12 @@ void measure_projected(MapInfo& map, const Reference& reference) {
   if (!reference.unit.metres && std::abs(map.transform[1]) < 1 && looks_like_degrees(map)) {
     return doubt_units(map, "The map has a projected CRS", reference.remedies);
   }
+  if (const std::string doubt = doubt_about_kilometres(map, reference); !doubt.empty()) {
+    return give_up_on_sizes(map, "The map's coordinates look like kilometres", doubt);
+  }
   measure_on_plane(map, reference, GDAL(OSRGetLinearUnits)(reference.crs, nullptr));
-  if (map.cell.known) warn_of_distortion(map, reference);
   find_way_round(map, reference.crs);
+  if (map.cell.known) judge_projection(map, reference);
 }
 
 // The map has no CRS, or a local one, which many formats write when they were given none.
@@ -174,6 +161,36 @@ void measure_cells(MapInfo& map, const Reference& reference) {
   if (is_geographic(reference.crs)) return measure_in_degrees(map, reference);
   if (is_projected(reference.crs)) return measure_projected(map, reference);
   measure_unlocated(map, reference);
+}
+
+// An azimuthal projection keeps lengths to 1% within 1,800 km of its centre. No plane serves a
+// larger map.
+std::string advice_to_reproject(const MapInfo& map, const Reference& reference) {
+  const auto centre = reference.crs == nullptr ? std::nullopt : centre_on_globe(map, reference.crs);
+  if (!centre) return std::string(check_georeference);
+  constexpr double widest_plane_m = 3.6e6;
+  const double span_m = std::hypot(map.cell.width_m * static_cast<double>(map.shape.cols),
+                                   map.cell.height_m * static_cast<double>(map.shape.rows));
+  const double stretch = 1 + map.distortion.value_or(Distortion()).length / 1000.0;
+  const std::string crs = map.cell.known && span_m * stretch > widest_plane_m
+                              ? "EPSG:4326"
+                              : fmt::format("+proj=laea +lon_0={:.1f} +lat_0={:.1f} +datum=WGS84",
+                                            (*centre)[0], (*centre)[1]);
+  return fmt::format("{}reproject it with: {}", advice_about_distortion,
+                     reference.remedies.reproject(crs));
+}
+
+std::string doubt_about_kilometres(const MapInfo& map, const Reference& reference) {
+  if (reference.unit.metres || !is_projected(reference.crs) || looks_like_degrees(map) ||
+      !looks_like_kilometres(map, reference.crs)) {
+    return "";
+  }
+  Geotransform in_metres = map.transform;
+  for (double& term : in_metres) term *= 1000;
+  return fmt::format(
+      "if they are metres, declare that with: {} ; if they are kilometres, convert them with: {}",
+      reference.remedies.declare_metres,
+      reference.remedies.convert_kilometres(corners_of(map.shape, in_metres)));
 }
 
 void give_up_on_sizes(MapInfo& map, std::string_view because, std::string_view advice) {

@@ -19,6 +19,13 @@ struct Reference {
 // Sets the cells' size from the map's shape and transform, and adds any warnings about it.
 void measure_cells(MapInfo& map, const Reference& reference);
 
+// A sentence's end. It recommends a CRS in which the map is measured truly.
+[[nodiscard]] std::string advice_to_reproject(const MapInfo& map, const Reference& reference);
+
+// If the map lies where it would if its coordinates were kilometres, a sentence's end that says
+// what to do. Otherwise it is empty. terra and stars drop that unit from a netCDF file's coordinates.
+[[nodiscard]] std::string doubt_about_kilometres(const MapInfo& map, const Reference& reference);
+
 // The map then gets no areas or lengths, and a warning that says why.
 void give_up_on_sizes(MapInfo& map, std::string_view because, std::string_view advice);
 

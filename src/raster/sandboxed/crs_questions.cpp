@@ -3,6 +3,7 @@
 #include "base/recent.h"
 #include "raster/crs/geo_tags.h"
 #include "raster/crs/georeference.h"
+#include "raster/crs/judge_projection.h"
 #include "raster/crs/period.h"
 #include "raster/crs/same_crs.h"
 #include "raster/table_metadata.h"
@@ -35,6 +36,7 @@ Result<std::string> answer_about_crs(Operation operation, Reader& in) {
   if (operation == Operation::proj_string) return proj_string_of(wkt);
   if (operation == Operation::projjson) return projjson_text_of(wkt);
   if (operation == Operation::sample_geotiff) return sample_geotiff(wkt);
+  if (operation == Operation::judge_projection) return answer_about_projection(wkt, in.text());
   if (operation == Operation::period) {
     TRY_ASSIGN(const double period, period_by_proj(wkt));
     Writer out;

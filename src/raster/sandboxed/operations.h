@@ -17,6 +17,7 @@ enum class Operation : uint8_t {
   projjson,
   sample_geotiff,
   period,
+  judge_projection,
   // placing.h
   check_and_reproject,
   // strangers_source.h

@@ -17,6 +17,11 @@ inline constexpr double radians_per_degree = std::numbers::pi / 180;
   return x * sum;
 }
 
+// As the sine of the way to the nearer pole, which keeps its precision there.
+[[nodiscard]] inline double cosine_of(double latitude_deg) {
+  return sine_of(90 - std::abs(latitude_deg));
+}
+
 // In radians, and a quarter turn from 1 on. It halves the angle until a short series will do.
 // Requires: x is not negative.
 [[nodiscard]] inline double arcsine_of(double x) {
