@@ -58,10 +58,13 @@ class DeclaredOptions(TypedDict, total=False):
     max_classes: int | None
     """The number of possible classes, for rpr."""
     edge_depth: int | str | None
-    """Also reports core areas, which lie this far inside patches: up to 100 cells, or a length such
-    as 100m. Naming a core metric implies 1."""
+    """Also reports core areas, which lie this far inside patches: up to 100 steps from cell to
+    cell, or a straight distance such as 100m. Naming a core metric implies 1."""
     convention: Literal["fragstats", "landscapemetrics"] | None
     """Whose definition holds where the two programs differ; by default FRAGSTATS's."""
+    map_units: bool | None
+    """Takes areas and lengths as they are on the map, however its projection distorts them, as
+    FRAGSTATS does. A map in degrees is still measured on the ground."""
     tile: int | None
     """Labels the cells in tiles of at most this side. It never changes the answer."""
     patches: bool | None
@@ -131,6 +134,7 @@ OPTION_TYPES = {
     "max_classes": "integer",
     "edge_depth": "distance",
     "convention": "choice",
+    "map_units": "flag",
     "tile": "integer",
     "patches": "flag",
     "polygons": "flag",

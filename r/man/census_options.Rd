@@ -25,8 +25,9 @@
   \item{\code{radius}}{How far prox, simi, connect and links look, in cells or with a unit: 10, 500m, 2km.}
   \item{\code{similarity}}{Weights of pairs of classes, for simi: 10:20=0.5. Other pairs weigh 0.}
   \item{\code{max_classes}}{The number of possible classes, for rpr.}
-  \item{\code{edge_depth}}{Also reports core areas, which lie this far inside patches: up to 100 cells, or a length such as 100m. Naming a core metric implies 1.}
+  \item{\code{edge_depth}}{Also reports core areas, which lie this far inside patches: up to 100 steps from cell to cell, or a straight distance such as 100m. Naming a core metric implies 1.}
   \item{\code{convention}}{Whose definition holds where the two programs differ; by default FRAGSTATS's.}
+  \item{\code{map_units}}{Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground.}
   \item{\code{tile}}{Labels the cells in tiles of at most this side. It never changes the answer.}
   \item{\code{patches}}{A table of every patch.}
   \item{\code{polygons}}{The patch table with each patch's outline, as a multipolygon.}

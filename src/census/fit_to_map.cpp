@@ -56,11 +56,13 @@ Result<Rect> window_of(const std::array<double, 4>& box, const MapInfo& map) {
 std::array<std::pair<double, double>, 4> cells_of_landscape(const Job& job, const MapInfo& map) {
   const Rect window = job.window.value_or(map.rect());
   const GroundCircle sizes = circle_on(map, 0);
-  const double equator = map.ground ? -map.ground->grid().top_deg / map.ground->grid().row_step_deg : 0;
-  return {sizes.cell_m(window.row + window.rows / 2), sizes.cell_m(window.row),
-          sizes.cell_m(window.end_row() - 1),
-          sizes.cell_m(static_cast<int64_t>(std::clamp(equator, static_cast<double>(window.row),
-                                                       static_cast<double>(window.end_row() - 1))))};
+  const double equator =
+      map.ground ? -map.ground->grid().top_deg / map.ground->grid().row_step_deg : 0;
+  return {
+      sizes.cell_m(window.row + window.rows / 2), sizes.cell_m(window.row),
+      sizes.cell_m(window.end_row() - 1),
+      sizes.cell_m(static_cast<int64_t>(std::clamp(equator, static_cast<double>(window.row),
+                                                   static_cast<double>(window.end_row() - 1))))};
 }
 
 Result<> check_metres(const Sizes& relied_on, std::string_view what, const MapInfo& map) {
@@ -141,7 +143,8 @@ Result<int64_t> cells_all_round(const Distance& length, std::string_view what, J
   const auto cells = cells_of_landscape(job, map);
   const double side = std::sqrt(cells.front().first * cells.front().second);
   for (const auto& [width, height] : cells) {
-    if (std::max(std::abs(width - side), std::abs(height - side)) <= tolerated_distortion * side) continue;
+    if (std::max(std::abs(width - side), std::abs(height - side)) <= tolerated_distortion * side)
+      continue;
     return fail(Problem::bad_input,
                 "The {} is counted in cells, and this landscape's are too far from equal squares "
                 "for one in metres, as some are {:.4g} by {:.4g} m; give it in cells, or reproject "

@@ -36,7 +36,7 @@ struct Job {
   int64_t edge_depth = 0;           // In cells. Zero if core areas are not wanted.
   double edge_depth_m = 0;          // If set, `edge_depth` is only the most cells that it spans.
   bool map_units = false;
-  MeasureChoice measures;           // For the table and for `metrics`. See choose_measures.
+  MeasureChoice measures;  // For the table and for `metrics`. See choose_measures.
   bool names_mesh_cbc = false;
 
   // Each region is a landscape of its own. Polygons are too large to travel with the job.
@@ -84,7 +84,7 @@ struct Job {
             edge_depth,
             map.wraps && bounds.cols == map.shape.cols,
             measures.needs.margin ? 1 : 0,
- circle_on(map, edge_depth_m)};
+            circle_on(map, edge_depth_m)};
   }
   [[nodiscard]] SizeMetrics size_metrics(const MapInfo& map) const {
     return {map.cell, window.value_or(map.rect()).cell_count(), metric_options.convention};

@@ -28,7 +28,8 @@ Json how_cells_were_read(const MapInfo& map) {
   facts["nodata"] = map.nodata.values;
   facts["mask"] = map.nodata.has_mask;
   // So that a client can draw links the short way round. In degrees, a cell's size tells it.
-  if (const double turn = turn_cols_of(map); (map.wraps || map.turn_cols > 0) && (!map.ground || map.is_cylindrical)) {
+  if (const double turn = turn_cols_of(map);
+      (map.wraps || map.turn_cols > 0) && (!map.ground || map.is_cylindrical)) {
     facts["turn_cols"] = turn;
   }
   if (map.is_cylindrical) facts["measured_by_row"] = true;

@@ -7,8 +7,8 @@
 namespace patchcensus {
 namespace {
 
-constexpr Sizes areas{.areas = true};
-constexpr Sizes lengths{.lengths = true};
+constexpr Sizes of_areas{.areas = true};
+constexpr Sizes of_lengths{.lengths = true};
 
 class MeasuredMap final : public CellSource {
  public:
@@ -118,11 +118,11 @@ Result<> check_unspoiled(const Sizes& relied_on, std::string_view what, const Ma
 Result<> check_nothing_spoiled(const Job& job, const MapInfo& map) {
   if (!map.cell.spoiled.any()) return {};
   TRY(check_named_metrics(job, map));
-  if (!job.radii.empty()) TRY(check_unspoiled(lengths, "buffers with --radii", map));
-  if (job.metric_options.radius_m > 0) TRY(check_unspoiled(lengths, "a radius in metres", map));
-  if (job.measures.needs.links) TRY(check_unspoiled(lengths, "the distances of links", map));
-  if (job.filter.min_area_ha > 0) TRY(check_unspoiled(areas, "--min-area", map));
-  if (job.labels == LabelWith::area) TRY(check_unspoiled(areas, "a map of areas", map));
+  if (!job.radii.empty()) TRY(check_unspoiled(of_lengths, "buffers with --radii", map));
+  if (job.metric_options.radius_m > 0) TRY(check_unspoiled(of_lengths, "a radius in metres", map));
+  if (job.measures.needs.links) TRY(check_unspoiled(of_lengths, "the distances of links", map));
+  if (job.filter.min_area_ha > 0) TRY(check_unspoiled(of_areas, "--min-area", map));
+  if (job.labels == LabelWith::area) TRY(check_unspoiled(of_areas, "a map of areas", map));
   return {};
 }
 

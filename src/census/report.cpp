@@ -78,15 +78,16 @@ Json largest_of(const ClassTotals& totals, const Job& job, const MapInfo& map) {
     const auto hectares = [&](Uint128 size) {
       return map.cell.gives_areas() ? Json(area_ha(map.cell, size)) : Json();
     };
-    patches.push_back({{"class", patch.code},
-                       {"row", row_of(patch.first)},
-                       {"col", col_of(patch.first)},
-                       {"x", x},
-                       {"y", y},
-                       {"cells", patch.area_cells},
-                       {"faces", patch.perimeter_faces},
-                       {"area_ha", hectares(patch.size())},
-                       {"perimeter_m", map.cell.gives_lengths() ? Json(perimeter_m(map.cell, patch)) : Json()}});
+    patches.push_back(
+        {{"class", patch.code},
+         {"row", row_of(patch.first)},
+         {"col", col_of(patch.first)},
+         {"x", x},
+         {"y", y},
+         {"cells", patch.area_cells},
+         {"faces", patch.perimeter_faces},
+         {"area_ha", hectares(patch.size())},
+         {"perimeter_m", map.cell.gives_lengths() ? Json(perimeter_m(map.cell, patch)) : Json()}});
     if (job.edge_depth == 0) continue;
     patches.back()["core_ha"] = hectares(patch.core_size);
     patches.back()["cores"] = patch.cores;

@@ -116,7 +116,8 @@ uint64_t in_units(double size, double unit, uint64_t least) {
 
 }  // namespace
 
-std::shared_ptr<const Ground> Ground::create(const LonLatGrid& grid, Shape shape, RowSpacing spacing) {
+std::shared_ptr<const Ground> Ground::create(const LonLatGrid& grid, Shape shape,
+                                             RowSpacing spacing) {
   const SpacedGrid spaced{grid, spacing};
   const auto is_step = [](double degrees) { return degrees >= 1e-9 && degrees <= 360; };
   const auto is_on_globe = [&](int64_t row) {
@@ -138,8 +139,8 @@ Ground::Ground(const LonLatGrid& grid, Shape shape, RowSpacing spacing)
     : id_(++grounds_made),
       grid_(grid),
       spacing_(spacing),
- rows_(shape.rows),
- units_(units_for({grid, spacing}, shape)),
+      rows_(shape.rows),
+      units_(units_for({grid, spacing}, shape)),
       bands_(shape.rows / band_rows + 1) {}
 
 Ground::~Ground() {

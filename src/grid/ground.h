@@ -46,7 +46,7 @@ class Ground {
  public:
   // Null unless the grid makes sense, and each of its rows lies at least partly between the poles.
   [[nodiscard]] static std::shared_ptr<const Ground> create(const LonLatGrid& grid, Shape shape,
- RowSpacing spacing = RowSpacing::even);
+                                                            RowSpacing spacing = RowSpacing::even);
 
   Ground(const Ground&) = delete;
   Ground& operator=(const Ground&) = delete;

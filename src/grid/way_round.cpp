@@ -79,8 +79,9 @@ bool measure_on_cylinder(MapInfo& map) {
   const auto cylinder = cylinder_in_wkt(map.crs_wkt);
   const auto& t = map.transform;
   const auto cols = static_cast<double>(map.shape.cols);
-  const bool is_upright = std::abs(t[4]) * cols < 1e-3 * std::abs(t[5]) &&
-                          std::abs(t[2]) * static_cast<double>(map.shape.rows) < 1e-3 * std::abs(t[1]);
+  const bool is_upright =
+      std::abs(t[4]) * cols < 1e-3 * std::abs(t[5]) &&
+      std::abs(t[2]) * static_cast<double>(map.shape.rows) < 1e-3 * std::abs(t[1]);
   if (!cylinder || !is_upright || !map.cell.known) return false;
   double turn = cylinder->period / std::abs(t[1]);
   if (std::abs(turn - std::round(turn)) < 1e-9 * turn) turn = std::round(turn);

@@ -132,11 +132,13 @@ void erode_by_circle_on_target(const Cells& cells, CircleRows& circles, const Re
     const std::span<const int64_t> first = circles.half_widths(row);
     halves.assign(first.begin(), first.end());
     const int64_t last_row = std::min(row + most_rows_together, tile.end_row());
-    while (++end_row < last_row && std::ranges::equal(halves, circles.half_widths(end_row))) {}
+    while (++end_row < last_row && std::ranges::equal(halves, circles.half_widths(end_row))) {
+    }
 
     const auto is_held = [](int64_t half) { return half >= 0; };
     const auto middle = halves.begin() + std::ssize(halves) / 2;
-    const int64_t from = std::max(row - bits.rect.row, std::count_if(halves.begin(), middle, is_held));
+    const int64_t from =
+        std::max(row - bits.rect.row, std::count_if(halves.begin(), middle, is_held));
     const int64_t to = std::min(end_row - bits.rect.row,
                                 bits.rect.rows - std::count_if(middle + 1, halves.end(), is_held));
     if (from >= to) continue;
@@ -163,7 +165,7 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace patchcensus {
 
-HWY_EXPORT(erode_on_target);  // NOLINT(readability-identifier-naming)
+HWY_EXPORT(erode_on_target);            // NOLINT(readability-identifier-naming)
 HWY_EXPORT(erode_by_circle_on_target);  // NOLINT(readability-identifier-naming)
 
 void erode_by_circle(const Cells& cells, const Rect& rect, const GroundCircle& circle,

@@ -6,10 +6,10 @@
 namespace patchcensus {
 
 Sizes sizes_relied_on_by(std::string_view name, bool needs_metres) {
-  const auto is_among = [stem = name.substr(0, name.find('_'))](
-                            std::initializer_list<std::string_view> stems) {
-    return std::ranges::count(stems, stem) > 0;
-  };
+  const auto is_among =
+      [stem = name.substr(0, name.find('_'))](std::initializer_list<std::string_view> stems) {
+        return std::ranges::count(stems, stem) > 0;
+      };
   const bool is_area =
       is_among({"ca", "ta", "pd", "prd", "mesh", "area", "tca", "dcad", "core", "dcore"});
   // The last four are ratios, but of lengths in different directions.

@@ -134,7 +134,9 @@ double Ruler::y_of_place(double y) const {
 // The first and last rows may be cut short by a pole.
 Parallel Ruler::parallel_at(double y) const {
   const double line = std::floor(y);
-  const double latitude = spacing_ != RowSpacing::even ? latitude_of(y) : (1 - (y - line)) * latitude_of(line) + (y - line) * latitude_of(line + 1);
+  const double latitude = spacing_ != RowSpacing::even ? latitude_of(y)
+                                                       : (1 - (y - line)) * latitude_of(line) +
+                                                             (y - line) * latitude_of(line + 1);
   const double sine = sine_of(latitude);
   const double e2 = squared_eccentricity(*grid_);
   const double normal_m = grid_->radius_m / std::sqrt(1 - e2 * sine * sine);
@@ -218,13 +220,11 @@ bool Ruler::are_all_further(int64_t row, int64_t first_row, int64_t last_row, do
   };
   const double to_first = metres_to(first_row);
   const double to_last = last_row == first_row ? to_first : metres_to(last_row);
-  const double span_deg =
-      spacing_ == RowSpacing::even
-          ? degrees_between(first_row, last_row)
-          : std::abs(latitude_of(static_cast<double>(first_row) + 0.5) -
-                     latitude_of(static_cast<double>(last_row) + 0.5));
-  const double span_m = span_deg *
-                        radians_per_degree * grid_->radius_m / (1 - grid_->flattening);
+  const double span_deg = spacing_ == RowSpacing::even
+                              ? degrees_between(first_row, last_row)
+                              : std::abs(latitude_of(static_cast<double>(first_row) + 0.5) -
+                                         latitude_of(static_cast<double>(last_row) + 0.5));
+  const double span_m = span_deg * radians_per_degree * grid_->radius_m / (1 - grid_->flattening);
   const double least_m = (to_first + to_last - span_m) / 2 * (1 - 1e-6);
   return least_m > 0 && squared_of(least_m) / generous > squared;
 }
@@ -255,8 +255,9 @@ Shape Ruler::sight(int64_t row, Shape gaps) const {
                                 gap_deg * degree_m / (1 - grid_->flattening));
   if (4 * gap_m > radius_m) return {max_side_cells, max_side_cells};
   const double sight_m = 1.6 * gap_m;
-  return {whole_cells(1 + sight_m / ((radius_m - sight_m) * col_step)),
-          1 + rows_within({0, row, 1, 1}, sight_m / (degree_m * (1 - squared_eccentricity(*grid_))))};
+  return {
+      whole_cells(1 + sight_m / ((radius_m - sight_m) * col_step)),
+      1 + rows_within({0, row, 1, 1}, sight_m / (degree_m * (1 - squared_eccentricity(*grid_))))};
 }
 
 double Ruler::arc(double chord_m) const {

@@ -56,11 +56,10 @@ ReadAt reader_of(const FileReader& file) {
 
 }  // namespace
 
-Result<std::unique_ptr<PackedMap>> PackedMap::open(std::shared_ptr<Store> store, std::string folder,
-                                                   std::shared_ptr<DiskCache> cache,
-                                                   MissingIndex missing_index,
-                                                   const AskForPeriod& ask,
- const std::function<Result<>(MapInfo&)>& update_sizes) {
+Result<std::unique_ptr<PackedMap>> PackedMap::open(
+    std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache,
+    MissingIndex missing_index, const AskForPeriod& ask,
+    const std::function<Result<>(MapInfo&)>& update_sizes) {
   TRY_ASSIGN(Manifest manifest,
              read_promised(*store, folder + manifest_name, import_again, decode_manifest));
   MapInfo info = manifest.info;

@@ -45,7 +45,7 @@ class PackedMap final : public CellSource, public MapIndex {
   [[nodiscard]] static Result<std::unique_ptr<PackedMap>> open(
       std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache = {},
       MissingIndex missing_index = MissingIndex::use_cells, const AskForPeriod& ask = {},
- const std::function<Result<>(MapInfo&)>& update_sizes = {});
+      const std::function<Result<>(MapInfo&)>& update_sizes = {});
 
   [[nodiscard]] const std::string& folder() const { return folder_; }
   [[nodiscard]] bool is_remote() const { return store_->is_remote(); }

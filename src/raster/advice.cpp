@@ -45,9 +45,11 @@ Remedies remedies_for_files() {
           .declare_metres = translate("-mo 'x#units=m'"),
           .declare_cell_size = translate("-a_ullr WEST NORTH EAST SOUTH"),
           .reproject = [](std::string_view crs) { return warp(crs, "INPUT"); },
-          .convert_kilometres = [](std::string_view corners) {
-            return translate(fmt::format("-a_ullr {}", corners.empty() ? "WEST NORTH EAST SOUTH" : corners));
-          }};
+          .convert_kilometres =
+              [](std::string_view corners) {
+                return translate(
+                    fmt::format("-a_ullr {}", corners.empty() ? "WEST NORTH EAST SOUTH" : corners));
+              }};
 }
 
 Remedies remedies_for_file_with_unit(std::string_view crs, std::string_view corners) {
@@ -73,12 +75,12 @@ Remedies remedies_for_arrays() {
           .declare_degrees = R"(crs="EPSG:4326")",
           .declare_metres = R"(array.x.attrs["units"] = "m")",
           .declare_cell_size = "cell_size=METRES",
-          .reproject = [](std::string_view crs) {
-            return fmt::format(R"(array.rio.reproject("{}"))", crs);
-          },
-          .convert_kilometres = [](std::string_view /*corners*/) {
-            return "array.assign_coords(x=array.x * 1000, y=array.y * 1000)";
-          }};
+          .reproject =
+              [](std::string_view crs) { return fmt::format(R"(array.rio.reproject("{}"))", crs); },
+          .convert_kilometres =
+              [](std::string_view /*corners*/) {
+                return "array.assign_coords(x=array.x * 1000, y=array.y * 1000)";
+              }};
 }
 
 }  // namespace patchcensus

@@ -44,7 +44,8 @@ Result<TableMetadata> table_metadata(const TableSchema& schema, const MapInfo& m
   // A link may go round the Earth on this map too, though its edges do not meet exactly.
   const auto cols = static_cast<double>(map.shape.cols);
   if (map.turn_cols > 0) place["turn_cols"] = map.turn_cols;
-  if (const double turn = turn_cols_of(map); map.ground && !map.is_cylindrical && turn != cols && 2 * cols > turn) {
+  if (const double turn = turn_cols_of(map);
+      map.ground && !map.is_cylindrical && turn != cols && 2 * cols > turn) {
     const LonLatGrid& grid = map.ground->grid();
     place["rows"] = map.shape.rows;
     place["lon_lat"] = {grid.radius_m, grid.flattening, grid.top_deg, grid.row_step_deg,

@@ -27,7 +27,7 @@ class PlainCoreLabeler {
 
   int64_t depth_;
   GroundCircle circle_;
-  int64_t row_;  // The one to label next.
+  int64_t row_;                   // The one to label next.
   std::vector<int64_t> reaches_;  // How far the edge depth reaches along each of `rows_`.
   int64_t cols_;
   bool wraps_;

@@ -28,20 +28,20 @@ MapInfo describe_map(Shape shape) {
   const double squared_sine = (west_m * west_m + north_m * north_m) / (diameter_m * diameter_m);
   const double stretch = 1 / std::sqrt(std::max(1e-4, 1 - squared_sine));
   MapInfo map{.shape = shape,
-          .cell = {.width_m = cell_m, .height_m = cell_m},
-          .transform = {west_m, cell_m, 0, north_m, 0, -cell_m},
-          .crs_wkt = equal_area_wkt,
-          .legend = {{code_of(Cover::trees), {"Tree cover", "#006400"}},
-                     {code_of(Cover::shrubs), {"Shrubland", "#ffbb22"}},
-                     {code_of(Cover::grass), {"Grassland", "#ffff4c"}},
-                     {code_of(Cover::crops), {"Cropland", "#f096ff"}},
-                     {code_of(Cover::built), {"Built-up", "#fa0000"}},
-                     {code_of(Cover::bare), {"Bare ground", "#b4b4b4"}},
-                     {code_of(Cover::snow), {"Snow and ice", "#f0f0f0"}},
-                     {code_of(Cover::water), {"Inland water", "#0064c8"}},
-                     {code_of(Cover::wetland), {"Wetland", "#0096a0"}},
-                     {code_of(Cover::moss), {"Moss and lichen", "#fae6a0"}},
-                     {code_of(Cover::ocean), {"Ocean", "#0a3264"}}}};
+              .cell = {.width_m = cell_m, .height_m = cell_m},
+              .transform = {west_m, cell_m, 0, north_m, 0, -cell_m},
+              .crs_wkt = equal_area_wkt,
+              .legend = {{code_of(Cover::trees), {"Tree cover", "#006400"}},
+                         {code_of(Cover::shrubs), {"Shrubland", "#ffbb22"}},
+                         {code_of(Cover::grass), {"Grassland", "#ffff4c"}},
+                         {code_of(Cover::crops), {"Cropland", "#f096ff"}},
+                         {code_of(Cover::built), {"Built-up", "#fa0000"}},
+                         {code_of(Cover::bare), {"Bare ground", "#b4b4b4"}},
+                         {code_of(Cover::snow), {"Snow and ice", "#f0f0f0"}},
+                         {code_of(Cover::water), {"Inland water", "#0064c8"}},
+                         {code_of(Cover::wetland), {"Wetland", "#0096a0"}},
+                         {code_of(Cover::moss), {"Moss and lichen", "#fae6a0"}},
+                         {code_of(Cover::ocean), {"Ocean", "#0a3264"}}}};
   map.set_distortion(Distortion::over({{1, stretch}}));
   return map;
 }

@@ -23,7 +23,9 @@ void for_each_column(const TableForm& form, auto column) {
   const CellSize cell = form.cell;
   constexpr double empty = std::numeric_limits<double>::quiet_NaN();
   const auto area = [known = cell.gives_areas()](double value) { return known ? value : empty; };
-  const auto length = [known = cell.gives_lengths()](double value) { return known ? value : empty; };
+  const auto length = [known = cell.gives_lengths()](double value) {
+    return known ? value : empty;
+  };
   const auto centre = [&](Place place) {
     return transformed(form.transform, static_cast<double>(col_of(place)) + 0.5,
                        static_cast<double>(row_of(place)) + 0.5);

@@ -30,9 +30,10 @@ constexpr Cost cost_of_fates{.per_cell = 200};
 
 std::vector<Option> options() {
   std::vector<Option> all;
-  for (const char* name : {"connectivity", "reclass", "group", "legend", "window", "bbox",
-                           "metrics", "medians", "count_boundary", "contrast", "radius",
-                           "similarity", "max_classes", "edge_depth", "convention", "map_units", "tile"}) {
+  for (const char* name :
+       {"connectivity", "reclass", "group", "legend", "window", "bbox", "metrics", "medians",
+        "count_boundary", "contrast", "radius", "similarity", "max_classes", "edge_depth",
+        "convention", "map_units", "tile"}) {
     all.push_back(census_option(name));
   }
   all.push_back(fates);

@@ -35,7 +35,9 @@ DensitySums DensitySums::read(Reader& in) {
 // The classes' shares are metrics too, so that every table of metrics has them.
 Json summary_of(const DensitySums& sums, const CellSize& cell) {
   const auto ratio = [&](Uint128 part, Uint128 whole) {
-    return whole == 0 || cell.spoiled.shares ? Json() : Json(static_cast<double>(part) / static_cast<double>(whole));
+    return whole == 0 || cell.spoiled.shares
+               ? Json()
+               : Json(static_cast<double>(part) / static_cast<double>(whole));
   };
   const auto hectares = [&](Uint128 size) {
     return cell.gives_areas() ? Json(area_ha(cell, size)) : Json();

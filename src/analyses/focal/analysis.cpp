@@ -164,7 +164,8 @@ Result<FocalQuestion> question_of(Job& job, const MapInfo& map) {
     TRY_ASSIGN(asked.reach, cells_all_round(length, "radius", job, map));
   } else {
     asked.on_ground = circle_on(map, length.metres);
-    TRY_ASSIGN(asked.reach, reach_of_circle(length.metres, 4 * max_radius_cells, "radius", job, map));
+    TRY_ASSIGN(asked.reach,
+               reach_of_circle(length.metres, 4 * max_radius_cells, "radius", job, map));
   }
   if (asked.reach > max_radius_cells) {
     return fail(Problem::bad_input,

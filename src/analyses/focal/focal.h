@@ -31,7 +31,7 @@ struct FocalQuestion {
   int64_t reach = 0;         // From the window's middle to its rim.
   bool is_circle = false;
   GroundCircle on_ground;  // If it has a radius, it is the circle, and `reach` the most it spans.
-  int64_t stride = 1;  // From one window's middle to the next.
+  int64_t stride = 1;      // From one window's middle to the next.
 
   [[nodiscard]] int64_t side() const { return 2 * reach + 1; }
 

@@ -34,7 +34,8 @@ class WindowPatches {
     half_ = std::ranges::max(halves);
     columns_.assign(half_ + 1, {INT32_MAX, 0});
     for (int32_t y = 0; y < std::ssize(halves); ++y) {
-      for (int64_t x = 0; x <= halves[y]; ++x) columns_[x] = {std::min(columns_[x].first, y), y + 1};
+      for (int64_t x = 0; x <= halves[y]; ++x)
+        columns_[x] = {std::min(columns_[x].first, y), y + 1};
     }
   }
 

@@ -17,7 +17,9 @@ bool is_about_distortion(const std::string& warning) {
 // Earlier versions warned if areas were over 1% off. Where they did not, and the projection keeps
 // angles, lengths are right too. A map beside the origin may be in kilometres.
 bool was_found_true(const MapInfo& map) {
-  const auto has = [&](std::string_view text) { return map.crs_wkt.find(text) != std::string::npos; };
+  const auto has = [&](std::string_view text) {
+    return map.crs_wkt.find(text) != std::string::npos;
+  };
   return (has(R"(METHOD["Transverse Mercator)") || has(R"(METHOD["Lambert Conic Conformal)")) &&
          std::ranges::none_of(map.warnings, is_about_distortion) && !is_beside_the_origin(map);
 }
@@ -56,10 +58,9 @@ void judge_projection(MapInfo& map, const Reference& reference) {
   map.set_distortion(distortion);
   if (map.cell.spoiled.any()) map.scales = std::move(scales);
   if (distortion == Distortion()) return;
-  map.warnings.push_back(fmt::format("{}{}) distorts {}; {}", warning_about_distortion,
-                                     text_of(GDAL(OSRGetName)(reference.crs)),
-                                     amounts_of(distortion, negligible_distortion),
-                                     advice_to_reproject(map, reference)));
+  map.warnings.push_back(fmt::format(
+      "{}{}) distorts {}; {}", warning_about_distortion, text_of(GDAL(OSRGetName)(reference.crs)),
+      amounts_of(distortion, negligible_distortion), advice_to_reproject(map, reference)));
 }
 
 Result<std::string> answer_about_projection(const std::string& crs_wkt, std::string_view grid) {
@@ -83,7 +84,8 @@ Result<std::string> answer_about_projection(const std::string& crs_wkt, std::str
 }
 
 Result<> judge_stored_projection(MapInfo& map) {
-  const bool is_projected = map.crs_wkt.find("PROJCRS[") != std::string::npos || map.crs_wkt.find("PROJCS[") != std::string::npos;
+  const bool is_projected = map.crs_wkt.find("PROJCRS[") != std::string::npos ||
+                            map.crs_wkt.find("PROJCS[") != std::string::npos;
   if (!is_projected || !map.cell.known) return {};
   if (map.distortion ? !map.cell.spoiled.any() : was_found_true(map)) return {};
   const auto answer = ask_proj(map);

@@ -23,7 +23,8 @@ void measure_cells(MapInfo& map, const Reference& reference);
 [[nodiscard]] std::string advice_to_reproject(const MapInfo& map, const Reference& reference);
 
 // If the map lies where it would if its coordinates were kilometres, a sentence's end that says
-// what to do. Otherwise it is empty. terra and stars drop that unit from a netCDF file's coordinates.
+// what to do. Otherwise it is empty. terra and stars drop that unit from a netCDF file's
+// coordinates.
 [[nodiscard]] std::string doubt_about_kilometres(const MapInfo& map, const Reference& reference);
 
 // The map then gets no areas or lengths, and a warning that says why.

@@ -37,10 +37,12 @@ export interface CensusRequest {
   similarity?: Record<string, number>;
   /** The number of possible classes, for rpr. */
   max_classes?: number;
-  /** Also reports core areas, which lie this far inside patches: up to 100 cells, or a length such as 100m. Naming a core metric implies 1. */
+  /** Also reports core areas, which lie this far inside patches: up to 100 steps from cell to cell, or a straight distance such as 100m. Naming a core metric implies 1. */
   edge_depth?: number | string;
   /** Whose definition holds where the two programs differ; by default FRAGSTATS's. */
   convention?: "fragstats" | "landscapemetrics";
+  /** Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground. */
+  map_units?: boolean;
   /** Labels the cells in tiles of at most this side. It never changes the answer. */
   tile?: number;
   /** A table of every patch. */
@@ -91,10 +93,12 @@ export interface ChangeRequest {
   similarity?: Record<string, number>;
   /** The number of possible classes, for rpr. */
   max_classes?: number;
-  /** Also reports core areas, which lie this far inside patches: up to 100 cells, or a length such as 100m. Naming a core metric implies 1. */
+  /** Also reports core areas, which lie this far inside patches: up to 100 steps from cell to cell, or a straight distance such as 100m. Naming a core metric implies 1. */
   edge_depth?: number | string;
   /** Whose definition holds where the two programs differ; by default FRAGSTATS's. */
   convention?: "fragstats" | "landscapemetrics";
+  /** Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground. */
+  map_units?: boolean;
   /** Labels the cells in tiles of at most this side. It never changes the answer. */
   tile?: number;
   /** A table of the patches of both maps, with each one's fate: lost, new, split, merged or continued. */
@@ -119,6 +123,8 @@ export interface DensityRequest {
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
   bbox?: [number, number, number, number];
+  /** Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground. */
+  map_units?: boolean;
   /** Polygons. Those with the same name are one region. Moving windows see across its border. */
   regions?: RegionFile | string;
   /** The field that names a region; by default "name". */
@@ -151,6 +157,8 @@ export interface FocalRequest {
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
   bbox?: [number, number, number, number];
+  /** Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground. */
+  map_units?: boolean;
   /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
   connectivity?: 4 | 8;
   /** Counts no-data and the map's edge in te and ed. */
@@ -181,6 +189,8 @@ export interface MorphologyRequest {
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
   bbox?: [number, number, number, number];
+  /** Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground. */
+  map_units?: boolean;
   /** Labels the cells in tiles of at most this side. It never changes the answer. */
   tile?: number;
 }
