@@ -19,10 +19,10 @@ patch_columns <- c(area = "area_ha", perim = "perimeter_m", core = "core_ha", nc
 
 calculate_lsm <- function(landscape, level = NULL, metric = NULL, what = NULL, directions = 8,
                           count_boundary = FALSE, consider_boundary = FALSE, edge_depth = 1,
-                          classes_max = NULL, verbose = TRUE, progress = FALSE, ...) {
+                          classes_max = NULL, verbose = TRUE, progress = FALSE, map_units = TRUE, ...) {
   if (consider_boundary) refuse("The map's edge always erodes cores; leave out consider_boundary.")
   wanted <- only_offered(choose_functions(level, metric, what), named = what, landscape, verbose)
-  options <- list(convention = "landscapemetrics", connectivity = directions,
+  options <- list(convention = "landscapemetrics", map_units = map_units, connectivity = directions,
                   count_boundary = count_boundary, max_classes = classes_max,
                   edge_depth = if (any(wanted$needs_cores)) edge_depth)
   job <- c(list(landscape), options, list(...))

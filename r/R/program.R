@@ -65,7 +65,7 @@ call_program <- function(words, environment = NULL) {
   if (done$status != 0) {
     said <- c(paste0("patchcensus ended with the status ", done$status, "."),
               strsplit(done$stderr, "\n")[[1]])
-    refuse(sub("^patchcensus: ", "", said[length(said)]))
+    refuse(with_advice_for_r(sub("^patchcensus: ", "", said[length(said)])))
   }
   paste(readLines(output, encoding = "UTF-8"), collapse = "\n")
 }

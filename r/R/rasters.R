@@ -31,7 +31,62 @@ as_stars_means_it <- function(proxy) {
       refuse("stars cannot show the mask or the gaps of ", file, "; give its path, and for a part of it window or bbox.")
     }
   }
-  stars::st_as_stars(proxy)
+  read <- stars::st_as_stars(without_misread_tables(proxy))
+  has_files_crs <- identical(sf::st_crs(proxy), sf::st_crs(fresh))
+  if (has_files_crs) with_files_kilometres(read, files[1], fresh) else read
+}
+
+# stars takes the rows of an attribute table for the classes 0, 1, 2 and so on, and makes NA of any
+# other class. So it is given such a file without its table.
+without_misread_tables <- function(proxy) {
+  is_misread <- function(file) {
+    tables <- Filter(length, sf::gdal_read(file, read_data = FALSE)$attribute_tables)
+    any(vapply(tables, function(table) {
+      codes <- table[vapply(table, is.numeric, NA)]
+      length(codes) > 0 && !any(vapply(codes, function(each) all(each == seq_along(each) - 1), NA))
+    }, NA))
+  }
+  bare <- function(file) {
+    if (!is_misread(file)) return(file)
+    steps <- vapply(attr(proxy, "call_list"), function(call) deparse(call[[1]])[1], "")
+    if (!all(grepl("^(st_crop|\\[|`\\[)", steps))) {
+      refuse("stars misreads the attribute table of ", file, ", so nothing that it computes from the classes is right; ",
+             "give its path, with reclass or group.")
+    }
+    view <- tempfile(fileext = ".vrt")
+    sf::gdal_utils("translate", file, view, c("-of", "VRT", "-norat"))
+    view
+  }
+  layers <- lapply(unclass(proxy), function(files) vapply(files, bare, "", USE.NAMES = FALSE))
+  attributes(layers) <- attributes(proxy)
+  layers
+}
+
+# The program converts a netCDF file's kilometres to the metres of its CRS, and stars does not.
+with_files_kilometres <- function(read, file, fresh) {
+  if (!any(grepl("#units=(km|kilomet)", terra::describe(file)))) return(read)
+  facts <- ask_about_file(file, band = 1, window = "0,0,1,1")$run$map
+  axes <- attr(stars::st_dimensions(read), "raster")$dimensions
+  scale <- signif(abs(facts$transform[[2]] / stars::st_dimensions(fresh)[[axes[1]]]$delta), 9)
+  if (!isTRUE(scale > 2)) return(read)
+  for (axis in axes) for (part in c("offset", "delta")) {
+    attr(read, "dimensions")[[axis]][[part]] <- attr(read, "dimensions")[[axis]][[part]] * scale
+  }
+  read
+}
+
+# A census of the file in which all its classes are one.
+ask_about_file <- function(file, ...) {
+  # Alone, * would refuse the values that look like no-data, such as -9999.
+  all_as_one <- "--reclass=-1.7976931348623157e308..1.7976931348623157e308=1,*=1"
+  jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", all_as_one, flags_of(list(...)), "--", file)))
+}
+
+# The program's remedies are for files.
+with_advice_for_r <- function(sentence) {
+  if (!grepl("if its coordinates were kilometres", sentence, fixed = TRUE)) return(sentence)
+  paste0(sentence, " ; in R, give the path of its netCDF file, or convert a SpatRaster with: ",
+         "ext(x) <- as.vector(ext(x)) * 1000")
 }
 
 # stars holds a map with categories or colours as a factor, whose positions are not its classes.
@@ -52,6 +107,12 @@ classes_of_levels <- function(cells) {
   has_only_colours <- are_numbers && !any(is_unused) &&
     (anyDuplicated(numbers) > 0 || length(attr(cells, "colors")) == nlevels(cells))
   is_marked <- !is.null(is_unused) && sum(!is_unused) == nlevels(cells) && !has_only_colours
+  # A table of n rows with other classes than 0 to n - 1 leaves some level unused, and some class NA.
+  if (is_marked && !any(is_unused) && anyNA(cells) && any(tabulate(cells, nlevels(cells)) == 0)) {
+    refuse("stars takes the rows of this map's attribute table for the classes 0 to ", nlevels(cells) - 1,
+           ", and has made NA of any other; give its file, or read it with proxy = TRUE. If those are its classes, ",
+           "confirm that with x[[1]] <- array(as.integer(x[[1]]) - 1, dim(x)).")
+  }
   if (is_marked) return(which(!is_unused) - 1)
   if (are_numbers) return(numbers)
   refuse("This stars map has names for its classes, but stars has not kept their numbers; give its file, ",
@@ -105,12 +166,7 @@ as_its_file_is_read <- function(map, source, folder, nodata) {
   whole <- terra::deepcopy(map)
   terra::window(whole) <- NULL
   if (is.null(nodata) && isTRUE(terra::NAflag(map) == 0)) nodata <- 0
-  ask <- function(...) {
-    flags <- flags_of(list(band = source$bands, nodata = nodata, ...))
-    # Alone, * would refuse the values that look like no-data, such as -9999.
-    all_as_one <- "--reclass=-1.7976931348623157e308..1.7976931348623157e308=1,*=1"
-    jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", all_as_one, flags, "--", source$source)))
-  }
+  ask <- function(...) ask_about_file(source$source, band = source$bands, nodata = nodata, ...)
   is_moved <- !identical(place_of(whole), place_of(stored))
   has_files_units <- identical(place_of(whole)[1:2], place_of(stored)[1:2]) &&
     identical(terra::linearUnits(whole), terra::linearUnits(stored))

@@ -38,7 +38,7 @@
 \usage{
 calculate_lsm(landscape, level = NULL, metric = NULL, what = NULL, directions = 8,
               count_boundary = FALSE, consider_boundary = FALSE, edge_depth = 1,
-              classes_max = NULL, verbose = TRUE, progress = FALSE, ...)
+              classes_max = NULL, verbose = TRUE, progress = FALSE, map_units = TRUE, ...)
 }
 \arguments{
   \item{landscape}{As for \code{\link{census}}.}
@@ -52,6 +52,8 @@ calculate_lsm(landscape, level = NULL, metric = NULL, what = NULL, directions = 
   \item{classes_max}{The number of possible classes, for \code{rpr}.}
   \item{verbose}{Whether to warn of metrics that are left out.}
   \item{progress}{Ignored.}
+  \item{map_units}{Whether sizes are those on the map, as in \pkg{landscapemetrics}. With \code{FALSE}
+    they are those on the ground, as for \code{\link{census}}.}
   \item{...}{Further \link[=census_options]{options}, such as \code{regions}.}
 }
 \details{

@@ -37,7 +37,20 @@ IN_DEGREES = {
 }
 # The width of each further kind of map in EASE-Grid, in turns round the Earth.
 IN_TURNS = {"cylindrical, a little short": 0.994, "cylindrical, nearly wrapping": 0.917, "cylindrical, over a turn": 1.31}
-KINDS = ["square", "oblong", "cylindrical", *IN_DEGREES, *IN_TURNS]
+# The CRS of each of these, its width in turns, and its top and its height in metres.
+ON_CYLINDERS = {
+    "mercator, town": (3857, 1e-4, 6.8e6, 3e3),
+    "mercator, world": (3857, 1, 2e7, 4e7),
+    "mercator, nearly wrapping": (3395, 0.93, 1.9e7, 1.5e7),
+    "equal area, world": (6933, 1, 7.3e6, 14.6e6),
+    "equal area, over a turn": (6933, 1.31, -2e6, 5.3e6),
+    "equal area, country": (6933, 0.01, 6.5e6, 2e5),
+}
+KINDS = ["square", "oblong", "cylindrical", *IN_DEGREES, *IN_TURNS, *ON_CYLINDERS]
+
+
+def turn_m(epsg):
+    return EASE_WIDTH_M if epsg == 6933 else 2 * np.pi * GEOD.a
 
 
 @dataclass
@@ -47,6 +60,7 @@ class Land:
     corner: tuple
     step: tuple
     wraps: bool
+    map_units: bool = False
 
     @classmethod
     def random(cls, kind, dice):
@@ -64,7 +78,10 @@ class Land:
             return cls(cells, 4326, (-170, top), (width / cols, height / rows), abs(width - 360) < 4)
         if kind.startswith("cylindrical"):
             turns = IN_TURNS.get(kind, 1)
-            return cls(cells, 6933, (-EASE_WIDTH_M / 2, 6e6), (turns * EASE_WIDTH_M / cols, 5e5), abs(turns - 1) < 0.01)
+            return cls(cells, 6933, (-EASE_WIDTH_M / 2, 6e6), (turns * EASE_WIDTH_M / cols, 5e5), abs(turns - 1) < 0.01, map_units=True)
+        if kind in ON_CYLINDERS:
+            epsg, turns, top, height = ON_CYLINDERS[kind]
+            return cls(cells, epsg, (-turn_m(epsg) / 2, top), (turns * turn_m(epsg) / cols, height / rows), turns == 1)
         return cls(cells, 3035, (4e6, 3e6), (30, 30) if kind == "square" else (10, 30), False)
 
     def save(self, name):
@@ -73,10 +90,26 @@ class Land:
     def xy(self, rows, cols):
         return self.corner[0] + (cols + 0.5) * self.step[0], self.corner[1] - (rows + 0.5) * self.step[1]
 
+    @property
+    def is_flat(self):
+        return self.epsg == 3035 or self.map_units
+
+    def lon_lat(self, x, y):
+        if self.epsg == 4326:
+            return x, np.clip(y, -90, 90)
+        return x * 360 / turn_m(self.epsg), Proj(self.epsg)(np.zeros(np.shape(y)), np.array(y, float), inverse=True)[1]
+
+    @property
+    def col_radians(self):
+        return np.radians(self.lon_lat(self.step[0], 0)[0])
+
+    def latitude_of(self, lines):
+        return self.lon_lat(0, self.corner[1] - self.step[1] * lines)[1]
+
     def metres(self, a, b):
         """Between points in the map's coordinates."""
-        if self.epsg == 4326:
-            return GEOD.inv(*(np.array(each, float) for each in np.broadcast_arrays(*a, *b)))[2]
+        if not self.is_flat:
+            return GEOD.inv(*(np.array(each, float) for each in np.broadcast_arrays(*self.lon_lat(*a), *self.lon_lat(*b))))[2]
         across = np.abs(a[0] - b[0])
         if self.epsg == 6933:
             across = np.minimum(across % EASE_WIDTH_M, -across % EASE_WIDTH_M)
@@ -85,22 +118,22 @@ class Land:
     @cached_property
     def cell_m2(self):
         """For each row."""
-        if self.epsg != 4326:
+        if self.is_flat:
             return np.full(len(self.cells), self.step[0] * self.step[1])
         e = np.sqrt(GEOD.es)
-        sines = np.sin(np.radians(self.corner[1] - self.step[1] * np.arange(len(self.cells) + 1)).astype(np.longdouble))
+        sines = np.sin(np.radians(self.latitude_of(np.arange(len(self.cells) + 1))).astype(np.longdouble))
         zones = sines / (1 - (e * sines) ** 2) + np.arctanh(e * sines) / e
-        return (-np.diff(zones) * GEOD.b**2 / 2 * np.radians(self.step[0])).astype(float)
+        return (-np.diff(zones) * GEOD.b**2 / 2 * self.col_radians).astype(float)
 
     def face_m(self, rows, down):
         """Of the face above (-1), beside (0) or below (1) a cell of each row."""
-        if self.epsg != 4326:
+        if self.is_flat:
             return np.full(len(rows), self.step[0 if down else 1])
-        top, bottom = (np.clip(self.corner[1] - self.step[1] * lines, -90, 90) for lines in (rows, rows + 1))
+        top, bottom = self.latitude_of(rows), self.latitude_of(rows + 1)
         if down == 0:
-            return self.metres((0, top), (0, bottom))
+            return GEOD.inv(0 * top, top, 0 * top, bottom)[2]
         latitude = np.radians(top if down < 0 else bottom)
-        return np.radians(self.step[0]) * GEOD.a * np.cos(latitude) / np.sqrt(1 - GEOD.es * np.sin(latitude) ** 2)
+        return self.col_radians * GEOD.a * np.cos(latitude) / np.sqrt(1 - GEOD.es * np.sin(latitude) ** 2)
 
     @cached_property
     def beside(self):
@@ -170,7 +203,7 @@ class Patches:
                  "frac": 2 * np.log(perimeter_m / 4) / np.log(area_m2), "core_ha": core_m2 / 1e4, "cai": 100 * core_m2 / area_m2,
                  "cores": sparse.csgraph.connected_components(cores_touch)[0] if is_core.any() else 0}
         faces = sum((beside[rows, cols] != code).sum() for _, beside in land.beside)
-        return found | {"shape": faces / 4 / np.sqrt(len(rows)) if land.epsg == 4326 else perimeter_m / 4 / np.sqrt(area_m2)}
+        return found | {"shape": faces / 4 / np.sqrt(len(rows)) if not land.is_flat else perimeter_m / 4 / np.sqrt(area_m2)}
 
     def position_of(self, i):
         """A patch that crosses the antimeridian runs on past the map's eastern edge."""
@@ -188,8 +221,8 @@ class Patches:
         found = {"xmin": xs.min(), "ymin": ys.min(), "xmax": xs.max(), "ymax": ys.max(), "centroid_y": centre[1],
                  "centroid_x": land.corner[0] + (centre[0] - land.corner[0]) % (width * land.step[0]),
                  "gyrate": np.average(land.metres((x, y), centre), weights=land.cell_m2[rows])}
-        if land.epsg == 4326:
-            xs, ys = SINUSOIDAL(xs - (xs.min() + xs.max()) / 2, np.clip(ys, -90, 90))
+        if not land.is_flat:
+            xs, ys = SINUSOIDAL(*land.lon_lat(xs - (xs.min() + xs.max()) / 2, ys))
         return found | {"circle": 1 - self.area_m2[i] / (np.pi * smallest_radius(xs + 1j * ys) ** 2)}
 
     def check_table(self, path):
@@ -201,7 +234,7 @@ class Patches:
             found = {name: float(table[first][name] or np.inf) for name in expected}
             # Over thousands of kilometres, gyrate takes the Earth for a sphere with the true chords.
             gyrate = expected.pop("gyrate")
-            slack = 5 * TOLERANCE + (0.01 * min(gyrate / GEOD.a, 1) ** 2 if self.land.epsg == 4326 else 0)
+            slack = 5 * TOLERANCE + (0.01 * min(gyrate / GEOD.a, 1) ** 2 if not self.land.is_flat else 0)
             assert found.pop("gyrate") == pytest.approx(gyrate, rel=slack, abs=1e-6), first
             assert found == pytest.approx(expected, rel=5 * TOLERANCE, abs=1e-8), first
             assert found["enn"] == pytest.approx(expected["enn"], rel=TOLERANCE), first

@@ -28,13 +28,14 @@ def random_cases(cluster, folder, kind):
             cluster.run("import", source, "--to", folder / "imported")
         if way == "a cluster":
             cluster.run("import", source, "--name", "land", "--overwrite")
-        yield land, dice, {
+        start = {
             "odd tiles": ("run", source, *tile),
             "one tile": ("run", source),
             "an import": ("run", folder / "imported", *tile),
             "verify": ("verify", source),
             "a cluster": ("submit", "land", "--wait"),
         }[way]
+        yield land, dice, (*start, "--map-units") if land.map_units else start
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -3,6 +3,8 @@
 #include "base/bytes.h"
 #include "base/first_error.h"
 #include "base/in_parallel.h"
+#include "census/measured_map.h"
+#include "grid/projection_period.h"
 #include "regions/discs.h"
 #include "regions/region_subset.h"
 #include "regions/threads_for_vertices.h"
@@ -157,6 +159,23 @@ Result<RegionSet> fetch_transposed_region_set(Store& store, const std::string& k
     region.disc = placed({.centre = {x, y}, .radius_m = region.disc->radius_m}, map, ruler);
   }
   return RegionSet(std::move(regions), window);
+}
+
+Result<RegionSet> with_buffers_measured_on(const MapInfo& map, const Rect& window, RegionSet set) {
+  const auto is_buffer = [](const Region& region) { return region.disc.has_value(); };
+  if (set.regions().empty() || !std::ranges::all_of(set.regions(), is_buffer)) return set;
+  TRY(check_unspoiled({.lengths = true}, "buffers", map));
+  const double period = period_in_wkt(map.crs_wkt);
+  if (period == 0) return set;
+  std::vector<Region> regions = set.regions();
+  for (Region& region : regions) {
+    const Disc disc = region.disc.value();
+    const auto [x, y] = transformed(map.transform, disc.centre.x, disc.centre.y);
+    region.disc = Disc{.centre = disc.box.rows == 0 ? Vertex{NAN, NAN} : Vertex{x, y},
+                       .radius_m = disc.radius_m,
+                       .turn = period};
+  }
+  return RegionSet::place(std::move(regions), map, window);
 }
 
 // Polygons are seldom spread evenly, so every lead may attach as much as one task can carry.

@@ -54,4 +54,9 @@ namespace patchcensus {
 [[nodiscard]] Result<RegionSet> attached_regions(std::string_view attachment, const Rect& window,
                                                  Store& store, const std::string& folder);
 
+// For a whole set that was placed for another job, or by an earlier version. That may have measured
+// its buffers on the map where this job does on the ground, or the other way round.
+[[nodiscard]] Result<RegionSet> with_buffers_measured_on(const MapInfo& map, const Rect& window,
+                                                         RegionSet set);
+
 }  // namespace patchcensus

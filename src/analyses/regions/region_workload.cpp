@@ -6,6 +6,7 @@
 #include "analyses/regions/region_attachments.h"
 #include "base/memory_meter.h"
 #include "census/absent_classes.h"
+#include "census/measured_map.h"
 #include "census/region_job.h"
 #include "grid/margin.h"
 #include "merge/summary_bytes.h"
@@ -231,8 +232,10 @@ Result<RegionSet> regions_for(const TaskScope* scope, const Order& order, const 
   }
   if (scope != nullptr)
     return attached_regions(scope->attachment, window, store, order.output_folder);
-  return packed.is_transposed() ? fetch_transposed_region_set(store, order.regions_key, map, window)
-                                : fetch_region_set(store, order.regions_key, window);
+  TRY_ASSIGN(RegionSet set, packed.is_transposed()
+                                ? fetch_transposed_region_set(store, order.regions_key, map, window)
+                                : fetch_region_set(store, order.regions_key, window));
+  return with_buffers_measured_on(as_measured_by(job, map), window, std::move(set));
 }
 
 // An open region reaches into `rect` and beyond it, and is listed once.

@@ -59,6 +59,7 @@ Result<RegionSet> read_earlier_regions(Store& store, const JobRecord& earlier, c
   const Rect window = job.frame(map.info).bounds;
   auto set = is_transposed ? fetch_transposed_region_set(store, key, map.info, window, reserve)
                            : fetch_region_set(store, key, window, reserve);
+  if (set) return with_buffers_measured_on(map.info, window, std::move(*set));
   return std::move(set).map_error([&](const Error& error) {
     return unless_passing(
         error, fmt::format("The regions of job {} are no longer kept; send their file again.",
