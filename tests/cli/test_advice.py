@@ -10,6 +10,7 @@ import netCDF4
 import numpy as np
 import pytest
 from osgeo import gdal, gdal_array, osr
+from pyproj import Geod, Proj
 from sample_maps import land, save
 
 CELLS = land(120, 150, codes=(1, 2, 3))
@@ -75,30 +76,34 @@ def test_assigning_corners(cli):
     assert areas(cli.census(fixed)) == areas(cli.census("right.tif"))
 
 
-def mercator(dtype, nodata):
+def far_from_its_meridian(dtype, nodata):
     """Also returns the same map in degrees, whose areas are true."""
     cells = np.kron(CELLS, np.ones((5, 5))).astype(dtype)
     if nodata is not None:
         cells[:100] = nodata
-    path = save("map.tif", cells, nodata, (100, 100), 3857, (1e6, 8e6))
+    path = save("map.tif", cells, nodata, (100, 100), 32632, (3.5e6, 4e6))
     gdal.Warp("right.tif", path, options="-t_srs EPSG:4326 -ts 1500 1200 -dstalpha")
     return path
 
 
 @pytest.mark.parametrize("dtype, nodata", [(np.uint8, None), (np.int16, -1), (np.float32, np.nan)])
 def test_reprojecting_a_distorted_map(cli, dtype, nodata):
-    path = mercator(dtype, nodata)
+    path = far_from_its_meridian(dtype, nodata)
     found = cli.census(follow(cli.census(path)["warnings"][0], INPUT=path))
     assert found["warnings"] == []
     assert areas(found) == pytest.approx(areas(cli.census("right.tif")), rel=0.01)
 
 
 def test_reprojecting_a_map_of_the_world(cli):
-    side = 2 * 20037508.34 / 1000
+    side = 2e7 / 1000
     cells = np.ones((1000, 1000), np.uint8)
-    path = save("map.tif", cells, None, (side, side), 3857, (-500 * side, 500 * side))
-    found = cli.census(follow(cli.census(path)["warnings"][0], INPUT=path))
-    assert areas(found) == pytest.approx({1: 5.0815e10}, rel=0.01)  # Up to 85.05 degrees.
+    path = save("map.tif", cells, None, (side, side), 3413, (-500 * side, 500 * side))
+    found = cli.census(follow(cli.refusal("run", path, "--metrics", "ca"), INPUT=path))
+    steps = np.linspace(-1e7, 1e7, 500)
+    rim = np.concatenate([steps - 1e7j, 1e7 + 1j * steps, 1e7j - steps, -1e7 - 1j * steps])
+    true_m2, _ = Geod(ellps="WGS84").polygon_area_perimeter(*Proj(3413)(rim.real, rim.imag, inverse=True))
+    assert found["warnings"] == []
+    assert areas(found) == pytest.approx({1: abs(true_m2) / 1e4}, rel=0.01)
 
 
 @pytest.mark.parametrize(

@@ -138,16 +138,17 @@ def test_a_bbox_takes_the_cells_whose_centres_it_holds(cli, height):
 
 def test_metres_become_cells_and_the_result_says_how_many(cli):
     path = save("map.tif", land(100, 100))
-    in_cells = cli.census(path, "--edge-depth", 3, "--grid", 50)
-    assert cli.census(path, "--edge-depth", "90m", "--grid", "1.5km") == in_cells
-    rounded = full(cli, path, "--edge-depth", "100m", "--grid", "1490m")
+    in_steps = "--convention", "landscapemetrics", "--edge-depth"
+    in_cells = cli.census(path, *in_steps, 3, "--grid", 50)
+    assert cli.census(path, *in_steps, "90m", "--grid", "1.5km") == in_cells
+    rounded = full(cli, path, *in_steps, "100m", "--grid", "1490m")
     assert rounded["regions"] == in_cells["regions"]
     assert (rounded["run"]["job"]["edge_depth"], rounded["run"]["job"]["grid"]) == (3, 50)
     assert "The edge depth of 100 m came to 3 cells, which is 90 m." in rounded["warnings"]
 
     # At 60 degrees, these cells are 5.58 m wide and 11.14 m high.
     path = save("degrees.tif", land(100, 100), cell=(1e-4, 1e-4), epsg=4326, at=(10, 60))
-    result = full(cli, path, "--edge-depth", "80m")
+    result = full(cli, path, *in_steps, "80m")
     assert result["run"]["job"]["edge_depth"] == 10
     assert "55.8" in result["warnings"][0] and "111.4" in result["warnings"][0]
 

@@ -211,7 +211,7 @@ def test_degrees_off_the_globe_give_counts_and_ratios_but_no_sizes(cli):
 
 @pytest.mark.parametrize(
     "place, words",
-    [({"epsg": None}, "taken as metres"), ({"epsg": 3857, "at": (0, 1e6)}, "distorts"), ({}, "")],
+    [({"epsg": None}, "taken as metres"), ({"epsg": 32632, "at": (2e6, 1e6)}, "distorts"), ({}, "")],
 )
 def test_doubtful_areas_come_with_a_warning(cli, place, words):
     cli("import", save("map.tif", land(10, 10), **place), "--to", "imported")

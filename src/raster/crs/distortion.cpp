@@ -168,11 +168,12 @@ bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
   double north = 0;
   const bool has_area = GDAL(OSRGetAreaOfUse)(crs, &west, &south, &east, &north, nullptr) != 0 &&
                         std::abs(west) <= 180;
-  // A CRS that states no area of use has its false easting near the middle of it.
+  // A false easting lies near the middle of the CRS's land, and puts the origin well off it.
   const double middle_x = GDAL(OSRGetNormProjParm)(crs, SRS_PP_FALSE_EASTING, 0, nullptr);
+  const bool has_false_origin = middle_x >= 1e5;
   const Globe globe(crs);
   const auto is_within = [&](const std::array<double, 2>& point, double margin_deg) {
-    if (!has_area) return middle_x >= 1e5 && std::abs(point[0] - middle_x) < 0.9 * middle_x;
+    if (!has_area) return has_false_origin && std::abs(point[0] - middle_x) < 0.9 * middle_x;
     const auto place = globe.degrees_at(point[0], point[1]);
     const double half_deg = (east > west ? east - west : 360 + east - west) / 2;
     return place && place->y > south - margin_deg && place->y < north + margin_deg &&
@@ -181,7 +182,7 @@ bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
   const auto [x, y] = map.centre_of(map.shape.cols / 2, map.shape.rows / 2);
   // The corners of a country's map reach well beyond the country.
   const auto is_near = [&](const auto& corner) { return is_within(corner, 30); };
-  return !is_within({x, y}, 0.5) && is_within({1000 * x, 1000 * y}, 0.5) &&
+  return (has_false_origin || !is_within({x, y}, 0.5)) && is_within({1000 * x, 1000 * y}, 0.5) &&
          (!has_area || std::ranges::all_of(corners_times(1000, map), is_near));
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "grid/projection_period.h"
 #include "grid/way_round.h"
 #include "raster/crs/coordinate_arrays.h"
 #include "raster/crs/crs_pair.h"
@@ -101,11 +102,11 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
     return found;
   }
   if (crs && evidence.lacks_origin) {
-    if (is_geographic(crs.get())) {
-      return fail(
-          Problem::bad_input,
-          "The size of a degree depends on the latitude; give the array's upper left corner "
-          "with origin=(WEST, NORTH).");
+    if (is_geographic(crs.get()) || cylinder_in_wkt(map.crs_wkt)) {
+      return fail(Problem::bad_input,
+                  "The size of a {} depends on the latitude; give the array's upper left corner "
+                  "with origin=(WEST, NORTH).",
+                  is_geographic(crs.get()) ? "degree" : "cell in this projection");
     }
     map.warnings.emplace_back(
         "The array's upper left corner is taken to be at 0, 0 of its CRS; to place regions and "
@@ -119,7 +120,8 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
 
   map.transform = grid ? grid->transform : *evidence.transform;
   TRY(check_transform(map.transform, "The map"));
-  Reference reference{crs.get(), grid ? grid->unit : evidence.inherited_unit, evidence.remedies};
+  Reference reference{crs.get(), grid ? grid->unit : evidence.inherited_unit, evidence.remedies,
+                      evidence.lacks_origin};
   if (!grid && !evidence.is_array && is_projected(crs.get())) {
     const auto doubt = doubt_about(reference.unit, crs.get(), map.shape, map.transform);
     if (doubt) return fail(refusal_of(*doubt, path));
@@ -140,7 +142,7 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
         remedies_for_file_with_unit(proj_string_of(map.crs_wkt).value_or(""),
                                     is_converted ? corners_of(map.shape, map.transform) : "");
   }
-  if (const std::string doubt = doubt_about_kilometres(map, reference); !doubt.empty()) {
+  if (auto doubt = doubt_about_kilometres(map, reference, shell_word(path)); !doubt.empty()) {
     return fail(Problem::bad_input,
                 "The map lies outside the area of its CRS, and would lie inside if its coordinates "
                 "were kilometres; {}",

@@ -49,6 +49,7 @@ void do_without_proj(MapInfo& map) {
 }  // namespace
 
 void judge_projection(MapInfo& map, const Reference& reference) {
+  if (reference.lacks_origin) return map.set_distortion({});
   if (MapInfo laid = map; measure_on_cylinder(laid) && confirms_ground(laid, reference.crs)) {
     map = std::move(laid);
     return;
@@ -87,6 +88,10 @@ Result<> judge_stored_projection(MapInfo& map) {
   const bool is_projected = map.crs_wkt.find("PROJCRS[") != std::string::npos ||
                             map.crs_wkt.find("PROJCS[") != std::string::npos;
   if (!is_projected || !map.cell.known) return {};
+  const auto lacks_origin = [](const std::string& warning) {
+    return warning.starts_with("The array's upper left corner is taken to be");
+  };
+  if (std::ranges::any_of(map.warnings, lacks_origin)) return {};
   if (map.distortion ? !map.cell.spoiled.any() : was_found_true(map)) return {};
   const auto answer = ask_proj(map);
   if (!answer && is_for_want_of_gdal(answer.error())) {

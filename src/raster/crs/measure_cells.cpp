@@ -141,7 +141,7 @@ void measure_projected(MapInfo& map, const Reference& reference) {
 
 // The map has no CRS, or a local one, which many formats write when they were given none.
 void measure_unlocated(MapInfo& map, const Reference& reference) {
-  const auto& [local_crs, unit, remedies] = reference;
+  const auto& [local_crs, unit, remedies, lacks_origin] = reference;
   if (!unit.metres && (unit.is_angle || looks_like_degrees(map))) {
     return doubt_units(map, "The map has no CRS", remedies);
   }
@@ -180,17 +180,23 @@ std::string advice_to_reproject(const MapInfo& map, const Reference& reference) 
                      reference.remedies.reproject(crs));
 }
 
-std::string doubt_about_kilometres(const MapInfo& map, const Reference& reference) {
+std::string doubt_about_kilometres(const MapInfo& map, const Reference& reference,
+                                   std::string_view input) {
   if (reference.unit.metres || !is_projected(reference.crs) || looks_like_degrees(map) ||
       !looks_like_kilometres(map, reference.crs)) {
     return "";
   }
   Geotransform in_metres = map.transform;
   for (double& term : in_metres) term *= 1000;
+  const auto on_input = [&](std::string command) {
+    constexpr std::string_view placeholder = "INPUT";
+    const size_t at = command.find(placeholder);
+    return at == std::string::npos ? command : command.replace(at, placeholder.size(), input);
+  };
   return fmt::format(
       "if they are metres, declare that with: {} ; if they are kilometres, convert them with: {}",
-      reference.remedies.declare_metres,
-      reference.remedies.convert_kilometres(corners_of(map.shape, in_metres)));
+      on_input(reference.remedies.declare_metres),
+      on_input(reference.remedies.convert_kilometres(corners_of(map.shape, in_metres))));
 }
 
 void give_up_on_sizes(MapInfo& map, std::string_view because, std::string_view advice) {

@@ -14,6 +14,7 @@ struct Reference {
   OGRSpatialReferenceH crs = nullptr;  // With x before y. Null if the map has none.
   AxisUnit unit;                       // As the source states it apart from the CRS, if it does.
   Remedies remedies = remedies_for_files();
+  bool lacks_origin = false;  // If so, nothing tells how the projection distorts the map.
 };
 
 // Sets the cells' size from the map's shape and transform, and adds any warnings about it.
@@ -25,7 +26,8 @@ void measure_cells(MapInfo& map, const Reference& reference);
 // If the map lies where it would if its coordinates were kilometres, a sentence's end that says
 // what to do. Otherwise it is empty. terra and stars drop that unit from a netCDF file's
 // coordinates.
-[[nodiscard]] std::string doubt_about_kilometres(const MapInfo& map, const Reference& reference);
+[[nodiscard]] std::string doubt_about_kilometres(const MapInfo& map, const Reference& reference,
+                                                 std::string_view input = "INPUT");
 
 // The map then gets no areas or lengths, and a warning that says why.
 void give_up_on_sizes(MapInfo& map, std::string_view because, std::string_view advice);
