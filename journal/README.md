@@ -66,6 +66,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Sharing a control node](sharing-a-node.md) | Memory, threads and sockets, counted for each user. |
 | [Group commit](group-commit.md) | What a burst of jobs, and no job at all, cost the control nodes. |
 | [Untrusted text](untrusted-text.md) | Names in spreadsheets and on terminals, and what schemathesis found. |
+| [One check of the store](store-check.md) | Reading every object, in place of guessing whether a copy is whole. |
 | [Deleting needs proof](deleting-needs-proof.md) | Tombstones, the trash, and a store that names its cluster. |
 | [Conditional names](conditional-names.md) | Why a late request needs both a receipt and a revision. |
 | [Results in parts](results-in-parts.md) | Regions finish by place, and are read in order, a page at a time. |
@@ -83,6 +84,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
 | [The whole suite in one run](one-run.md) | Stages side by side, and what failed only on a busy or a small machine. |
+| [A faster suite](faster-suite.md) | Two phases, how many tests run at once, and the tests that could not fail. |
 | [Versions 0.1 and 0.2](two-versions.md) | Every benchmark and target, met or missed. |
 | [`run` against two earlier versions](release-timings.md) | Every kind of job on one machine, with one false alarm and one real regression. |
 | [What the fixes cost](cost-of-the-fixes.md) | 0.3.0 against 0.2.0: a census, an import, polygons and a burst. |

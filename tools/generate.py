@@ -28,6 +28,7 @@ TYPES = {
     "reclass": ("Mapping[Any, int | None] | str", "Reclass"),
     "groups": ("Mapping[str, Any]", "{ name: string; classes: (number | string)[] }[]"),
     "legend": ("Mapping[int, Any] | FilePath", "string | Record<string, { name?: string; colour?: string }>"),
+    "region_names": ("str | int | Iterable[str | int]", "string | string[]"),
     "bbox": ("Iterable[float]", "[number, number, number, number]"),
     "regions": ("GeoDataFrame | FilePath", "RegionFile | string"),
 }
@@ -60,8 +61,8 @@ def openapi(analyses, text):
     lines = [f'"JobRequest": {json.dumps({"description": NOTICE, "oneOf": choices})},']
     for analysis in analyses:
         count = len(analysis["maps"])
-        name = {"type": "string", "description": "A map's name."}
-        listed = {"type": "array", "items": name, "minItems": count, "maxItems": count}
+        name = {"type": "string", "description": "A map's name, or a pattern with *."}
+        listed = {"type": "array", "items": name, "minItems": count, "maxItems": 200 if count == 1 else count}
         members = {"raster": {"oneOf": [name, listed]} if count == 1 else listed}
         members["kind"] = {"const": analysis["name"]}
         required = ["raster"] if analysis is analyses[0] else ["raster", "kind"]

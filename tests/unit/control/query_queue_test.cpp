@@ -1,0 +1,88 @@
+#include "control/query/query_queue.h"
+
+#include <gmock/gmock.h>
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+class QueryQueueTest : public testing::Test, Loop {
+ protected:
+  [[nodiscard]] Instant now() const override { return now_; }
+  void after(Duration /*delay*/, std::function<void()> then) override { due_.push_back(then); }
+  void offload(std::function<void()> /*work*/, std::function<void()> /*then*/) override {}
+
+  void settle() {
+    while (!due_.empty()) {
+      for (const auto& each : std::exchange(due_, {})) each();
+    }
+  }
+
+  void enter(const std::string& visitor, const std::string& piece, uint64_t cost = 1,
+             const std::string& account = "portal") {
+    tickets_[piece] =
+        queue_.enter({account, visitor}, cost, [=, this] { started_.push_back(piece); });
+  }
+
+  void finish(const std::string& piece) {
+    tickets_.erase(piece);
+    settle();
+  }
+
+  bool has_room(const std::string& visitor, const std::string& account = "portal") {
+    return queue_.check_room({account, visitor}).has_value();
+  }
+
+  Instant now_;
+  std::vector<std::function<void()>> due_;
+  QueryQueue queue_{*this, [] { return QueryQueue::Limits{1s, /*cost=*/100, /*places=*/1}; }};
+  std::vector<std::string> started_;
+  std::map<std::string, QueryQueue::Ticket> tickets_;
+};
+
+TEST_F(QueryQueueTest, VisitorsTakeTurnsAndAccountsDoNotWaitForEachOther) {
+  for (const char* piece : {"a1", "a2", "a3"}) enter("ann", piece);
+  enter("bob", "b1");
+  enter("", "lender's", 1, "lender");
+  settle();
+  EXPECT_THAT(started_, ElementsAre("lender's", "a1"));
+  for (const char* piece : {"a1", "b1", "a2"}) finish(piece);
+  EXPECT_THAT(started_, ElementsAre("lender's", "a1", "b1", "a2", "a3"));
+}
+
+TEST_F(QueryQueueTest, APieceThatIsCalledOffNeverStarts) {
+  for (const char* visitor : {"ann", "bob", "cy"}) enter(visitor, visitor);
+  settle();
+  finish("bob");
+  finish("ann");
+  EXPECT_THAT(started_, ElementsAre("ann", "cy"));
+}
+
+TEST_F(QueryQueueTest, ABusyVisitorIsRefusedBeforeTheOthers) {
+  enter("robot", "r", 150);
+  enter("ann", "a", 5);
+  EXPECT_FALSE(has_room("robot"));
+  EXPECT_TRUE(has_room("ann"));
+  EXPECT_TRUE(has_room("bob"));
+  enter("bob", "b", 50);
+  EXPECT_FALSE(has_room("cy"));
+  EXPECT_TRUE(has_room("", "lender"));
+  finish("r");
+  EXPECT_TRUE(has_room("robot"));
+}
+
+TEST_F(QueryQueueTest, ALongWaitRefusesWhateverTheEstimatesSay) {
+  enter("ann", "a");
+  enter("bob", "b");
+  settle();
+  EXPECT_TRUE(has_room("cy"));
+  now_ += 2s;
+  EXPECT_FALSE(has_room("cy"));
+  finish("a");
+  EXPECT_TRUE(has_room("cy"));
+}
+
+}  // namespace
+}  // namespace patchcensus
