@@ -33,6 +33,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
 | [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |
 | [Core areas, a bit for each cell](cores-by-bits.md) | Erosion on words of bits. |
+| [An edge depth in metres is a distance](euclidean-depth.md) | A circle on the ground, on the same words. |
+| [A metre is a metre on the ground](true-metres.md) | Cylindrical maps go row by row, and other distortions leave figures empty. |
 | [Moving windows](moving-windows.md) | Sliding counts, and patches from two wings that share a column. Beside landschaft. |
 | [Cloud-optimised maps](cloud-optimised.md) | The same tiles in another order, one style for every client, and the page as a reader. |
 | [Morphology](morphology.md) | Edge or perforation, exactly, from rectangles that overlap. |

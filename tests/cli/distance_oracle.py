@@ -232,6 +232,9 @@ class Patches:
         for i, first in enumerate(self.first):
             expected = self.isolation_of(i) | self.shape_of(i) | self.edges_of(i) | self.position_of(i)
             found = {name: float(table[first][name] or np.inf) for name in expected}
+            width = self.land.cells.shape[1] * self.land.step[0]
+            if abs(found["centroid_x"] - expected["centroid_x"]) == pytest.approx(width) and self.land.wraps:
+                expected["centroid_x"] = found["centroid_x"]  # It lies on the antimeridian.
             # Over thousands of kilometres, gyrate takes the Earth for a sphere with the true chords.
             gyrate = expected.pop("gyrate")
             slack = 5 * TOLERANCE + (0.01 * min(gyrate / GEOD.a, 1) ** 2 if not self.land.is_flat else 0)

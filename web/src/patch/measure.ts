@@ -40,18 +40,28 @@ export async function measure(
   signal: AbortSignal,
 ): Promise<PatchRow | undefined> {
   const area = request.window ?? plane.whole;
-  const job = await submit(plane.map.name, {
-    ...request,
-    ...NOT_FOR_ONE_PATCH,
-    window: trace.whole ? surroundings(trace, area) : area,
-    metrics: ["np"],
-    patches: true,
-    patch_metrics: ["shape", "frac", "para", ...(request.edge_depth ? ["cai"] : [])],
-    patch_classes: [trace.code],
-    min_cells: trace.cells,
-  });
-  plane.checkVersionOf(job);
-  await finished(job, signal);
+  const run = async (patch_metrics: string[]) => {
+    const job = await submit(plane.map.name, {
+      ...request,
+      ...NOT_FOR_ONE_PATCH,
+      window: trace.whole ? surroundings(trace, area) : area,
+      metrics: ["np"],
+      patches: true,
+      patch_metrics,
+      patch_classes: [trace.code],
+      min_cells: trace.cells,
+    });
+    plane.checkVersionOf(job);
+    await finished(job, signal);
+    return job;
+  };
+  // A metric whose sizes the projection spoils is refused, but the patch still has its others.
+  const job = await run(["shape", "frac", "para", ...(request.edge_depth ? ["cai"] : [])]).catch(
+    (error: Error) => {
+      if (!error.message.includes("projection distorts")) throw error;
+      return run(["shape"]);
+    },
+  );
   const rows = rowsOf(await (await send(`${jobPath(job.id)}/patches`, { signal })).text());
   if (!trace.whole) return rows.length === 1 ? rows[0] : undefined;
   const found = rows.find(({ col, row }) => col === trace.first[0] && row === trace.first[1]);

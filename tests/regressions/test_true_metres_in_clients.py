@@ -1,0 +1,99 @@
+"""R and Python get sizes on the ground, and the classes and units that stars and terra lose."""
+
+import warnings
+
+import numpy as np
+import patchcensus
+import pytest
+import rioxarray  # noqa: F401
+import xarray
+from osgeo import gdal
+
+from .small_maps import write_map
+from .test_r_and_qgis import in_r  # noqa: F401
+
+CELLS = np.array([[1, 2, 3, 4]], "uint8").repeat(10, 0).repeat(5, 1)
+AT_60_NORTH = (1e6, 100, 0, 8_400_238, 0, -100)
+AREAS = """
+    areas <- function(x) tryCatch({
+      found <- subset(suppressWarnings(census(x, metrics = "ca")), level == "class")
+      as.list(structure(found$value, names = found$class))
+    }, patchcensus_error = conditionMessage)
+"""
+
+
+def write_with_table(codes):
+    write_map("land.tif", np.array([0, *codes], "uint8")[CELLS], (5e5, 100, 0, 58e5, 0, -100), nodata=255)
+    table = gdal.RasterAttributeTable()
+    table.CreateColumn("Value", gdal.GFT_Integer, gdal.GFU_MinMax)
+    table.CreateColumn("Cover", gdal.GFT_String, gdal.GFU_Name)
+    for row, code in enumerate(codes):
+        table.SetValueAsInt(row, 0, code)
+        table.SetValueAsString(row, 1, f"c{code}")
+    file = gdal.Open("land.tif", gdal.GA_Update)
+    file.GetRasterBand(1).SetDefaultRAT(table)
+
+
+def write_in_kilometres(epsg, x, y):
+    array = xarray.DataArray(CELLS.astype("int16"), {"y": y - np.arange(10), "x": x + np.arange(20)}, ("y", "x"), "cover")
+    for axis in "xy":
+        array[axis].attrs.update(units="km", standard_name=f"projection_{axis}_coordinate", axis=axis.upper())
+    array.to_dataset().rio.write_crs(epsg).to_netcdf("land.nc")
+
+
+@pytest.mark.parametrize("codes", [(11, 21, 41, 82), (1, 2, 3, 4)])
+def test_a_stars_map_with_an_attribute_table_keeps_its_classes(in_r, codes):  # noqa: F811
+    write_with_table(codes)
+    cropped, cut, computed, in_memory = in_r(AREAS + """
+    p <- stars::read_stars("land.tif", proxy = TRUE, quiet = TRUE)
+    box <- sf::st_as_sfc(sf::st_bbox(c(xmin = 501000, xmax = 502000, ymin = 5799000, ymax = 5800000), crs = sf::st_crs(p)))
+    answer <- list(areas(p[, 11:20, 1:10]), areas(p[box]), areas(p == "c2"), areas(stars::st_as_stars(p)))
+    """)
+    assert cropped == cut == {str(code): [50] for code in codes[2:]}
+    assert "misreads the attribute table" in computed[0] and "proxy = TRUE" in in_memory[0]
+
+
+def test_a_map_in_kilometres_is_refused_until_its_extent_is_converted(in_r):  # noqa: F811
+    write_in_kilometres(3035, 4000.5, 2999.5)
+    *refusals, converted = in_r(AREAS + """
+    x <- terra::crop(terra::rast("land.nc"), terra::ext(4000, 4005, 2990, 3000))
+    answer <- list(areas(stars::read_stars("land.nc", quiet = TRUE)), areas(x), areas(terra::classify(x, cbind(1, 7))))
+    terra::ext(x) <- as.vector(terra::ext(x)) * 1000
+    answer <- c(answer, list(areas(x)))
+    """)
+    assert all("ext(x) <- as.vector(ext(x)) * 1000" in each[0] for each in refusals)
+    assert converted == {"1": [5000]}
+
+
+def test_a_cropped_proxy_has_the_kilometres_of_its_file(in_r):  # noqa: F811
+    write_in_kilometres(6931, -500.5, -1000.5)
+    assert in_r(AREAS + 'answer <- areas(stars::read_stars("land.nc", proxy = TRUE, quiet = TRUE)[, 1:5, 1:10])') == {"1": [5000]}
+
+
+def test_the_lsm_functions_take_map_units_and_a_census_does_not(in_r):  # noqa: F811
+    write_map("land.tif", CELLS, AT_60_NORTH, "EPSG:3857")
+    found = in_r("""
+    x <- terra::rast("land.tif")
+    answer <- c(suppressWarnings(lsm_l_ta(x))$value, lsm_l_ta(x, map_units = FALSE)$value, census(x, metrics = "ta")$value)
+    """)
+    assert found == pytest.approx([200, 50.17, 50.17], rel=1e-3)
+
+
+def test_python_measures_an_array_on_the_ground():
+    place = {"crs": "EPSG:3857", "cell_size": 100}
+    with pytest.raises(patchcensus.BadInput, match="origin"):
+        patchcensus.run(CELLS, **place)
+    place["origin"] = AT_60_NORTH[0], AT_60_NORTH[3]
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        assert patchcensus.run(CELLS, **place).landscape["ta"] == pytest.approx(50.17, rel=1e-3)
+    with pytest.warns(patchcensus.MapWarning, match="distorts areas"):
+        assert patchcensus.run(CELLS, map_units=True, **place).landscape["ta"] == 200
+
+
+def test_python_is_told_how_to_convert_kilometres():
+    array = xarray.DataArray(CELLS, {"y": 2999.5 - np.arange(10), "x": 4000.5 + np.arange(20)}, ("y", "x")).rio.write_crs(3035)
+    with pytest.raises(patchcensus.BadInput, match="kilometres") as refusal:
+        patchcensus.run(array)
+    converted = eval(str(refusal.value).split("convert them with: ")[1], {"array": array})
+    assert patchcensus.run(converted).landscape["ta"] == 20_000
