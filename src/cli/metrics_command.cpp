@@ -22,6 +22,8 @@ Names and conventions are those of FRAGSTATS. A metric that is undefined for a c
   possible (`shape`, `lsi`, `nlsi`, `ai`, `clumpy`), and `cohesion`, count faces instead.
 - A [longitude/latitude map](../guide/lon-lat.md) gets true areas and lengths on its ellipsoid, and shares go
   by true area. The metrics marked *in cells* count cells and faces there too, whatever their size.
+- So does a map in a cylindrical projection. Where [another projection](../guide/projections.md) distorts areas or lengths by
+  over a tenth, the metrics that depend on them are `null`, and refused if they are named.
 - On a map that cannot be measured, such as a rotated grid in degrees, the metrics marked *metres*
   are `null`, and the rest count cells and faces.
 - Those marked *cores* are of [core areas](../guide/core-areas.md). Ask for them with `--edge-depth`, or by name.

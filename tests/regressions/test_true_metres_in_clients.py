@@ -86,9 +86,9 @@ def test_python_measures_an_array_on_the_ground():
     place["origin"] = AT_60_NORTH[0], AT_60_NORTH[3]
     with warnings.catch_warnings():
         warnings.simplefilter("error")
-        assert patchcensus.run(CELLS, **place).landscape["ta"] == pytest.approx(50.17, rel=1e-3)
+        assert patchcensus.run(CELLS, **place).landscape["ta"].item() == pytest.approx(50.17, rel=1e-3)
     with pytest.warns(patchcensus.MapWarning, match="distorts areas"):
-        assert patchcensus.run(CELLS, map_units=True, **place).landscape["ta"] == 200
+        assert patchcensus.run(CELLS, map_units=True, **place).landscape["ta"].item() == 200
 
 
 def test_python_is_told_how_to_convert_kilometres():
@@ -96,4 +96,4 @@ def test_python_is_told_how_to_convert_kilometres():
     with pytest.raises(patchcensus.BadInput, match="kilometres") as refusal:
         patchcensus.run(array)
     converted = eval(str(refusal.value).split("convert them with: ")[1], {"array": array})
-    assert patchcensus.run(converted).landscape["ta"] == 20_000
+    assert patchcensus.run(converted).landscape["ta"].item() == 20_000

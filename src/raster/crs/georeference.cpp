@@ -77,7 +77,7 @@ void turn_if_columns_go_round(Georeference& found, OGRSpatialReferenceH crs) {
   found.is_transposed ^= transpose_if_columns_go_round(found.map, plane_of(crs).period);
 }
 
-Result<Georeference> interpret(const Evidence& evidence, const std::string& path) {
+Result<Georeference> interpret(const Evidence& evidence, const std::string& path, bool is_vrt) {
   TRY_ASSIGN(const auto grid, fit_grid(evidence.coordinates, evidence.transform));
   Georeference found{.is_transposed = is_transposed(evidence.coordinates)};
   MapInfo& map = found.map;
@@ -142,7 +142,9 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
         remedies_for_file_with_unit(proj_string_of(map.crs_wkt).value_or(""),
                                     is_converted ? corners_of(map.shape, map.transform) : "");
   }
-  if (auto doubt = doubt_about_kilometres(map, reference, shell_word(path)); !doubt.empty()) {
+  // The files beneath a VRT may state their unit, and are refused with better advice if they do.
+  if (auto doubt = doubt_about_kilometres(map, reference, shell_word(path));
+      !doubt.empty() && !is_vrt) {
     return fail(Problem::bad_input,
                 "The map lies outside the area of its CRS, and would lie inside if its coordinates "
                 "were kilometres; {}",
@@ -210,8 +212,10 @@ Result<std::string> proj_string_of(const std::string& crs_wkt) {
 
 Result<Georeference> read_georeference(GDALDatasetH dataset) {
   TRY_ASSIGN(const Evidence evidence, gather_evidence(dataset));
+  GDALDriverH driver = GDAL(GDALGetDatasetDriver)(dataset);
+  const bool is_vrt = driver != nullptr && text_of(GDAL(GDALGetDriverShortName)(driver)) == "VRT";
   TRY_ASSIGN(Georeference found,
-             interpret(evidence, without_remote_prefix(GDAL(GDALGetDescription)(dataset))));
+             interpret(evidence, without_remote_prefix(GDAL(GDALGetDescription)(dataset)), is_vrt));
   const std::string& path = evidence.read_by_gdal_from;
   if (!path.empty()) TRY(check_gdal_places(path, found.map));
   return found;
