@@ -212,8 +212,7 @@ Result<std::string> proj_string_of(const std::string& crs_wkt) {
 
 Result<Georeference> read_georeference(GDALDatasetH dataset) {
   TRY_ASSIGN(const Evidence evidence, gather_evidence(dataset));
-  GDALDriverH driver = GDAL(GDALGetDatasetDriver)(dataset);
-  const bool is_vrt = driver != nullptr && text_of(GDAL(GDALGetDriverShortName)(driver)) == "VRT";
+  const bool is_vrt = driver_of(dataset) == "VRT";
   TRY_ASSIGN(Georeference found,
              interpret(evidence, without_remote_prefix(GDAL(GDALGetDescription)(dataset)), is_vrt));
   const std::string& path = evidence.read_by_gdal_from;
