@@ -212,7 +212,7 @@ Result<std::string> proj_string_of(const std::string& crs_wkt) {
 
 Result<Georeference> read_georeference(GDALDatasetH dataset) {
   TRY_ASSIGN(const Evidence evidence, gather_evidence(dataset));
-  const bool is_vrt = driver_of(dataset) == "VRT";
+  const bool is_vrt = driver_of(dataset) == "VRT" && !evidence.is_array;
   TRY_ASSIGN(Georeference found,
              interpret(evidence, without_remote_prefix(GDAL(GDALGetDescription)(dataset)), is_vrt));
   const std::string& path = evidence.read_by_gdal_from;
