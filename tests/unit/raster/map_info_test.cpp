@@ -47,15 +47,15 @@ TEST_F(MapInfos, WithoutACrsUnitsAreMetresWithAWarning) {
 }
 
 TEST_F(MapInfos, DistortionAnywhereOnTheMapGetsAWarning) {
-  // Web Mercator is 0.7% out at the equator, and four times too large at 60 degrees.
-  const auto from_the_equator_to = [&](double north) {
+  // At 6,000 km from its pole, this projection stretches the parallels by 13%.
+  const auto from_the_pole_to = [&](double north) {
     const double height = north / 99.5;
     return info_of({.values = pattern(2, 100),
-                    .crs = "EPSG:3857",
+                    .crs = "EPSG:6931",
                     .transform = {0, 10, 0, north + height / 2, 0, -height}});
   };
-  EXPECT_THAT(from_the_equator_to(1000).warnings, IsEmpty());
-  EXPECT_THAT(from_the_equator_to(8'399'738).warnings, ElementsAre(HasSubstr("298.7%")));
+  EXPECT_THAT(from_the_pole_to(1000).warnings, IsEmpty());
+  EXPECT_THAT(from_the_pole_to(6'000'000).warnings, ElementsAre(HasSubstr("lengths by up to 13.")));
   EXPECT_THAT(info_of({.crs = "EPSG:6931", .transform = {-5, 10, 0, 5, 0, -10}}).warnings,
               IsEmpty());
 }
