@@ -79,7 +79,8 @@ with_files_kilometres <- function(read, file, fresh) {
 ask_about_file <- function(file, ...) {
   # Alone, * would refuse the values that look like no-data, such as -9999.
   all_as_one <- "--reclass=-1.7976931348623157e308..1.7976931348623157e308=1,*=1"
-  jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", all_as_one, flags_of(list(...)), "--", file)))
+  flags <- flags_of(list(fill = "none", ...))
+  jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", all_as_one, flags, "--", file)))
 }
 
 # The program's remedies are for files.
