@@ -90,10 +90,11 @@ Result<> check_may_have_layers(const Job& job) {
               outputs.begin()->first);
 }
 
-Result<Cost> fit_job(Job& job, std::span<const MapInfo> maps) {
+Result<Cost> fit_job(Job& job, std::span<const MapInfo> as_opened) {
   const Analysis& analysis = analysis_of(job);
-  TRY(check_map_count(job, maps.size()));
-  for (const MapInfo& other : maps.subspan(1)) TRY(check_same_grid(maps.front(), other));
+  TRY(check_map_count(job, as_opened.size()));
+  for (const MapInfo& other : as_opened.subspan(1)) TRY(check_same_grid(as_opened.front(), other));
+  std::vector<MapInfo> maps(as_opened.begin(), as_opened.end());
   for (const MapInfo& map : maps) TRY(check_legend(job, map));
   TRY(fit_to_map(job, maps.front()));
   TRY(check_job(job, maps.front()));

@@ -103,6 +103,11 @@ struct MapRecord {
   bool wraps = false;
   double turn_cols = 0;
 
+  // As in MapInfo, whose cell_on_the_map() is `cell`. Versions up to 0.3.0 set none of these.
+  bool is_cylindrical = false;
+  RowSpacing spacing = RowSpacing::even;
+  Distortion distortion;
+
   // False in the records of earlier releases. See control/earlier_records.h.
   bool has_current_grid = false;
 
