@@ -96,6 +96,8 @@ export interface Job {
   raster: string;
   version: string;
   further_rasters?: { raster: string; version: string }[];
+  /** If so, the job was done for each of those maps. */
+  layers?: true;
   request: CensusRequest;
   request_omits?: (keyof CensusRequest)[];
   driver: string;
@@ -131,6 +133,7 @@ export interface Subject {
 
 export interface ClassResult extends Subject {
   class: number;
+  name?: string;
 }
 
 export interface Census {
@@ -158,6 +161,12 @@ export interface RegionResult extends Census {
 export type Result = { warnings: string[]; run: Run } & (
   (Census & { regions?: undefined }) | { regions: RegionResult[]; digest?: undefined }
 );
+
+/** The result of a job on several maps. Each of `run.maps` has what differs in that map's `run`. */
+export interface Layers {
+  layers: (Result & { layer: string })[];
+  run: Run & { maps: (Partial<Run> & { name: string; version: string })[] };
+}
 
 export interface Cluster {
   node: string;

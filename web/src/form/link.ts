@@ -23,15 +23,17 @@ export function paramsOf(request: CensusRequest, lost: OptionName[], jobWithPoly
   return { census: text === "{}" ? undefined : text, lost: lost.join() || undefined };
 }
 
-export function linkToFormOf({ id, raster, request, request_omits = [] }: Job): string {
+export function linkToFormOf({ id, raster, version, request, request_omits = [] }: Job): string {
   const hasOwnPolygons = request.region_field && (!request.regions || jobWithRegions(request));
   const params = paramsOf(request, request_omits, hasOwnPolygons ? id : undefined);
-  return withParams(href("maps", raster), params);
+  return withParams(href("maps", raster), { ...params, version });
 }
 
 export interface Restored {
   request: CensusRequest;
   lost: OptionName[];
+  /** Of the map on which the link was made. */
+  version?: string;
 }
 
 function requestInLink(): CensusRequest {
@@ -47,9 +49,11 @@ function requestInLink(): CensusRequest {
 export async function formInLink(): Promise<Restored> {
   const request = requestInLink();
   const lost = (param("lost")?.split(",") ?? []) as OptionName[];
-  if (request.regions || !request.region_field) return { request, lost };
+  const version = param("version");
+  if (request.regions || !request.region_field) return { request, lost, version };
   return {
     request: { ...request, region_field: undefined, radii: undefined },
     lost: [...lost, "regions"],
+    version,
   };
 }

@@ -1,10 +1,11 @@
 // The patch that the reader has clicked: its outline on the map, and a card with its metrics.
 import type MapBrowserEvent from "ol/MapBrowserEvent";
 import { useEffect } from "preact/hooks";
-import type { CensusRequest } from "../api/types";
+import type { CensusRequest, Rect } from "../api/types";
 import type { Groups } from "../map/classes";
 import { useSurface } from "../map/map_view";
 import { Pin } from "../map/overlays";
+import type { Plane } from "../map/plane";
 import { ClassLabel } from "../result/report";
 import { count, number } from "../ui/format";
 import { Problem } from "../ui/notice";
@@ -53,6 +54,18 @@ function Metrics({ row, request }: { row: PatchRow; request: CensusRequest }) {
   );
 }
 
+/** Whether the box touches a side of the window, beyond which the map goes on. */
+function touchesWindow(box: Rect, window: Rect, { whole, layout }: Plane): boolean {
+  return [0, 1].some((i) => {
+    const end = window[i] + window[i + 2];
+    const goesRound = i === 0 && layout.wraps && window[2] < whole[2];
+    return (
+      (box[i] === window[i] && (goesRound || window[i] > 0)) ||
+      (box[i] + box[i + 2] === end && (goesRound || end < whole[i + 2]))
+    );
+  });
+}
+
 interface PickedPatchProps {
   pick: Pick;
   request: CensusRequest;
@@ -79,6 +92,7 @@ export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps
     if (pick.fly) show();
   }, [traced.value]);
   const row = measured.value?.row;
+  const isCut = !!trace && touchesWindow(trace.box, area, plane);
   const error = traced.error ?? measured.error;
   return (
     <>
@@ -91,6 +105,12 @@ export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps
             ✕
           </button>
         </div>
+        {isCut && (
+          <p>
+            <strong>Only the part inside the window.</strong> The patch reaches the window's edge,
+            and may go on beyond it.
+          </p>
+        )}
         {row && <Metrics row={row} request={request} />}
         {trace && !measured.value && !error && <p class="loading">Measuring…</p>}
         {trace && !trace.whole && (
@@ -100,7 +120,11 @@ export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps
           </p>
         )}
         {trace && (request.grid || request.region_field) && (
-          <p class="muted">This is the whole patch, before the regions cut it.</p>
+          <p class="muted">
+            {isCut
+              ? "The regions do not cut it further."
+              : "This is the whole patch, before the regions cut it."}
+          </p>
         )}
         {trace && (
           <p class="heading muted">

@@ -16,6 +16,7 @@ interface Change {
   transitions: { from: Value; to: Value; cells: number; area_ha: Value }[];
   differences: { class: Value; metric: string; before: Value; after: Value; difference: Value }[];
   legend: { class: number; name: string | null; colour: string | null }[];
+  regions?: { region: string; transitions: Change["transitions"] }[];
   fates?: { class: number; fate: string; patches: number }[];
 }
 
@@ -53,6 +54,35 @@ function Grid({ head, rows }: { head: ComponentChildren[]; rows: ComponentChildr
         </tbody>
       </table>
     </div>
+  );
+}
+
+const MAX_ROWS = 1000;
+
+function ByRegion({ change: { regions = [] }, label }: PartProps) {
+  const rows = regions.flatMap(({ region, transitions }) =>
+    transitions.map((each) => ({ region, ...each })),
+  );
+  return (
+    <Section title="Transitions by region">
+      <Grid
+        head={["Region", "From", "To", "Cells", "Hectares"]}
+        rows={rows
+          .slice(0, MAX_ROWS)
+          .map(({ region, from, to, cells, area_ha }) => [
+            region,
+            label(from, "No data"),
+            label(to, "No data"),
+            number(cells),
+            number(area_ha),
+          ])}
+      />
+      {rows.length > MAX_ROWS && (
+        <p class="muted">
+          The first {number(MAX_ROWS)} of {number(rows.length)} rows; download the result for all.
+        </p>
+      )}
+    </Section>
   );
 }
 
@@ -146,9 +176,15 @@ export function ChangeResult(props: { result: Result; catalogue: Catalogue; grou
       {props.result.warnings.map((warning) => (
         <Notice kind="warning">{warning}</Notice>
       ))}
-      <Matrix change={change} label={label} />
-      <Differences change={change} label={label} catalogue={props.catalogue} />
-      <Fates change={change} label={label} />
+      {change.regions ? (
+        <ByRegion change={change} label={label} />
+      ) : (
+        <>
+          <Matrix change={change} label={label} />
+          <Differences change={change} label={label} catalogue={props.catalogue} />
+          <Fates change={change} label={label} />
+        </>
+      )}
     </>
   );
 }

@@ -19,10 +19,10 @@ function save(name: string, content: Blob) {
   setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
 }
 
-function tidyRows({ classes = [], landscape }: Census, ending = ""): string {
+function tidyRows({ classes = [], landscape }: Census, layer: string, ending = ""): string {
   const rows = (level: string, code: number | "NA", metrics: object) =>
     Object.entries(metrics).map(
-      ([name, value]) => `1,${level},${code},NA,${name},${value ?? "NA"}${ending}\n`,
+      ([name, value]) => `${layer},${level},${code},NA,${name},${value ?? "NA"}${ending}\n`,
     );
   return [
     ...classes.flatMap((each) => rows("class", each.class, each.metrics)),
@@ -31,12 +31,12 @@ function tidyRows({ classes = [], landscape }: Census, ending = ""): string {
 }
 
 /** landscapemetrics' tidy table, as `--format csv` prints it. */
-function tidyTable(result: Result): Blob {
+function tidyTable(result: Result, layer: string): Blob {
   const header = "layer,level,class,id,metric,value";
-  if (!result.regions) return new Blob([`${header}\n`, tidyRows(result)]);
+  if (!result.regions) return new Blob([`${header}\n`, tidyRows(result, layer)]);
   return new Blob([
     `${header},region\n`,
-    ...result.regions.map((each) => tidyRows(each, `,${csvField(each.region)}`)),
+    ...result.regions.map((each) => tidyRows(each, layer, `,${csvField(each.region)}`)),
   ]);
 }
 
@@ -97,7 +97,9 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
     <Section title="Downloads">
       <p class="actions">
         {["census", "density"].includes(job.kind) &&
-          button("Metrics (CSV)", ".csv", async () => tidyTable(result))}
+          button("Metrics (CSV)", ".csv", async () =>
+            tidyTable(result, job.layers ? job.raster : "1"),
+          )}
         {button("Everything (JSON)", ".json", async () =>
           wholeBody(
             await send(`${jobPath(job.id)}/result`),

@@ -5,9 +5,13 @@ import { href } from "../route";
 import { count, duration, moment, number } from "../ui/format";
 import { Notice, Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
+import { mapsOf } from "./use_job";
 
 export function mapNames(job: Job): string {
-  return [job, ...(job.further_rasters ?? [])].map((each) => each.raster).join(" → ");
+  const names = mapsOf(job).map((each) => each.raster);
+  return job.layers && names.length > 1
+    ? `${names[0]} and ${names.length - 1} more`
+    : names.join(" → ");
 }
 
 /** What was asked, in a few words each. */

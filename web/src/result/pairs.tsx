@@ -1,11 +1,11 @@
 // The numbers of two jobs, next to each other.
 import * as Plot from "@observablehq/plot";
 import type { ComponentChildren } from "preact";
-import type { Census, Metric, Subject } from "../api/types";
-import type { Group, Groups } from "../map/classes";
+import type { Metric } from "../api/types";
 import { Chart } from "../ui/chart";
 import { capital, number } from "../ui/format";
 import { classAxis, metricAxis } from "./charts";
+import type { Pair } from "./class_pairs";
 
 export const LETTERS = ["A", "B"];
 
@@ -50,37 +50,17 @@ export function PairTable({
   );
 }
 
-interface Pair {
-  group: Group;
-  subjects: (Subject | undefined)[];
-}
-
-/** Classes are matched by code. One that the jobs group differently gets both its names. */
-export function pairsOf(groupings: Groups[], censuses: Census[]): Pair[] {
-  const codes = new Set(censuses.flatMap((census) => census.classes.map((each) => each.class)));
-  return [...codes]
-    .sort((a, b) => a - b)
-    .map((code) => {
-      const subjects = censuses.map((census) => census.classes.find((each) => each.class === code));
-      const groups = groupings.filter((_, i) => subjects[i]).map((each) => each.of(code));
-      return {
-        subjects,
-        group: { ...groups[0], name: [...new Set(groups.map((group) => group.name))].join(" / ") },
-      };
-    });
-}
-
 export function PairBars({ pairs, metric }: { pairs: Pair[]; metric: Metric }) {
-  const bars = pairs.flatMap(({ group, subjects }) =>
+  const bars = pairs.flatMap(({ subjects }, row) =>
     subjects.map((subject, i) => ({
-      code: group.code,
+      row,
       letter: LETTERS[i],
       value: subject?.metrics[metric.name],
     })),
   );
   const { marginLeft, scale } = classAxis(
-    pairs.map((pair) => pair.group.code),
-    (code) => pairs.find((pair) => pair.group.code === code)!.group.name,
+    pairs.map((_, row) => row),
+    (row) => pairs[row].group.name,
   );
   const options: Plot.PlotOptions = {
     height: 44 + 26 * pairs.length,
@@ -94,7 +74,7 @@ export function PairBars({ pairs, metric }: { pairs: Pair[]; metric: Metric }) {
       Plot.barX(bars, {
         x: "value",
         y: "letter",
-        fy: "code",
+        fy: "row",
         fill: (bar) => `var(--side-${bar.letter})`,
       }),
     ],

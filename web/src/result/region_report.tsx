@@ -23,7 +23,13 @@ export function useRegionShapes(job?: Job, result?: Result, plane?: Plane) {
 
 /** Which number stands for each region: a metric, of one class or of all together. */
 export function useRegionMeasure(regions: RegionResult[] | undefined, catalogue: Catalogue) {
-  const [code, setCode] = useState(numbersParam("of", 1)?.[0]);
+  const [chosen, setCode] = useState(numbersParam("of", 1)?.[0]);
+  // A class that no region has would leave the table blank.
+  const isThere = useMemo(
+    () => regions?.some(({ classes }) => classes.some((each) => each.class === chosen)),
+    [regions, chosen],
+  );
+  const code = isThere === false ? undefined : chosen;
   const [wanted, setMetric] = useState(param("metric"));
   useParams({ metric: wanted, of: code?.toString() });
   const measure = useMemo(() => {

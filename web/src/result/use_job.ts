@@ -1,5 +1,6 @@
+import { useMemo } from "preact/hooks";
 import { get, jobPath } from "../api/client";
-import type { CensusRequest, Job, Result } from "../api/types";
+import type { CensusRequest, Job, Layers, Result } from "../api/types";
 import { Groups } from "../map/classes";
 import { Plane } from "../map/plane";
 import { useLoad } from "../ui/use_load";
@@ -38,8 +39,23 @@ function asItRan(job: Job, whole?: CensusRequest, asRun?: CensusRequest): Job {
   return { ...job, request, request_omits: source ? undefined : job.request_omits };
 }
 
-/** Follows a job to its end. Each long poll returns the moment that it ends. */
-export function useJob(id = "") {
+/** What one of a job's maps would have given alone. */
+function layerOf(whole: Result | Layers, layer: number): Result {
+  if (!("layers" in whole)) return withAbsentClasses(whole);
+  const { layer: _, ...own } = whole.layers[layer];
+  return withAbsentClasses({ ...own, run: { ...whole.run, ...whole.run.maps[layer] } });
+}
+
+export const mapsOf = (job: Job) => [
+  { raster: job.raster, version: job.version },
+  ...(job.further_rasters ?? []),
+];
+
+/**
+ * Follows a job to its end. Each long poll returns the moment that it ends.
+ * Of a job on several maps, `result` is for the one with that name, or else the first.
+ */
+export function useJob(id = "", layerName?: string) {
   let wait = 0;
   const poll = async () => {
     if (!id) return undefined;
@@ -50,18 +66,24 @@ export function useJob(id = "") {
   const status = useLoad(id, poll, (job) => (job?.state === "pending" ? 0 : undefined));
   const job = status.value;
   const done = job?.state === "done";
-  const result = useLoad(`${id} ${done}`, async () =>
-    done ? withAbsentClasses(await get(`${jobPath(id)}/result`)) : undefined,
+  const loaded = useLoad(`${id} ${done}`, async () =>
+    done ? get<Result | Layers>(`${jobPath(id)}/result`) : undefined,
   );
+  const layer = Math.max(
+    0,
+    job?.layers ? mapsOf(job).findIndex(({ raster }) => raster === layerName) : 0,
+  );
+  const result = useMemo(() => loaded.value && layerOf(loaded.value, layer), [loaded.value, layer]);
   const isShortened = !!job?.request_omits;
   const whole = useLoad(`${id} ${isShortened}`, async () =>
     isShortened ? get<CensusRequest>(`${jobPath(id)}/request`) : undefined,
   );
   const isKnown = !isShortened || !!(whole.value ?? whole.error);
   return {
-    job: job && isKnown ? asItRan(job, whole.value, result.value?.run.job) : undefined,
-    result: isKnown ? result.value : undefined,
-    error: status.error ?? result.error,
+    job: job && isKnown ? asItRan(job, whole.value, result?.run.job) : undefined,
+    result: isKnown ? result : undefined,
+    map: job && mapsOf(job)[layer],
+    error: status.error ?? loaded.error,
   };
 }
 

@@ -55,6 +55,18 @@ function LostOptions({ lost, onAccept }: { lost: OptionName[]; onAccept: () => v
   );
 }
 
+function ReplacedMap({ onAccept }: { onAccept: () => void }) {
+  return (
+    <Notice kind="problem" title="This map has been replaced">
+      <p>
+        The link was made on an earlier map of this name, so the numbers may now differ from those
+        that its sender saw.
+      </p>
+      <button onClick={onAccept}>Use the new map</button>
+    </Notice>
+  );
+}
+
 function whatIsMissing(request: CensusRequest): string | undefined {
   if (request.metrics?.length === 0) return "Choose a metric first";
   if (request.grid === "") return "Give the squares a side first";
@@ -117,16 +129,23 @@ function Workbench({ plane, first, catalogue }: WorkbenchProps) {
     setDrawing(false);
     change({ window, bbox: undefined });
   };
-  const missing = lost.length > 0 ? "Settle the lost options first" : whatIsMissing(request);
+  const [version, setVersion] = useState(first.version ?? plane.map.version);
+  const isReplaced = version !== plane.map.version;
+  const missing = isReplaced
+    ? "Accept the new map first"
+    : lost.length > 0
+      ? "Settle the lost options first"
+      : whatIsMissing(request);
   const live = useLiveCensus(plane, missing ? undefined : request);
   const reading = useReading(catalogue, plane, live.shown?.job, live.shown?.result);
   const regroup = (fields: CensusRequest) => {
     change(fields);
     reading.setCode(undefined);
+    reading.measure.setCode(undefined);
   };
   const current = live.current ? live.shown?.job : undefined;
   const params = paramsOf(request, lost, useJobWithPolygons(request, current?.id));
-  useParams({ ...params, polygons: undefined });
+  useParams({ ...params, version, polygons: undefined });
   // Only the cluster turns a bbox into cells.
   const window = request.bbox ? current?.request.window : request.window;
 
@@ -140,6 +159,7 @@ function Workbench({ plane, first, catalogue }: WorkbenchProps) {
     <div class="workbench">
       <div class="panel scrolling form">
         <h1>{plane.map.name}</h1>
+        {isReplaced && <ReplacedMap onAccept={() => setVersion(plane.map.version)} />}
         {lost.length > 0 && <LostOptions lost={lost} onAccept={() => setLost([])} />}
         {!live.shown &&
           plane.layout.warnings.map((warning) => <Notice kind="warning">{warning}</Notice>)}

@@ -9,7 +9,8 @@ import { WindowFrame } from "../map/overlays";
 import type { Plane } from "../map/plane";
 import { RequestChips } from "../result/job_text";
 import { Meaning, metricOptions, metricsIn } from "../result/metric_table";
-import { LETTERS, PairBars, pairsOf, PairTable } from "../result/pairs";
+import { pairsOf } from "../result/class_pairs";
+import { LETTERS, PairBars, PairTable } from "../result/pairs";
 import { ClassLabel } from "../result/report";
 import { useJob, usePlaneOf } from "../result/use_job";
 import { href } from "../route";
@@ -80,7 +81,7 @@ function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
   );
   const [wanted, setName] = useState("np");
   const name = metrics.has(wanted) ? wanted : [...metrics.keys()][0];
-  const pairs = pairsOf([a.groups, b.groups], censuses);
+  const pairs = pairsOf(sides.map((side, i) => ({ ...side, census: censuses[i] })));
   const landscapes = censuses.map((census) => census.landscape);
   return (
     <div class="page wide">
@@ -154,7 +155,7 @@ function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
 function useSide(id: string): { side?: Side; error?: Error } {
   const { job, result, error } = useJob(id);
   const { plane, groups, error: mapError } = usePlaneOf(job);
-  if (job?.state === "failed" || (job && job.kind !== "census")) {
+  if (job?.state === "failed" || (job && (job.kind !== "census" || job.layers))) {
     return { error: new Error(`The job ${id} has no census to compare; choose another.`) };
   }
   return job && result && (plane || mapError)

@@ -1,3 +1,4 @@
+import { useState } from "preact/hooks";
 import type { Catalogue } from "../api/client";
 import type { Job, Result } from "../api/types";
 import { linkToFormOf } from "../form/link";
@@ -12,9 +13,9 @@ import { Downloads } from "../result/downloads";
 import { JobSummary, mapNames, Pending, RequestChips, StateBadge } from "../result/job_text";
 import { Findings, ReadingLayers, useReading, type Reading } from "../result/reading";
 import { useRegionShapes } from "../result/region_report";
-import { useJob, usePlaneOf } from "../result/use_job";
-import { href } from "../route";
-import { CopyLink } from "../ui/controls";
+import { mapsOf, useJob, usePlaneOf } from "../result/use_job";
+import { href, param, useParams } from "../route";
+import { CopyLink, Menu } from "../ui/controls";
 import { Awaiting, Problem } from "../ui/notice";
 
 function Title({ job, result }: { job: Job; result?: Result }) {
@@ -26,7 +27,7 @@ function Title({ job, result }: { job: Job; result?: Result }) {
         </h1>
         <span class="actions">
           <CopyLink />
-          {job.kind === "census" && (
+          {job.kind === "census" && !job.layers && (
             <a class="button" href={linkToFormOf(job)}>
               Change and run again
             </a>
@@ -92,14 +93,24 @@ function JobMap({ job, result, reading, error }: JobMapProps) {
 }
 
 export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue }) {
-  const { job, result, error } = useJob(id);
-  const { plane, error: mapError } = usePlaneOf(job);
+  const [layer, setLayer] = useState(param("layer"));
+  useParams({ layer });
+  const { job, result, map, error } = useJob(id, layer);
+  const { plane, error: mapError } = usePlaneOf(job && { ...job, ...map });
   const reading = useReading(catalogue, plane, job, job?.kind === "census" ? result : undefined);
   if (!job) return <Awaiting error={error} />;
   return (
     <div class="split">
       <div class="panel scrolling">
         <Title job={job} result={result} />
+        {job.layers && map && (
+          <Menu
+            label="The map to show"
+            value={map.raster}
+            options={mapsOf(job).map(({ raster }) => [raster, raster])}
+            onChange={setLayer}
+          />
+        )}
         <Problem error={error} />
         {job.state === "pending" && <Pending job={job} />}
         {job.reason && <Problem error={new Error(job.reason)} title="This job has no result" />}
@@ -114,11 +125,11 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
             ) : (
               <AnalysisResult result={result} />
             )}
-            <Downloads job={job} result={result} />
+            <Downloads job={{ ...job, ...map }} result={result} />
           </>
         )}
       </div>
-      <JobMap job={job} result={result} reading={reading} error={mapError} />
+      <JobMap key={map?.version} job={job} result={result} reading={reading} error={mapError} />
     </div>
   );
 }

@@ -11,7 +11,7 @@ function JobRow({ job, ticked, onTick }: { job: Job; ticked: boolean; onTick: ()
   return (
     <tr>
       <td>
-        {job.state === "done" && job.kind === "census" && (
+        {job.state === "done" && job.kind === "census" && !job.layers && (
           <input
             type="checkbox"
             aria-label={`Compare ${job.id}`}
