@@ -4,6 +4,7 @@
 
 #include "analyses/run_locally.h"
 #include "census/absent_classes.h"
+#include "census/measured_map.h"
 #include "census/region_job.h"
 #include "census/report.h"
 #include "cli/job_options.h"
@@ -144,10 +145,11 @@ Result<Maps> open_maps(const RunOptions& options, std::span<const RasterArgument
 Result<ResultDocument> count_maps(const RunOptions& options,
                                   std::span<const RasterArgument> rasters, Job job,
                                   RegionsByGrid& known) {
-  TRY_ASSIGN(const Maps maps, open_maps(options, rasters, job));
+  TRY_ASSIGN(Maps maps, open_maps(options, rasters, job));
   std::vector<MapInfo> infos;
   for (const auto& map : maps) infos.push_back(map->info());
   TRY(fit_job(job, infos));
+  for (auto& map : maps) map = as_measured_by(job, map);
   return take_census(options, job, maps, known);
 }
 

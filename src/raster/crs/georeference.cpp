@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "grid/projection_period.h"
 #include "grid/way_round.h"
 #include "raster/crs/coordinate_arrays.h"
 #include "raster/crs/crs_pair.h"
@@ -76,7 +77,7 @@ void turn_if_columns_go_round(Georeference& found, OGRSpatialReferenceH crs) {
   found.is_transposed ^= transpose_if_columns_go_round(found.map, plane_of(crs).period);
 }
 
-Result<Georeference> interpret(const Evidence& evidence, const std::string& path) {
+Result<Georeference> interpret(const Evidence& evidence, const std::string& path, bool is_vrt) {
   TRY_ASSIGN(const auto grid, fit_grid(evidence.coordinates, evidence.transform));
   Georeference found{.is_transposed = is_transposed(evidence.coordinates)};
   MapInfo& map = found.map;
@@ -101,11 +102,11 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
     return found;
   }
   if (crs && evidence.lacks_origin) {
-    if (is_geographic(crs.get())) {
-      return fail(
-          Problem::bad_input,
-          "The size of a degree depends on the latitude; give the array's upper left corner "
-          "with origin=(WEST, NORTH).");
+    if (is_geographic(crs.get()) || cylinder_in_wkt(map.crs_wkt)) {
+      return fail(Problem::bad_input,
+                  "The size of a {} depends on the latitude; give the array's upper left corner "
+                  "with origin=(WEST, NORTH).",
+                  is_geographic(crs.get()) ? "degree" : "cell in this projection");
     }
     map.warnings.emplace_back(
         "The array's upper left corner is taken to be at 0, 0 of its CRS; to place regions and "
@@ -119,7 +120,8 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
 
   map.transform = grid ? grid->transform : *evidence.transform;
   TRY(check_transform(map.transform, "The map"));
-  Reference reference{crs.get(), grid ? grid->unit : evidence.inherited_unit, evidence.remedies};
+  Reference reference{crs.get(), grid ? grid->unit : evidence.inherited_unit, evidence.remedies,
+                      evidence.lacks_origin};
   if (!grid && !evidence.is_array && is_projected(crs.get())) {
     const auto doubt = doubt_about(reference.unit, crs.get(), map.shape, map.transform);
     if (doubt) return fail(refusal_of(*doubt, path));
@@ -139,6 +141,14 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
     reference.remedies =
         remedies_for_file_with_unit(proj_string_of(map.crs_wkt).value_or(""),
                                     is_converted ? corners_of(map.shape, map.transform) : "");
+  }
+  // The files beneath a VRT may state their unit, and are refused with better advice if they do.
+  if (auto doubt = doubt_about_kilometres(map, reference, shell_word(path));
+      !doubt.empty() && !is_vrt) {
+    return fail(Problem::bad_input,
+                "The map lies outside the area of its CRS, and would lie inside if its coordinates "
+                "were kilometres; {}",
+                doubt);
   }
   turn_if_columns_go_round(found, crs.get());
   measure_cells(map, reference);
@@ -202,8 +212,9 @@ Result<std::string> proj_string_of(const std::string& crs_wkt) {
 
 Result<Georeference> read_georeference(GDALDatasetH dataset) {
   TRY_ASSIGN(const Evidence evidence, gather_evidence(dataset));
+  const bool is_vrt = driver_of(dataset) == "VRT" && !evidence.is_array;
   TRY_ASSIGN(Georeference found,
-             interpret(evidence, without_remote_prefix(GDAL(GDALGetDescription)(dataset))));
+             interpret(evidence, without_remote_prefix(GDAL(GDALGetDescription)(dataset)), is_vrt));
   const std::string& path = evidence.read_by_gdal_from;
   if (!path.empty()) TRY(check_gdal_places(path, found.map));
   return found;
