@@ -1,7 +1,6 @@
 #include "analyses/density/density.h"
 
-#include "census/region_job.h"
-#include "regions/region_warnings.h"
+#include "analyses/regions/region_workload.h"
 
 namespace patchcensus {
 
@@ -34,11 +33,13 @@ DensitySums DensitySums::read(Reader& in) {
 
 // The classes' shares are metrics too, so that every table of metrics has them.
 Json summary_of(const DensitySums& sums, const CellSize& cell) {
-  const auto ratio = [](Uint128 part, Uint128 whole) {
-    return whole == 0 ? Json() : Json(static_cast<double>(part) / static_cast<double>(whole));
+  const auto ratio = [&](Uint128 part, Uint128 whole) {
+    return whole == 0 || cell.spoiled.shares
+               ? Json()
+               : Json(static_cast<double>(part) / static_cast<double>(whole));
   };
   const auto hectares = [&](Uint128 size) {
-    return cell.gives_metres() ? Json(area_ha(cell, size)) : Json();
+    return cell.gives_areas() ? Json(area_ha(cell, size)) : Json();
   };
   DensitySums::Amount forest;
   for (const auto& of_class : sums.classes) forest += of_class;
@@ -71,12 +72,9 @@ std::string entry_of(const std::string& region, const DensitySums& sums, const C
 
 Result<Json> rest_of_result(const Inputs& inputs, const DensityQuestion& asked,
                             const ClassesSeen& seen) {
-  const Job& job = inputs.job;
   Json result = Json::object();
   TRY(warn_of_absent_classes(inputs, asked.forest, seen, result));
-  if (!job.grid) add_warnings(warnings_about(*inputs.regions, inputs.map->info()), result);
-  add_warnings_and_run(result, job, inputs.map->info());
-  if (job.grid) result["run"]["grid"] = describe_grid(job, inputs.map->info());
+  add_warnings_and_run_of_regions(inputs, result);
   return result;
 }
 
