@@ -11,7 +11,7 @@ from faults.report import faults_that_hit, report, violations_text
 from faults.rig.episode import FAULTS
 from faults.rig.import_faults import ON_IMPORTS
 from faults.rig.injector import COMBINATIONS, DRAWN, LONG_OUTAGE
-from faults.stories import STORIES
+from faults.stories import QUERY_STORIES, STORIES
 from faults.trial import SHAPES, STRAINED_SETTINGS, run_trial
 
 ROTATION = ("plain", "s3", "wide", "clocks", "packs", "s3-packs", "elastic", "s3-elastic", "cores",
@@ -49,7 +49,7 @@ def draw_kinds(shape, count, random):
 def sweep_lists(random):
     """(shape, kinds): each kind that the stories lack, on a shape that it fits; and on the elastic
     shapes, changes of the pools between other faults."""
-    told = {kind for _, kinds in STORIES.values() for kind in kinds}
+    told = {kind for _, kinds in (STORIES | QUERY_STORIES).values() for kind in kinds}
     for shape in STRAINED_SETTINGS:
         kinds = [kind for kind in FAULTS if FAULTS[kind].needs == shape]
         told.update(kinds)
@@ -96,6 +96,7 @@ class Campaign:
         trials += [(f"{number}-{shape}", shape, kinds)
                    for number, (shape, kinds) in enumerate(sweep_lists(Random(self._seed)))]
         trials.sort(key=lambda trial: (LONG_OUTAGE in trial[2], len(trial[2])), reverse=True)
+        trials += [(name, *story) for name, story in QUERY_STORIES.items()]
         with ThreadPoolExecutor(clusters) as pool:
             for running in [pool.submit(self._trial, *trial, self._seed * 1000 + number, self._small)
                             for number, trial in enumerate(trials)]:

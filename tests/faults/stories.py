@@ -41,3 +41,12 @@ STORIES = {
     "cores": ("cores", ["kill-busy-workers", "freeze-70%-of-workers", "terminate-workers",
                         "kill-driver"]),
 }
+
+# With queries in the load. The sweep runs both, and the test suite the first three faults of the first.
+QUERY_STORIES = {
+    "queries": ("queries", ["kill-driver", "freeze-busy-workers", "kill-busy-workers", "freeze-etcd-leader",
+                            "isolate-leader-node", "kill-nats-server", "isolate-driver-with-workers",
+                            "stored-map-bit-flips", "old-disk", "kill-everything"]),
+    "s3-queries": ("s3-queries", ["store-down-under-warm-queries", "cache-bit-flips", "kill-warm-workers",
+                                  "store-503", "store-silent-under-warm-queries", "freeze-warm-workers"]),
+}

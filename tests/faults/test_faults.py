@@ -1,11 +1,16 @@
 """Every kind of fault once or so, under load. `tests/faults campaign` is the long form."""
 
+import copy
+import json
 import os
 
 import pytest
 
+from faults.history import read_events
+from faults.judge.verdict import judge
+from faults.reference import Reference
 from faults.report import faults_that_hit, report
-from faults.stories import STORIES
+from faults.stories import QUERY_STORIES, STORIES
 from faults.trial import run_trial
 
 
@@ -24,3 +29,18 @@ def test_every_promise_holds(story, patchcensus_path, tmp_path):
     assert faults_that_hit([verdict]) >= len(kinds), report([verdict])
     if left_out:
         pytest.skip(f"The other faults broke no promise. These need 8 cores: {', '.join(left_out)}.")
+
+
+def test_queries_hold_under_faults_and_a_doctored_one_does_not(patchcensus_path, tmp_path):
+    shape, kinds = QUERY_STORIES["queries"]
+
+    verdict = run_trial(patchcensus_path, tmp_path / "trial", shape, kinds[:3], seed=1)
+
+    assert not verdict["violations"], report([verdict])
+    events, reference = read_events(tmp_path / "trial/history.jsonl"), Reference(patchcensus_path, tmp_path / "maps")
+    query = next(event for event in events if event.get("path") == "/v1/query" and "body" in event)
+    wrong_version = copy.deepcopy(query)
+    wrong_version["run"]["maps"][0]["version"] = "0" * 16
+    empty_body = {"event": "body", "hash": "empty", "text": json.dumps({})}
+    found = judge([*events, wrong_version, empty_body, {**query, "body": "empty"}], reference)["violations"]
+    assert set(found) == {"queries_equal_the_reference", "queries_see_every_change"}

@@ -44,6 +44,7 @@ class Shape:
     s3: bool = False
     clocks: bool = False
     sweeps: bool = False
+    queries: bool = False
     elastic: bool = False  # The pools follow the number of workers, which faults change.
     shared_cache: bool = False
     hostile: bool = False  # Attacks take the place of faults, and memory is limited.
@@ -69,6 +70,7 @@ class Shape:
         absent |= set() if self.clocks else {"clocks"}
         absent |= set() if self.elastic else {"elastic"}
         absent |= set() if self.trash_seconds else {"trash"}
+        absent |= set() if self.queries and self.s3 else {"queries"}
         absent |= STRAINED_SETTINGS.keys() - {self.strain}
         absent |= {"packs"} if self.grain_side or self.s3 else set()
         absent |= {"caches"} if self.grain_side or not self.s3 else set()
@@ -94,6 +96,8 @@ SHAPES = {"plain": Shape(), "wide": Shape(workers=24, grain_side=128, fan_in=8),
           "analyses": Shape(maps=PAIRED_MAPS, analyses=True),
           "s3-analyses": Shape(workers=5, worker_cores=2, grain_side=0, maps=PAIRED_MAPS, s3=True,
                                analyses=True),
+          "queries": Shape(workers=6, analysts=3, queries=True),
+          "s3-queries": Shape(workers=6, analysts=3, queries=True, grain_side=0, maps=PACKED_MAPS, s3=True),
           "impatient": Shape(workers=6, grain_side=0, maps=PACKED_MAPS, elastic=True,
                              strain="impatient"),
           # Some questions about the three maps with the most patches need more than its tasks have.
@@ -148,7 +152,7 @@ def _run_load(rig, shape, kinds, seed, recorder, reference):
         trouble = Hostile(rig, load, shape)  # It starts the load anew for each period.
     else:
         trouble = Injector(rig, load, Random(seed), shape.analyses)
-        load.start(shape.analysts, shape.pause_seconds, shape.sweeps)
+        load.start(shape.analysts, shape.pause_seconds, shape.sweeps, shape.queries)
     try:
         trouble.run(kinds)
     except Stalled:

@@ -117,7 +117,7 @@ class Client:
         except ValueError:
             call.update(answer={}, not_json=text[:1000])
             return
-        if response.status == 200 and call["path"].endswith("/result"):
+        if response.status == 200 and call["path"].endswith(("/result", "/v1/query")):
             call["run"] = answer.pop("run", None)
             call["body"] = self.target.recorder.keep_body(json.dumps(answer))
         else:

@@ -9,6 +9,7 @@ from random import Random
 
 from faults.clients.analyst import Analyst
 from faults.clients.client import Client, OutOfTime
+from faults.clients.portal import QUERY, Portal
 from faults.clients.questions import CHANGES, Map
 from faults.clients.replacer import Replacer
 from faults.clients.sweeper import AimedStrip, Sweeper
@@ -68,8 +69,12 @@ class Load:
         for known in self.maps:
             analyst.download(analyst.wait(analyst.submit({"raster": known.name})))
 
-    def start(self, analysts, pause_seconds, sweeps=False):
+    def start(self, analysts, pause_seconds, sweeps=False, queries=False):
         habits = self._habits(analysts, pause_seconds, sweeps)
+        if queries:
+            portal = Portal(self.maps, self._changing)
+            habits += [(portal.ask, self.analyst(user), pause_seconds / 4) for user in USERS[:3]]
+            habits.append((self._query_with_revoked_tokens, self.analyst(USERS[0]), pause_seconds))
         self._pool = ThreadPoolExecutor(len(habits))
         self._clients = [self._pool.submit(self._repeat, *habit) for habit in habits]
 
@@ -185,6 +190,10 @@ class Load:
             admin.insist("DELETE", f"/v1/tokens/{token['id']}")
             leaver.call("GET", "/v1/maps")
             self._revoked.append(leaver)
+
+    def _query_with_revoked_tokens(self, analyst):
+        for leaver in self._revoked[-1:]:
+            Client(self.target, leaver.user, leaver.token, analyst.random).call("POST", QUERY, {"raster": self.maps[-1].name})
 
     def _audit(self, patience_seconds):
         nodes = range(len(self.target.servers))

@@ -16,14 +16,14 @@ def _bodies(job, *words):
     return {call["body"] for word in words for call in job.calls[word] if "body" in call}
 
 
-def _first_difference(got, right, place="result"):
+def first_difference(got, right, place="result"):
     if isinstance(got, dict) and isinstance(right, dict) and got.keys() == right.keys():
         parts = [(got[name], right[name], f"{place}.{name}") for name in right]
     elif isinstance(got, list) and isinstance(right, list) and len(got) == len(right):
         parts = [(*pair, f"{place}[{n}]") for n, pair in enumerate(zip(got, right))]
     else:
         return None if got == right else f"{place} is {got!r:.200}, not {right!r:.200}"
-    return next(filter(None, (_first_difference(*part) for part in parts)), None)
+    return next(filter(None, (first_difference(*part) for part in parts)), None)
 
 
 def answered(record):
@@ -39,7 +39,7 @@ def equals_the_reference(record, reference):
         for body in _bodies(job, "result"):
             got = json.loads(record.bodies[body])
             if got != right:
-                yield f"{job.id} {job.request}: {_first_difference(got, right)}"
+                yield f"{job.id} {job.request}: {first_difference(got, right)}"
 
 
 def every_patch_is_right(record, reference):

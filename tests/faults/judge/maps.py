@@ -28,9 +28,13 @@ def _done_imports(record):
 
 
 def bound_to_the_current_version(record):
+    return stale_bindings(record, record.censuses)
+
+
+def stale_bindings(record, readers):
     makers = {job.facts["version"]: job for job in record.imports}
     deletions, imports = _deletions(record), _done_imports(record)
-    bindings = [(job, *bound) for job in record.censuses
+    bindings = [(job, *bound) for job in readers
                 for bound in zip(maps_named_in(job.request), job.versions, strict=True)]
     for job, name, version in bindings:
         maker = makers.get(version)
@@ -50,7 +54,7 @@ def bound_to_the_current_version(record):
 
 
 def _maps_asked_for(call):
-    if is_submission(call) and "raster" in call["request"]:
+    if (is_submission(call) or call["path"] == "/v1/query") and "raster" in call["request"]:
         return maps_named_in(call["request"])
     named = re.match(r"/v1/maps/([^/?]+)", call["path"])
     return [named[1]] if named and call["method"] == "GET" else []

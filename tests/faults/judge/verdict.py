@@ -4,7 +4,7 @@ import os
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from faults.judge import answers, jobs, maps, service, sharing
+from faults.judge import answers, jobs, maps, queries, service, sharing
 from faults.judge.record import Record
 from faults.labelled_map import RASTERS
 from faults.reference import TABLES
@@ -19,6 +19,7 @@ CHECKS = (jobs.never_lost, jobs.every_job_ends, jobs.no_job_is_left_waiting, job
           sharing.memory_stays_within_limits)
 CHECKS_WITH_REFERENCE = (answers.equals_the_reference, answers.every_patch_is_right,
                          answers.every_label_is_right)
+CHECKS_OF_QUERIES = (queries.queries_equal_the_reference, queries.queries_see_every_change)
 
 
 def judge(events, reference):
@@ -26,7 +27,7 @@ def judge(events, reference):
     record = Record(events)
     _ask_in_parallel(record, reference)
     found = {check.__name__: list(check(record)) for check in CHECKS}
-    found |= {check.__name__: list(check(record, reference)) for check in CHECKS_WITH_REFERENCE}
+    found |= {check.__name__: list(check(record, reference)) for check in CHECKS_WITH_REFERENCE + CHECKS_OF_QUERIES}
     return {"violations": {name: breaches for name, breaches in found.items() if breaches},
             "counts": _counts(record), "sharing": sharing.summary(record),
             "episodes": [_episode(record, fault) for fault in record.faults if "target" in fault]}
@@ -52,6 +53,7 @@ def _counts(record):
         counts["taken over"] += bool(job.sightings[-1][1].get("takeovers"))
         counts["with retried tasks"] += any((call.get("run") or {}).get("retries")
                                             for call in job.calls["result"])
+    counts["answered queries"] = len(queries.answered(record))
     counts["refusals"] = sum(call["status"] in (429, 503) for call in record.calls)
     return dict(counts)
 

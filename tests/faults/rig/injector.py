@@ -7,7 +7,7 @@ from faults.clients.questions import AIMED_ANALYSES
 from faults.history import now
 from faults.report import CALM
 from faults.rig import (disk_faults, import_faults, membership_faults,  # noqa: F401 (they fill FAULTS)
-                        mount_faults, restore_faults, strain_faults)
+                        mount_faults, query_faults, restore_faults, strain_faults)
 from faults.rig.episode import ALONE, FAULTS, PATIENCE_SECONDS, Episode, Fault
 
 TARGET_TILES = 3_000_000

@@ -13,6 +13,7 @@ WHY_MISSING = {"network": "root, namespaces and nftables", "delay": "root, iptab
                "disks": "root and a mount namespace", "clocks": "root and libfaketime",
                "store disk": "root and a mount namespace", "s3": "Ceph's radosgw",
                "packs": "whole packs in a folder", "caches": "whole packs and Ceph's radosgw",
+               "queries": "queries, whole packs and Ceph's radosgw",
                "elastic": "pools that follow the number of workers",
                "trash": "a folder as the store, and a trash that keeps things",
                "impatient": "a short deadline for jobs", "tight": "little memory for tasks"}
@@ -42,6 +43,8 @@ class Rig(contextlib.ExitStack):
             self.has.add("packs" if "folder" in self.has else "caches")
         if self._shape.trash_seconds and "folder" in self.has:
             self.has.add("trash")
+        if self._shape.queries and "caches" in self.has:
+            self.has.add("queries")
         if self._shape.elastic:
             self.has.add("elastic")
         self.has.add(self._shape.strain)

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from checker.client import is_final
 from checker.hostile import HOSTILE_USER
+from checker.layers import layers_are_right
 from checker.rig import RESULT_EXPIRY
 
 NEVER = float("inf")
@@ -234,7 +235,8 @@ def names_hold(era):
                 yield era.lost("13"), call["sent"], (f"{name} is {str(entry)[:200]}, not one of"
                                                      f" {[state['now'] for state in states]}, when {told(call)}")
     for refusal in era.own("refusal"):
-        ask = refusal["ask"]
+        if "maps" in (ask := refusal["ask"]):
+            continue  # layers.py judges it.
         names = [("map", ask["raster"])] + [("regions", ask.get("set"))] * ("set" in ask) if "raster" in ask else []
         states = [state for name in names for state in era.possible(*name, refusal) or [{"now": None}]]
         if refusal["status"] != 404 or all(state["now"] for state in states):
@@ -307,7 +309,7 @@ def nodes_behave(era):
 
 def late_acknowledgements(record):
     return [call for call in record.all["call"] if not call["era"] and call["method"] != "GET" and succeeded(call)
-            and call["sent"] > record.takeover[1]]
+            and call["path"] != "/v1/query" and call["sent"] > record.takeover[1]]
 
 
 def one_ledger_owns_the_store(era):
@@ -371,7 +373,8 @@ def judge(events, answers):
     """{"broken": {promise: [sentence]}, "confused": [traceback], "counts": {...}}"""
     record, broken, start = Record(events), defaultdict(list), events[0]["time"]
     for era in record.eras:
-        for promise, time, what in [*(each for check in CHECKS for each in check(era)), *answers_are_right(era, answers)]:
+        for promise, time, what in [*(each for check in CHECKS for each in check(era)), *answers_are_right(era, answers),
+                                    *layers_are_right(era, answers)]:
             recent = [fault["kind"] for fault in record.faults_during(time - 1, time + 1)]
             broken[promise].append(f"[era {era.number}, {time - start:.1f} s, {' and '.join(recent) or 'no fault'}] {what}")
     return {"broken": dict(broken), "confused": [event["what"] for era in record.eras for event in era.own("confused")],
@@ -394,6 +397,8 @@ def _counts(record):
     counts.update("jobs taken over" for _, job in first.endings.values() if job.get("takeovers"))
     counts.update("poisonous jobs that missed" for fault in events["fault"]
                   if fault.get("poison") in first.endings and first.endings[fault["poison"]][1]["state"] == "done")
+    counts.update(f"queries with {call.get('error') or call['status']}" for call in events["call"] if call["path"] == "/v1/query")
+    counts.update("jobs on several maps" for ack in record.acks.values() if "maps" in ack["ask"])
     counts.update("requests held over a revocation" for _ in events["held"])
     counts.update("hostile requests" for call in events["call"] if call["user"] == HOSTILE_USER and call["key"] and is_final(call))
     counts.update("changes that a former owner acknowledged" for _ in late_acknowledgements(record))
