@@ -122,6 +122,7 @@ def prepare(arguments: argparse.Namespace, programs: Programs, cluster: Cluster,
     cluster.add_maps(programs, country, years, scratch)
     if programs.has_queries() and arguments.mode in ("mix", "farm", "prepare"):
         cluster.add_places(country)
+        print(f"The first pick from a stored set took up to {cluster.open_sets(country, years[-1]):.2f} s.")
         if len(country.farm_sets) > 1:
             print(f"A miss: the farms do not fit in one stored set, and lie in {len(country.farm_sets)}.")
     warm = cluster.wait_for_indexes([map_name(country, year) for year in years], arguments.settle)

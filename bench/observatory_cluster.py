@@ -87,6 +87,21 @@ class Cluster:
     def _store(self, name: str, geojson: str) -> None:
         self.client().fetch("PUT", f"/v1/regions/{name}?overwrite=true", geojson.encode())
 
+    def open_sets(self, country: Country, year: int) -> float:
+        """Picks one place from each set on each node, as earlier visitors would have. Returns the longest wait."""
+        firsts = [country.states[0], country.towns[0].place, *(next(country.farms_in_set(n)) for n in country.farm_sets)]
+
+        def longest_wait(server: str) -> float:
+            client, waits = Client([server], self.token, timeout=120), []
+            for place in firsts:
+                began = time.monotonic()
+                client.fetch("POST", "/v1/query", {"raster": map_name(country, year), "regions": place.stored_in, "region": place.name})
+                waits.append(time.monotonic() - began)
+            return max(waits)
+
+        with ThreadPoolExecutor(len(self.servers)) as pool:
+            return max(pool.map(longest_wait, self.servers))
+
     def wait_for_indexes(self, names: Sequence[str], seconds: float) -> list[float]:
         """Until the maps are indexed, or that has stood still for ten seconds. Returns each one's share."""
         give_up, most, rose = time.monotonic() + seconds, 0.0, time.monotonic()

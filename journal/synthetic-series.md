@@ -41,3 +41,23 @@ the warning about a reclass that names absent classes speaks of the whole map. W
 
 They are Python processes with asyncio, since the benchmarks run on machines that have nothing else. Bodies are made before the
 clock starts. Answers are not parsed, except for the sample.
+
+Two senders and two empty servers shared three cores of a busy machine, for one run of 5 or 10 s in each row:
+
+| Reading answers | Load | Processor time a question | Late at p99 |
+|---|---|--:|--:|
+| asyncio's streams | The mix at 1,000 a second (510 MB) | 0.60 ms | 19 ms |
+| | 10,000 windows a second | 0.16 ms | 1,625 ms |
+| **One shared buffer, copying only what is kept** | The mix at 1,000 a second | 0.26 ms | 12 ms |
+| | 10,000 windows a second | 0.09 ms | 276 ms |
+
+The empty server shares that code, so it got cheaper too. 10,000 a second need about one core, so four senders are the default.
+
+## What the first runs showed
+
+These ran on three busy cores, so only the ratios count.
+
+- **`mesh_cbc` is most of the work.** On 40 maps of 240 M cells at 10 questions a second, the workers spent 359 ms a question, and 146 ms
+  with `--no-mesh` (one run each, with other questions). A query for it labels the whole map. On maps of 2.4 G cells it is refused, so one question in twenty gets no answer.
+- **Cold sets of regions.** With five sets of up to 180,000 farms that no node had read, the median wait at 20 questions a second was 12 s, although
+  reading one set takes about a second. After one pick from each set on each node it was 15 ms. The benchmark now makes those picks first, and prints their time.
