@@ -91,7 +91,7 @@ def print_load(asked: Asked, duration: float) -> None:
 
 
 def cpu_seconds(before: Usage, after: Usage) -> dict[str, float]:
-    return {kind: ticks / os.sysconf("SC_CLK_TCK") for kind, ticks in (after.cpu_ticks - before.cpu_ticks).items()}
+    return {kind: (ticks - before.cpu_ticks[kind]) / os.sysconf("SC_CLK_TCK") for kind, ticks in after.cpu_ticks.items()}
 
 
 def control_ms(resting: Usage, before: Usage, after: Usage, count: int) -> float:
