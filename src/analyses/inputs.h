@@ -22,7 +22,7 @@ inline constexpr const char* labels_output = "labels";
 
 struct Inputs {
   Job job;                                   // fit_job has passed.
-  std::shared_ptr<const CellSource> map;     // On a cluster, a PackedMap.
+  std::shared_ptr<const CellSource> map;     // On a cluster, it is or wraps an imported map.
   std::shared_ptr<const RegionSet> regions;  // Null unless the job has some.
 
   // What absent_from_map() gives for all the maps together. It is asked once they have been read.

@@ -3,11 +3,10 @@
 #include "analyses/import/import_workload.h"
 #include "analyses/import/survey_workload.h"
 #include "analyses/layer_orders.h"
+#include "analyses/open_inputs.h"
 #include "analyses/regions/region_workload.h"
 #include "analyses/whole_query.h"
-#include "census/absent_classes.h"
 #include "census/imported_map.h"
-#include "census/measured_map.h"
 #include "exec/within_memory.h"
 
 namespace patchcensus {
@@ -77,37 +76,21 @@ void Workloads::close_idle_imports(int rounds) {
 
 Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
   const bool is_query = order.form != OrderForm::job;
-  Inputs inputs{.store = is_query ? nullptr : store_,
-                .folder = order.output_folder,
-                .scratch = order.output_folder + order.scratch_prefix,
-                .regions_key = order.regions_key,
-                .is_query = is_query};
-  TRY_ASSIGN(inputs.job, read_job(Json::parse(order.request, nullptr, false)));
-  std::vector<std::shared_ptr<const PackedMap>> maps;
-  std::vector<MapInfo> infos;
+  TRY_ASSIGN(Job job, read_job(Json::parse(order.request, nullptr, false)));
+  Maps maps;
   for (const std::string& folder : order.map_folders) {
     TRY_ASSIGN(maps.emplace_back(), open_map(folder));
-    infos.push_back(maps.back()->info());
   }
-  TRY(fit_job(inputs.job, infos));
-  const auto& map = maps.front();
-  inputs.map = as_measured_by(inputs.job, map);
-  for (const auto& other : std::span(maps).subspan(1)) {
-    inputs.further_maps.push_back(as_measured_by(inputs.job, other));
-  }
-  inputs.absent_classes = [maps, job = inputs.job] {
-    std::vector<Code> classes;
-    for (const auto& each : maps) {
-      std::ranges::copy(each->manifest().classes, std::back_inserter(classes));
-    }
-    return absent_from_map(job, maps.front()->info(), classes);
+  const auto regions_for = [&](const Job& fitted, const CellSource& map) {
+    auto kept = is_query || scope != nullptr ? order.regions : kept_regions_.take(order.regions_key);
+    return load_regions(order, scope, std::move(kept), fitted, *map.imported(), *store_);
   };
-  if (inputs.job.has_regions()) {
-    auto kept =
-        is_query || scope != nullptr ? order.regions : kept_regions_.take(order.regions_key);
-    TRY_ASSIGN(inputs.regions,
-               load_regions(order, scope, std::move(kept), inputs.job, *map, *store_));
-  }
+  TRY_ASSIGN(Inputs inputs, open_inputs(std::move(job), std::move(maps), regions_for));
+  inputs.store = is_query ? nullptr : store_;
+  inputs.folder = order.output_folder;
+  inputs.scratch = order.output_folder + order.scratch_prefix;
+  inputs.regions_key = order.regions_key;
+  inputs.is_query = is_query;
   return inputs;
 }
 

@@ -121,7 +121,7 @@ std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& m
 }
 
 ClassWatcher::ClassWatcher(const CellSource& source, const Job& job) : source_(source), job_(job) {
-  const auto* const packed = dynamic_cast<const PackedMap*>(&source.beneath());
+  const PackedMap* const packed = source.imported();
   std::span<const Code> known;
   if (packed != nullptr) known = packed->manifest().classes;
   unseen_ = absent_from_map(job, source.info(), known);

@@ -16,7 +16,7 @@ class MeasuredMap final : public CellSource {
       : map_(std::move(map)), info_(std::move(info)) {}
 
   [[nodiscard]] const MapInfo& info() const override { return info_; }
-  [[nodiscard]] const CellSource& beneath() const override { return map_->beneath(); }
+  [[nodiscard]] const PackedMap* imported() const override { return map_->imported(); }
   // An index holds sizes on the ground, if its map has one.
   [[nodiscard]] const MapIndex* index() const override {
     return info_.ground == map_->info().ground ? map_->index() : nullptr;

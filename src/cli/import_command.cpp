@@ -3,8 +3,10 @@
 #include "base/text.h"
 #include "cli/import_to_cluster.h"
 #include "cli/import_to_folder.h"
+#include "cli/local_layers.h"
 #include "cli/raster_to_import.h"
 #include "cli/remote.h"
+#include "control/names.h"
 
 namespace patchcensus {
 namespace {
@@ -56,6 +58,28 @@ Result<> import_map(const ImportOptions& options) {
   return import_by_upload(*client, *source, options.target, options.threads);
 }
 
+// The name has a star, for which each band's own name stands. All names are checked first.
+Result<> import_bands(ImportOptions& options) {
+  std::string& target = options.folder.empty() ? options.target.name : options.folder;
+  const std::string pattern = target;
+  const size_t star = pattern.rfind('*');
+  if (star == std::string::npos) {
+    return fail(Problem::bad_input,
+                "--band all makes a map of each band, so put a * where its name goes, as in "
+                "--name 'cover_*'.");
+  }
+  TRY_ASSIGN(const LocalLayers bands, as_bad_input(layers_in({options.raster})));
+  for (const LayerName& band : bands.names) {
+    TRY(check_name("map", options.folder.empty() ? std::string(pattern).replace(star, 1, band.name) : band.name));
+  }
+  for (size_t i = 0; i < bands.names.size(); ++i) {
+    options.raster = bands.rasters[i];
+    target = std::string(pattern).replace(star, 1, bands.names[i].name);
+    TRY(import_map(options).map_error([&](Error error) { return about_layer(target, std::move(error)); }));
+  }
+  return {};
+}
+
 }  // namespace
 
 void add_import_command(CLI::App& app) {
@@ -79,7 +103,7 @@ void add_import_command(CLI::App& app) {
   // measured. See journal/tile-sets.md.
   command.add_flag("--upload", options->upload, "Read a URL on this machine, not on the workers");
   add_threads_option(command, options->threads);
-  on_run(command, [options] { return import_map(*options); });
+  on_run(command, [options] { return takes_all_bands(options->raster) ? import_bands(*options) : import_map(*options); });
 }
 
 }  // namespace patchcensus

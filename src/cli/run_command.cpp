@@ -1,15 +1,13 @@
 // patchcensus run and verify, and the command of each analysis but the census.
 #include <ctime>
-#include <deque>
 
+#include "analyses/open_inputs.h"
 #include "analyses/run_locally.h"
-#include "census/absent_classes.h"
-#include "census/measured_map.h"
 #include "census/region_job.h"
 #include "census/report.h"
 #include "cli/job_options.h"
 #include "cli/keep_freed_memory.h"
-#include "cli/layer_names.h"
+#include "cli/local_layers.h"
 #include "cli/output_files.h"
 #include "cli/print_result.h"
 #include "cli/progress_bar.h"
@@ -43,7 +41,6 @@ using RegionsByGrid = std::map<std::string, PlacedRegions>;
 
 Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job) {
   PlacedRegions placed;
-  if (!job.has_regions()) return placed;
   TRY_ASSIGN(placed.given, options.job.regions.load(job, map, options.job.output_paths()));
   if (!job.grid) {
     TRY(check_polygons(placed.given.layer.regions));
@@ -57,18 +54,6 @@ Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& ma
   return placed;
 }
 
-using Maps = std::vector<std::shared_ptr<const CellSource>>;
-
-Result<std::set<Code>> absent_from_all(const std::deque<ClassWatcher>& watchers,
-                                       const RegionSet* regions) {
-  TRY_ASSIGN(auto absent, watchers.front().absent(regions));
-  for (size_t i = 1; i < watchers.size(); ++i) {
-    TRY_ASSIGN(const auto of_this_map, watchers[i].absent(regions));
-    std::erase_if(absent, [&](Code code) { return !of_this_map.contains(code); });
-  }
-  return absent;
-}
-
 // If there are several maps, each sentence says which it is about.
 void add_late_warnings(const Job& job, const Maps& maps, Json& document) {
   for (size_t i = 0; i < maps.size(); ++i) {
@@ -78,20 +63,18 @@ void add_late_warnings(const Job& job, const Maps& maps, Json& document) {
   }
 }
 
-Result<ResultDocument> take_census(const RunOptions& options, const Job& job, const Maps& maps,
+Result<ResultDocument> take_census(const RunOptions& options, Job asked, const Maps& maps,
                                    RegionsByGrid& known) {
-  const MapInfo& map = maps.front()->info();
-  PlacedRegions& placed = known[grid_key(map)];
-  if (!placed.set) {
-    TRY_ASSIGN(placed, place_regions(options, map, job));
-  }
-  std::deque<ClassWatcher> watchers;
-  for (const auto& each : maps) watchers.emplace_back(*each, job);
-  Inputs inputs{job, borrowed(watchers.front().source()), placed.set,
-                [&] { return absent_from_all(watchers, placed.set.get()); }};
-  for (size_t i = 1; i < maps.size(); ++i) {
-    inputs.further_maps.push_back(borrowed(watchers[i].source()));
-  }
+  PlacedRegions& placed = known[grid_key(maps.front()->info())];
+  const auto regions_for = [&](const Job& job, const CellSource& map) -> Result<std::shared_ptr<const RegionSet>> {
+    if (!placed.set) {
+      TRY_ASSIGN(placed, place_regions(options, map.info(), job));
+    }
+    return placed.set;
+  };
+  TRY_ASSIGN(Inputs inputs, open_inputs(std::move(asked), maps, regions_for));
+  const Job& job = inputs.job;
+  const MapInfo& map = inputs.map->info();
   if (options.reference) inputs.polygons = job.grid ? placed.given.layer.regions : placed.regions;
   Publication publication(options.overwrite);
   TRY_ASSIGN(const StagedOutput* package, options.job.regions.stage(publication));
@@ -145,19 +128,16 @@ Result<Maps> open_maps(const RunOptions& options, std::span<const RasterArgument
 Result<ResultDocument> count_maps(const RunOptions& options,
                                   std::span<const RasterArgument> rasters, Job job,
                                   RegionsByGrid& known) {
-  TRY_ASSIGN(Maps maps, open_maps(options, rasters, job));
-  std::vector<MapInfo> infos;
-  for (const auto& map : maps) infos.push_back(map->info());
-  TRY(fit_job(job, infos));
-  for (auto& map : maps) map = as_measured_by(job, map);
-  return take_census(options, job, maps, known);
+  TRY_ASSIGN(const Maps maps, open_maps(options, rasters, job));
+  return take_census(options, std::move(job), maps, known);
 }
 
 Result<ResultDocument> count_layers(const RunOptions& options,
-                                    const std::vector<RasterArgument>& rasters, const Job& job) {
+                                    const std::vector<RasterArgument>& named, const Job& job) {
   TRY(check_may_have_layers(job));
   TRY(options.job.regions.check_no_output());
-  TRY_ASSIGN(const auto names, names_of_layers(rasters));
+  TRY_ASSIGN(const LocalLayers maps, layers_in(named));
+  const auto& [rasters, names] = maps;
   RegionsByGrid known;
   std::vector<LayerResult> layers;
   ResultDocument all;
@@ -179,7 +159,7 @@ Result<ResultDocument> result_of(const RunOptions& options) {
   TRY(options.job.check_outputs(job));
   std::vector<RasterArgument> rasters(1 + options.further_paths.size(), options.raster);
   for (size_t i = 1; i < rasters.size(); ++i) rasters[i].path = options.further_paths[i - 1];
-  const bool has_layers = rasters.size() > 1 && analysis_of(job).maps.size() == 1;
+  const bool has_layers = (rasters.size() > 1 || takes_all_bands(options.raster)) && analysis_of(job).maps.size() == 1;
   RegionsByGrid known;
   TRY_ASSIGN(ResultDocument result, has_layers ? count_layers(options, rasters, job)
                                                : count_maps(options, rasters, job, known));

@@ -11,6 +11,7 @@
 namespace patchcensus {
 
 class MapIndex;
+class PackedMap;
 
 // Every method may be called from many threads at once.
 class CellSource {
@@ -44,8 +45,8 @@ class CellSource {
   // Only an imported map has one. Such a source also reads any small rectangle cheaply.
   [[nodiscard]] virtual const MapIndex* index() const { return nullptr; }
 
-  // The source itself, unless it only gives another one a different info().
-  [[nodiscard]] virtual const CellSource& beneath() const { return *this; }
+  // The imported map that this is or wraps, if any. It knows its classes, and what its packs cost.
+  [[nodiscard]] virtual const PackedMap* imported() const { return nullptr; }
 };
 
 // All that there are so far.

@@ -116,6 +116,11 @@ Result<int> band_named(GDALDatasetH dataset, const std::string& name,
 
 }  // namespace
 
+int count_bands_of_classes(GDALDatasetH dataset) {
+  const bool has_alpha = alpha_of(dataset) != nullptr && !alpha_is_doubtful(dataset);
+  return GDAL(GDALGetRasterCount)(dataset) - (has_alpha ? 1 : 0);
+}
+
 Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> asked,
                                     const std::string& file_name) {
   const int count = GDAL(GDALGetRasterCount)(dataset);

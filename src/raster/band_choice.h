@@ -10,6 +10,9 @@
 
 namespace patchcensus {
 
+// All but an alpha band.
+[[nodiscard]] int count_bands_of_classes(GDALDatasetH dataset);
+
 // The band asked for, or that which the current Snapshot's options name, or else the only one.
 // Refuses a band of complex numbers.
 [[nodiscard]] Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> asked,

@@ -6,6 +6,7 @@ import json
 from pathlib import Path
 
 import pytest
+from osgeo import gdal
 from sample_maps import land, save
 from sample_regions import box, polygon, save_regions
 
@@ -79,3 +80,28 @@ def test_region_picks_by_name(cli):
     assert picked["regions"] == [north, seven]
     assert "No region has 'south'" in cli.refusal("run", "1985.tif", "--regions", "farms.gpkg", "--region", "south")
     assert "--regions" in cli.refusal("run", "1985.tif", "--region", "north")
+
+
+def save_stack(name, descriptions):
+    bands = gdal.BuildVRT("", FILES[:2], separate=True)
+    for number, description in enumerate(descriptions, 1):
+        bands.GetRasterBand(number).SetDescription(description)
+    gdal.Translate(name, bands)
+
+
+@pytest.mark.parametrize(("descriptions", "names"), [(YEARS[:2], YEARS[:2]), ([], ["1", "2"]), (["x", "x"], ["1", "2"])])
+@pytest.mark.parametrize("stack", ["stack.tif", "tiles"])
+def test_each_band_of_a_stack_is_a_layer(cli, stack, descriptions, names):
+    Path("tiles").mkdir()
+    save_stack("stack.tif" if stack == "stack.tif" else "tiles/a.tif", descriptions)
+    alone = [{"layer": name, **cli.census(file)} for name, file in zip(names, FILES[:2], strict=True)]
+    assert cli.census(stack, "--band", "all") == {"layers": alone}
+
+
+def test_the_bands_of_a_stack_are_imported_by_their_names(cli):
+    save_stack("stack.tif", YEARS[:2])
+    assert "put a *" in cli.refusal("import", "stack.tif", "--band", "all", "--to", "cover")
+    cli("import", "stack.tif", "--band", "all", "--to", "cover_*")
+    assert [cli.census(f"cover_{year}") for year in YEARS[:2]] == [cli.census(file) for file in FILES[:2]]
+    save_stack("odd.tif", ["1985", "../1986"])
+    assert "cannot name a map" in cli.refusal("import", "odd.tif", "--band", "all", "--to", "odd_*")

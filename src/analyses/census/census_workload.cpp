@@ -174,7 +174,7 @@ Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
 
 // Noise has too many patches to get a fold. A city has a quarter as many.
 bool is_folded_pack(const Inputs& inputs, const Rect& rect) {
-  const auto* const map = dynamic_cast<const PackedMap*>(&inputs.map->beneath());
+  const PackedMap* const map = inputs.map->imported();
   if (map == nullptr || inputs.map->index() == nullptr || !inputs.job.uses_index()) return false;
   const PackGrid grid = map->manifest().grid();
   const size_t pack = grid.index_at(rect.col, rect.row);
@@ -185,7 +185,7 @@ bool is_folded_pack(const Inputs& inputs, const Rect& rect) {
 WorkArea census_work_area(const std::shared_ptr<const CellSource>& source, const Rect& bounds,
                           const PlanSettings& plan) {
   const std::shared_ptr<const PackedMap> map(source,
-                                             dynamic_cast<const PackedMap*>(&source->beneath()));
+                                             source->imported());
   CHECK(map != nullptr, "only an imported map has shards");
   const int64_t side = plan.grain_side > 0 ? plan.grain_side : pack_side;
   const PackGrid grid = map->manifest().grid();
