@@ -180,7 +180,14 @@ def test_a_computed_vrt_and_each_mosaic_beneath_it_need_a_no_data_value(cli, too
     assert cells_of(cli.census("map.vrt")) == counts_of(*[cells] * (8 if "b.tif" in command else 4))
 
 
-def test_so_does_a_pixel_function(cli):
+def test_a_vrt_that_only_describes_one_file_needs_none(cli):
+    """Our advice to assign a CRS makes such a VRT, and that to reproject then warps it."""
+    shell(f"gdal_translate -a_srs EPSG:3035 {tile('a.tif', CELLS - 1, 0, nodata=None, epsg=None)} fixed.vrt")
+    shell("gdalwarp -dstalpha -tr 15 15 fixed.vrt warp.vrt")
+    assert cells_of(cli.census("warp.vrt")) == counts_of(*[CELLS - 1] * 4)
+
+
+def test_a_pixel_function_needs_one(cli):
     refusal = cli.refusal("run", with_function(joined([tile("a.tif", CELLS, 0, nodata=None), tile("b.tif", CELLS, 50, nodata=None)])))
     assert cells_of(cli.census("map.vrt", "--nodata", 0)) == counts_of(CELLS, CELLS)
     shell(re.search(r"gdal_edit.py \S+ VALUE", refusal)[0] + " map.vrt", VALUE=0)

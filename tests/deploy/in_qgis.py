@@ -168,7 +168,7 @@ def test_a_mistake_is_the_programs_sentence():
 
 
 def test_progress_shows_and_cancelling_leaves_nothing():
-    gdal.Translate("huge.vrt", "clc.tif", width=300_000, height=300_000)
+    gdal.Translate("huge.vrt", "clc.tif", width=300_000, height=300_000, noData=99)
     Path("cancelled").mkdir()
     feedback, started = core.QgsProcessingFeedback(), time.monotonic()
     feedback.progressChanged.connect(lambda percent: percent > 0 and feedback.cancel())

@@ -15,9 +15,32 @@
 namespace patchcensus {
 namespace {
 
+constexpr double rounding = 1e-3;  // In cells. GDAL takes an edge that close for a whole number.
+
+// Those of which the member covers at least that share, along each axis.
+Rect cells_of(const VrtMember& member, double share, const Rect& map) {
+  const auto within = [](double edge, int64_t limit) {
+    return static_cast<int64_t>(std::fmin(std::fmax(edge, 0), static_cast<double>(limit)));
+  };
+  const auto& [x, y] = member.spans;
+  const int64_t col = within(std::floor(x.to + share), map.cols);
+  const int64_t row = within(std::floor(y.to + share), map.rows);
+  return {col, row, within(std::ceil(x.to_end() - share), map.cols) - col,
+          within(std::ceil(y.to_end() - share), map.rows) - row};
+}
+
+// As gdal_translate makes it to give one file a CRS. That is no mosaic, and can have no gap.
+bool only_describes_a_file(const VrtBand& vrt, const Rect& map) {
+  if (vrt.kind != VrtKind::tile_list || vrt.members.size() != 1) return false;
+  const VrtMember& file = vrt.members.front();
+  return file.has_place && !file.hidden && !file.uses_mask &&
+         cells_of(file, 1 - rounding, map) == map;
+}
+
 // We suggest --nodata only for the VRT that was named. Another's own value would become a class.
 Result<> check_marks_gaps(GDALRasterBandH band, const VrtBand& vrt, int depth) {
   if (vrt.marks_gaps || Snapshot::current()->options().says_what_zero_is()) return {};
+  if (only_describes_a_file(vrt, rect_of(band))) return {};
   const std::string path = text_of(GDAL(GDALGetDescription)(GDAL(GDALGetBandDataset)(band)));
   const char* remedy =
       "make it again with gdalbuildvrt -vrtnodata VALUE or gdal_translate -a_nodata";
@@ -63,18 +86,6 @@ Result<> check_passes_on_gaps(GDALRasterBandH band, const VrtBand& vrt, const Vr
               vrt.name, inner.name);
 }
 
-// Those of which the member covers at least that share, along each axis.
-Rect cells_of(const VrtMember& member, double share, const Rect& map) {
-  const auto within = [](double edge, int64_t limit) {
-    return static_cast<int64_t>(std::fmin(std::fmax(edge, 0), static_cast<double>(limit)));
-  };
-  const auto& [x, y] = member.spans;
-  const int64_t col = within(std::floor(x.to + share), map.cols);
-  const int64_t row = within(std::floor(y.to + share), map.rows);
-  return {col, row, within(std::ceil(x.to_end() - share), map.cols) - col,
-          within(std::ceil(y.to_end() - share), map.rows) - row};
-}
-
 bool is_covered(const Rect& rect, std::span<const Rect> covers) {
   if (rect.empty() || covers.empty()) return rect.empty();
   const Rect cut = intersect(rect, covers.front());
@@ -88,7 +99,6 @@ bool is_covered(const Rect& rect, std::span<const Rect> covers) {
 }
 
 Result<> check_makes_up_no_cells(const VrtBand& vrt, const Rect& map) {
-  constexpr double rounding = 1e-3;  // GDAL takes an edge that close for a whole number.
   std::vector<Rect> covered;
   for (const VrtMember& member : vrt.members)
     covered.push_back(cells_of(member, 0.5 - rounding, map));

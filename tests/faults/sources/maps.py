@@ -67,7 +67,7 @@ def mosaic(folder, version):
 def resampled(folder, version):
     """GDAL reads these members itself, and would fill what it cannot read of one with zeros."""
     gdal.Translate(f"{folder}/land.bin", _land(version), options="-of ENVI")
-    gdal.Translate(f"{folder}/map.vrt", f"{folder}/land.bin", options="-outsize 50% 50%").FlushCache()
+    gdal.Translate(f"{folder}/map.vrt", f"{folder}/land.bin", options="-outsize 50% 50% -a_nodata 255").FlushCache()
     return "map.vrt"
 
 
