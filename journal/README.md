@@ -16,7 +16,7 @@ got wrong on the way. It opens with a summary of three lines.
 
 ## After 0.2.0
 
-[The bugs that were mended](bugs.md) have a page each. Beside them stand the [first](promise-check-1.md), the [second](promise-check-2.md), the [third](promise-check-3.md), the [fourth](promise-check-4.md), the [fifth](promise-check-5.md) and the [sixth](promise-check-6.md) check of the promises, [the gaps in our own judge](judge-gaps.md),
+[The bugs that were mended](bugs.md) have a page each. Beside them stand the [first](promise-check-1.md), the [second](promise-check-2.md), the [third](promise-check-3.md), the [fourth](promise-check-4.md), the [fifth](promise-check-5.md), the [sixth](promise-check-6.md) and the [seventh](promise-check-7.md) check of the promises, [the gaps in our own judge](judge-gaps.md),
 [the suite's rare failures](rare-failures.md), [the check of the changed tests](changed-tests.md), [what the checks of reading cost](cost-of-reading-checks.md) and [why FRAGSTATS counts fewer cores](fragstats-cores.md).
 
 ## The other entries
@@ -101,6 +101,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The fourth check of the promises](promise-check-4.md) | The same again, with a checker of linearizability, attacks on thirteen fixes, and seven new bugs. |
 | [The fifth check of the promises](promise-check-5.md) | The same again, with bad disks on five control nodes, bad caches, cut downloads and floods, and one new bug. |
 | [The sixth check of the promises](promise-check-6.md) | The same again, with 1,000 workers and the simulator, part of a sweep, and no new bug. |
+| [The seventh check of the promises](promise-check-7.md) | Queries and several maps under load and faults, and a second reading of the fault tests that changed for 0.4. |
 
 | Further questions | |
 |---|---|

@@ -1,13 +1,13 @@
 """Every kind of fault once or so, under load. `tests/faults campaign` is the long form."""
 
 import copy
-import json
 import os
 
 import pytest
 
 from faults.history import read_events
-from faults.judge.verdict import judge
+from faults.judge.record import Record
+from faults.judge.verdict import CHECKS_OF_QUERIES
 from faults.reference import Reference
 from faults.report import faults_that_hit, report
 from faults.stories import QUERY_STORIES, STORIES
@@ -41,6 +41,12 @@ def test_queries_hold_under_faults_and_a_doctored_one_does_not(patchcensus_path,
     query = next(event for event in events if event.get("path") == "/v1/query" and "body" in event)
     wrong_version = copy.deepcopy(query)
     wrong_version["run"]["maps"][0]["version"] = "0" * 16
-    empty_body = {"event": "body", "hash": "empty", "text": json.dumps({})}
-    found = judge([*events, wrong_version, empty_body, {**query, "body": "empty"}], reference)["violations"]
-    assert set(found) == {"queries_equal_the_reference", "queries_see_every_change"}
+    others = [event for event in events if event.get("path") != "/v1/query"]
+    others.append({"event": "body", "hash": "empty", "text": "{}"})
+
+    def objections(call):
+        return [check.__name__ for check in CHECKS_OF_QUERIES if list(check(Record([*others, call]), reference))]
+
+    assert objections(query) == []
+    assert objections({**query, "body": "empty"}) == ["queries_equal_the_reference"]
+    assert objections(wrong_version) == ["queries_see_every_change"]

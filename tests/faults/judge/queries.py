@@ -29,6 +29,11 @@ def answered(record):
     return [Query(call) for call in record.calls if call["path"] == QUERY and call["status"] == 200 and is_whole(call)]
 
 
+def layers_asked(record):
+    return [(record.sources[version], query.request) for query in answered(record) if "kind" not in query.request
+            for version in query.versions if version in record.sources]
+
+
 def _right_answer(request, sources, reference):
     if request.get("kind") == "change":
         return reference.answer(sources, request)[0]

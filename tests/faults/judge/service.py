@@ -13,13 +13,13 @@ def refusals_are_explicit(record):
     for call in filter(is_whole, record.calls):
         detail = call.get("answer", {}).get("detail", "")
         faults = record.faults_during(call["sent"], call["received"])
-        is_import = call["method"] in ("POST", "PUT") and not call["path"].startswith("/v1/jobs")
+        is_import = call["method"] in ("POST", "PUT") and not call["path"].startswith(("/v1/jobs", "/v1/query"))
         if "not_json" in call or (call["status"] >= 400 and not detail):
             yield f"No reason came when {describe(call)}"
         elif call["status"] in (429, 503) and "retry_after" not in call:
             yield f"No Retry-After came when {describe(call)}"
         elif (is_import and call["status"] == 404
-              or (is_import or is_submission(call)) and call["status"] in (409, 410)):
+              or (is_import or is_submission(call) or call["path"] == "/v1/query") and call["status"] in (409, 410)):
             yield f"A good request was turned down: {describe(call)}"
         elif call["status"] not in EXPECTED_STATUSES and not names_damage(detail, faults):
             yield f"{describe(call)} during {[fault['kind'] for fault in faults]}"

@@ -36,6 +36,7 @@ def judge(events, reference):
 def _ask_in_parallel(record, reference):
     distinct = {reference.key(source, job.request): (source, job.request)
                 for job, source in answers.answered(record)}
+    distinct |= {reference.key(*asked): asked for asked in queries.layers_asked(record)}
     with ThreadPoolExecutor(min(4, os.cpu_count())) as pool:
         list(pool.map(lambda asked: reference.answer(*asked), distinct.values()))
 
