@@ -27,7 +27,7 @@ class Asked:
         def held(kind, name, unknown):
             return [state["now"] for state in states] if (states := era.possible(kind, name, event)) else unknown
 
-        self.ask = event["ask"]
+        self.ask, self.job = event["ask"], era.sightings[event["job"]][0][1] if era.sightings.get(event.get("job")) else None
         names = self.ask["maps"]
         if _is_pattern(names):
             names = sorted(name for kind, name in era.record.changes if kind == "map" and fnmatchcase(name, names))
@@ -52,9 +52,14 @@ class Asked:
 
     def check(self, result, answers):
         """Returns each layer by what it is of. One version of the set must fit them all."""
-        named = [{name: each[name] for name in ("name", "version")} for each in result["run"]["maps"]]
+        is_change = "kind" in self.ask.get("more", {})
+        if is_change and self.job:  # Its result has no layers, so only the job names its versions.
+            versions = (each["version"] for each in (self.job, *self.job["further_rasters"]))
+            named = [{"name": name, "version": version} for name, version in zip(self.ask["maps"], versions, strict=True)]
+        else:
+            named = [{name: each[name] for name in ("name", "version")} for each in result["run"]["maps"]]
         found = self._versions(named)
-        if "kind" in self.ask.get("more", {}):
+        if is_change:
             contents = [{content for held in each for content in held["contents"]} for each in found]
             parts = [(None, result, [(pair, None) for pair in itertools.product(*contents)])]
         else:
