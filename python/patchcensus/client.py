@@ -205,7 +205,7 @@ class Job:
 
     def _wait(self, give_up: float | None, progress: bool | None) -> dict[str, Any]:
         with progress_bar(self.id, progress) as bar:
-            poll_seconds = SHORT_POLL_SECONDS
+            began, poll_seconds = time.monotonic(), SHORT_POLL_SECONDS
             while True:
                 status: dict[str, Any] = self._connection.ask(
                     "GET",
@@ -219,10 +219,16 @@ class Job:
                     raise TimeoutError(
                         f"The job {self.id} is still pending. {_news(status)}".strip()
                     )
-                is_far_back = status.get("queue_position", 0) > NEAR_THE_FRONT
-                poll_seconds = LONG_POLL_SECONDS if is_far_back and not give_up else SHORT_POLL_SECONDS
+                poll_seconds = SHORT_POLL_SECONDS if give_up else _next_poll_seconds(status, time.monotonic() - began)
                 bar.set_postfix_str(_news(status), refresh=False)
                 bar.update(round(100 * status.get("progress", 0)) - bar.n)
+
+
+def _next_poll_seconds(status: dict[str, Any], waited_seconds: float) -> float:
+    """Polls grow with the wait, or a long queue's clients would keep the nodes from shortening it."""
+    if status.get("queue_position", 0) > NEAR_THE_FRONT:
+        return round(min(max(waited_seconds / 2, LONG_POLL_SECONDS), 10), 2)
+    return round(min(max(waited_seconds / 8, SHORT_POLL_SECONDS), 1), 2)
 
 
 def _patience(give_up: float | None) -> float:

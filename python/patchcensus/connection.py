@@ -14,8 +14,10 @@ from typing import Any
 import requests
 
 from .errors import BadInput, Denied, Error, NotFound, Unavailable
+from .retries import RetryBudget, pause_seconds
 
 FIRST_PATIENCE_SECONDS = 0.6
+FIRST_PATIENCE_WITHOUT_BUDGET_SECONDS = 2.4
 MOST_PATIENCE_SECONDS = 30.0
 STAY_AFTER_FAILURE_SECONDS = 60
 # An acknowledged job outlives any outage, so it is worth waiting for longer than a new one.
@@ -38,6 +40,7 @@ class Connection:
         self._retry_seconds = retry_seconds
         self._favourite = 0
         self._stay_until = 0.0
+        self._budget = RetryBudget()
         self._sessions: dict[int, requests.Session] = {}
 
     def ask(
@@ -54,15 +57,18 @@ class Connection:
         Another thread can end the retries by setting `unless`.
         """
         give_up = time.monotonic() + max(retry_seconds, self._retry_seconds)
-        patience = FIRST_PATIENCE_SECONDS
+        patience = FIRST_PATIENCE_WITHOUT_BUDGET_SECONDS if self._budget.is_spent else FIRST_PATIENCE_SECONDS
+        pauses = map(pause_seconds, itertools.count())
         refusal = ""  # A node's own words say more than another's silence.
         while True:
-            pause, silence = 0.1, ""
+            pause, silence = 0.0, ""
             for step in range(len(self.servers)):
                 server = (self._favourite + step) % len(self.servers)
                 url = self.servers[server]
                 if step > 0:
                     self._stay_until = time.monotonic() + STAY_AFTER_FAILURE_SECONDS
+                    if not self._budget.on_failure():
+                        time.sleep(next(pauses))
                 try:
                     response = self._ask_node(method, url, path, (patience, takes_seconds + patience), more)
                 except requests.RequestException as error:
@@ -70,11 +76,14 @@ class Connection:
                     continue
                 if response.status_code not in (429, 502, 503, 504):
                     self._favourite = server
+                    self._budget.on_success()
                     return _checked(response)
                 refusal = _sentence_of(response)
                 if response.status_code == 429:  # All nodes share one queue.
                     pause = _retry_after(response) * random.uniform(1, 1.5)
                     break
+            self._budget.on_failure()
+            pause = max(pause, next(pauses))
             if time.monotonic() + pause > give_up or (unless and unless.is_set()):
                 raise Unavailable(refusal or silence)
             time.sleep(pause)
@@ -89,6 +98,7 @@ class Connection:
         """A new one, which first tries the node that comes `steps` after this one's current node."""
         other = Connection(self.servers, self.token, self.ca_file, self._retry_seconds)
         other._favourite = self._favourite + steps
+        other._budget = self._budget
         return other
 
     def download(self, path: str) -> Iterator[bytes]:

@@ -27,7 +27,9 @@ run_on_cluster <- function(map, options, polygons, files, overwrite) {
   path <- paste0("/v1/jobs/", job$id)
   withCallingHandlers(
     while (job$state == "pending") {
-      job <- ask(cluster, paste0(path, "?wait=1"), takes_seconds = 1, retry_seconds = outage_seconds)
+      # Short polls from a long queue's clients would keep the nodes from shortening it.
+      wait <- if (isTRUE(job$queue_position > 8)) 5 else 1
+      job <- ask(cluster, paste0(path, "?wait=", wait), takes_seconds = wait, retry_seconds = outage_seconds)
     },
     interrupt = function(...) {
       try(ask(cluster, paste0(path, "/cancel"), body = "{}", retry_seconds = 0), silent = TRUE)

@@ -29,21 +29,34 @@ download <- function(cluster, path, file) {
 fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = usual_retry_seconds, ...) {
   since <- Sys.time()
   most_bytes <- 0
-  patience <- 2
+  patience <- if (is_spent(cluster)) 5 else 2
+  pauses <- 0
   repeat {
     for (attempt in seq_along(cluster$servers)) {
       trouble <- ask_first_node(cluster, path, file, takes_seconds + patience, ...)
-      if (is.null(trouble)) return(invisible())
+      if (is.null(trouble)) {
+        note_success(cluster)
+        return(invisible())
+      }
+      if (!note_failure(cluster) && attempt < length(cluster$servers)) {
+        Sys.sleep(pause_seconds(pauses))
+        pauses <- pauses + 1
+      }
       cluster$servers <- c(cluster$servers[-1], cluster$servers[1])
       # The time that a download spends in getting further than before does not count.
       bytes <- max(0, if (is.null(trouble$is_refusal)) file.size(file), na.rm = TRUE)
-      if (bytes > most_bytes) since <- Sys.time()
+      if (bytes > most_bytes) {
+        since <- Sys.time()
+        pauses <- 0
+      }
       most_bytes <- max(most_bytes, bytes)
     }
     # One that keeps breaking off at the same place is no outage.
     seconds <- if (bytes > 0) min(retry_seconds, usual_retry_seconds) else retry_seconds
-    if (Sys.time() + trouble$pause > since + seconds) refuse(trouble$sentence)
-    Sys.sleep(trouble$pause)
+    pause <- trouble$pause + pause_seconds(pauses)
+    if (Sys.time() + pause > since + seconds) refuse(trouble$sentence)
+    Sys.sleep(pause)
+    pauses <- pauses + 1
     patience <- min(2 * patience, 30)
   }
 }
@@ -90,7 +103,7 @@ try_node <- function(url, handle, file) {
              "and use the host's name as the cluster knows it.")
     }
     return(list(sentence = paste0("No control node answers; check ", url, " (", answer, ")."),
-                pause = 0.2))
+                pause = 0))
   }
   headers <- curl::parse_headers_list(answer$headers)
   if (answer$status_code %in% 200:299) {
@@ -102,7 +115,7 @@ try_node <- function(url, handle, file) {
   sentence <- c(detail, paste0(url, " answered ", answer$status_code, "; is it a control node?"))[1]
   if (!answer$status_code %in% c(429, 502:504)) refuse(sentence)
   pause <- suppressWarnings(as.numeric(headers[["retry-after"]]))
-  list(sentence = sentence, pause = max(pause, 0.2, na.rm = TRUE), is_refusal = TRUE)
+  list(sentence = sentence, pause = max(pause, 0, na.rm = TRUE), is_refusal = TRUE)
 }
 
 # The user does not know the hidden folder in which a map is staged.

@@ -49,10 +49,10 @@ Response no_such_route(const std::string& allowed_methods) {
 // that begins with a slash is no user's.
 void answer_anonymously(Services& services, const SharedExchange& exchange, std::string_view path,
                         std::function<void()> answer) {
-  services.throttle.post(std::string(path),
-                         [exchange, answer = std::move(answer)](const Throttle::Turn& /*turn*/) {
-                           if (!exchange->is_closed()) answer();
-                         });
+  services.throttle.post(
+      std::string(path),
+      {.work = [answer = std::move(answer)](const Throttle::Turn& /*turn*/) { answer(); },
+       .is_gone = [exchange] { return exchange->is_closed(); }});
 }
 
 void turn_away(Services& services, const SharedExchange& exchange, Response response) {
@@ -113,7 +113,7 @@ void handle_unless_unprovable(const ApiRoute& route, const Call& call) {
   }
   prove_for_a_client(call.context(), [&route, call](const Result<>& proven) {
     if (proven) return handle(route, call);
-    call.context().meters.refused_for_now += route.access == Access::submission ? 1 : 0;
+    call.context().meters.refused_for_now += call.is_submission ? 1 : 0;
     call.refuse(proven.error());
   });
 }
@@ -141,8 +141,14 @@ void admit(Services& services, const Request& request, const Result<Caller>& cal
                                 exchange->respond(problem_response(caller.error()));
                               });
   }
-  const Call call = request.call_by(*caller, services);
+  Call call = request.call_by(*caller, services);
+  call.is_submission = request.route.access == Access::submission;
+  call.must_be_heard = request.route.cannot_wait;
   call.exchange->count_for(caller->user);
+  if (!call.must_be_heard) {
+    if (call.exchange->is_closed()) return;
+    if (services.throttle.has_no_room_for(caller->user)) return call.shed();
+  }
   const auto reserved = call.reserve(MeteredExchange::base_bytes);
   reserved ? handle_unless_unprovable(request.route, call) : call.refuse(reserved.error());
 }

@@ -6,6 +6,22 @@
 namespace patchcensus {
 namespace {
 
+// What the loop has spent on a request by the time that it is shed, roughly.
+constexpr Duration time_to_shed = std::chrono::microseconds(50);
+
+// Taken by a thread or by a timer, whichever comes first. The other then keeps no memory alive.
+struct WorkInQueue {
+  std::mutex mutex;
+  std::optional<std::pair<Call, std::function<void()>>> both;
+
+  auto take() {
+    const std::lock_guard lock(mutex);
+    auto taken = std::move(both);
+    both.reset();
+    return taken;
+  }
+};
+
 Result<Revision> revision_in(const Call& call, const std::string& parameter) {
   if (!call.target.query.contains(parameter)) return any_revision;
   const auto revision = parse_number<Revision>(call.target.text(parameter));
@@ -48,18 +64,51 @@ void Call::read_body(uint64_t most_bytes, uint64_t memory_per_byte,
   reserved ? exchange->read_body(most_bytes, std::move(then)) : refuse(reserved.error());
 }
 
+// After a 429, a client knows that no try of its request has changed anything. Finding that out is
+// work, so a change gets a 503.
+//
+// Refusals have a queue of their own, or a client that asks again at once could fill the loop.
+void Call::shed() const {
+  const std::string queue = "/shed/" + caller.user;
+  services.throttle.charge(queue, time_to_shed);
+  services.throttle.post(queue, [exchange = exchange](const Throttle::Turn& /*turn*/) {
+    const std::string& method = exchange->head().method;
+    Response response = problem_response(
+        method == "GET" || method == "HEAD" ? 429 : 503,
+        "This node has more of your requests than it can answer in time; send fewer at once, and "
+        "pause before you try again.");
+    response.headers["Retry-After"] = "1";
+    exchange->respond(std::move(response));
+  });
+  ++context().meters.requests_shed;
+  context().meters.refused_for_now += is_submission ? 1 : 0;
+}
+
 void Call::run_on(UserPool& pool, std::function<void()> work) const {
   exchange->end_turn();
-  pool.post(caller.user, std::move(work));
+  const auto waiting = std::make_shared<WorkInQueue>();
+  waiting->both.emplace(*this, std::move(work));
+  context().loop.after(longest_wait_for_a_thread, [waiting] {
+    if (const auto late = waiting->take()) late->first.shed();
+  });
+  pool.post(caller.user, [waiting] {
+    const auto next = waiting->take();
+    if (next && !next->first.exchange->is_closed()) next->second();
+  });
 }
 
 void Call::run_in_turn(Throttle& throttle, std::function<void()> work) const {
   exchange->end_turn();
-  throttle.post(caller.user, [exchange = exchange, work = std::move(work)](Throttle::Turn turn) {
-    if (exchange->is_closed()) return;
+  Throttle::Request request;
+  request.work = [exchange = exchange, work = std::move(work)](Throttle::Turn turn) {
     exchange->hold_turn(std::move(turn));
     work();
-  });
+  };
+  if (!must_be_heard) {
+    request.refuse = [call = *this] { call.shed(); };
+    request.is_gone = [exchange = exchange] { return exchange->is_closed(); };
+  }
+  throttle.post(caller.user, std::move(request));
 }
 
 }  // namespace patchcensus

@@ -18,6 +18,9 @@ namespace patchcensus {
 // Every control node holds every pending job's request in memory.
 inline constexpr uint64_t max_json_bytes = 64 * 1024;
 
+// One piece of an upload, or one job's polygons, can hold a thread for many seconds.
+inline constexpr Duration longest_wait_for_a_thread = std::chrono::seconds(25);
+
 // What the routes share.
 struct Services {
   Control& control;
@@ -27,7 +30,10 @@ struct Services {
   // One user may fill one batch of calls to the ledger, and all but one of the threads that place
   // polygons on a map.
   Throttle throttle{control.context.loop, Batcher::most_in_a_batch};
-  Throttle region_throttle{control.context.loop, RegionAdmission::offload_threads - 1};
+  Throttle region_throttle{
+      control.context.loop,
+      RegionAdmission::offload_threads - 1,
+      {.in_a_burst = longest_wait_for_a_thread, .when_overloaded = std::chrono::seconds(5)}};
 
   // Separate pools, so that a user's result does not wait behind the same user's gigabytes of
   // tables. Pictures get only the time that nothing else wants, so panning cannot slow a job.
@@ -46,11 +52,16 @@ struct Call {
   Caller caller;
   std::shared_ptr<const Json> body;         // Shared, since each step of a request copies its Call.
   std::shared_ptr<const std::string> text;  // A small body that the route is to parse itself.
+  bool is_submission = false;
+  bool must_be_heard = false;  // It ends work or rights, as a cancel does, so no queue drops it.
 
   [[nodiscard]] Control& control() const { return services.control; }
   [[nodiscard]] Context& context() const { return services.control.context; }
 
   void refuse(const Error& error) const { exchange->respond(problem_response(error)); }
+
+  // For a request that has waited too long, or would.
+  void shed() const;
 
   // Empty if the request has none.
   [[nodiscard]] Result<std::string> idempotency_key() const;
@@ -72,12 +83,13 @@ struct Call {
   void read_body(uint64_t most_bytes, uint64_t memory_per_byte,
                  std::function<void(std::string)> then) const;
 
-  // These run work that may block, and end the request's turn on the loop's thread.
+  // These run work that may block, and end the request's turn on the loop's thread. They drop the
+  // work if the client has gone, and shed the request if it waits too long for a thread.
   void run_on(UserPool& pool, std::function<void()> work) const;
   void run_quick(std::function<void()> work) const { run_on(services.quick, std::move(work)); }
   void run_bulk(std::function<void()> work) const { run_on(services.bulk, std::move(work)); }
 
-  // Runs `work` on the loop's thread in the user's next turn, unless the connection has closed.
+  // Runs `work` on the loop's thread in the user's next turn, with the same two exceptions.
   void run_in_turn(Throttle& throttle, std::function<void()> work) const;
   void run_in_turn(std::function<void()> work) const {
     run_in_turn(services.throttle, std::move(work));

@@ -16,9 +16,9 @@ using std::chrono::milliseconds;
 using Clock = std::chrono::steady_clock;
 
 constexpr milliseconds first_patience = 600ms;
+constexpr milliseconds first_patience_without_budget = 2400ms;
 constexpr milliseconds most_patience = 10s;
 constexpr milliseconds time_for_a_slow_store = 30s;
-constexpr milliseconds pause_between_rounds = 100ms;
 
 Error error_in(const HttpResponse& response) {
   const Json problem = Json::parse(response.body, nullptr, false);
@@ -28,6 +28,13 @@ Error error_in(const HttpResponse& response) {
   return {problem_of(response.status),
           fmt::format("The server answered {}; check that PATCHCENSUS_SERVER names control nodes.",
                       response.status)};
+}
+
+// A proxy may ask for any time, or give a date.
+milliseconds retry_after(const HttpResponse& response) {
+  const auto header = response.headers.find("retry-after");
+  if (header == response.headers.end()) return {};
+  return 1s * std::min(parse_number<uint32_t>(header->second).value_or(0), 10U);
 }
 
 // A job that a restore of the ledger has undone runs again, and its rows may come in another order.
@@ -105,7 +112,8 @@ Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try
   const size_t servers = settings_.servers.size();
   std::optional<Error> refusal;  // A node's own words say more than another's silence.
   size_t server = favourite_;
-  milliseconds patience = first_patience;
+  milliseconds patience = budget_.is_spent() ? first_patience_without_budget : first_patience;
+  int pauses = 0;
   bool has_waited_for_store = false;
   const auto first_that_runs = [&]() -> std::optional<size_t> {
     for (size_t each = 0; each < servers; ++each) {
@@ -119,6 +127,7 @@ Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try
     auto response = try_once(request_for(question, server), patience);
     if (response && response->status / 100 == 2) {
       favourite_ = server;
+      budget_.on_success();
       return response;
     }
     const Error error = response ? error_in(*response) : response.error();
@@ -126,7 +135,11 @@ Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try
     const bool lacks_room = error.problem == Problem::overloaded && question.method == "GET";
     if (error.problem != Problem::unavailable && !lacks_room) return fail(error);
     if (response) refusal = error;
-    if (tries % servers != 0) continue;
+    const bool may_hurry = budget_.on_failure();
+    if (tries % servers != 0) {
+      if (!may_hurry) std::this_thread::sleep_for(budget_.pause(pauses++));
+      continue;
+    }
     // A node that runs and yet is silent waits for its store to confirm the change.
     const bool may_be_slow = !refusal && question.method != "GET" && !has_waited_for_store;
     if (const auto running = may_be_slow ? first_that_runs() : std::nullopt) {
@@ -137,7 +150,8 @@ Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try
     }
     if (Clock::now() >= give_up) return fail(refusal.value_or(error));
     patience = std::min(2 * patience, most_patience);
-    std::this_thread::sleep_for(pause_between_rounds);
+    const milliseconds asked_for = response && lacks_room ? retry_after(*response) : 0ms;
+    std::this_thread::sleep_for(asked_for + budget_.pause(pauses++));
   }
 }
 

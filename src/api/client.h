@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "api/retry_budget.h"
 #include "base/json.h"
 #include "net/http_client.h"
 
@@ -83,6 +84,7 @@ class ApiClient {
 
   ClientSettings settings_;
   std::atomic<size_t> favourite_ = 0;
+  RetryBudget budget_;
 };
 
 // Its id is put in a URL as one part of the path.

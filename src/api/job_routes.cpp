@@ -49,15 +49,16 @@ void get_job(const Call& call) {
   const auto seconds = call.target.number("wait", 0);
   if (!seconds) return call.refuse(seconds.error());
   const std::chrono::duration<double> longest(std::min(*seconds, longest_wait_seconds));
-  const bool will_wait = *seconds > 0 && call.context().live().pending.contains(call.parts.front());
-  call.control().jobs.wait(call.caller, call.parts.front(),
-                           std::chrono::duration_cast<Duration>(longest),
-                           call.replying([call](const JobStatus& status) {
-                             return call.target.query.contains("parts")
-                                        ? response_with_parts(status, call.control().scheduler)
-                                        : job_response(status);
-                           }));
-  if (!will_wait) return;
+  const auto stop_waiting = call.control().jobs.wait(
+      call.caller, call.parts.front(), std::chrono::duration_cast<Duration>(longest),
+      call.replying([call](const JobStatus& status) {
+        return call.target.query.contains("parts")
+                   ? response_with_parts(status, call.control().scheduler)
+                   : job_response(status);
+      }));
+  if (!stop_waiting) return;
+  call.exchange->when_gone(
+      [&loop = call.context().loop, stop_waiting] { loop.after({}, stop_waiting); });
   call.exchange->end_turn();  // Waiting costs the loop and the ledger nothing.
   call.context().ledger.reschedule_poll();
 }

@@ -90,6 +90,7 @@ void add_holdings(const LiveRecords& live, Exposition& out) {
 void add_jobs(const Meters& meters, Exposition& out) {
   out.single("submissions_accepted_total", meters.accepted, "Submissions answered with 202.");
   out.single("submissions_refused_total", meters.refused_for_now, "Those with 429 or 503.");
+  out.single("requests_shed_total", meters.requests_shed, "Requests refused for a long wait.");
   out.single("takeovers_total", meters.takeovers, "Jobs taken from a silent control node.");
   out.family("jobs_ended_total", "counter", "Jobs that this node ended.");
   for (const auto& [kind, ends] : meters.kinds) {

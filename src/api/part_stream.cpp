@@ -47,7 +47,9 @@ class Sender : public std::enable_shared_from_this<Sender> {
     while (!busy_ && ready_.contains(sent_)) send(std::move(ready_.extract(sent_).mapped()));
     if (!busy_ && sent_ == stream_.memory_bytes.size()) end();
     while (!over_ && asked_ < window_end(stream_, sent_)) {
-      call_.run_bulk([self = shared_from_this(), index = asked_++] { self->load(index); });
+      const auto work = [self = shared_from_this(), index = asked_] { self->load(index); };
+      // Without its first part the answer has not begun, and can still be refused.
+      asked_++ == 0 ? call_.run_bulk(work) : call_.services.bulk.post(call_.caller.user, work);
     }
   }
 

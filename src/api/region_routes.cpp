@@ -89,7 +89,8 @@ void put_region_set(const Call& call) {
         return refuse_region_set(held.context(), terms.change, *set, upload.error(),
                                  replying_with(held, *set));
       }
-      held.run_bulk([=] {
+      held.exchange->end_turn();
+      held.services.bulk.post(held.caller.user, [=] {  // Never dropped: it closes the upload.
         const auto written = write_region_set(held.context().store, *upload, *text);
         enter_set(held, terms, *upload, written ? set : fail(written.error()));
       });

@@ -32,6 +32,10 @@ class HangWatch {
  public:
   // One piece of work.
   class Step {
+   public:
+    Duration limit = hang_limit;  // Whoever has reason to expect a hang may lower it.
+
+   private:
     friend HangWatch;
     Pulse pulse_;
     std::string user_;
@@ -92,7 +96,7 @@ class HangWatch {
 
   [[nodiscard]] Instant last_life_of(Step& step);
   [[nodiscard]] Duration silence_of(Step& step) { return loop_.now() - last_life_of(step); }
-  [[nodiscard]] bool hangs(Step& step) { return silence_of(step) > hang_limit; }
+  [[nodiscard]] bool hangs(Step& step) { return silence_of(step) > step.limit; }
 
   // Whether there is work, and none has shown life or ended for `hang_limit`.
   [[nodiscard]] bool all_hang() const {

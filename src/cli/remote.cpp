@@ -16,10 +16,14 @@ namespace {
 using namespace std::chrono_literals;
 
 // If a node freezes during a poll, the client notices only when the poll is overdue. So polls are
-// short while the job may end soon.
-constexpr std::chrono::milliseconds short_poll = 250ms;
-constexpr std::chrono::milliseconds long_poll = 2s;
-constexpr int near_the_front = 8;
+// short while the job may end soon. They grow with the wait, or a long queue's clients would keep
+// the nodes from shortening it. The job's end is told at once in any case.
+std::chrono::milliseconds next_poll(const Json& status, std::chrono::milliseconds waited) {
+  constexpr int near_the_front = 8;
+  const bool is_far_back = status.value("queue_position", 0) > near_the_front;
+  return is_far_back ? std::clamp<std::chrono::milliseconds>(waited / 2, 2s, 10s)
+                     : std::clamp<std::chrono::milliseconds>(waited / 8, 250ms, 1s);
+}
 
 constexpr size_t usual_set_bytes = 10'000'000;
 
@@ -138,8 +142,9 @@ std::chrono::milliseconds time_to_take_in(size_t bytes) {
 
 Result<Json> wait_for_job(ApiClient& client, Json status) {
   StatusLine line;
+  const auto began = std::chrono::steady_clock::now();
   while (status.value("state", "") == "pending") {
-    const auto wait = status.value("queue_position", 0) > near_the_front ? long_poll : short_poll;
+    const auto wait = next_poll(status, 1ms * ((std::chrono::steady_clock::now() - began) / 1ms));
     const std::string path =
         fmt::format("{}?wait={}", job_path(status.value("id", "")), wait / 1.0s);
     auto news = client.ask({.path = path, .takes = wait, .persistence = wait_through_outage});

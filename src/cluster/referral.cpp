@@ -55,6 +55,8 @@ void Referrals::on_referral(Lane lane, Referral referral) {
   if (referral.best_worker == runtime_.address) {
     return worker_.take(lane, referral.queue, std::move(referral.task));
   }
+  if (worker_.keeps_away(referral.task.order))
+    return pass_on(lane, std::move(referral), UINT64_MAX - 1);
   const bool is_our_shard = !referral.task.order.urgent && folders.size() == 1;
   if (is_our_shard && loader_.has_all_of(folders.front())) {
     return pass_on(lane, std::move(referral), 0);

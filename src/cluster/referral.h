@@ -9,6 +9,7 @@
 // reads each shard into the cache where it belongs.
 //
 // A worker also refers the backup of a task that it holds itself, and an urgent leaf of any pool.
+// One whose reads hang counts as lacking everything.
 //
 // A pass that reads two maps is cut along the first one's shards. The second map's cells are then
 // fetched in the same way, once, and the next such job finds them.
@@ -30,6 +31,7 @@ class Referrals {
     std::function<void(Lane, Queue, Task)> take;  // For each task that stays here.
     std::function<void()> on_sent;                // When one has gone.
     std::function<bool(const Task&)> holds;
+    std::function<bool(const Order&)> keeps_away;  // See hung_leaves.h.
     std::function<uint32_t()> backlog;  // How many more leaves the worker holds than it has cores.
   };
   struct Waiting {

@@ -63,12 +63,23 @@ void ShardLoader::on_large_job(bool holds_a_task) {
 
 // A survey under way will find what the task missed. In a full cache, misses are to be expected.
 void ShardLoader::on_use(const Order& order, bool has_missed_cache) {
-  if (assignment_.share.pools == 0 || order.map_folders.empty() || order.urgent) return;
+  if (assignment_.share.pools == 0 || order.map_folders.empty()) return;
+  if (has_missed_cache) note_miss(order.job_id);
+  if (order.urgent) return;
   is_order_new_ |= put_first(folders_of_pass(order).front());
   if (!has_missed_cache) return;
   const bool is_loading = is_surveying_ || !work_.fetches.empty() || !work_.builds.empty();
   const bool is_expected = !is_order_new_ && (is_full_ || is_loading);
   survey_after(is_expected ? timing::survey_again_after : Duration{});
+}
+
+void ShardLoader::note_miss(const std::string& job_id) {
+  const Instant now = runtime_.loop.now();
+  const bool follows_another = !last_job_to_miss_.empty() && last_job_to_miss_ != job_id &&
+                               now - last_miss_ < timing::load_beside_leaves_for;
+  if (follows_another) in_demand_until_ = now + timing::load_beside_leaves_for;
+  last_job_to_miss_ = job_id;
+  last_miss_ = now;
 }
 
 bool ShardLoader::has_all_of(const std::string& map) const {
@@ -175,8 +186,13 @@ void ShardLoader::carry_on() {
   }
 }
 
+bool ShardLoader::is_in_demand(size_t place) const {
+  return runtime_.loop.now() < in_demand_until_ && wanted_->files()[place].copy == 0;
+}
+
 bool ShardLoader::may_load_first_of(const std::set<size_t>& places, size_t running) {
-  if (places.empty() || leaves_running_ + running >= cores_) return false;
+  if (places.empty()) return false;
+  if ((is_in_demand(*places.begin()) ? 0 : leaves_running_) + running >= cores_) return false;
   const Instant resume_at = std::min(jobs_until_, patience_ends_);
   if (wanted_->files()[*places.begin()].copy == 0 || runtime_.loop.now() >= resume_at) return true;
   if (std::exchange(is_waiting_for_jobs_, true)) return false;
@@ -197,7 +213,7 @@ void ShardLoader::load_first_of(std::set<size_t>& places, size_t& running) {
         [&] { return wanted->map_of(file).add_to_cache(file.pack, file.kind); });
   };
   runtime_.steps.offload_or(
-      loader_account, load, Result<bool>(hung()),
+      is_in_demand(place) ? "" : loader_account, load, Result<bool>(hung()),
       [=, this, &running, wanted = wanted_, began = runtime_.loop.now()](const auto& had_room) {
         if (wanted == wanted_) on_loaded(place, had_room);
         recount_later();

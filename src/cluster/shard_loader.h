@@ -1,10 +1,13 @@
-// Loads a worker's wanted files (wanted_files.h) into its cache, on the cores that no leaf needs.
+// Loads a worker's wanted files (wanted_files.h) into its cache.
 //
 // Nothing depends on it. A task that finds something missing fetches the cells and labels those.
 // The loader only makes that rare. When the maps or the pools change, or a task misses the cache,
 // it *surveys*: it makes the list anew, and looks which files are missing. Cells are then fetched
 // in the order of the list, until the cache has no more room. Meanwhile, indexes are built from
 // the cells that are there, so neither the store nor the processors wait for the other.
+//
+// It uses the cores that no leaf needs. But while job after job misses the cache, there may never
+// be any, so first copies are then loaded beside the leaves, and at their priority.
 //
 // A further copy makes no job cheaper, so none is begun while a large job passes. A core that looks
 // free then is only waiting for its next leaf, or shares its processor with one that has a leaf.
@@ -71,7 +74,9 @@ class ShardLoader {
   static Survey look(const std::vector<std::string>& maps, const Assignment& assignment,
                      const std::string& worker, Workloads& workloads, std::atomic<size_t>& opened);
   static Work missing_of(const WantedFiles& wanted);
+  void note_miss(const std::string& job_id);
   void carry_on();
+  [[nodiscard]] bool is_in_demand(size_t place) const;
   [[nodiscard]] bool may_load_first_of(const std::set<size_t>& places, size_t running);
   void load_first_of(std::set<size_t>& places, size_t& running);
   void on_loaded(size_t place, const Result<bool>& had_room);
@@ -92,6 +97,9 @@ class ShardLoader {
   bool is_full_ = false;
 
   size_t leaves_running_ = 0;
+  std::string last_job_to_miss_;
+  Instant last_miss_;
+  Instant in_demand_until_;
   Instant jobs_until_;  // The latest spell of large jobs. It has no end while one is held.
   Instant patience_ends_ = runtime_.loop.now() + timing::longest_wait_for_jobs;  // For that spell.
   bool is_waiting_for_jobs_ = false;

@@ -106,6 +106,16 @@ inline constexpr Duration longest_wait_in_worker = 250ms;
 // Work that gives no sign of life for this long is presumed to hang.
 inline constexpr Duration stuck_limit = hang_limit;
 
+// The same for a leaf that begins while another hangs in its worker. At 15 s for each, tasks stood
+// in line in such workers for minutes [hung-reads].
+inline constexpr Duration stuck_limit_after_a_hang = 1s;
+
+// A worker that gives tasks back for that reason tries one again after this long. Each trial may
+// cost a thread. A job that has hung there already must not use up the trials of the others.
+[[nodiscard]] constexpr Duration trial_after(bool has_job_hung) {
+  return has_job_hung ? 30s : 25s;
+}
+
 // A read that hangs may never return, though the fault is mended, and there may be no other node.
 // So the process begins the work again on another thread: after 30 s, and then every 45 s, so that
 // it goes on within a minute of the repair. A read that is only slow shows life, and is left alone.
@@ -227,6 +237,11 @@ inline constexpr int jobs_of_a_busy_driver = 2;
 inline constexpr Duration job_has_passed_after = 100ms;
 inline constexpr int wait_for_jobs_per_pause = 9;
 inline constexpr Duration longest_wait_for_jobs = 5s;
+
+// First copies are loaded beside the leaves for this long after a job has missed the cache, unless
+// the job before it to do so was the same one. A lone job is quickest with all the cores. But jobs
+// on a cold cache cost five times as much, so a steady load never left a core free [cold-caches].
+inline constexpr Duration load_beside_leaves_for = 3s;
 
 inline constexpr size_t most_preloaded_maps = 16;
 

@@ -21,6 +21,7 @@ Worker::Worker(Runtime& runtime, WorkerSettings settings)
                  {.take = std::bind_front(&Worker::take, this),
                   .on_sent = [this] { carry_on(); },
                   .holds = [this](const Task& task) { return find(task) != nullptr; },
+                  .keeps_away = std::bind_front(&Worker::keeps_away, this),
                   .backlog = [this] { return backlog(); }}),
       unsent_(decode_death_note(settings_.last_lifes_note)) {
   announce();
@@ -261,7 +262,8 @@ void Worker::send_heartbeat(Held& held) {
   const bool all_hang = runtime_.steps.all_hang();
   // A branch that was put aside is not offered to others, who might only pass it round.
   heartbeat.is_waiting = !held.watch && !held.lead && !held.is_put_aside && !all_hang;
-  heartbeat.is_stalled = held.task.branch.is_leaf() && all_hang;
+  const bool hangs_soon = held.step && held.step->limit < timing::stuck_limit && hangs(held);
+  heartbeat.is_stalled = held.task.branch.is_leaf() && (all_hang || hangs_soon);
   if (held.lead) {
     heartbeat.cells_done = held.lead->cells_done();
     heartbeat.stored_bytes = held.lead->stored_bytes();
@@ -320,6 +322,7 @@ void Worker::carry_on() {
   if (!is_sparing_a_task()) jobs_awaiting_memory_.clear();
   forget_stopped_jobs();
   resume_leads();
+  held_.remove_if([this](const Held& held) { return gives_back_for_hung_reads(held); });
   for (Held& held : held_) {
     if (held.watch || held.lead || !held.may_start || held.task.lacks_body) continue;
     if (!write_check_.lets_start(held.task.order)) continue;
@@ -440,6 +443,21 @@ void Worker::begin_hung_tasks_again() {
   }
 }
 
+// To its lead this is an outage, so it says what the job waits for, and turns to other pools.
+// The spare queue is for idle workers, and this one is idle for the wrong reason.
+bool Worker::gives_back_for_hung_reads(const Held& held) {
+  const bool has_begun = held.watch || held.lead || held.is_put_aside || held.hangs > 0;
+  if (has_begun || !held.may_start || !keeps_away(held.task.order)) return false;
+  const Error error{Problem::unavailable,
+                    fmt::format("The reads of {} hang, so it gives its tasks to other workers; "
+                                "check its disk and its way to the store.",
+                                settings_.name)};
+  runtime_.engine.send(held.lane, held.task.reply_to,
+                       encode(Failure{runtime_.address, held.task.ticket, error}));
+  if (held.queue < queue_of_pool(0)) pause_pulling(held.queue);
+  return true;
+}
+
 // A task that hangs does not make us busy. Nor does one that its lead is slow to confirm, as it may
 // never start.
 HeldLeaves Worker::held_leaves() const {
@@ -492,8 +510,11 @@ void Worker::run_leaf(Held& held) {
     if (const auto running = std::exchange(*place, std::nullopt)) free_place_of(*running);
   };
   take_place();
-  const auto has_run_alone = [this, began_alone = running_leaves_.size() == 1,
-                              number = ++leaves_begun_] {
+  const uint64_t number = ++leaves_begun_;
+  const Duration limit = held.hangs > 0
+                             ? timing::stuck_limit
+                             : hung_leaves_.on_begin(held.task.order, runtime_.loop.now());
+  const auto has_run_alone = [this, began_alone = running_leaves_.size() == 1, number] {
     return began_alone && leaves_begun_ == number;
   };
   held.watch = std::make_shared<LeafWatch>();
@@ -503,10 +524,13 @@ void Worker::run_leaf(Held& held) {
       return workloads.run_leaf(task.order, task.plan, {task.branch.rect, task.attachment}, *watch);
     });
   };
-  const auto on_end = [this, leave_place, has_run_alone, task = held.task, watch = held.watch,
+  const auto on_end = [this, leave_place, has_run_alone, number, task = held.task,
+                       watch = held.watch,
                        refusals = refusals_by_data_limit()](Result<Product> outcome) {
     leave_place();
     if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task.order.job_id);
+    hung_leaves_.on_life(number);
+    if (outcome) hung_leaves_.on_success();
     if (outcome) stopped_jobs_.erase(task.order.job_id);
     if (!outcome && is_short_of_room(outcome.error())) {
       outcome =
@@ -518,16 +542,22 @@ void Worker::run_leaf(Held& held) {
     release_if([&](const Held& other) { return other.watch == watch; });
     loader_.on_leaves_running(running_leaves_.size());
   };
-  const auto on_hang = [this, leave_place, job_id = held.task.order.job_id,
+  const auto on_hang = [this, leave_place, number, limit, order = held.task.order,
                         rect = held.task.branch.rect] {
-    spdlog::warn("Job {}, region {}: The task seems to hang; check the store.", job_id,
+    spdlog::warn("Job {}, region {}: The task seems to hang; check the store.", order.job_id,
                  to_string(rect));
+    hung_leaves_.on_hang(number, order, limit, runtime_.loop.now());
     leave_place();
     carry_on();
     loader_.on_leaves_running(running_leaves_.size());
   };
+  const auto on_revival = [this, take_place, number] {
+    hung_leaves_.on_life(number);
+    take_place();
+  };
   held.step = HangWatch::while_wanted(
-      runtime_.steps.offload(held.task.order.user, work, on_end, on_hang, take_place));
+      runtime_.steps.offload(held.task.order.user, work, on_end, on_hang, on_revival));
+  held.step->limit = limit;
 }
 
 void Worker::free_place_of(std::list<Order>::iterator leaf) {

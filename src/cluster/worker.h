@@ -6,6 +6,7 @@
 #include <list>
 
 #include "cluster/death_note.h"
+#include "cluster/hung_leaves.h"
 #include "cluster/lead.h"
 #include "cluster/referral.h"
 #include "cluster/shard_loader.h"
@@ -111,9 +112,13 @@ class Worker final : public EngineListener {
   void carry_on_after(Duration delay);
   [[nodiscard]] Duration silence_of(const Held& held) const;
   [[nodiscard]] bool hangs(const Held& held) const {
-    return silence_of(held) > timing::stuck_limit;
+    return silence_of(held) > (held.step ? held.step->limit : timing::stuck_limit);
   }
   void begin_hung_tasks_again();
+  [[nodiscard]] bool keeps_away(const Order& order) const {
+    return hung_leaves_.keeps_away(order, runtime_.loop.now());
+  }
+  [[nodiscard]] bool gives_back_for_hung_reads(const Held& held);
   [[nodiscard]] bool is_mostly_idle(size_t leaves) const { return 2 * leaves < settings_.cores; }
   [[nodiscard]] HeldLeaves held_leaves() const;
   [[nodiscard]] std::vector<Queue> queues_to_pull(Lane lane, const HeldLeaves& leaves) const;
@@ -146,6 +151,7 @@ class Worker final : public EngineListener {
   std::list<Order>
       running_leaves_;  // Even those that have been called off, but none that has hung.
   uint64_t leaves_begun_ = 0;
+  HungLeaves hung_leaves_;
   std::set<std::string> jobs_computing_;
 
   // Their leaves had to make room for a spared task. Started again before it ends, they would only

@@ -52,19 +52,25 @@ void Jobs::status(const std::string& id, const Reply<JobStatus>& reply) {
   });
 }
 
-void Jobs::wait(const Caller& caller, const std::string& id, Duration longest,
-                const Reply<JobStatus>& reply) {
-  if (longest <= Duration{} || !context_.live().pending.contains(id)) return status(id, reply);
+std::function<void()> Jobs::wait(const Caller& caller, const std::string& id, Duration longest,
+                                 const Reply<JobStatus>& reply) {
+  if (longest <= Duration{} || !context_.live().pending.contains(id)) {
+    status(id, reply);
+    return nullptr;
+  }
   uint32_t& waits = waits_by_user_[caller.user];
   if (waits >= max_waits_per_user) {
-    return reply(fail(Problem::overloaded, "You are waiting {} times at once; wait less.", waits));
+    reply(fail(Problem::overloaded, "You are waiting {} times at once; wait less.", waits));
+    return nullptr;
   }
   ++waits;
   waiters_[id][++tickets_] = [&waits, reply](Result<JobStatus> status) {
     --waits;
     reply(std::move(status));
   };
-  context_.loop.after(longest, [this, id, ticket = tickets_] { stop_waiting(id, ticket); });
+  const auto stop = [this, id, ticket = tickets_] { stop_waiting(id, ticket); };
+  context_.loop.after(longest, stop);
+  return stop;
 }
 
 void Jobs::stop_waiting(const std::string& id, uint64_t ticket) {

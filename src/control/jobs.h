@@ -36,9 +36,10 @@ class Jobs {
   // Requires: the ledger has been caught up with since the question came.
   void status(const std::string& id, const Reply<JobStatus>& reply);
 
-  // Like status, but holds back a pending one until the job ends or `longest` has passed.
-  void wait(const Caller& caller, const std::string& id, Duration longest,
-            const Reply<JobStatus>& reply);
+  // Like status, but holds back a pending one until the job ends or `longest` has passed. If it
+  // does, it returns a function that ends the wait early.
+  std::function<void()> wait(const Caller& caller, const std::string& id, Duration longest,
+                             const Reply<JobStatus>& reply);
 
   // Replies with how the job ended, which may be as done. The job stops at once, but ends only on
   // proof. So while the store is away, it can be shown as pending and need not be hidden.

@@ -12,6 +12,11 @@ constexpr Duration read_all_after = 8s;
 constexpr Duration gathering = 20ms;
 constexpr Duration retry_pause = 20ms;
 
+// A poll costs etcd and this node some microseconds for each pending job. With thousands, polls
+// that followed each other at once left no time to run them (journal/bounded-queues.md).
+constexpr size_t jobs_that_cost_a_poll_little = 200;
+constexpr Duration rest_per_further_job = 25us;
+
 }  // namespace
 
 LedgerSession::LedgerSession(Loop& loop, KeyValue& key_value, Duration poll_every,
@@ -29,7 +34,15 @@ void LedgerSession::start(Hooks hooks) {
 void LedgerSession::catch_up(Reply<> reply) {
   if (lost_) return reply(fail(*lost_));
   on_next_poll_.push_back(std::move(reply));
-  poll();
+  poll_once_rested();
+}
+
+void LedgerSession::poll_once_rested() {
+  if (polling_ || loop_.now() >= rest_until_) return poll();
+  if (std::exchange(rests_after_poll_, polls_) == polls_) return;
+  loop_.after(rest_until_ - loop_.now(), [this, polls = polls_] {
+    if (polls == polls_) poll();
+  });
 }
 
 void LedgerSession::catch_up_unhurried(Reply<> reply) {
@@ -82,7 +95,11 @@ void LedgerSession::on_poll_answer(const Result<Answer>& answer) {
     hooks_.on_lost(*lost_);
   }
   polling_ = false;
-  if (answer && (!current || !on_next_poll_.empty())) return poll();
+  const auto further_jobs = static_cast<int64_t>(
+      std::max(live().pending.size(), jobs_that_cost_a_poll_little) - jobs_that_cost_a_poll_little);
+  rest_until_ = loop_.now() + std::min(further_jobs * rest_per_further_job, poll_every_);
+  if (answer && !current) return poll();
+  if (answer && !on_next_poll_.empty()) return poll_once_rested();
   poll_later();
 }
 
@@ -97,7 +114,7 @@ Duration LedgerSession::pause_before_poll() const {
 }
 
 void LedgerSession::poll_later() {
-  loop_.after(pause_before_poll(), [this, polls = polls_] {
+  loop_.after(std::max(pause_before_poll(), rest_until_ - loop_.now()), [this, polls = polls_] {
     if (polls == polls_) poll();
   });
 }

@@ -72,6 +72,7 @@ class LedgerSession {
  private:
   [[nodiscard]] Batcher::Send sender_through(Gate& gate);
   void poll();
+  void poll_once_rested();
   void on_poll_answer(const Result<Answer>& answer);
   void poll_later();
   [[nodiscard]] Duration pause_before_poll() const;
@@ -96,6 +97,8 @@ class LedgerSession {
   std::vector<Reply<>> on_this_poll_;
   std::vector<Reply<>> on_next_poll_;
   Instant poll_left_;
+  Instant rest_until_;
+  uint64_t rests_after_poll_ = 0;  // A timer is set to end the rest after this one.
   std::vector<Reply<>> unhurried_;
   std::optional<Instant> unanswered_since_;
   std::optional<Error> lost_;

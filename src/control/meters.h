@@ -38,6 +38,7 @@ struct Meters {
 
   uint64_t accepted = 0;
   uint64_t refused_for_now = 0;
+  uint64_t requests_shed = 0;
   uint64_t takeovers = 0;
   uint64_t uploaded_bytes = 0;
 

@@ -88,6 +88,7 @@ void Admission::judge_again(const Shared& submission) {
 
 Result<Proposal> Admission::propose(const Case& submission, bool caught_up) const {
   TRY_ASSIGN(const Caller caller, caller_with(context_.live(), submission.caller.token_hash));
+  TRY(check_ceilings(caller.user, caught_up ? 0 : stale_margin_jobs));
   TRY_ASSIGN(Proposal proposal,
              submission.is_import
                  ? propose_import(context_, caller, submission.request)
@@ -95,7 +96,6 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
   if (!submission.is_import || !uploads_of(proposal.job).empty()) {
     TRY(context_.result_usage.check_room(caller.user, context_.settings));
   }
-  TRY(check_ceilings(caller.user, caught_up ? 0 : stale_margin_jobs));
   TRY(context_.ledger_quota.check(caller.user));
   // The request holds the map's legend, so newer records may give another than the one that was
   // stored. That one is then stored in its turn, or is short enough for the ledger.

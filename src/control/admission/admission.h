@@ -43,6 +43,9 @@ class Admission {
   // ledger names that object.
   void prove_upload(const Caller& caller, const std::string& key, const Reply<>& reply);
 
+  // Whether the queue has room for more than `margin` further jobs of this user's.
+  [[nodiscard]] Result<> check_ceilings(const std::string& user, uint32_t margin = 0) const;
+
  private:
   struct Case;
   using Shared = std::shared_ptr<const Case>;
@@ -50,7 +53,6 @@ class Admission {
   void judge(const Shared& submission, bool caught_up);
   void judge_again(const Shared& submission);
   [[nodiscard]] Result<Proposal> propose(const Case& submission, bool caught_up) const;
-  [[nodiscard]] Result<> check_ceilings(const std::string& user, uint32_t margin) const;
   void store_request(const Shared& submission, const std::string& request);
   void measure_upload(const Shared& submission, const std::string& folder);
   void commit_if_still_free(const Shared& submission, const Proposal& proposal);

@@ -150,6 +150,8 @@ void RegionAdmission::submit(Submission submission, const SharedGeoJson& geojson
   };
   context_.ledger.catch_up([=, this](const Result<>& caught_up) {
     if (!caught_up) return reply(fail(caught_up.error()));
+    if (const auto room = admission_.check_ceilings(submission.caller.user); !room)
+      return admit(submission, fail(room.error()), reply);
     const auto id = geojson ? std::nullopt : job_with_regions(submission.request);
     if (!id) return begin(std::nullopt);
     jobs_.status(*id, [=, this](const Result<JobStatus>& found) {

@@ -43,24 +43,23 @@ std::optional<std::string> FairShare::take_next(std::span<const Contender> jobs,
   return std::string(best->job_id);
 }
 
-uint64_t place_in_queue(std::span<const Contender> jobs, const Contender& job) {
-  struct Queued {
-    uint64_t all = 0;
-    uint64_t older = 0;
-  };
-  std::map<std::string_view, Queued> by_user;
-  for (const Contender& other : jobs) {
-    if (other.running) continue;
-    Queued& queued = by_user[other.user];
-    ++queued.all;
-    // Jobs that were committed in one batch start in the order of their ids.
-    if (std::tie(other.created, other.job_id) < std::tie(job.created, job.job_id)) ++queued.older;
+QueueOrder::QueueOrder(std::span<const Contender> jobs) {
+  for (const Contender& job : jobs) {
+    if (!job.running) by_user_[std::string(job.user)].emplace_back(job.created, job.job_id);
   }
-  // Each user starts one job in each round, and within a round the older go first.
-  const uint64_t rounds = by_user[job.user].older;
+  for (auto& [user, queue] : by_user_) std::ranges::sort(queue);
+}
+
+// Each user starts one job in each round, and within a round the older go first.
+uint64_t QueueOrder::place_of(const Contender& job) const {
+  const auto older_in = [age = Age(job.created, job.job_id)](const std::vector<Age>& queue) {
+    return static_cast<uint64_t>(std::ranges::lower_bound(queue, age) - queue.begin());
+  };
+  const auto own = by_user_.find(job.user);
+  const uint64_t rounds = own == by_user_.end() ? 0 : older_in(own->second);
   uint64_t place = 1;
-  for (const auto& [user, queued] : by_user) {
-    place += std::min(queued.all, rounds) + (queued.older > rounds ? 1 : 0);
+  for (const auto& [user, queue] : by_user_) {
+    place += std::min<uint64_t>(queue.size(), rounds) + (older_in(queue) > rounds ? 1 : 0);
   }
   return place;
 }

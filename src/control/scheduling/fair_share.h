@@ -12,6 +12,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "ledger/key_value.h"
 
@@ -35,7 +36,19 @@ class FairShare {
   uint64_t turns_ = 0;
 };
 
-// When `job` will start if users take turns and nobody else comes: 1 is next.
-[[nodiscard]] uint64_t place_in_queue(std::span<const Contender> jobs, const Contender& job);
+// The order in which jobs will start if users take turns and nobody else comes.
+class QueueOrder {
+ public:
+  explicit QueueOrder(std::span<const Contender> jobs);
+
+  // 1 is next. The job need not be one of those given. The time grows with the number of users.
+  [[nodiscard]] uint64_t place_of(const Contender& job) const;
+
+ private:
+  // Jobs that were committed in one batch start in the order of their ids.
+  using Age = std::pair<Revision, std::string>;
+
+  std::map<std::string, std::vector<Age>, std::less<>> by_user_;  // The oldest first.
+};
 
 }  // namespace patchcensus

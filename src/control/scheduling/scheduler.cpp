@@ -33,6 +33,9 @@ constexpr size_t most_jobs_with_parts = 2;
 constexpr size_t bytes_for_all_reasons = 96 << 10;
 constexpr size_t most_bytes_of_parts = 64 << 10;
 
+constexpr size_t most_jobs_for_exact_places = 200;
+constexpr Duration keep_queue_order_for = 250ms;
+
 // An older map is loaded into the caches once a job uses it.
 constexpr size_t most_maps_expected = 12;
 
@@ -236,6 +239,7 @@ void Scheduler::on_poll() {
   // is.
   if (has_stuck_job() && !lacks_store())
     offer_queue_until_ = context_.loop.now() + defer_after_being_stuck;
+  find_jobs_on_offer();
   reconcile();
 }
 
@@ -365,18 +369,33 @@ void Scheduler::reconcile() {
 }
 
 void Scheduler::fill_slots(JobKind kind, uint32_t slots) {
-  while (const auto id = shares_[kind].take_next(candidates(kind), slots)) {
+  std::vector<Contender> jobs = candidates(kind);
+  while (const auto id = shares_[kind].take_next(jobs, slots)) {
+    std::ranges::find(jobs, *id, &Contender::job_id)->running = true;
     take(context_.live().pending.at(*id));
   }
+}
+
+// All that this depends on comes with a poll or with time. So it is not asked again after each
+// commit.
+void Scheduler::find_jobs_on_offer() {
+  on_offer_.clear();
+  for (const auto& [id, job] : context_.live().pending) {
+    if (!is_mine(job.record) && is_on_offer(job)) on_offer_.insert(on_offer_.end(), id);
+  }
+}
+
+bool Scheduler::is_on_offer(const Stored<JobRecord>& job) const {
+  return is_orphan(job.record) || is_set_aside(job.record) || is_kept_from_store(job.record) ||
+         is_kept_from_source(job.record) || is_stuck_on_its_driver(job.record) ||
+         is_in_offered_queue(job);
 }
 
 std::vector<Contender> Scheduler::candidates(JobKind kind) const {
   std::vector<Contender> found;
   for (const auto& [id, job] : context_.live().pending) {
     if (job.record.kind != kind || job.record.cancelled || setbacks_.is_suspect(id)) continue;
-    if (is_mine(job.record) || is_orphan(job.record) || is_set_aside(job.record) ||
-        is_kept_from_store(job.record) || is_kept_from_source(job.record) ||
-        is_stuck_on_its_driver(job.record) || is_in_offered_queue(job)) {
+    if (is_mine(job.record) || (on_offer_.contains(id) && is_on_offer(job))) {
       found.push_back(
           {id, job.record.user, job.created, attempts_.contains(id) || claiming_.contains(id)});
     }
@@ -448,15 +467,26 @@ bool Scheduler::is_running(const JobRecord& job) const {
   return attempts_.contains(job.id) || reported_activity(job) != nullptr;
 }
 
+// Every client of a long queue keeps asking for its place, so the order is kept for a moment.
 uint64_t Scheduler::queue_position(const Stored<JobRecord>& job) const {
-  std::vector<Contender> queue;
-  for (const auto& [id, other] : context_.live().pending) {
-    if (!other.record.cancelled && other.record.kind == job.record.kind &&
-        other.record.driver == job.record.driver) {
-      queue.push_back({id, other.record.user, other.created, is_running(other.record)});
-    }
+  const Table<JobRecord>& pending = context_.live().pending;
+  const Instant now = context_.loop.now();
+  if (pending.size() <= most_jobs_for_exact_places || now >= queue_orders_expire_) {
+    queue_orders_.clear();
+    queue_orders_expire_ = now + keep_queue_order_for;
   }
-  return place_in_queue(queue, {job.record.id, job.record.user, job.created});
+  const std::pair key(job.record.driver, job.record.kind);
+  if (!queue_orders_.contains(key)) {
+    std::vector<Contender> queue;
+    for (const auto& [id, other] : pending) {
+      if (!other.record.cancelled && other.record.kind == job.record.kind &&
+          other.record.driver == job.record.driver) {
+        queue.push_back({id, other.record.user, other.created, is_running(other.record)});
+      }
+    }
+    queue_orders_.emplace(key, queue);
+  }
+  return queue_orders_.at(key).place_of({job.record.id, job.record.user, job.created});
 }
 
 JobStatus Scheduler::status_of(const Stored<JobRecord>& job) const {

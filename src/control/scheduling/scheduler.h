@@ -57,6 +57,8 @@ class Scheduler {
   [[nodiscard]] bool isolate_a_suspect();
   void take(const Stored<JobRecord>& job);
   void fill_slots(JobKind kind, uint32_t slots);
+  void find_jobs_on_offer();
+  [[nodiscard]] bool is_on_offer(const Stored<JobRecord>& job) const;
   [[nodiscard]] std::vector<Contender> candidates(JobKind kind) const;
   void start(const Stored<JobRecord>& job);
   void claim(const Stored<JobRecord>& job);
@@ -87,6 +89,9 @@ class Scheduler {
   std::map<JobKind, FairShare> shares_;
   std::map<std::string, std::shared_ptr<Attempt>> attempts_;
   std::set<std::string> claiming_;
+  std::set<std::string> on_offer_;  // The other nodes' jobs that may be claimed, at the last poll.
+  mutable std::map<std::pair<std::string, JobKind>, QueueOrder> queue_orders_;  // By driver.
+  mutable Instant queue_orders_expire_;
   bool has_polled_ = false;
   std::set<std::string> inherited_;  // From this node's last life, and not yet begun again.
   std::deque<std::weak_ptr<Attempt>> unannounced_;  // They start after a heartbeat has named them.

@@ -46,7 +46,7 @@ TEST(FairShare, NoUserHoldsMoreSlotsThanAreLeftFree) {
 TEST(FairShare, APlaceInTheQueueIsTheOrderOfStarting) {
   const auto jobs = queue_of("aaaaabbc");
   std::vector<uint64_t> places;
-  for (const Contender& job : jobs) places.push_back(place_in_queue(jobs, job));
+  for (const Contender& job : jobs) places.push_back(QueueOrder(jobs).place_of(job));
   EXPECT_EQ(places, (std::vector<uint64_t>{1, 4, 6, 7, 8, 2, 5, 3}));
 }
 
