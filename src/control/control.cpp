@@ -11,7 +11,7 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
               runner,
               settings,
               std::move(surroundings),
-              LedgerSession(loop, ledger_while_fit, settings.poll_every,
+              LedgerSession(loop, ledger_while_fit, settings.node_name, settings.poll_every,
                             settings.poll_at_rest_every())} {
   LedgerSession::Hooks hooks;
   hooks.heartbeat = [this] { return scheduler.heartbeat(); };

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/keys.h"
+
 namespace patchcensus {
 namespace {
 
@@ -17,12 +19,15 @@ constexpr Duration retry_pause = 20ms;
 constexpr size_t jobs_that_cost_a_poll_little = 200;
 constexpr Duration rest_per_further_job = 25us;
 
+constexpr uint64_t own_removal_slots = 80;
+
 }  // namespace
 
-LedgerSession::LedgerSession(Loop& loop, KeyValue& key_value, Duration poll_every,
-                             Duration poll_at_rest_every)
+LedgerSession::LedgerSession(Loop& loop, KeyValue& key_value, std::string node_name,
+                             Duration poll_every, Duration poll_at_rest_every)
     : loop_(loop),
       key_value_(key_value),
+      node_name_(std::move(node_name)),
       poll_every_(poll_every),
       poll_at_rest_every_(poll_at_rest_every) {}
 
@@ -128,7 +133,18 @@ Batcher::Send LedgerSession::sender_through(Gate& gate) {
   };
 }
 
+// A mirror that misses a note of a removal must read all pending jobs again (ledger/mirror.h).
+// Slots by hash collide once jobs end by the dozen between two polls, so each node uses its own in
+// turn.
+void LedgerSession::use_own_removal_slots(Transaction& transaction) {
+  for (Put& put : transaction.puts) {
+    if (!put.key.starts_with(keys::removed)) continue;
+    put.key = fmt::format("{}{}-{}", keys::removed, node_name_, removals_++ % own_removal_slots);
+  }
+}
+
 void LedgerSession::transact(Transaction transaction, Reply<Answer> reply) {
+  if (transaction.may_be_batched) use_own_removal_slots(transaction);
   // One such record would stop the collection of garbage for everybody.
   for (const Put& put : transaction.puts) {
     if (const auto sound = check_reads_back(put); !sound) return reply(fail(sound.error()));

@@ -30,7 +30,8 @@ class LedgerSession {
   static constexpr size_t calls_at_once = 16;  // Apart from the poll and the batches.
   static constexpr size_t offload_threads = 1 + calls_at_once + 2 * Batcher::batches_at_once;
 
-  LedgerSession(Loop& loop, KeyValue& key_value, Duration poll_every, Duration poll_at_rest_every);
+  LedgerSession(Loop& loop, KeyValue& key_value, std::string node_name, Duration poll_every,
+                Duration poll_at_rest_every);
   void start(Hooks hooks);
 
   [[nodiscard]] const LiveRecords& live() const { return mirror_.records(); }
@@ -71,6 +72,7 @@ class LedgerSession {
 
  private:
   [[nodiscard]] Batcher::Send sender_through(Gate& gate);
+  void use_own_removal_slots(Transaction& transaction);
   void poll();
   void poll_once_rested();
   void on_poll_answer(const Result<Answer>& answer);
@@ -80,6 +82,8 @@ class LedgerSession {
 
   Loop& loop_;
   KeyValue& key_value_;
+  std::string node_name_;
+  uint64_t removals_ = 0;
   Duration poll_every_;
   Duration poll_at_rest_every_;  // While no job is pending.
   Gate gate_{loop_, calls_at_once};

@@ -238,13 +238,13 @@ void Admission::on_answer(const Shared& submission, const Result<Answer>& answer
 
 void Admission::refuse_unless_repeated(const Shared& submission, const Error& refusal) {
   if (submission->retry_key.empty()) return submission->reply(fail(refusal));
-  context_.ledger.transact_patiently({.reads = {{.key = submission->retry_key}}},
-                                     [=, this](const Result<Answer>& answer) {
-                                       if (!answer) return submission->reply(fail(answer.error()));
-                                       if (answer->found.front().empty())
-                                         return submission->reply(fail(refusal));
-                                       repeat_answer(submission, answer->found.front().front());
-                                     });
+  context_.ledger.transact_patiently(
+      {.reads = {{.key = submission->retry_key}}, .may_be_batched = true},
+      [=, this](const Result<Answer>& answer) {
+        if (!answer) return submission->reply(fail(answer.error()));
+        if (answer->found.front().empty()) return submission->reply(fail(refusal));
+        repeat_answer(submission, answer->found.front().front());
+      });
 }
 
 // The token may have been revoked a moment ago, which only a fresh look shows.

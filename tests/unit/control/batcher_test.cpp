@@ -36,10 +36,10 @@ class BatcherTest : public testing::Test {
   }
 
   std::deque<Sent> batches;
-  std::deque<Sent> alone;
+  std::deque<Sent> again;
   size_t freed = 0;
   std::vector<Result<Answer>> answers;
-  Batcher batcher{into(batches), into(alone)};
+  Batcher batcher{into(batches), into(again)};
 };
 
 TEST_F(BatcherTest, EachReaderGetsItsOwnPartOfTheAnswer) {
@@ -71,10 +71,19 @@ TEST_F(BatcherTest, LargeTransactionsDoNotMakeABatchThatEtcdWouldRefuse) {
 
 TEST_F(BatcherTest, OneFailedConditionRefusesNobodyElse) {
   send({.conditions = {{"a", 1}}, .puts = {{"a", "1"}}});
-  send({.conditions = {{"b", 2}}, .puts = {{"b", "2"}}});
-  next_batch().answer(Answer{.held = false});
-  EXPECT_TRUE(answers.empty());
-  EXPECT_EQ(alone.size(), 2);
+  send({.conditions = {{"b", absent}}, .puts = {{"b", "2"}}, .reads_otherwise = {{"why"}}});
+  send({.conditions = {{"c", absent}}, .puts = {{"c", "3"}}});
+  const Entry why{"why", "", 3};
+  next_batch().answer(Answer{false, 7, {{why}, {{"a", "", 1}}, {{"b", "", 5}}, {}}, {1, 1, 1, 0}});
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_FALSE(answers[0]->held);
+  EXPECT_THAT(answers[0]->found, ElementsAre(ElementsAre(why)));
+
+  ASSERT_EQ(again.size(), 1);
+  ASSERT_EQ(again[0].transaction.puts.size(), 2);
+  EXPECT_EQ(again[0].transaction.puts[1].key, "c");
+  again[0].answer(Answer{.held = true, .revision = 8});
+  EXPECT_TRUE(answers.at(1)->held && answers.at(2)->held);
 }
 
 TEST_F(BatcherTest, AnUnknownOutcomeIsEverybodysAndNothingIsSentAgain) {
@@ -82,7 +91,7 @@ TEST_F(BatcherTest, AnUnknownOutcomeIsEverybodysAndNothingIsSentAgain) {
   send({.puts = {{"b", "2"}}});
   next_batch().answer(fail(Problem::unavailable, "The answer was lost."));
   EXPECT_FALSE(answers.at(0) || answers.at(1));
-  EXPECT_TRUE(alone.empty());
+  EXPECT_TRUE(again.empty());
 }
 
 }  // namespace
