@@ -58,14 +58,14 @@ std::function<void()> Jobs::wait(const Caller& caller, const std::string& id, Du
     status(id, reply);
     return nullptr;
   }
-  uint32_t& waits = waits_by_user_[caller.user];
-  if (waits >= max_waits_per_user) {
+  if (const size_t waits = waiting_clients_.of(caller.user); waits >= max_waits_per_user) {
     reply(fail(Problem::overloaded, "You are waiting {} times at once; wait less.", waits));
     return nullptr;
   }
-  ++waits;
-  waiters_[id][++tickets_] = [&waits, reply](Result<JobStatus> status) {
-    --waits;
+  waiting_clients_.on_begin(caller.user);
+  waiters_[id][++tickets_] = [this, user = caller.user, reply](Result<JobStatus> status) {
+    const bool has_ended = status && status->job.state != JobState::pending;
+    waiting_clients_.on_end(user, has_ended, context_.loop.now());
     reply(std::move(status));
   };
   const auto stop = [this, id, ticket = tickets_] { stop_waiting(id, ticket); };

@@ -12,6 +12,7 @@
 #include "control/proof/marked_changes.h"
 #include "control/scheduling/scheduler.h"
 #include "control/tokens.h"
+#include "control/waiting_clients.h"
 
 namespace patchcensus {
 
@@ -48,6 +49,7 @@ class Jobs {
   void list(const Caller& caller, const JobQuery& query, const Reply<JobPage>& reply);
 
   [[nodiscard]] bool awaits_other_nodes() const;
+  [[nodiscard]] const WaitingClients& waiting_clients() const { return waiting_clients_; }
 
   void on_poll();
   void end_those_cancelled();
@@ -67,7 +69,7 @@ class Jobs {
   MarkedChanges& marked_changes_;
   bool is_proving_ = false;                 // For the jobs that are cancelled.
   std::map<std::string, Waiters> waiters_;  // By job id.
-  std::map<std::string, uint32_t> waits_by_user_;
+  WaitingClients waiting_clients_{context_.settings.max_queue_time};
   uint64_t tickets_ = 0;
 };
 

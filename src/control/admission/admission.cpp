@@ -21,6 +21,9 @@ constexpr uint32_t stale_margin_jobs = 100;
 constexpr uint32_t reserved_share = 10;
 constexpr uint64_t few_jobs = 10;
 
+// Until a tenth of it is full, the queue costs little, and no crowd is turned away.
+constexpr uint32_t long_queue_share = 10;
+
 // Neither the order of keys nor white space makes `request` another one.
 std::string hash_of(const Submission& submission, const Json& request) {
   return sha256_of((submission.is_import ? "import" : "census") + nlohmann::json(request).dump() +
@@ -135,6 +138,14 @@ Result<> Admission::check_ceilings(const std::string& user, uint32_t margin) con
   if (all + margin >= (own < few_jobs ? most : most - most / reserved_share)) {
     return fail(Problem::overloaded, "The queue is full, with {} pending jobs; try again later.",
                 all);
+  }
+  if (all >= most / long_queue_share &&
+      jobs_.waiting_clients().are_too_many(user, context_.loop.now())) {
+    return fail(Problem::overloaded,
+                "The queue is long, and {} of your clients are waiting, so this job would wait for "
+                "over {} s (max_queue_seconds); try again later.",
+                jobs_.waiting_clients().of(user),
+                context_.settings.max_queue_time / std::chrono::seconds(1));
   }
   return {};
 }
