@@ -123,6 +123,7 @@ struct Request {
   SharedExchange exchange;
   Target target;
   std::vector<std::string> parts;
+  Instant arrived;
 
   [[nodiscard]] Call call_by(const Caller& caller, Services& services) const {
     const SharedExchange inner =
@@ -142,12 +143,16 @@ void admit(Services& services, const Request& request, const Result<Caller>& cal
                               });
   }
   Call call = request.call_by(*caller, services);
+  call.arrived = request.arrived;
   call.is_submission = request.route.access == Access::submission;
   call.must_be_heard = request.route.cannot_wait;
   call.exchange->count_for(caller->user);
   if (!call.must_be_heard) {
     if (call.exchange->is_closed()) return;
-    if (services.throttle.has_no_room_for(caller->user)) return call.shed();
+    // New work goes first, so that the work that was accepted reaches its clients.
+    Throttle& throttle = services.throttle;
+    if (call.is_submission && throttle.is_overloaded(caller->user)) return call.shed();
+    if (throttle.has_no_room_for(caller->user)) return call.shed();
   }
   const auto reserved = call.reserve(MeteredExchange::base_bytes);
   reserved ? handle_unless_unprovable(request.route, call) : call.refuse(reserved.error());
@@ -186,7 +191,8 @@ void dispatch(Services& services, const SharedExchange& exchange) {
     const auto parts = match(route.path, target->path);
     if (!parts) continue;
     if (route.method == exchange->head().method) {
-      return follow(services, {route, exchange, *target, *parts});
+      return follow(services,
+                    {route, exchange, *target, *parts, services.control.context.loop.now()});
     }
     allowed_methods += fmt::format("{}{}", allowed_methods.empty() ? "" : ", ", route.method);
   }

@@ -48,10 +48,12 @@ void list_jobs(const Call& call) {
 void get_job(const Call& call) {
   const auto seconds = call.target.number("wait", 0);
   if (!seconds) return call.refuse(seconds.error());
-  const std::chrono::duration<double> longest(std::min(*seconds, longest_wait_seconds));
+  const std::chrono::duration<double> asked(std::min(*seconds, longest_wait_seconds));
+  // The client counts from when it asked.
+  const Duration longest =
+      std::chrono::duration_cast<Duration>(asked) - (call.context().loop.now() - call.arrived);
   const auto stop_waiting = call.control().jobs.wait(
-      call.caller, call.parts.front(), std::chrono::duration_cast<Duration>(longest),
-      call.replying([call](const JobStatus& status) {
+      call.caller, call.parts.front(), longest, call.replying([call](const JobStatus& status) {
         return call.target.query.contains("parts")
                    ? response_with_parts(status, call.control().scheduler)
                    : job_response(status);

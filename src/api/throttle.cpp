@@ -40,6 +40,11 @@ void Throttle::post(const std::string& user, Request request) {
   sweep_later(user);
 }
 
+bool Throttle::is_overloaded(const std::string& user) {
+  const std::lock_guard lock(mutex_);
+  return loop_.now() < users_[user].overloaded_until;
+}
+
 // At half of the limit, so that most refusals come at once and cost no wait.
 bool Throttle::has_no_room_for(const std::string& user) {
   const std::lock_guard lock(mutex_);

@@ -47,6 +47,8 @@ class Throttle {
     post(user, Request{std::move(work)});
   }
 
+  [[nodiscard]] bool is_overloaded(const std::string& user);
+
   // Whether a request that came now would probably be refused after its wait.
   [[nodiscard]] bool has_no_room_for(const std::string& user);
 

@@ -10,6 +10,7 @@ namespace patchcensus {
 namespace {
 
 constexpr uint32_t max_waits_per_user = 4'000;
+constexpr Duration fresh_enough = std::chrono::milliseconds(500);
 
 // The deadline must also end a job that waits for the store, so that end cannot wait for marks.
 Revision to_be_marked(const JobRecord& job, Revision ended_at) {
@@ -78,6 +79,8 @@ void Jobs::stop_waiting(const std::string& id, uint64_t ticket) {
   if (job == waiters_.end() || !job->second.contains(ticket)) return;
   const Reply<JobStatus> reply = job->second.extract(ticket).mapped();
   if (job->second.empty()) waiters_.erase(job);
+  // Any poll since the question came will do, and under load another would take long.
+  if (context_.loop.now() - last_poll_ < fresh_enough) return status(id, reply);
   context_.ledger.catch_up([this, id, reply](const Result<>& caught_up) {
     caught_up ? status(id, reply) : reply(fail(caught_up.error()));
   });
@@ -99,6 +102,7 @@ bool Jobs::awaits_other_nodes() const {
 }
 
 void Jobs::on_poll() {
+  last_poll_ = context_.loop.now();
   std::vector<std::string> ended;
   for (const auto& [id, waiters] : waiters_) {
     if (!context_.live().pending.contains(id)) ended.push_back(id);

@@ -71,6 +71,7 @@ class Jobs {
   std::map<std::string, Waiters> waiters_;  // By job id.
   WaitingClients waiting_clients_{context_.settings.max_queue_time};
   uint64_t tickets_ = 0;
+  Instant last_poll_;
 };
 
 }  // namespace patchcensus

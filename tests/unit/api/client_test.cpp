@@ -34,6 +34,19 @@ std::string url_of(const HttpServer& server) {
   return fmt::format("http://127.0.0.1:{}", server.port());
 }
 
+// With a pause of 100 ms between rounds, it made over 60 tries.
+TEST(ApiClient, SpendsItsBudgetOnNodesThatRefuseAndThenBacksOff) {
+  std::atomic<int> tries = 0;
+  const auto server = HttpServer::start({}, [&](const SharedExchange& exchange) {
+                        ++tries;
+                        exchange->respond({503});
+                      }).value();
+  ApiClient client({.servers = std::vector(3, url_of(*server))});
+  EXPECT_FALSE(client.ask({.path = "/", .persistence = std::chrono::seconds(2)}));
+  EXPECT_GE(tries, 9);
+  EXPECT_LE(tries, 18);
+}
+
 TEST(ApiClient, AsksOnlyForTheRestOfARangeThatBrokeOff) {
   const std::string file = "0123456789";
   std::vector<std::string> asked;

@@ -17,6 +17,30 @@ using namespace std::chrono_literals;
 
 constexpr int max_turns = 3;
 
+// Its time passes only when a test says so.
+class ManualLoop final : public Loop {
+ public:
+  [[nodiscard]] Instant now() const override { return now_; }
+  void after(Duration delay, std::function<void()> then) override {
+    timers_.emplace(now_ + std::max(delay, Duration{}), std::move(then));
+  }
+  void offload(std::function<void()> /*work*/, std::function<void()> /*then*/) override {}
+
+  void run_for(Duration time) {
+    const Instant end = now_ + time;
+    while (!timers_.empty() && timers_.begin()->first <= end) {
+      const auto timer = timers_.extract(timers_.begin());
+      now_ = timer.key();
+      timer.mapped()();
+    }
+    now_ = end;
+  }
+
+ private:
+  Instant now_{1h};
+  std::multimap<Instant, std::function<void()>> timers_;
+};
+
 TEST(Quota, EachGreedyUserGetsHalfOfWhatIsLeft) {
   Quota quota(1024);
   std::vector<std::shared_ptr<void>> held;
@@ -83,6 +107,72 @@ TEST(Throttle, AUserWhoHoldsAllTurnsWaitsAlone) {
   eves.front().reset();
   loop.run();
   EXPECT_EQ(eves.size(), max_turns + 1);
+}
+
+// Eve holds all her turns, so whatever else she sends has to wait.
+class FullThrottleTest : public testing::Test {
+ protected:
+  FullThrottleTest() {
+    for (int i = 0; i < max_turns; ++i) {
+      throttle.post("eve", [this](Throttle::Turn turn) { turns.push_back(std::move(turn)); });
+    }
+  }
+
+  void post(char name, bool is_gone = false) {
+    throttle.post("eve", {.work = [=, this](const Throttle::Turn&) { started += name; },
+                          .refuse = [=, this] { refused += name; },
+                          .is_gone = [is_gone] { return is_gone; }});
+  }
+
+  ManualLoop loop;
+  Throttle throttle{loop, max_turns};
+  std::vector<Throttle::Turn> turns;
+  std::string started;
+  std::string refused;
+};
+
+TEST_F(FullThrottleTest, ABurstMayWaitForSecondsButAStandingQueueMayNot) {
+  post('a');
+  loop.run_for(4900ms);
+  EXPECT_EQ(refused, "");
+  EXPECT_FALSE(throttle.has_no_room_for("eve"));
+  loop.run_for(200ms);
+  EXPECT_EQ(refused, "a");
+
+  post('b');
+  loop.run_for(150ms);
+  EXPECT_TRUE(throttle.has_no_room_for("eve"));
+  EXPECT_FALSE(throttle.is_overloaded("ann"));
+  loop.run_for(100ms);
+  EXPECT_EQ(refused, "ab");
+
+  loop.run_for(2s);
+  post('c');
+  loop.run_for(1s);
+  turns.clear();
+  loop.run_for(1ms);
+  EXPECT_EQ(started, "c");
+}
+
+TEST_F(FullThrottleTest, ARequestWhoseClientHasGoneIsNeitherRunNorAnswered) {
+  post('a', /*is_gone=*/true);
+  post('b');
+  loop.run_for(1ms);
+  turns.clear();
+  loop.run_for(1ms);
+  EXPECT_EQ(started + refused, "b");
+}
+
+TEST_F(FullThrottleTest, AClientThatTiresOfWaitingShowsAnOverloadButSomeRequestsAreNeverRefused) {
+  post('a', /*is_gone=*/true);
+  post('b');
+  throttle.post("eve", [this](const Throttle::Turn&) { started += 'c'; });
+  loop.run_for(300ms);
+  EXPECT_EQ(refused, "b");
+  loop.run_for(1min);
+  turns.clear();
+  loop.run_for(1ms);
+  EXPECT_EQ(started, "c");
 }
 
 TEST(Throttle, AUserGetsAFifthOfTheLoopsTime) {
