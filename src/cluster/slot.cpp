@@ -10,20 +10,21 @@ Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& sibli
   if (filled_) return Publish::no;
   const Review at{now, siblings, timing::slack_for(lag)};
   replace_dead_holders(at);
-  seems_to_hang_ = time_without_progress(now) > timing::stuck_limit;
+  seems_to_hang_ = seems_to_hang(now);
   fault_lasts_ = fault_lasts(now);
   if (holders_.size() >= holders_wanted_) {
     if (!needs_backup(at)) return Publish::no;
     ++holders_wanted_;
+    pool_may_hang_ = seems_to_hang_ && holders_wanted_ > timing::most_workers_per_task;
     retry_at(now + timing::delay_after_deaths(job_hash_, deaths_));
   }
   if (!publish_at_) return publish_copy_if_due(at);
   return now < *publish_at_ ? Publish::no : publish_attempt(now);
 }
 
-// If a worker of the pool has lost the store, the others may have too. That attempt then goes to
-// the spare queue first. If the outages go on, the pools take turns. Spare copies are then held
-// back, since workers that fail at once are always idle, and would take them all.
+// If a worker of the pool has lost the store, or three hang, the others may too. That attempt then
+// goes to the spare queue first. If the outages go on, the pools take turns. Spare copies are then
+// held back, since workers that fail at once are always idle, and would take them all.
 Slot::Publish Slot::publish_attempt(Instant now) {
   publish_at_.reset();
   referred_.reset();
@@ -33,7 +34,9 @@ Slot::Publish Slot::publish_attempt(Instant now) {
     spare_copies_ = timing::copies_for_idle_workers_only;
     return Publish::next_pool;
   }
-  spare_copies_ = needs_cache_ && std::exchange(pool_lacks_store_, false) ? 1 : 0;
+  const bool avoids_pool = std::exchange(pool_may_hang_, false) || pool_lacks_store_;
+  spare_copies_ = needs_cache_ && avoids_pool ? 1 : 0;
+  if (needs_cache_) pool_lacks_store_ = false;
   return spare_copies_ > 0 ? Publish::spare : Publish::home;
 }
 
@@ -100,6 +103,14 @@ Duration Slot::time_without_progress(Instant now) const {
   return now - latest;
 }
 
+// A backup that has only just begun does not show that the hang is over.
+bool Slot::seems_to_hang(Instant now) const {
+  if (!is_leaf_) return time_without_progress(now) > timing::stuck_limit;
+  return std::ranges::any_of(holders_, [&](const auto& entry) {
+    return now - std::max(advanced_, entry.second.since) > timing::stuck_limit;
+  });
+}
+
 // Requires: the retry, if any, has been planned.
 void Slot::note_fault(std::string sentence, Instant now) {
   fault_ = std::move(sentence);
@@ -158,8 +169,10 @@ bool Slot::missed_heartbeats(const Holder& holder, const Review& at) {
 bool Slot::is_straggler(const Holder& holder, const Review& at) const {
   if (!is_leaf_) return false;
   const Duration held = at.now - holder.since;
+  const Duration limit =
+      seems_to_hang_ ? timing::stuck_limit_after_a_hang + at.slack : timing::stuck_limit;
   return at.siblings ? held > timing::straggler_after(at.siblings->usual_run) + at.slack
-                     : std::min(held, at.now - advanced_) > timing::stuck_limit;
+                     : std::min(held, at.now - advanced_) > limit;
 }
 
 void Slot::retry_at(Instant when) {

@@ -102,6 +102,7 @@ class Slot {
   [[nodiscard]] bool is_dead(const Holder& holder, const Review& at) const;
 
   [[nodiscard]] Duration time_without_progress(Instant now) const;
+  [[nodiscard]] bool seems_to_hang(Instant now) const;
   [[nodiscard]] bool needs_backup(const Review& at) const;
   [[nodiscard]] bool allows_another_worker(const Review& at) const;
   [[nodiscard]] bool asks_for_backup(const Holder& holder, const Review& at) const;
@@ -127,6 +128,7 @@ class Slot {
   std::optional<Instant> referred_;  // When this attempt left its queue for a partner.
   bool is_repeated_ = false;         // This attempt has gone to its home queue twice.
   bool pool_lacks_store_ = false;    // One of its workers has said so.
+  bool pool_may_hang_ = false;
   uint32_t spare_copies_ = 0;
   uint32_t retries_ = 0;
   uint32_t outages_ = 0;  // That workers have reported.

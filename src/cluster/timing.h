@@ -106,8 +106,8 @@ inline constexpr Duration longest_wait_in_worker = 250ms;
 // Work that gives no sign of life for this long is presumed to hang.
 inline constexpr Duration stuck_limit = hang_limit;
 
-// The same for a leaf that begins while another hangs in its worker. At 15 s for each, tasks stood
-// in line in such workers for minutes [hung-reads].
+// The same for a leaf that begins while another hangs in its worker, or while it hangs elsewhere
+// itself. At 15 s for each, tasks stood in line in such workers for minutes [hung-reads].
 inline constexpr Duration stuck_limit_after_a_hang = 1s;
 
 // A worker that gives tasks back for that reason tries one again after this long. Each trial may

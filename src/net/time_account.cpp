@@ -1,5 +1,6 @@
 #include "net/time_account.h"
 
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 #include <algorithm>
@@ -45,12 +46,28 @@ void lower_priority_if_overdrawn(const TimeAccount& account) {
   [[maybe_unused]] const int ignored = nice(low_niceness);
 }
 
+// A wait that looks again every few milliseconds also uses some processor time. One sample of that
+// in 15 s passed for life, so its read never counted as hung (journal/hung-reads.md). A thread that
+// computes on a crowded core may be as slow, but does not keep going to sleep.
+bool has_only_polled(Instant now) {
+  constexpr long many_sleeps = 100;
+  constexpr Duration slow_sample = 2s;
+  constinit thread_local long sleeps_before = 0;
+  constinit thread_local Instant last_sample;
+  rusage usage{};
+  syscall(SYS_getrusage, RUSAGE_THREAD, &usage);
+  const long sleeps = usage.ru_nvcsw - std::exchange(sleeps_before, usage.ru_nvcsw);
+  return now - std::exchange(last_sample, now) > slow_sample && sleeps > many_sleeps;
+}
+
 void take_sample(int /*signal*/) {
   TimeAccount* const account = payer;
   if (account == nullptr) return;
-  if (Pulse* const pulse = Pulse::of_this_thread()) pulse->on_processor_time(sample_every);
   const int error = errno;
-  account->charge(sample_every, now_in_any_context());
+  const Instant now = now_in_any_context();
+  Pulse* const pulse = Pulse::of_this_thread();
+  if (!has_only_polled(now) && pulse != nullptr) pulse->on_processor_time(sample_every);
+  account->charge(sample_every, now);
   lower_priority_if_overdrawn(*account);
   errno = error;
 }

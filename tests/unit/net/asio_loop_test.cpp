@@ -50,6 +50,20 @@ TEST(AsioLoop, ProcessorTimeShowsLifeButNotForEver) {
   EXPECT_EQ(pulse.signs(), signs);
 }
 
+TEST(AsioLoop, TheProcessorTimeOfAWaitThatPollsShowsNoLife) {
+  AsioLoop loop(1);
+  Pulse pulse;
+  const auto poll = [&] {
+    const Pulse::Scope watched(&pulse);
+    for (int look = 0; look < 150; ++look)
+      std::this_thread::sleep_for(std::chrono::milliseconds(15));
+    raise(SIGVTALRM);  // The sample that such a wait would earn after many seconds.
+  };
+  loop.offload_as("ann", poll, [&] { loop.stop(); });
+  loop.run();
+  EXPECT_EQ(pulse.signs(), 0);
+}
+
 TEST(AsioLoop, WorkRunsElsewhereAndItsSequelHere) {
   AsioLoop loop(1);
   const auto here = std::this_thread::get_id();
