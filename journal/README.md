@@ -61,11 +61,13 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Recovery](recovery.md) | The extra wait under each fault, and a node that loses only the store. |
 | [Old and empty disks](old-disks.md) | Closing the case in which etcd loses a write. |
 | [A full ledger](full-ledger.md) | A share for each user, long requests in the store, and upkeep of etcd. |
+| [Control nodes upgrade together](upgrades.md) | Why rolling upgrades went, and how two releases are kept apart. |
 | [One ledger owns a store](one-owner.md) | Why a restore has two steps, and how a rehearsal used to delete real data. |
 | [A damaged ledger](damaged-ledger.md) | One flipped bit on one control node, and why two members give each answer. |
 | [Sharing a control node](sharing-a-node.md) | Memory, threads and sockets, counted for each user. |
 | [Group commit](group-commit.md) | What a burst of jobs, and no job at all, cost the control nodes. |
 | [Untrusted text](untrusted-text.md) | Names in spreadsheets and on terminals, and what schemathesis found. |
+| [One check of the store](store-check.md) | Reading every object, in place of guessing whether a copy is whole. |
 | [Deleting needs proof](deleting-needs-proof.md) | Tombstones, the trash, and a store that names its cluster. |
 | [Conditional names](conditional-names.md) | Why a late request needs both a receipt and a revision. |
 | [Results in parts](results-in-parts.md) | Regions finish by place, and are read in order, a page at a time. |
@@ -101,6 +103,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 |---|---|
 | [Regions](regions.md) | Polygons as landscapes of their own. |
 | [Sets of tiles](tile-sets.md) | Thousands of GeoTIFFs as one map, with each header read once. |
+| [Files as people save them](files-as-people-save-them.md) | Legends and sites by their columns' titles, rings that touch, and features without names. |
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |
 | [A million vertices](many-polygons.md) | Reading polygons quickly, and sending each task only its own. |
 | [Regions in a second](regions-in-a-second.md) | The wait was bytes on one link: compressed results, shared vertices and early merges. |

@@ -15,6 +15,7 @@
 #include "node/ledger_copy.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
+#include "node/release.h"
 #include "store/cluster_store.h"
 #include "store/files.h"
 #include "store/hang_guard.h"
@@ -71,6 +72,7 @@ Result<> save_snapshot(const Config& config, const fs::path& file) {
     if (saved) return publish_backup(unchecked, file);
     error = saved.error();
   }
+  TRY(check_no_older_release_runs(config));
   return fail(error);
 }
 
@@ -196,15 +198,18 @@ Result<> check_may_be_removed(const fs::path& folder, const std::optional<fs::pa
 
 }  // namespace
 
-Result<> back_up_ledger(const Config& config, const fs::path& file) {
+Result<> as_visitor(const Config& config, const std::function<Result<>(const Config&)>& work) {
   TRY(control_node_number(config));
-  // A folder of our own for the certificates, since the node's may be on another machine.
   Config visitor = config;
   visitor.dir = fs::temp_directory_path() / ("patchcensus-" + random_hex(8));
   TRY(make_private_folder(visitor.dir));
-  auto saved = save_snapshot(visitor, file);
+  auto outcome = work(visitor);
   TRY(remove_folder(visitor.dir));
-  return saved;
+  return outcome;
+}
+
+Result<> back_up_ledger(const Config& config, const fs::path& file) {
+  return as_visitor(config, [&](const Config& visitor) { return save_snapshot(visitor, file); });
 }
 
 Result<> restore_ledger(const Config& config, const std::optional<fs::path>& file,
@@ -277,8 +282,9 @@ Result<> take_over_store(const Config& config) {
   TRY(explain_damage(restored.dir, check_member_files(ledger_dir(restored), config.cluster_id)));
   TRY(write_tls_files(restored));
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
-  Witness witness(store, config.cluster_id, config.control.size());
+  Witness witness(store, config.cluster_id, config.control.size(), this_release());
   TRY(witness.refresh());
+  TRY(wait_for_another_release_to_end(witness));
   if (std::error_code ignored; fs::exists(must_be_best_file(restored), ignored)) {
     const bool gives_back = read_file(must_be_best_file(restored)) == among_former_disks;
     // Then the take-over that this disk has missed is our own, which was broken off.
@@ -300,16 +306,16 @@ Result<> take_over_store(const Config& config) {
   };
   // If the store is too full for these, the former ledger must still be able to free some of it.
   TRY(note_present_folders());
-  TRY_ASSIGN(const std::string instance, store->instance());
   const uint64_t former = witness.generation();
   Witness former_marks(store, name_of_former_marks(config, former), config.control.size());
   TRY(former_marks.record(witness.marks()));
   TRY(refound_ledger(restored, node, witness));
-  TRY(void_stamps_before(*store, witness.generation(), instance));
+  TRY(void_stamps_before(*store, witness.generation()));
   TRY(remove_folder(must_be_best_file(restored)));
   std::this_thread::sleep_for(former_owners_last_steps);
   TRY(witness.refresh());
   TRY(former_marks.record(witness.marks_left_by(former)));
+  TRY(witness.note_release());
   // Only now can the former ledger confirm nothing that they would miss.
   TRY(note_present_folders());
   const fs::path data = ledger_dir(config);

@@ -21,8 +21,14 @@ namespace patchcensus {
 [[nodiscard]] Result<std::vector<Member>> rejoin_as_learner(const Config& config, size_t node,
                                                             uint64_t generation);
 
+// Whether another member is receiving messages from this node's.
+[[nodiscard]] bool is_heard_by_others(const Config& config, size_t node);
+
 // Once the new member votes.
 [[nodiscard]] Result<> remove_former_data(const Config& config);
+
+// Whether one of this release or of an older one answers at that node's address.
+[[nodiscard]] bool member_runs(const Config& config, size_t node);
 
 // Problem::conflict if a member answers at this node's own address. Rejoining would throw it out.
 // These two require that this node's etcd does not run.

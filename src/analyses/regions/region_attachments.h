@@ -25,10 +25,8 @@ namespace patchcensus {
                                        const std::string& folder);
 [[nodiscard]] std::string key_of_copy(const std::string& key, const std::string& folder);
 
-// The keys of its slices, as far as a sorted listing of their folder tells. A copy of the store
-// that lacks some of those polygons lacks one of these keys.
-[[nodiscard]] std::vector<std::string> slices_of_region_set(const std::string& key,
-                                                            const std::vector<ObjectInfo>& listed);
+// Reads them, and compares their checksum.
+[[nodiscard]] Result<> check_region_set(Store& store, const std::string& key);
 
 [[nodiscard]] Result<RegionSet> fetch_region_set(Store& store, const std::string& key,
                                                  const Rect& window,
@@ -50,6 +48,13 @@ namespace patchcensus {
                                                               const std::vector<Part>& parts,
                                                               size_t budget_bytes, Store& store,
                                                               const std::string& folder);
+
+// For a query, which stores nothing: all of them travel with their tasks.
+[[nodiscard]] std::vector<std::string> attach_regions(const RegionSet& set, const Frame& frame,
+                                                      const std::vector<Part>& parts);
+
+// For a task that is all of its job.
+[[nodiscard]] std::string attach_whole_set(const RegionSet& set);
 
 [[nodiscard]] Result<RegionSet> attached_regions(std::string_view attachment, const Rect& window,
                                                  Store& store, const std::string& folder);
