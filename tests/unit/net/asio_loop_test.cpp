@@ -1,6 +1,5 @@
 #include "net/asio_loop.h"
 
-#include <gmock/gmock.h>
 #include <csignal>
 #include <latch>
 #include <thread>
