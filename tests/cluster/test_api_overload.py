@@ -4,6 +4,7 @@ import json
 import os
 import socket
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
@@ -128,3 +129,71 @@ def test_a_node_without_a_quorum_says_so_and_acknowledges_nothing(cluster):
     finally:
         cluster.thaw("control-1", "control-2")
     eventually(lambda: status(cluster, job).get("state") == "done")
+
+
+def sent(cluster, user, method, path, body=""):
+    server = urlsplit(cluster.roster["servers"][0])
+    client = socket.create_connection((server.hostname, server.port), 60)
+    client.sendall(f"{method} {path} HTTP/1.0\r\nAuthorization: {user['Authorization']}\r\n"
+                   f"Content-Length: {len(body)}\r\n\r\n{body}".encode())
+    return client
+
+
+def backlog_of(cluster, user, seconds):
+    """A long page counts as 0.1 s of its user's share, of which 2 s may be saved up."""
+    return [sent(cluster, user, "GET", "/v1/jobs?limit=500") for _ in range(10 * (2 + seconds))]
+
+
+def answer_to(client):
+    with client, client.makefile("rb") as answer:
+        return answer.read()
+
+
+def test_a_request_that_would_wait_too_long_is_refused_with_a_reason(cluster):
+    clients = backlog_of(cluster, new_user(cluster, "hasty"), seconds=20)
+    assert cluster.request("GET", "/v1/jobs").ok
+    answers = list(map(answer_to, clients))
+    refusals = [answer for answer in answers if not answer.startswith(b"HTTP/1.1 200")]
+    assert 0 < len(refusals) < len(answers)
+    for refusal in refusals:
+        assert refusal.startswith(b"HTTP/1.1 429") and b"Retry-After: 1" in refusal and b"send fewer at once" in refusal
+    assert f"\npatchcensus_requests_shed_total {len(refusals)}\n" in cluster.request("GET", "/metrics").text
+
+
+def test_a_request_whose_client_has_left_the_queue_is_not_carried_out(cluster):
+    user = new_user(cluster, "fickle")
+    clients = backlog_of(cluster, user, seconds=4)
+    answer_to(clients.pop(25))  # So the backlog stands.
+    with sent(cluster, user, "POST", "/v1/jobs", '{"raster": "land"}'):
+        time.sleep(0.5)
+    list(map(answer_to, clients))
+    assert eventually(lambda: cluster.request("GET", "/v1/jobs", headers=user).json().get("jobs") is not None)
+    assert cluster.request("GET", "/v1/jobs?user=fickle").json()["jobs"] == []
+
+
+def test_a_long_queue_takes_more_of_a_batch_but_no_more_of_a_crowd(cluster):
+    stop_workers(cluster)
+    crowd = new_user(cluster, "crowd")
+    jobs = [accepted(post(cluster, crowd)) for _ in range(10)]
+    clients = [sent(cluster, crowd, "GET", f"/v1/jobs/{job}?wait=300") for job in jobs * 4]
+    assert cluster.request("GET", "/v1/me", headers=crowd).ok  # It is answered after those have begun to wait.
+    assert "max_queue_seconds" in problem(post(cluster, crowd), 429)
+    jobs.append(accepted(post(cluster, {})))
+
+    time.sleep(0.1)  # A client that closes its side at once is taken to be listening still.
+    for client in clients:
+        client.close()
+    jobs.append(eventually(lambda: post(cluster, crowd).json().get("id")))
+    start_workers(cluster)
+    assert {cluster.wait(job)["state"] for job in jobs} == {"done"}
+
+
+def test_a_full_queue_refuses_a_job_before_its_polygons_are_read(cluster):
+    stop_workers(cluster)
+    user = new_user(cluster, "surveyor")
+    nonsense = {"type": "Polygon", "coordinates": "none"}
+    problem(post(cluster, user, regions=nonsense), 400)
+    jobs = [accepted(post(cluster, user)) for _ in range(MOST_PER_USER)]
+    assert "pending" in problem(post(cluster, user, regions=nonsense), 429)
+    start_workers(cluster)
+    assert {cluster.wait(job)["state"] for job in jobs} == {"done"}
