@@ -143,8 +143,9 @@ class Client:
         raster: FilePath,
         name: str,
         *,
-        band: int | None = None,
+        band: int | str | None = None,
         nodata: int | str | None = None,
+        fill: float | str | None = None,
         reclass: Mapping[Any, int | None] | str | None = None,
         group: Mapping[str, Any] | None = None,
         legend: Mapping[int, Any] | FilePath | None = None,
@@ -161,7 +162,7 @@ class Client:
                 "save the map as a GeoTIFF, and import that."
             )
         classes = request_of({"reclass": reclass, "group": group, "legend": legend})
-        flags = {"name": name, "band": band, "nodata": nodata, "overwrite": overwrite or None}
+        flags = {"name": name, "band": band, "nodata": nodata, "fill": fill, "overwrite": overwrite or None}
         flags["job"] = json.dumps(classes)
         environment = {
             "PATCHCENSUS_SERVER": ",".join(self._connection.servers),

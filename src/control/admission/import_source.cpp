@@ -29,7 +29,7 @@ Result<Json> synth_source(const Json& fields) {
   TRY(check_fields(fields, {"synth"}));
   const Json& synth = fields["synth"];
   if (!synth.is_object()) return fail(Problem::bad_input, "\"synth\" must be an object.");
-  TRY(check_fields(synth, {"preset", "size", "seed"}));
+  TRY(check_fields(synth, {"preset", "size", "seed", "year"}));
   const SynthSpec usual;
   const Json preset = synth.value("preset", Json(usual.preset));
   const Json size = synth.value("size", Json());
@@ -40,10 +40,19 @@ Result<Json> synth_source(const Json& fields) {
                 "\"synth\" takes a \"size\" of [COLS, ROWS], and may name a \"preset\" and a "
                 "\"seed\" of 0 or more.");
   }
-  const SynthSpec spec{preset, {size[0], size[1]}, seed};
+  SynthSpec spec{preset, {size[0], size[1]}, seed};
+  Json source = {{"synth", {{"preset", preset}, {"size", size}, {"seed", seed}}}};
+  if (synth.contains("year")) {
+    if (!is_whole(synth["year"], first_synthetic_year, last_synthetic_year)) {
+      return fail(Problem::bad_input, "\"year\" must be a whole number from {} to {}.",
+                  first_synthetic_year, last_synthetic_year);
+    }
+    spec.year = synth["year"].get<int>();
+    source["synth"]["year"] = *spec.year;
+  }
   TRY(check_fits_a_cluster(spec.shape));
   TRY(open_synthetic(spec));
-  return Json{{"synth", {{"preset", preset}, {"size", size}, {"seed", seed}}}};
+  return source;
 }
 
 bool is_below(const std::string& url, const std::string& prefix) {
@@ -52,7 +61,14 @@ bool is_below(const std::string& url, const std::string& prefix) {
 }
 
 Result<Json> with_band_and_nodata(Json source) {
-  if (source.value("nodata", Json()).is_number()) source["nodata"] = source["nodata"].dump();
+  for (const char* name : {"nodata", "fill"}) {
+    if (source.value(name, Json()).is_number()) source[name] = source[name].dump();
+  }
+  if (const Json fill = source.value("fill", Json("none"));
+      !fill.is_string() || !parse_fill(fill.get<std::string>())) {
+    return fail(Problem::bad_input,
+                R"("fill" must be a number, or text such as "0,255", "negative" or "none".)");
+  }
   const Json nodata = source.value("nodata", Json("none"));
   if (is_whole(source.value("band", Json(1)), 1, UINT16_MAX) && nodata.is_string() &&
       parse_nodata(nodata.get<std::string>())) {
@@ -65,7 +81,7 @@ Result<Json> with_band_and_nodata(Json source) {
 
 Result<Json> geotiff_source(const Json& fields, const ControlSettings& settings) {
   constexpr size_t most_files = 8;
-  TRY(check_fields(fields, {"upload", "files", "band", "nodata"}));
+  TRY(check_fields(fields, {"upload", "files", "band", "nodata", "fill"}));
   TRY(check_takes_geotiffs(settings));
   const Json& files = fields["files"];
   const auto is_file = [](const Json& file) {
@@ -84,7 +100,7 @@ Result<Json> geotiff_source(const Json& fields, const ControlSettings& settings)
 }
 
 Result<Json> url_source(const Json& fields, const std::vector<std::string>& prefixes) {
-  TRY(check_fields(fields, {"url", "band", "nodata"}));
+  TRY(check_fields(fields, {"url", "band", "nodata", "fill"}));
   if (!fields["url"].is_string()) return fail(Problem::bad_input, "\"url\" must be text.");
   TRY_ASSIGN(Json source, with_band_and_nodata(fields));
   const std::string url = source["url"];
