@@ -145,6 +145,7 @@ void admit(Services& services, const Request& request, const Result<Caller>& cal
   }
   Call call = request.call_by(*caller, services);
   call.arrived = request.arrived;
+  call.is_change = request.route.is_change();
   call.is_submission = request.route.access == Access::submission;
   call.must_be_heard = request.route.cannot_wait;
   call.exchange->count_for(caller->user);

@@ -74,10 +74,10 @@ void Call::read_body(uint64_t most_bytes, uint64_t memory_per_byte,
 void Call::shed() const {
   const std::string queue = "/shed/" + caller.user;
   services.throttle.charge(queue, time_to_shed);
-  services.throttle.post(queue, [exchange = exchange](const Throttle::Turn& /*turn*/) {
-    const std::string& method = exchange->head().method;
+  const int status = is_change ? 503 : 429;
+  services.throttle.post(queue, [exchange = exchange, status](const Throttle::Turn& /*turn*/) {
     Response response = problem_response(
-        method == "GET" || method == "HEAD" ? 429 : 503,
+        status,
         "This node has more of your requests than it can answer in time; send fewer at once, and "
         "pause before you try again.");
     response.headers["Retry-After"] = "1";

@@ -53,6 +53,7 @@ struct Call {
   std::shared_ptr<const Json> body;         // Shared, since each step of a request copies its Call.
   std::shared_ptr<const std::string> text;  // A small body that the route is to parse itself.
   Instant arrived;
+  bool is_change = false;
   bool is_submission = false;
   bool must_be_heard = false;  // It ends work or rights, as a cancel does, so no queue drops it.
 

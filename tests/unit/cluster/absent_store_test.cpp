@@ -10,7 +10,7 @@ TEST(AbsentStore, NeverFailsALeafAndIsNamedAsWhatTheJobWaitsFor) {
   Slot slot(/*is_leaf=*/true, /*needs_cache=*/false, /*job_hash=*/1, now);
   for (int i = 0; i < 100; ++i) slot.on_failure({"a", {}, {Problem::unavailable, "down"}}, now);
   EXPECT_FALSE(slot.hopeless());
-  EXPECT_EQ(slot.waiting_for(), "down");
+  EXPECT_EQ(slot.waiting_for(), "down" + std::string(retries_are_held_back));
   for (const char* worker : {"a", "b", "c"}) slot.on_failure({worker, {}, {Problem::failed}}, now);
   EXPECT_TRUE(slot.hopeless());
 }
