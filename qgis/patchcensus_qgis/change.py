@@ -6,7 +6,7 @@ from qgis.core import (
     QgsProcessingParameterVectorDestination,
 )
 
-from .algorithm import Algorithm, write_table
+from .algorithm import SET_APART, Algorithm, write_table
 from .options import DECLARED, parameter_for
 from .publication import Publication
 from .sinks import Sink
@@ -28,7 +28,8 @@ class Change(Algorithm):
             self.addParameter(QgsProcessingParameterRasterLayer(name, f"Map {date}"))
             self.addParameter(QgsProcessingParameterBand(f"{name}_BAND", "Its band", None, name, optional=True))
         self.add_fill()
-        self.options = [option for option in DECLARED[self.NAME] if "output" not in option]
+        offered = [option for option in DECLARED[self.NAME] if option["name"] not in SET_APART]
+        self.options = [option for option in offered if "output" not in option]
         for option in self.options:
             self.addParameter(parameter_for(option))
         for name in TABLES:

@@ -44,7 +44,8 @@ class PackedMap final : public CellSource, public MapIndex {
   // that a user imported, call open_imported_map (census/imported_map.h), which can ask PROJ.
   [[nodiscard]] static Result<std::unique_ptr<PackedMap>> open(
       std::shared_ptr<Store> store, std::string folder, std::shared_ptr<DiskCache> cache = {},
-      MissingIndex missing_index = MissingIndex::use_cells, const AskForPeriod& ask = {});
+      MissingIndex missing_index = MissingIndex::use_cells, const AskForPeriod& ask = {},
+      const std::function<Result<>(MapInfo&)>& update_sizes = {});
 
   [[nodiscard]] const std::string& folder() const { return folder_; }
   [[nodiscard]] bool is_remote() const { return store_->is_remote(); }
@@ -62,6 +63,7 @@ class PackedMap final : public CellSource, public MapIndex {
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override;
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override;
   [[nodiscard]] const MapIndex* index() const override { return this; }
+  [[nodiscard]] const PackedMap* imported() const override { return this; }
 
   [[nodiscard]] bool load_fold_of(const Rect& rect, const FoldQuery& query,
                                   LoadedFold& fold) const override;

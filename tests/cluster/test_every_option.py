@@ -42,6 +42,7 @@ VALUES = {
     "max_classes": ("50", 50, "50"),
     "edge_depth": ("2", 2, "2"),
     "convention": ("landscapemetrics", "landscapemetrics", '"landscapemetrics"'),
+    "map_units": (True, True, "TRUE"),
     "tile": ("64", 64, "64"),
     "forest": ("23", [23], "23"),
     "side": ("5", 5, "5"),
@@ -62,7 +63,7 @@ VALUES = {
     "geoparquet": (True, True, "TRUE"),
     "labels": ("area", "area", '"area"'),
 }
-MEASURED = "metrics medians count_boundary contrast radius similarity max_classes edge_depth convention tile"
+MEASURED = "metrics medians count_boundary contrast radius similarity max_classes edge_depth convention map_units tile"
 KINDS_AND_OPTIONS = [
     ("census", f"connectivity reclass legend window {MEASURED}"),
     ("census", "group bbox"),
@@ -76,20 +77,24 @@ KINDS_AND_OPTIONS = [
     ("change", "window connectivity fates"),
     ("change", f"reclass legend window {MEASURED}"),
     ("change", "group bbox"),
-    ("density", "forest side measure reclass bbox density"),
+    ("change", "regions region_field region"),
+    ("change", "points region_field radii"),
+    ("change", "grid window"),
+    ("density", "forest side measure reclass bbox map_units density"),
     ("density", "forest side points region_field radii"),
     ("density", "forest side regions region_field region"),
     ("density", "forest side grid window"),
     ("density", "forest side group window density"),
     ("focal", "metric of_class side stride window count_boundary convention focal"),
-    ("focal", "metric radius reclass bbox connectivity contrast max_classes focal"),
+    ("focal", "metric radius reclass bbox connectivity contrast max_classes map_units focal"),
     ("focal", "metric side group window focal"),
     ("morphology", "forest edge_width connectivity window morphology"),
-    ("morphology", "forest reclass bbox tile morphology"),
+    ("morphology", "forest reclass bbox map_units tile morphology"),
     ("morphology", "forest group window morphology"),
 ]
 ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
-NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet", "region"}, density={"grid", "radii", "regions", "region", "region_field"})
+NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet", "region"}, change={"grid", "radii", "regions", "region", "region_field"},
+                          density={"grid", "radii", "regions", "region", "region_field"})
 
 IN_QGIS = """
 import json, os, sys
