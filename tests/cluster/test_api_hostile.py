@@ -72,7 +72,7 @@ def test_a_backlog_of_costly_bodies_delays_nobody_else(cluster, eve):
         assert cluster.request("GET", "/healthz").ok
         accepted(cluster.request("POST", "/v1/jobs", json={"raster": "noise"}))
         assert time.monotonic() - began < 3  # In turn behind the backlog, it took 13 s.
-        assert {status_of(client) for client in clients} == {400}
+        assert {status_of(client) for client in clients} - {503} == {400}  # Those that waited 5 s are shed.
 
 
 def test_unread_static_files_take_no_memory(cluster):
