@@ -1,0 +1,1 @@
+# hung-reads
