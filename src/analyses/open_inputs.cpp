@@ -38,7 +38,8 @@ Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for) {
   for (const auto& map : watched->maps) {
     seen.emplace_back(watched, &watched->watchers.emplace_back(*map, watched->job).source());
   }
-  Inputs inputs{.job = std::move(job), .map = seen.front(), .further_maps = {seen.begin() + 1, seen.end()}};
+  Inputs inputs{
+      .job = std::move(job), .map = seen.front(), .further_maps = {seen.begin() + 1, seen.end()}};
   if (inputs.job.has_regions()) {
     TRY_ASSIGN(inputs.regions, regions_for(inputs.job, *inputs.map));
   }

@@ -82,7 +82,8 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
     TRY_ASSIGN(maps.emplace_back(), open_map(folder));
   }
   const auto regions_for = [&](const Job& fitted, const CellSource& map) {
-    auto kept = is_query || scope != nullptr ? order.regions : kept_regions_.take(order.regions_key);
+    auto kept =
+        is_query || scope != nullptr ? order.regions : kept_regions_.take(order.regions_key);
     return load_regions(order, scope, std::move(kept), fitted, *map.imported(), *store_);
   };
   TRY_ASSIGN(Inputs inputs, open_inputs(std::move(job), std::move(maps), regions_for));

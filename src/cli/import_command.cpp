@@ -70,12 +70,14 @@ Result<> import_bands(ImportOptions& options) {
   }
   TRY_ASSIGN(const LocalLayers bands, as_bad_input(layers_in({options.raster})));
   for (const LayerName& band : bands.names) {
-    TRY(check_name("map", options.folder.empty() ? std::string(pattern).replace(star, 1, band.name) : band.name));
+    TRY(check_name("map", options.folder.empty() ? std::string(pattern).replace(star, 1, band.name)
+                                                 : band.name));
   }
   for (size_t i = 0; i < bands.names.size(); ++i) {
     options.raster = bands.rasters[i];
     target = std::string(pattern).replace(star, 1, bands.names[i].name);
-    TRY(import_map(options).map_error([&](Error error) { return about_layer(target, std::move(error)); }));
+    TRY(import_map(options).map_error(
+        [&](Error error) { return about_layer(target, std::move(error)); }));
   }
   return {};
 }
@@ -103,7 +105,9 @@ void add_import_command(CLI::App& app) {
   // measured. See journal/tile-sets.md.
   command.add_flag("--upload", options->upload, "Read a URL on this machine, not on the workers");
   add_threads_option(command, options->threads);
-  on_run(command, [options] { return takes_all_bands(options->raster) ? import_bands(*options) : import_map(*options); });
+  on_run(command, [options] {
+    return takes_all_bands(options->raster) ? import_bands(*options) : import_map(*options);
+  });
 }
 
 }  // namespace patchcensus

@@ -103,7 +103,9 @@ void RasterArgument::add_to(CLI::App& command) {
       ->type_name("RASTER")
       ->required();
   command
-      .add_option("--band", band, "Which band holds the classes: its number, from 1, or its name. With all, each band is a map")
+      .add_option("--band", band,
+                  "Which band holds the classes: its number, from 1, or its name. With all, each "
+                  "band is a map")
       ->type_name("N|NAME|all");
   command.add_option("--nodata", nodata, "In place of the file's no-data value")
       ->type_name("VALUE|none");

@@ -66,7 +66,8 @@ void add_late_warnings(const Job& job, const Maps& maps, Json& document) {
 Result<ResultDocument> take_census(const RunOptions& options, Job asked, const Maps& maps,
                                    RegionsByGrid& known) {
   PlacedRegions& placed = known[grid_key(maps.front()->info())];
-  const auto regions_for = [&](const Job& job, const CellSource& map) -> Result<std::shared_ptr<const RegionSet>> {
+  const auto regions_for = [&](const Job& job,
+                               const CellSource& map) -> Result<std::shared_ptr<const RegionSet>> {
     if (!placed.set) {
       TRY_ASSIGN(placed, place_regions(options, map.info(), job));
     }
@@ -159,7 +160,8 @@ Result<ResultDocument> result_of(const RunOptions& options) {
   TRY(options.job.check_outputs(job));
   std::vector<RasterArgument> rasters(1 + options.further_paths.size(), options.raster);
   for (size_t i = 1; i < rasters.size(); ++i) rasters[i].path = options.further_paths[i - 1];
-  const bool has_layers = (rasters.size() > 1 || takes_all_bands(options.raster)) && analysis_of(job).maps.size() == 1;
+  const bool has_layers =
+      (rasters.size() > 1 || takes_all_bands(options.raster)) && analysis_of(job).maps.size() == 1;
   RegionsByGrid known;
   TRY_ASSIGN(ResultDocument result, has_layers ? count_layers(options, rasters, job)
                                                : count_maps(options, rasters, job, known));

@@ -30,7 +30,8 @@ Result<std::vector<std::string>> names_in(const std::string& file) {
 
 Result<std::vector<std::string>> band_names_of(const std::string& path) {
   std::string file = path;
-  if (std::error_code ignored; std::filesystem::is_directory(path, ignored) || is_folder_url(path)) {
+  if (std::error_code ignored;
+      std::filesystem::is_directory(path, ignored) || is_folder_url(path)) {
     const std::string folder = path.ends_with('/') ? path : path + "/";
     TRY_ASSIGN(const auto tiles, Snapshot::of(folder, {}));
     TRY_ASSIGN(const Listing listing, list_tiles(*tiles));

@@ -7,6 +7,7 @@ import os
 import subprocess
 from pathlib import Path
 
+import pytest
 from api_checks import accepted, new_user, stop_workers
 
 DESCRIPTION = Path(__file__).parents[2] / "docs" / "openapi.json"
@@ -40,14 +41,16 @@ headers = {{ Authorization = "Bearer {admin}" }}
 """
 
 
-def test_every_operation_keeps_to_its_description(new_cluster, venv_bin, tmp_path):
+@pytest.mark.parametrize("for_queries", [False, True], ids=["the rest", "queries"])
+def test_every_operation_keeps_to_its_description(new_cluster, venv_bin, tmp_path, for_queries):
     cluster = new_cluster(workers=1)
     jobs = [cluster.submit_synth("land")]
     cluster.wait(jobs[0])
     for asked in {"patches": True, "labels": "id"}, {"grid": 32}:
         jobs.append(accepted(cluster.request("POST", "/v1/jobs", json={"raster": "land", **asked})))
         cluster.wait(jobs[-1])
-    stop_workers(cluster)  # Or a generated import might fill the disk.
+    if not for_queries:
+        stop_workers(cluster)  # Or a generated import might fill the disk.
     analyst = new_user(cluster, "ann")["Authorization"]
     settings = SETTINGS.format(
         analyst=analyst, admin=cluster.roster["token"], jobs=jobs, version=jobs[0]
@@ -56,6 +59,7 @@ def test_every_operation_keeps_to_its_description(new_cluster, venv_bin, tmp_pat
 
     command = [venv_bin / "schemathesis", "run", DESCRIPTION, "--url", cluster.roster["servers"][0]]
     command += ["--checks", "all", "--suppress-health-check", "all", "--no-color"]
+    command += ["--include-operation-id" if for_queries else "--exclude-operation-id", "query"]
     command += os.environ.get("SCHEMATHESIS_OPTIONS", SHORT_RUN).split()
     outcome = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
     print(outcome.stdout, outcome.stderr)

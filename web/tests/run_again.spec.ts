@@ -26,6 +26,7 @@ const REQUESTS: Record<string, object> = {
     metrics: ["np", "te", "cwed", "rpr", "simi", "para_mn"],
     medians: true,
     count_boundary: true,
+    map_units: true,
     contrast: { "0:1": 0.5 },
     radius: "300m",
     similarity: { "0:1": 0.5 },

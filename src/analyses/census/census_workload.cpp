@@ -184,8 +184,7 @@ bool is_folded_pack(const Inputs& inputs, const Rect& rect) {
 
 WorkArea census_work_area(const std::shared_ptr<const CellSource>& source, const Rect& bounds,
                           const PlanSettings& plan) {
-  const std::shared_ptr<const PackedMap> map(source,
-                                             source->imported());
+  const std::shared_ptr<const PackedMap> map(source, source->imported());
   CHECK(map != nullptr, "only an imported map has shards");
   const int64_t side = plan.grain_side > 0 ? plan.grain_side : pack_side;
   const PackGrid grid = map->manifest().grid();

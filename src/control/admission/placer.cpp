@@ -27,6 +27,8 @@ constexpr uint64_t copies_while_moving = copies_of_polygons + 1;
 // Polygons are up to millions of small blocks, which each thread's heap would keep for itself.
 constexpr size_t bytes_worth_a_trim = 1 << 20;
 
+constexpr std::chrono::seconds longest_wait_for_parsing(5);
+
 // Each takes as much time and memory as the first.
 constexpr size_t max_grids = 8;
 
@@ -77,9 +79,15 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
   if (!picks_regions(job)) return read_set();
   const std::string key =
       fmt::format("{} {} {}", placing.set.upload_id, job.radii.empty(), job.region_field);
-  TRY_ASSIGN(const auto all, sets_.get(key, [&] {
+  const auto index_set = [&] {
     return read_set().map(
         [](RegionLayer layer) { return std::make_shared<const RegionsByName>(std::move(layer)); });
+  };
+  // Requests that come together wait for the first to parse it, unless its read hangs.
+  TRY_ASSIGN(const auto all, sets_.get(key, [&] {
+    const std::unique_lock turn(parsing_a_set_,
+                                std::chrono::system_clock::now() + longest_wait_for_parsing);
+    return sets_.get(key, index_set);
   }));
   return all->picked_by(job);
 }

@@ -54,7 +54,8 @@ class Placer {
 
   Store& store_;
   Recent<MapFacts> maps_{2 * max_layers, 32 << 20};
-  Recent<RegionsByName> sets_{16, 256 << 20};  // Those that requests have picked from.
+  Recent<RegionsByName> sets_{256, 256 << 20};  // Those that requests have picked from.
+  std::timed_mutex parsing_a_set_;
 };
 
 }  // namespace patchcensus

@@ -303,7 +303,11 @@ void Attempt::end_import(const MapRecord& map) {
   const auto on_read = [this, map, again](const Result<std::optional<Entry>>& freed) {
     if (!freed) return context_.loop.after(ledger_retry_pause, while_alive(again));
     // One node's word that a record is unreadable fails no job. It waits, as for any other fault.
-    const Result<> readable = context_.live().check_readable(keys::maps + map.name);
+    const Result<> readable = context_.live().check_readable(keys::maps + map.name).and_then([&] {
+      const bool is_needed = *freed && job_.record.if_revision == absent;
+      return is_needed ? decode_record<FreedRecord>(**freed).map([](const auto& /*record*/) {})
+                       : Result<>();
+    });
     stuck_on_ = readable ? "" : readable.error().message;
     if (!readable) return context_.loop.after(store_retry_pause, while_alive(again));
     try_to_end(ending_of_import(context_, job_, name_, map, *freed), again);
