@@ -92,6 +92,9 @@ std::map<Code, Error> FillQuestion::never_classes(const MapInfo& map,
       add(code, fmt::format("is what its no-data value {} becomes in cells of its type", nodata));
     }
   }
+  for (const auto& [code, style] : map.legend) {
+    if (names_no_data(style.name)) add(code, "is no-data by its name, but is not declared so");
+  }
   add(-9'999, "is usually no-data, but is not declared so");
   for (const Code code : {254, 255, INT16_MIN, INT16_MAX, UINT16_MAX}) {
     if (sample.holds_percentages()) add(code, "looks like fill among values from 0 to 100");

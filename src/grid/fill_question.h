@@ -1,8 +1,8 @@
 // Refuses a map that seems to hold fill, until the user has said what that value is.
 //
 // A value is asked about if it lies only round the rim (fill_sample.h), or if no map of this kind
-// has such a class: -9999, a 255 among percentages, or what a no-data value that the cells' type
-// cannot hold became when it was stored.
+// has such a class: -9999, a 255 among percentages, a value that the map itself names "No data",
+// or what a no-data value that the cells' type cannot hold became when it was stored.
 #pragma once
 
 #include <memory>

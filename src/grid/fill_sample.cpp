@@ -15,8 +15,9 @@ constexpr int64_t square_side = 64;
 // Stands for all values below 0 together.
 constexpr Code negatives = -1;
 
+// 48 is CORINE's, and 250 is NLCD's.
 bool is_usual_fill(Code code) {
-  constexpr std::array usual{99, 127, 128, 250, 254, 255, 999, 9'999, 32'767, 65'535};
+  constexpr std::array usual{48, 99, 127, 128, 250, 254, 255, 999, 9'999, 32'767, 65'535};
   return code <= 0 || std::ranges::count(usual, code) > 0;
 }
 
@@ -118,9 +119,9 @@ class Evidence {
     constexpr uint64_t least_land_cells = 32;
     const Traces& own = of_value_.at(code);
     const Traces all = total();
-    // With one other class, as on a map of forest, the value is the rest of the land. So is a 0
-    // in which the other classes are scattered, and seldom meet.
-    if (of_value_.size() < 3 || all.cells - own.cells < least_land_cells) return false;
+    if (of_value_.size() < 2 || all.cells - own.cells < least_land_cells) return false;
+    if (of_value_.size() == 2) return is_round_a_plot_of_one_class(code);
+    // A 0 in which the other classes are scattered, and seldom meet, is the rest of the land.
     const uint64_t faces_between_others = (all.land_faces - 2 * own.land_faces) / 2;
     if (code == 0 && faces_between_others <= std::min(own.land_faces / 8, 2 * all.enclosed))
       return false;
@@ -135,6 +136,15 @@ class Evidence {
     Traces all;
     for (const auto& [code, traces] : of_value_) all += traces;
     return all;
+  }
+
+  // A map of two values is mostly a mask, such as forest and not forest. But masks have their own
+  // usual values, and the land of a clipped plot reaches the raster's edge.
+  [[nodiscard]] bool is_round_a_plot_of_one_class(Code code) const {
+    const Traces& own = of_value_.at(code);
+    const auto& [other, land] = of_value_.begin()->first == code ? *of_value_.rbegin() : *of_value_.begin();
+    const bool is_mask = other == 1 || other == 100 || is_usual_fill(other);
+    return !is_mask && own.corners >= 2 && land.edge_faces > 0 && own.enclosed + land.enclosed == 0 && share_of_rim(own) > 0.5;
   }
 
   // Where no-data surrounds the map, as after a warp, the rim runs along that.

@@ -36,6 +36,10 @@ def test_zeros_round_a_plot_of_any_size_are_asked_about(cli, size):
     check_is_asked(cli, squares([3, 4, 15, 21], size) * disc(size), 0)
 
 
+def test_zeros_round_a_plot_of_one_class_are_asked_about(cli):
+    check_is_asked(cli, np.uint8(42 * disc(34)), 0)
+
+
 @pytest.mark.parametrize("size", [100, 1500])
 @pytest.mark.parametrize("shape", ["one corner", "one row", "bay", "wedges", "ring", "small island"])
 def test_padding_of_any_shape_is_asked_about(cli, shape, size):
@@ -53,7 +57,7 @@ def test_padding_of_any_shape_is_asked_about(cli, shape, size):
 
 @pytest.mark.parametrize(
     "value, dtype",
-    [(255, "uint8"), (-128, "int16"), (-1, "int16"), (-9999, "float32"), (-32768, "int16"), (65535, "uint16")],
+    [(255, "uint8"), (48, "uint8"), (-128, "int16"), (-1, "int16"), (-9999, "float32"), (-32768, "int16"), (65535, "uint16")],
 )
 def test_other_usual_values_are_asked_about(cli, value, dtype):
     check_is_asked(cli, np.where(disc(), squares([0, 1]).astype(int), value).astype(dtype), value)
@@ -86,6 +90,17 @@ def test_a_value_that_is_no_percentage_is_asked_about_wherever_it_lies(cli, valu
     forest = "--group", "forest=30..", "--group", "other=*"
     assert f"--fill {value}" in cli.refusal("run", "map.tif", *forest)
     assert cells_by_class(cli, "map.tif", *forest, "--fill", value)[1] == ((cover >= 30) & (cover <= 100)).sum()
+
+
+def test_a_value_that_the_map_itself_names_no_data_is_asked_about_wherever_it_lies(cli):
+    cells = squares([0, 1, 2, 3])
+    names = "".join(f"<Category>{name}</Category>" for name in ["Water", "Wood", "Field", "NoData"])
+    save("named.tif", cells)
+    Path("named.tif.aux.xml").write_text(
+        f'<PAMDataset><PAMRasterBand band="1"><CategoryNames>{names}</CategoryNames></PAMRasterBand></PAMDataset>'
+    )
+    assert answers_to(cli, "named.tif") == ["3", "none"]
+    assert cells_by_class(cli, "named.tif", "--fill", 3) == counts(cells[cells != 3])
 
 
 def test_zeros_round_measurements_are_asked_about(cli):

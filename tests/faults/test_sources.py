@@ -138,15 +138,19 @@ def test_a_window_fetches_only_its_blocks_and_neighbours_together(patchcensus_pa
         file.FlushCache()
     del file
 
-    def digest(source):
-        words = [patchcensus_path, "run", source, "--window=512,512,256,256", "--threads=1", "--format=json"]
+    def digest(source, *more):
+        words = [patchcensus_path, "run", source, "--window=512,512,256,256", "--threads=1", "--format=json", *more]
         return measured(subprocess.run(words, capture_output=True, check=True, env=os.environ | places.environment()))
 
     places.ranges_served.clear()
-    assert digest(places.url("http") + name) == digest(places.folder / name)
+    assert digest(places.url("http") + name, "--fill=none") == digest(places.folder / name)
     besides_headers = [size for size in places.ranges_served if size != 16 << 10]
     assert len(besides_headers) == 4
     assert sum(besides_headers) < 256 * 256
+
+    places.ranges_served.clear()
+    assert digest(places.url("http") + name) == digest(places.folder / name)
+    assert len([size for size in places.ranges_served if size != 16 << 10]) <= 4 + 9  # The sample for fill.
 
 
 @pytest.fixture(scope="module")

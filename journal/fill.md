@@ -1,0 +1,58 @@
+# Fill, and background
+
+A clipped map that does not declare its padding gave wrong shares, with a warning at best.
+Now a sample of the map decides whether a usual value of fill lies only round the rim, and the map is then refused until `--fill` answers.
+Background is labeled like a class and taken out at the end, so it needed no change to the labelers, the indexes or the merge.
+
+## The problem
+
+A MapBiomas export gave 10.5% forest for a published 22%. [The warning](bug-k20-zeros-round-a-clip.md) needed zeros in the upper
+left corner, 50 cells a side, and no declared no-data value. Its fallback was off under a reclass. It knew nothing of 255 or -9999,
+and a warning beside a wrong number still leaves the wrong number in a script's table.
+
+## The rule
+
+| Option | Why not, or why |
+|---|---|
+| Judge from the census's own patches | Exact and free, but a window, regions or a reclass do not have those patches. The verdict would depend on the job. |
+| Read the whole rim, or the whole map, first | A small window of a remote map would cost as much as the map. |
+| Leave such a value out unasked | An island in a sea of 0 looks the same. A wrong guess is another silent wrong number. |
+| **A sample that depends on the cells alone** | Chosen. Nine squares of 64 cells, and up to 200 more only while a usual value on the rim is in doubt. |
+
+Each square counts a value's faces on the rim, and its enclosed patches. That is local, so a small map is simply one square, and one rule serves every size.
+
+We clipped random parts of three real maps (WorldCover, CORINE, NLCD) to the 100 counties of North Carolina and the 177 countries
+of Natural Earth, with 0 outside. For needless questions, we renamed a random class of 150 unclipped parts to 0.
+
+TABLE
+
+What went wrong on the way:
+
+- "The other classes meet each other more than they meet 0" keeps scattered fields from being asked about. By itself it missed
+  22 small clips of even land. It now also needs fewer such faces than the patches could have.
+- With 4-way patches, a bay that is open only at a corner counted as a hole, and Canada was missed. With 8-way patches alone, a class with half of the
+  cells percolates, has no enclosed patch, and was asked about. Both are counted now.
+- A disc of 9 cells holds under half of the rim, so all four corners are evidence too.
+- Reading maps of up to a million cells whole cost 30 ms where they held a 0. The limit is now a quarter of that.
+
+A sample cannot find a few scattered cells. So the values that are never a class, such as -9999, are also looked for in whatever
+the job reads, by one `memchr` where the palette has the value. A cluster's import looks in the list of classes that it has made.
+
+**Cost.** Processor time of a whole run on one thread, median of 9 in turns with `--fill none`, which takes no sample, on a busy machine:
+198 ms against 203 on 20 million cells of WorldCover, 233 against 228 on NLCD, and 149 against 159 with a true class 0. That is below the noise.
+
+## A legend's codes for no-data
+
+Those are known, so they are left out without a question, as rules of the job's reclass (`Reclass::of_legend`). That works on imported
+maps too, and reads nothing. A declared no-data value that the legend calls a class cannot be settled so: the same 0 may hide clouds. It is refused.
+
+## Background
+
+| Option | |
+|---|---|
+| Treat it as no-data, and count it apart | Each of three labelers would need its true area on a map in degrees, and a fold does not store that. No check would cover the count. |
+| **A class of its own, below all others** | Chosen. It costs what a class costs, and the conservation of cells and faces covers it. |
+
+It leaves the patches in five places: the filter of the tables, the digest, the medians, the labelled map, and `Landscape`, which turns faces towards it into boundary.
+One test compares every metric and output with those for no-data. Which formulas take it into the landscape's area follows our reading
+of FRAGSTATS's definitions; no output of FRAGSTATS with background was at hand to compare with. The other analyses have formulas of their own over cells, and refuse it.
