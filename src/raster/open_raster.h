@@ -2,7 +2,7 @@
 //
 // A cell is no-data if it holds the no-data value or NaN, if a mask or alpha band hides it, or if
 // it lies in a gap of a VRT mosaic. A cell that cannot be read is an error, never no-data, and so
-// is a VRT whose gaps cannot be found.
+// is a VRT whose gaps GDAL would fill with a class (vrt/vrt_band.h).
 #pragma once
 
 #include <chrono>
@@ -30,6 +30,7 @@ struct FileVersion {
 struct RasterOptions {
   // Counted from 1. Needed if the file has several, not counting an alpha band.
   std::optional<int> band;
+  std::optional<std::string> band_name;  // In place of that. Not for an untrusted source.
 
   // Takes the place of the file's no-data values. `no_data` itself, which is no class, stands for
   // "none": every cell of the file that is not NaN then counts, whatever its mask says.

@@ -7,6 +7,7 @@ import geopandas
 import numpy as np
 import patchcensus
 import pytest
+from pyproj import Geod, Proj
 
 from .census_maps import rows_of, write_tiled_map
 from .output_files import write_bytes_map
@@ -38,7 +39,7 @@ def test_n51_distances_go_the_short_way_round(invoke, turn_cols):
     metres = abs(turn_cols - 396) * TURN_M / turn_cols
     for source in "map.tif", "imported":
         invoke("run", source, "--tile", 64, "--radius", "900km", "--patch-metrics", "enn", "--patches", "patches.csv",
-               "--links", "links.gpkg", "--overwrite", check=True)
+               "--links", "links.gpkg", "--map-units", "--overwrite", check=True)
         assert [float(each["enn"]) for each in rows_of("patches.csv").values()] == pytest.approx([metres] * 2)
         assert list(geopandas.read_file("links.gpkg").length) == pytest.approx([metres])
 
@@ -48,7 +49,7 @@ def test_n51_distances_go_the_short_way_round(invoke, turn_cols):
 def test_n52_python_draws_a_link_the_short_way_round(turn_cols):
     cells = np.zeros((3, 400))
     cells[1, [1, 397]] = 1
-    links = patchcensus.run(in_mercator(cells, turn_cols), radius="900km", links=True).links(geometry=True)
+    links = patchcensus.run(in_mercator(cells, turn_cols), radius="900km", links=True, map_units=True).links(geometry=True)
     assert [*links.length, *links["distance_m"]] == pytest.approx([(turn_cols - 396) * TURN_M / turn_cols] * 2)
 
 
@@ -71,7 +72,9 @@ def test_l51_a_map_that_020_imported_has_the_numbers_of_its_file(census_of, turn
     old, new = (census_of(each, "--metrics=enn_mn,np") for each in (imported_by_020(f"turn-{turn_cols}"), in_mercator(cells, turn_cols)))
     assert (old["landscape"], old["warnings"]) == (new["landscape"], new["warnings"])
     cols_apart = {400: None, 400.3: None, 402.5: 3.5, 200: 1}[turn_cols]  # None if they are one patch.
-    assert old["landscape"]["metrics"]["enn_mn"] == (cols_apart and pytest.approx(cols_apart * TURN_M / turn_cols))
+    latitude = Proj(3857)(0, -1.5e5, inverse=True)[1]
+    metres = cols_apart and pytest.approx(Geod(ellps="WGS84").inv(0, latitude, cols_apart * 360 / turn_cols, latitude)[2])
+    assert old["landscape"]["metrics"]["enn_mn"] == metres
     assert any("more than 360 degrees" in each for each in old["warnings"]) == (turn_cols == 200)
 
 
@@ -114,7 +117,7 @@ def test_r52_a_world_map_with_a_rotated_pole_that_020_imported_wraps(census_of):
     ("oblique", "enn_mn", 348088.466),  # +proj=ocea +R=6371000 +lonc=0 +alpha=90
 ])
 def test_r53_an_import_by_020_in_an_unusual_crs_goes_round_the_earth(census_of, name, metric, of_its_file):
-    assert census_of(imported_by_020(name), "--metrics", metric)["landscape"]["metrics"][metric] == pytest.approx(of_its_file)
+    assert census_of(imported_by_020(name), "--map-units", "--metrics", metric)["landscape"]["metrics"][metric] == pytest.approx(of_its_file)
 
 
 def test_q55_an_import_by_020_with_swapped_axes_wraps(census_of):

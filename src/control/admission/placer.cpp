@@ -134,10 +134,11 @@ Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reser
     }
     if (!regions) {
       Job job = resolved.job;
-      TRY(fit_to_map(job, map.info));
-      TRY(check_job(job, map.info));
+      MapFacts measured = map;
+      TRY(fit_to_map(job, measured.info));
+      TRY(check_job(job, measured.info));
       TRY_ASSIGN(RegionSet set,
-                 place_on(map, resolved.maps[layer].record, job, placing,
+                 place_on(measured, resolved.maps[layer].record, job, placing,
                           [&](uint64_t more) { return reserve(held_bytes + more); }));
       TRY(check_regions(set, job, map.info));
       TRY(check_largest_result(set, job, map.classes));
