@@ -24,14 +24,22 @@ Each square counts a value's faces on the rim, and its enclosed patches. That is
 We clipped random parts of three real maps (WorldCover, CORINE, NLCD) to the 100 counties of North Carolina and the 177 countries
 of Natural Earth, with 0 outside. For needless questions, we renamed a random class of 150 unclipped parts to 0.
 
-TABLE
+| Side, in cells | Clips not asked about, of 277 | Needless questions, of 150 |
+|--:|--:|--:|
+| 40 | 9 | 15 |
+| 300 | 2 | 2 |
+| 1,800 | 0 | 3 |
+
+The misses have holes, next to no land, or 3% of fill. Most needless questions are about a class that covers over half of the part,
+and surrounds the others as a sea does.
 
 What went wrong on the way:
 
 - "The other classes meet each other more than they meet 0" keeps scattered fields from being asked about. By itself it missed
-  22 small clips of even land. It now also needs fewer such faces than the patches could have.
+  about 20 small clips of even land. It now also needs fewer such faces than the patches could have.
 - With 4-way patches, a bay that is open only at a corner counted as a hole, and Canada was missed. With 8-way patches alone, a class with half of the
   cells percolates, has no enclosed patch, and was asked about. Both are counted now.
+- Two values were never asked about at first, which missed 30 plots that hold a single class. Now only masks are exempt.
 - A disc of 9 cells holds under half of the rim, so all four corners are evidence too.
 - Reading maps of up to a million cells whole cost 30 ms where they held a 0. The limit is now a quarter of that.
 
@@ -40,6 +48,7 @@ the job reads, by one `memchr` where the palette has the value. A cluster's impo
 
 **Cost.** Processor time of a whole run on one thread, median of 9 in turns with `--fill none`, which takes no sample, on a busy machine:
 198 ms against 203 on 20 million cells of WorldCover, 233 against 228 on NLCD, and 149 against 159 with a true class 0. That is below the noise.
+A window of a remote map pays with nine more requests. Sampling only when the window holds a usual value would save them, but the verdict would then depend on the window.
 
 ## A legend's codes for no-data
 

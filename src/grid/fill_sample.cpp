@@ -142,9 +142,11 @@ class Evidence {
   // usual values, and the land of a clipped plot reaches the raster's edge.
   [[nodiscard]] bool is_round_a_plot_of_one_class(Code code) const {
     const Traces& own = of_value_.at(code);
-    const auto& [other, land] = of_value_.begin()->first == code ? *of_value_.rbegin() : *of_value_.begin();
+    const auto& [other, land] =
+        of_value_.begin()->first == code ? *of_value_.rbegin() : *of_value_.begin();
     const bool is_mask = other == 1 || other == 100 || is_usual_fill(other);
-    return !is_mask && own.corners >= 2 && land.edge_faces > 0 && own.enclosed + land.enclosed == 0 && share_of_rim(own) > 0.5;
+    return !is_mask && own.corners >= 2 && land.edge_faces > 0 &&
+           own.enclosed + land.enclosed == 0 && share_of_rim(own) > 0.5;
   }
 
   // Where no-data surrounds the map, as after a warp, the rim runs along that.
