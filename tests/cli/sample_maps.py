@@ -30,7 +30,7 @@ def disc(size=100):
 
 
 def counts(cells):
-    return {int(code): int(count) for code, count in zip(*np.unique(cells, return_counts=True))}
+    return {int(code): int(count) for code, count in zip(*np.unique(cells, return_counts=True), strict=True)}
 
 
 def save(name, cells, nodata=None, cell=(30, 30), epsg=3035, at=(4e6, 3e6), options=TILED):

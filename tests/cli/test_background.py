@@ -69,7 +69,7 @@ def test_no_output_holds_background(cli, how, label):
     written = []
     for name, reclass in ("a", BACKGROUND), ("b", NO_DATA):
         files = [f"{name}.csv", f"{name}_links.csv", f"{name}.geojson", f"{name}.tif"]
-        flags = [word for pair in zip(["--patches", "--links", "--polygons", "--labels"], files) for word in pair]
+        flags = [word for pair in zip(["--patches", "--links", "--polygons", "--labels"], files, strict=True) for word in pair]
         measures = "--radius", "100m", "--patch-metrics", "enn,econ,prox", "--contrast", "1:2=0.5"
         cli(*how, "map.tif", *reclass, *flags, *measures, "--label-with", label)
         tables = [sorted(map(str, read_csv(file))) for file in files[:2]]
