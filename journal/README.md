@@ -55,6 +55,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 
 | The cluster | |
 |---|---|
+| [A query is a read](queries.md) | One request with no record, whole or in parts, and several maps as layers. |
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
 | [Caches](caches.md) | The first jobs on a map in release 0.1, and finding the worker that had a leaf. |
 | [Bursts](bursts.md) | A burst waited for one pool that owned a city, and not for the brokers. |
