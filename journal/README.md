@@ -27,6 +27,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 
 | The census | |
 |---|---|
+| [Fill, and background](fill.md) | One rule for undeclared padding, tried on 277 outlines. Land that is in no patch. |
 | [One folded index](folds.md) | What can become of each small patch, worked out once. It replaced graphs and chips. |
 | [Cheaper folds](cheap-folds.md) | Flat lists, one heap for an import, and jobs that touch fewer pages. Legends of 26 and 44 classes. |
 | [Packs that a border cuts](cut-packs.md) | Quicker cells, small folds and chips, raced. Chips came back, for the maps that get small regions. |
@@ -55,6 +56,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 
 | The cluster | |
 |---|---|
+| [A query is a read](queries.md) | One request with no record, whole or in parts, and several maps as layers. |
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
 | [Caches](caches.md) | The first jobs on a map in release 0.1, and finding the worker that had a leaf. |
 | [Bursts](bursts.md) | A burst waited for one pool that owned a city, and not for the brokers. |
