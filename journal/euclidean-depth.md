@@ -19,4 +19,12 @@ The circle always holds the four neighbours. Otherwise the cores of two classes 
 A focal window with a radius in metres had the same fault on oblong cells, and now takes the same circle. The edge width of the morphology is
 defined in cells, so one in metres is refused where cells are over a tenth from equal squares.
 
-TIMES
+## Cost
+
+Processor seconds of `run --threads 1` on a synthetic GeoTIFF of 6000 x 6000 cells of 10 m, as the median and the range of five turns each, on a busy machine:
+
+| Depth | Diamond, in 0.3.0 | Circle |
+|---|---|---|
+| None | 0.136 (0.131 to 0.161) | 0.139 (0.129 to 0.149) |
+| 100 m | 0.198 (0.183 to 0.227) | 0.215 (0.194 to 0.243) |
+| 1000 m | 0.239 (0.230 to 0.243) | 0.259 (0.239 to 0.298) |

@@ -26,6 +26,8 @@ A new flag in the manifest would have made 0.3.0 call every new projected map da
 "the size is known" as any non-zero number. So that number now carries the three figures of the distortion, and 1 means that nobody has judged the map.
 Only such a map, or one that is over a tenth off somewhere, makes a reader ask PROJ. An earlier import in UTM needs no question: its projection keeps angles, and its areas had been checked.
 
+The question costs 0.1 s, mostly for loading GDAL: `run` on a tiny earlier import in an azimuthal projection takes 0.125 processor seconds, and 0.021 on a new one (medians of five).
+
 ## Which figures are lost
 
 - Leaving out all sizes together was simplest, but would take the areas from every world map in Mollweide or on the MODIS grid, where they are right. So areas and lengths are judged apart.

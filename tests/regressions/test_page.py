@@ -214,7 +214,7 @@ def test_k23_the_page_runs_a_job_again_as_it_was(new_cluster, tmp_path, regions)
     if regions == "points with radii":
         plots = geopandas.GeoDataFrame({"name": ["plot"]}, geometry=geopandas.points_from_xy([20], [70]), crs=4326)
         plots.to_file(tmp_path / "plots.gpkg")
-        words = "--points", tmp_path / "plots.gpkg", "--radii", "500km"
+        words = "--points", tmp_path / "plots.gpkg", "--radii", "500km", "--map-units"
     else:
         words = "--regions", next(Path(geopandas.__file__).parents[1].glob("**/naturalearth_lowres.shp"))
     first = cluster.run("submit", "map", *words, "--metrics", "np").stdout.strip()

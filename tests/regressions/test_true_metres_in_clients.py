@@ -42,7 +42,7 @@ def write_in_kilometres(epsg, x, y):
 
 
 @pytest.mark.parametrize("codes", [(11, 21, 41, 82), (1, 2, 3, 4)])
-def test_a_stars_map_with_an_attribute_table_keeps_its_classes(in_r, codes):  # noqa: F811
+def test_a_stars_map_with_an_attribute_table_keeps_its_classes(in_r, codes):
     write_with_table(codes)
     cropped, cut, computed, in_memory = in_r(AREAS + """
     p <- stars::read_stars("land.tif", proxy = TRUE, quiet = TRUE)
@@ -53,7 +53,7 @@ def test_a_stars_map_with_an_attribute_table_keeps_its_classes(in_r, codes):  # 
     assert "misreads the attribute table" in computed[0] and "proxy = TRUE" in in_memory[0]
 
 
-def test_a_map_in_kilometres_is_refused_until_its_extent_is_converted(in_r):  # noqa: F811
+def test_a_map_in_kilometres_is_refused_until_its_extent_is_converted(in_r):
     write_in_kilometres(3035, 4000.5, 2999.5)
     *refusals, converted = in_r(AREAS + """
     x <- terra::crop(terra::rast("land.nc"), terra::ext(4000, 4005, 2990, 3000))
@@ -65,12 +65,12 @@ def test_a_map_in_kilometres_is_refused_until_its_extent_is_converted(in_r):  # 
     assert converted == {"1": [5000]}
 
 
-def test_a_cropped_proxy_has_the_kilometres_of_its_file(in_r):  # noqa: F811
+def test_a_cropped_proxy_has_the_kilometres_of_its_file(in_r):
     write_in_kilometres(6931, -500.5, -1000.5)
     assert in_r(AREAS + 'answer <- areas(stars::read_stars("land.nc", proxy = TRUE, quiet = TRUE)[, 1:5, 1:10])') == {"1": [5000]}
 
 
-def test_the_lsm_functions_take_map_units_and_a_census_does_not(in_r):  # noqa: F811
+def test_the_lsm_functions_take_map_units_and_a_census_does_not(in_r):
     write_map("land.tif", CELLS, AT_60_NORTH, "EPSG:3857")
     found = in_r("""
     x <- terra::rast("land.tif")

@@ -97,7 +97,7 @@ std::array<std::array<double, 2>, 4> corners_times(double factor, const MapInfo&
   std::array<std::array<double, 2>, 4> corners{};
   for (int64_t i = 0; i < 4; ++i) {
     const auto [x, y] = transformed(map.transform, static_cast<double>(i % 2 * map.shape.cols),
-                                    static_cast<double>(i / 2 * map.shape.rows));
+                                    static_cast<double>(i < 2 ? 0 : map.shape.rows));
     corners[i] = {factor * x, factor * y};
   }
   return corners;
