@@ -53,6 +53,18 @@ def test_a_stars_map_with_an_attribute_table_keeps_its_classes(in_r, codes):
     assert "misreads the attribute table" in computed[0] and "proxy = TRUE" in in_memory[0]
 
 
+def test_a_stars_map_that_may_have_lost_classes_is_counted_once_they_are_confirmed(in_r):
+    write_with_table((0, 1, 2, 3))
+    refusal, confirmed = in_r(AREAS + """
+    x <- stars::read_stars("land.tif", quiet = TRUE)
+    x[[1]][1:5, ] <- NA
+    answer <- list(areas(x))
+    eval(parse(text = sub("[.]$", "", sub(".*confirm that with ", "", answer[[1]]))))
+    answer[[2]] <- areas(x)
+    """)
+    assert "classes 0 to 3" in refusal[0] and confirmed == {"1": [50], "2": [50], "3": [50]}
+
+
 def test_a_map_in_kilometres_is_refused_until_its_extent_is_converted(in_r):
     write_in_kilometres(3035, 4000.5, 2999.5)
     *refusals, converted = in_r(AREAS + """
@@ -65,9 +77,10 @@ def test_a_map_in_kilometres_is_refused_until_its_extent_is_converted(in_r):
     assert converted == {"1": [5000]}
 
 
-def test_a_cropped_proxy_has_the_kilometres_of_its_file(in_r):
+@pytest.mark.parametrize("part", ["", "[, 1:5, 1:10]"])
+def test_a_proxy_has_the_kilometres_of_its_file(in_r, part):
     write_in_kilometres(6931, -500.5, -1000.5)
-    assert in_r(AREAS + 'answer <- areas(stars::read_stars("land.nc", proxy = TRUE, quiet = TRUE)[, 1:5, 1:10])') == {"1": [5000]}
+    assert in_r(AREAS + f'answer <- areas(stars::read_stars("land.nc", proxy = TRUE, quiet = TRUE){part})')["1"] == [5000]
 
 
 def test_the_lsm_functions_take_map_units_and_a_census_does_not(in_r):
