@@ -40,3 +40,4 @@ The question costs 0.1 s, mostly for loading GDAL: `run` on a tiny earlier impor
 terra and stars drop the unit of a netCDF file's coordinates. We had hoped that the distortion would show it, but at the origin of EPSG:3035 areas are true.
 The sign is that the map lies within 20 km of the origin and outside the CRS's land, and would lie inside at a thousand times the coordinates.
 The area of use alone missed the British grid, whose origin is in the sea within it, so a false easting counts too. A polar grid shows nothing either way.
+The program refuses such a file, since nothing says where it came from. R converts an object, since both packages are known to drop the unit.

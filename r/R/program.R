@@ -66,7 +66,7 @@ call_program <- function(words, environment = NULL) {
   if (done$status != 0) {
     said <- c(paste0("patchcensus ended with the status ", done$status, "."),
               strsplit(done$stderr, "\n")[[1]])
-    sentence <- with_advice_for_r(sub("^patchcensus: ", "", said[length(said)]))
+    sentence <- sub("^patchcensus: ", "", said[length(said)])
     refuse(gsub("--fill (\\S*\\w)( to |, or )", 'fill = "\\1"\\2', sentence, perl = TRUE))
   }
   paste(readLines(output, encoding = "UTF-8"), collapse = "\n")

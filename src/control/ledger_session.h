@@ -30,7 +30,8 @@ class LedgerSession {
   static constexpr size_t calls_at_once = 16;  // Apart from the poll and the batches.
   static constexpr size_t offload_threads = 1 + calls_at_once + 2 * Batcher::batches_at_once;
 
-  LedgerSession(Loop& loop, KeyValue& key_value, Duration poll_every, Duration poll_at_rest_every);
+  LedgerSession(Loop& loop, KeyValue& key_value, std::string node_name, Duration poll_every,
+                Duration poll_at_rest_every);
   void start(Hooks hooks);
 
   [[nodiscard]] const LiveRecords& live() const { return mirror_.records(); }
@@ -71,7 +72,9 @@ class LedgerSession {
 
  private:
   [[nodiscard]] Batcher::Send sender_through(Gate& gate);
+  void use_own_removal_slots(Transaction& transaction);
   void poll();
+  void poll_once_rested();
   void on_poll_answer(const Result<Answer>& answer);
   void poll_later();
   [[nodiscard]] Duration pause_before_poll() const;
@@ -79,6 +82,8 @@ class LedgerSession {
 
   Loop& loop_;
   KeyValue& key_value_;
+  std::string node_name_;
+  uint64_t removals_ = 0;
   Duration poll_every_;
   Duration poll_at_rest_every_;  // While no job is pending.
   Gate gate_{loop_, calls_at_once};
@@ -96,6 +101,8 @@ class LedgerSession {
   std::vector<Reply<>> on_this_poll_;
   std::vector<Reply<>> on_next_poll_;
   Instant poll_left_;
+  Instant rest_until_;
+  uint64_t rests_after_poll_ = 0;  // A timer is set to end the rest after this one.
   std::vector<Reply<>> unhurried_;
   std::optional<Instant> unanswered_since_;
   std::optional<Error> lost_;

@@ -65,16 +65,17 @@ def test_a_stars_map_that_may_have_lost_classes_is_counted_once_they_are_confirm
     assert "classes 0 to 3" in refusal[0] and confirmed == {"1": [50], "2": [50], "3": [50]}
 
 
-def test_a_map_in_kilometres_is_refused_until_its_extent_is_converted(in_r):
+def test_kilometres_that_terra_or_stars_lost_are_converted(in_r):
     write_in_kilometres(3035, 4000.5, 2999.5)
-    *refusals, converted = in_r(AREAS + """
+    *found, warning, in_metres = in_r(AREAS + """
     x <- terra::crop(terra::rast("land.nc"), terra::ext(4000, 4005, 2990, 3000))
-    answer <- list(areas(stars::read_stars("land.nc", quiet = TRUE)), areas(x), areas(terra::classify(x, cbind(1, 7))))
-    terra::ext(x) <- as.vector(terra::ext(x)) * 1000
+    answer <- list(areas(stars::read_stars("land.nc", quiet = TRUE)), areas(x), areas(terra::classify(x, cbind(2, 7))),
+                   tryCatch(census(x), warning = conditionMessage))
+    terra::crs(x) <- ""
     answer <- c(answer, list(areas(x)))
     """)
-    assert all("ext(x) <- as.vector(ext(x)) * 1000" in each[0] for each in refusals)
-    assert converted == {"1": [5000]}
+    assert [each["1"] for each in found] == [[5000]] * 3
+    assert 'crs(x) <- ""' in warning[0] and in_metres == {"1": [0.005]}
 
 
 @pytest.mark.parametrize("part", ["", "[, 1:5, 1:10]"])

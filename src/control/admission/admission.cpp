@@ -21,6 +21,9 @@ constexpr uint32_t stale_margin_jobs = 100;
 constexpr uint32_t reserved_share = 10;
 constexpr uint64_t few_jobs = 10;
 
+// Until a tenth of it is full, the queue costs little, and no crowd is turned away.
+constexpr uint32_t long_queue_share = 10;
+
 // Neither the order of keys nor white space makes `request` another one.
 std::string hash_of(const Submission& submission, const Json& request) {
   return sha256_of((submission.is_import ? "import" : "census") + nlohmann::json(request).dump() +
@@ -89,6 +92,7 @@ void Admission::judge_again(const Shared& submission) {
 
 Result<Proposal> Admission::propose(const Case& submission, bool caught_up) const {
   TRY_ASSIGN(const Caller caller, caller_with(context_.live(), submission.caller.token_hash));
+  TRY(check_ceilings(caller.user, caught_up ? 0 : stale_margin_jobs));
   TRY_ASSIGN(Proposal proposal,
              submission.is_import
                  ? propose_import(context_, caller, submission.request)
@@ -96,7 +100,6 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
   if (!submission.is_import || !uploads_of(proposal.job).empty()) {
     TRY(context_.result_usage.check_room(caller.user, context_.settings));
   }
-  TRY(check_ceilings(caller.user, caught_up ? 0 : stale_margin_jobs));
   TRY(context_.ledger_quota.check(caller.user));
   // The request holds the map's legend, so newer records may give another than the one that was
   // stored. That one is then stored in its turn, or is short enough for the ledger.
@@ -135,6 +138,14 @@ Result<> Admission::check_ceilings(const std::string& user, uint32_t margin) con
   if (all + margin >= (own < few_jobs ? most : most - most / reserved_share)) {
     return fail(Problem::overloaded, "The queue is full, with {} pending jobs; try again later.",
                 all);
+  }
+  if (all >= most / long_queue_share &&
+      jobs_.waiting_clients().are_too_many(user, context_.loop.now())) {
+    return fail(Problem::overloaded,
+                "The queue is long, and {} of your clients are waiting, so this job would wait for "
+                "over {} s (max_queue_seconds); try again later.",
+                jobs_.waiting_clients().of(user),
+                context_.settings.max_queue_time / std::chrono::seconds(1));
   }
   return {};
 }
@@ -241,13 +252,13 @@ void Admission::on_answer(const Shared& submission, const Result<Answer>& answer
 
 void Admission::refuse_unless_repeated(const Shared& submission, const Error& refusal) {
   if (submission->retry_key.empty()) return submission->reply(fail(refusal));
-  context_.ledger.transact_patiently({.reads = {{.key = submission->retry_key}}},
-                                     [=, this](const Result<Answer>& answer) {
-                                       if (!answer) return submission->reply(fail(answer.error()));
-                                       if (answer->found.front().empty())
-                                         return submission->reply(fail(refusal));
-                                       repeat_answer(submission, answer->found.front().front());
-                                     });
+  context_.ledger.transact_patiently(
+      {.reads = {{.key = submission->retry_key}}, .may_be_batched = true},
+      [=, this](const Result<Answer>& answer) {
+        if (!answer) return submission->reply(fail(answer.error()));
+        if (answer->found.front().empty()) return submission->reply(fail(refusal));
+        repeat_answer(submission, answer->found.front().front());
+      });
 }
 
 // The token may have been revoked a moment ago, which only a fresh look shows.
