@@ -153,9 +153,7 @@ raster_words <- function(map, folder, nodata = NULL) {
   if (has_lost_its_kilometres(map, file)) {
     caution("This map lies outside the area of its CRS unless its coordinates are kilometres, so they are taken as that; ",
             "if they are metres, set crs(x) <- \"\".")
-    map <- terra::rast(file) * 1  # A copy that no longer needs the file.
-    terra::ext(map) <- as.vector(terra::ext(map)) * 1000
-    write(map)
+    write(in_units_of_crs(map, c(1000, 1000)))
   }
   c("--", file)
 }
