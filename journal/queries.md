@@ -47,3 +47,22 @@ rectangle, and a late write of one layer could have passed for the next one's. T
 An account has two pieces for each core with the workers, and its visitors take turns at those places. Admission looks at two things, because each fails alone:
 estimated cost is wrong by ten times on cold caches, and the measured wait knows nothing of a burst that has only just come.
 Small and large queries have queues of their own, so that a country in 40 years does not use up the room of a thousand farms.
+
+## Where the time goes, before any tuning
+
+One profile on a machine that was busy with other work, so only the shares count. A farm in 40 years, in processor time:
+
+| Where | ms | Of which |
+|---|--:|---|
+| The worker | 18 | 38% reads whole packs and checks them, 17% writes the report, and 8% opens the inputs |
+| The control node | 6 to 7 | |
+| NATS | 3 | |
+| etcd | about 10 | |
+
+A single tiny window takes 2.6 ms on the worker and 2.6 ms on the control node.
+
+## What the tests found
+
+- **`change` by region crashed the control node** when its query was cut by place. That is mended, but the lesson stands: a client
+  asks the next node, so any crash that a query can cause reaches all of them.
+- The simulator's new client shifted every seed, and one of them showed an older bug: an import failed if the record of a delete was unreadable.
