@@ -9,6 +9,7 @@ Both take the keywords of `JobOptions`.
 from .changes import Change
 from .client import Client, Job
 from .errors import BadInput, Denied, Error, JobFailed, NotFound, Unavailable
+from .layers import Layers
 from .local import change, run
 from .options import JobOptions
 from .result import MapWarning, Result
@@ -23,6 +24,7 @@ __all__ = [
     "Job",
     "JobFailed",
     "JobOptions",
+    "Layers",
     "MapWarning",
     "NotFound",
     "Result",

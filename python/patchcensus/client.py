@@ -6,31 +6,38 @@ import contextlib
 import json
 import os
 import time
-import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, cast
 from urllib.parse import quote
 
 import pandas as pd
 
+from .arrays import CellSize
 from .changes import Change
 from .connection import OUTAGE_SECONDS, Connection
 from .errors import BadInput, Error, JobFailed, Unavailable
+from .layers import Layers
+from .local import import_to_cluster, whole_if_possible
+from .names import change_name, condition_for, new_key
 from .options import FilePath, JobOptions, flags_of, request_of
 from .program import call_program
 from .progress import progress_bar
 from .ranges import download_by_ranges
-from .regions import Regions, geojson_of
-from .result import Result
+from .regions import Regions, geojson_of, geojson_to_keep
+from .result import KeptFiles, Result
+from .shapes import import_geopandas
 from .text import printable
 
 if TYPE_CHECKING:
+    from geopandas import GeoDataFrame
     from typing_extensions import Unpack
 
 # A node that freezes under a poll is noticed only when the poll is overdue, so they are short while
 # the job may end soon.
 SHORT_POLL_SECONDS, LONG_POLL_SECONDS = 0.25, 2
 NEAR_THE_FRONT = 8
+LONGEST_QUERY_SECONDS = 61
+URL_SCHEMES = "http://", "https://", "s3://", "file://"
 
 
 class Client:
@@ -70,7 +77,10 @@ class Client:
         progress: bool | None = None,
         **options: Unpack[JobOptions],
     ) -> Result:
-        """Takes a census of the map of that name. An interrupt cancels it. See `JobOptions`."""
+        """Takes a census of the map of that name. An interrupt cancels it. See `JobOptions`.
+
+        A list of names, or a pattern such as "cover_*", gives `Layers`.
+        """
         job = self.submit(name, region_set=region_set, **options)
         try:
             return job.result(progress=progress)
@@ -78,6 +88,28 @@ class Client:
             with contextlib.suppress(Error):
                 job.cancel()
             raise
+
+    def query(
+        self,
+        name: str | Sequence[str],
+        *,
+        region_set: str | None = None,
+        visitor: str | None = None,
+        **options: Unpack[JobOptions],
+    ) -> Result:
+        """As `run`, but in one request, and the cluster keeps nothing. It makes no outputs.
+
+        A portal names the `visitor` who asks, so that its visitors take turns within its share.
+        """
+        request, regions = _request_for(name, region_set, options)
+        # A node gets all the time that a query may take, so it must first show that it is not frozen.
+        if len(self._connection.servers) > 1:
+            self._connection.ask("GET", "/healthz")
+        headers = {} if visitor is None else {"Patchcensus-Visitor": str(visitor).encode()}
+        answer = self._connection.ask("POST", "/v1/query", LONGEST_QUERY_SECONDS, json=request, headers=headers)
+        shapes = Regions.fetched_by(_no_shapes) if region_set else None if "radii" in request else regions
+        document = json.loads(answer.content)
+        return _type_of(document, request.get("kind"))(document, _NoFiles(), shapes)
 
     def change(
         self, before: str, after: str, *, progress: bool | None = None, **options: Unpack[JobOptions]
@@ -99,19 +131,13 @@ class Client:
         One `key` makes one job, so a script that is run again can find its jobs again. With
         `kind="change"`, give two names.
         """
-        request = request_of(options) | {"raster": name}
-        if regions := Regions.of_job(options):
-            if region_set:
-                raise BadInput("Give either regions or a region_set.")
-            request["regions"] = geojson_of(regions)
-        elif region_set:
-            request["regions"] = region_set
+        request, regions = _request_for(name, region_set, options)
         status = self._connection.ask(
             "POST",
             "/v1/jobs",
             takes_seconds=0 if regions is None else 20,
             json=request,
-            headers={"Idempotency-Key": key or uuid.uuid4().hex},
+            headers={"Idempotency-Key": key} if key else new_key(),
         ).json()
         # A job runs on the node that accepted it, and the next node may have a free slot.
         if "queue_position" in status:
@@ -140,7 +166,7 @@ class Client:
 
     def import_map(
         self,
-        raster: FilePath,
+        raster: Any,
         name: str,
         *,
         band: int | str | None = None,
@@ -149,27 +175,99 @@ class Client:
         reclass: Mapping[Any, int | None] | str | None = None,
         group: Mapping[str, Any] | None = None,
         legend: Mapping[int, Any] | FilePath | None = None,
+        cell_size: CellSize | None = None,
+        origin: tuple[float, float] | None = None,
+        crs: Any = None,
         overwrite: bool = False,
         progress: bool | None = None,
     ) -> None:
-        """Gives the cluster a file, a folder of tiles or a URL. This needs the program.
+        """Gives the cluster anything that `patchcensus.run` takes as one map, or a URL.
 
+        The workers fetch a URL themselves. All else needs the program.
         `reclass`, `group` and `legend` are as in a job, but change the imported map for good.
         """
-        if not isinstance(raster, (str, os.PathLike)):
-            raise BadInput(
-                f"import_map takes a path or a URL, not a {type(raster).__name__}; "
-                "save the map as a GeoTIFF, and import that."
-            )
         classes = request_of({"reclass": reclass, "group": group, "legend": legend})
-        flags = {"name": name, "band": band, "nodata": nodata, "fill": fill, "overwrite": overwrite or None}
-        flags["job"] = json.dumps(classes)
-        environment = {
+        place = cell_size, origin, crs
+        is_url = isinstance(raster, str) and raster.startswith(URL_SCHEMES)
+        if is_url and not classes and not isinstance(band, str) and all(each is None for each in place):
+            source = {"url": raster} | ({} if band is None else {"band": int(band)})
+            values = {"nodata": whole_if_possible(nodata), "fill": fill}
+            source |= {key: str(value) for key, value in values.items() if value is not None}
+            source |= condition_for(self._connection, "maps", name) | {"name": name, "overwrite": overwrite}
+            status = self._connection.ask("POST", "/v1/maps", json=source, headers=new_key()).json()
+            Job(self._connection, status["id"]).wait_for_import(progress)
+            return
+        flags = {"name": name, "overwrite": overwrite or None, "job": json.dumps(classes)}
+        import_to_cluster(raster, band, nodata, fill, place, flags, progress, self._environment())
+
+    def delete_map(self, name: str) -> None:
+        """Moves it to the trash, from which `patchcensus trash restore` brings it back."""
+        change_name(self._connection, "DELETE", "maps", name)
+
+    def region_sets(self) -> pd.DataFrame:
+        return _table(self._connection.ask("GET", "/v1/regions").json()["regions"], "name")
+
+    def add_regions(
+        self,
+        regions: Any,
+        name: str,
+        *,
+        region_field: str | None = None,
+        region_layer: str | None = None,
+        overwrite: bool = False,
+    ) -> None:
+        """Keeps polygons and their names for `region_set`. A path needs the program."""
+        if isinstance(regions, (str, os.PathLike)):
+            flags = {"region_field": region_field, "region_layer": region_layer, "overwrite": overwrite or None}
+            words = ["regions", "add", *flags_of(flags), "--", name, os.fspath(regions)]
+            call_program(words, False, self._environment())
+            return
+        geojson = geojson_to_keep(Regions(regions, region_field))
+        params = {"overwrite": "true" if overwrite else "false"}
+        change_name(self._connection, "PUT", "regions", name, params, takes_seconds=20, json=geojson)
+
+    def regions(self, name: str) -> GeoDataFrame:
+        """The polygons of a set, as it is now."""
+        geojson = self._connection.ask("GET", f"/v1/regions/{quote(name, safe='')}", takes_seconds=20).json()
+        crs = (geojson.get("crs") or {}).get("properties", {}).get("name", "EPSG:4326")
+        return import_geopandas().GeoDataFrame.from_features(geojson, crs=None if crs == "map" else crs)
+
+    def delete_regions(self, name: str) -> None:
+        """Moves a set to the trash. Jobs keep their regions."""
+        change_name(self._connection, "DELETE", "regions", name)
+
+    def _environment(self) -> dict[str, str]:
+        return {
             "PATCHCENSUS_SERVER": ",".join(self._connection.servers),
             "PATCHCENSUS_TOKEN": self._connection.token,
             "PATCHCENSUS_CA_FILE": self._connection.ca_file,
         }
-        call_program(["import", *flags_of(flags), "--", os.fspath(raster)], progress, environment)
+
+
+class _NoFiles(KeptFiles):
+    def read(self, name: str) -> Iterator[bytes]:
+        raise BadInput("A query keeps no outputs; use Client.run.")
+
+
+def _no_shapes() -> dict[str, Any]:
+    raise BadInput("A query does not return a set's polygons; join its tables to Client.regions(name).")
+
+
+def _request_for(
+    name: str | Sequence[str], region_set: str | None, options: JobOptions
+) -> tuple[dict[str, Any], Regions | None]:
+    request = request_of(options) | {"raster": name if isinstance(name, str) else list(name)}
+    if regions := Regions.of_job(options):
+        if region_set:
+            raise BadInput("Give either regions or a region_set.")
+        request["regions"] = geojson_of(regions)
+    elif region_set:
+        request["regions"] = region_set
+    return request, regions
+
+
+def _type_of(document: dict[str, Any], kind: str | None) -> type[Result]:
+    return Layers if "layers" in document else Change if kind == "change" else Result
 
 
 class Job:
@@ -195,9 +293,19 @@ class Job:
             answer = self._connection.ask("GET", self._path + "/result", takes_seconds, _patience(give_up))
         except Unavailable as error:
             raise Unavailable(f'{error} The job goes on; see Client.job("{self.id}").') from error
-        stored = Regions.fetched_by(self._fetch_regions)
-        result_type = Change if status["kind"] == "change" else Result
-        return result_type(answer.json(), self, self._regions or stored)
+        document = answer.json()
+        # The polygons come in the coordinates of the first map.
+        crs = document["run"]["map"]["crs"] if "layers" in document else None
+        stored = Regions.fetched_by(self._fetch_regions, crs or None)
+        return _type_of(document, status["kind"])(document, self, self._regions or stored)
+
+    def wait_for_import(self, progress: bool | None = None) -> None:
+        """An import has no result. One that fails on a bad file is `BadInput`."""
+        status = self._wait(None, progress)
+        if status["state"] == "failed" and status["cause"] == "bad_input":
+            raise BadInput(status["reason"])
+        if status["state"] == "failed":
+            raise JobFailed(status["reason"], self.id, status["cause"])
 
     def cancel(self) -> None:
         self._connection.ask("POST", self._path + "/cancel")

@@ -26,6 +26,7 @@ USUAL = {
 }
 MOST_ROWS, MOST_COLUMNS = 20, 10
 NO_COLOUR = "#9a9a9a"
+COLOUR = re.compile("#[0-9a-fA-F]{6}")
 
 
 def html_of(result: Result) -> str:
@@ -94,6 +95,38 @@ def plot_sizes(result: Result, ax: Any) -> Any:
     return ax
 
 
+def plot_trend(
+    trend: pd.DataFrame, metric: str, code: int | None, legend: dict[int, dict[str, Any]], ax: Any, **style: Any
+) -> Any:
+    """Layers whose names differ only in a number, such as a year, are spaced by that number."""
+    ax = ax or _new_axes()
+    parts = [re.fullmatch(r"(.*?)([0-9]+)([^0-9]*)", name) for name in trend.index]
+    numbers = [int(each[2]) for each in parts if each]
+    is_numbered = len(set(numbers)) == len(parts) and len({(each[1], each[3]) for each in parts if each}) == 1
+    if is_numbered:
+        trend = trend.set_axis(numbers).sort_index()
+
+    def title(code: int) -> str:
+        return _literal(printable(f"{code} {legend[code].get('name', '')}".strip()))
+
+    by_class, lines = trend.columns.name == "class", []
+    for key in trend.columns:
+        colour = legend[key].get("colour", "") if by_class else ""
+        own = {"marker": ".", "label": title(key) if by_class else _literal(printable(str(key)))}
+        own |= {"color": colour} if COLOUR.fullmatch(colour) else {}
+        lines += ax.plot(trend.index if is_numbered else range(len(trend)), trend[key], **(own | style))
+    if is_numbered:
+        ax.locator_params(axis="x", integer=True)
+    else:
+        ax.set_xticks(range(len(trend)), [_literal(printable(name)) for name in trend.index], rotation=90)
+    ax.set_ylabel(USUAL.get(metric, metric))
+    if code is not None:
+        ax.set_title(title(code))
+    if 1 < len(lines) <= MOST_ROWS:
+        ax.legend(handles=lines, fontsize="small", loc="upper left", bbox_to_anchor=(1, 1))
+    return ax
+
+
 def _new_axes() -> Any:
     try:
         from matplotlib import pyplot
@@ -114,7 +147,7 @@ def _choose(result: Result, table: pd.DataFrame, metric: str | None, usual: str)
 def _colours(result: Result) -> dict[int, str]:
     """They come from someone's file and go into a page, so anything but a colour is dropped."""
     given = {each["class"]: each.get("colour", "") for each in result.document["classes"]}
-    return {code: text for code, text in given.items() if re.fullmatch("#[0-9a-fA-F]{6}", text)}
+    return {code: text for code, text in given.items() if COLOUR.fullmatch(text)}
 
 
 def _label(classes: pd.DataFrame, code: int) -> str:

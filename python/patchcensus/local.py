@@ -9,7 +9,7 @@ import re
 import shutil
 import tempfile
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -23,12 +23,14 @@ from .declared import DEFAULT_OUTPUTS, OUTPUTS
 from .errors import BadInput
 from .from_rasterio import is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
+from .layers import Layers, document_of_layers
 from .options import JobOptions, flags_of, request_of
 from .patch_table import has_pyarrow
 from .program import call_program
 from .regions import Regions
-from .result import Result
+from .result import Result, warn_of
 from .saving import paths_in
+from .series import Member, is_path, members_of
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -89,7 +91,13 @@ def run(
     no-data too. `fill` is padding that is left out as well, or "none" if there is none. A plain
     array's cells are `cell_size` wide and high (a number or a pair), in metres or else in the
     units of `crs`, and `origin` is its upper left corner. For the rest, see `JobOptions`.
+
+    Several maps give `Layers`: a list, a dict by name, a pattern such as "cover_*.tif", or a DataArray
+    with a third dimension and no `band`.
     """
+    if members := members_of(raster, band):
+        is_named = isinstance(raster, Mapping)
+        return _run_layers(members, is_named, nodata, fill, (cell_size, origin, crs), threads, progress, options)
     maps = [_Map(raster, band, nodata, fill)]
     return Result(*_run(maps, (cell_size, origin, crs), threads, progress, options))
 
@@ -118,6 +126,57 @@ def change(
     return Change(*_run(maps, (cell_size, origin, crs), threads, progress, options))
 
 
+def import_to_cluster(
+    raster: Any,
+    band: int | str | None,
+    nodata: float | str | None,
+    fill: float | str | None,
+    place: _Place,
+    flags: dict[str, Any],
+    progress: bool | None,
+    environment: Mapping[str, str],
+) -> None:
+    """Has the program send anything that `run` takes as one map."""
+    with tempfile.TemporaryDirectory(prefix="patchcensus-") as inputs:
+        path, its_flags, warnings = _Map(raster, band, nodata, fill).as_file(Path(inputs, "0"), place)
+        warn_of(warnings)
+        try:
+            call_program(["import", *flags_of(flags | its_flags), "--", path], progress, environment)
+        except BadInput as error:
+            raise (_about_the_array(error, path) if path.startswith(inputs) else error) from None
+
+
+def _run_layers(
+    members: list[Member],
+    is_named: bool,
+    nodata: float | str | None,
+    fill: float | str | None,
+    place: _Place,
+    threads: int | None,
+    progress: bool | None,
+    options: JobOptions,
+) -> Layers:
+    """Files go to the program together. Arrays go one by one, so that only one is ever copied to the disk."""
+    if options.get("kind") == "change":
+        raise BadInput("Compare two maps with patchcensus.change(before, after).")
+    if outputs := [name for name in OUTPUTS if options.get(name)]:
+        raise BadInput(f"An output is made for one map at a time; leave out {outputs[0]}, or give one map.")
+    maps = [_Map(each.raster, each.band, nodata, fill) for each in members]
+    if len(maps) > 1 and all(is_path(each.raster) for each in maps):
+        document, kept, regions = _run(maps, place, threads, progress, options, has_outputs=False)
+        for member, layer, facts in zip(members, document["layers"], document["run"]["maps"], strict=True):
+            if is_named:
+                layer["layer"] = facts["name"] = member.name
+        return Layers(document, kept, regions)
+    results = {}
+    for member, each in zip(members, maps, strict=True):
+        try:
+            results[member.name], kept, regions = _run([each], place, threads, progress, options, has_outputs=False)
+        except BadInput as error:
+            raise BadInput(f"The map {member.name}: {error}") from None
+    return Layers(document_of_layers(results), kept, regions)
+
+
 @dataclass
 class _Map:
     raster: Any
@@ -140,7 +199,7 @@ class _Map:
         if isinstance(raster, (str, os.PathLike)):
             if any(value is not None for value in place):
                 raise BadInput("A file says where it lies; leave out cell_size, origin and crs.")
-            flags = {f"{prefix}band": self.band, f"{prefix}nodata": _whole_if_possible(self.nodata)}
+            flags = {f"{prefix}band": self.band, f"{prefix}nodata": whole_if_possible(self.nodata)}
             return os.fspath(raster), flags | {f"{prefix}fill": self.fill}, []
         if isinstance(self.band, str):
             raise BadInput("Only a file's band can be chosen by its name; give band a number.")
@@ -160,13 +219,15 @@ def _run(
     threads: int | None,
     progress: bool | None,
     options: JobOptions,
+    has_outputs: bool = True,
 ) -> tuple[dict[str, Any], Scratch, Regions | None]:
     request = request_of(options)
     flags: dict[str, Any] = {"job": json.dumps(request, default=str), "threads": threads}
     kept = Scratch()
     paths: list[str] = []
     warnings: list[str] = []
-    for name in OUTPUTS.keys() & {*request, *DEFAULT_OUTPUTS.get(request.get("kind", "census"), [])}:
+    outputs = {*request, *DEFAULT_OUTPUTS.get(request.get("kind", "census"), [])} if has_outputs else set()
+    for name in OUTPUTS.keys() & outputs:
         extension = "tif" if OUTPUTS[name] == "raster" else "parquet" if has_pyarrow() else "csv"
         flags[name] = kept.folder / f"{name}.{extension}"
     with tempfile.TemporaryDirectory(prefix="patchcensus-") as inputs:
@@ -191,11 +252,12 @@ def _run(
             raise functools.reduce(_about_the_array, arrays, error) from None
         kept.inputs += {os.path.abspath(os.fsdecode(each)) for each in listed.read_bytes().split(b"\0")[:-1]}
     document = json.loads(output)
-    document["warnings"] += warnings
+    if warnings:
+        document["warnings"] += warnings
     return document, kept, None if "radii" in request else regions
 
 
-def _whole_if_possible(nodata: float | str | None) -> float | str | None:
+def whole_if_possible(nodata: float | str | None) -> float | str | None:
     """rasterio gives a no-data value as a float, even for a band of integers."""
     return int(nodata) if isinstance(nodata, float) and nodata.is_integer() else nodata
 

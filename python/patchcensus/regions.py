@@ -22,7 +22,7 @@ _READ_BY_THE_PROGRAM = (".csv", ".tsv", ".txt", ".xlsx", ".ods", ".dbf", ".zip",
 
 
 class Regions:
-    """A GeoDataFrame, a GeoSeries or a file; or else a function that fetches a GeoDataFrame."""
+    """A GeoDataFrame, a GeoSeries, a shapely geometry or a file; or else a function that fetches a GeoDataFrame."""
 
     def __init__(
         self, given: Any, field: str | None = None, layer: str | None = None, are_points: bool = False
@@ -31,6 +31,8 @@ class Regions:
         self._layer = layer
         self._are_points = are_points
         self._given = given.copy() if hasattr(given, "geometry") else given
+        self._is_shape = hasattr(given, "wkb") and not hasattr(given, "geometry")
+        self._name_type: type | None = int if self._is_shape else None
         self._is_file = isinstance(given, (str, os.PathLike))
         self._unreadable = ""
         self.path: str | None = None
@@ -62,14 +64,21 @@ class Regions:
         return Regions(given, options.get("region_field"), options.get("region_layer"), are_points)
 
     @staticmethod
-    def fetched_by(fetch_geojson: Callable[[], dict[str, Any]]) -> "Regions":
-        return Regions(functools.partial(_fetch, fetch_geojson))  # A lambda cannot be pickled.
+    def fetched_by(fetch_geojson: Callable[[], dict[str, Any]], crs: str | None = None) -> "Regions":
+        return Regions(functools.partial(_fetch, fetch_geojson, crs))  # A lambda cannot be pickled.
 
     def named_polygons(self) -> Any:
         """Just the shapes and the names, which GDAL and JSON then have no cause to rewrite."""
         table = self._features()
         table = table[[self._field, table.geometry.name]].reset_index(drop=True)
         return table.assign(**{self._field: _as_sent(table[self._field])})
+
+    def of_one_shape(self) -> dict[str, Any] | None:
+        """A lone geometry as GeoJSON. By way of geopandas, that would take as long as a small query."""
+        if not self._is_shape:
+            return None
+        feature = {"type": "Feature", "properties": {self._field: "1"}, "geometry": self._given.__geo_interface__}
+        return {"type": "FeatureCollection", "features": [feature], "crs": _crs_member("map")}
 
     def read_by_the_program(self) -> dict[str, Any] | None:
         """The file as GeoJSON, if geopandas may have missed its shapes, their CRS or some subfolders."""
@@ -89,7 +98,9 @@ class Regions:
         """int, float or str. The program makes names text, and pandas joins only like types."""
         if callable(self._given) or self._unreadable:
             return str
-        return {"i": int, "u": int, "f": float}.get(self._names().dtype.kind, str)
+        if self._name_type is None:  # Every layer of a result asks.
+            self._name_type = {"i": int, "u": int, "f": float}.get(self._names().dtype.kind, str)
+        return self._name_type
 
     def table(self, crs_of_map: str, names: "pd.Index[Any]") -> Any:
         """A row for each of a result's regions, with its shape and the user's own columns."""
@@ -110,9 +121,11 @@ class Regions:
         if self._unreadable:
             raise BadInput(self._unreadable)
         table, field = self._given() if callable(self._given) else self._given, self._field
+        if self._is_shape:
+            table = import_geopandas().GeoSeries([table], index=[1])
         if not hasattr(table, "geometry"):
             raise BadInput(
-                "regions must be a GeoDataFrame, a GeoSeries or a path, "
+                "regions must be a GeoDataFrame, a GeoSeries, a shapely geometry or a path, "
                 f"not a {type(table).__name__}."
             )
         if not hasattr(table, "columns"):  # The polygons of a GeoSeries are named by its index.
@@ -140,8 +153,12 @@ def _has_text(cells: Any) -> Any:
     return cells.notna() & (cells.astype(object) != "")
 
 
-def _fetch(fetch_geojson: Callable[[], dict[str, Any]]) -> Any:
-    return import_geopandas().GeoDataFrame.from_features(fetch_geojson())
+def _fetch(fetch_geojson: Callable[[], dict[str, Any]], crs: str | None) -> Any:
+    return import_geopandas().GeoDataFrame.from_features(fetch_geojson(), crs=crs)
+
+
+def _crs_member(name: str) -> dict[str, Any]:
+    return {"type": "name", "properties": {"name": name}}
 
 
 def _without_categories(names: Any) -> Any:
@@ -164,7 +181,7 @@ def _as_sent(names: Any) -> Any:
 
 def geojson_of(regions: Any, field: str | None = None, layer: str | None = None) -> dict[str, Any]:
     given = regions if isinstance(regions, Regions) else Regions(regions, field, layer)
-    if read := given.read_by_the_program():
+    if read := given.of_one_shape() or given.read_by_the_program():
         return read
     table = given.named_polygons()
     crs = "map" if table.crs is None else table.crs.to_wkt()
@@ -176,8 +193,15 @@ def geojson_of(regions: Any, field: str | None = None, layer: str | None = None)
     for row, wkb in shapes[is_wkb].to_wkb().items():
         text = base64.b64encode(wkb).decode()
         collection["features"][row]["geometry"] = {"type": "WKB", "base64": text}
-    collection["crs"] = {"type": "name", "properties": {"name": crs}}
-    return collection
+    return collection | {"crs": _crs_member(crs)}
+
+
+def geojson_to_keep(regions: Regions) -> dict[str, Any]:
+    """Without WKB, and with the code of its CRS if that has one, since the page draws a stored set."""
+    table = regions.named_polygons()
+    code = table.crs and table.crs.to_epsg(min_confidence=100)
+    crs = f"EPSG:{code}" if code else table.crs.to_wkt() if table.crs else "map"
+    return dict(json.loads(table.to_json())) | {"crs": _crs_member(crs)}
 
 
 @contextlib.contextmanager

@@ -37,7 +37,7 @@ class Result:
     """With regions or a grid, each table also says which region. An undefined metric is NaN."""
 
     def __init__(
-        self, document: dict[str, Any], files: KeptFiles, regions: Regions | None = None
+        self, document: dict[str, Any], files: KeptFiles, regions: Regions | None = None, is_layer: bool = False
     ) -> None:
         self.document = document
         """Everything, as JSON has it: also histograms, the largest patches and timings."""
@@ -51,14 +51,9 @@ class Result:
             self._landscapes = [
                 each | {"region": name_type(each["region"])} for each in self._landscapes
             ]
-        of_regions = [
-            f"Region '{each['region']}': {sentence}"
-            for each in document.get("regions", [])
-            for sentence in each.get("warnings", [])
-        ]
-        self.warnings = [printable(each) for each in document.get("warnings", []) + of_regions[:10]]
-        for sentence in self.warnings:
-            warnings.warn(sentence, MapWarning, stacklevel=3)
+        self.warnings = warnings_in(document)
+        if not is_layer:
+            warn_of(self.warnings)
 
     @property
     def measured(self) -> str:
@@ -153,8 +148,12 @@ class Result:
 
     def tidy(self) -> pd.DataFrame:
         """The long table of landscapemetrics: layer, level, class, id, metric and value."""
-        rows = [
-            (1, level, one.get("class"), None, metric, value, each.get("region"))
+        return tidy_table(self.tidy_rows(1), self.has_regions)
+
+    def tidy_rows(self, layer: int | str) -> list[tuple[Any, ...]]:
+        """The rows of `tidy`, each with its region or None."""
+        return [
+            (layer, level, one.get("class"), None, metric, value, each.get("region"))
             for each in self._landscapes
             for level, subjects in (
                 ("class", self._classes_in(each)),
@@ -163,10 +162,19 @@ class Result:
             for one in subjects
             for metric, value in one["metrics"].items()
         ]
-        columns = ["layer", "level", "class", "id", "metric", "value", "region"]
-        table = pd.DataFrame(rows, columns=columns)
-        table = table.astype({"class": "Int64", "id": "Int64", "value": float})
-        return table if self.has_regions else table.drop(columns="region")
+
+    def values_of(self, metric: str, codes: list[int] | None) -> dict[Any, float | None]:
+        """Of these classes, or else of the landscape. With regions, of one class at most, and by region."""
+        absent = self.document["run"].get("absent_class", {"metrics": {}})
+        values = {}
+        for each in self._landscapes:
+            own = {one["class"]: one for one in each.get("classes", [])}
+            subjects: dict[Any, Any] = {"landscape": each["landscape"]}
+            if codes is not None:  # A landscape without cells has no share of anything.
+                subjects = {code: own.get(code, absent if own else {"metrics": {}}) for code in codes}
+            for key, subject in subjects.items():
+                values[each.get("region", key)] = subject["metrics"].get(metric)
+        return values
 
     @overload
     def patches(self, *, geometry: Literal[False] = False) -> pd.DataFrame: ...
@@ -268,6 +276,26 @@ class Result:
         if self.has_regions:
             return f"<Result: {patches:,} patches in {len(self._landscapes):,} regions>"
         return f"<Result: {patches:,} patches of {len(self.classes)} classes, {self.digest}>"
+
+
+def tidy_table(rows: list[tuple[Any, ...]], has_regions: bool) -> pd.DataFrame:
+    table = pd.DataFrame(rows, columns=["layer", "level", "class", "id", "metric", "value", "region"])
+    table = table.astype({"class": "Int64", "id": "Int64", "value": float})
+    return table if has_regions else table.drop(columns="region")
+
+
+def warnings_in(document: dict[str, Any]) -> list[str]:
+    of_regions = [
+        f"Region '{each['region']}': {sentence}"
+        for each in document.get("regions", [])
+        for sentence in each.get("warnings", [])
+    ]
+    return [printable(each) for each in document.get("warnings", []) + of_regions[:10]]
+
+
+def warn_of(sentences: list[str]) -> None:
+    for sentence in sentences:
+        warnings.warn(sentence, MapWarning, stacklevel=4)
 
 
 def _row(subject: dict[str, Any]) -> dict[str, Any]:

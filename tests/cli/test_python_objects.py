@@ -98,7 +98,7 @@ def test_plain_xarray_in_degrees():
     assert patchcensus.run(unnamed).landscape["ta"].isna().all()
     assert_same(patchcensus.run(unnamed, crs="EPSG:4326", nodata=4), expected)
     for wrong, words in [
-        (layers, "one layer"),
+        (layers.expand_dims(band=2), "one layer"),
         (named.assign_coords(lat=LAT**2 / 50), "evenly"),
         (named.to_dataset(name="cover"), "cover"),
     ]:

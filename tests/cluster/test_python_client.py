@@ -146,11 +146,6 @@ def test_the_list_of_jobs_goes_beyond_one_page(shared, monkeypatch):
     assert len(client.jobs(limit=5000)) >= 5
 
 
-def test_import_map_says_that_it_takes_no_array(shared):
-    with pytest.raises(patchcensus.BadInput, match="takes a path or a URL, not a list"):
-        client_of(shared).import_map([[1, 2]], "array")
-
-
 def test_a_downloaded_table_makes_the_same_points_as_a_local_run(shared, tmp_path):
     parks = boxes_on(shared.map, {'a, "b" c': (10, 20, 900, 800)})
     parks.to_file(tmp_path / "parks.gpkg")

@@ -1,0 +1,176 @@
+"""The result of one request for several maps, such as the years of a series."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Mapping
+from functools import cached_property
+from typing import TYPE_CHECKING, Any
+
+import pandas as pd
+
+from . import display
+from .errors import BadInput
+from .regions import Regions
+from .result import KeptFiles, Result, tidy_table, warn_of, warnings_in
+
+if TYPE_CHECKING:
+    from geopandas import GeoDataFrame
+
+MOST_WARNINGS = 20
+
+
+class Layers(Result):
+    """Each table also says which layer. A table is made when it is first asked for."""
+
+    def __init__(self, document: dict[str, Any], files: KeptFiles, regions: Regions | None = None) -> None:
+        self.document = document
+        self._files = files
+        self._regions = regions
+        self._kind = document["run"].get("job", {}).get("kind")
+        self.has_regions = "regions" in document["layers"][0]
+        self.warnings = _warnings_of(document["layers"])
+        warn_of(self.warnings)
+
+    @cached_property
+    def layers(self) -> dict[str, Result]:
+        """What each map alone would have given, by its name and in the request's order."""
+        usual = {key: value for key, value in self.document["run"].items() if key != "maps"}
+        found = {}
+        for layer, own in zip(self.document["layers"], self.document["run"]["maps"], strict=True):
+            run = usual | {key: value for key, value in own.items() if key not in ("name", "version")}
+            alone = {key: value for key, value in layer.items() if key != "layer"}
+            alone["run"] = {key: value for key, value in run.items() if value is not None}
+            found[layer["layer"]] = Result(alone, self._files, self._regions, is_layer=True)
+        return found
+
+    @property
+    def measured(self) -> str:
+        return "\n".join(f"{name}: {each.measured}" for name, each in self.layers.items())
+
+    @property
+    def metrics(self) -> list[str]:
+        return list(dict.fromkeys(name for each in self.layers.values() for name in each.metrics))
+
+    @property
+    def digest(self) -> pd.Series[str]:
+        """By layer, and with regions by region too."""
+        digests: dict[str, Any] = {name: each.digest for name, each in self.layers.items()}
+        if self.has_regions:
+            return pd.concat(digests, names=["layer"])
+        return pd.Series(digests, name="digest").rename_axis("layer")
+
+    @cached_property
+    def classes(self) -> pd.DataFrame:
+        """Indexed by layer, (region) and class."""
+        return self._stacked(lambda each: each.classes)
+
+    @cached_property
+    def landscape(self) -> pd.DataFrame:
+        """Indexed by layer (and region)."""
+        table = self._stacked(lambda each: each.landscape)
+        return table if self.has_regions else table.droplevel(1)
+
+    @property
+    def regions(self) -> GeoDataFrame:
+        raise _needs_one_layer(self, "regions")
+
+    def for_class(self, code: int) -> GeoDataFrame:
+        raise _needs_one_layer(self, f"for_class({code})")
+
+    def plot_sizes(self, ax: Any = None) -> Any:
+        raise _needs_one_layer(self, "plot_sizes()")
+
+    def tidy(self) -> pd.DataFrame:
+        """The long table of landscapemetrics, with each layer's name in the column `layer`."""
+        rows = [row for name, each in self.layers.items() for row in each.tidy_rows(name)]
+        return tidy_table(rows, self.has_regions)
+
+    def trend(self, metric: str | None = None, of_class: int | None = None) -> pd.DataFrame:
+        """One metric, with a row for each layer.
+
+        With regions, each has a column: of that class, or else of its whole landscape. Without, each
+        class has one, or the landscape if classes lack the metric.
+        """
+        metric = self._chosen(metric, of_class)
+        by_class = of_class is not None or (not self.has_regions and metric in self._metrics_of_classes)
+        if by_class:
+            codes = self._codes() if of_class is None else [of_class]
+            if not set(codes) <= set(self._codes()):
+                known = ", ".join(map(str, self._codes()))
+                raise BadInput(f"No layer has the class {of_class}; choose one of: {known}.")
+        rows = [each.values_of(metric, codes if by_class else None) for each in self.layers.values()]
+        table = pd.DataFrame(rows, index=pd.Index(list(self.layers), name="layer"), dtype=float)
+        return table.rename_axis(columns="region" if self.has_regions else "class" if by_class else None)
+
+    def plot(self, metric: str | None = None, of_class: int | None = None, ax: Any = None, **style: Any) -> Any:
+        """A line through the layers for each column of `trend`. Returns matplotlib's axes."""
+        metric = self._chosen(metric, of_class)
+        return display.plot_trend(self.trend(metric, of_class), metric, of_class, self._legend, ax, **style)
+
+    @cached_property
+    def _legend(self) -> dict[int, dict[str, Any]]:
+        """Each class that any layer has, with its name and its colour."""
+        landscapes = (each for layer in self.document["layers"] for each in layer.get("regions", [layer]))
+        return {one["class"]: one for each in landscapes for one in each.get("classes", [])}
+
+    @property
+    def _metrics_of_classes(self) -> list[str]:
+        return list(next(iter(self._legend.values()), {"metrics": {}})["metrics"])
+
+    def _codes(self) -> list[int]:
+        return sorted(self._legend)
+
+    def _chosen(self, metric: str | None, of_class: int | None) -> str:
+        first = self.document["layers"][0]
+        of_landscapes = list(first.get("regions", [first])[0]["landscape"]["metrics"])
+        if of_class is not None:
+            offered = self._metrics_of_classes
+        else:
+            offered = of_landscapes if self.has_regions else [*self._metrics_of_classes, *of_landscapes]
+        if metric is None and offered:
+            return next((usual for usual in ("pland", "ed") if usual in offered), offered[0])
+        if metric is not None and metric in offered:
+            return metric
+        if of_class is None and self.has_regions and (metric is None or metric in self._metrics_of_classes):
+            raise BadInput("That is a metric of classes, and each region has several; choose one with of_class.")
+        raise BadInput(f"Choose a metric that this table has: {', '.join(dict.fromkeys(offered))}.")
+
+    def _stacked(self, table_of: Callable[[Result], pd.DataFrame]) -> pd.DataFrame:
+        return pd.concat({name: table_of(each) for name, each in self.layers.items()}, names=["layer"])
+
+    def _repr_html_(self) -> str | None:
+        return str(self.landscape.to_html(max_rows=display.MOST_ROWS, max_cols=display.MOST_COLUMNS))
+
+    def __repr__(self) -> str:
+        names = [layer["layer"] for layer in self.document["layers"]]
+        return f"<Result: {len(names)} layers, from {names[0]!r} to {names[-1]!r}>"
+
+
+def document_of_layers(results: Mapping[str, dict[str, Any]]) -> dict[str, Any]:
+    """Of maps that were counted one by one, in the form that the program gives to several."""
+    usual = next(iter(results.values()))["run"]
+    layers, maps = [], []
+    for name, result in results.items():
+        own = dict.fromkeys(usual) | result["run"]
+        layers.append({"layer": name} | {key: value for key, value in result.items() if key != "run"})
+        maps.append({"name": name} | {key: value for key, value in own.items() if usual.get(key) != value})
+    return {"layers": layers, "run": usual | {"maps": maps}}
+
+
+def _warnings_of(layers: list[dict[str, Any]]) -> list[str]:
+    """A sentence stands once, with the layers that it is about unless those are all."""
+    about: dict[str, list[str]] = {}
+    for layer in layers:
+        for sentence in dict.fromkeys(warnings_in(layer)):
+            about.setdefault(sentence, []).append(layer["layer"])
+    found = [
+        sentence if len(names) == len(layers) else f"In {', '.join(map(repr, names))}: {sentence}"
+        for sentence, names in about.items()
+    ]
+    if len(found) > MOST_WARNINGS:
+        found[MOST_WARNINGS:] = [f"There are {len(found) - MOST_WARNINGS} more warnings; see those of each of .layers."]
+    return found
+
+
+def _needs_one_layer(result: Layers, member: str) -> BadInput:
+    return BadInput(f"That is for one map; choose a layer, as in .layers[{next(iter(result.layers))!r}].{member}.")
