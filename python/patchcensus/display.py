@@ -110,7 +110,8 @@ def plot_trend(
         return _literal(printable(f"{code} {legend[code].get('name', '')}".strip()))
 
     by_class, lines = trend.columns.name == "class", []
-    for key in trend.columns:
+    keys: list[Any] = list(trend.columns)
+    for key in keys:
         colour = legend[key].get("colour", "") if by_class else ""
         own = {"marker": ".", "label": title(key) if by_class else _literal(printable(str(key)))}
         own |= {"color": colour} if COLOUR.fullmatch(colour) else {}

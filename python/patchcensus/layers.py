@@ -56,7 +56,8 @@ class Layers(Result):
         """By layer, and with regions by region too."""
         digests: dict[str, Any] = {name: each.digest for name, each in self.layers.items()}
         if self.has_regions:
-            return pd.concat(digests, names=["layer"])
+            by_region: pd.Series[str] = pd.concat(digests, names=["layer"])
+            return by_region
         return pd.Series(digests, name="digest").rename_axis("layer")
 
     @cached_property

@@ -93,7 +93,7 @@ def run(
     units of `crs`, and `origin` is its upper left corner. For the rest, see `JobOptions`.
 
     Several maps give `Layers`: a list, a dict by name, a pattern such as "cover_*.tif", or a DataArray
-    with a third dimension and no `band`.
+    with a third dimension and no `band`. So does a file with `band="all"`.
     """
     if members := members_of(raster, band):
         is_named = isinstance(raster, Mapping)
@@ -162,10 +162,13 @@ def _run_layers(
     if outputs := [name for name in OUTPUTS if options.get(name)]:
         raise BadInput(f"An output is made for one map at a time; leave out {outputs[0]}, or give one map.")
     maps = [_Map(each.raster, each.band, nodata, fill) for each in members]
-    if len(maps) > 1 and all(is_path(each.raster) for each in maps):
+    takes_all_bands = members[0].band == "all"
+    if takes_all_bands and len(maps) > 1:
+        raise BadInput('band="all" takes the bands of one stack; give one.')
+    if (len(maps) > 1 or takes_all_bands) and all(is_path(each.raster) for each in maps):
         document, kept, regions = _run(maps, place, threads, progress, options, has_outputs=False)
-        for member, layer, facts in zip(members, document["layers"], document["run"]["maps"], strict=True):
-            if is_named:
+        if is_named and not takes_all_bands:
+            for member, layer, facts in zip(members, document["layers"], document["run"]["maps"], strict=True):
                 layer["layer"] = facts["name"] = member.name
         return Layers(document, kept, regions)
     results = {}

@@ -26,10 +26,10 @@ def is_path(raster: Any) -> bool:
 def members_of(raster: Any, band: int | str | None) -> list[Member] | None:
     """None for one map."""
     if is_path(raster):
-        paths = _matches(raster)
+        paths = _matches(raster) or ([raster] if band == "all" else [])
         return _listed(paths, band) if paths else None
     if is_data_array(raster):
-        return _steps_of(raster) if band is None else None
+        return _steps_of(raster) if band in (None, "all") else None
     if isinstance(raster, Mapping):
         return _checked([Member(str(name), each, band) for name, each in raster.items()])
     # A list of rows is one map.

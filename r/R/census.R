@@ -2,11 +2,14 @@
 
 census <- function(x, ...) {
   options <- list(...)
-  by_layer(x, function(map) {
-    job <- run_job(map, options)
-    table <- tidy_metrics(job$result)
-    with_region_values(table, job$region_values)
-  })
+  files <- files_matching(x)
+  maps <- if (is.null(files)) layers_of(x) else as.list(files)
+  if (length(maps) == 0) refuse("Give at least one map.")
+  jobs <- lapply(in_fewest_commands(maps, options), run_job, options)
+  table <- metrics_by_layer(jobs, keeps_names = length(maps) == 1 || !is.null(files))
+  # The program names layers only if it is given several maps.
+  if (!is.null(files) && is.numeric(table$layer)) table$layer <- sub("[.][^.]*$", "", basename(files))[table$layer]
+  table
 }
 
 patch_table <- function(x, ...) {
@@ -80,7 +83,8 @@ map_from <- function(x, options, output, layer_name, filename, overwrite) {
 
 # Returns the result as JSON has it, and the values that name the regions. `files` says where each
 # output goes.
-run_job <- function(map, options, files = character(), overwrite = FALSE) {
+run_job <- function(map, options, files = character(), overwrite = FALSE,
+                    run = if (inherits(map, "cluster_map")) run_on_cluster else run_here) {
   if (sum(nzchar(names(options))) < length(options)) {
     refuse("Give each option by its name, as in connectivity = 4.")
   }
@@ -95,10 +99,10 @@ run_job <- function(map, options, files = character(), overwrite = FALSE) {
     if (!is.null(options[["region_set"]])) refuse("Give either regions or a region_set.")
     options[c("regions", "region_field")] <- NULL
   }
-  run <- if (inherits(map, "cluster_map")) run_on_cluster else run_here
   result <- run(map, options, regions$polygons, files, overwrite)
-  check_crs_of_bbox(options[["bbox"]], result$run$map$crs)
-  warn_about(result)
+  results <- results_in(result)
+  for (crs in unique(lapply(results, function(each) each$run$map$crs))) check_crs_of_bbox(options[["bbox"]], crs)
+  for (sentence in unique(unlist(lapply(results, warnings_in)))) caution(sentence)
   # A buffer is named by its point and its radius, as in "A 500m".
   list(result = result, region_values = if (is.null(options[["radii"]])) regions$values)
 }

@@ -7,13 +7,17 @@ compare_maps <- function(before, after, fates = FALSE, ...) {
   on.exit(unlink(file))
   options <- c(list(..., kind = "change"), if (fates) list(fates = TRUE))
   result <- run_job(pair_of(maps), options, if (fates) c(fates = file) else character())$result
+  tables <- change_tables(result)
+  if (fates && is.null(result$regions)) tables$fates <- read_fates(file)
+  tables
+}
+
+change_tables <- function(result) {
   if (!is.null(result$regions)) return(list(transitions = transitions_by_region(result$regions)))
-  tables <- list(
+  list(
     transitions = tibble_of(result$transitions, c("from", "to", "cells", "area_ha")),
     differences = tibble_of(result$differences, c("class", "metric", "before", "after", "difference"))
   )
-  if (fates) tables$fates <- read_fates(file)
-  tables
 }
 
 transitions_by_region <- function(regions) {

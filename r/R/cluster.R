@@ -13,16 +13,49 @@ cluster_map <- function(name, server = Sys.getenv("PATCHCENSUS_SERVER"),
 }
 
 print.cluster_map <- function(x, ...) {
-  cat("<The map ", x$name, " at ", x$cluster$servers[1], ">\n", sep = "")
+  cat("<The map ", toString(x$name), " at ", x$cluster$servers[1], ">\n", sep = "")
   invisible(x)
+}
+
+longest_query_seconds <- 61
+
+query <- function(x, ..., visitor = NULL) {
+  map <- on_one_cluster(x)
+  if (length(visitor) > 1 || any(grepl("[[:cntrl:]]", visitor))) refuse("A visitor's name is one line of text.")
+  options <- list(...)
+  job <- run_job(map, options, run = function(map, options, polygons, ...) {
+    body <- body_of_job(as.list(map$name), options, polygons)
+    # A node gets all the time that a query may take, so it must first show that it is not frozen.
+    if (length(map$cluster$servers) > 1) ask(map$cluster, "/healthz")
+    ask(map$cluster, "/v1/query", body = body, takes_seconds = longest_query_seconds, visitor = visitor)
+  })
+  if (identical(options[["kind"]], "change")) return(change_tables(job$result))
+  metrics_by_layer(list(job), keeps_names = TRUE)
+}
+
+on_one_cluster <- function(x) {
+  if (is.character(x)) return(cluster_map(unname(x)))
+  maps <- if (is.list(x) && !is.object(x)) unname(x) else list(x)
+  is_beside_first <- function(map) {
+    inherits(map, "cluster_map") && setequal(map$cluster$servers, maps[[1]]$cluster$servers)
+  }
+  if (length(maps) == 0 || !all(vapply(maps, is_beside_first, NA))) {
+    refuse("A query takes maps on one cluster; for others, use census().")
+  }
+  maps[[1]]$name <- unlist(lapply(maps, `[[`, "name"), use.names = FALSE)
+  maps[[1]]
+}
+
+body_of_job <- function(raster, options, polygons) {
+  names(options)[names(options) == "region_set"] <- "regions"
+  request <- c(list(raster = raster), request_of(options))
+  if (!is.null(polygons)) request$regions <- geojson_of(polygons)
+  to_json(request)
 }
 
 run_on_cluster <- function(map, options, polygons, files, overwrite) {
   cluster <- map$cluster
-  names(options)[names(options) == "region_set"] <- "regions"
-  request <- c(list(raster = map$name), request_of(options))
-  if (!is.null(polygons)) request$regions <- geojson_of(polygons)
-  job <- ask(cluster, "/v1/jobs", body = to_json(request), key = new_key(),
+  job <- ask(cluster, "/v1/jobs", body = body_of_job(map$name, options, polygons), key = new_key(),
              takes_seconds = if (is.null(polygons)) 0 else 20)
   path <- paste0("/v1/jobs/", job$id)
   withCallingHandlers(

@@ -50,9 +50,9 @@ fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = usual_
 
 # We cannot see how much of a body has arrived, as the kernel or a tunnel may hold megabytes. So if
 # a large one fails on a node that answers a small request, the line is given its time.
-ask_first_node <- function(cluster, path, file, silent_seconds, body = NULL, key = NULL) {
+ask_first_node <- function(cluster, path, file, silent_seconds, body = NULL, key = NULL, visitor = NULL) {
   send <- function(path, seconds, ...) {
-    try_node(paste0(cluster$servers[1], path), new_request(cluster, seconds, ...), file)
+    try_node(paste0(cluster$servers[1], path), new_request(cluster, seconds, ..., visitor = visitor), file)
   }
   trouble <- send(path, silent_seconds, body, key)
   bytes <- sum(nchar(body, "bytes"))
@@ -63,14 +63,14 @@ ask_first_node <- function(cluster, path, file, silent_seconds, body = NULL, key
 
 # Each has a connection of its own. curl keeps one pool for the whole session, and processes that
 # were forked from it, as by mclapply, would share a socket and read each other's answers.
-new_request <- function(cluster, silent_seconds, body = NULL, key = NULL) {
+new_request <- function(cluster, silent_seconds, body = NULL, key = NULL, visitor = NULL) {
   handle <- curl::new_handle(connecttimeout = silent_seconds, low_speed_time = silent_seconds,
                              low_speed_limit = 1, followlocation = FALSE,
                              fresh_connect = TRUE, forbid_reuse = TRUE)
   if (nzchar(cluster$ca_file)) curl::handle_setopt(handle, cainfo = cluster$ca_file)
   if (!is.null(body)) curl::handle_setopt(handle, copypostfields = charToRaw(enc2utf8(body)))
   headers <- c(Authorization = paste("Bearer", cluster$token), "Idempotency-Key" = key,
-               "Content-Type" = "application/json")
+               "Patchcensus-Visitor" = unname(visitor), "Content-Type" = "application/json")
   curl::handle_setheaders(handle, .list = as.list(headers))
 }
 

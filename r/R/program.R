@@ -22,7 +22,8 @@ run_here <- function(map, options, polygons, files, overwrite) {
   if (!is.null(options[["window"]]) && all(vapply(maps, is_written_turned_over, NA))) {
     options[["window"]] <- mirrored_window(options[["window"]], terra::nrow(maps[[1]]))
   }
-  last_words <- if (inherits(map, "map_pair")) pair_words else raster_words
+  last_words <- switch(class(map)[1], map_pair = pair_words, map_series = series_words, map_stack = stack_words,
+                       raster_words)
   words <- c("run", "--format=json", if (overwrite) "--overwrite",
              flags_of(c(options[of_program], files)),
              "--job", to_json(request_of(options[!of_program])),

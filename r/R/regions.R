@@ -7,6 +7,7 @@ named_polygons <- function(regions, field, are_points = FALSE) {
   if (is.character(regions)) {
     regions <- read_shapes(regions, if (is.null(field)) "name" else field, are_points)
   }
+  if (inherits(regions, "sfg")) regions <- sf::st_sfc(regions)
   regions <- sf::st_as_sf(regions)
   if (nrow(regions) == 0) refuse("The regions have no rows; give at least one polygon.")
   columns <- setdiff(names(regions), attr(regions, "sf_column"))

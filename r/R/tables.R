@@ -1,6 +1,7 @@
 # Results as tibbles.
 
-tidy_metrics <- function(result) {
+# A list, since making a tibble for each of many layers takes longer than a query.
+metric_columns <- function(result) {
   landscapes <- if (is.null(result[["regions"]])) list(result) else with_absent_classes(result)
   # Each class is a subject, and so is each landscape, which has no class.
   subjects_of <- lapply(landscapes, function(each) c(each[["classes"]], each["landscape"]))
@@ -9,9 +10,9 @@ tidy_metrics <- function(result) {
   rows <- lengths(metrics)
   classes <- rep(numbers(lapply(subjects, `[[`, "class")), rows)
   values <- do.call(c, metrics)
-  table <- tibble::tibble(
+  table <- list(
     level = c("class", "landscape")[1 + is.na(classes)], class = as.integer(classes),
-    id = NA_integer_, metric = as.character(names(values)), value = numbers(values)
+    id = rep(NA_integer_, length(classes)), metric = as.character(names(values)), value = numbers(values)
   )
   if (!is.null(result[["regions"]])) {
     table$region <- rep(rep(vapply(landscapes, `[[`, "", "region"), lengths(subjects_of)), rows)
@@ -79,13 +80,11 @@ printable <- function(texts) {
   texts
 }
 
-warn_about <- function(result) {
+warnings_in <- function(result) {
   of_regions <- unlist(lapply(result[["regions"]], function(each) {
     sprintf("Region '%s': %s", each[["region"]], unlist(each[["warnings"]]))
   }))
-  for (sentence in c(unlist(result[["warnings"]]), utils::head(of_regions, 10))) {
-    caution(gsub("[[:cntrl:]]", " ", sentence))
-  }
+  gsub("[[:cntrl:]]", " ", c(unlist(result[["warnings"]]), utils::head(of_regions, 10)))
 }
 
 caution <- function(...) {

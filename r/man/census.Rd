@@ -5,7 +5,8 @@
 \usage{census(x, ...)}
 \arguments{
   \item{x}{A \code{SpatRaster}, or anything that \code{terra::rast} takes; the path of a raster, a
-    folder of tiles or an imported folder; a \code{\link{cluster_map}}; or a list of these. Each
+    folder of tiles or an imported folder; a pattern such as \code{"cover_*.tif"}; a \code{\link{cluster_map}};
+    or a list of these. Each
     layer is a map of its own.}
   \item{...}{Named \link[=census_options]{options}, such as \code{connectivity = 4}.}
 }
@@ -13,7 +14,7 @@
   A \code{SpatRaster} that is unchanged since it was opened is read from its file, however large.
   Any other is first written to a temporary file.
 
-  \code{regions} is an \code{sf} object, a \code{SpatVector} or a file, in any CRS. Regions are named
+  \code{regions} is an \code{sf} object or geometry, a \code{SpatVector} or a file, in any CRS. Regions are named
   by the column \code{region_field}, or else by the column \code{name}, or else by their row numbers.
   In a file, the case of a field's name does not matter.
   With \code{radii} they are points, and each buffer is named like \code{"A 500m"}.
@@ -28,8 +29,9 @@
 }
 \value{A tibble with the columns of \pkg{landscapemetrics}: \code{layer}, \code{level},
   \code{class}, \code{id}, \code{metric} and \code{value}. With regions or a grid, it also has
-  \code{region}.}
-\seealso{\code{\link{calculate_lsm}}, \code{\link{patch_table}}}
+  \code{region}. Layers are numbered in order, but keep their names if \code{x} is a pattern, a \code{cluster_map} of
+  several maps, or a path with \code{band = "all"}.}
+\seealso{\code{\link{calculate_lsm}}, \code{\link{patch_table}}, \code{\link{query}}}
 \examples{
 if (nzchar(find_program()) && requireNamespace("terra")) {
   land <- terra::rast(volcano \%/\% 20, crs = "EPSG:2193", extent = terra::ext(0, 610, 0, 870))

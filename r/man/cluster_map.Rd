@@ -12,7 +12,8 @@ import_map(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL, ..
 }
 \arguments{
   \item{...}{A \code{reclass}, \code{group} or \code{legend} for the imported map, as in \code{\link{census_options}}.}
-  \item{name}{The map's name on the cluster.}
+  \item{name}{The map's name on the cluster. \code{\link{census}} and \code{\link{query}} also take several names, or
+    patterns such as \code{"cover_*"}, in one request.}
   \item{server}{The URLs of the control nodes, as a vector or with commas.}
   \item{token}{Your token.}
   \item{ca_file}{The cluster's \file{ca.pem}, if it has a certificate of its own.}

@@ -43,13 +43,14 @@ def client(cluster):
 
 def assert_is_the_csv(result, cluster, *words):
     text = cluster.run("run", *cluster.files, *words, "--format", "csv").stdout
-    expected = pd.read_csv(io.StringIO(text), dtype={"class": "Int64", "id": "Int64"}, float_precision="round_trip")
+    types = {"class": "Int64", "id": "Int64", "value": float}
+    expected = pd.read_csv(io.StringIO(text), dtype=types, float_precision="round_trip")
     pd.testing.assert_frame_equal(result.tidy(), expected, check_exact=True)
 
 
 @pytest.mark.parametrize(("options", "words"), [
     ({}, []),
-    ({"regions": FARMS.to_crs(4326)}, ["--regions", "FARMS"]),
+    ({"regions": FARMS}, ["--regions", "FARMS"]),
     ({"grid": 300, "metrics": "np"}, ["--grid", "300", "--metrics", "np"]),
     ({"kind": "density", "forest": [10], "side": 7}, ["--kind", "density", "--forest", "10", "--side", "7"]),
 ], ids=["whole", "regions", "grid", "density"])
@@ -117,6 +118,14 @@ def test_each_step_of_a_cube_is_a_layer(cluster, dimension, labels, names):
     assert list(result.digest) == list(patchcensus.run(cluster.files).digest)
     with pytest.raises(patchcensus.BadInput, match="Two layers are named"):
         patchcensus.run(cube.isel({dimension: [0, 0]}))
+
+
+def test_all_bands_of_a_stack_are_layers(cluster):
+    stack = str(cluster.folder / "stack.vrt")
+    gdal.BuildVRT(stack, list(map(str, cluster.files)), separate=True).FlushCache()
+    expected = list(patchcensus.run(cluster.files).digest)
+    for raster in stack, rioxarray.open_rasterio(stack):
+        assert patchcensus.run(raster, band="all").digest.to_dict() == dict(zip("123", expected, strict=True))
 
 
 def test_a_trend_is_spaced_by_year_and_has_the_tables_numbers(client):
@@ -191,12 +200,12 @@ def test_an_array_is_imported_and_deleted(cluster, client):
 
 
 def test_a_url_is_imported_without_the_program(cluster, client, monkeypatch):
-    expected = patchcensus.run(cluster.files[1], nodata=10).digest
+    expected = patchcensus.run(cluster.files[1], nodata=10, fill=255).digest
     monkeypatch.setenv("PATCHCENSUS", "absent")
     client.import_map(cluster.files[0].as_uri(), "fetched")
     with pytest.raises(patchcensus.BadInput, match="already"):
         client.import_map(cluster.files[1].as_uri(), "fetched")
-    client.import_map(cluster.files[1].as_uri(), "fetched", band=1, nodata=10.0, overwrite=True)
+    client.import_map(cluster.files[1].as_uri(), "fetched", band=1, nodata=10.0, fill=255, overwrite=True)
     assert client.query("fetched").digest == expected
     with pytest.raises(patchcensus.BadInput):
         client.import_map((cluster.folder / "farms.gpkg").as_uri(), "no_raster")

@@ -71,3 +71,23 @@ test_that("a cluster compares two maps as this machine does", {
   expect_identical(compare_maps(remote, import_map(later, "r-later", overwrite = TRUE), fates = TRUE),
                    compare_maps(land(), later, fates = TRUE))
 })
+
+test_that("a query and a job on several maps give this machine's table, with the maps' names", {
+  maps <- list(land(), land() * 0 + 1)
+  names <- c("r-year-1985", "r-year-2020")
+  stored <- Map(import_map, maps, names, overwrite = TRUE)
+  for (regions in list(NULL, halves(name = c(7, 8)), sf::st_geometry(halves())[[1]])) {
+    expected <- census(maps, regions = regions)
+    expect_identical(census(stored, regions = regions), expected)
+    expected$layer <- names[expected$layer]
+    for (x in list("r-year-*", names, stored, cluster_map(names))) {
+      expect_identical(query(x, regions = regions, visitor = "Zo\u00eb"), expected)
+    }
+    expect_identical(census(cluster_map("r-year-*"), regions = regions), expected)
+  }
+  expect_identical(unique(query(names[1])$layer), names[1])
+  expect_identical(query(names, kind = "change"), compare_maps(maps[[1]], maps[[2]]))
+  expect_error(query(names, visitor = strrep("x", 201)), "Visitor")
+  expect_error(query(names, visitor = "a\nb"), "one line")
+  expect_error(query(land()), "on one cluster")
+})

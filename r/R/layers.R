@@ -1,0 +1,113 @@
+# Several maps in one request, such as the years of a series.
+
+most_layers <- 200
+
+# What each map alone would have given, by its name. A result without layers is one, and has no name.
+results_in <- function(result) {
+  if (is.null(result[["layers"]])) return(list(result))
+  usual <- result$run[names(result$run) != "maps"]
+  results <- Map(function(layer, own) {
+    own <- own[!names(own) %in% c("name", "version")]
+    run <- Filter(Negate(is.null), replace(usual, names(own), own))
+    c(layer[names(layer) != "layer"], list(run = run))
+  }, result$layers, result$run$maps)
+  structure(results, names = vapply(result$layers, `[[`, "", "layer"))
+}
+
+# `jobs` are from run_job. Their layers are numbered in order, unless they keep their names.
+metrics_by_layer <- function(jobs, keeps_names) {
+  results <- do.call(c, lapply(jobs, function(job) results_in(job$result)))
+  layers <- if (keeps_names && !is.null(names(results))) names(results) else seq_along(results)
+  columns <- lapply(unname(results), metric_columns)
+  joined <- sapply(names(columns[[1]]), function(name) unlist(lapply(columns, `[[`, name)), simplify = FALSE)
+  rows <- vapply(columns, function(each) length(each$value), 0L)
+  table <- tibble::as_tibble(c(list(layer = rep(layers, rows)), joined))
+  with_region_values(table, jobs[[1]]$region_values)
+}
+
+# As on a cluster, only * is special. NULL if `x` is no pattern or matches no file.
+files_matching <- function(x) {
+  if (!is.character(x) || length(x) != 1 || !grepl("*", x, fixed = TRUE) || file.exists(x)) return(NULL)
+  files <- Sys.glob(gsub("([[?])", "[\\1]", path.expand(x)))
+  if (length(files) > 0) sort(files, method = "radix")
+}
+
+# Maps on this machine as one series, if one command can read them, and otherwise as they are.
+# A command gives all its files the same band and the same window.
+in_fewest_commands <- function(maps, options) {
+  if (!length(maps) %in% 2:most_layers || identical(options[["band"]], "all")) return(maps)
+  series <- list(structure(maps, class = "map_series"))
+  if (all(vapply(maps, is.character, NA))) return(if (anyDuplicated(path.expand(unlist(maps)))) maps else series)
+  if (!all(vapply(maps, inherits, NA, "SpatRaster"))) return(maps)
+  if (!is.null(options[["window"]]) && any(vapply(maps, is_written_turned_over, NA))) return(maps)
+  sources <- do.call(rbind, lapply(maps, terra::sources, bands = TRUE))
+  is_stored <- unlist(Map(is_as_stored, maps, sources$source))
+  if (all(is_stored) && is_whole_stack(sources)) return(list(structure(sources$source[1], class = "map_stack")))
+  has_one_band <- length(unique(ifelse(is_stored, sources$bands, 1))) == 1
+  if (has_one_band && !anyDuplicated(sources$source[is_stored])) series else maps
+}
+
+# terra counts an alpha band as a layer, and the program does not.
+is_whole_stack <- function(sources) {
+  if (length(unique(sources$source)) > 1) return(FALSE)
+  bands <- grep("^Band [0-9]+ ", terra::describe(sources$source[1]), value = TRUE)
+  identical(as.integer(sources$bands), seq_along(bands)) && !any(grepl("ColorInterp=Alpha", bands))
+}
+
+# The program's last words for a series.
+series_words <- function(maps, folder, nodata) {
+  words <- lapply(seq_along(maps), function(layer) {
+    dir.create(file.path(folder, layer))
+    raster_words(maps[[layer]], file.path(folder, layer), nodata)
+  })
+  flags <- unique(Filter(length, lapply(words, utils::head, -2)))
+  c(unlist(flags), "--", vapply(words, utils::tail, "", 1))
+}
+
+stack_words <- function(file, folder, nodata) c("--band", "all", "--", unclass(file))
+
+plot_trend <- function(table, metric = NULL, of_class = NULL, ...) {
+  trend <- trend_of(table, metric, of_class)
+  numbers <- numbers_in_names(rownames(trend))
+  places <- if (is.null(numbers)) seq_len(nrow(trend)) else numbers
+  usual <- list(type = "o", pch = 20, lty = 1, col = grDevices::hcl.colors(ncol(trend), "Dark 3"), xlab = "",
+                ylab = attr(trend, "metric"), xaxt = if (is.null(numbers)) "n" else "s")
+  style <- utils::modifyList(usual, list(...))
+  do.call(graphics::matplot, c(list(sort(places), trend[order(places), , drop = FALSE]), style))
+  if (is.null(numbers)) graphics::axis(1, places, rownames(trend), las = 2)
+  if (ncol(trend) %in% 2:20) {
+    graphics::legend("topright", colnames(trend), col = style$col, lty = style$lty, bty = "n", cex = 0.8)
+  }
+  invisible(structure(trend, metric = NULL))
+}
+
+# A row for each layer, and a column for each region, or else for each class.
+trend_of <- function(table, metric, of_class) {
+  if (length(metric) > 1 || length(of_class) > 1) refuse("Plot one metric, and give of_class one class at most.")
+  layers <- unique(table$layer)
+  has_regions <- "region" %in% names(table)
+  rows <- table[table$level != "patch" & (is.null(of_class) | table$class %in% of_class), ]
+  if (!is.null(of_class) && nrow(rows) == 0) refuse("No layer has the class ", of_class, ".")
+  if (has_regions && is.null(of_class)) rows <- rows[rows$level == "landscape", ]
+  metric <- c(metric, intersect(c("pland", "ed"), rows$metric), rows$metric)[1]
+  if (!metric %in% rows$metric) {
+    if (is.null(of_class) && (is.na(metric) || metric %in% table$metric)) {
+      refuse("That is a metric of classes, and each region has several; choose one with of_class.")
+    }
+    refuse("Choose a metric that this table has: ", toString(unique(rows$metric)), ".")
+  }
+  rows <- rows[rows$metric == metric, ]
+  if (any(rows$level == "class")) rows <- rows[rows$level == "class", ]
+  keys <- as.character(if (has_regions) rows$region else ifelse(is.na(rows$class), "landscape", rows$class))
+  trend <- matrix(NA_real_, length(layers), length(unique(keys)), dimnames = list(as.character(layers), unique(keys)))
+  trend[cbind(match(rows$layer, layers), match(keys, unique(keys)))] <- rows$value
+  structure(trend, metric = metric)
+}
+
+# If the names differ only in a number, such as a year.
+numbers_in_names <- function(names) {
+  last_number <- "[0-9]+(?=[^0-9]*$)"
+  numbers <- as.numeric(regmatches(names, regexpr(last_number, names, perl = TRUE)))
+  rests <- unique(sub(last_number, "*", names, perl = TRUE))
+  if (length(unique(numbers)) == length(names) && length(rests) == 1) numbers
+}
