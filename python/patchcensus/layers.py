@@ -11,7 +11,7 @@ import pandas as pd
 from . import display
 from .errors import BadInput
 from .regions import Regions
-from .result import KeptFiles, Result, tidy_table, warn_of, warnings_in
+from .result import KeptFiles, Result, class_table, landscape_table, tidy_table, warn_of, warnings_in
 
 if TYPE_CHECKING:
     from geopandas import GeoDataFrame
@@ -28,6 +28,7 @@ class Layers(Result):
         self._regions = regions
         self._kind = document["run"].get("job", {}).get("kind")
         self.has_regions = "regions" in document["layers"][0]
+        self._keys = ["layer", "region"] if self.has_regions else ["layer"]
         self.warnings = _warnings_of(document["layers"])
         warn_of(self.warnings)
 
@@ -63,13 +64,12 @@ class Layers(Result):
     @cached_property
     def classes(self) -> pd.DataFrame:
         """Indexed by layer, (region) and class."""
-        return self._stacked(lambda each: each.classes)
+        return class_table(self._rows(Result.class_rows), self._keys)
 
     @cached_property
     def landscape(self) -> pd.DataFrame:
         """Indexed by layer (and region)."""
-        table = self._stacked(lambda each: each.landscape)
-        return table if self.has_regions else table.droplevel(1)
+        return landscape_table(self._rows(Result.landscape_rows), self._keys)
 
     @property
     def regions(self) -> GeoDataFrame:
@@ -136,8 +136,8 @@ class Layers(Result):
             raise BadInput("That is a metric of classes, and each region has several; choose one with of_class.")
         raise BadInput(f"Choose a metric that this table has: {', '.join(dict.fromkeys(offered))}.")
 
-    def _stacked(self, table_of: Callable[[Result], pd.DataFrame]) -> pd.DataFrame:
-        return pd.concat({name: table_of(each) for name, each in self.layers.items()}, names=["layer"])
+    def _rows(self, rows_of: Callable[[Result], list[dict[str, Any]]]) -> list[dict[str, Any]]:
+        return [{"layer": name} | row for name, each in self.layers.items() for row in rows_of(each)]
 
     def _repr_html_(self) -> str | None:
         return str(self.landscape.to_html(max_rows=display.MOST_ROWS, max_cols=display.MOST_COLUMNS))

@@ -93,7 +93,10 @@ class Result:
 
         A region that has cells has a row for every class that any region has.
         """
-        rows = [
+        return class_table(self.class_rows(), ["region"] if self.has_regions else [])
+
+    def class_rows(self) -> list[dict[str, Any]]:
+        return [
             {
                 "region": each.get("region"),
                 "class": one["class"],
@@ -103,23 +106,19 @@ class Result:
             for each in self._landscapes
             for one in self._classes_in(each)
         ]
-        table = pd.DataFrame(rows, columns=None if rows else ["region", "class", "name", *COUNTS])
-        if self.has_regions:
-            return table.set_index(["region", "class"])
-        return table.drop(columns="region").set_index("class")
 
     @cached_property
     def landscape(self) -> pd.DataFrame:
         """One row, or one for each region."""
-        names = [each.get("region") for each in self._landscapes]
-        table = pd.DataFrame(
-            [_row(each.get("landscape", {"metrics": {}})) for each in self._landscapes],
-            index=pd.Index(names, name="region") if self.has_regions else None,
-        )
-        if self._kind:
-            return table
-        shares = [each["left_out"] for each in self._landscapes]
-        return table.assign(left_out=shares).astype({"left_out": float})
+        return landscape_table(self.landscape_rows(), ["region"] if self.has_regions else [])
+
+    def landscape_rows(self) -> list[dict[str, Any]]:
+        return [
+            {"region": each.get("region")}
+            | _row(each.get("landscape", {"metrics": {}}))
+            | ({} if self._kind else {"left_out": each["left_out"]})
+            for each in self._landscapes
+        ]
 
     @property
     def regions(self) -> "GeoDataFrame":
@@ -276,6 +275,19 @@ class Result:
         if self.has_regions:
             return f"<Result: {patches:,} patches in {len(self._landscapes):,} regions>"
         return f"<Result: {patches:,} patches of {len(self.classes)} classes, {self.digest}>"
+
+
+def class_table(rows: list[dict[str, Any]], keys: list[str]) -> pd.DataFrame:
+    columns = None if rows else list(dict.fromkeys([*keys, "region", "class", "name", *COUNTS]))
+    table = pd.DataFrame(rows, columns=columns).set_index([*keys, "class"])
+    return table.drop(columns="region", errors="ignore")
+
+
+def landscape_table(rows: list[dict[str, Any]], keys: list[str]) -> pd.DataFrame:
+    table = pd.DataFrame(rows)
+    if "left_out" in table:
+        table["left_out"] = table.pop("left_out").astype(float)
+    return (table.set_index(keys) if keys else table).drop(columns="region", errors="ignore")
 
 
 def tidy_table(rows: list[tuple[Any, ...]], has_regions: bool) -> pd.DataFrame:
