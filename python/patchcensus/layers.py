@@ -11,7 +11,15 @@ import pandas as pd
 from . import display
 from .errors import BadInput
 from .regions import Regions
-from .result import KeptFiles, Result, class_table, landscape_table, tidy_table, warn_of, warnings_in
+from .result import (
+    KeptFiles,
+    Result,
+    class_table,
+    landscape_table,
+    tidy_table,
+    warn_of,
+    warnings_in,
+)
 
 if TYPE_CHECKING:
     from geopandas import GeoDataFrame

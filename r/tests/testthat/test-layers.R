@@ -27,7 +27,8 @@ test_that("the layers of a raster are counted by one command, each as it is alon
   files <- vapply(maps, saved, "")
   plots <- halves(name = c(7, 8))
   expected <- one_by_one(maps, regions = plots)
-  for (x in list(years(), terra::rast(saved(years())), terra::rast(files), files, c(terra::rast(files[1]), years()[[2:3]]))) {
+  partly_in_memory <- c(terra::rast(files[1]), years()[[2:3]])
+  for (x in list(years(), terra::rast(saved(years())), terra::rast(files), files, partly_in_memory)) {
     expect_equal(commands_for(expect_identical(census(x, regions = plots), expected)), 1)
   }
 })
