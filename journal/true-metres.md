@@ -26,6 +26,8 @@ A new flag in the manifest would have made 0.3.0 call every new projected map da
 "the size is known" as any non-zero number. So that number now carries the three figures of the distortion, and 1 means that nobody has judged the map.
 Only such a map, or one that is over a tenth off somewhere, makes a reader ask PROJ. An earlier import in UTM needs no question: its projection keeps angles, and its areas had been checked.
 
+The question costs 0.1 s, mostly for loading GDAL: `run` on a tiny earlier import in an azimuthal projection takes 0.125 processor seconds, and 0.021 on a new one (medians of five).
+
 ## Which figures are lost
 
 - Leaving out all sizes together was simplest, but would take the areas from every world map in Mollweide or on the MODIS grid, where they are right. So areas and lengths are judged apart.
@@ -38,3 +40,4 @@ Only such a map, or one that is over a tenth off somewhere, makes a reader ask P
 terra and stars drop the unit of a netCDF file's coordinates. We had hoped that the distortion would show it, but at the origin of EPSG:3035 areas are true.
 The sign is that the map lies within 20 km of the origin and outside the CRS's land, and would lie inside at a thousand times the coordinates.
 The area of use alone missed the British grid, whose origin is in the sea within it, so a false easting counts too. A polar grid shows nothing either way.
+The program refuses such a file, since nothing says where it came from. R converts an object, since both packages are known to drop the unit.
