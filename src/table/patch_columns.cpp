@@ -21,7 +21,7 @@ void for_each_column(const TableForm& form, auto column) {
   using enum ColumnEncoding;
   using P = const Patch&;
   const CellSize cell = form.cell;
-  constexpr double empty = std::numeric_limits<double>::quiet_NaN();
+  static constexpr double empty = std::numeric_limits<double>::quiet_NaN();
   const auto area = [known = cell.gives_areas()](double value) { return known ? value : empty; };
   const auto length = [known = cell.gives_lengths()](double value) {
     return known ? value : empty;

@@ -24,8 +24,9 @@ OPTIONS = {"GTiff": ["COMPRESS=DEFLATE"], "COG": ["COMPRESS=DEFLATE"], "Zarr": [
            "GPKG": ["TILE_FORMAT=PNG"]}  # fmt: skip
 WITH_CHECKSUMS = {"GTiff", "COG", "PNG", "MRF", "Zarr", "netCDF", "GPKG"}
 WITHOUT_LENGTH = {"XYZ"}
-# Their files have bytes on which no cell depends, in places that differ with GDAL's version. Damage there does no harm.
-WITH_SPARE_BYTES = {"ELAS", "GPKG", "ISIS3", "PCIDSK", "USGSDEM", "Zarr"}
+# Their files have bytes on which no cell depends, in places that differ with GDAL's version or, in netCDF, with the
+# file's path. Damage there does no harm.
+WITH_SPARE_BYTES = {"ELAS", "GPKG", "ISIS3", "PCIDSK", "USGSDEM", "Zarr", "netCDF"}
 
 
 def write_with(driver):

@@ -123,7 +123,7 @@ def test_w9_a_worker_may_open_as_many_files_as_its_hard_limit_allows(small):
 
 def test_z1_raising_task_memory_as_the_manual_says_lets_the_job_run(small):
     manual = " ".join((ROOT / "docs/operations/operations.md").read_text().split())
-    steps = re.search(r"To change a setting,.*?\..*?\.", manual)[0]
+    steps = re.search(r"## Changing a setting.*?Restart the workers.*?\.", manual)[0]
     cluster = small(*NO_CACHES, "--set", f"task_memory_bytes={64 * MIB}")
     cluster.run("synth", "--name", "board", "--size", "4096x4096", "--preset", "checkerboard")
     heavy = {"raster": "board", "connectivity": 4}
