@@ -67,6 +67,15 @@ std::vector<std::string> warnings_about_legend(const Job& job, const Totals& tot
       product.get<std::string>(), some_of(lacking))};
 }
 
+// A table of patches is the usual reason to keep one group alone, and is not changed by that.
+bool has_shares_of_a_lone_group(const Job& job) {
+  constexpr std::array<std::string_view, 7> of_the_rest{"default", "all", "pland", "lpi",
+                                                        "ed",      "te",  "mesh"};
+  return job.group_names.size() == 1 && job.reclass.others == no_data && !job.has_tables() &&
+         (job.metrics.empty() ||
+          std::ranges::find_first_of(job.metrics, of_the_rest) != job.metrics.end());
+}
+
 }  // namespace
 
 std::set<Code> absent_from_map(const Job& job, const MapInfo& map, std::span<const Code> classes) {
@@ -114,6 +123,12 @@ std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& m
     warnings.push_back(fmt::format(
         "The contrast names classes that are absent from the {}{}: {}; check their codes.", place,
         job.asked_reclass().empty() ? "" : " after the reclass", some_of(of_contrast)));
+  }
+  if (has_shares_of_a_lone_group(job)) {
+    warnings.push_back(fmt::format(
+        "All but the group '{}' is left out as no-data, so it is the whole landscape and has no "
+        "edges; for its share of the land, add a group with the classes *.",
+        job.group_names.front()));
   }
   if (totals != nullptr)
     std::ranges::move(warnings_about_legend(job, *totals), std::back_inserter(warnings));

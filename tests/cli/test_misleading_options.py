@@ -82,3 +82,15 @@ def test_a_mistake_in_json_is_located(cli):
     with open("edited.json", "w") as file:
         file.write('{"settings": {"fan_in": "8"}}')
     assert "at /settings/fan_in" in cli.refusal(*init, "second", "--renew", "edited.json")
+
+
+def test_a_lone_group_says_that_it_is_the_whole_landscape(cli):
+    cells = land(40, 50, codes=(1, 2, 3))
+    wood = save("map.tif", cells), "--group", "wood=1"
+    for more in (), ("--metrics", "pland"), ("--grid", 20):
+        (warning,) = cli.census(*wood, *more)["warnings"]
+        assert "add a group with the classes *" in warning
+    assert cli.census(*wood, "--metrics", "ca,np")["warnings"] == []
+    result = cli.census(*wood, "--group", "other=*")
+    assert result["warnings"] == []
+    assert result["classes"][0]["metrics"]["pland"] == pytest.approx(100 * (cells == 1).mean())
