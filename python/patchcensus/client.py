@@ -171,7 +171,7 @@ class Client:
         *,
         band: int | str | None = None,
         nodata: int | str | None = None,
-        fill: float | str | None = None,
+        fill: float | str | list[float] | None = None,
         reclass: Mapping[Any, int | None] | str | None = None,
         group: Mapping[str, Any] | None = None,
         legend: Mapping[int, Any] | FilePath | None = None,

@@ -76,7 +76,7 @@ def run(
     *,
     band: int | str | None = None,
     nodata: float | str | None = None,
-    fill: float | str | None = None,
+    fill: float | str | list[float] | None = None,
     cell_size: CellSize | None = None,
     origin: tuple[float, float] | None = None,
     crs: Any = None,
@@ -108,7 +108,7 @@ def change(
     *,
     band: int | tuple[int, int] | None = None,
     nodata: float | str | None = None,
-    fill: float | str | None = None,
+    fill: float | str | list[float] | None = None,
     cell_size: CellSize | None = None,
     origin: tuple[float, float] | None = None,
     crs: Any = None,
@@ -185,7 +185,7 @@ class _Map:
     raster: Any
     band: int | str | None
     nodata: float | str | None
-    fill: float | str | None
+    fill: float | str | list[float] | None
     flag_prefix: str = ""
 
     def files_behind(self) -> list[str]:

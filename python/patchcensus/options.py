@@ -86,6 +86,8 @@ def flags_of(values: Mapping[str, Any]) -> list[str]:
         flag = f"--{name.replace('_', '-')}"
         if value is True:
             words.append(flag)
+        elif name.endswith("fill") and isinstance(value, (list, tuple)):
+            words.append(f"{flag}={','.join(map(str, value))}")
         elif value is not None:
             # With nothing after the "=", the program would take the next word for the value.
             words += [f"{flag}={value}"] if str(value) else [flag, ""]
