@@ -59,6 +59,21 @@ std::vector<Code> casts_of(double nodata, const MapInfo& map) {
   return casts;
 }
 
+// The sample's values that a legend lacks, if it has two others and these are all usual fill.
+std::vector<Code> fill_beside(const Legend& legend, const FillSample& sample) {
+  std::vector<Code> lacking;
+  std::ranges::copy_if(sample.seen, std::back_inserter(lacking),
+                       [&](Code code) { return !legend.contains(code); });
+  // A legend's file may well leave out a true class with a small code.
+  const auto looks_like_fill = [&](Code code) {
+    return is_usual_fill(code) &&
+           (code >= INT8_MAX || code <= -99 || sample.surrounding.contains(code));
+  };
+  const bool is_fill =
+      lacking.size() + 2 <= sample.seen.size() && std::ranges::all_of(lacking, looks_like_fill);
+  return is_fill ? lacking : std::vector<Code>();
+}
+
 }  // namespace
 
 bool FillQuestion::is_settled(Code code, const MapInfo& map) const {
@@ -98,6 +113,15 @@ std::map<Code, Error> FillQuestion::never_classes(const MapInfo& map,
   add(-9'999, "is usually no-data, but is not declared so");
   for (const Code code : {254, 255, INT16_MIN, INT16_MAX, UINT16_MAX}) {
     if (sample.holds_percentages()) add(code, "looks like fill among values from 0 to 100");
+  }
+  const auto is_byte = [](Code code) { return code >= 0 && code <= UINT8_MAX; };
+  const auto bytes = static_cast<size_t>(std::ranges::count_if(sample.seen, is_byte));
+  for (const Code code : {-999, 9'999, INT16_MIN, INT16_MIN + 1, INT16_MAX, UINT16_MAX}) {
+    if (bytes >= 2 && bytes + sample.seen.count(code) == sample.seen.size())
+      add(code, "looks like fill among values from 0 to 255");
+  }
+  for (const Code code : fill_beside(chosen_, sample)) {
+    add(code, "looks like fill, since the legend has every other value of the map");
   }
   return questions;
 }

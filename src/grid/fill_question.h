@@ -2,7 +2,8 @@
 //
 // A value is asked about if it lies only round the rim (fill_sample.h), or if no map of this kind
 // has such a class: -9999, a 255 among percentages, a value that the map itself names "No data",
-// or what a no-data value that the cells' type cannot hold became when it was stored.
+// usual fill that alone is missing from the legend, or what a no-data value that the cells' type
+// cannot hold became when it was stored.
 #pragma once
 
 #include <memory>

@@ -15,12 +15,6 @@ constexpr int64_t square_side = 64;
 // Stands for all values below 0 together.
 constexpr Code negatives = -1;
 
-// 48 is CORINE's, and 250 is NLCD's.
-bool is_usual_fill(Code code) {
-  constexpr std::array usual{48, 99, 127, 128, 250, 254, 255, 999, 9'999, 32'767, 65'535};
-  return code <= 0 || std::ranges::count(usual, code) > 0;
-}
-
 // What the squares show of one value.
 struct Traces {
   uint64_t cells = 0;
@@ -115,6 +109,13 @@ class Evidence {
     return share_of_rim(own) > 0 && (own.enclosed < enough_patches || has_only_holes(own));
   }
 
+  // A 0 that leaves a corner to other values is often a sea.
+  [[nodiscard]] bool surrounds(Code code) const {
+    const Traces& own = of_value_.at(code);
+    if (code == 0) return own.corners >= 4 && share_of_rim(own) > 0.6;
+    return share_of_rim(own) > (own.corners >= 3 ? 0.5 : 0.9);
+  }
+
   [[nodiscard]] bool lies_as_padding(Code code) const {
     constexpr uint64_t least_land_cells = 32;
     const Traces& own = of_value_.at(code);
@@ -127,11 +128,22 @@ class Evidence {
       return false;
     // A class with this share of the rim would have had a few patches inland.
     const double share = share_of_rim(own);
+    // Exports give clouds and lakes the value of their padding.
+    if (surrounds(code) && is_rarely_a_class(code)) return true;
     const bool is_no_chance = share >= 1.0 / 16 && share * static_cast<double>(all.enclosed) >= 4;
     return has_only_holes(own) && (share > 0.5 || own.corners >= 4 || is_no_chance);
   }
 
  private:
+  // Classes that begin at 0 go on with 1 or 2. Amounts, such as tree cover, have many more values.
+  [[nodiscard]] bool is_rarely_a_class(Code code) const {
+    constexpr size_t least_amounts = 30;
+    if (code != 0) return code >= 254 || code <= -99;
+    const auto next = of_value_.upper_bound(0);
+    return of_value_.begin()->first == 0 && of_value_.size() < least_amounts && next->first > 2 &&
+           next->first <= UINT8_MAX;
+  }
+
   [[nodiscard]] Traces total() const {
     Traces all;
     for (const auto& [code, traces] : of_value_) all += traces;
@@ -276,6 +288,7 @@ class Sampler {
     FillSample sample{seen_};
     for (const Code code : seen_) {
       if (is_usual_fill(code) && each_.lies_as_padding(code)) sample.round_the_rim.insert(code);
+      if (is_usual_fill(code) && each_.surrounds(code)) sample.surrounding.insert(code);
     }
     sample.has_negative_border = std::distance(seen_.begin(), seen_.lower_bound(0)) > 1 &&
                                  with_negatives_joined_.lies_as_padding(negatives);
@@ -291,6 +304,12 @@ class Sampler {
 };
 
 }  // namespace
+
+// 48 is CORINE's, and 250 is NLCD's.
+bool is_usual_fill(Code code) {
+  constexpr std::array usual{48, 99, 127, 128, 250, 254, 255, 256, 999, 9'999, 32'767, 65'535};
+  return code <= 0 || std::ranges::count(usual, code) > 0;
+}
 
 bool FillSample::holds_percentages() const {
   constexpr int64_t least_percentages = 30;

@@ -15,10 +15,13 @@
 
 namespace patchcensus {
 
+[[nodiscard]] bool is_usual_fill(Code code);
+
 struct FillSample {
   std::set<Code> seen;
   std::set<Code> round_the_rim;      // Usual values of fill that lie as padding does.
   bool has_negative_border = false;  // Several values below 0 do so together.
+  std::set<Code> surrounding;        // Usual values that hold most of the rim, inland too or not.
 
   // Whether it has seen many values from 0 to 100, and no others but usual fill.
   [[nodiscard]] bool holds_percentages() const;

@@ -250,10 +250,11 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
 // A rule that names the value, or has two ends, is taken at its word.
 bool BandReader::is_undeclared_fill(double value) const {
   if ((value > -9'999 && value < INT16_MAX) || is_fill_settled_) return false;
-  constexpr std::array<double, 8> usual{-9'999,     -99'999,   INT16_MIN, INT16_MAX,
-                                        UINT16_MAX, INT32_MIN, INT32_MAX, UINT32_MAX};
+  constexpr std::array<double, 12> usual{-9'999,     -99'999,   -999'999,   INT16_MIN,
+                                         -INT16_MAX, INT16_MAX, UINT16_MAX, INT32_MIN,
+                                         -INT32_MAX, INT32_MAX, UINT32_MAX, UINT32_MAX + 1.0};
   const bool is_usual = std::ranges::count(usual, value) > 0;
-  if (std::abs(value) < 1e30 && !is_usual) return false;
+  if (std::abs(value) < 1e19 && !is_usual) return false;
   const auto bounds_it = [&](const Reclass::Range& range) {
     return range.holds(value) && std::isfinite(range.low) && std::isfinite(range.high);
   };

@@ -92,6 +92,39 @@ def test_a_value_that_is_no_percentage_is_asked_about_wherever_it_lies(cli, valu
     assert cells_by_class(cli, "map.tif", *forest, "--fill", value)[1] == ((cover >= 30) & (cover <= 100)).sum()
 
 
+@pytest.mark.parametrize("size", [100, 1500])
+@pytest.mark.parametrize("value, dtype", [(0, "uint8"), (255, "uint8"), (-128, "int16"), (256, "uint16")])
+def test_padding_that_also_marks_clouds_is_asked_about(cli, value, dtype, size):
+    clear = disc(size) & (squares(range(5), size, seed=3) > 0)
+    check_is_asked(cli, np.where(clear, squares([11, 21, 41], size, dtype=int), value).astype(dtype), value)
+
+
+@pytest.mark.parametrize("value, dtype", [(-32768, "int16"), (65535, "uint16"), (-999, "float32"), (9999, "int16")])
+def test_clouds_far_from_every_class_are_asked_about(cli, value, dtype):
+    check_is_asked(cli, squares([1, 2, 3, value], dtype=dtype), value)
+
+
+def test_a_255_that_alone_is_missing_from_the_legend_is_asked_about(cli):
+    legend = "--legend", "worldcover"
+    check_is_asked(cli, squares([10, 20, 30, 255]), 255, *legend)
+    assert answers_to(cli, "map.tif", *legend, "--group", "wood=10", "--group", "other=*") == ["255", "none"]
+    assert cells_by_class(cli, "map.tif", *legend, "--fill", 255).keys() == {10, 20, 30}
+
+
+def test_a_0_that_is_missing_from_the_legend_is_asked_about_if_it_holds_the_rim(cli):
+    Path("legend.csv").write_text("value,name\n1,Wood\n2,Scrub\n3,Grass\n")
+    cells = squares([0, 1, 1, 2, 2, 3, 3])
+    assert cells_by_class(cli, save("whole.tif", cells), "--legend", "legend.csv") == counts(cells)
+    check_is_asked(cli, cells * disc(), 0, "--legend", "legend.csv")
+
+
+@pytest.mark.parametrize("value, dtype", [(-2147483647, "int32"), (1e20, "float32"), (-999999, "int32")])
+def test_huge_fill_does_not_fall_into_a_group(cli, value, dtype):
+    save("map.tif", np.where(disc(), squares([3, 4, 15], dtype=int), value).astype(dtype))
+    answer = re.search(r"--fill (\S+)", cli.refusal("run", "map.tif", *FOREST))[1]
+    assert sum(cells_by_class(cli, "map.tif", *FOREST, "--fill", answer).values()) == disc().sum()
+
+
 def test_a_value_that_the_map_itself_names_no_data_is_asked_about_wherever_it_lies(cli):
     cells = squares([0, 1, 2, 3])
     names = "".join(f"<Category>{name}</Category>" for name in ["Water", "Wood", "Field", "NoData"])
@@ -229,6 +262,12 @@ def test_python_is_asked_in_its_own_words(cli, patchcensus_path, monkeypatch, fo
     assert list(patchcensus.run(raster, fill=0).classes.index) == [1, 2, 3]
     for answer in {"fill": "none"}, {"nodata": "none"}:
         assert list(patchcensus.run(raster, **answer).classes.index) == [0, 1, 2, 3]
+
+
+def test_python_takes_a_list_of_fills(cli, patchcensus_path, monkeypatch):
+    monkeypatch.setenv("PATCHCENSUS", str(patchcensus_path))
+    path = save("map.tif", np.pad(squares([1, 2, 3]) * disc(), 5, constant_values=255))
+    assert list(patchcensus.run(path, fill=[0, 255]).classes.index) == [1, 2, 3]
 
 
 def test_a_vrt_of_a_padded_map_is_asked_about(cli):
