@@ -222,7 +222,7 @@ Result<std::string> name_in(const TextRow& row, size_t column) {
   std::string name(row.at(column));
   if (name == valid_text(name)) return name;
   const auto has_high_bit = [](unsigned char byte, unsigned char bit) { return (byte & bit) != 0; };
-  if (!std::ranges::search_n(name, 3, 0x80, has_high_bit).empty()) {
+  if (std::search_n(name.begin(), name.end(), 3, 0x80, has_high_bit) != name.end()) {
     return fail(Problem::bad_input,
                 "has a name in line {} whose encoding is not UTF-8; save it as \"CSV UTF-8\"",
                 row.line);
