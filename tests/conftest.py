@@ -15,7 +15,9 @@ from support.schedule import Stopwatch, mark_quiet_and_slow, put_longest_first
 ROOT = Path(__file__).resolve().parent.parent
 
 # A script's background jobs and all their children ignore SIGINT, so tests that send it would hang.
-signal.signal(signal.SIGINT, signal.default_int_handler)
+# Workers inherit the cure, and may load this file on a thread that cannot set a handler.
+if signal.getsignal(signal.SIGINT) == signal.SIG_IGN:
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def pytest_addoption(parser):

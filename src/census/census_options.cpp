@@ -14,14 +14,8 @@
 namespace patchcensus {
 namespace {
 
-// What the landscape is, and how it falls into classes and patches.
-std::vector<Option> landscape_options() {
-  // GeoJSON is taken out of a request before the check, which therefore sees only the name of a
-  // set.
-  const OptionType polygons{"regions", "FILE", {{"type", {"object", "string"}}}, [](const Json& v) {
-                              return must_be(v.is_string() && v != "",
-                                             "GeoJSON, or the name of a set of regions");
-                            }};
+// How the landscape falls into classes and patches.
+std::vector<Option> class_options() {
   std::vector<std::string> products;
   for (const KnownLegend& known : known_legends()) products.push_back(known.name);
   return {
@@ -33,8 +27,8 @@ std::vector<Option> landscape_options() {
       {.name = "reclass",
        .type = reclass_rules(),
        .help = "Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes "
-               "stay as they "
-               "are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack "
+               "stay as they are, unless there is a rule such as *=0. A range may be open, as in "
+               "30.., or lack "
                "its upper end, as in 0..<0.5.",
        .store = [](const Json& v, Job& job) { job.reclass = reclass_from(v); }},
       {.name = "group",
@@ -56,6 +50,18 @@ std::vector<Option> landscape_options() {
              job.legend = legend_from(v);
              job.reclass.of_legend = rules_of_legend(v);
            }},
+  };
+}
+
+// What the landscape is.
+std::vector<Option> place_options() {
+  // GeoJSON is taken out of a request before the check, which therefore sees only the name of a
+  // set.
+  const OptionType polygons{"regions", "FILE", {{"type", {"object", "string"}}}, [](const Json& v) {
+                              return must_be(v.is_string() && v != "",
+                                             "GeoJSON, or the name of a set of regions");
+                            }};
+  return {
       {.name = "window",
        .type = rectangle(),
        .help = "Treats this rectangle of cells as the whole landscape: column, row, columns, rows.",
@@ -149,6 +155,11 @@ std::vector<Option> metric_options() {
        // fit_to_map turns metres into cells.
        .store = [](const Json& v,
                    Job& job) { job.edge_depth = std::max<int64_t>(distance_from(v).cells, 1); }},
+  };
+}
+
+std::vector<Option> method_options() {
+  return {
       {.name = "convention",
        .type = one_of({"fragstats", "landscapemetrics"}),
        .help = "Whose definition holds where the two programs differ; by default FRAGSTATS's.",
@@ -257,9 +268,10 @@ std::vector<Option> output_options() {
 
 const std::vector<Option>& census_options() {
   static const std::vector<Option> all = [] {
-    std::vector<Option> options = landscape_options();
-    std::ranges::move(metric_options(), std::back_inserter(options));
-    std::ranges::move(output_options(), std::back_inserter(options));
+    std::vector<Option> options = class_options();
+    for (const auto more : {place_options, metric_options, method_options, output_options}) {
+      std::ranges::move(more(), std::back_inserter(options));
+    }
     return options;
   }();
   return all;

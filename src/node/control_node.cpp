@@ -56,6 +56,14 @@ DriverSettings driver_settings(const Config& config, size_t node) {
   return settings;
 }
 
+// Otherwise each thread's heap keeps the pages of answers that have been sent, and the node uses
+// twice the memory that its users have reserved. malloc_trim does not free the end of such a
+// heap, and there may be hundreds of them, so each may keep only a little there.
+void keep_heaps_small() {
+  mallopt(M_MMAP_THRESHOLD, 8 << 20);
+  mallopt(M_TRIM_THRESHOLD, 1 << 20);
+}
+
 void report_crashes(const Config& config, Surroundings& surroundings) {
   surroundings.life_id = surroundings.random_id();
   surroundings.last_crash = keep_last_words_in(config.dir + "/crash", surroundings.life_id);
@@ -77,11 +85,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   TRY(find_program(config.settings.nats_program));
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   raise_open_file_limit();
-  // Otherwise each thread's heap keeps the pages of answers that have been sent, and the node uses
-  // twice the memory that its users have reserved. malloc_trim does not free the end of such a
-  // heap, and there may be hundreds of them, so each may keep only a little there.
-  mallopt(M_MMAP_THRESHOLD, 8 << 20);
-  mallopt(M_TRIM_THRESHOLD, 1 << 20);
+  keep_heaps_small();
   start_logging(config.name, LogWriter::own_thread);
   NodeState state(config.name, local_dir);
   state.set_waiting_for(still_starting);

@@ -72,7 +72,7 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   TRY(check_no_twin_runs(config_, node_));
   TRY(check_ports_are_free(config_, node_));
   if (!vouched_) {
-    const auto upgraded = check_no_older_release_runs(config_);
+    auto upgraded = check_no_older_release_runs(config_);
     if (!upgraded && !others_have_quorum(stop)) return upgraded;
   }
   may_have_forgotten_ = may_have_forgotten_ || !vouched_;

@@ -77,6 +77,27 @@ void turn_if_columns_go_round(Georeference& found, OGRSpatialReferenceH crs) {
   found.is_transposed ^= transpose_if_columns_go_round(found.map, plane_of(crs).period);
 }
 
+Result<> doubt_place_of_array(const Evidence& evidence, OGRSpatialReferenceH crs, bool has_grid,
+                              MapInfo& map) {
+  if (crs && evidence.lacks_origin) {
+    if (is_geographic(crs) || cylinder_in_wkt(map.crs_wkt)) {
+      return fail(Problem::bad_input,
+                  "The size of a {} depends on the latitude; give the array's upper left corner "
+                  "with origin=(WEST, NORTH).",
+                  is_geographic(crs) ? "degree" : "cell in this projection");
+    }
+    map.warnings.emplace_back(
+        "The array's upper left corner is taken to be at 0, 0 of its CRS; to place regions and "
+        "check the projection, give it with origin=(WEST, NORTH).");
+  }
+  if (!has_grid && !evidence.coordinates.empty()) {
+    map.warnings.emplace_back(
+        "The array has no coordinates, so nothing confirms its stored geotransform, which is out "
+        "of date if the array was sliced; if so, open it with its coordinates.");
+  }
+  return {};
+}
+
 Result<Georeference> interpret(const Evidence& evidence, const std::string& path, bool is_vrt) {
   TRY_ASSIGN(const auto grid, fit_grid(evidence.coordinates, evidence.transform));
   Georeference found{.is_transposed = is_transposed(evidence.coordinates)};
@@ -101,22 +122,7 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
     measure_unplaced(map, evidence);
     return found;
   }
-  if (crs && evidence.lacks_origin) {
-    if (is_geographic(crs.get()) || cylinder_in_wkt(map.crs_wkt)) {
-      return fail(Problem::bad_input,
-                  "The size of a {} depends on the latitude; give the array's upper left corner "
-                  "with origin=(WEST, NORTH).",
-                  is_geographic(crs.get()) ? "degree" : "cell in this projection");
-    }
-    map.warnings.emplace_back(
-        "The array's upper left corner is taken to be at 0, 0 of its CRS; to place regions and "
-        "check the projection, give it with origin=(WEST, NORTH).");
-  }
-  if (!grid && !evidence.coordinates.empty()) {
-    map.warnings.emplace_back(
-        "The array has no coordinates, so nothing confirms its stored geotransform, which is out "
-        "of date if the array was sliced; if so, open it with its coordinates.");
-  }
+  TRY(doubt_place_of_array(evidence, crs.get(), grid.has_value(), map));
 
   map.transform = grid ? grid->transform : *evidence.transform;
   TRY(check_transform(map.transform, "The map"));
