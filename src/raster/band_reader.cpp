@@ -66,6 +66,9 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   reader.signed_ = is_signed(reader.band_);
   reader.is_fill_settled_ = options.settles_fill();
   reader.hides_negatives_ = options.fill.has_negatives;
+  // This makes GDAL list a GeoTIFF's folder, which it must do before it first looks for a mask. It
+  // would otherwise miss one whose name differs in case.
+  std::ignore = nodata_of(reader.band_);
   if (listed == nullptr) TRY(check_alpha(reader.band_, options, name));
   if (options.nodata != no_data && (listed == nullptr || listed->uses_mask)) {
     reader.mask_ = mask_of(reader.band_);
