@@ -66,6 +66,9 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   reader.signed_ = is_signed(reader.band_);
   reader.is_fill_settled_ = options.settles_fill();
   reader.hides_negatives_ = options.fill.has_negatives;
+  // This makes GDAL list a GeoTIFF's folder, which it must do before it first looks for a mask. It
+  // would otherwise miss one whose name differs in case.
+  std::ignore = nodata_of(reader.band_);
   if (listed == nullptr) TRY(check_alpha(reader.band_, options, name));
   if (options.nodata != no_data && (listed == nullptr || listed->uses_mask)) {
     reader.mask_ = mask_of(reader.band_);
@@ -250,10 +253,11 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
 // A rule that names the value, or has two ends, is taken at its word.
 bool BandReader::is_undeclared_fill(double value) const {
   if ((value > -9'999 && value < INT16_MAX) || is_fill_settled_) return false;
-  constexpr std::array<double, 8> usual{-9'999,     -99'999,   INT16_MIN, INT16_MAX,
-                                        UINT16_MAX, INT32_MIN, INT32_MAX, UINT32_MAX};
+  constexpr std::array<double, 12> usual{-9'999,     -99'999,   -999'999,   INT16_MIN,
+                                         -INT16_MAX, INT16_MAX, UINT16_MAX, INT32_MIN,
+                                         -INT32_MAX, INT32_MAX, UINT32_MAX, UINT32_MAX + 1.0};
   const bool is_usual = std::ranges::count(usual, value) > 0;
-  if (std::abs(value) < 1e30 && !is_usual) return false;
+  if (std::abs(value) < 1e19 && !is_usual) return false;
   const auto bounds_it = [&](const Reclass::Range& range) {
     return range.holds(value) && std::isfinite(range.low) && std::isfinite(range.high);
   };
