@@ -201,8 +201,6 @@ Result<> Witness::claim(size_t node) {
   lock.lock();
   own_node_ = node;
   own_claim_ = claim;
-  lock.unlock();
-  std::ignore = note_release();  // Or tidy() does.
   return {};
 }
 

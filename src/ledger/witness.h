@@ -85,7 +85,7 @@ class Witness {
   [[nodiscard]] bool is_superseded(size_t node, uint64_t claim) const;
   [[nodiscard]] bool has_lost_claim() const;
 
-  // A claim notes the release too, and each release removes the notes of all others.
+  // Says that this release has had a quorum here. Each release removes the notes of all others.
   [[nodiscard]] Result<> note_release();
   [[nodiscard]] bool has_note_of_release() const;
 

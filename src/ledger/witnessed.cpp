@@ -196,6 +196,8 @@ Result<Marks> Witnessed::record_if_ours(const Marks& positions) {
                 "The store has missed some of the ledger's terms, and must first take a note of "
                 "them; check that it takes writes.");
   }
+  // Only a member that has had a quorum shows a position, so our release does run this ledger.
+  std::ignore = witness_.note_release();  // Or tidy() does.
   TRY(witness_.record(marks));
   return marks;
 }

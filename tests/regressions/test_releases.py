@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -88,6 +89,29 @@ def test_v82_no_store_is_taken_over_from_an_older_release_that_is_idle_but_runs(
     refused = ledger(successor, "take-over", check=False)
     assert refused.returncode != 0 and "still uses the store" in refused.stderr
     assert former.wait(former.submit({"raster": "land"}))["state"] == "done"
+
+
+def test_v82_a_node_that_never_had_a_quorum_does_not_spare_a_take_over_its_watch(new_cluster, tmp_path):
+    """It was upgraded alone, while the others were paused. We stand in for those as they wake and tidy up."""
+    former = new_cluster(workers=1)
+    former.wait_until_all_vote()
+    successor = successor_of(former, new_cluster, back_up(former, tmp_path / "ledger.db"))
+    former.kill()
+    (note,) = former.dir.glob("store/ledger/*/release_*")
+    note.unlink()
+    former.start(A)
+    eventually(lambda: "waits for a quorum" in former.node(A)["waiting_for"])
+    former.kill(A)
+    with ThreadPoolExecutor(1) as pool:
+        taking = pool.submit(ledger, successor, "take-over", check=False)
+
+        def tidy_up():
+            for bait in note.parent.glob("bait_" + "?" * 8):
+                bait.unlink()
+            return taking.done()
+
+        eventually(tidy_up)
+    assert "still uses the store" in taking.result().stderr
 
 
 def test_v82_a_map_that_a_stopped_older_release_was_removing_is_not_restored(new_cluster, bucket, tmp_path):
