@@ -1,6 +1,7 @@
 // A check of the store, in steps, beside a store and a ledger that change or fail.
 #include "control/check/store_check.h"
 
+#include "control/proof/store_place.h"
 #include "control/result_file.h"
 #include "control/store_layout.h"
 #include "ledger/keys.h"
@@ -145,6 +146,45 @@ TEST_F(StoreCheckTest, ALongListIsAcceptedAtOnePlaceAndCanBeWithdrawn) {
   EXPECT_EQ(left_after("elsewhere", lines), 600);
   EXPECT_EQ(left_after("here", lines), 0);
   EXPECT_EQ(left_after("here", ""), 600);
+}
+
+// What a node makes of the bucket behind one endpoint.
+struct Visitor {
+  Visitor(Store& bucket, const std::string& endpoint, KeyValue& ledger, Loop& loop)
+      : store(
+            borrowed(bucket), ClusterStore::Kind::bucket, "bucket", "ours",
+            [&loop] { return loop.now(); }, endpoint),
+        place(ledger, store, loop) {}
+
+  void commit_a_change(KeyValue& ledger, const std::string& node) {
+    const StorePlace::Note note = place.note();
+    Transaction change{.puts = {{keys::stamps + node, encode_record(note.record)}}};
+    if (note.move) change.puts.push_back(*note.move);
+    ASSERT_TRUE(ledger.transact(change));
+    place.on_committed(note);
+  }
+
+  ClusterStore store;
+  StorePlace place;
+};
+
+TEST_F(StoreCheckTest, ANodeThatSleptThroughAMoveDoesNotExcuseThePlaceThatWasLeft) {
+  add_results(1);
+  Visitor sleeper(bucket, "old", etcd, loop);
+  ASSERT_TRUE(sleeper.place.check_if_elsewhere());
+  sleeper.commit_a_change(etcd, "0");
+  Visitor mover(bucket, "new", etcd, loop);
+  ASSERT_TRUE(mover.place.check_if_elsewhere());
+  mover.commit_a_change(etcd, "1");
+  sleeper.commit_a_change(etcd, "0");
+
+  bucket.objects.contents.erase(head(0));
+  EXPECT_TRUE(Visitor(bucket, "new", etcd, loop).place.check_if_elsewhere());
+  for (const Result<>& trusted : {Visitor(bucket, "old", etcd, loop).place.check_if_elsewhere(),
+                                  sleeper.place.check_if_left(etcd.list(keys::stamps).value())}) {
+    ASSERT_FALSE(trusted);
+    EXPECT_EQ(trusted.error().problem, Problem::conflict);
+  }
 }
 
 }  // namespace
