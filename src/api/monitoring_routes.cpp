@@ -93,7 +93,7 @@ void add_store_check(const BackgroundCheck& check, Exposition& out) {
   for (size_t flaw = 0; flaw < flaw_names.size(); ++flaw)
     out.sample(fmt::format(R"(flaw="{}")", flaw_names[flaw]), check.losses()[flaw]);
   out.single("store_check_age_seconds", check.age() / std::chrono::seconds(1),
-             "Since this node last finished checking the store, or started.");
+             "Running time since a check of the store last came to its end.");
   out.single("store_checked_objects_total", check.objects_read(), "What it has read for that.");
 }
 

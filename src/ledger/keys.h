@@ -40,6 +40,9 @@ inline const std::string spare_clock = "spare-clock";  // See control/spare_cloc
 // + hash of a place + "/" + flaw + "/" + an object's key: nothing. See control/check/losses.h.
 inline const std::string accepted = "accepted/";
 
+// A ClockRecord: when a background check of the store last came to its end, or the first began.
+inline const std::string store_checked = "store-checked";
+
 inline const std::string hold = "hold";  // A HoldRecord, if the ledger was ever restored.
 
 inline const std::string cluster = "cluster";  // The id of the cluster. Version 0.2.0 wrote none.

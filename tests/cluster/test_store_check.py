@@ -254,6 +254,25 @@ def test_the_background_check_keeps_to_its_pace_and_then_rests(one):
     assert metric(cluster, "store_checked_objects_total") == objects
 
 
+def test_a_restart_does_not_hide_how_long_ago_the_store_was_last_checked(one):
+    cluster = one(*QUICK, "--set", "store_check_objects=1")
+    age = "store_check_age_seconds"
+    for _ in range(15):  # With 75 objects, a pass takes over 18 s.
+        cluster.wait(cluster.submit_synth(size=(900, 900)))
+    eventually(lambda: metric(cluster, age) >= 6)
+    cluster.kill(A)
+    cluster.start(A)
+
+    def first_age():
+        text = cluster.request("GET", "/metrics").text
+        shown = dict(re.findall(r"^patchcensus_(store_check\w+) (\d+)$", text, re.M))
+        return int(shown.get("store_checked_objects_total", 0)) >= 2 and [int(shown[age])]
+
+    assert eventually(first_age)[0] >= 6
+    eventually(lambda: metric(cluster, age) < 6)
+    assert metric(cluster, "store_checked_objects_total") >= 80
+
+
 def test_mistakes_get_a_clear_error(one):
     cluster = one()
     wrong = accept(cluster, {"maps/a": "missing", "maps/b": "gone"}, check=False)
