@@ -8,6 +8,7 @@
 #include "node/local_processes.h"
 #include "node/node_state.h"
 #include "node/roster.h"
+#include "node/store_watch.h"
 
 namespace patchcensus {
 namespace {
@@ -68,6 +69,10 @@ bool gives_a_reason(const RosterNode& node) {
   return !node.waiting_for.empty() && node.waiting_for != still_starting;
 }
 
+bool refuses_its_store(const RosterNode& node) {
+  return node.role == "control" && !read_refusal(node.dir).empty();
+}
+
 }  // namespace
 
 Result<> wait_until_ready(const fs::path& dir, const std::set<std::string>& names,
@@ -82,7 +87,9 @@ Result<> wait_until_ready(const fs::path& dir, const std::set<std::string>& name
     const auto patience = reason == still_starting ? wait_on_a_reason : stuck ? glance : short_wait;
     if (readiness == Readiness::as_far_as_possible && waited > patience) return {};
     TRY(check_alive(dir, roster, names));
-    if (waited > (stuck ? wait_on_a_reason : longest_wait)) {
+    if (waited > longest_wait ||
+        (waited > wait_on_a_reason &&
+         (stuck || std::ranges::any_of(roster.nodes, refuses_its_store)))) {
       return fail(Problem::unavailable,
                   "The cluster runs but is not ready, and its logs are in {}. {}",
                   (dir / "logs").string(), reason);

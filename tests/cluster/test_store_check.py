@@ -190,6 +190,16 @@ def test_a_damaged_copy_takes_no_change_until_each_loss_is_mended_or_accepted_th
     assert view in refusal(cluster)
 
 
+def test_cluster_up_names_an_incomplete_copy_without_waiting_its_two_minutes(one, tmp_path):
+    cluster = one()
+    cells = key_of(cluster, "maps/*/*/*.cells")
+    cluster.down()
+    (move(cluster, tmp_path / "first") / cells).unlink()
+    began = time.monotonic()
+    assert cells in cluster.up(check=False).stderr
+    assert time.monotonic() - began < 120
+
+
 def test_a_copy_made_of_hard_links_is_checked(one, tmp_path):
     cluster = one()
     cells = key_of(cluster, "maps/*/*/*.cells")
