@@ -76,6 +76,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Group commit](group-commit.md) | What a burst of jobs, and no job at all, cost the control nodes. |
 | [Untrusted text](untrusted-text.md) | Names in spreadsheets and on terminals, and what schemathesis found. |
 | [One check of the store](store-check.md) | Reading every object, in place of guessing whether a copy is whole. |
+| [Breaking the store check](breaking-the-store-check.md) | Upgrades, take-overs and moves, tried as an operator would, and what gave way. |
 | [Deleting needs proof](deleting-needs-proof.md) | Tombstones, the trash, and a store that names its cluster. |
 | [Conditional names](conditional-names.md) | Why a late request needs both a receipt and a revision. |
 | [Results in parts](results-in-parts.md) | Regions finish by place, and are read in order, a page at a time. |

@@ -53,6 +53,6 @@ A take-over at a new place, and the upgrade from 0.2.0, now read the whole store
 ## What is left
 
 - A replica behind the same endpoint, or a snapshot mounted in the original's place, is found only by the background check or on request.
-- A node that restarts begins its background check anew. If all restart more often than a pass takes, the last results are never read. The age metric restarts too, so no alert says so.
+- A node that restarts begins its background check anew. If all restart more often than a pass takes, the last results are never read. An alert [now says so](breaking-the-store-check.md).
 - Nodes that start together at a new place each read all of it.
 - Of a pending import's upload, only the total length tells that a file is missing, so the loss names its folder.
