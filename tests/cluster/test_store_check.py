@@ -267,7 +267,10 @@ def test_the_background_check_keeps_to_its_pace_and_then_rests(one):
 def test_a_restart_does_not_hide_how_long_ago_the_store_was_last_checked(one):
     cluster = one(*QUICK, "--set", "store_check_objects=1")
     age = "store_check_age_seconds"
-    for _ in range(15):  # With 75 objects, a pass takes over 18 s.
+    cluster.kill(A)
+    cluster.start(A)
+    eventually(lambda: metric(cluster, "store_checked_objects_total") == 5)  # It now rests until the next start.
+    for _ in range(15):  # With 80 objects, a pass takes 20 s.
         cluster.wait(cluster.submit_synth(size=(900, 900)))
     eventually(lambda: metric(cluster, age) >= 6)
     cluster.kill(A)
