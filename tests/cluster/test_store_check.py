@@ -190,6 +190,16 @@ def test_a_damaged_copy_takes_no_change_until_each_loss_is_mended_or_accepted_th
     assert view in refusal(cluster)
 
 
+def test_cluster_up_names_an_incomplete_copy_without_waiting_its_two_minutes(one, tmp_path):
+    cluster = one()
+    cells = key_of(cluster, "maps/*/*/*.cells")
+    cluster.down()
+    (move(cluster, tmp_path / "first") / cells).unlink()
+    began = time.monotonic()
+    assert cells in cluster.up(check=False).stderr
+    assert time.monotonic() - began < 120
+
+
 def test_a_copy_made_of_hard_links_is_checked(one, tmp_path):
     cluster = one()
     cells = key_of(cluster, "maps/*/*/*.cells")
@@ -252,6 +262,28 @@ def test_the_background_check_keeps_to_its_pace_and_then_rests(one):
     assert time.monotonic() - began > objects * 0.25
     time.sleep(1)
     assert metric(cluster, "store_checked_objects_total") == objects
+
+
+def test_a_restart_does_not_hide_how_long_ago_the_store_was_last_checked(one):
+    cluster = one(*QUICK, "--set", "store_check_objects=1")
+    age = "store_check_age_seconds"
+    cluster.kill(A)
+    cluster.start(A)
+    eventually(lambda: metric(cluster, "store_checked_objects_total") == 5)  # It now rests until the next start.
+    for _ in range(15):  # With 80 objects, a pass takes 20 s.
+        cluster.wait(cluster.submit_synth(size=(900, 900)))
+    eventually(lambda: metric(cluster, age) >= 6)
+    cluster.kill(A)
+    cluster.start(A)
+
+    def first_age():
+        text = cluster.request("GET", "/metrics").text
+        shown = dict(re.findall(r"^patchcensus_(store_check\w+) (\d+)$", text, re.M))
+        return int(shown.get("store_checked_objects_total", 0)) >= 2 and [int(shown[age])]
+
+    assert eventually(first_age)[0] >= 6
+    eventually(lambda: metric(cluster, age) < 6)
+    assert metric(cluster, "store_checked_objects_total") >= 80
 
 
 def test_mistakes_get_a_clear_error(one):
