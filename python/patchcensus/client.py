@@ -6,7 +6,7 @@ import contextlib
 import json
 import os
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, cast
 from urllib.parse import quote
 
@@ -256,7 +256,8 @@ def _no_shapes() -> dict[str, Any]:
 def _request_for(
     name: str | Sequence[str], region_set: str | None, options: JobOptions
 ) -> tuple[dict[str, Any], Regions | None]:
-    request = request_of(options) | {"raster": name if isinstance(name, str) else list(name)}
+    is_list = isinstance(name, Iterable) and not isinstance(name, str)
+    request = request_of(options) | {"raster": list(name) if is_list else name}
     if regions := Regions.of_job(options):
         if region_set:
             raise BadInput("Give either regions or a region_set.")

@@ -31,7 +31,7 @@ class Regions:
         self._layer = layer
         self._are_points = are_points
         self._given = given.copy() if hasattr(given, "geometry") else given
-        self._is_shape = hasattr(given, "wkb") and not hasattr(given, "geometry")
+        self._is_shape = hasattr(type(given), "wkb")
         self._name_type: type | None = int if self._is_shape else None
         self._is_file = isinstance(given, (str, os.PathLike))
         self._unreadable = ""

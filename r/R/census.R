@@ -2,6 +2,7 @@
 
 census <- function(x, ...) {
   options <- list(...)
+  if (identical(options[["kind"]], "change")) refuse("Compare two maps with compare_maps().")
   files <- files_matching(x)
   maps <- if (is.null(files)) layers_of(x) else as.list(files)
   if (length(maps) == 0) refuse("Give at least one map.")

@@ -55,6 +55,10 @@ test_that("a pattern's layers are named by their files, and a trend is spaced by
   expect_equal(unname(plot_trend(census(years()), "ca")), cbind(c(4, 4, 10), c(6, 6, NA)))
 })
 
+test_that("a census of two layers is no change", {
+  expect_error(census(years()[[1:2]], kind = "change"), "compare_maps")
+})
+
 test_that("a lone geometry is the region 1", {
   expect_identical(census(land(), regions = sf::st_geometry(halves())[[1]]), census(land(), regions = halves()[1, ]))
 })
