@@ -191,7 +191,8 @@ class Client:
         is_url = isinstance(raster, str) and raster.startswith(URL_SCHEMES)
         if is_url and not classes and not isinstance(band, str) and all(each is None for each in place):
             source = {"url": raster} | ({} if band is None else {"band": int(band)})
-            values = {"nodata": whole_if_possible(nodata), "fill": fill}
+            fills = ",".join(map(str, fill)) if isinstance(fill, (list, tuple)) else fill
+            values = {"nodata": whole_if_possible(nodata), "fill": fills}
             source |= {key: str(value) for key, value in values.items() if value is not None}
             source |= condition_for(self._connection, "maps", name) | {"name": name, "overwrite": overwrite}
             status = self._connection.ask("POST", "/v1/maps", json=source, headers=new_key()).json()

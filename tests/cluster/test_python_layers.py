@@ -205,7 +205,7 @@ def test_a_url_is_imported_without_the_program(cluster, client, monkeypatch):
     client.import_map(cluster.files[0].as_uri(), "fetched")
     with pytest.raises(patchcensus.BadInput, match="already"):
         client.import_map(cluster.files[1].as_uri(), "fetched")
-    client.import_map(cluster.files[1].as_uri(), "fetched", band=1, nodata=10.0, fill=255, overwrite=True)
+    client.import_map(cluster.files[1].as_uri(), "fetched", band=1, nodata=10.0, fill=[0, 255], overwrite=True)
     assert client.query("fetched").digest == expected
     with pytest.raises(patchcensus.BadInput):
         client.import_map((cluster.folder / "farms.gpkg").as_uri(), "no_raster")
