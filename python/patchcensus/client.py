@@ -6,7 +6,7 @@ import contextlib
 import json
 import os
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, cast
 from urllib.parse import quote
 
@@ -191,7 +191,8 @@ class Client:
         is_url = isinstance(raster, str) and raster.startswith(URL_SCHEMES)
         if is_url and not classes and not isinstance(band, str) and all(each is None for each in place):
             source = {"url": raster} | ({} if band is None else {"band": int(band)})
-            values = {"nodata": whole_if_possible(nodata), "fill": fill}
+            fills = ",".join(map(str, fill)) if isinstance(fill, (list, tuple)) else fill
+            values = {"nodata": whole_if_possible(nodata), "fill": fills}
             source |= {key: str(value) for key, value in values.items() if value is not None}
             source |= condition_for(self._connection, "maps", name) | {"name": name, "overwrite": overwrite}
             status = self._connection.ask("POST", "/v1/maps", json=source, headers=new_key()).json()
@@ -256,7 +257,8 @@ def _no_shapes() -> dict[str, Any]:
 def _request_for(
     name: str | Sequence[str], region_set: str | None, options: JobOptions
 ) -> tuple[dict[str, Any], Regions | None]:
-    request = request_of(options) | {"raster": name if isinstance(name, str) else list(name)}
+    is_list = isinstance(name, Iterable) and not isinstance(name, str)
+    request = request_of(options) | {"raster": list(name) if is_list else name}
     if regions := Regions.of_job(options):
         if region_set:
             raise BadInput("Give either regions or a region_set.")
