@@ -28,7 +28,18 @@ The fourth row looked like a loss. In those runs the first jobs already took 0.6
 
 ## Before and after
 
-<!-- AFTER -->
+One run each, in turns, with the same arrivals. No result was wrong.
+
+| | Results a second, in each 15 s | Requests that got no answer in time | Refusals | Jobs queued at the end |
+|---|--:|--:|--:|--:|
+| 0.3.0, old clients | 24, 7.7, 11 | 31,418 | 0 | 2,650 |
+| Now, old clients | 44, 32, 31 | 79 | 3,720 | 485 |
+| Now, new clients | 43, 25, 29 | 6,150 | 15,969 | 1,470 |
+| The same, in an earlier run whose results were not checked | 42, 31, 27 | 72 | 4,035 | 390 |
+
+The workers' cores were full throughout. The rate falls after the first 15 s, probably because cheap jobs pass the queue at first, and are later refused with the rest.
+The third row is the worse run: its control nodes fell behind in the last 15 s, and clients that time out do not count as waiting, so the queue grew. We did not find out what set it off.
+A refusal of a job took 0.2 s at the median. Recovery after the overload was not measured.
 
 ## Choices
 

@@ -18,10 +18,18 @@ Small jobs count as misses too, since a cluster that only answers queries has no
 
 ## Measured
 
-Three control nodes and nine one-core workers on a mock bucket, with the workers on two cores. Twelve users sent 7 jobs a second, in bursts, on three maps of 805, 201 and 67 million cells.
+Three control nodes and nine one-core workers on a mock bucket, with the workers on two cores. Twelve users sent jobs in bursts, on three maps of 805, 201 and 67 million cells.
 All workers were then restarted with empty caches. Every result was compared with `verify`. The two programs ran in turns, on a machine that was busy with other work.
 
-<!-- COLD -->
+| Jobs a second | | `warm` of the largest map, after each 15 s | Unfinished jobs | Median wait in the last 15 s |
+|--:|---|--:|--:|--:|
+| 10 | 0.3.0 | 18%, 18%, 18% | 86, 103, 152 | 7.7 s |
+| 10 | Now | 45%, 77%, 83% | 86, 109, 92 | 4.4 s |
+| 7 | 0.3.0 | 41%, 54% | 14, 4 | 0.6 s |
+| 7 | Now | 43%, 89% | 25, 11 | 0.8 s |
+
+Each ran once, and no result was wrong. The caches now warm while the load lasts, but on two crowded cores the backlog had only begun to shrink after 45 s.
+At the lower rate the old loader found enough idle time, and the share costs waiting while the indexes are built: a median of 2.1 s for 1.2 in the first 15 s.
 
 **Not measured:** caches that are too small for their maps. Misses never stop there, so the loader keeps its share, and fetches what it may soon evict.
 

@@ -34,12 +34,15 @@ Jobs done in 75 s, and the longest wait in seconds, for three seeds. "Over" mean
 | 0.3.0 | 90; over 80 | 20; over 95 | 121; over 88 |
 | Tasks are given back, and not referred there (causes 1 and 2) | 159; 73 | 2; over 96 | |
 | A wait that polls shows no life (3) | 286; 62 | 216; 46 | 342; 19 |
-<!-- HUNG4 -->
+| Backups follow after a second, and leave the pool (4) | 251; 62 | 122; 61 | 360; 18 |
 
 Our wrong guess was that the first step would do. Its scripts passed, and on seed 2 it was worse than before: no read stayed hung for long enough to count.
 
+Jobs that began after the first 20 s then took 0.1 to 0.15 s at the median, and 15 s at worst. The last step gained nothing in these runs.
+
 ## What is left
 
+- A job of one task that begins with the fault can still meet the four sick workers in turn, for 15 s each, with nothing in `waiting_for`. The likely cause is that each backup shows life as it starts, which resets the task's clock.
 - The first hang on each worker still takes 15 s to notice, and the job says nothing meanwhile.
 - Each trial costs a thread, so a worker that stays sick starts anew every few minutes, and needs those 15 s again.
 - If a task meets four sick workers in a row, none of which knows yet, the fifth is asked only a minute later. That limit keeps one bad file from costing every worker a thread.
