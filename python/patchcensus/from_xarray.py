@@ -87,6 +87,15 @@ def _open(source: str) -> Any:
         return rasterio.open(source)
 
 
+def alpha_of(array: Any) -> int | None:
+    """The number of the band of the array's file that only masks the others."""
+    source = str(array.encoding.get("source", ""))
+    if source and "rasterio_dtype" in array.encoding:
+        with contextlib.suppress(OSError), _open(source) as file:  # The file may be gone.
+            return alpha_band(file, 1, nodata="none")
+    return None
+
+
 def _heed_the_warp(found: ArrayMap, array: Any, source: str, nodata: float | str | None) -> None:
     # With a no-data value, the warp's own gaps have that value or are NaN.
     if not found.nodata and np.isnan(array.encoding.get("_FillValue", np.nan)):

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 from .errors import BadInput
 from .from_rasterio import is_rasterio_dataset
-from .from_xarray import LAYER_DIMENSIONS, is_data_array
+from .from_xarray import LAYER_DIMENSIONS, alpha_of, is_data_array
 
 _AXES = "x", "y", "lon", "lat", "longitude", "latitude"
 
@@ -70,7 +70,9 @@ def _steps_of(cube: Any) -> list[Member] | None:
     if dim not in LAYER_DIMENSIONS:
         return _checked([Member(str(label), cube.isel({dim: step}), None) for step, label in enumerate(labels)])
     # The cube stays whole, since one of its bands may be the mask of the others.
-    return _checked([Member(str(label), cube, band) for band, label in enumerate(labels, 1)])
+    mask = str(alpha_of(cube)) if dim == "band" else None
+    members = [Member(str(label), cube, band) for band, label in enumerate(labels, 1) if str(label) != mask]
+    return _checked(members) if len(members) > 1 else None
 
 
 def _checked(members: list[Member]) -> list[Member]:

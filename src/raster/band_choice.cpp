@@ -278,7 +278,8 @@ void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& optio
   }
   if (options.nodata && options.nodata != no_data) {
     for (const double own : nodata_values(band, {})) {
-      if (own == options.nodata || !(own >= min_code && own <= max_code)) continue;
+      if (own == options.nodata || options.fill.covers(own)) continue;
+      if (!(own >= min_code && own <= max_code)) continue;
       warnings.push_back(fmt::format(
           "--nodata {0} takes the place of the map's own no-data value, so {1} counts as a class; "
           "to leave out both, use --fill {0} instead.",

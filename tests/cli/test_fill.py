@@ -274,3 +274,9 @@ def test_a_vrt_of_a_padded_map_is_asked_about(cli):
     gdal.BuildVRT("map.vrt", [save("map.tif", squares([1, 2, 3]) * disc())]).FlushCache()
     assert answers_to(cli, "map.vrt") == ["0", "none"]
     assert cells_by_class(cli, "map.vrt", "--fill", 0).keys() == {1, 2, 3}
+
+
+def test_no_warning_says_that_fill_is_counted(cli):
+    save("map.tif", squares([10, 20, 255]), nodata=255)
+    assert "255 counts as a class" in str(cli.census("map.tif", "--nodata", 10)["warnings"])
+    assert "255 counts as a class" not in str(cli.census("map.tif", "--nodata", 10, "--fill", 255)["warnings"])

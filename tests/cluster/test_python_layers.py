@@ -128,6 +128,14 @@ def test_all_bands_of_a_stack_are_layers(cluster):
         assert patchcensus.run(raster, band="all").digest.to_dict() == dict(zip("123", expected, strict=True))
 
 
+def test_an_alpha_band_of_a_cube_masks_the_layers_and_is_none_itself(cluster):
+    stack, masked = str(cluster.folder / "two.vrt"), str(cluster.folder / "masked.tif")
+    gdal.BuildVRT(stack, list(map(str, cluster.files[:2])), separate=True).FlushCache()
+    gdal.Warp(masked, stack, dstAlpha=True, dstNodata="None").FlushCache()
+    expected = patchcensus.run(masked, band="all").digest.to_dict()
+    assert len(expected) == 2 and patchcensus.run(rioxarray.open_rasterio(masked)).digest.to_dict() == expected
+
+
 def test_a_trend_is_spaced_by_year_and_has_the_tables_numbers(client):
     result = client.query("cover_*", regions=FARMS)
     lines = result.plot("pland", of_class=10).get_lines()
