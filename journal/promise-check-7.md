@@ -2,7 +2,7 @@
 
 Somebody who wrote none of the program added [0.4's promises](../tests/promises/README.md#added-in-04) to the list, and queries to both harnesses.
 No run gave a wrong answer, a loss or a crash, or missed a time limit. The first runs failed on mistakes of the check itself, and one of those [showed a quirk](#a-regions-cells-depend-on-the-other-regions).
-All ran on 6 cores of a machine whose load average was 30 to 200, two or three at a time, so the waits say nothing about speed.
+All ran on 6 cores of a machine whose load average was 30 to 220, two or three at a time, so the waits say nothing about speed.
 
 ## What was added
 
@@ -34,8 +34,10 @@ Each ran once. "Queries" counts those that were answered.
 | 58a6120a | `check.py`, `main`, with no time for 17 kinds | 70106 | 8 | 139 | | none |
 | 58a6120a | `check.py`, `upgrade` from 0.3.0 | 70106 | 1 | 142 | | **3, falsely,** 74 times: 0.3.0's results lack `background_cells`, and differed in nothing else. None when judged again |
 | 58a6120a | The suite's test, and `test_judge.py` | 1; 2 | 4 | | | none |
+| af68aa9c | `check.py`, `queries`, with no time for 19 kinds | 70108 | 8 | 157 | 248 | none |
+| af68aa9c | The suite's test, and `test_short_run.py` | 1 | | | | none |
 
-Only 58a6120a has the changes to overload, cold caches and hung reads. While S3 was down or silent in seed 70201, all 720 warm queries were answered, the slowest in 0.08 s.
+Only 58a6120a and af68aa9c have the changes to overload, cold caches and hung reads. While S3 was down or silent in seed 70201, all 720 warm queries were answered, the slowest in 0.08 s.
 Queries whose map was purged beneath them got the right answer in three episodes, and 404 in two.
 
 **The judge can fail.** `check.py --doctor` spoiled the record of seed 70102 in 36 ways, and the judge named the right promise each time. Nine are new: a last bit, a missing layer,
@@ -63,6 +65,7 @@ To repeat it, call `Truth(70101).write_files(FOLDER)` from `checker/truth.py`, a
 | `checker/upgrade.py` | All control nodes restart together, after one has been replaced alone | Yes for losses, with the same load and judge. **It no longer shows that a cluster serves during an upgrade,** which the product has given up |
 | `checker/faults.py`, `check.py`, the list's opening | Comments and prose | Yes |
 | The list's row 5 | Reworded to allow background | It allowed any cell to be background. The old sentence is back, with the exception named |
+| The list's row M6 | Reworded for true metres | Yes. A distortion is still stated from 1%, and more is promised beyond a tenth |
 | `promises/test_short_run.py` | New | It only adds |
 | `sim/answers.cpp` | Expected results are shared with queries | Yes. The same comparisons, and a plain result now goes through its pages too |
 | `sim/clients.cpp` | `free_since` is added | Yes, with the same judge. Some of these imports are now refused at once, so fewer race |
