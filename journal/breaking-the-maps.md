@@ -12,7 +12,7 @@ True metres, background and mosaics held. Fill did not, where clouds or lakes ha
 | WorldCover with 255, and `--legend worldcover` | A warning beside wrong shares | Asked about |
 | Padding of 256, which a byte's no-data becomes in a wider type | A class | Asked about |
 | Padding of -2147483647 or 1e20, under `other=*` or an open range | Counted in the group | Refused, as -2147483648 was |
-| A legend in Excel's plain CSV | Refused for its encoding | Read as Windows-1252. Three high bytes in a row, as in Cyrillic or Chinese, are still refused |
+| A legend in Excel's plain CSV | Refused for its encoding | Still refused, with the remedy. We tried Windows-1252 unless three high bytes stood in a row, and took it out: that guess garbles Polish and Czech names in silence |
 | `fill=[0, 255]` in Python | Refused, though R takes it | Read |
 | A zipped map whose `.msk` differs from its name in case | The result said "with a mask", and counted the masked cells. GDAL lists the folder only when asked for something like the no-data value, and a call that did so by chance had gone | The reader asks for it first |
 | One `--group` alone | `pland` 100 and `ed` 0 | The same, with a warning. It is the known issue G90 |

@@ -1,6 +1,5 @@
 #include "raster/legend_table.h"
 
-#include <cpl_string.h>
 #include <fmt/format.h>
 #include <algorithm>
 #include <array>
@@ -216,24 +215,6 @@ tl::unexpected<Error> bad_cell(const TextRow& row, size_t column, std::string_vi
               wanted);
 }
 
-// Excel's plain CSV is in Windows-1252. Its languages have no three accented letters in a row, and
-// text that seems to is in another code page, which nothing states.
-Result<std::string> name_in(const TextRow& row, size_t column) {
-  std::string name(row.at(column));
-  if (name == valid_text(name)) return name;
-  const auto has_high_bit = [](unsigned char byte, unsigned char bit) { return (byte & bit) != 0; };
-  if (std::search_n(name.begin(), name.end(), 3, 0x80, has_high_bit) != name.end()) {
-    return fail(Problem::bad_input,
-                "has a name in line {} whose encoding is not UTF-8; save it as \"CSV UTF-8\"",
-                row.line);
-  }
-  const ErrorTrap quiet;
-  char* const recoded = GDAL(CPLRecode)(name.c_str(), "CP1252", CPL_ENC_UTF8);
-  name = recoded;
-  GDAL(VSIFree)(recoded);
-  return name;
-}
-
 // The classes for which a column of FRAGSTATS's says `wanted`.
 Result<std::set<Code>> classes_flagged(const TextTable& table, size_t classes,
                                        std::string_view title, bool wanted) {
@@ -288,7 +269,12 @@ Result<LegendFile> legend_in_table(TextTable table) {
     if (!code) return bad_cell(row, classes, "a class, as a whole number in plain digits,");
     const auto colour = colour_in(row.at(colours));
     if (!colour) return bad_cell(row, colours, "a colour such as #006400, or nothing,");
-    TRY_ASSIGN(const std::string name, name_in(row, names));
+    const std::string name(row.at(names));
+    if (name != valid_text(name)) {
+      return fail(Problem::bad_input,
+                  "has a name in line {} whose encoding is not UTF-8; save it as \"CSV UTF-8\"",
+                  row.line);
+    }
     if (file.legend.try_emplace(*code, ClassStyle{name, *colour}).first->second.name != name) {
       return fail(Problem::bad_input, "gives class {} a second name in line {}; keep one of them",
                   *code, row.line);

@@ -97,14 +97,9 @@ def test_an_unclear_table_is_refused_with_a_remedy_that_works(cli, text, words, 
     assert legend(cli, write(text.replace(*mended))) == NAMES
 
 
-def test_excels_plain_csv_keeps_its_accents(cli):
-    text = "value;name\r\n1;Formação Florestal\r\n2;Forêt \u2013 cœur\r\n3;Größe\r\n"
-    assert legend(cli, write(text, encoding="cp1252")) == {1: "Formação Florestal", 2: "Forêt \u2013 cœur", 3: "Größe"}
-
-
-@pytest.mark.parametrize("name, encoding", [("Forêt", "utf-16"), ("Лес", "cp1251"), ("森林", "gbk")])
-def test_another_encoding_is_named_and_not_guessed(cli, name, encoding):
-    assert "UTF-8" in cli.refusal("legend", write(f"value,name\n1,{name}\n", encoding=encoding))
+@pytest.mark.parametrize("encoding", ["cp1252", "utf-16"])
+def test_another_encoding_is_named_and_not_guessed(cli, encoding):
+    assert "UTF-8" in cli.refusal("legend", write(LAYOUTS["tabs"], encoding=encoding))
 
 
 def test_the_attribute_table_that_arcgis_keeps_beside_a_map_names_its_classes(cli):
