@@ -38,11 +38,13 @@ Jobs done in 75 s, and the longest wait in seconds, for three seeds. "Over" mean
 
 Our wrong guess was that the first step would do. Its scripts passed, and on seed 2 it was worse than before: no read stayed hung for long enough to count.
 
-Jobs that began after the first 20 s then took 0.1 to 0.15 s at the median, and 15 s at worst. The last step gained nothing in these runs.
+Jobs that began after the first 20 s then took 0.1 to 0.15 s at the median, and 15 s at worst. The last step gained nothing at first,
+because each backup shows life as it starts, and that reset the task's clock. Each worker that holds a task now has a clock of its own. In two further runs of 25 s,
+the longest wait was 29 s on seed 1. On seed 2, two whole-map jobs had not ended after 45 s, but they now said that their workers seem to hang.
 
 ## What is left
 
-- A job of one task that begins with the fault can still meet the four sick workers in turn, for 15 s each, with nothing in `waiting_for`. The likely cause is that each backup shows life as it starts, which resets the task's clock.
+- A job that begins with the fault can still wait for about a minute, while its tasks meet sick workers that do not know it yet.
 - The first hang on each worker still takes 15 s to notice, and the job says nothing meanwhile.
 - Each trial costs a thread, so a worker that stays sick starts anew every few minutes, and needs those 15 s again.
 - If a task meets four sick workers in a row, none of which knows yet, the fifth is asked only a minute later. That limit keeps one bad file from costing every worker a thread.

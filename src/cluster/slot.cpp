@@ -103,11 +103,13 @@ Duration Slot::time_without_progress(Instant now) const {
   return now - latest;
 }
 
-// A backup that has only just begun does not show that the hang is over.
+// A backup shows life as it starts, before its first read. That does not mean that the hang is
+// over.
 bool Slot::seems_to_hang(Instant now) const {
   if (!is_leaf_) return time_without_progress(now) > timing::stuck_limit;
+  if (now - advanced_ <= timing::stuck_limit_after_a_hang) return false;
   return std::ranges::any_of(holders_, [&](const auto& entry) {
-    return now - std::max(advanced_, entry.second.since) > timing::stuck_limit;
+    return now - entry.second.advanced > timing::stuck_limit;
   });
 }
 
@@ -210,7 +212,8 @@ bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
   const bool has_advanced = heartbeat.cells_done > holder.latest.cells_done;
   holder.latest = heartbeat;
   pool_lacks_store_ |= heartbeat.lacks_store;
-  if (has_advanced || heartbeat.shows_life || heartbeat.is_waiting) advanced_ = now;
+  if (has_advanced || heartbeat.shows_life || heartbeat.is_waiting)
+    advanced_ = holder.advanced = now;
   if (has_advanced || !is_leaf_) note_fault(heartbeat.waiting_for, now);
   cells_done_ = std::max(cells_done_, heartbeat.cells_done);
   stored_bytes_ = std::max(stored_bytes_, heartbeat.stored_bytes);

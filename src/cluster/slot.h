@@ -78,6 +78,7 @@ class Slot {
     Instant since;
     Instant heard;
     Heartbeat latest;
+    Instant advanced = since;
     Instant body_due = since;
     uint32_t bodies_sent = 0;
 
