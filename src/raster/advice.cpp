@@ -63,6 +63,14 @@ Remedies remedies_for_file_with_unit(std::string_view crs, std::string_view corn
   return remedies;
 }
 
+Remedies remedies_for_unmarked_mosaic() {
+  Remedies remedies = remedies_for_files();
+  remedies.reproject = [](std::string_view crs) {
+    return "gdalbuildvrt -addalpha masked.vrt TILES && " + warp(crs, "masked.vrt");
+  };
+  return remedies;
+}
+
 Remedies remedies_for_bare_netcdf() {
   Remedies remedies = remedies_for_files();
   remedies.declare_cell_size = fmt::format(

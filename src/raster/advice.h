@@ -40,6 +40,9 @@ struct Remedies {
 // `corners` is empty, the file is first given those, and `crs`, which is a PROJ string.
 [[nodiscard]] Remedies remedies_for_file_with_unit(std::string_view crs, std::string_view corners);
 
+// For a mosaic without a no-data value or a mask, whose gaps a warp would make class 0.
+[[nodiscard]] Remedies remedies_for_unmarked_mosaic();
+
 // For a netCDF file that a VRT would turn upside down. So these write a GeoTIFF.
 [[nodiscard]] Remedies remedies_for_bare_netcdf();
 

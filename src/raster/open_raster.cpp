@@ -35,23 +35,30 @@ class Raster final : public CellSource {
     TRY_ASSIGN(BandReader reader, take_reader());
     TRY(check_prj_of_raster(reader.dataset()));
     TRY_ASSIGN(Georeference found, read_georeference(reader.dataset()));
+    Legend legend = read_legend(reader.band());
+    std::vector<std::string> warnings;
+    warn_of_ignored_properties(reader.band(), options_, warnings);
+    parallel_ = allows_parallel_reading(reader.dataset());
+    checks_ = std::make_unique<ReadChecks>();
+    TRY(check_sources(reader.band(), *checks_, warnings));
+    TRY_ASSIGN(const auto vrt, read_vrt_band(reader.band()));
+    if (vrt && vrt->kind == VrtKind::tile_list) {
+      TRY_ASSIGN(TileList list, open_tile_list(reader, *vrt, *checks_));
+      tiles_ = std::move(list.tiles);
+      if (list.exact_transform) {
+        found = describe_grid(list.shape, *list.exact_transform, found.map.crs_wkt);
+      }
+    } else if (vrt) {
+      TRY(check_computed_vrt(reader.band(), *vrt, *checks_));
+    }
+    TRY_ASSIGN(layout_, choose_layout(reader.band()));
     info_ = std::move(found.map);
     is_transposed_ = found.is_transposed;
     if (is_transposed_) std::swap(info_.shape.cols, info_.shape.rows);
     info_.nodata = reader.no_data_rule();
     info_.has_wide_values = reader.has_wide_values();
-    info_.legend = read_legend(reader.band());
-    warn_of_ignored_properties(reader.band(), options_, info_.warnings);
-    parallel_ = allows_parallel_reading(reader.dataset());
-    checks_ = std::make_unique<ReadChecks>();
-    TRY(check_sources(reader.band(), *checks_, info_.warnings));
-    TRY_ASSIGN(const auto vrt, read_vrt_band(reader.band()));
-    if (vrt && vrt->kind == VrtKind::tile_list) {
-      TRY_ASSIGN(tiles_, open_tile_list(reader, *vrt, *checks_));
-    } else if (vrt) {
-      TRY(check_computed_vrt(reader.band(), *vrt, *checks_));
-    }
-    TRY_ASSIGN(layout_, choose_layout(reader.band()));
+    info_.legend = std::move(legend);
+    std::ranges::copy(warnings, std::back_inserter(info_.warnings));
     std::ranges::copy(files_->warnings(), std::back_inserter(info_.warnings));
     return {};
   }

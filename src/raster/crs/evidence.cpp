@@ -1,6 +1,7 @@
 #include "raster/crs/evidence.h"
 
 #include "base/json.h"
+#include "raster/band_choice.h"
 #include "raster/crs/arcgis_metadata.h"
 #include "raster/crs/coordinate_arrays.h"
 #include "raster/open_dataset.h"
@@ -45,6 +46,16 @@ Result<> add_facts_of_array(const char* text, Evidence& evidence) try {
   return {};
 } catch (const Json::exception&) {
   return fail(Problem::bad_input, "The array's coordinates are not all finite; correct them.");
+}
+
+bool is_unmarked_mosaic(GDALDatasetH vrt) {
+  const Xml xml = xml_of(vrt);
+  const auto names_a_file = [](const CPLXMLNode* node) {
+    return child_of(node, "SourceFilename") != nullptr;
+  };
+  return std::ranges::count_if(children_of(child_of(xml.get(), "VRTRasterBand")), names_a_file) >
+             1 &&
+         !marks_gaps(GDAL(GDALGetRasterBand)(vrt, 1));
 }
 
 }  // namespace
@@ -96,6 +107,7 @@ Result<Evidence> gather_evidence(GDALDatasetH dataset) {
   if (is_turned_over_by_gdal(dataset)) evidence.remedies = remedies_for_bare_netcdf();
   // The facts may name a file, so they are never taken from a GeoTIFF, which may be a stranger's.
   if (driver_of(dataset) != "VRT") return evidence;
+  if (is_unmarked_mosaic(dataset)) evidence.remedies = remedies_for_unmarked_mosaic();
   if (const char* facts = GDAL(GDALGetMetadataItem)(dataset, "array", "patchcensus")) {
     TRY(add_facts_of_array(facts, evidence));
   }

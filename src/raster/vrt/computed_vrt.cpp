@@ -11,6 +11,7 @@
 #include "raster/vrt/other_mosaics.h"
 #include "raster/vrt/sources.h"
 #include "raster/vrt/tile_list.h"
+#include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
 namespace {
@@ -38,8 +39,11 @@ bool only_describes_a_file(const VrtBand& vrt, const Rect& map) {
 }
 
 // We suggest --nodata only for the VRT that was named. Another's own value would become a class.
-Result<> check_marks_gaps(GDALRasterBandH band, const VrtBand& vrt, int depth) {
-  if (vrt.marks_gaps || Snapshot::current()->options().says_what_zero_is()) return {};
+// Without `keeps_zeros`, a VRT above this one turns its zeros into another value.
+Result<> check_marks_gaps(GDALRasterBandH band, const VrtBand& vrt, int depth, bool keeps_zeros) {
+  const RasterOptions& options = Snapshot::current()->options();
+  if (vrt.marks_gaps || options.nodata == no_data) return {};
+  if (keeps_zeros && options.says_what_zero_is()) return {};
   if (only_describes_a_file(vrt, rect_of(band))) return {};
   const std::string path = text_of(GDAL(GDALGetDescription)(GDAL(GDALGetBandDataset)(band)));
   const char* remedy =
@@ -84,6 +88,33 @@ Result<> check_passes_on_gaps(GDALRasterBandH band, const VrtBand& vrt, const Vr
               "value or its mask; make {0} again with gdalwarp -dstnodata VALUE, and with no other "
               "option about no-data.",
               vrt.name, inner.name);
+}
+
+// Asks GDAL for a cell beyond the VRT's edge, where no member has data.
+bool function_exposes_nodata(GDALRasterBandH band, const VrtBand& vrt) {
+  const RasterOptions& options = Snapshot::current()->options();
+  if (!vrt.has_function || options.nodata == no_data || mask_of(band) != nullptr) return false;
+  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
+  constexpr int64_t far = 1 << 30;
+  const Xml xml = xml_of(dataset);
+  GDAL(CPLSetXMLValue)(xml.get(), "#rasterXSize", std::to_string(far + 1).c_str());
+  char* const text = GDAL(CPLSerializeXMLTree)(xml.get());
+  const std::string root = "ROOT_PATH=" + folder_of(dataset).string();
+  const char* const how[] = {root.c_str(), nullptr};
+  const KeptErrorState state;
+  const ErrorTrap ignored;  // Reading the VRT itself will meet the same error.
+  const Dataset wider(GDAL(GDALOpenEx)(text, GDAL_OF_RASTER, nullptr, how, nullptr));
+  GDAL(VSIFree)(text);
+  if (!wider) return false;
+  GDALRasterBandH same = GDAL(GDALGetRasterBand)(wider.get(), GDAL(GDALGetBandNumber)(band));
+  std::array<double, 2> stored{};  // Wide enough for any type.
+  if (!read_values(same, {far, 0, 1, 1}, reinterpret_cast<uint8_t*>(stored.data()), 1))
+    return false;
+  double value = 0;
+  GDAL(GDALCopyWords64)(stored.data(), GDAL(GDALGetRasterDataType)(band), 0, &value, GDT_Float64, 0,
+                        1);
+  return !std::isnan(value) && value != (options.nodata ? options.nodata : vrt.nodata) &&
+         !options.fill.covers(value);
 }
 
 bool is_covered(const Rect& rect, std::span<const Rect> covers) {
@@ -138,25 +169,37 @@ Result<> check_member(const VrtMember& member, const Conversion& conversion, boo
   return {};
 }
 
-}  // namespace
-
-Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
-                            int depth) {
+Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks, int depth,
+                   bool keeps_zeros) {
+  const bool exposes_nodata = function_exposes_nodata(band, vrt);
   const bool is_warped = vrt.kind == VrtKind::warped;
   for (const VrtMember& member : vrt.members) {
     TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
     if (!inner.vrt) continue;
-    TRY(check_computed_vrt(inner.band, *inner.vrt, checks, depth + 1));
+    TRY(check_vrt(inner.band, *inner.vrt, checks, depth + 1,
+                  keeps_zeros && !member.changes_values && !exposes_nodata));
     TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
   }
-  TRY(check_marks_gaps(band, vrt, depth));
+  TRY(check_marks_gaps(band, vrt, depth, keeps_zeros));
   if (depth == 0) TRY(check_keeps_its_nodata(band, vrt));
   TRY(check_share_a_grid(vrt));
   if (!is_warped) TRY(check_makes_up_no_cells(vrt, rect_of(band)));
   for (const VrtMember& member : vrt.members) {
-    TRY(check_member(member, conversion_of(member, vrt, band), is_warped, checks));
+    if (exposes_nodata && cells_of(member, rounding, rect_of(band)) != rect_of(band)) {
+      return fail(exposed_nodata(member));
+    }
+    Conversion conversion = conversion_of(member, vrt, band);
+    conversion.exposes_nodata = exposes_nodata;
+    TRY(check_member(member, conversion, is_warped, checks));
   }
   return {};
+}
+
+}  // namespace
+
+Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
+                            int depth) {
+  return check_vrt(band, vrt, checks, depth, /*keeps_zeros=*/true);
 }
 
 Error hidden_class(const VrtMember& member, double value) {

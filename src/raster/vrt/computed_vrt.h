@@ -1,8 +1,8 @@
 // Decides whether the cells that GDAL computes for a VRT (vrt_band.h) can be counted as they are.
 //
-// - Where no member covers a cell, GDAL makes up a zero. So the VRT, and each mosaic beneath it,
-// must
-//   have a no-data value or a mask, and must pass on the gaps of those beneath it.
+// - Where no member covers a cell, GDAL makes up a zero. So the VRT and each mosaic beneath it
+//   must have a no-data value or a mask, and must pass on the gaps of those beneath it.
+// - A pixel function must make no class of no-data.
 // - GDAL gives a member every cell that it touches. So some member must cover the middle of each.
 // - GDAL must not clamp or hide a member's classes (member_values.h).
 #pragma once

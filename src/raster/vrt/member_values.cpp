@@ -66,6 +66,15 @@ Conversion conversion_of(const VrtMember& member, const VrtBand& vrt, GDALRaster
   return into;
 }
 
+Error exposed_nodata(const VrtMember& member) {
+  return {
+      Problem::bad_input,
+      fmt::format("A pixel function beneath {} would make a class of the cells for which {} has "
+                  "no data; to join tiles, use gdalbuildvrt and no function, and to compute "
+                  "cells, use gdal_calc.py, which keeps no-data.",
+                  Snapshot::current()->name(), shown_name_of(member.path))};
+}
+
 Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatasetH dataset) {
   if (member.band < 1 || member.band > GDAL(GDALGetRasterCount)(dataset)) return {};
   GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, member.band);
@@ -75,7 +84,10 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
   const bool fits = wraps ? into.least == 0 && into.greatest == INT8_MAX
                           : into.least <= limit_of(type, -1) && limit_of(type, 1) <= into.greatest;
   const std::optional<double> invalid = stand_in_for_invalid(band);
-  if (!invalid && (!into.keeps_values || (fits && !into.hides && !into.changes))) return {};
+  std::optional<double> exposed;
+  if (into.exposes_nodata) exposed = member.hidden ? member.hidden : nodata_of(band);
+  if (!invalid && !exposed && (!into.keeps_values || (fits && !into.hides && !into.changes)))
+    return {};
   if (invalid) GDAL(GDALSetRasterNoDataValue)(band, *invalid);  // Only in memory.
   const bool leaves_zeros_out =
       member.hidden == 0 ||
@@ -90,6 +102,7 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
                   "make the VRT again.",
                   name);
     }
+    if (is_same_value(read, exposed)) return fail(exposed_nodata(member));
     if (value == invalid || !into.keeps_values || is_same_value(read, member.hidden)) return {};
     if (value == into.hides) return fail(hidden_class(member, value));
     if (value == into.changes) {

@@ -15,11 +15,15 @@ struct Conversion {
   std::optional<double> hides;    // Another member's no-data value.
   std::optional<double> changes;  // A warp's no-data value, if it moves a class off that.
   bool keeps_values = true;       // Or else the VRT computes others, and nothing more is known.
+  bool exposes_nodata = false;    // The VRT's pixel function would make a class of no-data.
 };
 
 // `vrt` describes `band`.
 [[nodiscard]] Conversion conversion_of(const VrtMember& member, const VrtBand& vrt,
                                        GDALRasterBandH band);
+
+// For a member that has no data in some cell, beneath a pixel function that `exposes_nodata`.
+[[nodiscard]] Error exposed_nodata(const VrtMember& member);
 
 [[nodiscard]] Result<> check_values(const VrtMember& member, const Conversion& into,
                                     GDALDatasetH dataset);

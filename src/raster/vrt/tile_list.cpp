@@ -1,5 +1,6 @@
 #include "raster/vrt/tile_list.h"
 
+#include <ogr_srs_api.h>
 #include <cmath>
 
 #include "raster/blocks.h"
@@ -53,6 +54,55 @@ Result<> check_on_grid_of(const Listed& first, const Listed& tile, const std::st
               is_on_grid ? ""
                          : " (gdalbuildvrt -tr WIDTH HEIGHT will do if the error across a tile is "
                            "under a quarter of a cell)");
+}
+
+Result<> check_on_one_grid(const std::vector<Listed>& tiles, const std::string& vrt) {
+  for (const Listed& tile : tiles) TRY(check_on_grid_of(tiles.front(), tile, vrt));
+  return {};
+}
+
+// A whole number of cells to a degree, if `side` is that close to it. Otherwise `side`.
+double exact_side_of(double side) {
+  const double per_degree = std::round(1 / side);
+  return per_degree != 0 && std::abs(1 / side - per_degree) < 0.05 ? 1 / per_degree : side;
+}
+
+// Moves the tiles to cells that are `scale` times as many along `axis`, and returns how many the
+// map then has. Nothing if that would move a cell by half its width.
+std::optional<int64_t> rescale(std::vector<Listed>& tiles, size_t axis, double scale,
+                               int64_t cells) {
+  const auto edge = static_cast<double>(cells);
+  double last_end = 0;  // Of the tiles that reach the VRT's edge, which GDAL has rounded.
+  for (Listed& tile : tiles) {
+    if (std::abs((tile.end[axis] - tile.origin[axis]) * (scale - 1)) > 0.49) return std::nullopt;
+    const double shift = tile.origin[axis] * (scale - 1);
+    if (tile.end[axis] > edge - half) last_end = std::max(last_end, tile.end[axis] + shift);
+    if (tile.start[axis] > 0) tile.start[axis] += shift;
+    tile.origin[axis] += shift;
+    tile.end[axis] += shift;
+  }
+  return static_cast<int64_t>(std::floor((last_end > 0 ? last_end : edge * scale) + half));
+}
+
+// Changes `tiles` only if it finds that grid (tile_list.h).
+std::optional<TileList> move_to_exact_grid(GDALDatasetH vrt, Shape shape,
+                                           std::vector<Listed>& tiles) {
+  const ErrorTrap ignored;  // A map whose CRS cannot be understood is read without one.
+  OGRSpatialReferenceH crs = GDAL(GDALGetSpatialRef)(vrt);
+  Geotransform transform{};
+  GDAL(GDALGetGeoTransform)(vrt, transform.data());
+  if (crs == nullptr || GDAL(OSRIsGeographic)(crs) == 0 || transform[2] != 0 || transform[4] != 0) {
+    return std::nullopt;
+  }
+  const Point stated{transform[1], transform[5]};
+  transform[1] = exact_side_of(stated[0]);
+  transform[5] = exact_side_of(stated[1]);
+  std::vector<Listed> moved = tiles;
+  const auto cols = rescale(moved, 0, stated[0] / transform[1], shape.cols);
+  const auto rows = rescale(moved, 1, stated[1] / transform[5], shape.rows);
+  if (!cols || !rows || !check_on_one_grid(moved, "")) return std::nullopt;
+  tiles = std::move(moved);
+  return TileList{.exact_transform = transform, .shape = {*cols, *rows}};
 }
 
 class TileLister {
@@ -155,8 +205,7 @@ Result<BandReader> open_tile(const Listed& tile, const TilePlace& place, size_t 
 
 }  // namespace
 
-Result<std::unique_ptr<TileReader>> open_tile_list(const BandReader& reader, const VrtBand& list,
-                                                   ReadChecks& checks) {
+Result<TileList> open_tile_list(const BandReader& reader, const VrtBand& list, ReadChecks& checks) {
   const Rect map = rect_of(reader.band());
   const RasterOptions& options = Snapshot::current()->options();
   TileLister lister(checks);
@@ -169,18 +218,24 @@ Result<std::unique_ptr<TileReader>> open_tile_list(const BandReader& reader, con
   std::erase_if(tiles, [](const Listed& tile) {
     return !(tile.start[0] < tile.end[0] && tile.start[1] < tile.end[1]);
   });
+  TileList opened{.shape = {map.cols, map.rows}};
+  if (const auto on_grid = check_on_one_grid(tiles, list.name); !on_grid) {
+    auto exact = move_to_exact_grid(reader.dataset(), opened.shape, tiles);
+    if (!exact) return fail(on_grid.error());
+    opened = std::move(*exact);
+  }
   std::vector<TilePlace> places;
   for (const Listed& tile : tiles) {
-    TRY(check_on_grid_of(tiles.front(), tile, list.name));
     const auto [col, row] = tiles.front().origin;
-    places.push_back(
-        place_of(tile, {col - std::ceil(col - half), row - std::ceil(row - half)}, map));
+    places.push_back(place_of(tile, {col - std::ceil(col - half), row - std::ceil(row - half)},
+                              {0, 0, opened.shape.cols, opened.shape.rows}));
   }
   auto open = [tiles = std::move(tiles), places](size_t index) {
     return open_tile(tiles[index], places[index], index);
   };
-  return std::make_unique<TileReader>(*Snapshot::current(), std::move(places), std::move(open),
-                                      checks);
+  opened.tiles = std::make_unique<TileReader>(*Snapshot::current(), std::move(places),
+                                              std::move(open), checks);
+  return opened;
 }
 
 Result<> check_share_a_grid(const VrtBand& vrt) {
