@@ -103,9 +103,9 @@ def patches_and_cells(result):
 
 @pytest.mark.parametrize("program, join", [("cli", as_vrt), ("cli", as_stac_in_degrees), ("cli_of_wheel", as_index)])
 @pytest.mark.parametrize("side", [0.000277777, 0.000277779])
-def test_e81_tiles_whose_rounded_size_drifts_are_refused_and_the_advice_holds(request, program, join, side):
+def test_e81_tiles_whose_rounded_size_drifts_keep_their_cells(request, program, join, side):
     program, tiles = request.getfixturevalue(program), in_a_row((west, side) for west in range(120))
-    assert "gdalbuildvrt -tr WIDTH HEIGHT" in program.refusal("run", join(tiles))
+    assert patches_and_cells(program.census(join(tiles))) == (1, 120 * 7200)
     subprocess.run(["gdalbuildvrt", "-q", "-tr", repr(1 / 3600), repr(1 / 3600), "all.vrt", *tiles], check=True)
     assert patches_and_cells(program.census("all.vrt")) == (1, 120 * 7200)
 
@@ -115,7 +115,7 @@ def test_e81_tiles_whose_rounded_size_drifts_are_refused_and_the_advice_holds(re
 def test_f81_tiles_with_a_coarsely_rounded_size_get_no_seam(request, program, join, side, cols):
     ones = np.ones((4, cols), np.uint8)
     tiles = [write_map(here(f"{n}.tif"), ones, (10 * n - 180, side, 0, 50, 0, -side), "EPSG:4326", nodata=255) for n in range(5)]
-    check_is_off_the_grid(request.getfixturevalue(program), join(tiles))
+    assert patches_and_cells(request.getfixturevalue(program).census(join(tiles))) == (1, 5 * ones.size)
 
 
 @pytest.mark.parametrize("program, join", [("cli", as_vrt), ("cli", as_stac), ("cli_of_wheel", as_index)])
@@ -142,8 +142,7 @@ def test_f82_a_coarsened_map_of_odd_width_can_be_resampled(cli, cols):
 def test_f83_tiles_that_overlap_and_drift_keep_their_cells(cli, side):
     ones = np.ones((2, 3601), np.uint8)
     tiles = [write_map(here(f"{n}.tif"), ones, (n, side, 0, 50, 0, -1 / 3600), "EPSG:4326", nodata=255) for n in range(120)]
-    if side != 1 / 3600:
-        check_is_off_the_grid(cli, as_stac_in_degrees(tiles))
+    assert patches_and_cells(cli.census(as_stac_in_degrees(tiles))) == (1, 2 * (120 * 3600 + 1))
     gdal.BuildVRT(here("all.vrt"), tiles, xRes=1 / 3600, yRes=1 / 3600).FlushCache()
     assert patches_and_cells(cli.census("all.vrt")) == (1, 2 * (120 * 3600 + 1))
 
