@@ -84,3 +84,30 @@ def test_the_advice_to_reproject_holds_for_a_mosaic_without_no_data(cli):
     shell(re.search(r"gdalwarp .*? -t_srs '.*?'", refusal)[0] + f" {joined(tiles, '-vrtnodata 255', 'right.vrt')} right.tif")
     cells = gdal.Open(here("right.tif")).ReadAsArray()
     assert cells_of(cli.census("equal-area.vrt")) == counts_of(cells[0][cells[1] > 0])
+
+
+def masked_tile(name, col, nodata=None):
+    """Class 1 is masked, and 0 is stored in its place."""
+    file = gdal.Open(tile(name, np.where(CELLS == 1, 0, CELLS).astype("uint8"), col, nodata=nodata), gdal.GA_Update)
+    file.CreateMaskBand(gdal.GMF_PER_DATASET)
+    file.GetRasterBand(1).GetMaskBand().WriteArray((CELLS != 1) * 255)
+    return name
+
+
+@pytest.mark.parametrize("nested", [False, True])
+def test_an_added_alpha_band_makes_no_class_of_masked_cells(cli, nested):
+    tiles = [masked_tile("a.tif", 0), masked_tile("b.tif", 50)]
+    members = [joined(tiles, name="in.vrt")] if nested else tiles
+    assert "again without -addalpha" in cli.refusal("run", joined(members, "-addalpha"))
+    assert cells_of(cli.census(joined(members))) == counts_of(CELLS, CELLS, but=(1,))
+
+
+def test_masked_cells_do_not_replace_those_of_a_lower_tile(cli):
+    painted = np.pad(CELLS, ((0, 0), (0, 20)), constant_values=1)
+    np.copyto(painted[:, 20:], CELLS, where=CELLS != 1)
+    tiles = [masked_tile("a.tif", 0), masked_tile("b.tif", 20)]
+    assert cells_of(cli.census(joined(tiles))) == counts_of(painted, but=(1,))
+    assert cells_of(cli.census(joined(tiles, "-srcnodata 0"))) == counts_of(painted, but=(1,))
+    refusal = cli.refusal("run", joined(tiles, "-srcnodata 255"))
+    shell(re.search(r"gdalwarp .*fixed\.tif", refusal)[0], VALUE=255, TILES=" ".join(tiles))
+    assert cells_of(cli.census("fixed.tif")) == counts_of(painted, but=(1,))

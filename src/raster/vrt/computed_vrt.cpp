@@ -90,6 +90,44 @@ Result<> check_passes_on_gaps(GDALRasterBandH band, const VrtBand& vrt, const Vr
               vrt.name, inner.name);
 }
 
+// The alpha band of gdalbuildvrt -addalpha is a constant over each member, whatever that masks.
+Result<> check_alpha_keeps_masks(GDALRasterBandH band, const VrtBand& vrt, bool keeps_zeros) {
+  const RasterOptions& options = Snapshot::current()->options();
+  const auto masked = std::ranges::find_if(vrt.members, &VrtMember::uses_mask);
+  if (vrt.kind == VrtKind::warped || vrt.nodata || masked == vrt.members.end() ||
+      (keeps_zeros && options.says_what_zero_is()) || mask_of(band) == nullptr ||
+      (GDAL(GDALGetMaskFlags)(band) & GMF_ALPHA) == 0) {
+    return {};
+  }
+  TRY_ASSIGN(const auto alpha, read_vrt_band(mask_of(band)));
+  const auto is_constant = [](const VrtMember& member) {
+    return member.changes_values && !member.uses_mask;
+  };
+  if (!alpha || std::ranges::none_of(alpha->members, is_constant)) return {};
+  return fail(Problem::bad_input,
+              "The masked cells of {1} would count as class 0, since the alpha band of {0} ignores "
+              "its mask; make {0} again without -addalpha.",
+              vrt.name, shown_name_of(masked->path));
+}
+
+// For each member, whether GDAL paints it over an earlier one without heeding its mask, while the
+// VRT's mask still shows that earlier one.
+std::vector<bool> spilling_members(GDALRasterBandH band, const VrtBand& vrt) {
+  std::vector<bool> spills(vrt.members.size());
+  if (vrt.has_function || mask_of(band) == nullptr ||
+      Snapshot::current()->options().nodata == no_data)
+    return spills;
+  std::vector<Rect> places;
+  for (const VrtMember& member : vrt.members)
+    places.push_back(cells_of(member, 0.5, rect_of(band)));
+  const TileIndex index(places);
+  for (size_t i = 0; i < places.size(); ++i) {
+    spills[i] =
+        !vrt.members[i].uses_mask && !places[i].empty() && index.touching(places[i]).front() < i;
+  }
+  return spills;
+}
+
 // Asks GDAL for a cell beyond the VRT's edge, where no member has data.
 bool function_exposes_nodata(GDALRasterBandH band, const VrtBand& vrt) {
   const RasterOptions& options = Snapshot::current()->options();
@@ -182,14 +220,18 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
   }
   TRY(check_marks_gaps(band, vrt, depth, keeps_zeros));
   if (depth == 0) TRY(check_keeps_its_nodata(band, vrt));
+  TRY(check_alpha_keeps_masks(band, vrt, keeps_zeros));
   TRY(check_share_a_grid(vrt));
   if (!is_warped) TRY(check_makes_up_no_cells(vrt, rect_of(band)));
-  for (const VrtMember& member : vrt.members) {
+  const std::vector<bool> spills = spilling_members(band, vrt);
+  for (size_t i = 0; i < spills.size(); ++i) {
+    const VrtMember& member = vrt.members[i];
     if (exposes_nodata && cells_of(member, rounding, rect_of(band)) != rect_of(band)) {
       return fail(exposed_nodata(member));
     }
     Conversion conversion = conversion_of(member, vrt, band);
     conversion.exposes_nodata = exposes_nodata;
+    conversion.spills_masked = spills[i];
     TRY(check_member(member, conversion, is_warped, checks));
   }
   return {};

@@ -24,9 +24,11 @@ bool has_signed_bytes(GDALRasterBandH band) {
   return GDAL(GDALGetRasterDataType)(band) == GDT_Byte && is_signed(band);
 }
 
-// `check` gets the values as GDAL reads them, but for those that `mask` hides, which may be null.
-Result<> check_each_value(GDALRasterBandH band, GDALRasterBandH mask, const std::string& name,
-                          const std::function<Result<>(double)>& check) {
+enum class Among : uint8_t { shown, masked };
+
+// `check` gets the values of those cells, as GDAL reads them. `mask` may be null.
+Result<> check_each_value(GDALRasterBandH band, GDALRasterBandH mask, Among cells,
+                          const std::string& name, const std::function<Result<>(double)>& check) {
   TRY_ASSIGN(const Layout layout, choose_layout(band));
   const int bytes = value_bytes_of(band);
   double passed = NAN;
@@ -43,11 +45,25 @@ Result<> check_each_value(GDALRasterBandH band, GDALRasterBandH mask, const std:
       GDAL(GDALCopyWords64)(&stored[start * bytes], GDAL(GDALGetRasterDataType)(band), bytes,
                             row.data(), GDT_Float64, sizeof(double), rect.cols);
       for (size_t col = 0; col < row.size(); ++col) {
-        if (row[col] != passed && valid[start + col] != 0) TRY(check(passed = row[col]));
+        const bool is_wanted = (valid[start + col] != 0) == (cells == Among::shown);
+        if (row[col] != passed && is_wanted) TRY(check(passed = row[col]));
       }
     }
   }
   return {};
+}
+
+Result<> check_masked_cells_are_clear(const VrtMember& member, GDALRasterBandH band) {
+  GDALRasterBandH mask = mask_of(band);
+  if (mask == nullptr) return {};
+  const std::string name = shown_name_of(member.path);
+  return check_each_value(band, mask, Among::masked, name, [&](double value) -> Result<> {
+    if (is_same_value(value, member.hidden)) return {};
+    return fail(Problem::bad_input,
+                "The masked cells of {} would replace those of the tile beneath it, as class {}; "
+                "join the tiles with gdalwarp -dstnodata VALUE TILES fixed.tif.",
+                name, value);
+  });
 }
 
 }  // namespace
@@ -78,6 +94,7 @@ Error exposed_nodata(const VrtMember& member) {
 Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatasetH dataset) {
   if (member.band < 1 || member.band > GDAL(GDALGetRasterCount)(dataset)) return {};
   GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, member.band);
+  if (into.spills_masked) TRY(check_masked_cells_are_clear(member, band));
   const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
   const std::string name = shown_name_of(member.path);
   const bool wraps = has_signed_bytes(band);
@@ -93,7 +110,7 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
       member.hidden == 0 ||
       (into.keeps_values && (into.nodata == 0 || Snapshot::current()->options().nodata == 0));
   GDALRasterBandH mask = member.uses_mask && !invalid ? mask_of(band) : nullptr;
-  return check_each_value(band, mask, name, [&](double read) -> Result<> {
+  return check_each_value(band, mask, Among::shown, name, [&](double read) -> Result<> {
     const double value = wraps && read > INT8_MAX ? read - 256 : read;
     if (value == invalid && !leaves_zeros_out) {
       return fail(Problem::bad_input,

@@ -16,6 +16,7 @@ struct Conversion {
   std::optional<double> changes;  // A warp's no-data value, if it moves a class off that.
   bool keeps_values = true;       // Or else the VRT computes others, and nothing more is known.
   bool exposes_nodata = false;    // The VRT's pixel function would make a class of no-data.
+  bool spills_masked = false;     // Its masked cells would replace valid ones of a lower member.
 };
 
 // `vrt` describes `band`.
