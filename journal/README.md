@@ -27,6 +27,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 
 | The census | |
 |---|---|
+| [Fill, and background](fill.md) | One rule for undeclared padding, tried on 277 outlines. Land that is in no patch. |
 | [One folded index](folds.md) | What can become of each small patch, worked out once. It replaced graphs and chips. |
 | [Cheaper folds](cheap-folds.md) | Flat lists, one heap for an import, and jobs that touch fewer pages. Legends of 26 and 44 classes. |
 | [Packs that a border cuts](cut-packs.md) | Quicker cells, small folds and chips, raced. Chips came back, for the maps that get small regions. |
@@ -55,11 +56,15 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 
 | The cluster | |
 |---|---|
+| [A query is a read](queries.md) | One request with no record, whole or in parts, and several maps as layers. |
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
 | [Caches](caches.md) | The first jobs on a map in release 0.1, and finding the worker that had a leaf. |
 | [Bursts](bursts.md) | A burst waited for one pool that owned a city, and not for the brokers. |
 | [The engine](engine-lanes.md) | Independent NATS servers. |
 | [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
+| [Bounded queues](bounded-queues.md) | A crowd of impatient clients, and what a long queue cost the ledger. |
+| [Cold caches](cold-caches.md) | Workers that were too busy to become quick. |
+| [Hung reads](hung-reads.md) | Workers that took task after task, and hung on each. |
 | [The scheduling rules](scheduling-rules.md) | Each rule, its script, and what happens without it. |
 | [Recovery](recovery.md) | The extra wait under each fault, and a node that loses only the store. |
 | [Old and empty disks](old-disks.md) | Closing the case in which etcd loses a write. |
@@ -106,6 +111,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 |---|---|
 | [Regions](regions.md) | Polygons as landscapes of their own. |
 | [Sets of tiles](tile-sets.md) | Thousands of GeoTIFFs as one map, with each header read once. |
+| [Trying to break fill, true metres and legends](breaking-the-maps.md) | Clouds that have the padding's value were counted as land. |
 | [Mosaics](mosaics.md) | Either we place the tiles or GDAL does, and no cell size is guessed. |
 | [Files as people save them](files-as-people-save-them.md) | Legends and sites by their columns' titles, rings that touch, and features without names. |
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |

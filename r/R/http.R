@@ -29,30 +29,43 @@ download <- function(cluster, path, file) {
 fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = usual_retry_seconds, ...) {
   since <- Sys.time()
   most_bytes <- 0
-  patience <- 2
+  patience <- if (is_spent(cluster)) 5 else 2
+  pauses <- 0
   repeat {
     for (attempt in seq_along(cluster$servers)) {
       trouble <- ask_first_node(cluster, path, file, takes_seconds + patience, ...)
-      if (is.null(trouble)) return(invisible())
+      if (is.null(trouble)) {
+        note_success(cluster)
+        return(invisible())
+      }
+      if (!note_failure(cluster) && attempt < length(cluster$servers)) {
+        Sys.sleep(pause_seconds(pauses))
+        pauses <- pauses + 1
+      }
       cluster$servers <- c(cluster$servers[-1], cluster$servers[1])
       # The time that a download spends in getting further than before does not count.
       bytes <- max(0, if (is.null(trouble$is_refusal)) file.size(file), na.rm = TRUE)
-      if (bytes > most_bytes) since <- Sys.time()
+      if (bytes > most_bytes) {
+        since <- Sys.time()
+        pauses <- 0
+      }
       most_bytes <- max(most_bytes, bytes)
     }
     # One that keeps breaking off at the same place is no outage.
     seconds <- if (bytes > 0) min(retry_seconds, usual_retry_seconds) else retry_seconds
-    if (Sys.time() + trouble$pause > since + seconds) refuse(trouble$sentence)
-    Sys.sleep(trouble$pause)
+    pause <- trouble$pause + pause_seconds(pauses)
+    if (Sys.time() + pause > since + seconds) refuse(trouble$sentence)
+    Sys.sleep(pause)
+    pauses <- pauses + 1
     patience <- min(2 * patience, 30)
   }
 }
 
 # We cannot see how much of a body has arrived, as the kernel or a tunnel may hold megabytes. So if
 # a large one fails on a node that answers a small request, the line is given its time.
-ask_first_node <- function(cluster, path, file, silent_seconds, body = NULL, key = NULL) {
+ask_first_node <- function(cluster, path, file, silent_seconds, body = NULL, key = NULL, visitor = NULL) {
   send <- function(path, seconds, ...) {
-    try_node(paste0(cluster$servers[1], path), new_request(cluster, seconds, ...), file)
+    try_node(paste0(cluster$servers[1], path), new_request(cluster, seconds, ..., visitor = visitor), file)
   }
   trouble <- send(path, silent_seconds, body, key)
   bytes <- sum(nchar(body, "bytes"))
@@ -63,14 +76,14 @@ ask_first_node <- function(cluster, path, file, silent_seconds, body = NULL, key
 
 # Each has a connection of its own. curl keeps one pool for the whole session, and processes that
 # were forked from it, as by mclapply, would share a socket and read each other's answers.
-new_request <- function(cluster, silent_seconds, body = NULL, key = NULL) {
+new_request <- function(cluster, silent_seconds, body = NULL, key = NULL, visitor = NULL) {
   handle <- curl::new_handle(connecttimeout = silent_seconds, low_speed_time = silent_seconds,
                              low_speed_limit = 1, followlocation = FALSE,
                              fresh_connect = TRUE, forbid_reuse = TRUE)
   if (nzchar(cluster$ca_file)) curl::handle_setopt(handle, cainfo = cluster$ca_file)
   if (!is.null(body)) curl::handle_setopt(handle, copypostfields = charToRaw(enc2utf8(body)))
   headers <- c(Authorization = paste("Bearer", cluster$token), "Idempotency-Key" = key,
-               "Content-Type" = "application/json")
+               "Patchcensus-Visitor" = unname(visitor), "Content-Type" = "application/json")
   curl::handle_setheaders(handle, .list = as.list(headers))
 }
 
@@ -90,7 +103,7 @@ try_node <- function(url, handle, file) {
              "and use the host's name as the cluster knows it.")
     }
     return(list(sentence = paste0("No control node answers; check ", url, " (", answer, ")."),
-                pause = 0.2))
+                pause = 0))
   }
   headers <- curl::parse_headers_list(answer$headers)
   if (answer$status_code %in% 200:299) {
@@ -102,7 +115,7 @@ try_node <- function(url, handle, file) {
   sentence <- c(detail, paste0(url, " answered ", answer$status_code, "; is it a control node?"))[1]
   if (!answer$status_code %in% c(429, 502:504)) refuse(sentence)
   pause <- suppressWarnings(as.numeric(headers[["retry-after"]]))
-  list(sentence = sentence, pause = max(pause, 0.2, na.rm = TRUE), is_refusal = TRUE)
+  list(sentence = sentence, pause = max(pause, 0, na.rm = TRUE), is_refusal = TRUE)
 }
 
 # The user does not know the hidden folder in which a map is staged.

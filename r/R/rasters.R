@@ -83,13 +83,6 @@ ask_about_file <- function(file, ...) {
   jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", all_as_one, flags, "--", file)))
 }
 
-# The program's remedies are for files.
-with_advice_for_r <- function(sentence) {
-  if (!grepl("if its coordinates were kilometres", sentence, fixed = TRUE)) return(sentence)
-  paste0(sentence, " ; in R, give the path of its netCDF file, or convert a SpatRaster with: ",
-         "ext(x) <- as.vector(ext(x)) * 1000")
-}
-
 # stars holds a map with categories or colours as a factor, whose positions are not its classes.
 with_classes_as_numbers <- function(x) {
   for (layer in which(vapply(x, is.factor, TRUE))) {
@@ -155,8 +148,22 @@ raster_words <- function(map, folder, nodata = NULL) {
   # can refuse a fraction.
   levels(map) <- NULL
   terra::coltab(map) <- NULL
-  terra::writeRaster(map, file, datatype = "FLT8S", progress = 0, gdal = "TILED=YES")
+  write <- function(map) terra::writeRaster(map, file, datatype = "FLT8S", progress = 0, gdal = "TILED=YES", overwrite = TRUE)
+  write(map)
+  if (has_lost_its_kilometres(map, file)) {
+    caution("This map lies outside the area of its CRS unless its coordinates are kilometres, so they are taken as that; ",
+            "if they are metres, set crs(x) <- \"\".")
+    write(in_units_of_crs(map, c(1000, 1000)))
+  }
   c("--", file)
+}
+
+# terra and stars drop that unit from a netCDF file's coordinates. The program tells by where `file`,
+# which holds the map, then lies. Only a map beside the origin is worth asking about.
+has_lost_its_kilometres <- function(map, file) {
+  if (any(abs(as.vector(terra::ext(map))) > 2e4) || !isFALSE(terra::is.lonlat(map, warn = FALSE))) return(FALSE)
+  said <- tryCatch(ask_about_file(file, window = "0,0,1,1"), patchcensus_error = conditionMessage)
+  is.character(said) && grepl("if its coordinates were kilometres", said, fixed = TRUE)
 }
 
 # For a SpatRaster that was changed but still names its file. terra gives zeros for what a mask

@@ -49,10 +49,10 @@ Response no_such_route(const std::string& allowed_methods) {
 // that begins with a slash is no user's.
 void answer_anonymously(Services& services, const SharedExchange& exchange, std::string_view path,
                         std::function<void()> answer) {
-  services.throttle.post(std::string(path),
-                         [exchange, answer = std::move(answer)](const Throttle::Turn& /*turn*/) {
-                           if (!exchange->is_closed()) answer();
-                         });
+  services.throttle.post(
+      std::string(path),
+      {.work = [answer = std::move(answer)](const Throttle::Turn& /*turn*/) { answer(); },
+       .is_gone = [exchange] { return exchange->is_closed(); }});
 }
 
 void turn_away(Services& services, const SharedExchange& exchange, Response response) {
@@ -114,7 +114,7 @@ void handle_unless_unprovable(const ApiRoute& route, const Call& call) {
   }
   prove_for_a_client(call.context(), [&route, call](const Result<>& proven) {
     if (proven) return handle(route, call);
-    call.context().meters.refused_for_now += route.access == Access::submission ? 1 : 0;
+    call.context().meters.refused_for_now += call.is_submission ? 1 : 0;
     call.refuse(proven.error());
   });
 }
@@ -124,6 +124,7 @@ struct Request {
   SharedExchange exchange;
   Target target;
   std::vector<std::string> parts;
+  Instant arrived;
 
   [[nodiscard]] Call call_by(const Caller& caller, Services& services) const {
     const SharedExchange inner =
@@ -142,8 +143,19 @@ void admit(Services& services, const Request& request, const Result<Caller>& cal
                                 exchange->respond(problem_response(caller.error()));
                               });
   }
-  const Call call = request.call_by(*caller, services);
+  Call call = request.call_by(*caller, services);
+  call.arrived = request.arrived;
+  call.is_change = request.route.is_change();
+  call.is_submission = request.route.access == Access::submission;
+  call.must_be_heard = request.route.cannot_wait;
   call.exchange->count_for(caller->user);
+  if (!call.must_be_heard) {
+    if (call.exchange->is_closed()) return;
+    // New work goes first, so that the work that was accepted reaches its clients.
+    Throttle& throttle = services.throttle;
+    if (call.is_submission && throttle.is_overloaded(caller->user)) return call.shed();
+    if (throttle.has_no_room_for(caller->user)) return call.shed();
+  }
   const auto reserved = call.reserve(MeteredExchange::base_bytes);
   reserved ? handle_unless_unprovable(request.route, call) : call.refuse(reserved.error());
 }
@@ -181,7 +193,8 @@ void dispatch(Services& services, const SharedExchange& exchange) {
     const auto parts = match(route.path, target->path);
     if (!parts) continue;
     if (route.method == exchange->head().method) {
-      return follow(services, {route, exchange, *target, *parts});
+      return follow(services,
+                    {route, exchange, *target, *parts, services.control.context.loop.now()});
     }
     allowed_methods += fmt::format("{}{}", allowed_methods.empty() ? "" : ", ", route.method);
   }

@@ -10,6 +10,7 @@ namespace patchcensus {
 namespace {
 
 constexpr uint32_t max_waits_per_user = 4'000;
+constexpr Duration fresh_enough = std::chrono::milliseconds(500);
 
 // The deadline must also end a job that waits for the store, so that end cannot wait for marks.
 Revision to_be_marked(const JobRecord& job, Revision ended_at) {
@@ -52,19 +53,25 @@ void Jobs::status(const std::string& id, const Reply<JobStatus>& reply) {
   });
 }
 
-void Jobs::wait(const Caller& caller, const std::string& id, Duration longest,
-                const Reply<JobStatus>& reply) {
-  if (longest <= Duration{} || !context_.live().pending.contains(id)) return status(id, reply);
-  uint32_t& waits = waits_by_user_[caller.user];
-  if (waits >= max_waits_per_user) {
-    return reply(fail(Problem::overloaded, "You are waiting {} times at once; wait less.", waits));
+std::function<void()> Jobs::wait(const Caller& caller, const std::string& id, Duration longest,
+                                 const Reply<JobStatus>& reply) {
+  if (longest <= Duration{} || !context_.live().pending.contains(id)) {
+    status(id, reply);
+    return nullptr;
   }
-  ++waits;
-  waiters_[id][++tickets_] = [&waits, reply](Result<JobStatus> status) {
-    --waits;
+  if (const size_t waits = waiting_clients_.of(caller.user); waits >= max_waits_per_user) {
+    reply(fail(Problem::overloaded, "You are waiting {} times at once; wait less.", waits));
+    return nullptr;
+  }
+  waiting_clients_.on_begin(caller.user);
+  waiters_[id][++tickets_] = [this, user = caller.user, reply](Result<JobStatus> status) {
+    const bool has_ended = status && status->job.state != JobState::pending;
+    waiting_clients_.on_end(user, has_ended, context_.loop.now());
     reply(std::move(status));
   };
-  context_.loop.after(longest, [this, id, ticket = tickets_] { stop_waiting(id, ticket); });
+  const auto stop = [this, id, ticket = tickets_] { stop_waiting(id, ticket); };
+  context_.loop.after(longest, stop);
+  return stop;
 }
 
 void Jobs::stop_waiting(const std::string& id, uint64_t ticket) {
@@ -72,6 +79,8 @@ void Jobs::stop_waiting(const std::string& id, uint64_t ticket) {
   if (job == waiters_.end() || !job->second.contains(ticket)) return;
   const Reply<JobStatus> reply = job->second.extract(ticket).mapped();
   if (job->second.empty()) waiters_.erase(job);
+  // Any poll since the question came will do, and under load another would take long.
+  if (context_.loop.now() - last_poll_ < fresh_enough) return status(id, reply);
   context_.ledger.catch_up([this, id, reply](const Result<>& caught_up) {
     caught_up ? status(id, reply) : reply(fail(caught_up.error()));
   });
@@ -93,6 +102,7 @@ bool Jobs::awaits_other_nodes() const {
 }
 
 void Jobs::on_poll() {
+  last_poll_ = context_.loop.now();
   std::vector<std::string> ended;
   for (const auto& [id, waiters] : waiters_) {
     if (!context_.live().pending.contains(id)) ended.push_back(id);

@@ -12,6 +12,7 @@
 #include "control/proof/marked_changes.h"
 #include "control/scheduling/scheduler.h"
 #include "control/tokens.h"
+#include "control/waiting_clients.h"
 
 namespace patchcensus {
 
@@ -36,9 +37,10 @@ class Jobs {
   // Requires: the ledger has been caught up with since the question came.
   void status(const std::string& id, const Reply<JobStatus>& reply);
 
-  // Like status, but holds back a pending one until the job ends or `longest` has passed.
-  void wait(const Caller& caller, const std::string& id, Duration longest,
-            const Reply<JobStatus>& reply);
+  // Like status, but holds back a pending one until the job ends or `longest` has passed. If it
+  // does, it returns a function that ends the wait early.
+  std::function<void()> wait(const Caller& caller, const std::string& id, Duration longest,
+                             const Reply<JobStatus>& reply);
 
   // Replies with how the job ended, which may be as done. The job stops at once, but ends only on
   // proof. So while the store is away, it can be shown as pending and need not be hidden.
@@ -47,6 +49,7 @@ class Jobs {
   void list(const Caller& caller, const JobQuery& query, const Reply<JobPage>& reply);
 
   [[nodiscard]] bool awaits_other_nodes() const;
+  [[nodiscard]] const WaitingClients& waiting_clients() const { return waiting_clients_; }
 
   void on_poll();
   void end_those_cancelled();
@@ -66,8 +69,9 @@ class Jobs {
   MarkedChanges& marked_changes_;
   bool is_proving_ = false;                 // For the jobs that are cancelled.
   std::map<std::string, Waiters> waiters_;  // By job id.
-  std::map<std::string, uint32_t> waits_by_user_;
+  WaitingClients waiting_clients_{context_.settings.max_queue_time};
   uint64_t tickets_ = 0;
+  Instant last_poll_;
 };
 
 }  // namespace patchcensus

@@ -15,11 +15,6 @@ constexpr int64_t square_side = 64;
 // Stands for all values below 0 together.
 constexpr Code negatives = -1;
 
-bool is_usual_fill(Code code) {
-  constexpr std::array usual{99, 127, 128, 250, 254, 255, 999, 9'999, 32'767, 65'535};
-  return code <= 0 || std::ranges::count(usual, code) > 0;
-}
-
 // What the squares show of one value.
 struct Traces {
   uint64_t cells = 0;
@@ -114,27 +109,56 @@ class Evidence {
     return share_of_rim(own) > 0 && (own.enclosed < enough_patches || has_only_holes(own));
   }
 
+  // A 0 that leaves a corner to other values is often a sea.
+  [[nodiscard]] bool surrounds(Code code) const {
+    const Traces& own = of_value_.at(code);
+    if (code == 0) return own.corners >= 4 && share_of_rim(own) > 0.6;
+    return share_of_rim(own) > (own.corners >= 3 ? 0.5 : 0.9);
+  }
+
   [[nodiscard]] bool lies_as_padding(Code code) const {
     constexpr uint64_t least_land_cells = 32;
     const Traces& own = of_value_.at(code);
     const Traces all = total();
-    // With one other class, as on a map of forest, the value is the rest of the land. So is a 0
-    // in which the other classes are scattered, and seldom meet.
-    if (of_value_.size() < 3 || all.cells - own.cells < least_land_cells) return false;
+    if (of_value_.size() < 2 || all.cells - own.cells < least_land_cells) return false;
+    if (of_value_.size() == 2) return is_round_a_plot_of_one_class(code);
+    // A 0 in which the other classes are scattered, and seldom meet, is the rest of the land.
     const uint64_t faces_between_others = (all.land_faces - 2 * own.land_faces) / 2;
     if (code == 0 && faces_between_others <= std::min(own.land_faces / 8, 2 * all.enclosed))
       return false;
     // A class with this share of the rim would have had a few patches inland.
     const double share = share_of_rim(own);
+    // Exports give clouds and lakes the value of their padding.
+    if (surrounds(code) && is_rarely_a_class(code)) return true;
     const bool is_no_chance = share >= 1.0 / 16 && share * static_cast<double>(all.enclosed) >= 4;
     return has_only_holes(own) && (share > 0.5 || own.corners >= 4 || is_no_chance);
   }
 
  private:
+  // Classes that begin at 0 go on with 1 or 2. Amounts, such as tree cover, have many more values.
+  [[nodiscard]] bool is_rarely_a_class(Code code) const {
+    constexpr size_t least_amounts = 30;
+    if (code != 0) return code >= 254 || code <= -99;
+    const auto next = of_value_.upper_bound(0);
+    return of_value_.begin()->first == 0 && of_value_.size() < least_amounts && next->first > 2 &&
+           next->first <= UINT8_MAX;
+  }
+
   [[nodiscard]] Traces total() const {
     Traces all;
     for (const auto& [code, traces] : of_value_) all += traces;
     return all;
+  }
+
+  // A map of two values is mostly a mask, such as forest and not forest. But masks have their own
+  // usual values, and the land of a clipped plot reaches the raster's edge.
+  [[nodiscard]] bool is_round_a_plot_of_one_class(Code code) const {
+    const Traces& own = of_value_.at(code);
+    const auto& [other, land] =
+        of_value_.begin()->first == code ? *of_value_.rbegin() : *of_value_.begin();
+    const bool is_mask = other == 1 || other == 100 || is_usual_fill(other);
+    return !is_mask && own.corners >= 2 && land.edge_faces > 0 &&
+           own.enclosed + land.enclosed == 0 && share_of_rim(own) > 0.5;
   }
 
   // Where no-data surrounds the map, as after a warp, the rim runs along that.
@@ -264,6 +288,7 @@ class Sampler {
     FillSample sample{seen_};
     for (const Code code : seen_) {
       if (is_usual_fill(code) && each_.lies_as_padding(code)) sample.round_the_rim.insert(code);
+      if (is_usual_fill(code) && each_.surrounds(code)) sample.surrounding.insert(code);
     }
     sample.has_negative_border = std::distance(seen_.begin(), seen_.lower_bound(0)) > 1 &&
                                  with_negatives_joined_.lies_as_padding(negatives);
@@ -279,6 +304,12 @@ class Sampler {
 };
 
 }  // namespace
+
+// 48 is CORINE's, and 250 is NLCD's.
+bool is_usual_fill(Code code) {
+  constexpr std::array usual{48, 99, 127, 128, 250, 254, 255, 256, 999, 9'999, 32'767, 65'535};
+  return code <= 0 || std::ranges::count(usual, code) > 0;
+}
 
 bool FillSample::holds_percentages() const {
   constexpr int64_t least_percentages = 30;
