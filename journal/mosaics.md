@@ -45,3 +45,32 @@ Processor seconds of `run`, on three cores of a busy machine, three runs of each
 
 The mosaic with gaps first took 0.96 to 1.03 s against 0.81 to 0.87, since the gap's palette differed from the tiles'. Giving up their unused last byte mended that.
 Tiles of Int16 each have their own palette, and translating those is the 8% that is left. A masked VRT now goes through GDAL's block cache.
+
+## A second look
+
+**A rounded size in degrees can often be known.** Refusing every such list gave up mosaics that 0.3.0 had counted rightly. The files cannot say whether 0.008333 is rounded,
+but often that does not matter: if the error across each tile is under half a cell, resampling to 1/120 picks the very same cells. So a list is read on that grid if its corners
+lie on it and not on the stated one. A global map then has its 43,200 columns and wraps, whereas its VRT has 43,202.
+
+| Option | Outcome |
+|---|---|
+| Take the size from the corners, in any unit | Any two tiles fit some size. That was C81. |
+| Take the nearest whole number of cells to a degree | 0.000278 gives 3,597, on which corners at whole degrees lie too, and three columns of each tile would be lost. So the stated size must be within 0.05 of that number. |
+| Allow more than half a cell | `gdalwarp -tr 0.00833` makes tiles whose cells really have that size, and their last column would move. M83 stays refused. |
+
+**Four more ways to make a class of nothing**, each of which gave a wrong table in silence:
+
+- A pixel function over a gap, or over a member's no-data. Rather than list the functions, we ask GDAL for one cell far beyond the edge. If that is a class, no member may lack data.
+  A sum with the no-data value 0 passes, since that is a way to join tiles. So does a difference, which then takes a missing cell for 0.
+- `--nodata 0` excused unmarked gaps that a VRT above had rescaled to 10.
+- `gdalbuildvrt -addalpha` over masked tiles, or over a masked VRT: its alpha is a constant. In one case 854 of 3,450 cells were class 0.
+- `gdalbuildvrt -srcnodata` over masked tiles that overlap. It drops their masks from the cells, but keeps them in the mask.
+
+Our own advice to reproject a mosaic without a no-data value led to a refusal. It now adds an alpha band to the tiles first.
+
+The masks were found by 425 random chains of up to three `gdalbuildvrt`, `gdal_translate` and `gdalwarp`. Their tiles hold only 1, 2 and 3, so any other class is made up.
+Of the chains, 14 were refused that 0.3.0 had counted as GDAL shows them, all for want of a no-data value.
+
+**What held.** Nested lists with mixed no-data values and overlaps equal a mosaic painted with numpy, under `--fill` and under ranges, with Debian's GDAL and the wheel's. `--band NAME` works on a list.
+
+**Left.** A folder, and a list beneath a warp, still refuse a rounded size. A result does not say that GDAL computed its cells (M90): that needs a new field in the stored map.
