@@ -214,8 +214,9 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
   for (const VrtMember& member : vrt.members) {
     TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
     if (!inner.vrt) continue;
-    TRY(check_vrt(inner.band, *inner.vrt, checks, depth + 1,
-                  keeps_zeros && !member.changes_values && !exposes_nodata));
+    TRY(check_vrt(
+        inner.band, *inner.vrt, checks, depth + 1,
+        keeps_zeros && (!member.changes_values || member.only_multiplies) && !exposes_nodata));
     TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
   }
   TRY(check_marks_gaps(band, vrt, depth, keeps_zeros));

@@ -76,7 +76,9 @@ VrtMember member_of(const CPLXMLNode* source, const Rect& map,
           .hidden = number_at(source, "NODATA"),
           .uses_mask = has(source, "UseMaskBand"),
           .changes_values =
-              !only_places(source) || !std::ranges::all_of(children_of(source), only_places)};
+              !only_places(source) || !std::ranges::all_of(children_of(source), only_places),
+          .only_multiplies = number_at(source, "ScaleOffset") == 0 && !has(source, "LUT") &&
+                             !has(source, "ColorTableComponent")};
 }
 
 // Between cells, any method but the nearest neighbour mixes them.

@@ -36,6 +36,7 @@ struct VrtMember {
   std::optional<double> hidden;     // What lies beneath shows through the cells of this value.
   bool uses_mask = false;           // And through those that the member's mask hides.
   bool changes_values = false;      // By a scale, a lookup table or a filter.
+  bool only_multiplies = false;     // By a scale without an offset, so that 0 stays 0.
 
   // Its columns, rows and type of cells when the VRT was built. Empty if the VRT does not say.
   std::string built_from;
