@@ -11,6 +11,7 @@
 #include "raster/vrt/other_mosaics.h"
 #include "raster/vrt/sources.h"
 #include "raster/vrt/tile_list.h"
+#include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
 namespace {
@@ -38,8 +39,11 @@ bool only_describes_a_file(const VrtBand& vrt, const Rect& map) {
 }
 
 // We suggest --nodata only for the VRT that was named. Another's own value would become a class.
-Result<> check_marks_gaps(GDALRasterBandH band, const VrtBand& vrt, int depth) {
-  if (vrt.marks_gaps || Snapshot::current()->options().says_what_zero_is()) return {};
+// Without `keeps_zeros`, a VRT above this one turns its zeros into another value.
+Result<> check_marks_gaps(GDALRasterBandH band, const VrtBand& vrt, int depth, bool keeps_zeros) {
+  const RasterOptions& options = Snapshot::current()->options();
+  if (vrt.marks_gaps || options.nodata == no_data) return {};
+  if (keeps_zeros && options.says_what_zero_is()) return {};
   if (only_describes_a_file(vrt, rect_of(band))) return {};
   const std::string path = text_of(GDAL(GDALGetDescription)(GDAL(GDALGetBandDataset)(band)));
   const char* remedy =
@@ -84,6 +88,71 @@ Result<> check_passes_on_gaps(GDALRasterBandH band, const VrtBand& vrt, const Vr
               "value or its mask; make {0} again with gdalwarp -dstnodata VALUE, and with no other "
               "option about no-data.",
               vrt.name, inner.name);
+}
+
+// The alpha band of gdalbuildvrt -addalpha is a constant over each member, whatever that masks.
+Result<> check_alpha_keeps_masks(GDALRasterBandH band, const VrtBand& vrt, bool keeps_zeros) {
+  const RasterOptions& options = Snapshot::current()->options();
+  const auto masked = std::ranges::find_if(vrt.members, &VrtMember::uses_mask);
+  if (vrt.kind == VrtKind::warped || vrt.nodata || masked == vrt.members.end() ||
+      (keeps_zeros && options.says_what_zero_is()) || mask_of(band) == nullptr ||
+      (GDAL(GDALGetMaskFlags)(band) & GMF_ALPHA) == 0) {
+    return {};
+  }
+  TRY_ASSIGN(const auto alpha, read_vrt_band(mask_of(band)));
+  const auto is_constant = [](const VrtMember& member) {
+    return member.changes_values && !member.uses_mask;
+  };
+  if (!alpha || std::ranges::none_of(alpha->members, is_constant)) return {};
+  return fail(Problem::bad_input,
+              "The masked cells of {1} would count as class 0, since the alpha band of {0} ignores "
+              "its mask; make {0} again without -addalpha.",
+              vrt.name, shown_name_of(masked->path));
+}
+
+// For each member, whether GDAL paints it over an earlier one without heeding its mask, while the
+// VRT's mask still shows that earlier one.
+std::vector<bool> spilling_members(GDALRasterBandH band, const VrtBand& vrt) {
+  std::vector<bool> spills(vrt.members.size());
+  if (vrt.has_function || mask_of(band) == nullptr ||
+      Snapshot::current()->options().nodata == no_data)
+    return spills;
+  std::vector<Rect> places;
+  for (const VrtMember& member : vrt.members)
+    places.push_back(cells_of(member, 0.5, rect_of(band)));
+  const TileIndex index(places);
+  for (size_t i = 0; i < places.size(); ++i) {
+    spills[i] =
+        !vrt.members[i].uses_mask && !places[i].empty() && index.touching(places[i]).front() < i;
+  }
+  return spills;
+}
+
+// Asks GDAL for a cell beyond the VRT's edge, where no member has data.
+bool function_exposes_nodata(GDALRasterBandH band, const VrtBand& vrt) {
+  const RasterOptions& options = Snapshot::current()->options();
+  if (!vrt.has_function || options.nodata == no_data || mask_of(band) != nullptr) return false;
+  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
+  constexpr int64_t far = 1 << 30;
+  const Xml xml = xml_of(dataset);
+  GDAL(CPLSetXMLValue)(xml.get(), "#rasterXSize", std::to_string(far + 1).c_str());
+  char* const text = GDAL(CPLSerializeXMLTree)(xml.get());
+  const std::string root = "ROOT_PATH=" + folder_of(dataset).string();
+  const char* const how[] = {root.c_str(), nullptr};
+  const KeptErrorState state;
+  const ErrorTrap ignored;  // Reading the VRT itself will meet the same error.
+  const Dataset wider(GDAL(GDALOpenEx)(text, GDAL_OF_RASTER, nullptr, how, nullptr));
+  GDAL(VSIFree)(text);
+  if (!wider) return false;
+  GDALRasterBandH same = GDAL(GDALGetRasterBand)(wider.get(), GDAL(GDALGetBandNumber)(band));
+  std::array<double, 2> stored{};  // Wide enough for any type.
+  if (!read_values(same, {far, 0, 1, 1}, reinterpret_cast<uint8_t*>(stored.data()), 1))
+    return false;
+  double value = 0;
+  GDAL(GDALCopyWords64)(stored.data(), GDAL(GDALGetRasterDataType)(band), 0, &value, GDT_Float64, 0,
+                        1);
+  return !std::isnan(value) && value != (options.nodata ? options.nodata : vrt.nodata) &&
+         !options.fill.covers(value);
 }
 
 bool is_covered(const Rect& rect, std::span<const Rect> covers) {
@@ -138,25 +207,42 @@ Result<> check_member(const VrtMember& member, const Conversion& conversion, boo
   return {};
 }
 
-}  // namespace
-
-Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
-                            int depth) {
+Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks, int depth,
+                   bool keeps_zeros) {
+  const bool exposes_nodata = function_exposes_nodata(band, vrt);
   const bool is_warped = vrt.kind == VrtKind::warped;
   for (const VrtMember& member : vrt.members) {
     TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
     if (!inner.vrt) continue;
-    TRY(check_computed_vrt(inner.band, *inner.vrt, checks, depth + 1));
+    TRY(check_vrt(
+        inner.band, *inner.vrt, checks, depth + 1,
+        keeps_zeros && (!member.changes_values || member.only_multiplies) && !exposes_nodata));
     TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
   }
-  TRY(check_marks_gaps(band, vrt, depth));
+  TRY(check_marks_gaps(band, vrt, depth, keeps_zeros));
   if (depth == 0) TRY(check_keeps_its_nodata(band, vrt));
+  TRY(check_alpha_keeps_masks(band, vrt, keeps_zeros));
   TRY(check_share_a_grid(vrt));
   if (!is_warped) TRY(check_makes_up_no_cells(vrt, rect_of(band)));
-  for (const VrtMember& member : vrt.members) {
-    TRY(check_member(member, conversion_of(member, vrt, band), is_warped, checks));
+  const std::vector<bool> spills = spilling_members(band, vrt);
+  for (size_t i = 0; i < spills.size(); ++i) {
+    const VrtMember& member = vrt.members[i];
+    if (exposes_nodata && cells_of(member, rounding, rect_of(band)) != rect_of(band)) {
+      return fail(exposed_nodata(member));
+    }
+    Conversion conversion = conversion_of(member, vrt, band);
+    conversion.exposes_nodata = exposes_nodata;
+    conversion.spills_masked = spills[i];
+    TRY(check_member(member, conversion, is_warped, checks));
   }
   return {};
+}
+
+}  // namespace
+
+Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
+                            int depth) {
+  return check_vrt(band, vrt, checks, depth, /*keeps_zeros=*/true);
 }
 
 Error hidden_class(const VrtMember& member, double value) {
