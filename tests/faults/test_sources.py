@@ -151,6 +151,7 @@ def test_a_window_fetches_only_its_blocks_and_neighbours_together(patchcensus_pa
     places.ranges_served.clear()
     assert digest(places.url("http") + name) == digest(places.folder / name)
     assert len([size for size in places.ranges_served if size != 16 << 10]) <= 4 + 9  # The sample for fill.
+    assert max(places.ranges_served) <= 128 << 10
 
 
 @pytest.fixture(scope="module")
