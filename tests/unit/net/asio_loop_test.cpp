@@ -1,5 +1,6 @@
 #include "net/asio_loop.h"
 
+#include <gmock/gmock.h>
 #include <csignal>
 #include <latch>
 #include <thread>
