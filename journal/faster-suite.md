@@ -29,6 +29,22 @@ That suggests one minute to build, six for the first phase and six for the secon
 
 The first `tests/slowest.tsv` is rough. Its whole numbers are mostly guesses, and the others were measured on crowded cores. A whole run writes a better one.
 
+## The first whole run
+
+It passed in 1,001 s on an otherwise idle machine, at 7487df91. The release was already built. clang-tidy had no earlier passes, and the compiler cache held only part of the sanitizers' builds.
+
+| Stage | From, s | Took, s |
+|---|--:|--:|
+| Lint, layers and the manual | 1 | 16 |
+| Unit tests, and then the page | 17 | 157 + 134 |
+| clang-tidy | 17 | 363 |
+| Building with sanitizers, and then their tests | 17 | 569 + 153 |
+| End-to-end tests | 17 | 642 |
+| Tests that watch the clock | 739 | 132 |
+| Faults under load | 739 | 261 |
+
+The arithmetic above was wrong twice. The first phase took twelve minutes and not six, with the load near 100 while the compilers ran. The second took four and a half.
+
 ## What we did not do
 
 - **Overlap the fault trials with the other stages.** It would save most, but [the story `cores` has missed its minute](rare-failures.md#a-storys-target-took-over-its-minute) that way.
@@ -48,4 +64,4 @@ The first `tests/slowest.tsv` is rough. Its whole numbers are mostly guesses, an
 - **`test_a_backlog_of_costly_bodies_`** took 3.14 s of its 3 s, with eleven clusters on the three cores. It is one of those that now run in the quieter phase.
 - **The property tests and the fuzzers have a fixed seed** in `./dev test`. A fuzzer still stops by the clock, so a faster machine gets further along.
 - **With `pytest -v`, a process of xdist 3.1 can die as it starts,** with "signal only works in main thread". xdist then asks each process for its version first,
-  and the tests' code may land on a second thread. The process is replaced, and `./dev` does not pass `-v`.
+  and the tests' code may land on a second thread. `tests/conftest.py` now sets its handler only where SIGINT is ignored, which it never is in those processes.

@@ -13,7 +13,7 @@ All ran on 6 cores of a machine whose load average was 30 to 220, two or three a
   One version of the set must fit all layers. Queries and jobs on one version must also agree in names and warnings.
 - **`tests/faults` has the shapes `queries` and `s3-queries`,** and two faults that take S3 away for 20 s under warm queries. `./dev test` runs three faults on the first.
 
-In the trial `upgrade` alone, the judge now lets a result lack `background_cells`. Nobody else has read that change yet.
+In the trial `upgrade` alone, the judge now lets a result lack `background_cells`. A second reader accepted that, and that the judge counts a query as a read.
 The earlier trials keep their load. The new stories come last in a sweep, so that no other trial gets another seed.
 
 ## The runs
@@ -44,6 +44,20 @@ Queries whose map was purged beneath them got the right answer in three episodes
 a map that a pattern missed, an older set, an older map, a false 404, a 500, a revoked token, and two layers swapped. Two more had no room, since this trial has no takeover.
 
 **Not checked here:** promise 33, the store check, queries during a takeover or an upgrade, maps on different grids, and queries from the command line, Python or R.
+
+## After the last fixes
+
+These ran once each at 7487df91, on 32 cores with no other work: the first four side by side, and then the hostile user alone. None broke a promise.
+
+| Run | Seed | Faults | Jobs | Queries |
+|---|--:|--:|--:|--:|
+| `check.py`, `main restore copy` | 70301 | 29 | 1,622 | |
+| `check.py`, `queries`, for 600 s at most | 70303 | 54 | 2,444 | 3,708 |
+| `check.py`, `requests hard blind put-back upgrade`, from 0.3.0 | 70304 | 20 | 2,443 | |
+| `trial --shape s3-queries` | 70305 | 6 | 132 | 1,049 |
+| `hostile` | | | 1,968 | |
+
+Under attack the others' p99 was 1.53 s, against 0.79 s without.
 
 ## A region's cells depend on the other regions
 
