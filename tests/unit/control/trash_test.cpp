@@ -89,9 +89,12 @@ TEST_F(TrashTest, NoRecordIsCommittedThatDoesNotReadBack) {
                                          reply);
   }));
   const std::string id = submit_import(node);
-  const Transaction ending = ending_of_import(
-      node.control.context, node.control.context.live().pending.at(id), "attempt", map, {});
-  ASSERT_TRUE(etcd.transact(ending).value().held);
+  // An ending holds only on a current view, and the node's clock ticks meanwhile.
+  run_until([&] {
+    const Context& context = node.control.context;
+    const auto& job = context.live().pending.at(id);
+    return etcd.transact(ending_of_import(context, job, "attempt", map, {})).value().held;
+  });
   EXPECT_EQ(end_of(node, id).state, JobState::failed);
   EXPECT_FALSE(etcd.get(keys::maps + "land").value());
 }
