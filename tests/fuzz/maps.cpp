@@ -372,7 +372,12 @@ void run_upload(std::string_view input) {
   const auto import = Workloads(upload.store, {}).open(order);
   const Rect all = manifest->info.rect();
   if (!import || !conclude(**import, run_leaf(**import, all))) return;
-  const auto census = map.census(input.size());
+  // A manifest may state a distortion, for which named metrics are rightly refused.
+  Json job = Json::parse(jobs[input.size() % jobs.size()]);
+  auto census = map.census_of(job.dump().c_str());
+  job["map_units"] = true;
+  if (!census) census = map.census_of(job.dump().c_str());
+  CHECK(census, "an imported map is refused even in its own units");
   const auto outcome = conclude(*census, run_leaf(*census, all));
   CHECK(outcome, "an imported map cannot be counted: {}", outcome.error().message);
 }
