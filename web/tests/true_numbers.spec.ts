@@ -1,5 +1,6 @@
 // Each number on the page is about what it seems to be about.
 import { expect } from "@playwright/test";
+import { execFileSync } from "node:child_process";
 import { sample, test, type Cluster } from "./cluster";
 
 function doneJob(cluster: Cluster, ...words: string[]) {
@@ -25,6 +26,32 @@ test("two jobs' classes are paired by what they mean, and not by their numbers",
   ]);
   await expect(cells(/towns/).last()).toHaveText("");
   await expect(cells(/fields/).last()).toHaveText("");
+});
+
+test("one name does not pair different land", async ({ page, cluster }) => {
+  const a = doneJob(cluster, "hanover", "--group=habitat=23", "--group=towns=2", "--group=rest=*");
+  const b = doneJob(cluster, "hanover", "--group=habitat=12", "--group=rest=*");
+  await cluster.signIn(page, `jobs/${a.id}/${b.id}`);
+  for (const name of [/habitat/, /rest/])
+    await expect(page.getByLabel("Class by class").getByRole("row", { name })).toHaveCount(2);
+});
+
+test("a patch's card follows the units of the form", async ({ page, cluster }) => {
+  const mercator = `${cluster.dir}/mercator.tif`;
+  execFileSync("gdalwarp", ["-q", "-t_srs", "EPSG:3857", sample("clc.tif"), mercator]);
+  cluster.run("import", mercator, "--name=mercator");
+  const [onTheMap, onTheGround] = [["--map-units"], []].map(
+    (words) => cluster.census("mercator", ...words).landscape.largest_patches[0],
+  );
+  const request = encodeURIComponent(JSON.stringify({ map_units: true }));
+  await cluster.signIn(
+    page,
+    `maps/mercator?patch=${onTheMap.col},${onTheMap.row}&census=${request}`,
+  );
+  const area = page.getByRole("complementary", { name: "The patch" }).getByTitle(/^area_ha/);
+  await expect(area).toHaveAttribute("title", new RegExp(`: ${Math.floor(onTheMap.area_ha)}`));
+  await page.getByRole("button", { name: "Remove map_units" }).click();
+  await expect(area).toHaveAttribute("title", new RegExp(`: ${Math.floor(onTheGround.area_ha)}`));
 });
 
 test("a link waits once its map has been replaced", async ({ page, cluster }) => {

@@ -8,7 +8,7 @@ import type { Trace } from "./trace";
 export type PatchRow = Record<string, number | null>;
 
 const NOT_FOR_ONE_PATCH = Object.fromEntries(
-  "bbox regions region_field radii grid medians labels polygons links geoparquet min_area"
+  "bbox regions region region_field radii grid medians labels polygons links geoparquet min_area"
     .split(" ")
     .map((name) => [name, undefined]),
 );

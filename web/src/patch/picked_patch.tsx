@@ -82,7 +82,7 @@ export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps
   }));
   const trace = traced.value?.trace;
   const measured = useLoad(
-    `${key} ${!!trace} ${request.edge_depth} ${request.convention}`,
+    `${key} ${!!trace} ${request.edge_depth} ${request.convention} ${request.map_units}`,
     async (signal) => (trace ? { row: await measure(trace, plane, request, signal) } : undefined),
   );
   const show = () =>
@@ -92,7 +92,8 @@ export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps
     if (pick.fly) show();
   }, [traced.value]);
   const row = measured.value?.row;
-  const isCut = !!trace && touchesWindow(trace.box, area, plane);
+  // What could not be traced may reach any side.
+  const isCut = !!trace && touchesWindow(trace.whole ? trace.box : area, area, plane);
   const error = traced.error ?? measured.error;
   return (
     <>
@@ -107,8 +108,8 @@ export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps
         </div>
         {isCut && (
           <p>
-            <strong>Only the part inside the window.</strong> The patch reaches the window's edge,
-            and may go on beyond it.
+            <strong>Only the part inside the window.</strong> The patch may go on beyond the
+            window's edge.
           </p>
         )}
         {row && <Metrics row={row} request={request} />}

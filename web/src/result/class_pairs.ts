@@ -3,6 +3,7 @@
 // A number alone does not say: the first group of one job may be forest, and of the other towns.
 import type { Census, ClassResult, Job, Subject } from "../api/types";
 import type { Group, Groups } from "../map/classes";
+import { ALL_OTHERS, groupsIn } from "../map/rules";
 
 export interface Pair {
   group: Group;
@@ -22,10 +23,27 @@ const membersOf = ({ ofClass }: Groups, code: number) =>
 
 const rulesOf = ({ request }: Job) => JSON.stringify([request.reclass, request.group]);
 
+const isTheRest = ({ job }: Counted, subject: ClassResult) =>
+  !!groupsIn(job.request)[subject.class - 1]?.classes.includes(ALL_OTHERS);
+
+const namesOf = ({ job }: Counted) =>
+  groupsIn(job.request)
+    .map(({ name }) => name.toLowerCase())
+    .sort()
+    .join();
+
 /** Each test that two classes are the same, the surest first. */
 function likenesses(a: Counted, b: Counted): ((x: ClassResult, y: ClassResult) => boolean)[] {
+  // A name proves nothing if one map's classes say otherwise, or if it stands for a different rest.
+  const differ = (x: ClassResult, y: ClassResult) =>
+    (isTheRest(a, x) && isTheRest(b, y) && namesOf(a) !== namesOf(b)) ||
+    (a.job.version === b.job.version &&
+      a.groups.ofClass.length > 0 &&
+      !a.groups.ofClass.some(
+        (own, i) => own?.code === x.class && b.groups.ofClass[i]?.code === y.class,
+      ));
   const shareAName = (x: ClassResult, y: ClassResult) =>
-    !!x.name && x.name.toLowerCase() === y.name?.toLowerCase();
+    !!x.name && x.name.toLowerCase() === y.name?.toLowerCase() && !differ(x, y);
   return [
     (x, y) => {
       const members = membersOf(a.groups, x.class);

@@ -44,6 +44,7 @@ export function requestWords({ kind, request, request_omits = [] }: Job): string
     request.edge_depth && `edge depth ${request.edge_depth}`,
     request.min_cells && `patches of ${count(request.min_cells, "cell")} or more`,
     request.count_boundary && "boundary as edge",
+    request.map_units && "in map units",
     request.radii && `radii of ${request.radii.join(", ")}`,
     request.convention === "landscapemetrics" && "as landscapemetrics",
     ...request_omits.map((name) => `a long ${name}`),
