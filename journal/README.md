@@ -115,6 +115,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Regions](regions.md) | Polygons as landscapes of their own. |
 | [Sets of tiles](tile-sets.md) | Thousands of GeoTIFFs as one map, with each header read once. |
 | [Trying to break fill, true metres and legends](breaking-the-maps.md) | Clouds that have the padding's value were counted as land. |
+| [The wrong answers that were left](last-wrong-answers.md) | More fill is asked about, and what stays a limit looks just like a sound map. |
 | [Mosaics](mosaics.md) | Either we place the tiles or GDAL does, and no cell size is guessed. |
 | [Files as people save them](files-as-people-save-them.md) | Legends and sites by their columns' titles, rings that touch, and features without names. |
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |

@@ -15,7 +15,7 @@ True metres, background and mosaics held. Fill did not, where clouds or lakes ha
 | A legend in Excel's plain CSV | Refused for its encoding | Still refused, with the remedy. We tried Windows-1252 unless three high bytes stood in a row, and took it out: that guess garbles Polish and Czech names in silence |
 | `fill=[0, 255]` in Python | Refused, though R takes it | Read |
 | A zipped map whose `.msk` differs from its name in case | The result said "with a mask", and counted the masked cells. GDAL lists the folder only when asked for something like the no-data value, and a call that did so by chance had gone | The reader asks for it first |
-| One `--group` alone | `pland` 100 and `ed` 0 | The same, with a warning. It is the known issue G90 |
+| One `--group` alone | `pland` 100 and `ed` 0 | The same, with a warning. [That is by definition](bug-g90-lone-group.md) |
 
 Two first attempts were too eager:
 
@@ -37,7 +37,9 @@ We did not refuse a lone group, since the manual of 0.3.0 defines it so and uses
 | Background with cores, grids, windows and medians; Mercator with buffers | `run`, `query` and `submit` agree |
 | Legends with several numeric columns | Never another class's name |
 
-## What is left
+## What was left
+
+[A later page](last-wrong-answers.md) takes up the first four.
 
 - Padding of 0 with many holes, beside classes 1 and 2 and without a legend, looks like an island with lakes, and is counted. So is 255 that lies only inland.
 - A depth is measured on the map where lengths are distorted by under a tenth. At 4% that left out a ring of cells, and gave a third more core than on the ground.

@@ -557,6 +557,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Z70: QGIS still counted other cells than the layer's](bug-z70-changes-that-the-comparison-missed.md)
 - [Z71: QGIS could count the new map on a server while the layer showed the old](bug-z71-map-replaced-on-a-server.md)
 - [Z72, Z73: Python guessed a file's unit, and R missed its field](bug-z72-regions-in-python-and-r.md)
+- [G90: one group alone is the whole landscape](bug-g90-lone-group.md)
+- [M90: a result does not say that GDAL computed its cells](bug-m90-computed-cells.md)
 - [Z74: `Result.regions` cannot be saved as a GeoPackage if the polygons have a column `region` (open)](bug-z74-column-named-region.md)
 - [Z75: QGIS refused polygons in a plain `.sqlite`](bug-z75-polygons-in-sqlite.md)
 - [Z76: a disk that filled at the wrong moment cost a GeoPackage its old table](bug-z76-disk-that-fills-under-a-geopackage.md)

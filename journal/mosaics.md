@@ -73,4 +73,4 @@ Of the chains, 14 were refused that 0.3.0 had counted as GDAL shows them, all fo
 
 **What held.** Nested lists with mixed no-data values and overlaps equal a mosaic painted with numpy, under `--fill` and under ranges, with Debian's GDAL and the wheel's. `--band NAME` works on a list.
 
-**Left.** A folder, and a list beneath a warp, still refuse a rounded size. A result does not say that GDAL computed its cells (M90): that needs a new field in the stored map.
+**Left.** A folder, and a list beneath a warp, still refuse a rounded size.

@@ -9,6 +9,7 @@ layers_of <- function(x) {
   need_package("terra")
   if (inherits(x, "stars_proxy")) x <- as_stars_means_it(x)
   if (inherits(x, "stars") && !inherits(x, "stars_proxy")) {
+    check_warp_kept_classes(x)
     x <- with_classes_as_numbers(x)
     if (length(dim(x)) > 3) return(layers_of(slices_of(x)))
     x <- with_layers_as_bands(x)
@@ -83,6 +84,20 @@ ask_about_file <- function(file, ...) {
   jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", all_as_one, flags, "--", file)))
 }
 
+# st_warp(use_gdal = TRUE) can turn a factor into the positions of its levels, which begin at 1. All
+# that shows is the name of its temporary file.
+check_warp_kept_classes <- function(x) {
+  for (layer in grep("^file[0-9a-f]{6,}[.]tif$", names(x))) {
+    if (is.factor(x[[layer]])) next
+    values <- setdiff(unique(as.vector(x[[layer]])), c(0, NA, NaN))
+    if (length(values) %in% 2:255 && all(values == round(values)) && (min(values) == 1 || max(values) > 999)) {
+      refuse("st_warp(use_gdal = TRUE) numbers the classes of a factor afresh, and these may be such numbers: ",
+             toString(sort(values), width = 60), "; warp the map with use_gdal = FALSE. If they are its classes, ",
+             "confirm that with names(x) <- \"cover\".")
+    }
+  }
+}
+
 # stars holds a map with categories or colours as a factor, whose positions are not its classes.
 with_classes_as_numbers <- function(x) {
   for (layer in which(vapply(x, is.factor, TRUE))) {
@@ -151,7 +166,7 @@ raster_words <- function(map, folder, nodata = NULL) {
   write <- function(map) terra::writeRaster(map, file, datatype = "FLT8S", progress = 0, gdal = "TILED=YES", overwrite = TRUE)
   write(map)
   if (has_lost_its_kilometres(map, file)) {
-    caution("This map lies outside the area of its CRS unless its coordinates are kilometres, so they are taken as that; ",
+    caution("This map lies off the land of its CRS unless its coordinates are kilometres, so they are taken as that; ",
             "if they are metres, set crs(x) <- \"\".")
     write(in_units_of_crs(map, c(1000, 1000)))
   }

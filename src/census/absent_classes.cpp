@@ -55,13 +55,18 @@ std::vector<Rect> chunks_to_search(const CellSource& source, const RegionSet* re
 // A file may name only the classes that matter to the user, but a product's legend is complete.
 std::vector<std::string> warnings_about_legend(const Job& job, const Totals& totals) {
   const Json product = job.request.value("legend", Json());
-  if (!product.is_string() || job.request.contains("reclass") || !job.group_names.empty())
-    return {};
+  if (job.legend.empty() || job.request.contains("reclass") || !job.group_names.empty()) return {};
   std::vector<Code> lacking;
   for (const auto& [code, of_class] : totals.classes) {
     if (is_class(code) && !job.legend.contains(code)) lacking.push_back(code);
   }
   if (lacking.empty()) return {};
+  if (!product.is_string()) {
+    if (lacking.size() < totals.classes.size()) return {};
+    return {
+        fmt::format("The legend has none of the classes here: {}; check that it is the map's own.",
+                    some_of(lacking))};
+  }
   return {fmt::format(
       "The legend {} lacks some of the map's classes: {}; check that it is the map's own.",
       product.get<std::string>(), some_of(lacking))};
@@ -69,8 +74,9 @@ std::vector<std::string> warnings_about_legend(const Job& job, const Totals& tot
 
 // A table of patches is the usual reason to keep one group alone, and is not changed by that.
 bool has_shares_of_a_lone_group(const Job& job) {
-  constexpr std::array<std::string_view, 7> of_the_rest{"default", "all", "pland", "lpi",
-                                                        "ed",      "te",  "mesh"};
+  constexpr auto of_the_rest = std::to_array<std::string_view>(
+      {"default", "all", "everything", "cores", "pland", "lpi", "pd", "ed", "te", "cwed", "mesh",
+       "mesh_cbc", "division", "split", "cpland", "dcad"});
   return job.group_names.size() == 1 && job.reclass.others == no_data && !job.has_tables() &&
          (job.metrics.empty() ||
           std::ranges::find_first_of(job.metrics, of_the_rest) != job.metrics.end());

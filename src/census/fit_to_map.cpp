@@ -176,6 +176,12 @@ Result<> fit_to_map(Job& job, MapInfo& map) {
     TRY_ASSIGN(job.window, window_of(job.get<std::array<double, 4>>(bbox), map));
   }
   TRY(check_window(job, map));
+  if (map.cell.spoiled.any() && !map.distortion && !job.map_units) {
+    return fail(Problem::failed,
+                "An earlier version imported this map, and judging how its projection distorts "
+                "sizes needs GDAL; install it, on every node of a cluster, or for sizes on the "
+                "map, give --map-units.");
+  }
   if (map.cell.spoiled.any() && job.window && !job.map_units && map.scales.empty() &&
       !map.crs_wkt.empty()) {
     return fail(Problem::failed,

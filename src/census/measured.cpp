@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "grid/computed_cells.h"
 #include "metrics/ruler.h"
 
 namespace patchcensus {
@@ -31,6 +32,7 @@ Json how_cells_were_read(const MapInfo& map) {
       (map.wraps || map.turn_cols > 0) && (!map.ground || map.is_cylindrical)) {
     facts["turn_cols"] = turn;
   }
+  if (std::ranges::count(map.warnings, note_on_computed_cells) > 0) facts["computed"] = true;
   if (map.is_cylindrical) facts["measured_by_row"] = true;
   if (const Distortion worst = map.distortion.value_or(Distortion()); worst != Distortion()) {
     facts["distortion"] = {{"area", worst.area / 1000.0}, {"length", worst.length / 1000.0}};

@@ -12,6 +12,7 @@
 #include "census/measured.h"
 #include "census/measured_map.h"
 #include "census/region_job.h"
+#include "grid/computed_cells.h"
 
 namespace patchcensus {
 namespace {
@@ -202,6 +203,7 @@ void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
     return each.find("class 0 looks like the fill") != each.npos &&
            !is_class(reclassed(job.asked_reclass(), 0));
   });
+  std::erase(of_map, note_on_computed_cells);
   add_warnings(of_map, json);
   if (auto sizes = warning_about_sizes(job, map); !sizes.empty()) add_warnings({sizes}, json);
   add_warnings(job.warnings, json);

@@ -127,11 +127,12 @@ std::string how_cells_were_read(const Json& run) {
   };
   const std::vector<double> values = map.at("nodata");
   return fmt::format(
-      "Cells of {} x {} {}; no-data value {}; {}", side(0), side(1),
+      "Cells of {} x {} {}{}; no-data value {}; {}", side(0), side(1),
       map.at("unit").is_null()
           ? "in an unknown unit"
           : map.at("unit").get<std::string>() +
                 (map.contains("measured_by_row") ? "s on the map, measured on the ground" : "s"),
+      map.contains("computed") ? ", as GDAL computed them" : "",
       values.empty() ? "none" : fmt::format("{}", fmt::join(values, " and ")),
       map.at("mask") ? "with a mask" : "no mask");
 }

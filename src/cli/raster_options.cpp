@@ -35,27 +35,27 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
   return open_tile_set(folder, headers);
 }
 
-// For a map whose reader applies the job's reclass.
-Result<std::optional<FillSample>> sample_as_stored(const std::string& path, RasterOptions options) {
-  for (const Reclass& reclass : {Reclass(), ranges_for_sampling()}) {
-    options.reclass = reclass;
-    TRY_ASSIGN(const auto map, open_files(path, options));
-    if (auto sample = sample_if_readable(*map); !sample || *sample) return sample;
-  }
-  return std::nullopt;
-}
-
 Result<std::shared_ptr<const CellSource>> open_and_ask_about_fill(const std::string& path,
                                                                   const RasterOptions& options,
                                                                   const Legend& chosen) {
-  TRY_ASSIGN(std::shared_ptr<const CellSource> map, open_files(path, options));
-  if (options.settles_fill()) return map;
-  const bool is_reclassed = was_read_with(options.reclass, *map);
-  TRY_ASSIGN(const auto sample,
-             is_reclassed ? sample_as_stored(path, options) : sample_if_readable(*map));
+  const FillQuestion::OpenWith open_with = [&](const Reclass& reclass) {
+    RasterOptions changed = options;
+    changed.reclass = reclass;
+    return open_files(path, changed);
+  };
+  if (options.settles_fill()) return open_with(options.reclass);
+  TRY_ASSIGN(auto stored,
+             open_with(options.reclass.covers_fractions() ? Reclass() : options.reclass));
+  const bool is_reclassed = was_read_with(options.reclass, *stored);
+  TRY_ASSIGN(FillSample sample, sample_for_fill(*stored));
+  if (is_reclassed && sample.is_partial) {
+    TRY_ASSIGN(stored, open_with(ranges_for_sampling()));
+    TRY_ASSIGN(sample, sample_for_fill(*stored));
+  }
   const FillQuestion question(options.fill, options.reclass, chosen);
-  if (sample) TRY(question.ask(map->info(), *sample));
-  return is_reclassed ? map : question.watch(map, sample.value_or(FillSample()));
+  TRY(question.ask(stored->info(), sample));
+  if (is_reclassed) return question.watch_reclassed(stored->info(), sample, open_with);
+  return question.watch(stored, sample);
 }
 
 // Tiles may come with a manifest of their own. Ours begins with the tag of its format, and even if

@@ -123,6 +123,9 @@ std::map<Code, Error> FillQuestion::never_classes(const MapInfo& map,
   for (const Code code : fill_beside(chosen_, sample)) {
     add(code, "looks like fill, since the legend has every other value of the map");
   }
+  if (sample.is_255_stray && !sample.round_the_rim.contains(UINT8_MAX)) {
+    add(UINT8_MAX, "is often no-data, and is not mixed with the other values as a class would be");
+  }
   return questions;
 }
 
@@ -140,7 +143,7 @@ Result<> FillQuestion::ask(const MapInfo& map, const FillSample& sample) const {
   }
   const auto padding = std::ranges::find_if(sample.round_the_rim, is_open);
   if (padding == sample.round_the_rim.end()) return {};
-  return fail(question(fmt::format("The map's value {} lies only round its rim, like the fill "
+  return fail(question(fmt::format("The map's value {} lies round its rim, like the fill "
                                    "around a clipped map, but is not declared as no-data",
                                    *padding),
                        std::to_string(*padding)));
@@ -153,11 +156,20 @@ std::shared_ptr<const CellSource> FillQuestion::watch(std::shared_ptr<const Cell
   return std::make_shared<WatchedSource>(std::move(map), std::move(refused));
 }
 
-Result<std::optional<FillSample>> sample_if_readable(const CellSource& map) {
-  auto sample = sample_for_fill(map);
-  if (sample) return std::move(*sample);
-  if (sample.error().problem == Problem::unavailable) return fail(sample.error());
-  return std::nullopt;
+Result<std::shared_ptr<const CellSource>> FillQuestion::watch_reclassed(
+    const MapInfo& map, const FillSample& sample, const OpenWith& open_with) const {
+  // Each such value is read as a class of its own, which no rule makes.
+  Reclass marking = reclass_;
+  const std::set<Code> taken = reclass_.merged_into();
+  std::map<Code, Error> refused;
+  Code mark = max_code - 1'000;
+  for (const auto& [code, error] : never_classes(map, sample)) {
+    while (taken.contains(mark) || reclass_.singles.contains(mark)) --mark;
+    marking.singles[code] = mark;
+    refused[mark--] = error;
+  }
+  TRY_ASSIGN(auto marked, open_with(marking));
+  return std::make_shared<WatchedSource>(std::move(marked), std::move(refused));
 }
 
 Reclass ranges_for_sampling() {

@@ -1,11 +1,12 @@
 // Refuses a map that seems to hold fill, until the user has said what that value is.
 //
 // A value is asked about if it lies only round the rim (fill_sample.h), or if no map of this kind
-// has such a class: -9999, a 255 among percentages, a value that the map itself names "No data",
-// usual fill that alone is missing from the legend, or what a no-data value that the cells' type
-// cannot hold became when it was stored.
+// has such a class: -9999, a stray 255, a 255 among percentages, a value that the map itself
+// names "No data", usual fill that alone is missing from the legend, or what a no-data value that
+// the cells' type cannot hold became when it was stored.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "grid/fill.h"
@@ -28,6 +29,11 @@ class FillQuestion {
   [[nodiscard]] std::shared_ptr<const CellSource> watch(std::shared_ptr<const CellSource> map,
                                                         const FillSample& sample) const;
 
+  // The same for a map whose reader applies the reclass, and so would hide such values.
+  using OpenWith = std::function<Result<std::shared_ptr<const CellSource>>(const Reclass&)>;
+  [[nodiscard]] Result<std::shared_ptr<const CellSource>> watch_reclassed(
+      const MapInfo& map, const FillSample& sample, const OpenWith& open_with) const;
+
  private:
   [[nodiscard]] bool is_settled(Code code, const MapInfo& map) const;
   [[nodiscard]] std::map<Code, Error> never_classes(const MapInfo& map,
@@ -38,10 +44,6 @@ class FillQuestion {
   Reclass reclass_;
   Legend chosen_;
 };
-
-// Cells that cannot be read are left to the job that needs them, so only an outage is an error.
-// Nothing if there were such cells.
-[[nodiscard]] Result<std::optional<FillSample>> sample_if_readable(const CellSource& map);
 
 // For a map of measurements, whose values are no classes. Usual values of fill stay as they are,
 // and the others fall into narrow ranges, so that the map can be sampled.

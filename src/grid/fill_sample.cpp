@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <map>
+#include <ranges>
 #include <utility>
 
 #include "grid/disjoint_sets.h"
@@ -11,6 +12,8 @@ namespace {
 
 constexpr uint64_t small_map_cells = 1 << 18;
 constexpr int64_t square_side = 64;
+constexpr uint64_t many_patches = 32;
+constexpr size_t least_amounts = 30;  // A map of amounts, such as tree cover, has this many values.
 
 // Stands for all values below 0 together.
 constexpr Code negatives = -1;
@@ -24,6 +27,7 @@ struct Traces {
   uint64_t land_faces = 0;      // Towards other values.
   uint64_t enclosed = 0;        // Patches that touch neither no-data nor the side of their square.
   uint64_t enclosed_4_way = 0;  // The same, if cells do not join at their corners.
+  uint64_t cells_within_land = 0;  // In a row, from the first to the last cell that is not 0.
 
   void operator+=(const Traces& other) {
     cells += other.cells;
@@ -33,12 +37,25 @@ struct Traces {
     land_faces += other.land_faces;
     enclosed += other.enclosed;
     enclosed_4_way += other.enclosed_4_way;
+    cells_within_land += other.cells_within_land;
   }
 };
 
 int sides_at(int64_t col, int64_t row, const Rect& rect) {
   return int{col == rect.col} + int{col + 1 == rect.end_col()} + int{row == rect.row} +
          int{row + 1 == rect.end_row()};
+}
+
+void count_within_land(const Cells& square, const Palette& palette,
+                       std::array<Traces, 256>& of_byte) {
+  const auto is_land = [&](uint8_t byte) { return palette[byte] != 0 && palette[byte] != no_data; };
+  const Rect& rect = square.rect();
+  for (int64_t row = 0; row < rect.rows; ++row) {
+    const uint8_t* end = square.data() + (row + 1) * rect.cols;
+    const uint8_t* cell = std::find_if(end - rect.cols, end, is_land);
+    while (end > cell && !is_land(end[-1])) --end;
+    for (; cell < end; ++cell) ++of_byte[*cell].cells_within_land;
+  }
 }
 
 // For each byte of one square of `map`.
@@ -89,7 +106,15 @@ std::array<Traces, 256> traces_in(const Cells& square, const Palette& palette, c
     join_if_alike(cell - cols, cell - 1);
   }
   count_patches(&Traces::enclosed);
+  count_within_land(square, palette, of_byte);
   return of_byte;
+}
+
+// Whether there are other classes, and their numbers end well before 255.
+bool leave_255_apart(std::set<Code> values) {
+  values.erase(UINT8_MAX);
+  return values.size() >= 2 && values.size() < 2 * least_amounts && *values.begin() >= 0 &&
+         *values.rbegin() <= 230;
 }
 
 class Evidence {
@@ -106,7 +131,8 @@ class Evidence {
   [[nodiscard]] bool is_in_doubt(Code code) const {
     constexpr uint64_t enough_patches = 8;
     const Traces& own = of_value_.at(code);
-    return share_of_rim(own) > 0 && (own.enclosed < enough_patches || has_only_holes(own));
+    return (share_of_rim(own) > 0 || stands_apart(code)) &&
+           (own.enclosed < enough_patches || has_only_holes(own));
   }
 
   // A 0 that leaves a corner to other values is often a sea.
@@ -126,18 +152,44 @@ class Evidence {
     const uint64_t faces_between_others = (all.land_faces - 2 * own.land_faces) / 2;
     if (code == 0 && faces_between_others <= std::min(own.land_faces / 8, 2 * all.enclosed))
       return false;
-    // A class with this share of the rim would have had a few patches inland.
-    const double share = share_of_rim(own);
     // Exports give clouds and lakes the value of their padding.
-    if (surrounds(code) && is_rarely_a_class(code)) return true;
-    const bool is_no_chance = share >= 1.0 / 16 && share * static_cast<double>(all.enclosed) >= 4;
-    return has_only_holes(own) && (share > 0.5 || own.corners >= 4 || is_no_chance);
+    if (surrounds(code) && (is_rarely_a_class(code) || (code == 0 && is_zero_scarce_within_land())))
+      return true;
+    const double share = share_of_rim(own);
+    // Among very many values, some lie on the rim alone by chance.
+    const bool is_sliver =
+        own.enclosed == 0 && own.cells > 1 && of_value_.size() < 2 * least_amounts;
+    const bool is_nick = is_sliver && own.corners > 0 && all.enclosed >= many_patches;
+    // A class with this share of the rim would have had a few patches inland.
+    const bool is_no_chance =
+        (share >= 1.0 / 16 || is_sliver) && share * static_cast<double>(all.enclosed) >= 4;
+    return has_only_holes(own) && (share > 0.5 || own.corners >= 4 || is_nick || is_no_chance);
+  }
+
+  // A class is mixed with the others, so it reaches the rim, and has about as many patches.
+  [[nodiscard]] bool is_stray(Code code) const {
+    if (!stands_apart(code)) return false;
+    const Traces& own = of_value_.at(code);
+    const uint64_t of_others = total().enclosed_4_way - own.enclosed_4_way;
+    const bool has_few_patches = 8 * own.enclosed_4_way * (of_value_.size() - 1) < of_others;
+    return of_others >= many_patches &&
+           (share_of_rim(own) == 0 || (has_few_patches && 8 * own.land_faces < total().land_faces));
   }
 
  private:
-  // Classes that begin at 0 go on with 1 or 2. Amounts, such as tree cover, have many more values.
+  [[nodiscard]] bool stands_apart(Code code) const {
+    const auto values = std::views::keys(of_value_);
+    return code == UINT8_MAX && leave_255_apart({values.begin(), values.end()});
+  }
+
+  // A class that holds nearly all of the rim would hold much of the rest too.
+  [[nodiscard]] bool is_zero_scarce_within_land() const {
+    return of_value_.size() < least_amounts &&
+           3 * of_value_.at(0).cells_within_land < total().cells_within_land;
+  }
+
+  // Classes that begin at 0 go on with 1 or 2.
   [[nodiscard]] bool is_rarely_a_class(Code code) const {
-    constexpr size_t least_amounts = 30;
     if (code != 0) return code >= 254 || code <= -99;
     const auto next = of_value_.upper_bound(0);
     return of_value_.begin()->first == 0 && of_value_.size() < least_amounts && next->first > 2 &&
@@ -189,20 +241,19 @@ class Sampler {
   explicit Sampler(const CellSource& map) : map_(map), whole_(map.info().rect()) {}
 
   [[nodiscard]] Result<FillSample> run() {
-    if (whole_.cell_count() <= small_map_cells) {
-      TRY(read(whole_));
-    } else {
-      TRY(read_round_the_rim());
-    }
+    const bool is_small = whole_.cell_count() <= small_map_cells;
+    if (is_small) TRY(read(whole_));
+    const bool needs_squares = !is_small || failed_reads_ > 0;
+    if (needs_squares) TRY(read_round_the_rim());
     if (std::ranges::any_of(seen_, is_usual_fill)) {
       weigh();
-      if (whole_.cell_count() > small_map_cells) TRY(read_inland());
+      if (needs_squares) TRY(read_inland());
     }
     return verdict();
   }
 
  private:
-  // Returns how many values the rectangle holds.
+  // Returns how many values the rectangle holds, or 1 if it cannot be read.
   Result<size_t> read(const Rect& rect) {
     if (map_.is_gap(rect)) {
       unweighed_.emplace_back().reset(rect);
@@ -210,7 +261,12 @@ class Sampler {
       return 0;
     }
     Cells& cells = unweighed_.emplace_back();
-    TRY(map_.read(rect, cells));
+    if (const auto outcome = map_.read(rect, cells); !outcome) {
+      if (outcome.error().problem == Problem::unavailable) return fail(outcome.error());
+      unweighed_.pop_back();
+      ++failed_reads_;
+      return 1;
+    }
     const auto is_used = bytes_in_use(cells, rect);
     std::set<Code> codes;
     for (size_t byte = 0; byte < is_used.size(); ++byte) {
@@ -260,11 +316,13 @@ class Sampler {
   Result<> read_inland() {
     constexpr int most_squares = 200;
     constexpr int enough_mixed_squares = 24;
+    constexpr int most_failed_reads = 24;
     const auto is_in_doubt = [&](Code code) {
       return is_usual_fill(code) && each_.is_in_doubt(code);
     };
-    for (int square = 1, mixed = 0; square <= most_squares && mixed < enough_mixed_squares &&
-                                    std::ranges::any_of(seen_, is_in_doubt);
+    for (int square = 1, mixed = 0;
+         square <= most_squares && mixed < enough_mixed_squares &&
+         failed_reads_ < most_failed_reads && std::ranges::any_of(seen_, is_in_doubt);
          ++square) {
       TRY_ASSIGN(const size_t values, read_square(std::fmod(0.5 + 0.7548776662 * square, 1),
                                                   std::fmod(0.5 + 0.5698402910 * square, 1)));
@@ -285,7 +343,9 @@ class Sampler {
   }
 
   [[nodiscard]] FillSample verdict() const {
-    FillSample sample{seen_};
+    FillSample sample{.seen = seen_, .is_partial = failed_reads_ > 0};
+    sample.is_255_stray =
+        seen_.contains(UINT8_MAX) ? each_.is_stray(UINT8_MAX) : leave_255_apart(seen_);
     for (const Code code : seen_) {
       if (is_usual_fill(code) && each_.lies_as_padding(code)) sample.round_the_rim.insert(code);
       if (is_usual_fill(code) && each_.surrounds(code)) sample.surrounding.insert(code);
@@ -298,6 +358,7 @@ class Sampler {
   const CellSource& map_;
   const Rect whole_;
   std::set<Code> seen_;
+  int failed_reads_ = 0;
   std::vector<Cells> unweighed_;  // Most maps hold no usual fill, and are never weighed.
   Evidence each_;
   Evidence with_negatives_joined_;

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/text.h"
+#include "grid/computed_cells.h"
 #include "raster/band_choice.h"
 #include "raster/band_reader.h"
 #include "raster/blocks.h"
@@ -51,6 +52,7 @@ class Raster final : public CellSource {
     } else if (vrt) {
       TRY(check_computed_vrt(reader.band(), *vrt, *checks_));
     }
+    if (vrt && has_computed_cells(*vrt)) warnings.emplace_back(note_on_computed_cells);
     TRY_ASSIGN(layout_, choose_layout(reader.band()));
     info_ = std::move(found.map);
     is_transposed_ = found.is_transposed;

@@ -104,6 +104,48 @@ def test_clouds_far_from_every_class_are_asked_about(cli, value, dtype):
     check_is_asked(cli, squares([1, 2, 3, value], dtype=dtype), value)
 
 
+@pytest.mark.parametrize("size", [100, 1500])
+def test_zeros_with_many_holes_are_asked_about_beside_classes_1_and_2(cli, size):
+    check_is_asked(cli, squares([0, 1, 1, 2, 2, 3, 3], size) * disc(size), 0)
+
+
+@pytest.mark.parametrize("size", [200, 1500])
+def test_padding_in_one_small_corner_is_asked_about(cli, size):
+    check_is_asked(cli, squares([1, 2, 3], size) * (np.indices((size, size)).sum(0) > 4), 0)
+
+
+@pytest.mark.parametrize("size, place", [(100, 0.5), (1500, 0.5), (1500, 0.25)])
+@pytest.mark.parametrize("classes", [[0, 1], [10, 20, 30]])
+def test_a_cloud_that_lies_only_inland_is_asked_about(cli, classes, size, place):
+    cells = squares(classes, size)
+    cloud = slice(int(place * size), int(place * size) + 12)
+    cells[cloud, cloud] = 255
+    check_is_asked(cli, cells, 255)
+
+
+@pytest.mark.parametrize("dtype", ["int16", "float32"])
+def test_a_rare_255_is_not_forest_where_the_reader_applies_the_groups(cli, dtype):
+    cover = squares(range(101), 1500, dtype=dtype)
+    cover[375, 375] = 255
+    forest = save("map.tif", cover), "--group", "forest=30..", "--group", "other=*"
+    assert answers_to(cli, *forest) == ["255", "none"]
+    assert cells_by_class(cli, *forest, "--fill", 255)[1] == (cover >= 30).sum() - 1
+    assert cells_by_class(cli, *forest, "--fill", "none")[1] == (cover >= 30).sum()
+
+
+@pytest.mark.parametrize("size", [320, 1280])
+def test_a_damaged_block_elsewhere_does_not_spare_a_window_the_question(cli, size):
+    cells = squares([1, 2, 3], size) * disc(size)
+    raster = gdal.Open(save("map.tif", cells))
+    last = size // 64 - 1
+    with open("map.tif", "r+b") as file:
+        file.seek(int(raster.GetRasterBand(1).GetMetadataItem(f"BLOCK_OFFSET_{last}_{last}", "TIFF")))
+        file.write(b"damaged")
+    window = "map.tif", "--window", f"0,0,{size // 2},{size // 2}"
+    assert answers_to(cli, *window) == ["0", "none"]
+    assert sum(cells_by_class(cli, *window, "--fill", 0).values()) == disc(size).sum() // 4
+
+
 def test_a_255_that_alone_is_missing_from_the_legend_is_asked_about(cli):
     legend = "--legend", "worldcover"
     check_is_asked(cli, squares([10, 20, 30, 255]), 255, *legend)
@@ -188,14 +230,17 @@ def test_a_job_that_calls_the_value_a_class_is_not_asked(cli, words):
 
 
 @pytest.mark.parametrize("size", [60, 1500])
-@pytest.mark.parametrize("kind", ["forest", "mask of 255", "class 0", "coast with lakes", "fields", "change"])
+@pytest.mark.parametrize("kind", [
+    "forest", "mask of 255", "class 0", "coast with lakes", "class 0 on most of the land", "fields", "change",
+])
 def test_a_map_that_can_be_told_from_a_padded_one_is_not_asked_about(cli, kind, size):
     rows, cols = np.indices((size, size))
     cells = {
         "forest": lambda: np.uint8(disc(size)),
         "mask of 255": lambda: np.uint8(np.where(disc(size), 1, 255)),
         "class 0": lambda: land(size, size),
-        "coast with lakes": lambda: squares([0, 1, 1, 2, 2, 3, 3], size) * disc(size),
+        "coast with lakes": lambda: squares([0, 1, 1, 2, 2, 3, 3], size) * (cols > size // 2),
+        "class 0 on most of the land": lambda: squares([0] * 8 + [1, 2], size),
         "fields": lambda: squares([1, 2, 3], size) * (rows % 12 // 4 == 1) * (cols % 12 // 4 == 1),
         "change": lambda: squares([-2, -1, 0, 1], size, dtype="int16"),
     }[kind]()
@@ -249,6 +294,13 @@ def test_a_no_data_value_that_hides_a_class_of_the_legend_is_refused(cli):
 def test_a_product_that_lacks_some_of_the_classes_is_named(cli):
     (warning,) = cli.census(save("map.tif", squares([1, 2, 10])), "--legend", "worldcover")["warnings"]
     assert "The legend worldcover lacks some of the map's classes: 1, 2;" in warning
+
+
+def test_a_legend_that_has_none_of_the_classes_is_named(cli):
+    Path("legend.csv").write_text("value,name\n111,Town\n311,Wood\n")
+    (warning,) = cli.census(save("map.tif", squares([1, 23])), "--legend", "legend.csv")["warnings"]
+    assert "The legend has none of the classes here: 1, 23;" in warning
+    assert cli.census(save("part.tif", squares([1, 111])), "--legend", "legend.csv")["warnings"] == []
 
 
 @pytest.mark.filterwarnings("ignore::patchcensus.MapWarning")

@@ -185,6 +185,7 @@ def test_an_edge_width_in_metres_needs_square_cells(cli):
 @pytest.mark.parametrize("crs, at", [
     ("EPSG:3035", (4000, 3000)), ("EPSG:32632", (500, 5800)), ("EPSG:5070", (-1200, 2000)), ("EPSG:27700", (400, 300)),
     ("+proj=laea +lat_0=52 +lon_0=10 +x_0=4321000 +y_0=3210000 +ellps=GRS80", (4000, 3000)),
+    ("EPSG:6931", (-500, -1000)), ("EPSG:3413", (200, -2000)), ("EPSG:3031", (-900, 700)),
 ])
 def test_coordinates_in_kilometres_are_noticed_without_their_unit(cli, crs, at):
     subprocess.run(["gdal_translate", "-q", "-a_srs", crs, save("bare.tif", CELLS, 0, (1, 1), None, at), "map.tif"], check=True)

@@ -1,11 +1,13 @@
 """A cluster measures a projected map as `run` does, whichever version imported it."""
 
 import json
+import os
 import tarfile
+from ctypes.util import find_library
 
 import pytest
 from api_checks import census
-from program import read_csv
+from program import Program, read_csv
 from sample_maps import land
 from support.commands import ROOT
 from true_sizes import MODIS, Placed
@@ -71,3 +73,13 @@ def test_the_buffers_of_an_earlier_job_are_measured_as_this_job_measures(cluster
 def test_an_earlier_import_in_kilometres_has_no_sizes(cluster):
     result = census(cluster, "run", "kilometres")
     assert result["landscape"]["metrics"]["ta"] is None and "kilometres" in result["warnings"][0]
+
+
+def test_without_gdal_an_earlier_import_that_may_be_distorted_has_only_map_units(patchcensus_path, tmp_path):
+    (tmp_path / find_library("gdal")).touch()
+    lacking = {"env": os.environ | {"LD_LIBRARY_PATH": str(tmp_path)}}
+    cli = Program(patchcensus_path)
+    refusal = cli.attempt("run", "modis", **lacking)
+    assert refusal.returncode != 0 and "needs GDAL" in refusal.stderr and "--map-units" in refusal.stderr
+    assert cli.census("modis", "--map-units", **lacking)["classes"] == cli.census("modis", "--map-units")["classes"]
+    assert cli.census("mercator", **lacking) == cli.census("mercator")

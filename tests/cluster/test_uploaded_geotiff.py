@@ -65,12 +65,13 @@ def test_an_import_asks_about_fill_and_the_map_keeps_the_answer(cluster, tmp_pat
     assert ([each["class"] for each in result["classes"]], result["warnings"]) == (classes, [])
 
 
-def test_an_import_asks_about_one_cell_that_is_no_class(cluster, tmp_path):
+@pytest.mark.parametrize("value", [-9999, 255])
+def test_an_import_asks_about_one_cell_that_is_no_class(cluster, tmp_path, value):
     cells = squares([1, 2, 3], 1500, dtype=np.int16)
-    cells[400, 400] = -9999
+    cells[400, 400] = value
     source = send(cluster, {"a.tif": Path(save(str(tmp_path / "a.tif"), cells)).read_bytes()})
     assert '"fill" must be' in problem(cluster.request("POST", "/v1/maps", json={"name": "a", "fill": "x", **source}), 400)
-    assert "give --fill -9999" in ending_of(cluster, "holed", source)["reason"]
+    assert f"give --fill {value}" in ending_of(cluster, f"holed{value}", source)["reason"]
 
 
 def test_a_missing_piece_is_an_error_and_not_no_data(cluster, samples, tmp_path):

@@ -65,6 +65,21 @@ def test_a_stars_map_that_may_have_lost_classes_is_counted_once_they_are_confirm
     assert "classes 0 to 3" in refusal[0] and confirmed == {"1": [50], "2": [50], "3": [50]}
 
 
+def test_classes_that_a_warp_in_stars_has_numbered_afresh_are_refused(in_r):
+    garbled, confirmed, plain, of_numbers = in_r(AREAS + """
+    x <- stars::read_stars(system.file("tif/lc.tif", package = "stars"), quiet = TRUE)
+    warp <- function(x, ...) stars::st_warp(x, crs = sf::st_crs(32619), no_data_value = 255, ...)
+    y <- warp(droplevels(x), use_gdal = TRUE)
+    answer <- list(areas(y), areas(setNames(y, "cover")), areas(warp(x)), areas(warp(x, use_gdal = TRUE)))
+    """)
+    assert "use_gdal = FALSE" in garbled[0] and "1" in confirmed and "42" in plain and "42" in of_numbers
+
+
+def test_kilometres_that_stars_lost_are_converted_on_a_polar_grid(in_r):
+    write_in_kilometres(6931, -500.5, -1000.5)
+    assert in_r(AREAS + 'answer <- areas(stars::read_stars("land.nc", quiet = TRUE))')["1"] == [5000]
+
+
 def test_kilometres_that_terra_or_stars_lost_are_converted(in_r):
     write_in_kilometres(3035, 4000.5, 2999.5)
     *found, warning, in_metres = in_r(AREAS + """

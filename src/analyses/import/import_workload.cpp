@@ -100,10 +100,7 @@ class Import final : public Workload {
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
     // The leaf with the map's first cell takes the sample, since only workers read cells.
-    if (question_ && rect.col == 0 && rect.row == 0) {
-      TRY_ASSIGN(const auto sample, sample_if_readable(*source_));
-      if (sample) TRY(question_->ask(source_->info(), *sample));
-    }
+    if (rect.col == 0 && rect.row == 0) TRY(ask_about_fill(/*has_met_255=*/false));
     MapDestination to = destination();
     to.abandoned = &watch.abandoned;
     to.before_storing = [&](uint64_t bytes) -> Result<> {
@@ -113,6 +110,7 @@ class Import final : public Workload {
     TRY_ASSIGN(const PackList packs, write_packs(*source_, rect, to, 1, [&](uint64_t cells) {
                  watch.add_progress(cells);
                }));
+    if (std::ranges::count(packs.classes, UINT8_MAX) > 0) TRY(ask_about_fill(/*has_met_255=*/true));
     Product product = product_of(packs);
     product.effort.stored_bytes = watch.stored_bytes;
     return product;
@@ -142,6 +140,18 @@ class Import final : public Workload {
   }
 
  private:
+  // A leaf may meet a stray 255 that the sample misses.
+  [[nodiscard]] Result<> ask_about_fill(bool has_met_255) const {
+    if (!question_) return {};
+    const std::lock_guard lock(sample_mutex_);
+    if (!sample_) {
+      TRY_ASSIGN(sample_, sample_for_fill(*source_));
+    }
+    FillSample sample = *sample_;
+    if (has_met_255 && sample.is_255_stray) sample.seen.insert(UINT8_MAX);
+    return question_->ask(source_->info(), sample);
+  }
+
   [[nodiscard]] MapDestination destination() const {
     return {.store = *store_,
             .folder = folder_,
@@ -155,6 +165,8 @@ class Import final : public Workload {
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
   std::optional<FillQuestion> question_;
+  mutable std::mutex sample_mutex_;
+  mutable std::optional<FillSample> sample_;
 };
 
 }  // namespace

@@ -162,6 +162,12 @@ bool is_beside_the_origin(const MapInfo& map) {
 
 bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
   if (!is_beside_the_origin(map) || GDAL(OSRGetLinearUnits)(crs, nullptr) != 1) return false;
+  const Globe globe(crs);
+  // A polar grid has its origin within its area, but there is no land cover to map at a pole. No
+  // map has cells of 100 km.
+  if (const auto origin = globe.degrees_at(0, 0); origin && std::abs(origin->y) > 89.9) {
+    return std::hypot(map.transform[1], map.transform[4]) < 100;
+  }
   double west = 0;
   double south = 0;
   double east = 0;
@@ -171,7 +177,6 @@ bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
   // A false easting lies near the middle of the CRS's land, and puts the origin well off it.
   const double middle_x = GDAL(OSRGetNormProjParm)(crs, SRS_PP_FALSE_EASTING, 0, nullptr);
   const bool has_false_origin = middle_x >= 1e5;
-  const Globe globe(crs);
   const auto is_within = [&](const std::array<double, 2>& point, double margin_deg) {
     if (!has_area) return has_false_origin && std::abs(point[0] - middle_x) < 0.9 * middle_x;
     const auto place = globe.degrees_at(point[0], point[1]);

@@ -21,7 +21,7 @@ namespace patchcensus {
 // Whether the map would be on the Earth if its coordinates were a thousand times as large.
 [[nodiscard]] bool is_beside_the_origin(const MapInfo& map);
 
-// Whether it lies outside the area that its CRS is made for, and would then lie inside.
+// Whether it lies at a pole or off the land that its CRS is made for, and would then lie on that.
 [[nodiscard]] bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs);
 
 // Whether the western and eastern edges of a projected map are the same line on the ground, as

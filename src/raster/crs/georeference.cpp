@@ -152,7 +152,7 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
   if (auto doubt = doubt_about_kilometres(map, reference, shell_word(path));
       !doubt.empty() && !is_vrt) {
     return fail(Problem::bad_input,
-                "The map lies outside the area of its CRS, and would lie inside if its coordinates "
+                "The map lies off the land of its CRS, and would lie on it if its coordinates "
                 "were kilometres; {}",
                 doubt);
   }

@@ -36,11 +36,12 @@ Result<std::string> ask_proj(const MapInfo& map) {
                           : answer_about_projection(map.crs_wkt, grid.take());
 }
 
-// A machine that only labels imported maps need not have GDAL. If it cannot tell what a job may ask
-// for, the result says so. A job on a cluster is also checked by its control node.
+// A machine that only labels imported maps need not have GDAL. The map then opens, but with
+// spoiled sizes and no distortion, so that fit_to_map refuses a job that wants them on the ground.
 void do_without_proj(MapInfo& map) {
   if (map.distortion) return;
   if (measure_on_cylinder(map)) return void(std::erase_if(map.warnings, is_about_distortion));
+  map.cell.spoiled = {.areas = true, .lengths = true, .shares = true};
   map.warnings.emplace_back(
       "An earlier version imported this map, and without GDAL nothing confirms that its projection "
       "keeps lengths; install GDAL.");

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
 #include "raster/files/locations.h"
@@ -110,22 +111,18 @@ Result<> check_alpha_keeps_masks(GDALRasterBandH band, const VrtBand& vrt, bool 
               vrt.name, shown_name_of(masked->path));
 }
 
-// For each member, whether GDAL paints it over an earlier one without heeding its mask, while the
-// VRT's mask still shows that earlier one.
-std::vector<bool> spilling_members(GDALRasterBandH band, const VrtBand& vrt) {
-  std::vector<bool> spills(vrt.members.size());
-  if (vrt.has_function || mask_of(band) == nullptr ||
-      Snapshot::current()->options().nodata == no_data)
-    return spills;
+// For each member, whether GDAL paints it over an earlier one.
+std::vector<bool> covering_members(GDALRasterBandH band, const VrtBand& vrt) {
+  std::vector<bool> covers(vrt.members.size());
+  if (vrt.has_function) return covers;
   std::vector<Rect> places;
   for (const VrtMember& member : vrt.members)
     places.push_back(cells_of(member, 0.5, rect_of(band)));
   const TileIndex index(places);
   for (size_t i = 0; i < places.size(); ++i) {
-    spills[i] =
-        !vrt.members[i].uses_mask && !places[i].empty() && index.touching(places[i]).front() < i;
+    covers[i] = !places[i].empty() && index.touching(places[i]).front() < i;
   }
-  return spills;
+  return covers;
 }
 
 // Asks GDAL for a cell beyond the VRT's edge, where no member has data.
@@ -187,6 +184,20 @@ Result<> check_makes_up_no_cells(const VrtBand& vrt, const Rect& map) {
   return {};
 }
 
+// A mixture in floats is a fraction, which no job takes for a class.
+Result<> check_mixes_no_classes(GDALRasterBandH band, const VrtBand& vrt) {
+  if (std::ranges::none_of(vrt.members, &VrtMember::mixes_cells) ||
+      GDAL(GDALDataTypeIsInteger)(GDAL(GDALGetRasterDataType)(band)) == 0) {
+    return {};
+  }
+  return fail(
+      Problem::bad_input,
+      "{0} is resampled by mixing neighbouring cells, which makes up classes; make it again "
+      "with -r near or -r mode, or if its values are amounts, write them to a file with: "
+      "gdal_translate {1} amounts.tif",
+      vrt.name, shell_word(Snapshot::current()->name()));
+}
+
 // We learn that a member is needed when GDAL reads its file. That is sure only for a GeoTIFF that
 // comes through our file system, and that GDAL has not opened along with a warp.
 Result<> check_member(const VrtMember& member, const Conversion& conversion, bool is_warped,
@@ -224,15 +235,19 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
   TRY(check_alpha_keeps_masks(band, vrt, keeps_zeros));
   TRY(check_share_a_grid(vrt));
   if (!is_warped) TRY(check_makes_up_no_cells(vrt, rect_of(band)));
-  const std::vector<bool> spills = spilling_members(band, vrt);
-  for (size_t i = 0; i < spills.size(); ++i) {
+  TRY(check_mixes_no_classes(band, vrt));
+  const std::vector<bool> covers = covering_members(band, vrt);
+  const bool heeds_mask =
+      mask_of(band) != nullptr && Snapshot::current()->options().nodata != no_data;
+  for (size_t i = 0; i < covers.size(); ++i) {
     const VrtMember& member = vrt.members[i];
     if (exposes_nodata && cells_of(member, rounding, rect_of(band)) != rect_of(band)) {
       return fail(exposed_nodata(member));
     }
     Conversion conversion = conversion_of(member, vrt, band);
     conversion.exposes_nodata = exposes_nodata;
-    conversion.spills_masked = spills[i];
+    conversion.covers_another = covers[i];
+    conversion.spills_masked = covers[i] && heeds_mask && !member.uses_mask;
     TRY(check_member(member, conversion, is_warped, checks));
   }
   return {};
@@ -243,6 +258,16 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
 Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
                             int depth) {
   return check_vrt(band, vrt, checks, depth, /*keeps_zeros=*/true);
+}
+
+bool has_computed_cells(const VrtBand& vrt, int depth) {
+  return vrt.kind == VrtKind::warped || vrt.has_function ||
+         std::ranges::any_of(vrt.members, [&](const VrtMember& member) {
+           if (member.changes_values || member.mixes_cells || member.is_resampled()) return true;
+           if (!member.path.ends_with(".vrt")) return false;  // It may be one of thousands.
+           const auto inner = open_inner_vrt(member, depth);
+           return inner && inner->vrt && has_computed_cells(*inner->vrt, depth + 1);
+         });
 }
 
 Error hidden_class(const VrtMember& member, double value) {

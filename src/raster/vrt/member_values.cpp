@@ -66,6 +66,23 @@ Result<> check_masked_cells_are_clear(const VrtMember& member, GDALRasterBandH b
   });
 }
 
+// GDAL knows nothing of --fill and --nodata, so no lower member shows through such cells.
+Result<> check_fill_is_clear(const VrtMember& member, GDALRasterBandH band) {
+  const RasterOptions& options = Snapshot::current()->options();
+  const bool states_nodata = options.nodata && options.nodata != no_data;
+  if (!states_nodata && options.fill.values.empty() && !options.fill.has_negatives) return {};
+  const std::string name = shown_name_of(member.path);
+  GDALRasterBandH mask = member.uses_mask ? mask_of(band) : nullptr;
+  return check_each_value(band, mask, Among::shown, name, [&](double value) -> Result<> {
+    if (value == member.hidden || (value != options.nodata && !options.fill.covers(value)))
+      return {};
+    return fail(Problem::bad_input,
+                "GDAL would paint the fill of {0} over the tile beneath it; join the tiles again "
+                "with gdalbuildvrt -srcnodata {1}, and then make any VRT above that again.",
+                name, value);
+  });
+}
+
 }  // namespace
 
 Conversion conversion_of(const VrtMember& member, const VrtBand& vrt, GDALRasterBandH band) {
@@ -95,6 +112,7 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
   if (member.band < 1 || member.band > GDAL(GDALGetRasterCount)(dataset)) return {};
   GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, member.band);
   if (into.spills_masked) TRY(check_masked_cells_are_clear(member, band));
+  if (into.covers_another && into.keeps_values) TRY(check_fill_is_clear(member, band));
   const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
   const std::string name = shown_name_of(member.path);
   const bool wraps = has_signed_bytes(band);

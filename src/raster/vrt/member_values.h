@@ -17,6 +17,7 @@ struct Conversion {
   bool keeps_values = true;       // Or else the VRT computes others, and nothing more is known.
   bool exposes_nodata = false;    // The VRT's pixel function would make a class of no-data.
   bool spills_masked = false;     // Its masked cells would replace valid ones of a lower member.
+  bool covers_another = false;    // GDAL paints it over part of a lower member.
 };
 
 // `vrt` describes `band`.

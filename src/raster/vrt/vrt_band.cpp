@@ -81,15 +81,24 @@ VrtMember member_of(const CPLXMLNode* source, const Rect& map,
                              !has(source, "ColorTableComponent")};
 }
 
+// Whether a method of resampling makes values of its own. The others pick one of the cells'.
+bool mixes(std::string_view method) {
+  static const std::set<std::string_view> picking{"", "nea", "mod", "min", "max", "med", "qua"};
+  return !picking.contains(in_lower_case(std::string(method.substr(0, 3))));
+}
+
+bool is_on_grid(const VrtMember& member) {
+  return std::ranges::all_of(member.spans, [](const MemberSpan& span) {
+    return std::abs(std::remainder(span.origin(), 1)) < 1e-3;
+  });
+}
+
 // Between cells, any method but the nearest neighbour mixes them.
 bool is_tile(const VrtMember& member, const CPLXMLNode* source) {
   const std::string method = in_lower_case(std::string(text_at(source, "resampling")));
-  const bool is_on_grid = std::ranges::all_of(member.spans, [](const MemberSpan& span) {
-    return std::abs(std::remainder(span.origin(), 1)) < 1e-3;
-  });
   return member.band > 0 && !member.changes_values && !member.is_resampled() &&
          has(source, "SrcRect.xSize") == has(source, "DstRect.xSize") &&
-         (is_on_grid || method.empty() || method.starts_with("near"));
+         (is_on_grid(member) || method.empty() || method.starts_with("near"));
 }
 
 // As it opens a VRT, GDAL drops the notes on what that was built from, and any kind of source that
@@ -146,6 +155,9 @@ Result<> add_members(GDALRasterBandH band, const CPLXMLNode* element, VrtBand& v
     VrtMember& member = vrt.members[i];
     member.has_stated_unit = has_stated_unit;
     member.crs_unit_m = crs_unit_m;
+    const bool is_averaged = sources[i]->pszValue == std::string_view("AveragedSource");
+    member.mixes_cells = (member.is_resampled() || !is_on_grid(member)) &&
+                         (is_averaged || mixes(text_at(sources[i], "resampling")));
     vrt.has_nodata_of_a_member |= is_same_value(member.hidden, vrt.nodata);
     const bool is_rounded = has_integers && member.built_from.find("Float") != std::string::npos;
     if (is_rounded || !is_tile(member, sources[i])) vrt.kind = VrtKind::computed;
@@ -174,7 +186,8 @@ void add_warp(GDALRasterBandH band, const CPLXMLNode* warp, VrtBand& vrt) {
   vrt.members = {{.path = source_path(child_of(warp, "SourceDataset"), folder),
                   .band = band_at(mapping, "src"),
                   .hidden = number_at(mapping, "SrcNoDataReal"),
-                  .uses_mask = true}};
+                  .uses_mask = true,
+                  .mixes_cells = mixes(text_at(warp, "ResampleAlg"))}};
   vrt.marks_gaps = has(warp, "DstAlphaBand") || has(mapping, "DstNoDataReal");
   vrt.working_type = GDAL(GDALGetDataTypeByName)(text_at(warp, "WorkingDataType").data());
   vrt.avoids_nodata =

@@ -37,6 +37,7 @@ struct VrtMember {
   bool uses_mask = false;           // And through those that the member's mask hides.
   bool changes_values = false;      // By a scale, a lookup table or a filter.
   bool only_multiplies = false;     // By a scale without an offset, so that 0 stays 0.
+  bool mixes_cells = false;         // By a resampling such as the bilinear one.
 
   // Its columns, rows and type of cells when the VRT was built. Empty if the VRT does not say.
   std::string built_from;
