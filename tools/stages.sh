@@ -15,9 +15,14 @@ begin_stages() {
   trap interrupt_background EXIT
 }
 
+log_of() {
+  echo "$logs/${1//[^[:alnum:]]/_}.log"
+}
+
 # stage NAME COMMAND...: the output is shown in one piece at the end, and can be followed in its log.
 stage() {
-  local log=$logs/${1//[^[:alnum:]]/_}.log began=$SECONDS outcome=passed
+  local log began=$SECONDS outcome=passed
+  log=$(log_of "$1")
   step "$1: see $log"
   # Within a condition, bash would let the command go on past its own failures.
   set +e
@@ -57,9 +62,16 @@ wait_for_background() {
   background=()
 }
 
+# Whoever sees only the end of the output still learns which tests failed.
 end_stages() {
+  local name
   wait_for_background
   step "Done"
-  awk '{ print; count[$1]++ }
+  cat $logs/outcomes
+  sed -n 's/^FAILED.* s  //p' $logs/outcomes | while read -r name; do
+    step "$name ended with"
+    tail -n 20 "$(log_of "$name")"
+  done
+  awk '{ count[$1]++ }
     END { printf "Stages: %d passed, %d failed\n", count["passed"], count["FAILED"]; exit count["FAILED"] > 0 }' $logs/outcomes
 }
