@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/block_cache.h"
+#include "base/memo.h"
 #include "base/memory_ceiling.h"
 #include "base/process_memory.h"
 #include "base/pulse.h"
@@ -179,7 +180,7 @@ void MemoryMeter::Part::set(int64_t bytes) {
   if (bytes == bytes_) return;
   held_by_all_bytes += bytes - bytes_;
   holders += (bytes > 0 ? 1 : 0) - (bytes_ > 0 ? 1 : 0);
-  bytes_ = bytes;
+  if (std::exchange(bytes_, bytes) < bytes) process_memo().trim();
 }
 
 Result<> MemoryMeter::check() {

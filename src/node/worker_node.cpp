@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include "base/bytes.h"
-#include "base/memory_meter.h"
+#include "base/memo.h"
 #include "base/text.h"
 #include "cluster/worker.h"
 #include "control/store_layout.h"
@@ -87,6 +87,7 @@ Result<> run_worker_node(const Config& config) {
   const uint32_t cores = cores_of(config);
   set_up_heap(cores);
   limit_memory_of_all_tasks(config.settings.memory.worker_bytes(cores));
+  process_memo().set_budget(limit_of_all_tasks_bytes() / 3);
   TimeAccount::size_for_cores(static_cast<int>(cores));
   AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s);
   const NatsSettings settings = engine_settings(config);

@@ -51,6 +51,12 @@ class PackedMap final : public CellSource, public MapIndex {
   [[nodiscard]] bool is_remote() const { return store_->is_remote(); }
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
 
+  // Begins every key about this map in process_memo() (base/memo.h). No other map that this process
+  // has opened has the same, so it stands for the version, the cells and their sizes.
+  [[nodiscard]] std::string memo_key() const {
+    return {reinterpret_cast<const char*>(&serial_), sizeof serial_};
+  }
+
   // Whether the stored columns are read as rows (see update_way_round). Only these three then tell
   // of the map as it is stored. In all else, even the numbers of its packs are the transposed
   // map's.
