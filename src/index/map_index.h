@@ -16,12 +16,23 @@ namespace patchcensus {
 struct FoldQuery;
 struct LoadedFold;
 class PackChips;
+class PackedMap;
 
 inline constexpr int64_t pack_side = 1 << batch_side_bits;
+
+// Whose cells a rectangle of a source holds.
+struct Origin {
+  const PackedMap* map = nullptr;  // Null if any of them may differ from that map's own.
+  bool is_cut = false;             // If so, all that lies outside spans_of() is no-data instead.
+};
 
 class MapIndex {
  public:
   virtual ~MapIndex() = default;
+
+  // Summaries are remembered and reused only where a source vouches for its cells in this way. It
+  // must answer at once, for any rectangle.
+  [[nodiscard]] virtual Origin origin_of(const Rect& /*rect*/) const { return {}; }
 
   // False unless `rect` is a whole pack, and its fold is ready and intact.
   [[nodiscard]] virtual bool load_fold_of(const Rect& rect, const FoldQuery& query,
@@ -29,7 +40,7 @@ class MapIndex {
 
   // Null unless `rect` lies within one pack, and its chips are ready and intact. They last until
   // this thread asks again.
-  [[nodiscard]] virtual const PackChips* chips_of(const Rect& rect) const = 0;
+  [[nodiscard]] virtual const PackChips* chips_of(const Rect& /*rect*/) const { return nullptr; }
 
   // Says that a region covers some or all of `rect`, which lies within one pack. The map learns
   // from this whether chips are worth building.

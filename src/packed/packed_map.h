@@ -70,6 +70,7 @@ class PackedMap final : public CellSource, public MapIndex {
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override;
   [[nodiscard]] const MapIndex* index() const override { return this; }
   [[nodiscard]] const PackedMap* imported() const override { return this; }
+  [[nodiscard]] Origin origin_of(const Rect& /*rect*/) const override { return {this}; }
 
   [[nodiscard]] bool load_fold_of(const Rect& rect, const FoldQuery& query,
                                   LoadedFold& fold) const override;

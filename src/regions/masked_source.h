@@ -22,6 +22,11 @@ class MaskedSource final : public CellSource, public MapIndex {
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override;
   [[nodiscard]] const MapIndex* index() const override { return map_.index() ? this : nullptr; }
 
+  [[nodiscard]] Origin origin_of(const Rect& rect) const override {
+    const Origin beneath = map_.index()->origin_of(rect);
+    // Our spans would not show a mask beneath this one.
+    return beneath.is_cut ? Origin{} : Origin{beneath.map, coverage_of(rect) != Coverage::all};
+  }
   [[nodiscard]] bool load_fold_of(const Rect& rect, const FoldQuery& query,
                                   LoadedFold& fold) const override;
   [[nodiscard]] const PackChips* chips_of(const Rect& rect) const override {
