@@ -202,6 +202,15 @@ void append_feature(const std::string& field, const Region& region, Geometries f
 
 }  // namespace
 
+Result<std::string> crs_of_geojson(JsonView crs) {
+  return crs_named_in(crs);
+}
+
+Result<> add_geojson_polygons(JsonView geometry, const std::string& name,
+                              std::vector<Polygon>& polygons) {
+  return add_polygons(geometry, name, polygons);
+}
+
 bool is_stand_in_for_no_crs(std::string_view wkt) {
   return wkt.substr(wkt.find('[') + 1).starts_with("\"Undefined ");
 }

@@ -30,6 +30,11 @@ enum class Geometries { standard, wkb };
 [[nodiscard]] std::string to_geojson(const RegionLayer& layer, const std::string& field,
                                      Geometries form = Geometries::standard);
 
+// For other readers: what a "crs" member names, as RegionLayer::crs, and a geometry's polygons.
+[[nodiscard]] Result<std::string> crs_of_geojson(JsonView crs);
+[[nodiscard]] Result<> add_geojson_polygons(JsonView geometry, const std::string& name,
+                                            std::vector<Polygon>& polygons);
+
 // A GeoPackage that has no CRS names one such as "Undefined Cartesian SRS".
 [[nodiscard]] bool is_stand_in_for_no_crs(std::string_view wkt);
 
