@@ -192,7 +192,10 @@ PlanSettings Driver::plan_for(Drive& drive) const {
   if (!drive.is_later_pass) {
     drive.wanted_leaves =
         std::max(leaves_per_pool * plan.pools, 2 * std::bit_floor(pools_.cores()));
+    const auto& maps = drive.order.map_folders;
+    drive.cuts_by_cost = !maps.empty() && maps_.is_cut_by_cost(maps.front(), plan.pools);
   }
+  plan.cuts_by_cost = drive.cuts_by_cost;
   plan.wanted_leaves = drive.wanted_leaves;
   plan.is_busy = drive.found_driver_busy;
   return plan;

@@ -51,6 +51,7 @@ class Driver final : public Runner, public EngineListener {
     bool found_driver_busy = false;
     Instant started;
     uint32_t wanted_leaves = 0;  // Of its first pass, since the later ones must walk the same tree.
+    bool cuts_by_cost = false;   // Likewise.
     Lane lane = 0;
     std::shared_ptr<Lead> root;
     uint64_t attempts = 0;

@@ -28,7 +28,8 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Ticket>) return std::tie(v.lead, v.part);
   if constexpr (is_same_v<Plain, Branch>) return std::tie(v.rect, v.first_leaf, v.leaves);
   if constexpr (is_same_v<Plain, PlanSettings>)
-    return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves, v.is_busy);
+    return std::tie(v.pools, v.fan_in, v.grain_side, v.empty_pools, v.wanted_leaves, v.is_busy,
+                    v.cuts_by_cost);
   if constexpr (is_same_v<Plain, Order>) {
     return std::tie(v.job_id, v.urgent, v.kind, v.request, v.map_folders, v.output_folder,
                     v.regions_key, v.carried, v.user, v.flow, v.stamp, v.probe_folder,
@@ -64,7 +65,7 @@ auto fields_of(T& v) {
                     v.warmth);
   }
   if constexpr (is_same_v<Plain, MapWarmth>)
-    return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.missing_files);
+    return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.whole_copies);
   if constexpr (is_same_v<Plain, NewestStamp>) return std::tie(v.key);
   if constexpr (is_same_v<Plain, Probe>) return std::tie(v.worker, v.folder);
   if constexpr (is_same_v<Plain, ProbeFound>) return std::tie(v.folder);

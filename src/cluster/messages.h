@@ -152,8 +152,17 @@ struct MapWarmth {
   uint64_t packs_of_map = 0;
   uint64_t first_indexes = 0;
   uint64_t further_indexes = 0;
-  uint64_t missing_files = 0;  // Without the margins.
+  // It has the cells and indexes of every shard of which it keeps one of the first so many copies.
+  uint32_t whole_copies = all_copies;
+
+  static constexpr uint32_t all_copies = UINT32_MAX;
 };
+
+// Zero if the worker has not reported on the map with that checksum.
+[[nodiscard]] inline uint32_t whole_copies_of(const std::vector<MapWarmth>& warmth, uint64_t map) {
+  const auto found = std::ranges::find(warmth, map, &MapWarmth::map);
+  return found == warmth.end() ? 0 : found->whole_copies;
+}
 
 // From a worker to the control nodes.
 struct Presence {

@@ -83,8 +83,7 @@ void ShardLoader::note_miss(const std::string& job_id) {
 }
 
 bool ShardLoader::has_all_of(const std::string& map) const {
-  const auto warmth = std::ranges::find(warmth_, checksum(map), &MapWarmth::map);
-  return warmth != warmth_.end() && warmth->missing_files == 0;
+  return whole_copies_of(warmth_, checksum(map)) == MapWarmth::all_copies;
 }
 
 // Says whether another map was first.

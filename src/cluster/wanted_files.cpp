@@ -11,24 +11,21 @@
 namespace patchcensus {
 namespace {
 
-// This is rendezvous hashing: when a member comes or goes, the others stay in the same order.
 uint32_t copy_kept_by(const std::string& worker, const std::vector<Partner>& partners,
-                      uint32_t pool, const std::string& map_folder, const Rect& shard) {
-  const auto draw = [&](const std::string& name) {
-    return checksum(fmt::format("{} {} {} {}", name, map_folder, shard.col, shard.row));
-  };
-  return std::ranges::count_if(partners, [&, ours = draw(worker)](const Partner& partner) {
-    return partner.pool == pool && draw(partner.name) < ours;
+                      const Part& shard) {
+  return std::ranges::count_if(partners, [&](const Partner& partner) {
+    return partner.pool == shard.pool &&
+           rank_of(partner.name, shard.shard) < rank_of(worker, shard.shard);
   });
 }
 
 }  // namespace
 
 std::vector<std::string> new_maps_to_load(const Assignment& assignment, bool is_cache_shared) {
-  const int64_t side = assignment.grain_side > 0 ? assignment.grain_side : pack_side;
+  const Shape grain = grain_of_shards({.grain_side = assignment.grain_side});
   std::vector<std::string> folders;
   for (const NewMap& map : assignment.maps.newest) {
-    const WorkArea work_area = even_work_area(map.rect, {side, side}, map.folder, {});
+    const WorkArea work_area = even_work_area(map.rect, grain, {});
     const auto may_own = [&](uint32_t pool) {
       return may_own_a_shard(pool, assignment.share.pools, work_area);
     };
@@ -78,7 +75,10 @@ WantedFiles::WantedFiles(std::vector<std::shared_ptr<const PackedMap>> maps,
 // A shared cache needs only one copy, but of every pool's shards.
 void WantedFiles::find_shards(uint32_t map, const Assignment& assignment, const std::string& worker,
                               bool is_cache_shared) {
-  const PlanSettings settings{.pools = assignment.share.pools, .grain_side = assignment.grain_side};
+  const PlanSettings settings{
+      .pools = assignment.share.pools,
+      .grain_side = assignment.grain_side,
+      .cuts_by_cost = assignment.maps.is_cut_by_cost(maps_[map]->folder(), assignment.share.pools)};
   const WorkArea work_area = census_work_area(maps_[map], maps_[map]->info().rect(), settings);
   const Plan plan(work_area, settings);
   const std::set<uint32_t> own_pools = assignment.share.own_pools();
@@ -86,8 +86,7 @@ void WantedFiles::find_shards(uint32_t map, const Assignment& assignment, const 
     const bool is_member = own_pools.contains(pool);
     if (!is_member && !is_cache_shared) continue;
     for (const Rect& rect : plan.shards_of(pool)) {
-      const uint32_t copy =
-          copy_kept_by(worker, assignment.partners, pool, maps_[map]->folder(), rect);
+      const uint32_t copy = copy_kept_by(worker, assignment.partners, plan.leaf_for(rect));
       shards_.push_back(is_cache_shared ? Shard{map, rect, 0, is_member && copy == 0}
                                         : Shard{map, rect, copy, true});
     }
@@ -147,7 +146,7 @@ std::vector<MapWarmth> WantedFiles::count() const {
     if (!file.is_ours || file.kind == PackFile::border || file.kind == PackFile::chips) continue;
     MapWarmth& warmth = counts[file.map];
     if (!map_of(file).has_cached(file.pack, file.kind)) {
-      ++warmth.missing_files;
+      warmth.whole_copies = std::min(warmth.whole_copies, file.copy);
     } else if (file.kind == PackFile::index) {
       ++(file.copy == 0 ? warmth.first_indexes : warmth.further_indexes);
     }

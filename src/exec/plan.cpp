@@ -1,9 +1,12 @@
 #include "exec/plan.h"
 
+#include <array>
 #include <bit>
 #include <cmath>
 #include <numbers>
 #include <numeric>
+
+#include "base/bytes.h"
 
 namespace patchcensus {
 namespace {
@@ -28,6 +31,7 @@ Shape grains_in(const Rect& rect, Shape grain) {
 
 std::vector<double> grain_costs_of(const Rect& rect, Shape grain,
                                    const std::function<double(const Rect&)>& cost_of) {
+  if (!cost_of) return {};
   const Shape count = grains_in(rect, grain);
   std::vector<double> costs;
   costs.reserve(count.cols * count.rows);
@@ -69,6 +73,11 @@ double nearest_power_of_two(double value) {
 
 }  // namespace
 
+uint64_t rank_of(std::string_view worker, uint32_t shard) {
+  const std::array<uint64_t, 2> both{checksum(worker), shard};
+  return checksum({reinterpret_cast<const char*>(both.data()), sizeof both});
+}
+
 bool may_own_a_shard(uint32_t pool, uint32_t pools, const WorkArea& work_area) {
   const uint32_t first_shard = (pool + pools - work_area.pool_offset % pools) % pools;
   return first_shard < most_shards_of(work_area);
@@ -78,8 +87,11 @@ Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
     : work_area_(work_area),
       settings_(settings),
       grain_costs_(grain_costs_of(work_area.map, work_area.grain, work_area.cost_of)) {
-  const auto costs = slice_costs(work_area.map, false);
-  const double cost = sum_of(costs, costs.size());
+  const double cost = cost_in(work_area.map);
+  const double cost_for_shards =
+      is_even() ? work_area.even_cost_of_a_cell * static_cast<double>(work_area.map.cell_count())
+                : cost;
+  const double worthwhile_shards = leaves_per_root_cost * std::sqrt(cost_for_shards);
   const double worthwhile_leaves = leaves_per_root_cost * std::sqrt(cost);
   const double wanted_leaves = settings.wanted_leaves;
 
@@ -88,11 +100,11 @@ Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
   // If the pools are not a power of two, each needs many shards for them to come out even.
   const double useful_shards =
       std::has_single_bit(settings.pools)
-          ? std::min<double>(worthwhile_leaves / 2, std::max(max_automatic_pools, settings.pools))
-          : worthwhile_leaves;
-  const double shards = cuts_finely
-                            ? std::max(wanted_leaves / 2, cost / max_leaf_cost)
-                            : nearest_power_of_two(std::max(useful_shards, cost / max_leaf_cost));
+          ? std::min<double>(worthwhile_shards / 2, std::max(max_automatic_pools, settings.pools))
+          : worthwhile_shards;
+  const double shards =
+      cuts_finely ? std::max(wanted_leaves / 2, cost_for_shards / max_leaf_cost)
+                  : nearest_power_of_two(std::max(useful_shards, cost_for_shards / max_leaf_cost));
   shards_ = static_cast<uint32_t>(
       std::clamp(shards, 1.0, static_cast<double>(most_shards_of(work_area))));
 
@@ -103,18 +115,33 @@ Plan::Plan(const WorkArea& work_area, const PlanSettings& settings)
   leaves = std::max(leaves, work / max_leaf_work);
   leaves_per_shard_ =
       static_cast<uint32_t>(std::clamp(std::round(leaves / shards_), 1.0, max_leaves_per_shard));
-  numbers_per_shard_ =
-      work_area.true_cost_of ? static_cast<uint32_t>(max_leaves_per_shard) : leaves_per_shard_;
+  leaves_per_cost_ = leaves / cost;
+  numbers_per_shard_ = is_even() || work_area.true_cost_of
+                           ? static_cast<uint32_t>(max_leaves_per_shard)
+                           : leaves_per_shard_;
+}
+
+double Plan::cost_in(const Rect& rect) const {
+  const auto costs = slice_costs(rect, /*columns=*/false, /*by_area=*/grain_costs_.empty());
+  return sum_of(costs, costs.size());
 }
 
 // The cost of each column of grains, or of each row.
-std::vector<double> Plan::slice_costs(const Rect& rect, bool columns) const {
+std::vector<double> Plan::slice_costs(const Rect& rect, bool columns, bool by_area) const {
   const auto& [map, grain] = std::tie(work_area_.map, work_area_.grain);
   const Shape count = grains_in(rect, grain);
   const int64_t across = grains_in(map, grain).cols;
   const int64_t first =
       (rect.row - map.row) / grain.rows * across + (rect.col - map.col) / grain.cols;
   std::vector<double> costs(columns ? count.cols : count.rows);
+  if (by_area) {
+    const int64_t cells = columns ? grain.cols * rect.rows : grain.rows * rect.cols;
+    for (int64_t left = rect.cols * rect.rows; double& cost : costs) {
+      cost = work_area_.even_cost_of_a_cell * static_cast<double>(std::min(left, cells));
+      left -= cells;
+    }
+    return costs;
+  }
   for (int64_t y = 0; y < count.rows; ++y) {
     for (int64_t x = 0; x < count.cols; ++x)
       costs[columns ? x : y] += grain_costs_[first + y * across + x];
@@ -123,9 +150,9 @@ std::vector<double> Plan::slice_costs(const Rect& rect, bool columns) const {
 }
 
 // Requires: `branch` has at least two leaves, and no more leaves than grains.
-std::pair<Part, Part> Plan::cut_between(bool columns, const Branch& branch) const {
+std::pair<Part, Part> Plan::cut_between(bool columns, const Branch& branch, bool by_area) const {
   const Rect& rect = branch.rect;
-  const auto costs = slice_costs(rect, columns);
+  const auto costs = slice_costs(rect, columns, by_area);
   const double total = sum_of(costs, costs.size());
   const int64_t leaves = branch.leaves;
   const int64_t half = leaves / 2;
@@ -152,18 +179,18 @@ std::pair<Part, Part> Plan::cut_between(bool columns, const Branch& branch) cons
 
 // Cuts across the longer side, which keeps the rims short. But one row of grains is a large share
 // of a small branch. So if that is about square, it is cut whichever way comes out more even.
-std::pair<Part, Part> Plan::bisect_leaves(const Branch& branch) const {
+std::pair<Part, Part> Plan::bisect_leaves(const Branch& branch, bool by_area) const {
   constexpr int64_t small_side = 24;
   const Shape count = grains_in(branch.rect, work_area_.grain);
   const auto [shorter, longer] = std::minmax(count.cols, count.rows);
-  const auto usual = cut_between(count.cols > count.rows, branch);
+  const auto usual = cut_between(count.cols > count.rows, branch, by_area);
   if (longer > small_side || longer > 2 * shorter || shorter == 1) return usual;
   const auto costliest_leaf = [](const std::pair<Part, Part>& halves) {
     return std::max(halves.first.cost / halves.first.branch.leaves,
                     halves.second.cost / halves.second.branch.leaves);
   };
   return std::min(
-      usual, cut_between(count.cols <= count.rows, branch),
+      usual, cut_between(count.cols <= count.rows, branch, by_area),
       [&](const auto& a, const auto& b) { return costliest_leaf(a) < costliest_leaf(b); });
 }
 
@@ -182,7 +209,9 @@ Branch Plan::counting_leaves(Branch shards) const {
 // leaves.
 uint32_t Plan::leaves_of_shard(const Rect& shard) const {
   double leaves = leaves_per_shard_;
-  if (work_area_.true_cost_of) {
+  if (is_even()) {
+    leaves = std::clamp(std::round(cost_in(shard) * leaves_per_cost_), 1.0, max_leaves_per_shard);
+  } else if (work_area_.true_cost_of) {
     const auto costs = grain_costs_of(shard, work_area_.grain, work_area_.true_cost_of);
     leaves = std::clamp(sum_of(costs, costs.size()) / max_leaf_cost, leaves, max_leaves_per_shard);
   }
@@ -198,7 +227,8 @@ std::pair<Part, Part> Plan::bisect(const Branch& branch) const {
     const WorkArea within{branch.rect, branch.rect, work_area_.grain, work_area_.true_cost_of};
     return Plan(within, settings_).bisect_leaves(branch);
   }
-  auto halves = bisect_leaves({branch.rect, branch.first_leaf / each, branch.leaves / each});
+  auto halves =
+      bisect_leaves({branch.rect, branch.first_leaf / each, branch.leaves / each}, is_even());
   for (Part* half : {&halves.first, &halves.second}) half->branch = counting_leaves(half->branch);
   return halves;
 }
@@ -216,20 +246,20 @@ void Plan::split(std::vector<Part>& parts, size_t at) const {
   if (both) parts.insert(parts.begin() + static_cast<std::ptrdiff_t>(at), first);
 }
 
-Part Plan::one_leaf() const {
-  const Rect& bounds = work_area_.bounds;
-  const Rect centre{bounds.col + bounds.cols / 2, bounds.row + bounds.rows / 2, 1, 1};
+Part Plan::leaf_for(const Rect& place) const {
+  const Rect centre{place.col + place.cols / 2, place.row + place.rows / 2, 1, 1};
   Branch shard{work_area_.map, 0, shards_};
   while (!shard.is_leaf()) {
-    const auto [first, second] = bisect_leaves(shard);
+    const auto [first, second] = bisect_leaves(shard, is_even());
     shard = first.branch.rect.contains(centre) ? first.branch : second.branch;
   }
-  const Branch leaf{bounds, shard.first_leaf * numbers_per_shard_};
-  return {.branch = leaf, .pool = pool_for(leaf)};
+  Part leaf{{place, shard.first_leaf * numbers_per_shard_}};
+  give_home(leaf);
+  return leaf;
 }
 
 std::vector<Part> Plan::parts_of(const Branch& branch) const {
-  if (work_area_.is_one_leaf) return {one_leaf()};
+  if (work_area_.is_one_leaf) return {leaf_for(work_area_.bounds)};
   // The leaves that the job covers, roughly. Parts that fit one lead are not cut further, unless
   // all their leaves fit this one: a lead with two parts would only add a hop.
   const auto leaves_of = [&](const Part& part) {
@@ -252,7 +282,10 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
     if (leaves_of(*largest) <= enough) break;
     split(parts, largest - parts.begin());
   }
-  for (Part& part : parts) part.pool = pool_for(part.branch);
+  for (Part& part : parts) {
+    give_home(part);
+    if (is_even()) part.cost = cost_in(part.branch.rect);
+  }
   return parts;
 }
 
@@ -260,9 +293,14 @@ uint32_t Plan::owner_of(uint32_t shard) const {
   return (uint64_t{shard} + work_area_.pool_offset) % settings_.pools;
 }
 
-uint32_t Plan::pool_for(const Branch& leaf) const {
+void Plan::give_home(Part& part) const {
+  const uint32_t shard = part.branch.first_leaf / numbers_per_shard_;
+  part.pool = pool_for(shard);
+  part.shard = shard + work_area_.pool_offset;
+}
+
+uint32_t Plan::pool_for(uint32_t shard) const {
   const std::vector<uint32_t>& empty = settings_.empty_pools;
-  const uint32_t shard = leaf.first_leaf / numbers_per_shard_;
   uint32_t pool = owner_of(shard);
   if (empty.size() >= settings_.pools || !std::ranges::binary_search(empty, pool)) return pool;
   pool = static_cast<uint32_t>(shard % (settings_.pools - empty.size()));
@@ -282,7 +320,7 @@ std::vector<Rect> Plan::shards_of(uint32_t pool) const {
       shards.push_back(branch.rect);
       continue;
     }
-    const auto [first, second] = bisect_leaves(branch);
+    const auto [first, second] = bisect_leaves(branch, is_even());
     stack.push_back(second.branch);
     stack.push_back(first.branch);
   }

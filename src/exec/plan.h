@@ -1,8 +1,8 @@
 // How a map is cut into shards, and a job into tasks.
 //
-// The whole map is halved again and again into shards of about equal cost, so cities get small
-// shards and oceans large ones. The cuts depend on the map alone. Each shard belongs to one pool of
-// workers, which keep its cells and its index in their caches.
+// The whole map is halved again and again into shards. Each belongs to one pool of workers, which
+// keep its cells and its index in their caches. Shards usually have equal areas, so that all maps
+// of one size have the same (analyses/even_shards.h). Otherwise they have equal costs.
 //
 // A job cuts each shard further, into as many leaves as its own cost is worth, and every leaf goes
 // to the pool that owns the shard. On a busy cluster a cheap job has one leaf for each shard, so
@@ -14,6 +14,7 @@
 #pragma once
 
 #include <functional>
+#include <string_view>
 #include <vector>
 
 #include "grid/rect.h"
@@ -45,6 +46,7 @@ struct PlanSettings {
   uint32_t wanted_leaves = leaves_per_pool * pools;  // Large jobs get more.
   // Other jobs fill the cores, so more leaves would gain nothing, and each has a cost.
   bool is_busy = false;
+  bool cuts_by_cost = false;  // See LiveMaps::is_cut_by_cost.
 };
 
 // What the plan needs to know of the work.
@@ -65,6 +67,9 @@ struct WorkArea {
   std::function<double(const Rect&)> true_cost_of;
   // If so, the bounds are not cut. They go to the pool that owns their centre.
   bool is_one_leaf = false;
+  // If set, shards have equal areas, and are as many as if each cell cost this much. Then `cost_of`
+  // only decides their leaves, and may be left out by whoever wants none.
+  double even_cost_of_a_cell = 0;
 };
 
 struct Part {
@@ -72,8 +77,13 @@ struct Part {
   double cost = 0;
   // To put the parts together, push each on a stack and then merge the top two this many times.
   uint32_t merges_after = 0;
-  uint32_t pool = 0;  // Of a leaf: its shard's, or if that is empty, always the same other one.
+  uint32_t pool = 0;   // Of a leaf: its shard's, or if that is empty, always the same other one.
+  uint32_t shard = 0;  // Of a leaf: a key for rank_of.
 };
+
+// The member of a pool with the lowest rank keeps a shard's first copy, the next its second, and so
+// on. This is rendezvous hashing: when a member comes or goes, the others stay in the same order.
+[[nodiscard]] uint64_t rank_of(std::string_view worker, uint32_t shard);
 
 // False if the map has too few grains for the pool to get a shard. It does not ask for any costs.
 [[nodiscard]] bool may_own_a_shard(uint32_t pool, uint32_t pools, const WorkArea& work_area);
@@ -91,22 +101,30 @@ class Plan {
   // The shards of the whole map that one pool owns.
   [[nodiscard]] std::vector<Rect> shards_of(uint32_t pool) const;
 
+  // The shard that holds the centre of `place`, as a leaf that covers just that place.
+  [[nodiscard]] Part leaf_for(const Rect& place) const;
+
  private:
-  [[nodiscard]] std::vector<double> slice_costs(const Rect& rect, bool columns) const;
-  [[nodiscard]] std::pair<Part, Part> cut_between(bool columns, const Branch& branch) const;
-  [[nodiscard]] std::pair<Part, Part> bisect_leaves(const Branch& branch) const;
+  [[nodiscard]] bool is_even() const { return work_area_.even_cost_of_a_cell > 0; }
+  [[nodiscard]] double cost_in(const Rect& rect) const;
+  [[nodiscard]] std::vector<double> slice_costs(const Rect& rect, bool columns, bool by_area) const;
+  [[nodiscard]] std::pair<Part, Part> cut_between(bool columns, const Branch& branch,
+                                                  bool by_area) const;
+  [[nodiscard]] std::pair<Part, Part> bisect_leaves(const Branch& branch,
+                                                    bool by_area = false) const;
   [[nodiscard]] Branch counting_leaves(Branch shards) const;
   [[nodiscard]] uint32_t leaves_of_shard(const Rect& shard) const;
   [[nodiscard]] std::pair<Part, Part> bisect(const Branch& branch) const;
-  [[nodiscard]] Part one_leaf() const;
   void split(std::vector<Part>& parts, size_t at) const;
   [[nodiscard]] uint32_t owner_of(uint32_t shard) const;
-  [[nodiscard]] uint32_t pool_for(const Branch& leaf) const;
+  [[nodiscard]] uint32_t pool_for(uint32_t shard) const;
+  void give_home(Part& part) const;
 
   const WorkArea& work_area_;
   const PlanSettings& settings_;
   std::vector<double> grain_costs_;  // Row by row. Every level of cuts adds them all up again.
   uint32_t shards_ = 1;
+  double leaves_per_cost_ = 0;
   uint32_t leaves_per_shard_ = 1;   // Of a usual one.
   uint32_t numbers_per_shard_ = 1;  // For its leaves. Some may go unused.
 };

@@ -186,12 +186,10 @@ WorkArea census_work_area(const std::shared_ptr<const CellSource>& source, const
                           const PlanSettings& plan) {
   const std::shared_ptr<const PackedMap> map(source, source->imported());
   CHECK(map != nullptr, "only an imported map has shards");
-  const int64_t side = plan.grain_side > 0 ? plan.grain_side : pack_side;
   const PackGrid grid = map->manifest().grid();
-  WorkArea area =
-      even_work_area(map->info().rect(), {side, side}, map->folder(), [=](const Rect& rect) {
-        return map->manifest().packs[grid.index_at(rect.col, rect.row)].is_gap;
-      });
+  WorkArea area = even_work_area(map->info().rect(), grain_of_shards(plan), [=](const Rect& rect) {
+    return map->manifest().packs[grid.index_at(rect.col, rect.row)].is_gap;
+  });
   area.bounds = bounds;
   area.needs_cache = map->is_remote();
   const auto cost_of = [map, grid](const Rect& rect) {
@@ -199,7 +197,9 @@ WorkArea census_work_area(const std::shared_ptr<const CellSource>& source, const
     return cost_of_pack(map->manifest().packs[index]) * static_cast<double>(rect.cell_count()) /
            static_cast<double>(grid.rect_of(index).cell_count());
   };
-  if (map->stored_packs() < least_packs_for_even_shards) {
+  if (grid.count() < least_packs_of_a_planet ||
+      (plan.cuts_by_cost && map->stored_packs() < least_packs_of_a_planet)) {
+    if (plan.cuts_by_cost) area.even_cost_of_a_cell = 0;
     area.cost_of = cost_of;
     return area;
   }

@@ -13,10 +13,10 @@
 namespace patchcensus {
 namespace {
 
-// Writing a pack takes longer than counting one. Only a map that is too small for even shards is
-// cut finer for that. A larger one must be cut into the very leaves of its census: any member of a
-// pool may write a leaf, and the first job must find all of that leaf's packs in one cache.
-constexpr double writing_over_counting = 2;
+// Writing a pack takes longer than counting one. But a planet is cut into the very leaves of its
+// census: any member of a pool may write a leaf, and the first job must find all of that leaf's
+// packs in one cache.
+constexpr double cost_of_writing_a_cell = 4.0 / (pack_side * pack_side);
 
 // The whole earth at 10 m has 550,000. The list of this many takes about 50 MB of memory.
 constexpr size_t max_packs_on_a_cluster = 600'000;
@@ -88,11 +88,13 @@ class Import final : public Workload {
         question_(std::move(question)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
-    WorkArea area = even_work_area(source_->info().rect(), import_grain(*source_), folder_,
+    WorkArea area = even_work_area(source_->info().rect(), import_grain(*source_),
                                    std::bind_front(is_gap, source_));
-    if (PackGrid(source_->info().shape).count() < least_packs_for_even_shards) {
-      area.cost_of = [even = area.cost_of](const Rect& rect) {
-        return writing_over_counting * even(rect);
+    if (!area.cost_of) {
+      area.cost_of = [source = source_](const Rect& rect) {
+        return is_gap(source, rect)
+                   ? 1e-3
+                   : cost_of_writing_a_cell * static_cast<double>(rect.cell_count());
       };
     }
     return area;

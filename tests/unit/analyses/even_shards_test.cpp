@@ -31,7 +31,7 @@ TEST(EvenShards, AVeryLargeMapIsImportedByThePoolsThatWillOwnIt) {
   ASSERT_TRUE(import->conclude(answer.take()));
 
   const auto map = workloads.open_map("map/").value();
-  ASSERT_GE(map->stored_packs(), least_packs_for_even_shards);
+  ASSERT_GE(map->stored_packs(), least_packs_of_a_planet);
   WorkArea counted = census_work_area(map, written.map, settings);
   for (uint32_t pool = 0; pool < settings.pools; ++pool) {
     EXPECT_EQ(Plan(written, settings).shards_of(pool), Plan(counted, settings).shards_of(pool));
