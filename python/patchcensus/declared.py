@@ -69,6 +69,8 @@ class DeclaredOptions(TypedDict, total=False):
     FRAGSTATS does. A map in degrees is still measured on the ground."""
     tile: int | None
     """Labels the cells in tiles of at most this side. It never changes the answer."""
+    no_reuse: bool | None
+    """Uses no remembered summary or answer, for benchmarks. It never changes the answer."""
     patches: bool | None
     """A table of every patch."""
     polygons: bool | None
@@ -139,6 +141,7 @@ OPTION_TYPES = {
     "convention": "choice",
     "map_units": "flag",
     "tile": "integer",
+    "no_reuse": "flag",
     "patches": "flag",
     "polygons": "flag",
     "links": "flag",

@@ -30,6 +30,7 @@
   \item{\code{convention}}{Whose definition holds where the two programs differ; by default FRAGSTATS's.}
   \item{\code{map_units}}{Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground.}
   \item{\code{tile}}{Labels the cells in tiles of at most this side. It never changes the answer.}
+  \item{\code{no_reuse}}{Uses no remembered summary or answer, for benchmarks. It never changes the answer.}
   \item{\code{patches}}{A table of every patch.}
   \item{\code{polygons}}{The patch table with each patch's outline, as a multipolygon.}
   \item{\code{links}}{A table of the pairs of patches of one class that lie within the radius of each other, with their distances.}

@@ -179,6 +179,12 @@ std::vector<Option> method_options() {
        .type = whole_number(1),
        .help = "Labels the cells in tiles of at most this side. It never changes the answer.",
        .store = [](const Json& v, Job& job) { job.tile = v.get<int64_t>(); }},
+      // Gains nothing, and is off because a repeated question then costs as much as a new one. Turn
+      // it on to time the computing itself. See journal/queries.md.
+      {.name = "no_reuse",
+       .type = flag(),
+       .help =
+           "Uses no remembered summary or answer, for benchmarks. It never changes the answer."},
   };
 }
 

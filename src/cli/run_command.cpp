@@ -5,6 +5,7 @@
 #include "analyses/run_locally.h"
 #include "census/region_job.h"
 #include "census/report.h"
+#include "census/reuse.h"
 #include "cli/job_options.h"
 #include "cli/keep_freed_memory.h"
 #include "cli/local_layers.h"
@@ -170,6 +171,7 @@ Result<ResultDocument> result_of(const RunOptions& options) {
   run["seconds"] =
       std::chrono::duration<double>(std::chrono::steady_clock::now() - started).count();
   run["core_seconds"] = static_cast<double>(std::clock() - cpu_started) / CLOCKS_PER_SEC;
+  run["reused_cells"] = cells_reused_by_process.load();
   run["threads"] = options.reference ? 1 : options.threads;
   return result;
 }

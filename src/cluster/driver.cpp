@@ -12,6 +12,7 @@ namespace {
 void add_effort(Json& run, const Effort& effort, const std::vector<PartRecord>& timeline) {
   run["core_seconds"] = static_cast<double>(effort.cpu_microseconds) / 1e6;
   run["cache_misses"] = effort.cache_misses;
+  run["reused_cells"] = effort.reused_cells;
   run["tiles"] = effort.tiles;
   run["tasks"] = effort.tasks;
   run["retries"] = effort.retries;

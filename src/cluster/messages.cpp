@@ -38,7 +38,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {
     return std::tie(v.cpu_microseconds, v.store_bytes, v.cache_bytes, v.cache_misses, v.tiles,
-                    v.tasks, v.retries, v.largest_answer_bytes, v.stored_bytes);
+                    v.tasks, v.retries, v.largest_answer_bytes, v.stored_bytes, v.reused_cells);
   }
   if constexpr (is_same_v<Plain, Task>) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,

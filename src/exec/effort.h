@@ -15,6 +15,7 @@ struct Effort {
   uint64_t retries = 0;
   uint64_t largest_answer_bytes = 0;
   uint64_t stored_bytes = 0;  // The packs that an import wrote.
+  uint64_t reused_cells = 0;  // See census/reuse.h.
 
   void operator+=(const Effort& other);
 };

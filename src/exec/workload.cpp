@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "census/reuse.h"
 #include "packed/packed_map.h"
 #include "sandbox/sandbox.h"
 
@@ -25,13 +26,16 @@ void Effort::operator+=(const Effort& other) {
   tasks += other.tasks;
   retries += other.retries;
   stored_bytes += other.stored_bytes;
+  reused_cells += other.reused_cells;
   largest_answer_bytes = std::max(largest_answer_bytes, other.largest_answer_bytes);
 }
 
 Result<Product> metered(const std::function<Result<Product>()>& step) {
   const uint64_t cpu_before = thread_cpu_microseconds();
   const BytesRead before = bytes_read_by_thread();
+  const uint64_t reused_before = cells_reused_by_thread;
   TRY_ASSIGN(Product product, step());
+  product.effort.reused_cells += cells_reused_by_thread - reused_before;
   product.effort.cpu_microseconds += thread_cpu_microseconds() - cpu_before;
   product.effort.store_bytes += bytes_read_by_thread().from_store - before.from_store;
   product.effort.cache_bytes += bytes_read_by_thread().from_cache - before.from_cache;

@@ -44,6 +44,7 @@ VALUES = {
     "convention": ("landscapemetrics", "landscapemetrics", '"landscapemetrics"'),
     "map_units": (True, True, "TRUE"),
     "tile": ("64", 64, "64"),
+    "no_reuse": (True, True, "TRUE"),
     "forest": ("23", [23], "23"),
     "side": ("5", 5, "5"),
     "measure": ("fac", "fac", '"fac"'),
@@ -63,7 +64,8 @@ VALUES = {
     "geoparquet": (True, True, "TRUE"),
     "labels": ("area", "area", '"area"'),
 }
-MEASURED = "metrics medians count_boundary contrast radius similarity max_classes edge_depth convention map_units tile"
+MEASURED = ("metrics medians count_boundary contrast radius similarity max_classes edge_depth convention map_units tile "
+            "no_reuse")
 KINDS_AND_OPTIONS = [
     ("census", f"connectivity reclass legend window {MEASURED}"),
     ("census", "group bbox"),
@@ -84,13 +86,13 @@ KINDS_AND_OPTIONS = [
     ("density", "forest side points region_field radii"),
     ("density", "forest side regions region_field region"),
     ("density", "forest side grid window"),
-    ("density", "forest side group window density"),
+    ("density", "forest side group window no_reuse density"),
     ("focal", "metric of_class side stride window count_boundary convention focal"),
     ("focal", "metric radius reclass bbox connectivity contrast max_classes map_units focal"),
-    ("focal", "metric side group window focal"),
+    ("focal", "metric side group window no_reuse focal"),
     ("morphology", "forest edge_width connectivity window morphology"),
     ("morphology", "forest reclass bbox map_units tile morphology"),
-    ("morphology", "forest group window morphology"),
+    ("morphology", "forest group window no_reuse morphology"),
 ]
 ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
 NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet", "region"}, change={"grid", "radii", "regions", "region", "region_field"},

@@ -34,6 +34,7 @@ const REQUESTS: Record<string, object> = {
     edge_depth: 2,
     convention: "landscapemetrics",
     tile: 64,
+    no_reuse: true,
     patches: true,
     polygons: true,
     links: true,

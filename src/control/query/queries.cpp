@@ -37,8 +37,8 @@ Json effort_of(const std::vector<Outcome>& outcomes) {
   for (const Outcome& outcome : outcomes) {
     const Json& own = outcome.document.at("run");
     run["core_seconds"] = run["core_seconds"].get<double>() + own.value("core_seconds", 0.0);
-    for (const char* key :
-         {"cache_misses", "tasks", "retries", "store_bytes_read", "cache_bytes_read"}) {
+    for (const char* key : {"cache_misses", "reused_cells", "tasks", "retries", "store_bytes_read",
+                            "cache_bytes_read"}) {
       run[key] = run.value(key, uint64_t{0}) + own.value(key, uint64_t{0});
     }
   }

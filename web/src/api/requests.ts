@@ -47,6 +47,8 @@ export interface CensusRequest {
   map_units?: boolean;
   /** Labels the cells in tiles of at most this side. It never changes the answer. */
   tile?: number;
+  /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
+  no_reuse?: boolean;
   /** A table of every patch. */
   patches?: boolean;
   /** The patch table with each patch's outline, as a multipolygon. */
@@ -113,6 +115,8 @@ export interface ChangeRequest {
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
   grid?: number | string;
+  /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
+  no_reuse?: boolean;
   /** A table of the patches of both maps, with each one's fate: lost, new, split, merged or continued. */
   fates?: boolean;
 }
@@ -137,6 +141,8 @@ export interface DensityRequest {
   bbox?: [number, number, number, number];
   /** Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground. */
   map_units?: boolean;
+  /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
+  no_reuse?: boolean;
   /** Polygons. Those with the same name are one region. Moving windows see across its border. */
   regions?: RegionFile | string;
   /** The field that names a region; by default "name". */
@@ -173,6 +179,8 @@ export interface FocalRequest {
   bbox?: [number, number, number, number];
   /** Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground. */
   map_units?: boolean;
+  /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
+  no_reuse?: boolean;
   /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
   connectivity?: 4 | 8;
   /** Counts no-data and the map's edge in te and ed. */
@@ -207,6 +215,8 @@ export interface MorphologyRequest {
   map_units?: boolean;
   /** Labels the cells in tiles of at most this side. It never changes the answer. */
   tile?: number;
+  /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
+  no_reuse?: boolean;
 }
 
 export const CHOICES = {"census": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "density": {"measure": ["fad", "fac"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}} as const;

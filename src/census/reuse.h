@@ -1,0 +1,25 @@
+// Whether a job may use what was remembered of earlier work, and how much of that it has used.
+// A result shows the count as `run.reused_cells`.
+#pragma once
+
+#include <atomic>
+
+#include "census/job.h"
+
+namespace patchcensus {
+
+// If not, the job neither reads remembered summaries and answers nor adds to them.
+[[nodiscard]] inline bool may_reuse(const Job& job) {
+  return !job.request.contains("no_reuse");
+}
+
+inline thread_local uint64_t cells_reused_by_thread = 0;
+inline std::atomic<uint64_t> cells_reused_by_process = 0;
+
+// A remembered summary has stood in for this many cells. Call it on the thread that runs the task.
+inline void count_reused_cells(uint64_t cells) {
+  cells_reused_by_thread += cells;
+  cells_reused_by_process.fetch_add(cells, std::memory_order_relaxed);
+}
+
+}  // namespace patchcensus
