@@ -1,5 +1,6 @@
 #include "analyses/workloads.h"
 
+#include "analyses/fetch_ahead.h"
 #include "analyses/import/import_workload.h"
 #include "analyses/import/survey_workload.h"
 #include "analyses/layer_orders.h"
@@ -101,11 +102,24 @@ void Workloads::keep_regions(const std::string& key, std::shared_ptr<const Regio
 }
 
 Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& folder) {
-  TRY_ASSIGN(const auto map,
-             sources_.get(folder, [&]() -> Result<std::shared_ptr<const CellSource>> {
-               return open_imported_map(store_, folder, cache_.files);
-             }));
-  return std::static_pointer_cast<const PackedMap>(map);
+  const auto open = [&]() -> Result<std::shared_ptr<const PackedMap>> {
+    TRY_ASSIGN(const std::shared_ptr map, open_imported_map(store_, folder, cache_.files));
+    map->join_worker(cache_);
+    const std::lock_guard lock(mutex_);
+    if (auto earlier = open_maps_[folder].lock()) return earlier;
+    std::erase_if(open_maps_, [](const auto& each) { return each.second.expired(); });
+    open_maps_[folder] = map;
+    return map;
+  };
+  if (auto map = find_map(folder)) return map;
+  return maps_.open<PackedMap>(folder, open);
+}
+
+std::shared_ptr<const PackedMap> Workloads::find_map(const std::string& folder) {
+  if (auto map = maps_.find<PackedMap>(folder)) return map;
+  const std::lock_guard lock(mutex_);
+  const auto found = open_maps_.find(folder);
+  return found == open_maps_.end() ? nullptr : found->second.lock();
 }
 
 Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan,
@@ -114,6 +128,7 @@ Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan
     const NoMemoryCeiling for_gdal(order.map_folders.empty());
     watch.cells_done = 0;
     watch.stored_bytes = 0;
+    fetch_ahead(*this, order, leaf.rect);
     TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
     const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
     if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");

@@ -1,7 +1,10 @@
 // Turns an order into the pass that carries it out.
 #pragma once
 
+#include <unordered_map>
+
 #include "analyses/analysis.h"
+#include "base/memo.h"
 #include "base/recent.h"
 #include "packed/packed_map.h"
 
@@ -38,6 +41,9 @@ class Workloads {
 
   [[nodiscard]] Result<std::shared_ptr<const PackedMap>> open_map(const std::string& folder);
 
+  // Null unless it is open. It does not block.
+  [[nodiscard]] std::shared_ptr<const PackedMap> find_map(const std::string& folder);
+
   [[nodiscard]] Result<Product> run_leaf(const Order& order, const PlanSettings& plan,
                                          const TaskScope& leaf, LeafWatch& watch);
 
@@ -56,7 +62,11 @@ class Workloads {
   WorkerCache cache_;
   StoreSettings s3_;
   uint64_t task_memory_bytes_;
-  Recent<CellSource> sources_{2 * max_layers, 96 << 20};
+  Memo maps_{96 << 20};
+  std::mutex mutex_;
+  // Those too that only the loader holds. A map that was opened twice would have two memo keys.
+  std::unordered_map<std::string, std::weak_ptr<const PackedMap>> open_maps_;
+  Recent<CellSource> sources_{2 * max_layers, 96 << 20};  // Of imports.
   Recent<RegionSet> kept_regions_{16, 64 << 20};
 };
 

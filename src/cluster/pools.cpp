@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "base/bytes.h"
-#include "cluster/timing.h"
+#include "cluster/map_order.h"
 
 namespace patchcensus {
 namespace {
@@ -16,7 +16,7 @@ namespace {
 constexpr double size_to_split = 6;
 constexpr double size_to_merge = 2.5;
 
-constexpr auto most_warm_maps = static_cast<std::ptrdiff_t>(timing::most_preloaded_maps);
+constexpr auto most_warm_maps = static_cast<std::ptrdiff_t>(MapOrder::most_maps);
 
 // Consecutive workers fill the pools evenly, and keep half of their shards when the pools double,
 // because a seat's pool is some number modulo the number of pools. Each seat shuffles the worker's

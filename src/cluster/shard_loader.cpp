@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/failure_policy.h"
+#include "packed/chores.h"
 
 namespace patchcensus {
 namespace {
@@ -15,6 +16,11 @@ tl::unexpected<Error> hung() {
   return fail(Problem::failed, "A read of the store does not return.");
 }
 
+// Looking for a file takes some 10 microseconds, and should get only a tenth of the time.
+Duration pause_for(const std::shared_ptr<const WantedFiles>& wanted) {
+  return std::chrono::milliseconds(wanted ? wanted->files().size() / 1000 * 100 : 0);
+}
+
 }  // namespace
 
 void ShardLoader::on_assignment(const Assignment& assignment) {
@@ -24,9 +30,12 @@ void ShardLoader::on_assignment(const Assignment& assignment) {
   const auto known = new_maps_to_load(old, cache.is_shared);
   const auto newest = new_maps_to_load(assignment, cache.is_shared);
   for (auto map = newest.rbegin(); map != newest.rend(); ++map) {
-    if (std::ranges::find(known, *map) == known.end()) put_first(*map);
+    if (std::ranges::find(known, *map) == known.end()) maps_.add(*map, runtime_.loop.now());
   }
-  std::erase_if(maps_, [&](const std::string& map) { return assignment.maps.is_dead(map); });
+  maps_.remove_if([&](const std::string& map) { return assignment.maps.is_dead(map); });
+  if (old.share.pools > 0 && checksum_of(old.partners) != checksum_of(assignment.partners)) {
+    settled_at_ = runtime_.loop.now() + timing::pools_have_settled_after;
+  }
   if (assignment.maps != old.maps) remove_dead_maps_later();
   survey_after({});
 }
@@ -65,12 +74,17 @@ void ShardLoader::on_large_job(bool holds_a_task) {
 void ShardLoader::on_use(const Order& order, bool has_missed_cache) {
   if (assignment_.share.pools == 0 || order.map_folders.empty()) return;
   if (has_missed_cache) note_miss(order.job_id);
-  if (order.urgent) return;
-  is_order_new_ |= put_first(folders_of_pass(order).front());
-  if (!has_missed_cache) return;
+  const std::vector<std::string> folders = folders_of_pass(order);
+  for (auto folder = folders.rbegin(); folder != folders.rend(); ++folder) {
+    is_order_new_ |= maps_.use(*folder, order.urgent, runtime_.loop.now());
+  }
   const bool is_loading = is_surveying_ || !work_.fetches.empty() || !work_.builds.empty();
-  const bool is_expected = !is_order_new_ && (is_full_ || is_loading);
-  survey_after(is_expected ? timing::survey_again_after : Duration{});
+  const bool is_news = is_order_new_ || !(order.urgent || is_full_ || is_loading);
+  if (has_missed_cache && is_news) {
+    survey_after(pause_for(wanted_));
+  } else if (is_order_new_ || (has_missed_cache && wanted_ && !wanted_->files().empty())) {
+    survey_after(timing::survey_again_after);
+  }
 }
 
 void ShardLoader::note_miss(const std::string& job_id) {
@@ -86,15 +100,6 @@ bool ShardLoader::has_all_of(const std::string& map) const {
   return whole_copies_of(warmth_, checksum(map)) == MapWarmth::all_copies;
 }
 
-// Says whether another map was first.
-bool ShardLoader::put_first(const std::string& map) {
-  if (!maps_.empty() && maps_.front() == map) return false;
-  std::erase(maps_, map);
-  maps_.insert(maps_.begin(), map);
-  if (maps_.size() > timing::most_preloaded_maps) maps_.pop_back();
-  return true;
-}
-
 void ShardLoader::survey_after(Duration delay) {
   const Instant due = runtime_.loop.now() + delay;
   if (due >= survey_due_) return;
@@ -106,20 +111,20 @@ void ShardLoader::survey() {
   survey_due_ = Instant::max();
   is_order_new_ = false;
   is_surveying_ = true;
+  const std::vector<RankedMap> maps = maps_.ranked();
   const auto opened = std::make_shared<std::atomic<size_t>>();
   runtime_.steps.offload_or(
       "",
-      [maps = maps_, assignment = assignment_, worker = worker_, &workloads = runtime_.workloads,
-       opened] {
+      [maps, assignment = assignment_, worker = worker_, &workloads = runtime_.workloads, opened] {
         return unless_out_of_memory(
             [&] { return Result<Survey>(look(maps, assignment, worker, workloads, *opened)); });
       },
       Result<Survey>(hung()),
-      [this, maps = maps_, opened](Result<Survey> found) {
+      [this, maps, opened](Result<Survey> found) {
         is_surveying_ = false;
         // The map whose manifest hangs is left out until a job uses it.
         if (const size_t next = *opened; !found && next < maps.size()) {
-          std::erase(maps_, maps[next]);
+          maps_.remove_if([&](const std::string& map) { return map == maps[next].folder; });
           survey_after({});
         }
         if (found) {
@@ -134,20 +139,22 @@ void ShardLoader::survey() {
 }
 
 // A map that cannot be read is skipped. A job on it will report why.
-ShardLoader::Survey ShardLoader::look(const std::vector<std::string>& maps,
+ShardLoader::Survey ShardLoader::look(const std::vector<RankedMap>& maps,
                                       const Assignment& assignment, const std::string& worker,
                                       Workloads& workloads, std::atomic<size_t>& opened) {
   Survey found;
   std::vector<std::shared_ptr<const PackedMap>> readable;
-  for (const std::string& folder : maps) {
-    const auto map = unless_out_of_memory([&] { return workloads.open_map(folder); });
+  size_t in_use = 0;
+  for (const RankedMap& each : maps) {
+    const auto map = unless_out_of_memory([&] { return workloads.open_map(each.folder); });
     ++opened;
     if (map) readable.push_back(*map);
+    if (!each.is_idle) in_use = readable.size();
     found.lacked_store |= !map && is_outage(map.error());
   }
   const WorkerCache& cache = workloads.cache();
-  found.wanted =
-      std::make_shared<WantedFiles>(std::move(readable), assignment, worker, cache.is_shared);
+  found.wanted = std::make_shared<WantedFiles>(std::move(readable), in_use, assignment, worker,
+                                               cache.is_shared);
   cache.files->want(found.wanted->keys());
   found.work = missing_of(*found.wanted);
   found.warmth = found.wanted->count();
@@ -183,6 +190,29 @@ void ShardLoader::carry_on() {
   while (may_load_first_of(work_.builds, builds_running_)) {
     load_first_of(work_.builds, builds_running_);
   }
+  do_chores();
+}
+
+void ShardLoader::do_chores() {
+  const std::shared_ptr<Chores>& chores = runtime_.workloads.cache().chores;
+  while (chores && (leaves_running_ + builds_running_ + chores_running_ < cores_ ||
+                    4 * (builds_running_ + chores_running_) < cores_)) {
+    const auto chore = chores->take();
+    if (!chore) return;
+    ++chores_running_;
+    const auto work = [work = chore->work] {
+      return unless_out_of_memory([&] {
+        work();
+        return Result<>();
+      });
+    };
+    runtime_.steps.offload_or(loader_account, work, Result<>(hung()),
+                              [this, chores, name = chore->name](const Result<>& /*outcome*/) {
+                                chores->on_done(name);
+                                --chores_running_;
+                                carry_on();
+                              });
+  }
 }
 
 bool ShardLoader::is_in_demand(size_t place) const {
@@ -192,7 +222,7 @@ bool ShardLoader::is_in_demand(size_t place) const {
 bool ShardLoader::may_load_first_of(const std::set<size_t>& places, size_t running) {
   if (places.empty()) return false;
   if ((is_in_demand(*places.begin()) ? 0 : leaves_running_) + running >= cores_) return false;
-  const Instant resume_at = std::min(jobs_until_, patience_ends_);
+  const Instant resume_at = std::max(settled_at_, std::min(jobs_until_, patience_ends_));
   if (wanted_->files()[*places.begin()].copy == 0 || runtime_.loop.now() >= resume_at) return true;
   if (std::exchange(is_waiting_for_jobs_, true)) return false;
   runtime_.loop.after(timing::job_has_passed_after / 2, [this] {
@@ -247,7 +277,7 @@ void ShardLoader::on_loaded(size_t place, const Result<bool>& had_room) {
 // Adding a file may have evicted others, so the only true count is one from the disk.
 void ShardLoader::recount_later() {
   if (std::exchange(is_recount_due_, true)) return;
-  runtime_.loop.after(timing::presence_every, [this] {
+  runtime_.loop.after(timing::presence_every + pause_for(wanted_), [this] {
     is_recount_due_ = false;
     offload_for(
         runtime_.loop, [wanted = wanted_] { return wanted->count(); },

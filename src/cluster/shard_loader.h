@@ -9,6 +9,8 @@
 // It uses the cores that no leaf needs. But while job after job misses the cache, there may never
 // be any, so first copies are then loaded beside the leaves, and at their priority.
 //
+// Chores (packed/chores.h) get the cores that builds leave free, and always a quarter of all.
+//
 // A further copy makes no job cheaper, so none is begun while a large job passes. A core that looks
 // free then is only waiting for its next leaf, or shares its processor with one that has a leaf.
 #pragma once
@@ -17,6 +19,7 @@
 #include <random>
 
 #include "cluster/lead.h"
+#include "cluster/map_order.h"
 #include "cluster/wanted_files.h"
 
 namespace patchcensus {
@@ -43,7 +46,7 @@ class ShardLoader {
   void on_leaves_running(size_t leaves);
   void on_large_job(bool holds_a_task);
 
-  // A large job puts its map first.
+  // For each task, large or small.
   void on_use(const Order& order, bool has_missed_cache);
 
   // Null until the first survey.
@@ -67,11 +70,10 @@ class ShardLoader {
     bool lacked_store = false;
   };
 
-  bool put_first(const std::string& map);
   void remove_dead_maps_later();
   void survey();
   void survey_after(Duration delay);
-  static Survey look(const std::vector<std::string>& maps, const Assignment& assignment,
+  static Survey look(const std::vector<RankedMap>& maps, const Assignment& assignment,
                      const std::string& worker, Workloads& workloads, std::atomic<size_t>& opened);
   static Work missing_of(const WantedFiles& wanted);
   void note_miss(const std::string& job_id);
@@ -80,6 +82,7 @@ class ShardLoader {
   [[nodiscard]] bool may_load_first_of(const std::set<size_t>& places, size_t running);
   void load_first_of(std::set<size_t>& places, size_t& running);
   void on_loaded(size_t place, const Result<bool>& had_room);
+  void do_chores();
   void recount_later();
 
   Runtime& runtime_;
@@ -88,8 +91,8 @@ class ShardLoader {
   std::minstd_rand dice_;
   Assignment assignment_;
   uint64_t changes_of_maps_ = 0;
-  std::vector<std::string> maps_;  // The one that was imported or used last comes first.
-  bool is_order_new_ = false;      // Of maps_, since the last survey began.
+  MapOrder maps_;
+  bool is_order_new_ = false;  // Of maps_, since the last survey began.
 
   std::shared_ptr<const WantedFiles> wanted_;
   Work work_;
@@ -105,6 +108,8 @@ class ShardLoader {
   bool is_waiting_for_jobs_ = false;
   size_t fetches_running_ = 0;  // With those that pause.
   size_t builds_running_ = 0;
+  size_t chores_running_ = 0;
+  Instant settled_at_;  // Of its pools.
   bool is_surveying_ = false;
   Instant survey_due_ = Instant::max();
   bool is_recount_due_ = false;

@@ -243,7 +243,8 @@ inline constexpr Duration longest_wait_for_jobs = 5s;
 // on a cold cache cost five times as much, so a steady load never left a core free [cold-caches].
 inline constexpr Duration load_beside_leaves_for = 3s;
 
-inline constexpr size_t most_preloaded_maps = 16;
+// While workers come and go, a further copy may be another's by the time that it is loaded.
+inline constexpr Duration pools_have_settled_after = 3s;
 
 // After the store did not answer, or a task missed a cache that is full or still being filled.
 inline constexpr Duration survey_again_after = 10s;

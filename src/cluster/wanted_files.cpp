@@ -36,13 +36,15 @@ std::vector<std::string> new_maps_to_load(const Assignment& assignment, bool is_
   return folders;
 }
 
-WantedFiles::WantedFiles(std::vector<std::shared_ptr<const PackedMap>> maps,
+WantedFiles::WantedFiles(std::vector<std::shared_ptr<const PackedMap>> maps, size_t maps_in_use,
                          const Assignment& assignment, const std::string& worker,
                          bool is_cache_shared)
-    : maps_(std::move(maps)) {
+    : maps_(std::move(maps)), maps_in_use_(is_cache_shared ? maps_.size() : maps_in_use) {
   for (uint32_t map = 0; map < maps_.size(); ++map) {
     find_shards(map, assignment, worker, is_cache_shared);
   }
+  std::erase_if(shards_,
+                [&](const Shard& each) { return each.map >= maps_in_use_ && each.copy > 0; });
   std::ranges::stable_sort(shards_, {}, &Shard::copy);
   std::set<std::pair<uint32_t, size_t>> own_packs;
   for (const Shard& shard : shards_) {
@@ -141,6 +143,7 @@ std::vector<MapWarmth> WantedFiles::count() const {
   counts.reserve(maps_.size());
   for (const auto& map : maps_) {
     counts.push_back({.map = checksum(map->folder()), .packs_of_map = map->stored_packs()});
+    if (counts.size() > maps_in_use_) counts.back().whole_copies = 1;
   }
   for (const WantedFile& file : files_) {
     if (!file.is_ours || file.kind == PackFile::border || file.kind == PackFile::chips) continue;

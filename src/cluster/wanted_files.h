@@ -34,9 +34,10 @@ struct WantedFile {
 
 class WantedFiles {
  public:
-  // `worker` is our name. The maps that matter most come first.
-  WantedFiles(std::vector<std::shared_ptr<const PackedMap>> maps, const Assignment& assignment,
-              const std::string& worker, bool is_cache_shared);
+  // `worker` is our name. The maps that matter most come first. Those after the first `maps_in_use`
+  // get no further copies.
+  WantedFiles(std::vector<std::shared_ptr<const PackedMap>> maps, size_t maps_in_use,
+              const Assignment& assignment, const std::string& worker, bool is_cache_shared);
 
   [[nodiscard]] const std::vector<WantedFile>& files() const { return files_; }
   [[nodiscard]] const PackedMap& map_of(const WantedFile& file) const { return *maps_[file.map]; }
@@ -63,6 +64,7 @@ class WantedFiles {
   void add_margin(const Shard& shard, const std::set<std::pair<uint32_t, size_t>>& own_packs);
 
   std::vector<std::shared_ptr<const PackedMap>> maps_;
+  size_t maps_in_use_;
   std::vector<Shard> shards_;  // By copy, and then by map.
   std::vector<WantedFile> files_;
 };

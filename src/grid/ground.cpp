@@ -1,7 +1,10 @@
 #include "grid/ground.h"
 
+#include <algorithm>
 #include <atomic>
 #include <cmath>
+#include <map>
+#include <tuple>
 #include <utility>
 
 #include "grid/trigonometry.h"
@@ -130,7 +133,18 @@ std::shared_ptr<const Ground> Ground::create(const LonLatGrid& grid, Shape shape
       grid.flattening <= 0.1 && is_step(std::abs(grid.row_step_deg)) &&
       is_step(grid.col_step_deg) && shape.cols > 0 && shape.rows > 0 && is_on_globe(0) &&
       is_on_globe(shape.rows - 1)) {
-    return std::shared_ptr<const Ground>(new Ground(grid, shape, spacing));
+    // The years of a series share one. Each with its own, they would pass `most_bands_kept`.
+    const std::tuple key(grid.radius_m, grid.flattening, grid.top_deg, std::signbit(grid.top_deg),
+                         grid.row_step_deg, grid.col_step_deg, shape.cols, shape.rows, spacing);
+    static auto* const alive =
+        new std::map<std::decay_t<decltype(key)>, std::weak_ptr<const Ground>>;
+    static std::mutex mutex;
+    const std::lock_guard lock(mutex);
+    if (auto same = (*alive)[key].lock()) return same;
+    std::erase_if(*alive, [](const auto& each) { return each.second.expired(); });
+    std::shared_ptr<const Ground> ground(new Ground(grid, shape, spacing));
+    (*alive)[key] = ground;
+    return ground;
   }
   return nullptr;
 }

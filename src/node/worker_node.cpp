@@ -20,6 +20,7 @@
 #include "node/process.h"
 #include "node/renewal.h"
 #include "node/store_watch.h"
+#include "packed/chores.h"
 #include "sandbox/sandbox.h"
 #include "sandbox/sandbox_process.h"
 
@@ -41,10 +42,11 @@ uint32_t cores_of(const Config& config) {
 }
 
 WorkerCache cache_of(const Config& config) {
-  if (config.settings.cache_bytes == 0) return {};
+  if (config.settings.cache_bytes == 0) return {.memory = &process_memo()};
   const bool is_shared = !config.settings.shared_cache.empty();
   const std::string folder = is_shared ? config.settings.shared_cache : config.dir + "/cache";
-  return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes, maps_area), is_shared};
+  return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes, maps_area), is_shared,
+          &process_memo(), std::make_shared<Chores>()};
 }
 
 // A job whose every read hangs costs each core a thread every 15 s, so this takes minutes.

@@ -143,7 +143,9 @@ std::string_view compress(const std::vector<uint8_t>& list, size_t count) {
   return compressor.compress(list.data(), count);
 }
 
-bool decompress_runs(BlockRuns& runs, const Rect& block) {
+}  // namespace
+
+bool decompress_runs(const BlockRuns& runs, const Rect& block) {
   if (runs.is_decompressed) return true;
   runs.classes.resize(runs.count);
   runs.lengths.resize(runs.count);
@@ -153,8 +155,6 @@ bool decompress_runs(BlockRuns& runs, const Rect& block) {
       HWY_DYNAMIC_DISPATCH(count_cells)(runs.lengths.data(), runs.count) == block.cell_count();
   return runs.is_decompressed;
 }
-
-}  // namespace
 
 EncodedBlock encode_block(const Cells& cells, const Rect& block) {
   auto& [own, classes, lengths] = scratch_for(block);
@@ -209,7 +209,7 @@ BlockDecoder::BlockDecoder(const Rect& rect, Cells& target, const Reclass& recla
   target_.palette.fill(no_data);
 }
 
-bool BlockDecoder::add(BlockRuns& runs, const Rect& block) {
+bool BlockDecoder::add(const BlockRuns& runs, const Rect& block) {
   std::array<uint8_t, 256> byte_of_class{};
   for (size_t i = 0; i < runs.codes.size(); ++i) {
     const size_t byte = byte_for(runs.codes[i]);

@@ -37,14 +37,14 @@ struct EncodedBlock {
 // Requires: `block` lies within `cells`.
 [[nodiscard]] EncodedBlock encode_block(const Cells& cells, const Rect& block);
 
-// A block whose runs are decompressed when they are first needed.
+// A block whose runs are decompressed when they are first needed. After that, threads can share it.
 struct BlockRuns {
   std::vector<Code> codes;
   size_t count = 0;  // There are no runs if there is one code.
   std::array<std::string_view, 2> compressed;
-  bool is_decompressed = false;
-  std::vector<uint8_t> classes;  // Indexes into `codes`.
-  std::vector<uint8_t> lengths;  // Less one.
+  mutable bool is_decompressed = false;
+  mutable std::vector<uint8_t> classes;  // Indexes into `codes`.
+  mutable std::vector<uint8_t> lengths;  // Less one.
 };
 
 // Any number if `bytes` are not a block.
@@ -52,6 +52,9 @@ struct BlockRuns {
 
 // False if `bytes` are not a block of that size. Requires: they outlive the use of `runs`.
 [[nodiscard]] bool open_block(std::string_view bytes, const Rect& block, BlockRuns& runs);
+
+// False if the runs are malformed.
+[[nodiscard]] bool decompress_runs(const BlockRuns& runs, const Rect& block);
 
 // Fills one rectangle of cells from blocks, and gives each class that it meets a byte of its own.
 // It applies the reclass to runs, which is much quicker than a pass over the cells afterwards.
@@ -62,7 +65,7 @@ class BlockDecoder {
 
   // Copies what `block` and the target share. False if its runs are malformed, or if the target
   // then has too many codes.
-  [[nodiscard]] bool add(BlockRuns& runs, const Rect& block);
+  [[nodiscard]] bool add(const BlockRuns& runs, const Rect& block);
 
   // The same for a rectangle that one code fills.
   [[nodiscard]] bool fill(Code code, const Rect& rect);

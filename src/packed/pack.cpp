@@ -1,22 +1,9 @@
 #include "packed/pack.h"
 
-#include <atomic>
-
 namespace patchcensus {
 namespace {
 
 constexpr FormatTag pack_tag = "PCcel002";
-
-// A block is read again for the margins of the tiles around it. So a thread keeps the last block
-// that it has decompressed in each place of a pack. Blocks of noise would take 30 MB, so they
-// share one more place.
-constexpr size_t most_runs_kept = block_side * block_side / 3;
-struct RecentBlock {
-  std::pair<uint64_t, size_t> id;  // The pack's serial, and the block's number.
-  BlockRuns runs;
-};
-thread_local std::vector<RecentBlock> recent_blocks;
-std::atomic<uint64_t> packs_opened = 0;
 
 tl::unexpected<Error> altered() {
   return fail(Problem::damaged, "does not match its checksum");
@@ -57,8 +44,6 @@ EncodedPack encode_pack(const Rect& pack, const std::vector<EncodedBlock>& block
 }
 
 Result<> Pack::open(const Rect& rect, const PackEntry& entry) {
-  rect_ = rect;
-  serial_ = ++packs_opened;
   has_interior_ = bytes.size() == entry.size_bytes;
   if (!has_interior_ && bytes.size() != entry.border_bytes) return altered();
   const std::string_view sealed = std::string_view(bytes).substr(0, entry.border_bytes);
@@ -77,18 +62,14 @@ Result<> Pack::open(const Rect& rect, const PackEntry& entry) {
   return {};
 }
 
-bool Pack::read(const Rect& part, BlockDecoder& into) const {
-  if (recent_blocks.size() <= blocks_.size()) recent_blocks.resize(blocks_.size() + 1);
-  return std::ranges::all_of(blocks_of(part), [&](const Rect& cut) {
-    const Rect block = intersect(tile_at(cut.col, cut.row, {block_side, block_side}), rect_);
-    const size_t number = number_of_block(rect_, block);
-    const bool is_kept = runs_in_block(blocks_[number]) <= most_runs_kept;
-    auto& [id, runs] = is_kept ? recent_blocks[number] : recent_blocks.back();
-    if (id != std::pair(serial_, number)) {
-      id = {open_block(blocks_[number], block, runs) ? serial_ : 0, number};
-    }
-    return id.first == serial_ && into.add(runs, block);
-  });
+PackTable Pack::table() const {
+  PackTable table;
+  table.reserve(blocks_.size());
+  for (const std::string_view block : blocks_) {
+    const auto offset = static_cast<uint32_t>(block.empty() ? 0 : block.data() - bytes.data());
+    table.push_back({offset, static_cast<uint32_t>(block.size()), checksum(block)});
+  }
+  return table;
 }
 
 }  // namespace patchcensus

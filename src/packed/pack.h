@@ -21,6 +21,14 @@ struct EncodedPack {
 // Whether reading `part` of the pack needs more than the blocks on its border.
 [[nodiscard]] bool needs_interior(const Rect& pack, const Rect& part);
 
+// Lets a reader take one block from a pack's file, and check it.
+struct BlockPlace {
+  uint32_t offset = 0;
+  uint32_t size_bytes = 0;
+  uint64_t checksum = 0;
+};
+using PackTable = std::vector<BlockPlace>;  // By number_of_block.
+
 // A pack in memory, or only its border. It keeps its memory from pack to pack.
 class Pack {
  public:
@@ -32,12 +40,11 @@ class Pack {
 
   [[nodiscard]] bool has_interior() const { return has_interior_; }
 
-  // False if a block is malformed. Requires: `part` lies within what is held of the pack.
-  [[nodiscard]] bool read(const Rect& part, BlockDecoder& into) const;
+  // By number_of_block. A block that is not held is empty.
+  [[nodiscard]] std::string_view block(size_t number) const { return blocks_[number]; }
+  [[nodiscard]] PackTable table() const;
 
  private:
-  uint64_t serial_ = 0;  // New each time that a pack is opened.
-  Rect rect_;
   bool has_interior_ = false;
   std::vector<std::string_view> blocks_;  // In row-major order.
 };

@@ -1,31 +1,19 @@
 #include "packed/packed_map.h"
 
 #include <algorithm>
-#include <list>
 
 #include "grid/transpose.h"
 #include "index/chips/pack_chips.h"
 #include "index/load.h"
 #include "packed/build_index.h"
-#include "packed/pack.h"
-#include "store/file_reader.h"
+#include "packed/chores.h"
 #include "store/promised.h"
 
 namespace patchcensus {
 namespace {
 
-// A thread reads many parts of one pack in turn, with margins from its eight neighbours.
-constexpr size_t packs_held = 12;
-constexpr uint64_t most_bytes_held = 32 << 20;
-
 // A pack of an open map: the map's serial number, and the pack's.
 using PackId = std::pair<uint64_t, size_t>;
-
-struct HeldPack {
-  PackId id;
-  Rect rect;
-  Pack pack;
-};
 
 // Neighbouring regions read the same strips of chips.
 struct HeldChips {
@@ -35,24 +23,7 @@ struct HeldChips {
 };
 
 std::atomic<uint64_t> maps_opened = 0;
-thread_local BytesRead bytes_read;
-thread_local std::list<HeldPack> held_packs;  // The latest first.
 thread_local HeldChips held_chips;
-
-std::list<HeldPack>::iterator free_or_oldest_place() {
-  uint64_t held_bytes = 0;
-  for (const HeldPack& each : held_packs) held_bytes += each.pack.bytes.size();
-  if (held_packs.size() < packs_held && held_bytes < most_bytes_held) held_packs.emplace_back();
-  return std::prev(held_packs.end());
-}
-
-// Requires: `file` outlives it.
-ReadAt reader_of(const FileReader& file) {
-  return [&file](uint64_t offset, std::span<char> into) {
-    bytes_read.from_cache += into.size();
-    return file.read_at(offset, into);
-  };
-}
 
 }  // namespace
 
@@ -87,7 +58,10 @@ PackedMap::PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> ca
       serial_(++maps_opened) {}
 
 Rect PackedMap::stored_rect(size_t pack) const {
-  const Rect rect = manifest_.grid().rect_of(pack);
+  return as_stored(manifest_.grid().rect_of(pack));
+}
+
+Rect PackedMap::as_stored(const Rect& rect) const {
   return is_transposed() ? transposed(rect) : rect;
 }
 
@@ -119,96 +93,6 @@ std::optional<Code> PackedMap::uniform_code(const Rect& rect) const {
   return code && std::ranges::all_of(grid.touching(rect), same) ? code : std::nullopt;
 }
 
-Result<> PackedMap::read(const Rect& rect, Cells& cells) const {
-  return read_regrouped(rect, {}, cells);
-}
-
-Result<> PackedMap::read_regrouped(const Rect& rect, const Reclass& reclass, Cells& cells) const {
-  const PackGrid grid = manifest_.grid();
-  const auto as_stored = [&](const Rect& each) {
-    return is_transposed() ? transposed(each) : each;
-  };
-  thread_local Cells stored_cells;
-  BlockDecoder decoder(as_stored(rect), is_transposed() ? stored_cells : cells, reclass);
-  for (const size_t number : grid.touching(rect)) {
-    const Rect part = as_stored(intersect(grid.rect_of(number), rect));
-    if (const auto code = manifest_.packs[number].uniform) {
-      if (!decoder.fill(*code, part)) return too_many_classes();
-      continue;
-    }
-    TRY_ASSIGN(const Pack* pack, held_pack(number, needs_interior(stored_rect(number), part)));
-    if (!pack->read(part, decoder)) {
-      return damaged_object(key_of(number), "holds a block that cannot be decoded", import_again);
-    }
-  }
-  if (is_transposed()) transpose(stored_cells, cells);
-  return {};
-}
-
-// A thread pays for each page that it touches, so a pack takes the place of one that lies far away,
-// if there is one of about its size.
-Result<const Pack*> PackedMap::held_pack(size_t pack, bool with_interior) const {
-  const PackId id{serial_, pack};
-  auto held = std::ranges::find_if(held_packs, [&](const HeldPack& each) {
-    return each.id == id && (each.pack.has_interior() || !with_interior);
-  });
-  if (held == held_packs.end()) {
-    const Rect rect = manifest_.grid().rect_of(pack);
-    held = std::ranges::find_if(held_packs, [&](const HeldPack& each) {
-      return each.pack.has_interior() == with_interior &&
-             intersect(each.rect, grown(rect, with_interior ? 1 : 2 * pack_side)).empty();
-    });
-    if (held == held_packs.end()) held = free_or_oldest_place();
-    held->id = {};
-    TRY(read_pack(pack, with_interior, held->pack));
-    held->id = id;
-    held->rect = rect;
-  }
-  held_packs.splice(held_packs.begin(), held_packs, held);
-  return &held->pack;
-}
-
-// Tries the files on this machine, and then the store. A cached copy that proves bad is replaced.
-Result<> PackedMap::read_pack(size_t pack, bool with_interior, Pack& into) const {
-  const PackEntry& entry = manifest_.packs[pack];
-  const Rect rect = stored_rect(pack);
-  const uint64_t size_bytes = with_interior ? entry.size_bytes : entry.border_bytes;
-  const auto read_file = [&](const std::filesystem::path& path, uint64_t& count) {
-    if (into.bytes.capacity() < size_bytes) {  // The next pack should not move it again.
-      into.bytes.clear();
-      into.bytes.reserve(2 * size_bytes);
-    }
-    into.bytes.resize(size_bytes);
-    if (!FileReader(path).read_at(0, into.bytes) || !into.open(rect, entry)) return false;
-    count += size_bytes;
-    return true;
-  };
-  const auto read_copy = [&](const std::string& key) {
-    if (!cache_ || !cache_->size_of(key)) return false;
-    const DiskCache::Reading reading(*cache_, key);
-    if (read_file(cache_->path_of(key), bytes_read.from_cache)) return true;
-    cache_->remove(key);
-    return false;
-  };
-  const std::string key = key_of(pack);
-  const auto stored = store_->file_of(key);
-  if (stored ? read_file(*stored, bytes_read.from_store)
-             : read_copy(key) || (!with_interior && read_copy(key_of(pack, PackFile::border)))) {
-    return {};
-  }
-  TRY_ASSIGN(const std::string bytes,
-             promised(with_interior ? store_->get(key) : store_->get_prefix(key, size_bytes), key,
-                      import_again));
-  bytes_read.from_store += bytes.size();
-  ++bytes_read.cache_misses;
-  into.bytes = bytes;
-  const Result<> opened = bytes.size() == size_bytes ? into.open(rect, entry)
-                                                     : fail(Problem::damaged, "has the wrong size");
-  if (!opened) return damaged_object(key, opened.error().message, import_again);
-  if (cache_ && !stored) cache_->put(with_interior ? key : key_of(pack, PackFile::border), bytes);
-  return {};
-}
-
 // A damaged index is removed, so that it is built again like one that was lost.
 bool PackedMap::load_fold_of(const Rect& rect, const FoldQuery& query, LoadedFold& fold) const {
   const size_t pack = manifest_.grid().index_at(rect.col, rect.row);
@@ -220,15 +104,13 @@ bool PackedMap::load_fold_of(const Rect& rect, const FoldQuery& query, LoadedFol
       !add_to_cache(pack, PackFile::index).value_or(true)) {
     missing_index_ = MissingIndex::use_cells;  // The cache is full or read-only.
   }
-  if (const std::string key = key_of(pack, PackFile::index); cache_->size_of(key)) {
-    const DiskCache::Reading reading(*cache_, key);
-    const FileReader file(cache_->path_of(key));
-    const FoldState state = load_fold(reader_of(file), identity_of_index(pack), query, fold);
-    if (state != FoldState::damaged) return state == FoldState::loaded;
-    cache_->remove(key);
-  }
-  ++bytes_read.cache_misses;
-  return false;
+  FoldState state = FoldState::damaged;
+  const auto load = [&](const FileReader& file) {
+    state = load_fold(counted_reader(file), identity_of_index(pack), query, fold);
+    return state != FoldState::damaged;
+  };
+  if (!cache_->read(key_of(pack, PackFile::index), load)) ++bytes_read_by_thread().cache_misses;
+  return state == FoldState::loaded;
 }
 
 const PackChips* PackedMap::chips_of(const Rect& rect) const {
@@ -246,7 +128,7 @@ const PackChips* PackedMap::chips_of(const Rect& rect) const {
   if (const auto size_bytes = cache_->size_of(key)) {
     const DiskCache::Reading reading(*cache_, key);
     if (!is_held) file.emplace(cache_->path_of(key));
-    const ReadAt read_at = reader_of(file.value());
+    const ReadAt read_at = counted_reader(file.value());
     if ((is_held || chips.open(read_at, *size_bytes, identity_of_index(pack), whole)) &&
         chips.load_strips(read_at, rect)) {
       id = {serial_, pack};
@@ -254,7 +136,7 @@ const PackChips* PackedMap::chips_of(const Rect& rect) const {
     }
     cache_->remove(key);
   }
-  bytes_read.cache_misses += wants_chips() ? 1 : 0;
+  bytes_read_by_thread().cache_misses += wants_chips() ? 1 : 0;
   return nullptr;
 }
 
@@ -283,7 +165,7 @@ std::vector<RowSpan> PackedMap::spans_of(const Rect& rect) const {
 }
 
 bool PackedMap::needs_cached(size_t pack, PackFile file) const {
-  return !manifest_.packs[pack].uniform && (is_built(file) || store_->is_remote());
+  return !manifest_.packs[pack].uniform && (is_built(file) || is_remote());
 }
 
 bool PackedMap::has_cached(size_t pack, PackFile file) const {
@@ -293,8 +175,7 @@ bool PackedMap::has_cached(size_t pack, PackFile file) const {
 
 Result<bool> PackedMap::add_to_cache(size_t pack, PackFile file) const {
   if (has_cached(pack, file)) return true;
-  Pack fetched;
-  TRY(is_built(file) ? build_file(pack, file) : read_pack(pack, file == PackFile::cells, fetched));
+  TRY(is_built(file) ? build_file(pack, file) : fetch(pack, file, /*is_for_a_task=*/false));
   return has_cached(pack, file);
 }
 
@@ -311,12 +192,29 @@ Result<> PackedMap::build_file(size_t pack, PackFile file) const {
   return {};
 }
 
+bool PackedMap::run_later(const std::string& name,
+                          std::function<void(const PackedMap&)> work) const {
+  if (!chores_) return false;
+  chores_->add({folder_ + name, [weak = weak_from_this(), work = std::move(work)] {
+                  if (const auto map = weak.lock()) work(*map);
+                }});
+  return true;
+}
+
 std::shared_ptr<DiskCache> cache_of_folder(const std::filesystem::path& folder) {
   return std::make_shared<DiskCache>(folder / "index", UINT64_MAX);
 }
 
-BytesRead bytes_read_by_thread() {
+BytesRead& bytes_read_by_thread() {
+  thread_local BytesRead bytes_read;
   return bytes_read;
+}
+
+ReadAt counted_reader(const FileReader& file) {
+  return [&file](uint64_t offset, std::span<char> into) {
+    bytes_read_by_thread().from_cache += into.size();
+    return file.read_at(offset, into);
+  };
 }
 
 }  // namespace patchcensus

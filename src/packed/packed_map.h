@@ -16,7 +16,8 @@
 
 namespace patchcensus {
 
-class Pack;
+class Chores;
+class Memo;
 
 // When a census finds that a pack has no index.
 enum class MissingIndex {
@@ -27,6 +28,8 @@ enum class MissingIndex {
 struct WorkerCache {
   std::shared_ptr<DiskCache> files;  // Null on a control node, and on a worker that has none.
   bool is_shared = false;            // By all the workers, as in a cluster on one machine.
+  Memo* memory = nullptr;            // For blocks (read_cells.cpp). May be null.
+  std::shared_ptr<Chores> chores;    // May be null.
 };
 
 // What a cache may hold of a pack. The border is the first part of the cells (pack.h).
@@ -38,7 +41,9 @@ enum class PackFile : uint8_t { cells, border, index, chips };
 }
 
 // An object of the store that is damaged or missing is Problem::damaged, and the sentence names it.
-class PackedMap final : public CellSource, public MapIndex {
+class PackedMap final : public CellSource,
+                        public MapIndex,
+                        public std::enable_shared_from_this<PackedMap> {
  public:
   // `folder` is empty or ends in a slash. Without a cache there are no indexes. To open a map
   // that a user imported, call open_imported_map (census/imported_map.h), which can ask PROJ.
@@ -47,8 +52,21 @@ class PackedMap final : public CellSource, public MapIndex {
       MissingIndex missing_index = MissingIndex::use_cells, const AskForPeriod& ask = {},
       const std::function<Result<>(MapInfo&)>& update_sizes = {});
 
+  // For a map that stays open on a worker. Requires: no other thread has it yet.
+  void join_worker(const WorkerCache& cache) {
+    memory_ = cache.memory;
+    chores_ = cache.chores;
+  }
+
+  // May be null. Others may keep files there, under keys that begin with folder(). Those give way
+  // to any wanted file (cluster/wanted_files.h), and leave with the map.
+  [[nodiscard]] DiskCache* cache() const { return cache_.get(); }
+
+  // Leaves a chore (chores.h), which should hold little memory. False if this is no worker.
+  bool run_later(const std::string& name, std::function<void(const PackedMap&)> work) const;
+
   [[nodiscard]] const std::string& folder() const { return folder_; }
-  [[nodiscard]] bool is_remote() const { return store_->is_remote(); }
+  [[nodiscard]] bool is_remote() const { return is_remote_; }
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
 
   // Begins every key about this map in process_memo() (base/memo.h). No other map that this process
@@ -89,6 +107,9 @@ class PackedMap final : public CellSource, public MapIndex {
 
   [[nodiscard]] std::string key_of(size_t pack, PackFile file = PackFile::cells) const;
 
+  // The border, if that holds all that `rect` covers of the pack, or else the cells.
+  [[nodiscard]] PackFile file_for(size_t pack, const Rect& rect) const;
+
   // A uniform pack has no files, and cells on this machine need no copy.
   [[nodiscard]] bool needs_cached(size_t pack, PackFile file) const;
 
@@ -97,21 +118,27 @@ class PackedMap final : public CellSource, public MapIndex {
   [[nodiscard]] bool has_cached(size_t pack, PackFile file) const;
   [[nodiscard]] Result<bool> add_to_cache(size_t pack, PackFile file) const;
 
+  // Reads a file that is not built, and keeps it where there is room. The memory keeps only those
+  // that tasks need.
+  [[nodiscard]] Result<> fetch(size_t pack, PackFile file, bool is_for_a_task) const;
+
  private:
+  class PackReader;
+
   PackedMap(std::shared_ptr<Store> store, std::shared_ptr<DiskCache> cache, std::string folder,
             Manifest manifest, MissingIndex missing_index);
 
+  [[nodiscard]] Rect as_stored(const Rect& rect) const;
   [[nodiscard]] Rect stored_rect(size_t pack) const;
   [[nodiscard]] uint64_t identity_of_index(size_t pack) const;
 
   [[nodiscard]] Result<> build_file(size_t pack, PackFile file) const;
 
-  // It lasts until this thread asks again.
-  [[nodiscard]] Result<const Pack*> held_pack(size_t pack, bool with_interior) const;
-  [[nodiscard]] Result<> read_pack(size_t pack, bool with_interior, Pack& into) const;
-
   std::shared_ptr<Store> store_;
   std::shared_ptr<DiskCache> cache_;  // May be null.
+  Memo* memory_ = nullptr;
+  std::shared_ptr<Chores> chores_;
+  bool is_remote_ = store_->is_remote();
   std::string folder_;
   Manifest manifest_;
   std::optional<Manifest> as_stored_;  // If that differs.
@@ -131,6 +158,9 @@ struct BytesRead {
 };
 
 // What this thread has read of any map so far.
-[[nodiscard]] BytesRead bytes_read_by_thread();
+[[nodiscard]] BytesRead& bytes_read_by_thread();
+
+// A ReadAt for a file of the cache, which adds to that. Requires: `file` outlives it.
+[[nodiscard]] std::function<bool(uint64_t, std::span<char>)> counted_reader(const FileReader& file);
 
 }  // namespace patchcensus

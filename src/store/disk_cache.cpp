@@ -90,6 +90,15 @@ std::optional<uint64_t> DiskCache::size_of(const std::string& key) const {
   return about.st_size;
 }
 
+bool DiskCache::read(const std::string& key,
+                     const std::function<bool(const FileReader&)>& use) const {
+  if (!size_of(key)) return false;
+  const Reading reading(*this, key);
+  if (use(FileReader(path_of(key)))) return true;
+  remove(key);
+  return false;
+}
+
 void DiskCache::want(const std::vector<std::string>& keys) {
   if (calls_.one_hangs()) return;  // That call may hold the mutex.
   const std::lock_guard lock(mutex_);

@@ -20,6 +20,7 @@
 #include <vector>
 
 #include "store/disk_calls.h"
+#include "store/file_reader.h"
 
 namespace patchcensus {
 
@@ -56,6 +57,9 @@ class DiskCache {
 
   // Nothing if there is no such file. Asking counts as using it.
   [[nodiscard]] std::optional<uint64_t> size_of(const std::string& key) const;
+
+  // False if there is no such file, or if `use` returns false, which removes the file as damaged.
+  bool read(const std::string& key, const std::function<bool(const FileReader&)>& use) const;
 
   // Replaces the list. Of the files that are not in it, those used longest ago are dropped first.
   void want(const std::vector<std::string>& keys);

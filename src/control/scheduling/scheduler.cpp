@@ -37,7 +37,7 @@ constexpr size_t most_jobs_for_exact_places = 200;
 constexpr Duration keep_queue_order_for = 250ms;
 
 // An older map is loaded into the caches once a job uses it.
-constexpr size_t most_maps_expected = 12;
+constexpr size_t most_maps_expected = 128;
 
 LiveMaps live_maps(const LiveRecords& live) {
   std::set<uint64_t> folders;
