@@ -16,7 +16,7 @@ WorkArea even_work_area(const Rect& map, Shape grain, std::function<bool(const R
   WorkArea area{.map = map,
                 .bounds = map,
                 .grain = grain,
-                .pool_offset = static_cast<uint32_t>(checksum(to_string(map)))};
+                .pool_offset = static_cast<uint32_t>(checksum(to_string(map)) >> 8)};
   if (PackGrid({map.cols, map.rows}).count() < least_packs_of_a_planet) {
     area.even_cost_of_a_cell = 1 / cells_of_a_pack;
     return area;
