@@ -7,6 +7,15 @@
 namespace patchcensus {
 namespace {
 
+constexpr FormatTag answer_tag = "PCqry001";
+
+void write_layer(Writer& out, const LayerResult& layer, std::span<const std::string> entries) {
+  out.text(layer.document);
+  out.text(layer.run);
+  out.number(entries.size());
+  for (const std::string& entry : entries) out.text(entry);
+}
+
 class WholeQuery final : public Workload {
  public:
   WholeQuery(Inputs first, size_t layers, std::function<Result<Inputs>(size_t)> open_layer)
@@ -28,11 +37,7 @@ class WholeQuery final : public Workload {
     for (size_t layer = 0; layer < layers_; ++layer) {
       TRY_ASSIGN(Inputs inputs, layer == 0 ? first_ : open_layer_(layer));
       TRY_ASSIGN(ResultDocument result, run_locally(std::move(inputs), /*threads=*/1, watch));
-      const LayerResult text = as_layer(std::move(result.json), result.regions.size());
-      out.text(text.document);
-      out.text(text.run);
-      out.number(text.regions);
-      for (const std::string& entry : result.regions) out.text(entry);
+      write_layer(out, as_layer(std::move(result.json), result.regions.size()), result.regions);
       TRY(check_query_result_bytes(out.size()));
     }
     return Product{seal(answer_tag, out.take())};
@@ -40,30 +45,15 @@ class WholeQuery final : public Workload {
 
   Result<Product> combine(const std::vector<Part>& /*parts*/,
                           const std::vector<std::string>& answers) const override {
-    TRY(decode(answers.front()));
+    TRY(conclude(answers.front()));
     return Product{answers.front()};
   }
 
-  Result<Outcome> conclude(const std::string& answer) const override { return decode(answer); }
-
- private:
-  static constexpr FormatTag answer_tag = "PCqry001";
-
-  Result<Outcome> decode(std::string_view answer) const {
-    Reader in(unseal(answer_tag, answer).value_or(""));
-    Outcome outcome;
-    for (size_t layer = 0; layer < layers_ && in.ok(); ++layer) {
-      const LayerResult& result = outcome.layers.emplace_back(
-          LayerResult{std::string(in.text()), std::string(in.text()), in.count()});
-      in.require(result.regions == (first_.regions ? first_.regions->size() : 0));
-      for (size_t left = result.regions; left > 0 && in.ok(); --left) {
-        outcome.entry_texts.emplace_back(in.text());
-      }
-    }
-    if (in.finished()) return outcome;
-    return fail(Problem::failed, "A worker's answer cannot be read; please report this as a bug.");
+  Result<Outcome> conclude(const std::string& answer) const override {
+    return outcome_of_query(layers_, answer);
   }
 
+ private:
   Inputs first_;
   size_t layers_;
   std::function<Result<Inputs>(size_t)> open_layer_;
@@ -77,6 +67,32 @@ Result<> check_query_result_bytes(uint64_t text_bytes) {
               "The result would take more than {} MiB, which is too much for a query; ask for "
               "fewer --metrics, maps or regions, or submit a job.",
               max_query_result_bytes >> 20);
+}
+
+// Requires: it has one layer, or is of an analysis of two maps, which gives a document instead.
+Result<std::string> query_answer(const Outcome& outcome) {
+  TRY(check_query_result_bytes(outcome.text_bytes()));
+  TRY_ASSIGN(const auto entries, outcome.entries.inline_texts());
+  Writer out;
+  write_layer(
+      out,
+      outcome.layers.empty() ? as_layer(outcome.document, entries.size()) : outcome.layers.front(),
+      entries);
+  return seal(answer_tag, out.take());
+}
+
+Result<Outcome> outcome_of_query(size_t layers, std::string_view answer) {
+  Reader in(unseal(answer_tag, answer).value_or(""));
+  Outcome outcome;
+  for (size_t layer = 0; layer < layers && in.ok(); ++layer) {
+    const LayerResult& result = outcome.layers.emplace_back(
+        LayerResult{std::string(in.text()), std::string(in.text()), in.count()});
+    for (size_t left = result.regions; left > 0 && in.ok(); --left) {
+      outcome.entry_texts.emplace_back(in.text());
+    }
+  }
+  if (in.finished()) return outcome;
+  return fail(Problem::failed, "A worker's answer cannot be read; please report this as a bug.");
 }
 
 std::shared_ptr<const Workload> whole_query(

@@ -10,6 +10,10 @@ namespace patchcensus {
 inline constexpr uint64_t max_query_result_bytes = uint64_t{128} << 20;
 [[nodiscard]] Result<> check_query_result_bytes(uint64_t text_bytes);
 
+// A worker's answer to a piece of any query. It has the layers, and their entries as text.
+[[nodiscard]] Result<std::string> query_answer(const Outcome& outcome);
+[[nodiscard]] Result<Outcome> outcome_of_query(size_t layers, std::string_view answer);
+
 // `first` is for the first of so many layers, which all lie on its grid and share its regions.
 [[nodiscard]] std::shared_ptr<const Workload> whole_query(
     Inputs first, size_t layers, std::function<Result<Inputs>(size_t layer)> open_layer);

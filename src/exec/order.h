@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "census/layers.h"
 #include "census/region_entries.h"
+#include "grid/rect.h"
 #include "outputs/stored_output.h"
 
 namespace patchcensus {
@@ -58,6 +59,10 @@ struct Order {
 
   // A query's polygons, in place of `regions_key`. Workers get them as their tasks' attachments.
   std::shared_ptr<const RegionSet> regions;
+
+  // A query's first map, and the part of it that is read. They decide which workers are asked.
+  Rect map_rect;
+  Rect place;
 
   // Begins the names of what its passes leave to each other. Only order_of_layer sets it.
   std::string scratch_prefix;

@@ -23,6 +23,7 @@ constexpr uint64_t max_cost_on_one_worker = uint64_t{1} << 31;
 constexpr uint64_t max_cost = uint64_t{1} << 38;
 
 struct LayerPlan {
+  Rect place;
   uint64_t cost = 0;
   bool is_whole = false;
 };
@@ -57,14 +58,14 @@ Result<LayerPlan> plan_layer(Job job, std::span<const PlacedMap> placed, uint64_
   if (is_worth_cutting && has_one_pass && has_one_pass(job)) {
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
     const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid;
-    return LayerPlan{fixed +
-                     (is_indexed ? std::max(at_borders, of_cells / cells_over_index) : of_cells)};
+    return LayerPlan{bounds, fixed + (is_indexed ? std::max(at_borders, of_cells / cells_over_index)
+                                                 : of_cells)};
   }
   if (of_cells + fixed > max_cost_on_one_worker) {
     return too_costly(of_cells + fixed, max_cost_on_one_worker,
                       "a query that takes several passes");
   }
-  return LayerPlan{of_cells + fixed, /*is_whole=*/true};
+  return LayerPlan{bounds, of_cells + fixed, /*is_whole=*/true};
 }
 
 void add_layer(const Resolved& resolved, size_t layer, Order& order) {
@@ -105,7 +106,9 @@ Result<QueryPlan> plan_query(const Resolved& resolved, std::span<const PlacedMap
             .request = resolved.request,
             .needs_usual_leaves = true,
             .form = each.is_whole ? OrderForm::whole_query : OrderForm::query_in_parts,
-            .regions = placed[layer].regions}});
+            .regions = placed[layer].regions,
+            .map_rect = placed[layer].facts->info.rect(),
+            .place = each.place}});
     }
     add_layer(resolved, layer, plan.pieces.back().order);
     plan.pieces.back().cost += each.cost;
