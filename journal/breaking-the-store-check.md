@@ -1,7 +1,7 @@
 # Breaking the store check
 
 [The check of the store](store-check.md) and [the upgrade of all control nodes together](upgrades.md) were tried by following the manual, with the released 0.3.0 as the old program.
-Three things gave way and were mended. One way to lose a restored map is left. Each trial ran once or twice, on six cores of a busy machine.
+Three things gave way and were mended. One way to lose a restored map was left, and [mended later](bug-v85-paused-collector-of-0-2-0.md). Each trial ran once or twice, on six cores of a busy machine.
 
 ## What gave way
 
@@ -49,7 +49,8 @@ Only the store can fence that collector outright, by withdrawing its access. It 
 
 ## What is left
 
-- The place is read before and after each step. By reading, a mount that is swapped and swapped back within one step of 3 s can hide a loss. The trial above did not hit that.
+- The place is read before and after each step. A mount that was swapped and swapped back within one step did hide a loss: random swaps had missed that, but pipes in the place of two objects hit it every time.
+  A step now reads a folder through one descriptor, whose place it checks first. A bucket has no such handle, so an endpoint that fails over to a replica and back within 3 s can still hide one.
 - A bucket that always answers 500 for one object stops the check there, and that cannot be accepted. The message names the object, and the manual now says what to do.
 - A node that refuses a copy begins its answers to reads with "cannot reach a majority of the ledger", and gives the true reason only in brackets.
 - `accept-losses` refuses a list that an editor has given a byte order mark, and names line 1.

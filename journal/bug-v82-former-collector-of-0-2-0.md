@@ -11,6 +11,6 @@ The new ledger could only refuse every item in the trash of 0.2.0, against promi
 
 **Fix.** A take-over from another release [first watches the store for a minute](upgrades.md#taking-over), and refuses at any sign of life. A removal that lands meanwhile is seen by the review of the trash.
 
-**Limits.** A collector of 0.2.0 that is paused for that whole minute, or a removal that takes longer, is still missed. That is [V85](breaking-the-store-check.md#a-paused-collector-of-020).
+**Limits.** A collector of 0.2.0 that is paused for that whole minute, or a removal that takes longer, is still missed. That is [V85](bug-v85-paused-collector-of-0-2-0.md).
 
 **Test.** The two `test_v82_` in `tests/regressions/test_releases.py`. The test itself makes the late removal, 50 s after the former ledger has ended.

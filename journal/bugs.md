@@ -498,6 +498,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [V80: on a full store, or with worn skips, an old disk could lose jobs to forgotten elections](bug-v80-elections-without-a-ceiling.md)
 - [V81 (open): a node that took part in forgotten elections is no half of a quorum](bug-v81-no-quorum-beside-forgotten-terms.md)
 - [V82: a former collector of 0.2.0 can destroy an item that its successor restores](bug-v82-former-collector-of-0-2-0.md)
+- [V85: a paused collector of 0.2.0 empties a map that was restored](bug-v85-paused-collector-of-0-2-0.md)
 - [V83: a sound member whose last term was never marked may give up its vote](bug-v83-rejoin-after-an-unmarked-election.md)
 - [V84: a copied map or result whose head is archived is not checked](bug-v84-archived-head-of-a-copy.md)
 - [W9: a worker never raised its limit of open files](bug-w9-open-files.md)

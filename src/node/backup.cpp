@@ -6,6 +6,7 @@
 
 #include "control/garbage/hold.h"
 #include "control/garbage/kept_folders.h"
+#include "control/garbage/out_of_reach.h"
 #include "ledger/comparison.h"
 #include "ledger/damage_check.h"
 #include "ledger/raft_log.h"
@@ -311,6 +312,7 @@ Result<> take_over_store(const Config& config) {
   // If the store is too full for these, the former ledger must still be able to free some of it.
   TRY(note_present_folders());
   const uint64_t former = witness.generation();
+  TRY(note_if_collector_is_unfenced(*store, former));
   Witness former_marks(store, name_of_former_marks(config, former), config.control.size());
   TRY(former_marks.record(witness.marks()));
   TRY(refound_ledger(restored, node, witness));

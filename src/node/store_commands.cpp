@@ -74,13 +74,16 @@ Result<StoreCheck> check_whole_store(const Config& config,
   std::shared_ptr<const StoreCheck> so_far;
   const auto step = [&](const Visit& visit) -> Result<> {
     const auto check = std::make_shared<StoreCheck>(*so_far);
-    TRY(unless_it_hangs([=, until = Clock::now() + longest_step] {
-      return check->step(*visit.ledger, visit.store->unchecked(),
-                         {.is_time_up = [=] { return Clock::now() > until; }});
-    }));
+    const Result<> stepped =
+        unless_it_hangs([=, until = Clock::now() + longest_step]() -> Result<> {
+          TRY_ASSIGN(const auto objects, visit.store->unchecked_at(visit.place));
+          return check->step(*visit.ledger, *objects,
+                             {.is_time_up = [=] { return Clock::now() > until; }});
+        });
     TRY_ASSIGN(const std::string place, place_of(visit.store));
     if (place != visit.place)
       return fail(Problem::conflict, "The store was replaced during the check; run it again.");
+    TRY(stepped);
     so_far = check;
     return {};
   };

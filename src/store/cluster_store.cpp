@@ -227,6 +227,15 @@ Result<std::string> ClusterStore::place() {
                      identity == objects.end() ? "" : identity->version);
 }
 
+Result<std::shared_ptr<Store>> ClusterStore::unchecked_at(const std::string& place) const {
+  const std::string identity = identity_folder + cluster_id_;
+  const auto file = file_of(identity);
+  if (!file) return store_;
+  TRY_ASSIGN(auto pinned, pin_folder_store(file->parent_path().parent_path()));
+  if (place_of_folder(*pinned->file_of(identity)) == place) return pinned;
+  return fail(Problem::unavailable, "The store was replaced during its check; try again.");
+}
+
 // The second check catches a folder that was covered during the call.
 template <class Call>
 auto ClusterStore::between_checks(Call call) -> decltype(call()) {

@@ -66,8 +66,9 @@ class ClusterStore final : public Store {
   // Tells the store from any copy that was made object by object, or of hard links. It blocks.
   [[nodiscard]] Result<std::string> place();
 
-  // The store without any of these checks, for finding out what it is.
-  [[nodiscard]] Store& unchecked() const { return *store_; }
+  // The store at that place, without any of these checks, for finding out what it is. A folder
+  // stays the same one, whatever is mounted later. It blocks.
+  [[nodiscard]] Result<std::shared_ptr<Store>> unchecked_at(const std::string& place) const;
 
   // For how long the store has answered no call of this node's. check() is the way to probe it.
   [[nodiscard]] Duration silence() const { return breaker_.silence(); }

@@ -36,10 +36,25 @@ bool is_not_found(const Result<T>& result) {
   return !result && result.error().problem == Problem::not_found;
 }
 
+std::string path_to(int descriptor) {
+  return fmt::format("/proc/self/fd/{}/", descriptor);
+}
+
+// An error must name the folder as its user knows it.
+template <class T>
+Result<T> naming(const fs::path& root, const std::string& in_place_of, Result<T> outcome) {
+  if (const size_t at = outcome ? std::string::npos : outcome.error().message.find(in_place_of);
+      at != std::string::npos && !root.empty()) {
+    outcome.error().message.replace(at, in_place_of.size(), (root / "").string());
+  }
+  return outcome;
+}
+
 class FolderStore final : public Store {
  public:
-  FolderStore(const fs::path& root, std::string required_key)
+  FolderStore(const fs::path& root, std::string required_key, fs::path known_as = {})
       : root_(fs::absolute(root)),
+        known_as_(std::move(known_as)),
         identity_(identity_of(root)),
         required_key_(std::move(required_key)) {}
 
@@ -69,7 +84,7 @@ class FolderStore final : public Store {
   Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override {
     TRY(check_key(key));
     auto bytes = read_file(root_ / key, size_bytes);
-    if (!is_not_found(bytes)) return bytes;
+    if (!is_not_found(bytes)) return naming(known_as_, root_, std::move(bytes));
     // The root may have been away for that moment, so an absence must be seen twice around it.
     TRY(check_root());
     bytes = read_file(root_ / key, size_bytes);
@@ -126,13 +141,8 @@ class FolderStore final : public Store {
       return fail(Error{Problem::unavailable,
                         file_error("find", root_ / required_key_, cause).value().message});
     }
-    const std::string path = fmt::format("/proc/self/fd/{}/", held);
-    Result<> outcome = change(path);
+    Result<> outcome = naming(root_, path_to(held), change(path_to(held)));
     close(held);
-    if (const size_t at = outcome ? std::string::npos : outcome.error().message.find(path);
-        at != std::string::npos) {
-      outcome.error().message.replace(at, path.size(), (root_ / "").string());
-    }
     return outcome;
   }
 
@@ -199,6 +209,7 @@ class FolderStore final : public Store {
   }
 
   const fs::path root_;
+  const fs::path known_as_;  // If `root_` leads through a descriptor.
   const std::optional<FolderIdentity> identity_;
   const std::string required_key_;
 };
@@ -215,6 +226,16 @@ Result<std::shared_ptr<Store>> open_folder_store(const fs::path& root) {
 
 std::shared_ptr<Store> folder_store_at(const fs::path& root, const std::string& required_key) {
   return std::make_shared<FolderStore>(root, required_key);
+}
+
+Result<std::shared_ptr<Store>> pin_folder_store(const fs::path& root) {
+  const int held = open(root.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
+  if (held < 0) {
+    return fail(Error{Problem::unavailable,
+                      file_error("open", root, {errno, std::generic_category()}).value().message});
+  }
+  auto store = std::make_shared<FolderStore>(path_to(held), "", root);
+  return std::shared_ptr<Store>(store.get(), [store, held](Store* /*same*/) { close(held); });
 }
 
 }  // namespace patchcensus

@@ -20,4 +20,7 @@ namespace patchcensus {
 [[nodiscard]] std::shared_ptr<Store> folder_store_at(const std::filesystem::path& root,
                                                      const std::string& required_key = "");
 
+// Stays on the folder that is at `root` now, whatever is mounted or moved there later.
+[[nodiscard]] Result<std::shared_ptr<Store>> pin_folder_store(const std::filesystem::path& root);
+
 }  // namespace patchcensus

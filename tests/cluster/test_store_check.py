@@ -1,10 +1,12 @@
 """`patchcensus store check`, and the same check as nodes run it: at a new place, and in the background."""
 
 import json
+import os
 import re
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import eventually
@@ -295,3 +297,44 @@ def test_mistakes_get_a_clear_error(one):
     assert (stopped.returncode, stopped.stdout, "start the control nodes" in stopped.stderr) == (3, "", True)
     shutil.rmtree(cluster.dir / "store" / "identity")
     assert "no cluster's identity" in cluster.run("store", "check", "--config", cluster.config_file(A), check=False).stderr
+
+
+def test_a_mount_that_is_swapped_and_swapped_back_hides_no_loss(new_cluster, tmp_path):
+    """A pipe in the place of an object holds the check there, while the folders trade places."""
+    def trade_places():
+        store.rename(tmp_path / "aside")
+        other.rename(store)
+        (tmp_path / "aside").rename(other)
+
+    def pipe_for(file):
+        content = file.read_bytes()
+        file.unlink()
+        os.mkfifo(file)
+        return content
+
+    def serve(key, content):
+        """Only if the check is waiting for it."""
+        try:
+            pipe = os.open(store / key, os.O_WRONLY | os.O_NONBLOCK)
+        except OSError:
+            return False
+        trade_places()
+        os.write(pipe, content)
+        os.close(pipe)
+        return True
+
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    cluster.wait(cluster.submit_synth("land"))
+    manifest, cells = key_of(cluster, "maps/*/*/manifest"), key_of(cluster, "maps/*/*/*.cells")
+    store, other, file = tmp_path / "store", tmp_path / "other", tmp_path / "visitor.json"
+    for copy in store, other:
+        shutil.copytree(cluster.dir / "store", copy, ignore=shutil.ignore_patterns("ledger"))
+    config = json.loads(cluster.config_file(A).read_text())
+    file.write_text(json.dumps({**config, "store": {**config["store"], "location": str(store)}}))
+    head, whole = pipe_for(store / manifest), pipe_for(other / cells)
+    damaged = pipe_for(store / cells)[:-1]
+    with ThreadPoolExecutor(1) as pool:
+        checking = pool.submit(check, cluster, file)
+        eventually(lambda: serve(manifest, head))
+        eventually(lambda: serve(cells, whole) or serve(f"../other/{cells}", damaged))
+    assert checking.result() == (1, {cells: "damaged"})

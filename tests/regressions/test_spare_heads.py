@@ -1,5 +1,6 @@
 """A spare stands in for a folder's head that a former ledger has removed (store/promised.h)."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -94,7 +95,35 @@ def test_v85_a_restored_map_loses_nothing_to_a_paused_collector_of_0_2_0(new_clu
     successor.up("--workers", 1)
     restored = answer(successor, "POST", f"/v1/trash/{item}/restore", headers=key())
     del bucket.objects[being_removed]
-    assert restored.status_code == 409 or successor.wait(successor.submit({"raster": "land"}))["state"] == "done"
+    assert restored.ok and successor.wait(successor.submit({"raster": "land"}))["state"] == "done"
+
+
+def test_v85_in_a_folder_of_0_2_0_items_are_restored_as_copies_and_results_are_not(small):
+    cluster = small(*QUICK_COLLECTOR, "--set", "result_expiry_seconds=1", "--set", "trash_expiry_seconds=3600")
+
+    def expired_job():
+        status = cluster.wait(cluster.submit({"raster": "land", "regions": "square"}))
+        assert status["state"] == "done"
+        eventually(lambda: cluster.request("GET", f"/v1/jobs/{status['id']}/result").status_code == 410)
+        return status["id"]
+
+    cluster.wait(cluster.submit_synth("land"))
+    assert answer(cluster, "PUT", "/v1/regions/square", json=SQUARE).ok
+    job = expired_job()
+    for path in "/v1/maps/land", "/v1/regions/square":
+        assert answer(cluster, "DELETE", path, headers=key()).ok
+    items = [item["id"] for item in answer(cluster, "GET", "/v1/trash").json()["trash"]]
+    cluster.down()
+    shutil.rmtree(cluster.dir / "store/ledger/stamps")  # That version wrote none.
+    ledger(cluster, "restore", "--from-disk")
+    ledger(cluster, "take-over")
+    cluster.up()
+    for item in items:
+        restores(cluster, item)
+        shutil.rmtree(next(folder for area in ("maps", "uploads") for folder in cluster.dir.glob(f"store/{area}/{item}")))
+    refused = answer(cluster, "POST", f"/v1/trash/{job}/restore", headers=key())
+    assert refused.status_code == 409 and "submit the job again" in refused.text
+    restores(cluster, expired_job())
 
 
 def test_g71_a_result_that_is_newer_than_the_take_over_is_restored_on_a_full_bucket(new_cluster, bucket, tmp_path):

@@ -4,9 +4,11 @@
 
 #include "control/freed_names.h"
 #include "control/garbage/hold.h"
+#include "control/garbage/out_of_reach.h"
 #include "control/garbage/tombstones.h"
 #include "control/maps.h"
 #include "control/names.h"
+#include "control/proof/confirming.h"
 #include "control/region_sets.h"
 #include "control/store_layout.h"
 #include "control/whole.h"
@@ -79,13 +81,17 @@ std::string freed_key(const TrashRecord& item, const std::string& name) {
          (name.empty() ? item.name() : name);
 }
 
+// An item in its new folder, if it needs one (out_of_reach.h).
+using Copy = std::optional<TrashRecord>;
+
 Result<Transaction> restoring_item(const Context& context, const NameChange& change,
-                                   const std::string& id, const std::string& name) {
+                                   const std::string& id, const std::string& name,
+                                   const Copy& copy) {
   const Caller& caller = change.caller;
   const Revision if_revision = change.if_revision == absent ? any_revision : change.if_revision;
   TRY_ASSIGN(const auto item, find_item(context.live(), caller, id, if_revision));
-  TRY_ASSIGN(const Put put,
-             named_again(context, caller, item.record, name.empty() ? item.record.name() : name));
+  TRY_ASSIGN(const Put put, named_again(context, caller, copy.value_or(item.record),
+                                        name.empty() ? item.record.name() : name));
   Transaction restoring = removal_of(keys::trash + id, item.revision);
   restoring.conditions.push_back(clock_is_unmoved(context.live()));
   restoring.conditions.push_back({put.key, absent});
@@ -122,17 +128,34 @@ Result<> secure_result(Store& store, const JobRecord& job) {
   return secure_head(store, result_key(folder), 0);
 }
 
-// The review of the trash has seen it whole, but a former ledger may be removing its head.
+// The copy is looked for after the proof, since a mount can change at any time.
+void prove_copy(Context& context, const std::string& user, const TrashRecord& copy,
+                const Reply<Copy>& reply) {
+  prove_for_a_client(context, [=, &context](const Result<>& proven) {
+    if (!proven) return reply(fail(proven.error()));
+    const auto find = [&context, copy]() -> Result<Copy> {
+      TRY(unless_gone(copy.name(), check_whole(context.store, copy)));
+      return copy;
+    };
+    context.trash_gate.offload_or_give_up(user, find, reply);
+  });
+}
+
+// The review of the trash has seen it whole, but a former ledger may be removing it.
 void secure_item(Context& context, const Caller& caller, const std::string& id,
-                 const Reply<>& reply) {
+                 const Reply<Copy>& reply) {
   const auto item = find_item(context.live(), caller, id, any_revision);
   if (!item || item->record.generation >= context.proof().generation()) return reply({});
   context.trash_gate.offload_or_give_up(
       caller.user,
-      [&context, id, record = item->record] {
-        return unless_gone(id, secure_head(context.store, head_of(record), record.generation));
+      [&context, id, record = item->record]() -> Result<Copy> {
+        TRY(unless_gone(id, secure_head(context.store, head_of(record), record.generation)));
+        return copy_out_of_reach(context.store, record);
       },
-      reply);
+      [&context, user = caller.user, reply](const Result<Copy>& copy) {
+        if (!copy || !*copy) return reply(copy);
+        prove_copy(context, user, **copy, reply);
+      });
 }
 
 // The result's time begins again.
@@ -163,7 +186,11 @@ void restore_result(Context& context, const NameChange& change, const std::strin
     if (!job) return commit(fail(job.error()));
     context.trash_gate.offload_or_give_up(
         change.caller.user,
-        [&context, job] { return unless_gone(job->id, secure_result(context.store, *job)); },
+        [&context, job, expired_at = (*ended)->revision] {
+          return unless_gone(job->id, secure_result(context.store, *job)).and_then([&] {
+            return check_result_is_out_of_reach(context.key_value, context.store, expired_at);
+          });
+        },
         commit);
   });
 }
@@ -277,8 +304,9 @@ void restore_from_trash(Context& context, const NameChange& change, const std::s
   const Caller caller = change.caller;
   const auto* listed = find_in(context.live().trash, id);
   const std::string key = listed ? freed_key(listed->record, name) : keys::freed + id;
-  const auto plan = [=, &context](const std::optional<Entry>& freed) -> Result<Transaction> {
-    TRY_ASSIGN(Transaction restoring, restoring_item(context, change, id, name));
+  const auto plan = [=, &context](const Copy& copy,
+                                  const std::optional<Entry>& freed) -> Result<Transaction> {
+    TRY_ASSIGN(Transaction restoring, restoring_item(context, change, id, name, copy));
     const TrashRecord& item = context.live().trash.at(id).record;
     const std::string& wanted = name.empty() ? item.name() : name;
     if (freed_key(item, name) != key) return changed_meanwhile(wanted);
@@ -295,9 +323,10 @@ void restore_from_trash(Context& context, const NameChange& change, const std::s
     if (restored || restored.error().problem != Problem::not_found) return done(restored);
     restore_result(context, change, request, id, done);
   };
-  const auto commit = [=, &context](const Result<>& secured) {
-    secured ? commit_name_change(context, change, request, key, plan, or_else_a_result)
-            : reply(secured);
+  const auto commit = [=, &context](const Result<Copy>& copy) {
+    if (!copy) return reply(fail(copy.error()));
+    commit_name_change(context, change, request, key, std::bind_front(plan, *copy),
+                       or_else_a_result);
   };
   context.ledger_quota.prepare(caller.user, [=, &context](const Result<>& prepared) {
     prepared ? secure_item(context, caller, id, commit) : reply(prepared);

@@ -15,12 +15,17 @@ std::string folder_of(uint64_t generation) {
 
 }  // namespace
 
-Result<> lay_tripwire(Store& store, uint64_t generation, const std::string& node) {
+Result<bool> has_tripwire(Store& store, uint64_t generation) {
   const std::string folder = folder_of(generation);
   TRY_ASSIGN(const auto objects, store.list(folder));
-  for (const ObjectInfo& object : objects) {
-    if (object.key.starts_with(folder + "laid_")) return {};
-  }
+  return std::ranges::any_of(
+      objects, [&](const ObjectInfo& object) { return object.key.starts_with(folder + "laid_"); });
+}
+
+Result<> lay_tripwire(Store& store, uint64_t generation, const std::string& node) {
+  TRY_ASSIGN(const bool has_one, has_tripwire(store, generation));
+  if (has_one) return {};
+  const std::string folder = folder_of(generation);
   TRY(store.put(folder + "intact_" + node, ""));
   return store.put(folder + "laid_" + node, "");
 }

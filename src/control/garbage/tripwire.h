@@ -12,6 +12,9 @@
 
 namespace patchcensus {
 
+// Whether it is broken or not.
+[[nodiscard]] Result<bool> has_tripwire(Store& store, uint64_t generation);
+
 // Does nothing if that generation has one, so that a broken one stays broken.
 [[nodiscard]] Result<> lay_tripwire(Store& store, uint64_t generation, const std::string& node);
 

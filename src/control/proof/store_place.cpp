@@ -90,9 +90,10 @@ Result<> StorePlace::step(const Occasion& occasion) {
   const auto so_far = check_;
   lock.unlock();
   const auto check = std::make_shared<StoreCheck>(*so_far);
+  TRY_ASSIGN(const auto objects, store_.unchecked_at(occasion.first));
   const Instant until = loop_.now() + longest_step;
   const Result<> stepped =
-      check->step(ledger_, store_.unchecked(), {.is_time_up = [&] { return loop_.now() > until; }});
+      check->step(ledger_, *objects, {.is_time_up = [&] { return loop_.now() > until; }});
   TRY_ASSIGN(const std::string place, store_.place());
   lock.lock();
   if (place != occasion.first || check_ != so_far)

@@ -1,0 +1,22 @@
+# V85: a paused collector of 0.2.0 empties a map that was restored
+
+What remained of [V82](bug-v82-former-collector-of-0-2-0.md).
+
+**How it showed.** A node of 0.2.0 is paused while it removes a purged map. A backup from before the purge takes over, and the map is restored from its trash. The node wakes, and the map loses objects.
+
+**Fix.** That collector touches only folders of which its ledger has a record. So the item is copied to a folder with a new id, and is named only after a proof and a look at the copy (`control/garbage/out_of_reach.h`).
+The id follows from the old folder and the take-over, so a repeated request goes on with the same copy. A take-over knows that version by a store without stamps, and a bucket also shows it by the lack of a tripwire.
+
+| Option, not built | Why not |
+|---|---|
+| Refusing every such item | The kept store of 0.2.0 has a map in its trash, and promises 28 and 29 say that it comes back. |
+| A new attempt's folder below the same id | A collector that was paused before it listed the attempts takes that for one that lost. |
+| A new folder, but the old version | The collector and the trash both find a map's folder by its version. |
+| Copying after every take-over | It needs room and time for the whole map, where a notice and a spare head are enough. |
+
+A result cannot change its id, and can be computed again. So one that had expired before such a take-over is refused.
+
+**Limits.** The old folder stays. By reading, the only control node of a 0.2.0 cluster, if it is paused in the middle of a round, can still take a job that the new ledger has run again for a lost attempt, in the second before it stops.
+Only withdrawing its access to the store prevents that.
+
+**Tests.** The two `test_v85_` in `tests/regressions/test_spare_heads.py`.
