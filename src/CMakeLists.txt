@@ -1,8 +1,8 @@
 # Each folder is one library and may use only the folders before it. tools/check_layers.py reads
 # this list and holds every #include to it.
 set(layers
-    base grid table label merge metrics outlines measuring index reference net sandbox store packed regions raster
-    synth census outputs paint exec analyses ledger engine cluster control api node cli)
+    base grid table label merge metrics outlines measuring index reference net sandbox store packed regions edits
+    raster synth census outputs paint exec analyses ledger engine cluster control api node cli)
 
 function(add_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)

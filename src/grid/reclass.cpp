@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/text.h"
+#include "grid/free_byte.h"
 
 namespace patchcensus {
 namespace {
@@ -138,23 +139,31 @@ Result<Reclass> parse_reclass(std::string_view text) {
   return reclass;
 }
 
-Result<uint8_t> byte_for_no_data(Cells& cells, const Reclass& reclass) {
-  const auto* const known = std::ranges::find(cells.palette, no_data);
+Result<uint8_t> claim_byte(Code code, Cells& cells, const Reclass& reclass) {
+  const auto* const known = std::ranges::find(cells.palette, code);
   if (known != cells.palette.end()) return known - cells.palette.begin();
+  const auto claimed = [&](int byte) {
+    cells.palette[byte] = code;
+    return byte;
+  };
   const std::span bytes(cells.data(), cells.rect().cell_count());
   for (int byte = UINT8_MAX; byte >= 0; --byte) {
-    if (std::memchr(bytes.data(), byte, bytes.size()) == nullptr) return byte;
+    if (std::memchr(bytes.data(), byte, bytes.size()) == nullptr) return claimed(byte);
   }
   std::map<Code, uint8_t> byte_of_class;
   for (int byte = 0; byte <= UINT8_MAX; ++byte) {
-    const Code code = reclassed(reclass, cells.palette[byte]);
-    if (code == no_data) return byte;
-    const auto [earlier, is_new] = byte_of_class.try_emplace(code, byte);
+    const Code becomes = reclassed(reclass, cells.palette[byte]);
+    if (becomes == reclassed(reclass, code)) return claimed(byte);
+    const auto [earlier, is_new] = byte_of_class.try_emplace(becomes, byte);
     if (is_new) continue;
     std::ranges::replace(bytes, static_cast<uint8_t>(byte), earlier->second);
-    return byte;
+    return claimed(byte);
   }
   return too_many_classes();
+}
+
+Result<uint8_t> byte_for_no_data(Cells& cells, const Reclass& reclass) {
+  return claim_byte(no_data, cells, reclass);
 }
 
 }  // namespace patchcensus

@@ -1,4 +1,4 @@
-add_layer(raster grid table regions net sandbox store TBB::tbb ZLIB::ZLIB ${CMAKE_DL_LIBS})
+add_layer(raster grid table regions edits net sandbox store TBB::tbb ZLIB::ZLIB ${CMAKE_DL_LIBS})
 
 # GDAL's headers are compiled in, but the library is loaded on first use: see gdal.h.
 target_include_directories(raster SYSTEM

@@ -1,0 +1,42 @@
+// All that a job changes in a map's cells before its census, as that lies on one grid.
+#pragma once
+
+#include <set>
+
+#include "edits/sampling.h"
+#include "edits/shape_index.h"
+
+namespace patchcensus {
+
+// As the analyst gave them.
+struct GivenChanges {
+  Shapes edits;
+  Shapes barriers;
+  double barrier_width_m = 0;
+  std::optional<MapInfo> mask;
+
+  [[nodiscard]] Shapes& of(ShapeUse use) { return use == ShapeUse::edits ? edits : barriers; }
+};
+
+// Polygons are now in the map's own coordinates, and lines in those of its cells. The rings of a
+// barrier's polygons are among the lines too. From here on nothing needs GDAL.
+struct PlacedChanges {
+  Shapes edits;
+  Shapes barriers;
+  Sampling mask;
+};
+
+[[nodiscard]] std::string encode(const PlacedChanges& changes);
+[[nodiscard]] Result<PlacedChanges> decode_changes(std::string_view bytes);
+
+// Ready to be drawn.
+struct IndexedChanges {
+  ShapeIndex edits;
+  ShapeIndex barriers;
+  Sampling mask;
+  std::set<Code> classes;  // Of the edits.
+};
+
+[[nodiscard]] Result<IndexedChanges> indexed(PlacedChanges changes, const MapInfo& map);
+
+}  // namespace patchcensus

@@ -1,0 +1,105 @@
+#include "edits/edited_source.h"
+
+#include "grid/free_byte.h"
+#include "index/map_index.h"
+#include "label/regroup.h"
+
+namespace patchcensus {
+namespace {
+
+class EditedSource final : public CellSource, public MapIndex {
+ public:
+  EditedSource(std::shared_ptr<const CellSource> map, std::shared_ptr<const IndexedChanges> changes,
+               EditTerms terms)
+      : map_(std::move(map)),
+        changes_(std::move(changes)),
+        terms_(std::move(terms)),
+        edits_(terms_.takes_edits ? changes_->edits : ShapeIndex()) {}
+
+  [[nodiscard]] const MapInfo& info() const override { return map_->info(); }
+  [[nodiscard]] Shape chunk_shape() const override { return map_->chunk_shape(); }
+  [[nodiscard]] const PackedMap* imported() const override { return map_->imported(); }
+  [[nodiscard]] const MapIndex* index() const override { return map_->index() ? this : nullptr; }
+
+  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
+    TRY(map_->read(rect, cells));
+    return change(cells, terms_.applied, terms_.to_come);
+  }
+
+  [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
+    const auto code = map_->uniform_code(rect);
+    if (!code) return code;
+    const bool is_blank = reclassed(terms_.to_come, *code) == no_data;
+    return (is_blank ? edits_.may_touch(rect) : may_differ(rect)) ? std::nullopt : code;
+  }
+
+  [[nodiscard]] Origin origin_of(const Rect& rect) const override {
+    return may_differ(rect) ? Origin{} : map_->index()->origin_of(rect);
+  }
+  [[nodiscard]] bool load_fold_of(const Rect& rect, const FoldQuery& query,
+                                  LoadedFold& fold) const override {
+    return !may_differ(rect) && map_->index()->load_fold_of(rect, query, fold);
+  }
+  [[nodiscard]] std::vector<RowSpan> spans_of(const Rect& rect) const override {
+    return map_->index()->spans_of(rect);
+  }
+  [[nodiscard]] Result<> read_regrouped(const Rect& rect, const Reclass& reclass,
+                                        Cells& cells) const override {
+    TRY(map_->index()->read_regrouped(rect, reclass, cells));
+    if (!may_differ(rect)) return {};
+    TRY(change(cells, reclass, reclass.empty() ? terms_.to_come : Reclass()));
+    regroup(cells, {});
+    return {};
+  }
+
+ private:
+  [[nodiscard]] bool may_differ(const Rect& rect) const {
+    return terms_.mask || edits_.may_touch(rect) || changes_->barriers.may_touch(rect);
+  }
+
+  Result<> change(Cells& cells, const Reclass& applied, const Reclass& to_come) const {
+    TRY(edits_.draw(cells.rect(), [&](Code code, std::span<const RowSpan> spans) -> Result<> {
+      TRY_ASSIGN(const uint8_t byte, claim_byte(reclassed(applied, code), cells, to_come));
+      for (const auto& [row, col, end_col] : spans) cells.fill({col, row, end_col - col, 1}, byte);
+      return {};
+    }));
+    if (terms_.mask) {
+      TRY_ASSIGN(const uint8_t blank, claim_byte(no_data, cells, to_come));
+      TRY(changes_->mask.blank_out(*terms_.mask, terms_.mask_rule, cells.rect(), blank, cells));
+    }
+    return draw_barriers(cells, to_come);
+  }
+
+  Result<> draw_barriers(Cells& cells, const Reclass& to_come) const {
+    std::vector<uint8_t> becomes;
+    const auto draw = [&](Code /*code*/, std::span<const RowSpan> spans) -> Result<> {
+      if (becomes.empty()) {
+        TRY_ASSIGN(const uint8_t background, claim_byte(background_code, cells, to_come));
+        for (uint8_t byte = 0; const Code code : cells.palette) {
+          becomes.push_back(reclassed(to_come, code) == no_data ? byte : background);
+          ++byte;
+        }
+      }
+      for (const auto& [row, col, end_col] : spans) {
+        for (uint8_t& byte : std::span(cells.at(col, row), end_col - col)) byte = becomes[byte];
+      }
+      return {};
+    };
+    return changes_->barriers.draw(cells.rect(), draw);
+  }
+
+  std::shared_ptr<const CellSource> map_;
+  std::shared_ptr<const IndexedChanges> changes_;
+  EditTerms terms_;
+  ShapeIndex edits_;
+};
+
+}  // namespace
+
+std::shared_ptr<const CellSource> edited(std::shared_ptr<const CellSource> map,
+                                         std::shared_ptr<const IndexedChanges> changes,
+                                         EditTerms terms) {
+  return std::make_shared<EditedSource>(std::move(map), std::move(changes), std::move(terms));
+}
+
+}  // namespace patchcensus
