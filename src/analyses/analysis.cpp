@@ -58,6 +58,13 @@ Result<Job> read_job(Json request) {
       return has_no_regions(*analysis);
     }
   }
+  if (request.contains("barriers") &&
+      std::ranges::count(analysis->options, "barriers", &Option::name) == 0) {
+    return fail(Problem::bad_input,
+                "A {} job takes no barriers, since only a census knows background; give them a "
+                "class, and name them with --edits.",
+                analysis->name);
+  }
   TRY_ASSIGN(Job job, job_from_json(request, analysis->options));
   if (analysis->name == census_kind) return job;
   TRY(check_no_background(job, fmt::format("A {} job", analysis->name)));

@@ -1,6 +1,7 @@
 #include "analyses/layer_orders.h"
 
 #include "base/text.h"
+#include "analyses/request_tail.h"
 
 namespace patchcensus {
 namespace {
@@ -51,14 +52,15 @@ class LayerPass final : public Workload {
 };
 
 std::string request_of_layer(const std::string& text, const std::string& name) {
-  if (text.find(map_legends) == std::string::npos) return text;
-  Json request = Json::parse(text, nullptr, false);
+  const std::string_view json = json_of_request(text);
+  if (json.find(map_legends) == std::string::npos) return text;
+  Json request = Json::parse(json, nullptr, false);
   if (!request.is_object()) return text;
   for (const Json& each : request.value(map_legends, Json::array())) {
     if (std::ranges::count(each.at("maps"), Json(name)) > 0) request["legend"] = each.at("legend");
   }
   request.erase(map_legends);
-  return request.dump();
+  return request.dump().append(text, json.size());
 }
 
 }  // namespace

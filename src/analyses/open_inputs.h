@@ -5,6 +5,7 @@
 #pragma once
 
 #include "analyses/inputs.h"
+#include "edits/edited_source.h"
 
 namespace patchcensus {
 
@@ -14,7 +15,18 @@ using Maps = std::vector<std::shared_ptr<const CellSource>>;
 using RegionsFor =
     std::function<Result<std::shared_ptr<const RegionSet>>(const Job& job, const CellSource& map)>;
 
+// A job's edits, barriers and mask, on the grid of its maps.
+struct OpenChanges {
+  std::shared_ptr<const IndexedChanges> indexed;
+  std::shared_ptr<const PlacedChanges> plain;  // If set, these are drawn as `verify` does it.
+  std::shared_ptr<const CellSource> mask;      // These two are as in EditTerms.
+  Reclass mask_rule;
+};
+
+// Only a job that changes_cells asks. The map is as it measures it.
+using ChangesFor = std::function<Result<OpenChanges>(const Job& job, const MapInfo& map)>;
+
 // Fills in the job, the maps, the regions and the absent classes. The rest is the executor's.
-[[nodiscard]] Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for);
+[[nodiscard]] Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for, const ChangesFor& changes_for = {});
 
 }  // namespace patchcensus

@@ -8,6 +8,7 @@
 #include "analyses/whole_query.h"
 #include "census/imported_map.h"
 #include "exec/within_memory.h"
+#include "analyses/request_tail.h"
 
 namespace patchcensus {
 
@@ -76,7 +77,7 @@ void Workloads::close_idle_imports(int rounds) {
 
 Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
   const bool is_query = order.form != OrderForm::job;
-  TRY_ASSIGN(Job job, read_job(Json::parse(order.request, nullptr, false)));
+  TRY_ASSIGN(Job job, read_job(Json::parse(json_of_request(order.request), nullptr, false)));
   Maps maps;
   for (const std::string& folder : order.map_folders) {
     TRY_ASSIGN(maps.emplace_back(), open_map(folder));
@@ -86,7 +87,10 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
         is_query || scope != nullptr ? order.regions : kept_regions_.take(order.regions_key);
     return load_regions(order, scope, std::move(kept), fitted, *map.imported(), *store_);
   };
-  TRY_ASSIGN(Inputs inputs, open_inputs(std::move(job), std::move(maps), regions_for));
+  const auto changes_for = [&](const Job& fitted, const MapInfo& map) {
+    return changes_in(order, fitted, map, *store_, std::bind_front(&Workloads::open_map, this));
+  };
+  TRY_ASSIGN(Inputs inputs, open_inputs(std::move(job), std::move(maps), regions_for, changes_for));
   inputs.store = is_query ? nullptr : store_;
   inputs.folder = order.output_folder;
   inputs.scratch = order.output_folder + order.scratch_prefix;

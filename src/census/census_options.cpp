@@ -10,6 +10,7 @@
 #include "label/cores.h"
 #include "metrics/catalogue.h"
 #include "raster/qgis_style.h"
+#include "census/edit_options.h"
 
 namespace patchcensus {
 namespace {
@@ -275,7 +276,7 @@ std::vector<Option> output_options() {
 const std::vector<Option>& census_options() {
   static const std::vector<Option> all = [] {
     std::vector<Option> options = class_options();
-    for (const auto more : {place_options, metric_options, method_options, output_options}) {
+    for (const auto more : {edit_options, place_options, metric_options, method_options, output_options}) {
       std::ranges::move(more(), std::back_inserter(options));
     }
     return options;
@@ -300,6 +301,7 @@ Result<Job> job_from_json(const Json& json, std::span<const Option> options) {
   for (const Option& option : options) {
     if (option.store && job.has(option)) option.store(job.request[option.name], job);
   }
+  TRY(check_edit_options(job));
   TRY_ASSIGN(const auto named, select_metrics(job.metrics));
   TRY_ASSIGN(job.measures, choose_measures(job));
   job.names_mesh_cbc = std::ranges::any_of(named, &Metric::crosses_borders);

@@ -5,6 +5,7 @@
 #include "cli/remote.h"
 #include "net/url.h"
 #include "regions/geojson.h"
+#include "cli/given_changes.h"
 
 namespace patchcensus {
 namespace {
@@ -67,7 +68,7 @@ Json request_of(const Options& options, const Job& job) {
 struct Prepared {
   Job job;
   GivenRegions given;
-  std::string geojson;
+  std::string geojson;  // As body_of_job takes it.
 };
 
 Result<Prepared> prepare(const Options& options) {
@@ -79,10 +80,12 @@ Result<Prepared> prepare(const Options& options) {
   if (names.size() > analysis_of(job).maps.size() || names.front().find('*') != std::string::npos) {
     TRY(options.job.regions.check_no_output());
   }
+  TRY_ASSIGN(geojson, as_bad_input(take_shapes_to_send(job, options.job.output_paths())));
   if (!options.job.regions.has_file()) return prepared;
   TRY_ASSIGN(given, as_bad_input(options.job.regions.load(job, {}, options.job.output_paths())));
   print_warnings(given.layer.warnings);
-  geojson = to_geojson(given.layer, job.region_field, Geometries::wkb);
+  geojson += R"("regions":)";
+  geojson.append(to_geojson(given.layer, job.region_field, Geometries::wkb)).append(",");
   return prepared;
 }
 

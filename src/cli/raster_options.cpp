@@ -96,6 +96,10 @@ void list_inputs_if_asked(RasterOptions& options) {
 
 }  // namespace
 
+bool RasterArgument::is_imported() const {
+  return patchcensus::is_imported(path);
+}
+
 void RasterArgument::add_to(CLI::App& command) {
   command
       .add_option("raster", path,
@@ -115,7 +119,7 @@ void RasterArgument::add_to(CLI::App& command) {
 
 Result<std::shared_ptr<const CellSource>> RasterArgument::open(
     Job& job, const std::vector<std::string>& outputs) const {
-  if (!is_imported(path)) {
+  if (!is_imported()) {
     RasterOptions options{.outputs = outputs};
     if (band) options.band = parse_number<int>(*band);
     if (!options.band) options.band_name = band;

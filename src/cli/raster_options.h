@@ -18,6 +18,8 @@ struct RasterArgument {
 
   void add_to(CLI::App& command);
 
+  [[nodiscard]] bool is_imported() const;
+
   // A raster, a folder of tiles, or a folder that `import --to` wrote. It refuses a map that seems
   // to hold fill. If the user has said that there is none, the job's legend then leaves out
   // nothing. `outputs` are as in RasterOptions.

@@ -117,7 +117,7 @@ Result<> delete_name(ApiClient& client, const std::string& kind, const std::stri
 
 std::string body_of_job(const Json& request, std::string_view geojson) {
   std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
-  return geojson.empty() ? body : fmt::format(R"({{"regions":{},{})", geojson, body.substr(1));
+  return geojson.empty() ? body : fmt::format("{{{}{}", geojson, body.substr(1));
 }
 
 Result<Json> submit_job(ApiClient& client, const std::string& path, const Json& request,

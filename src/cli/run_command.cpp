@@ -16,6 +16,7 @@
 #include "raster/publishing/output_names.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
+#include "cli/given_changes.h"
 
 namespace patchcensus {
 namespace {
@@ -38,7 +39,10 @@ struct PlacedRegions {
 };
 
 // What the maps of one command have in common.
-using RegionsByGrid = std::map<std::string, PlacedRegions>;
+struct CommonInputs {
+  std::map<std::string, PlacedRegions> regions_by_grid;
+  LocalChanges changes;
+};
 
 Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job) {
   PlacedRegions placed;
@@ -65,8 +69,8 @@ void add_late_warnings(const Job& job, const Maps& maps, Json& document) {
 }
 
 Result<ResultDocument> take_census(const RunOptions& options, Job asked, const Maps& maps,
-                                   RegionsByGrid& known) {
-  PlacedRegions& placed = known[grid_key(maps.front()->info())];
+                                   CommonInputs& known) {
+  PlacedRegions& placed = known.regions_by_grid[grid_key(maps.front()->info())];
   const auto regions_for = [&](const Job& job,
                                const CellSource& map) -> Result<std::shared_ptr<const RegionSet>> {
     if (!placed.set) {
@@ -74,7 +78,10 @@ Result<ResultDocument> take_census(const RunOptions& options, Job asked, const M
     }
     return placed.set;
   };
-  TRY_ASSIGN(Inputs inputs, open_inputs(std::move(asked), maps, regions_for));
+  const auto changes_for = [&](const Job& /*job*/, const MapInfo& map) {
+    return known.changes.on(map, options.reference);
+  };
+  TRY_ASSIGN(Inputs inputs, open_inputs(std::move(asked), maps, regions_for, changes_for));
   const Job& job = inputs.job;
   const MapInfo& map = inputs.map->info();
   if (options.reference) inputs.polygons = job.grid ? placed.given.layer.regions : placed.regions;
@@ -91,6 +98,7 @@ Result<ResultDocument> take_census(const RunOptions& options, Job asked, const M
   TRY_ASSIGN(auto result, options.reference ? analysis_of(job).verify(inputs, show)
                                             : run_locally(inputs, options.threads, show));
   for (const auto& each : maps) TRY(each->check_unchanged());  // Before any output file appears.
+  TRY(known.changes.check_unchanged());
   add_late_warnings(job, maps, result.json);
   add_warnings(placed.given.layer.warnings, result.json);
   TRY(files.finish());
@@ -129,18 +137,17 @@ Result<Maps> open_maps(const RunOptions& options, std::span<const RasterArgument
 
 Result<ResultDocument> count_maps(const RunOptions& options,
                                   std::span<const RasterArgument> rasters, Job job,
-                                  RegionsByGrid& known) {
+                                  CommonInputs& known) {
   TRY_ASSIGN(const Maps maps, open_maps(options, rasters, job));
   return take_census(options, std::move(job), maps, known);
 }
 
 Result<ResultDocument> count_layers(const RunOptions& options,
-                                    const std::vector<RasterArgument>& named, const Job& job) {
+                                    const std::vector<RasterArgument>& named, const Job& job, CommonInputs& known) {
   TRY(check_may_have_layers(job));
   TRY(options.job.regions.check_no_output());
   TRY_ASSIGN(const LocalLayers maps, layers_in(named));
   const auto& [rasters, names] = maps;
-  RegionsByGrid known;
   std::vector<LayerResult> layers;
   ResultDocument all;
   for (size_t i = 0; i < rasters.size(); ++i) {
@@ -163,8 +170,9 @@ Result<ResultDocument> result_of(const RunOptions& options) {
   for (size_t i = 1; i < rasters.size(); ++i) rasters[i].path = options.further_paths[i - 1];
   const bool has_layers =
       (rasters.size() > 1 || takes_all_bands(options.raster)) && analysis_of(job).maps.size() == 1;
-  RegionsByGrid known;
-  TRY_ASSIGN(ResultDocument result, has_layers ? count_layers(options, rasters, job)
+  CommonInputs known;
+  TRY_ASSIGN(known.changes, LocalChanges::load(job, options.job.output_paths()));
+  TRY_ASSIGN(ResultDocument result, has_layers ? count_layers(options, rasters, job, known)
                                                : count_maps(options, rasters, job, known));
 
   Json& run = result.json["run"];

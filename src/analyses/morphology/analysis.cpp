@@ -78,7 +78,7 @@ Analysis declaration() {
   return {.name = "morphology",
           .summary = "Divides a forest into core, edge, perforation, islet and margin",
           .options = {forest, edge_width, class_map, census_option("connectivity"),
-                      census_option("reclass"), census_option("group"), census_option("window"),
+                      census_option("reclass"), census_option("group"), census_option("edits"), census_option("mask"), census_option("window"),
                       census_option("bbox"), census_option("map_units"), census_option("tile"),
                       census_option("no_reuse")},
           .check = check,

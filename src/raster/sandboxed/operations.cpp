@@ -28,6 +28,7 @@ Result<std::string> answer(std::string_view request) {
   const auto operation = in.fixed<Operation>();
   if (operation < Operation::check_and_reproject) return answer_about_crs(operation, in);
   if (operation == Operation::check_and_reproject) return answer_about_regions(in);
+  if (operation == Operation::place_changes) return answer_about_changes(in);
   return answer_about_source(operation, in);
 }
 

@@ -20,6 +20,8 @@ enum class Operation : uint8_t {
   judge_projection,
   // placing.h
   check_and_reproject,
+  // vector/place_changes.h
+  place_changes,
   // strangers_source.h
   name_source,
   survey,
@@ -39,6 +41,7 @@ enum class Operation : uint8_t {
 // These run in the sandbox. `in` stands after the operation.
 [[nodiscard]] Result<std::string> answer_about_crs(Operation operation, Reader& in);
 [[nodiscard]] Result<std::string> answer_about_regions(Reader& in);
+[[nodiscard]] Result<std::string> answer_about_changes(Reader& in);
 [[nodiscard]] Result<std::string> answer_about_source(Operation operation, Reader& in);
 
 // Requires: is_started_as_sandbox().

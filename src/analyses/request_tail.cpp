@@ -1,0 +1,116 @@
+#include "analyses/request_tail.h"
+
+#include "base/recent.h"
+#include "census/edit_options.h"
+#include "net/sha256.h"
+#include "store/promised.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr size_t most_bytes_sent = 64 << 10;
+constexpr std::chrono::seconds longest_wait_for_indexing(10);
+
+struct Tail {
+  std::string_view hash;  // Of the body.
+  std::string_view mask_folder;
+  std::string_view key;  // If set, the body is in the store.
+  std::string_view body;
+
+  explicit Tail(std::string_view request) {
+    Reader in(request.substr(json_of_request(request).size()));
+    in.raw(1);
+    hash = in.text();
+    mask_folder = in.text();
+    key = in.text();
+    body = in.rest();
+  }
+
+  [[nodiscard]] std::string text() const {
+    Writer out;
+    out.raw("\n");
+    for (const std::string_view each : {hash, mask_folder, key}) out.text(each);
+    out.raw(body);
+    return out.take();
+  }
+};
+
+// Empty if it has none for that map, which no decoder accepts.
+std::string_view changes_on(const std::string& folder, std::string_view body) {
+  Reader in(body);
+  std::vector<std::string_view> grids(in.count());
+  for (std::string_view& grid : grids) grid = in.text();
+  while (!in.at_end()) {
+    const bool is_wanted = in.text() == folder;
+    if (const uint64_t grid = in.number(); is_wanted && grid < grids.size()) return grids[grid];
+  }
+  return {};
+}
+
+Result<PlacedChanges> load(const Tail& tail, const std::string& folder, Store& store) {
+  if (tail.key.empty()) return decode_changes(changes_on(folder, tail.body));
+  const auto decode = [&](std::string_view sealed) -> Result<PlacedChanges> {
+    TRY_ASSIGN(const std::string_view request, unseal(request_tag, sealed));
+    const Tail stored(request);
+    if (stored.hash != tail.hash) return fail(Problem::damaged, "holds other edits");
+    return decode_changes(changes_on(folder, stored.body));
+  };
+  return read_promised(store, std::string(tail.key), submit_again, decode);
+}
+
+}  // namespace
+
+std::string tail_with(const ChangesOnMaps& changes) {
+  Writer out;
+  out.number(changes.on_each_grid.size());
+  for (const std::string& grid : changes.on_each_grid) out.text(grid);
+  for (const auto& [folder, grid] : changes.grid_of_folder) {
+    out.text(folder);
+    out.number(grid);
+  }
+  const std::string body = out.take();
+  const std::string hash = sha256_of(body);
+  Tail tail("");
+  tail.hash = hash;
+  tail.mask_folder = changes.mask_folder;
+  tail.body = body;
+  return tail.text();
+}
+
+std::string with_tail_left_in_store(std::string request, const std::string& key) {
+  Tail tail(request);
+  if (tail.body.size() <= most_bytes_sent) return request;
+  tail.key = key;
+  tail.body = {};
+  return std::string(json_of_request(request)) + tail.text();
+}
+
+// Every task of a job needs them, so the latest are kept whatever their size, unlike in a Memo.
+Result<OpenChanges> changes_in(const Order& order, const Job& job, const MapInfo& map, Store& store,
+                               const OpenMap& open_map) {
+  static auto& recent = *new Recent<IndexedChanges>(64, 128 << 20);
+  static std::timed_mutex indexing;
+  const Tail tail(order.request);
+  const std::string& folder = order.map_folders.front();
+  const std::string key = fmt::format("{} {} {}", tail.hash, job.map_units, folder);
+  const auto index = [&]() -> Result<std::shared_ptr<const IndexedChanges>> {
+    TRY_ASSIGN(PlacedChanges placed, load(tail, folder, store));
+    TRY_ASSIGN(IndexedChanges ready, indexed(std::move(placed), map));
+    return std::make_shared<const IndexedChanges>(std::move(ready));
+  };
+  OpenChanges changes;
+  TRY_ASSIGN(changes.indexed, recent.get(key, [&] {
+    if (tail.key.empty() && tail.body.size() <= most_bytes_sent) return index();
+    // Tasks that come together wait for the first, unless its read hangs.
+    const std::unique_lock turn(indexing,
+                                std::chrono::system_clock::now() + longest_wait_for_indexing);
+    return recent.get(key, index);
+  }));
+  if (auto mask = mask_of(job)) {
+    TRY_ASSIGN(changes.mask, open_map(std::string(tail.mask_folder)));
+    changes.mask_rule = std::move(mask->rule);
+  }
+  return changes;
+}
+
+}  // namespace patchcensus

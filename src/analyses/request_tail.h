@@ -1,0 +1,39 @@
+// How a job's edits, barriers and mask reach the workers.
+//
+//     {"edits": ...}  \n  the changes, as they lie on the grid of each map
+//
+// They follow the request's JSON as a tail of bytes. So whatever stores or sends a request does the
+// same for them, and a task that has the one cannot lack the other.
+#pragma once
+
+#include "analyses/open_inputs.h"
+#include "packed/packed_map.h"
+
+namespace patchcensus {
+
+// Of a request that the store holds (control/admission/long_requests.h).
+inline constexpr FormatTag request_tag = "PCreq001";
+
+[[nodiscard]] inline std::string_view json_of_request(std::string_view request) {
+  return request.substr(0, request.find('\n'));
+}
+
+struct ChangesOnMaps {
+  std::string mask_folder;
+  std::map<std::string, size_t> grid_of_folder;
+  std::vector<std::string> on_each_grid;  // Encoded PlacedChanges.
+};
+
+// With its newline.
+[[nodiscard]] std::string tail_with(const ChangesOnMaps& changes);
+
+// A long tail is not sent with each task. Workers read it once from the request under this key.
+[[nodiscard]] std::string with_tail_left_in_store(std::string request, const std::string& key);
+
+using OpenMap = std::function<Result<std::shared_ptr<const PackedMap>>(const std::string& folder)>;
+
+// Those on the order's first map, which the job measures as `map`. Its tasks share them.
+[[nodiscard]] Result<OpenChanges> changes_in(const Order& order, const Job& job, const MapInfo& map,
+                                             Store& store, const OpenMap& open_map);
+
+}  // namespace patchcensus

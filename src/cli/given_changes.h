@@ -1,0 +1,30 @@
+// The edits, barriers and mask that a command's options name.
+#pragma once
+
+#include "analyses/open_inputs.h"
+
+namespace patchcensus {
+
+// On one machine. It reads each file once, for all the maps of a command.
+class LocalChanges {
+ public:
+  // No file may be made of any of `outputs`.
+  [[nodiscard]] static Result<LocalChanges> load(const Job& job,
+                                                 const std::vector<std::string>& outputs);
+
+  [[nodiscard]] Result<OpenChanges> on(const MapInfo& map, bool for_verify);
+
+  [[nodiscard]] Result<> check_unchanged() const;
+
+ private:
+  GivenChanges given_;
+  OpenChanges last_;
+  std::string last_grid_;
+};
+
+// For a cluster: takes the shapes that are no stored set's name out of the job's request, and gives
+// them as members of its body, each with a comma after it.
+[[nodiscard]] Result<std::string> take_shapes_to_send(Job& job,
+                                                      const std::vector<std::string>& outputs);
+
+}  // namespace patchcensus

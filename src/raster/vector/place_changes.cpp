@@ -1,0 +1,146 @@
+#include "raster/vector/place_changes.h"
+
+#include "edits/move_lines.h"
+#include "grid/grid_bytes.h"
+#include "net/sha256.h"
+#include "raster/crs/crs_pair.h"
+#include "raster/sandboxed/operations.h"
+#include "raster/vector/check_polygons.h"
+#include "raster/vector/region_geometry.h"
+#include "sandbox/sandbox.h"
+
+namespace patchcensus {
+namespace {
+
+// A sandbox's limits. Placing takes about a microsecond for each vertex.
+constexpr double least_seconds = 30;
+constexpr double seconds_per_byte = 1e-6;
+constexpr uint64_t most_added_bytes = 256 << 20;
+constexpr uint64_t copies_in_reply = 3;
+constexpr uint64_t copies_in_memory = 12;
+
+// GeoJSON that names no CRS is in degrees by definition, whatever its author meant.
+Result<> check_degrees(const Shapes& shapes, const Plane& plane) {
+  const Box earth{{-1.5 * plane.period, -1.1 * plane.pole_y},
+                  {1.5 * plane.period, 1.1 * plane.pole_y}};
+  if (!plane.is_lon_lat() || earth.contains(box_around(shapes.vertices))) return {};
+  return fail(Problem::bad_input,
+              "The regions should be in longitude and latitude, but their coordinates are too "
+              "large; give the file its true CRS.");
+}
+
+bool any_meets(const std::vector<Region>& areas, const MapInfo& map) {
+  Ring outline = box_of(map.rect()).outline();
+  transform_ring(map.transform, outline);
+  const auto meets = [whole = box_around(outline)](const Polygon& polygon) {
+    return box_around(polygon.front()).meets(whole);
+  };
+  return std::ranges::any_of(
+      areas, [&](const Region& area) { return std::ranges::any_of(area.polygons, meets); });
+}
+
+Result<Shapes> place(Shapes shapes, const MapInfo& map) {
+  if (shapes.empty()) return shapes;
+  if (!shapes.areas.empty()) {
+    TRY(check_polygons(shapes.areas));
+    TRY_ASSIGN(shapes.areas, reproject({shapes.crs, std::move(shapes.areas)}, map));
+  }
+  if (!shapes.lines.empty()) {
+    TRY_ASSIGN(const CrsPair way, way_between(shapes.crs, map.crs_wkt));
+    TRY(check_degrees(shapes, way.drawn));
+    const ErrorTrap for_points_without_a_place;
+    TRY(move_lines(shapes, way.to_map, way.map, map));
+  }
+  shapes.crs.clear();
+  if (!shapes.lines.empty() || any_meets(shapes.areas, map)) return shapes;
+  return fail(Problem::bad_input, "None of the regions lies on the map; check their CRS.");
+}
+
+// A polygon touches the cells whose centres it holds, and those that its rings touch.
+Shapes as_barriers(Shapes shapes, double width_m) {
+  if (shapes.empty()) return shapes;
+  shapes.pens = {{.width_m = width_m}, {}};
+  for (const Region& area : shapes.areas) {
+    for (const Polygon& polygon : area.polygons) {
+      for (const Ring& ring : polygon) shapes.add_line(1, ring);
+    }
+  }
+  return shapes;
+}
+
+Result<Sampling> sample(const MapInfo& mask, const MapInfo& map) {
+  const auto way = way_between(map.crs_wkt, mask.crs_wkt);
+  if (!way) {
+    return fail(Problem::bad_input, "No way leads from the map's CRS to the mask's; check both.");
+  }
+  const ErrorTrap for_points_without_a_place;
+  return Sampling::between(map, mask, way->to_map, way->map);
+}
+
+Result<PlacedChanges> place_here(GivenChanges given, const MapInfo& map) {
+  TRY(load_gdal());
+  PlacedChanges placed;
+  TRY_ASSIGN(placed.edits, place(std::move(given.edits), map)
+                               .map_error(std::bind_front(about_shapes, ShapeUse::edits)));
+  TRY_ASSIGN(placed.barriers,
+             place(as_barriers(std::move(given.barriers), given.barrier_width_m), map)
+                 .map_error(std::bind_front(about_shapes, ShapeUse::barriers)));
+  if (given.mask) {
+    TRY_ASSIGN(placed.mask, sample(*given.mask, map));
+  }
+  return placed;
+}
+
+}  // namespace
+
+Result<CrsPair> way_between(const std::string& from, const std::string& to) {
+  if (to.empty()) return CrsPair();
+  const ErrorTrap trap;
+  const Crs target = crs_from(to);
+  const Crs source = from.empty() ? nullptr : crs_from(from);
+  if (from.empty() || (source && target && GDAL(OSRIsSame)(source.get(), target.get()) != 0)) {
+    const Plane plane = target ? plane_of(target.get()) : Plane();
+    return CrsPair{plane, plane};
+  }
+  if (auto pair = source && target ? crs_pair(source.get(), target.get()) : std::nullopt) {
+    return std::move(*pair);
+  }
+  return fail(Problem::bad_input,
+              "The regions cannot be moved from their CRS into the map's ({}); check their CRS.",
+              trap.reason());
+}
+
+Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map) {
+  if (!uses_sandboxes()) return place_here(std::move(given), map);
+  const uint64_t bytes = given.edits.memory_bytes() + given.barriers.memory_bytes();
+  const std::chrono::duration<double> seconds(least_seconds +
+                                              seconds_per_byte * static_cast<double>(bytes));
+  const std::string all_crs = fmt::format("{}\n{}\n{}\n{}", map.crs_wkt, given.edits.crs,
+                                          given.barriers.crs, given.mask ? given.mask->crs_wkt : "");
+  const SandboxTerms terms{.subject = "changes in " + sha256_of(all_crs),
+                           .activity = "Placing the edits, barriers or mask on the map",
+                           .advice = "check their CRS and the map's, or give fewer at a time",
+                           .processor_time = std::chrono::duration_cast<Duration>(seconds),
+                           .memory_bytes = 4 * most_added_bytes + copies_in_memory * bytes};
+  Writer out = request_for(Operation::place_changes);
+  write_map_info(out, map);
+  for (const ShapeUse use : all_shape_uses) write_shapes(out, std::exchange(given.of(use), {}));
+  out.fixed(given.barrier_width_m);
+  if (given.mask) write_map_info(out, *given.mask);
+  TRY_ASSIGN(const std::string reply,
+             call_sandbox(terms, out.take(), most_added_bytes + copies_in_reply * bytes));
+  auto placed = decode_changes(reply);
+  if (!placed) return malformed_reply(terms);
+  return placed;
+}
+
+Result<std::string> answer_about_changes(Reader& in) {
+  const MapInfo map = read_map_info(in);
+  GivenChanges given{read_shapes(in), read_shapes(in), in.fixed<double>()};
+  if (!in.at_end()) given.mask = read_map_info(in);
+  if (!in.finished()) return fail(Problem::bad_input, "The shapes are malformed; check them.");
+  TRY_ASSIGN(const PlacedChanges placed, place_here(std::move(given), map));
+  return encode(placed);
+}
+
+}  // namespace patchcensus

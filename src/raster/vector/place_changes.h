@@ -1,0 +1,16 @@
+// Moves a job's edits, barriers and mask onto a map.
+#pragma once
+
+#include "base/reserve.h"
+#include "edits/changes.h"
+
+namespace patchcensus {
+
+// In a node, a sandbox does the work (raster/sandboxed/operations.h).
+[[nodiscard]] Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map);
+
+// The way from one CRS to another. It has no transforms if they are the same, or either is empty.
+// Not for a node's own process.
+[[nodiscard]] Result<CrsPair> way_between(const std::string& from, const std::string& to);
+
+}  // namespace patchcensus

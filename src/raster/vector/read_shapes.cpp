@@ -1,0 +1,76 @@
+#include "raster/vector/read_shapes.h"
+
+#include "edits/shape_text.h"
+#include "raster/files/snapshot.h"
+#include "raster/vector/feature.h"
+#include "raster/vector/open_layer.h"
+#include "raster/vector/region_geometry.h"
+#include "regions/geojson.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr double arc_step_degrees = 0.1;
+
+Result<> add_geometry(OGRGeometryH geometry, const std::string& name, DrawnFeature& feature) {
+  if (geometry == nullptr || GDAL(OGR_G_IsEmpty)(geometry) != 0) return {};
+  if (GDAL(OGR_G_HasCurveGeometry)(geometry, FALSE) != 0) {
+    const Geometry straight(GDAL(OGR_G_GetLinearGeometry)(geometry, arc_step_degrees, nullptr));
+    return straight ? add_geometry(straight.get(), name, feature) : not_a_shape(name, "broken arc");
+  }
+  const auto type = GDAL(OGR_GT_Flatten)(GDAL(OGR_G_GetGeometryType)(geometry));
+  if (GDAL(OGR_GT_IsSubClassOf)(type, wkbGeometryCollection) != 0) {
+    for (int i = 0; i < GDAL(OGR_G_GetGeometryCount)(geometry); ++i) {
+      TRY(add_geometry(GDAL(OGR_G_GetGeometryRef)(geometry, i), name, feature));
+    }
+    return {};
+  }
+  if (type != wkbLineString && type != wkbPolygon) {
+    return not_a_shape(name, text_of(GDAL(OGRGeometryTypeToName)(type)));
+  }
+  GDAL(OGR_G_FlattenTo2D)(geometry);
+  GDAL(OGR_G_CloseRings)(geometry);
+  std::string wkb(GDAL(OGR_G_WkbSize)(geometry), '\0');
+  GDAL(OGR_G_ExportToWkb)(geometry, wkbNDR, reinterpret_cast<unsigned char*>(wkb.data()));
+  return add_wkb(wkb, name, feature);
+}
+
+Result<Shapes> read_layer(const std::string& path, const std::string& layer_name, ShapeUse use) {
+  register_all_drivers();
+  const ErrorTrap trap;
+  RegionFile file;
+  TRY_ASSIGN(OGRLayerH layer, open_layer(file, path, class_field, layer_name, trap));
+  OGRFeatureDefnH fields = GDAL(OGR_L_GetLayerDefn)(layer);
+  const int of_class = GDAL(OGR_FD_GetFieldIndex)(fields, class_field);
+  const int of_width = GDAL(OGR_FD_GetFieldIndex)(fields, width_field);
+  ShapeGatherer gatherer(use);
+  size_t count = 0;
+  for (; const Feature feature{GDAL(OGR_L_GetNextFeature)(layer)}; ++count) {
+    const auto text_in = [&](int field) {
+      const bool matters = field >= 0 && use == ShapeUse::edits;
+      return matters ? GDAL(OGR_F_GetFieldAsString)(feature.get(), field) : "";
+    };
+    DrawnFeature drawn{text_in(of_class), text_in(of_width)};
+    TRY(add_geometry(GDAL(OGR_F_GetGeometryRef)(feature.get()), gatherer.next_name(), drawn));
+    TRY(gatherer.add(std::move(drawn)));
+  }
+  if (trap.sprung()) return unreadable_regions(path, trap);
+  TRY(file.check_count(count, path));
+  OGRSpatialReferenceH crs = GDAL(OGR_L_GetSpatialRef)(layer);
+  const std::string wkt = crs != nullptr ? wkt_of(crs) : "";
+  return gatherer.finish(is_stand_in_for_no_crs(wkt) ? "" : wkt);
+}
+
+}  // namespace
+
+Result<Shapes> shapes_from_file(const std::string& path, ShapeUse use,
+                                const std::vector<std::string>& outputs) {
+  const size_t mark = path.rfind(layer_mark);
+  const std::string file = path.substr(0, mark);
+  const std::string layer = mark == path.npos ? "" : path.substr(mark + layer_mark.size());
+  TRY_ASSIGN(const auto files, Snapshot::of(file, {.outputs = outputs}));
+  return files->run([&] { return read_layer(file, layer, use); })
+      .map_error(std::bind_front(about_shapes, use));
+}
+
+}  // namespace patchcensus
