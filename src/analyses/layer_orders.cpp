@@ -1,7 +1,7 @@
 #include "analyses/layer_orders.h"
 
-#include "base/text.h"
 #include "analyses/request_tail.h"
+#include "base/text.h"
 
 namespace patchcensus {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "analyses/analysis.h"
 #include "census/absent_classes.h"
-#include "census/measured_map.h"
 #include "census/edit_options.h"
+#include "census/measured_map.h"
 #include "raster/vector/plain_edits.h"
 
 namespace patchcensus {
@@ -42,7 +42,8 @@ Result<> wrap_with(const OpenChanges& changes, const Job& job, Maps& maps) {
 
 }  // namespace
 
-Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for, const ChangesFor& changes_for) {
+Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
+                           const ChangesFor& changes_for) {
   std::vector<MapInfo> infos;
   for (const auto& map : maps) infos.push_back(map->info());
   TRY(fit_job(job, infos));

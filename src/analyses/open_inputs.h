@@ -27,6 +27,7 @@ struct OpenChanges {
 using ChangesFor = std::function<Result<OpenChanges>(const Job& job, const MapInfo& map)>;
 
 // Fills in the job, the maps, the regions and the absent classes. The rest is the executor's.
-[[nodiscard]] Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for, const ChangesFor& changes_for = {});
+[[nodiscard]] Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
+                                         const ChangesFor& changes_for = {});
 
 }  // namespace patchcensus

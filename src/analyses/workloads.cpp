@@ -5,10 +5,10 @@
 #include "analyses/layer_orders.h"
 #include "analyses/open_inputs.h"
 #include "analyses/regions/region_workload.h"
+#include "analyses/request_tail.h"
 #include "analyses/whole_query.h"
 #include "census/imported_map.h"
 #include "exec/within_memory.h"
-#include "analyses/request_tail.h"
 
 namespace patchcensus {
 

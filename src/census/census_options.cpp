@@ -5,12 +5,12 @@
 #include "base/check.h"
 #include "census/choose_measures.h"
 #include "census/class_options.h"
+#include "census/edit_options.h"
 #include "census/picked_regions.h"
 #include "grid/known_legends.h"
 #include "label/cores.h"
 #include "metrics/catalogue.h"
 #include "raster/qgis_style.h"
-#include "census/edit_options.h"
 
 namespace patchcensus {
 namespace {
@@ -276,7 +276,8 @@ std::vector<Option> output_options() {
 const std::vector<Option>& census_options() {
   static const std::vector<Option> all = [] {
     std::vector<Option> options = class_options();
-    for (const auto more : {edit_options, place_options, metric_options, method_options, output_options}) {
+    for (const auto more :
+         {edit_options, place_options, metric_options, method_options, output_options}) {
       std::ranges::move(more(), std::back_inserter(options));
     }
     return options;

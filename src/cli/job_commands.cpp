@@ -1,11 +1,11 @@
 // patchcensus query, submit, status, result, cancel and jobs.
+#include "cli/given_changes.h"
 #include "cli/job_options.h"
 #include "cli/output_files.h"
 #include "cli/print_result.h"
 #include "cli/remote.h"
 #include "net/url.h"
 #include "regions/geojson.h"
-#include "cli/given_changes.h"
 
 namespace patchcensus {
 namespace {

@@ -6,6 +6,7 @@
 #include "census/region_job.h"
 #include "census/report.h"
 #include "census/reuse.h"
+#include "cli/given_changes.h"
 #include "cli/job_options.h"
 #include "cli/keep_freed_memory.h"
 #include "cli/local_layers.h"
@@ -16,7 +17,6 @@
 #include "raster/publishing/output_names.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
-#include "cli/given_changes.h"
 
 namespace patchcensus {
 namespace {
@@ -143,7 +143,8 @@ Result<ResultDocument> count_maps(const RunOptions& options,
 }
 
 Result<ResultDocument> count_layers(const RunOptions& options,
-                                    const std::vector<RasterArgument>& named, const Job& job, CommonInputs& known) {
+                                    const std::vector<RasterArgument>& named, const Job& job,
+                                    CommonInputs& known) {
   TRY(check_may_have_layers(job));
   TRY(options.job.regions.check_no_output());
   TRY_ASSIGN(const LocalLayers maps, layers_in(named));

@@ -41,7 +41,8 @@ void add_thin(Vertex from, Vertex to, const Rect& rect, std::vector<RowSpan>& sp
   for (int64_t row = std::max(cells_at(y, steps_per_cell).first, rect.row); row <= last; ++row) {
     const Touched entry = crossing(row, false);
     const Touched exit = crossing(row + 1, true);
-    add_span(row, {std::min(entry.first, exit.first), std::max(entry.last, exit.last)}, rect, spans);
+    add_span(row, {std::min(entry.first, exit.first), std::max(entry.last, exit.last)}, rect,
+             spans);
   }
 }
 

@@ -39,8 +39,8 @@ class LineMover {
     for (size_t i = 1; i < line.size(); ++i) places_.push_back(middle_of(line[i - 1], line[i]));
     to_map_(places_);
     for (size_t i = 1; i < line.size(); ++i) {
-      TRY(follow({line[i - 1], places_[i - 1]}, places_[line.size() + i - 1],
-                 {line[i], places_[i]}, 0));
+      TRY(follow({line[i - 1], places_[i - 1]}, places_[line.size() + i - 1], {line[i], places_[i]},
+                 0));
     }
     return end_part();
   }
@@ -60,7 +60,8 @@ class LineMover {
   }
 
   Result<> follow(const End& from, Vertex middle, const End& to, int halvings) {
-    const auto with_place = std::ranges::count_if(std::array{from.place, middle, to.place}, has_place);
+    const auto with_place =
+        std::ranges::count_if(std::array{from.place, middle, to.place}, has_place);
     if (with_place == 3) {
       const Vertex a = part_.empty() ? from.place : part_.back();
       const Vertex m = beside(middle, a);

@@ -58,7 +58,8 @@ Result<Sampling> Sampling::between(const MapInfo& map, const MapInfo& other,
     Ring& nodes = found.nodes_;
     nodes = moved(lattice_of(found.side(), {found.panel_.x / 3, found.panel_.y / 3}, 0));
     for (int64_t i = 1; to_other && i < std::ssize(nodes); ++i) {
-      nodes[i].x = of_cells.unwrap(nodes[i].x, nodes[i < found.side() ? i - 1 : i - found.side()].x);
+      nodes[i].x =
+          of_cells.unwrap(nodes[i].x, nodes[i < found.side() ? i - 1 : i - found.side()].x);
     }
     const Ring checks = lattice_of(4 * panels, {found.panel_.x / 4, found.panel_.y / 4}, 0.5);
     error = std::ranges::all_of(nodes, is_near_enough) ? 0 : unbounded;
@@ -73,7 +74,9 @@ Result<Sampling> Sampling::between(const MapInfo& map, const MapInfo& other,
                 "The mask's CRS ends, tears or has a pole within this map; warp the mask into the "
                 "map's CRS with gdalwarp -r near.");
   }
-  const Box centres{{0.01, 0.01}, {static_cast<double>(other.shape.cols) - 0.01, static_cast<double>(other.shape.rows) - 0.01}};
+  const Box centres{
+      {0.01, 0.01},
+      {static_cast<double>(other.shape.cols) - 0.01, static_cast<double>(other.shape.rows) - 0.01}};
   if (!of_cells.shifts_onto(box_around(found.nodes_), centres).empty()) return found;
   return fail(Problem::bad_input, "The mask does not overlap the map; check its CRS and extent.");
 }
@@ -90,8 +93,11 @@ void Sampling::places_along(double y, double first_x, std::span<Vertex> places) 
     const auto along_the_row = [&](double Vertex::* axis) {
       std::array<double, 4> values{};
       for (int64_t col = 0; col < 4; ++col) {
-        const auto node = [&](int64_t row) { return nodes_[(top + row) * side() + left + col].*axis; };
-        values[col] = Cubic({node(0), node(1), node(2), node(3)}).at(y * per_cell.y - static_cast<double>(top));
+        const auto node = [&](int64_t row) {
+          return nodes_[(top + row) * side() + left + col].*axis;
+        };
+        values[col] = Cubic({node(0), node(1), node(2), node(3)})
+                          .at(y * per_cell.y - static_cast<double>(top));
       }
       return Cubic(values);
     };
@@ -134,7 +140,8 @@ Rect Sampling::cells_under(const Rect& part, const Rect& whole) const {
   Rect under{cell_at(box.min.x), cell_at(box.min.y)};
   under.cols = cell_at(box.max.x) + 1 - under.col;
   under.rows = cell_at(box.max.y) + 1 - under.row;
-  if (turn_cols_ > 0 && box.min.x < 1 && box.min.x - 1 + turn_cols_ < static_cast<double>(whole.cols)) {
+  if (turn_cols_ > 0 && box.min.x < 1 &&
+      box.min.x - 1 + turn_cols_ < static_cast<double>(whole.cols)) {
     under = {0, under.row, whole.cols, under.rows};
   }
   return intersect(grown(under, 1), whole);
@@ -167,7 +174,8 @@ Result<> Sampling::blank_out(const CellSource& other, const Reclass& rule, const
   };
   const auto kept_at = [&, bytes = values.data()](uint64_t col, uint64_t row) -> uint8_t {
     const auto cols = static_cast<uint64_t>(under.cols);
-    return col < cols && row < static_cast<uint64_t>(under.rows) ? keeps[bytes[row * cols + col]] : 0;
+    return col < cols && row < static_cast<uint64_t>(under.rows) ? keeps[bytes[row * cols + col]]
+                                                                 : 0;
   };
   const auto count = static_cast<size_t>(part.cols);
   Ring places(count);
@@ -182,8 +190,10 @@ Result<> Sampling::blank_out(const CellSource& other, const Reclass& rule, const
         return kept_at(col_under(v.x), cell_at(v.y) - under.row);
       });
     } else if (std::exchange(last_row, row_under) != row_under) {
-      if (cols.empty()) std::ranges::transform(places, std::back_inserter(cols), col_under, &Vertex::x);
-      std::ranges::transform(cols, kept.begin(), [&](uint64_t col) { return kept_at(col, row_under); });
+      if (cols.empty())
+        std::ranges::transform(places, std::back_inserter(cols), col_under, &Vertex::x);
+      std::ranges::transform(cols, kept.begin(),
+                             [&](uint64_t col) { return kept_at(col, row_under); });
     }
     const std::span bytes(cells.at(part.col, row), count);
     std::transform(bytes.begin(), bytes.end(), kept.begin(), bytes.begin(),

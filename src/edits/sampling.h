@@ -1,8 +1,8 @@
 // Which cell of another raster lies under the centre of each cell of a map.
 //
 // A worker may not call PROJ, which would also take a hundred times as long as the census. So the
-// map is cut into equal panels, PROJ moves 4 x 4 points of each, and a cubic in each direction gives
-// the rest. The panels are halved until that is true to about PROJ's own rounding.
+// map is cut into equal panels, PROJ moves 4 x 4 points of each, and a cubic in each direction
+// gives the rest. The panels are halved until that is true to about PROJ's own rounding.
 #pragma once
 
 #include "base/bytes.h"

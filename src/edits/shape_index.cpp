@@ -1,6 +1,5 @@
 #include "edits/shape_index.h"
 
-#define BOOST_ALLOW_DEPRECATED_HEADERS
 #include <boost/geometry.hpp>
 #include <boost/geometry/index/rtree.hpp>
 
@@ -55,7 +54,7 @@ struct ShapeIndex::Tree {
   MapInfo map;
   Shapes shapes;  // Without its areas.
   RegionSet areas;
-  geometry::index::rtree<Leaf, geometry::index::linear<16>> leaves;
+  geometry::index::rtree<Leaf, geometry::index::linear<16>> leaves{};
 
   [[nodiscard]] std::span<const Vertex> line_of(const Item& item) const {
     return std::span(shapes.vertices).subspan(item.first, item.segments + 1);
@@ -81,7 +80,8 @@ struct ShapeIndex::Tree {
       const Rect shared = intersect(polygon.box, rect);
       if (shared.empty()) return;
       const Mask mask(areas, {&polygon, 1}, shared);
-      std::ranges::copy(mask.spans_of_rows(shared.row, shared.end_row()), std::back_inserter(spans));
+      std::ranges::copy(mask.spans_of_rows(shared.row, shared.end_row()),
+                        std::back_inserter(spans));
       return;
     }
     const GroundCircle circle = circle_on(map, reach_of_width(shapes.pens[item.pen].width_m));

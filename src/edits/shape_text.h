@@ -13,6 +13,7 @@ namespace patchcensus {
 [[nodiscard]] std::string to_geojson(const Shapes& shapes, ShapeUse use);
 
 // Adds a little-endian LineString, Polygon, MultiLineString or MultiPolygon of two dimensions.
-[[nodiscard]] Result<> add_wkb(std::string_view wkb, const std::string& name, DrawnFeature& feature);
+[[nodiscard]] Result<> add_wkb(std::string_view wkb, const std::string& name,
+                               DrawnFeature& feature);
 
 }  // namespace patchcensus

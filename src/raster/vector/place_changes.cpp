@@ -80,8 +80,9 @@ Result<Sampling> sample(const MapInfo& mask, const MapInfo& map) {
 Result<PlacedChanges> place_here(GivenChanges given, const MapInfo& map) {
   TRY(load_gdal());
   PlacedChanges placed;
-  TRY_ASSIGN(placed.edits, place(std::move(given.edits), map)
-                               .map_error(std::bind_front(about_shapes, ShapeUse::edits)));
+  TRY_ASSIGN(
+      placed.edits,
+      place(std::move(given.edits), map).map_error(std::bind_front(about_shapes, ShapeUse::edits)));
   TRY_ASSIGN(placed.barriers,
              place(as_barriers(std::move(given.barriers), given.barrier_width_m), map)
                  .map_error(std::bind_front(about_shapes, ShapeUse::barriers)));
@@ -115,8 +116,9 @@ Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map) {
   const uint64_t bytes = given.edits.memory_bytes() + given.barriers.memory_bytes();
   const std::chrono::duration<double> seconds(least_seconds +
                                               seconds_per_byte * static_cast<double>(bytes));
-  const std::string all_crs = fmt::format("{}\n{}\n{}\n{}", map.crs_wkt, given.edits.crs,
-                                          given.barriers.crs, given.mask ? given.mask->crs_wkt : "");
+  const std::string all_crs =
+      fmt::format("{}\n{}\n{}\n{}", map.crs_wkt, given.edits.crs, given.barriers.crs,
+                  given.mask ? given.mask->crs_wkt : "");
   const SandboxTerms terms{.subject = "changes in " + sha256_of(all_crs),
                            .activity = "Placing the edits, barriers or mask on the map",
                            .advice = "check their CRS and the map's, or give fewer at a time",

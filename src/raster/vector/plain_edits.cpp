@@ -94,7 +94,8 @@ class PlainEdits final : public CellSource {
         }
         TRY_ASSIGN(const bool is_kept, mask_keeps(col, row));
         if (!is_kept) code = no_data;
-        const bool is_barrier = barriers[codes.size()] && reclassed(terms_.to_come, code) != no_data;
+        const bool is_barrier =
+            barriers[codes.size()] && reclassed(terms_.to_come, code) != no_data;
         codes.push_back(is_barrier ? background_code : code);
       }
     }
