@@ -54,7 +54,7 @@ Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
   for (const auto& map : watched->maps) {
     seen.emplace_back(watched, &watched->watchers.emplace_back(*map, watched->job).source());
   }
-  if (changes_cells(job.request)) {
+  if (needs_placing(job.request)) {
     TRY_ASSIGN(const OpenChanges changes, changes_for(job, seen.front()->info()));
     TRY(wrap_with(changes, job, seen));
     watched->of_edits = changes.indexed->classes;

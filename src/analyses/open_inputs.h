@@ -23,7 +23,7 @@ struct OpenChanges {
   Reclass mask_rule;
 };
 
-// Only a job that changes_cells asks. The map is as it measures it.
+// Only a job that needs_placing asks. The map is as it measures it.
 using ChangesFor = std::function<Result<OpenChanges>(const Job& job, const MapInfo& map)>;
 
 // Fills in the job, the maps, the regions and the absent classes. The rest is the executor's.

@@ -18,6 +18,11 @@ inline constexpr FormatTag request_tag = "PCreq001";
   return request.substr(0, request.find('\n'));
 }
 
+// With that tail in place of its own. A null one is none.
+[[nodiscard]] inline std::string with_tail(std::string_view request, const std::shared_ptr<const std::string>& tail) {
+  return std::string(json_of_request(request)).append(tail ? std::string_view(*tail) : "");
+}
+
 struct ChangesOnMaps {
   std::string mask_folder;
   std::map<std::string, size_t> grid_of_folder;

@@ -2,6 +2,8 @@
 
 #include "api/geojson_body.h"
 #include "base/bytes.h"
+#include "edits/shapes.h"
+#include "net/sha256.h"
 
 namespace patchcensus {
 namespace {
@@ -13,15 +15,24 @@ SharedGeoJson cut_down(std::string text, size_t start, size_t length) {
   return std::make_shared<std::string>(std::move(text));
 }
 
+bool takes_shapes(const std::string& option) {
+  return std::ranges::any_of(all_shape_uses, [&](ShapeUse use) { return option == name_of(use); });
+}
+
 void parse_and_use(const UseJob& use, Call call, std::string text) {
   const auto whole = JsonView::of_object(text);
   if (!whole) return call.refuse(whole.error());
   std::string_view regions;
+  SentShapes shapes;
   std::string rest = "{";
   for (auto member = whole->begin(); member != whole->end(); ++member) {
     if (regions.empty() && (*member).is_object() &&
         (member.key().string() == "regions" || member.key().string() == "points")) {
       regions = (*member).text();
+    } else if (const std::string key = member.key().string(); (*member).is_object() && takes_shapes(key)) {
+      shapes[key] = std::make_shared<std::string>((*member).text());
+      rest += fmt::format(R"({}"{}":{{"sha256":"{}"}})", rest.size() > 1 ? "," : "", key,
+                          sha256_of(*shapes[key]));
     } else if (rest.size() <= max_json_bytes) {
       rest += fmt::format("{}{}:{}", rest.size() > 1 ? "," : "", member.key().text(),
                           (*member).text().substr(0, max_json_bytes));
@@ -40,7 +51,7 @@ void parse_and_use(const UseJob& use, Call call, std::string text) {
   const auto geojson = regions.empty() ? nullptr : cut_down(std::move(text), start, regions.size());
   const bool may_repeat = geojson && call.exchange->head().idempotency_key;
   const std::string hash = may_repeat ? std::to_string(checksum(*geojson)) : "";
-  call.run_in_turn([use, call, geojson, hash] { use(call, {geojson, hash}); });
+  call.run_in_turn([use, call, geojson, hash, shapes] { use(call, {geojson, hash, shapes}); });
 }
 
 }  // namespace

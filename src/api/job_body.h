@@ -8,6 +8,7 @@ namespace patchcensus {
 struct JobPolygons {
   SharedGeoJson geojson;  // Null unless the body holds some.
   std::string hash;       // Of those, if the request has an idempotency key.
+  SentShapes shapes;
 };
 
 // It runs on the loop's thread, in the user's turn. Call::body is then the rest of the request.

@@ -19,6 +19,7 @@ Response response_to(Result<std::string> answer) {
 void ask(const Call& call, const JobPolygons& polygons) {
   Query query{call.caller, call.exchange->head().visitor, *call.body, polygons.geojson,
               call.reserver()};
+  query.shapes = polygons.shapes;
   if (query.geojson ||
       (query.request.is_object() && !query.request.value("regions", Json()).is_null())) {
     name_region_field(query.request);

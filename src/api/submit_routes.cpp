@@ -2,6 +2,7 @@
 #include "api/documents.h"
 #include "api/job_body.h"
 #include "api/routes.h"
+#include "census/edit_options.h"
 
 namespace patchcensus {
 namespace {
@@ -15,12 +16,13 @@ Response acknowledgement(const JobStatus& status) {
   return response;
 }
 
-void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nullptr,
-            const std::string& geojson_hash = "") {
+void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) {
+  const SharedGeoJson& geojson = polygons.geojson;
   const auto key = call.idempotency_key();
   if (!key) return call.refuse(key.error());
-  const Submission submission{call.caller,  *key, is_import,      *call.body,
-                              geojson_hash, {},   call.reserver()};
+  Submission submission{call.caller,  *key, is_import,      *call.body,
+                              polygons.hash, {}, call.reserver()};
+  submission.shapes = polygons.shapes;
   const auto reply = [call](const Result<JobStatus>& status) {
     const int code = status ? 202 : status_of(status.error().problem);
     call.context().meters.accepted += code == 202 ? 1 : 0;
@@ -32,7 +34,7 @@ void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nul
     if (!caller) return call.exchange->respond(problem_response(401, caller.error().message));
     call.refuse(status.error());
   };
-  if (!is_import && (geojson || !call.body->value("regions", Json()).is_null())) {
+  if (!is_import && (geojson || needs_placing(*call.body) || !call.body->value("regions", Json()).is_null())) {
     return call.run_in_turn(call.services.region_throttle, [=] {
       call.control().region_admission.submit(submission, geojson, reply);
     });
@@ -44,7 +46,7 @@ void submit(const Call& call, bool is_import, const SharedGeoJson& geojson = nul
 
 void submit_census(const Call& call) {
   with_job_body(call, max_job_bytes, [](const Call& parsed, const JobPolygons& polygons) {
-    submit(parsed, /*is_import=*/false, polygons.geojson, polygons.hash);
+    submit(parsed, /*is_import=*/false, polygons);
   });
 }
 

@@ -74,7 +74,7 @@ std::vector<Option> edit_options() {
   };
 }
 
-bool changes_cells(const Json& request) {
+bool needs_placing(const Json& request) {
   return std::ranges::any_of(std::array{"edits", "mask", "barriers"}, [&](const char* name) {
     return request.contains(name) && !request[name].is_null();
   });

@@ -9,7 +9,7 @@ namespace patchcensus {
 [[nodiscard]] std::vector<Option> edit_options();
 
 // Whether it has edits, barriers or a mask.
-[[nodiscard]] bool changes_cells(const Json& request);
+[[nodiscard]] bool needs_placing(const Json& request);
 
 [[nodiscard]] double barrier_width_of(const Job& job);  // In metres.
 

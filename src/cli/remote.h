@@ -40,7 +40,7 @@ struct SeenName {
 [[nodiscard]] Result<> delete_name(ApiClient& client, const std::string& kind,
                                    const std::string& name);
 
-// `geojson`, if there is any, goes as the request's "regions".
+// `geojson` has the members that hold GeoJSON, as text, and each with a comma after it.
 [[nodiscard]] std::string body_of_job(const Json& request, std::string_view geojson);
 
 // Posts a census or an import, at most once however often it is sent, and gives its status.

@@ -26,6 +26,7 @@ struct Submission {
   std::string geojson_hash;           // Of the polygons that were taken out of the request.
   Result<StoredRegions> regions;      // Or why the job must be refused.
   Reserve reserve = reserve_nothing;  // For its polygons.
+  SentShapes shapes;
 };
 
 class Admission {

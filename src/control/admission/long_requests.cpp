@@ -4,11 +4,10 @@
 #include "control/store_layout.h"
 #include "ledger/keys.h"
 #include "store/promised.h"
+#include "analyses/request_tail.h"
 
 namespace patchcensus {
 namespace {
-
-constexpr FormatTag request_tag = "PCreq001";
 
 std::string longest_member(const Json& object) {
   std::pair<size_t, std::string> longest;
@@ -32,12 +31,13 @@ Result<std::string> read_long_request(Store& store, const JobRecord& job) {
                  return std::string(body);
                });
              }));
+  whole = with_tail_left_in_store(std::move(whole), job.request_key);
   // The record's window may have been corrected since (control/earlier_records.h).
   const Json in_record = Json::parse(job.request, nullptr, false);
   if (!in_record.contains("window")) return whole;
-  Json request = Json::parse(whole);
+  Json request = Json::parse(json_of_request(whole));
   request["window"] = in_record["window"];
-  return request.dump();
+  return request.dump().append(whole, json_of_request(whole).size());
 }
 
 Result<> hand_over_long_request(const LiveRecords& live, const std::string& upload_id,
@@ -50,6 +50,7 @@ Result<> hand_over_long_request(const LiveRecords& live, const std::string& uplo
 
   JobRecord& job = proposal.job;
   job.request_key = request_key(upload_id);
+  job.request = std::string(json_of_request(job.request));
   for (Json request = Json::parse(job.request); has_long_request(job);
        job.request = request.dump()) {
     job.request_omits.push_back(longest_member(request));

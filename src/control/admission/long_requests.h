@@ -14,7 +14,8 @@ namespace patchcensus {
 inline constexpr size_t max_request_bytes_in_ledger = 2 << 10;
 
 [[nodiscard]] inline bool has_long_request(const JobRecord& job) {
-  return job.request.size() > max_request_bytes_in_ledger;
+  return job.request.size() > max_request_bytes_in_ledger ||
+         job.request.find('\n') != std::string::npos;  // See analyses/request_tail.h.
 }
 
 // These two block.

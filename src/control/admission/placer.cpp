@@ -8,6 +8,7 @@
 #include "control/region_sets.h"
 #include "raster/sandboxed/placing.h"
 #include "regions/geojson.h"
+#include "control/admission/request_changes.h"
 
 namespace patchcensus {
 namespace {
@@ -123,10 +124,13 @@ Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record,
 Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reserve& reserve) {
   const Resolved& resolved = placing.resolved;
   std::vector<PlacedMap> placed;
+  const auto facts_of = [this](const std::string& folder) {
+    return maps_.get(folder, [&] { return read_facts(store_, folder); });
+  };
+  TRY_ASSIGN(const auto tail, place_changes_of(placing, store_, facts_of, reserve));
   for (const auto& map : resolved.maps) {
-    const std::string& folder = map.record.folder;
-    TRY_ASSIGN(placed.emplace_back().facts,
-               maps_.get(folder, [&] { return read_facts(store_, folder); }));
+    TRY_ASSIGN(placed.emplace_back().facts, facts_of(map.record.folder));
+    placed.back().request_tail = tail;
   }
   if (!placing.has_polygons()) return placed;
 

@@ -20,6 +20,7 @@ struct Placing {
   SharedGeoJson geojson;
   std::optional<JobRecord> earlier;  // The job whose regions the request names.
   RegionSetRecord set;
+  SentShapes shapes;
 
   [[nodiscard]] bool has_polygons() const { return geojson || earlier || !set.name.empty(); }
 
@@ -36,6 +37,7 @@ void name_region_field(Json& request);
 struct PlacedMap {
   std::shared_ptr<const MapFacts> facts;
   std::shared_ptr<const RegionSet> regions;  // Maps on one grid share them. Null without polygons.
+  std::shared_ptr<const std::string> request_tail;  // All share it. Null unless cells change.
 };
 
 // For many threads at once. It remembers what it has read of the latest maps and sets.

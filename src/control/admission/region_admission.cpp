@@ -3,6 +3,7 @@
 #include "analyses/regions/region_attachments.h"
 #include "control/maps.h"
 #include "control/store_layout.h"
+#include "analyses/request_tail.h"
 
 namespace patchcensus {
 namespace {
@@ -19,6 +20,10 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
                                const std::string& upload_id, const Reserve& reserve) {
   TRY_ASSIGN(const auto maps, placer.place(placing, reserve));
   Placed placed{{upload_id}, maps.front().regions};
+  const std::string& request = placing.resolved.request;
+  placed.stored.request_tail = maps.front().request_tail;
+  placed.stored.versions_in_tail = request.substr(json_of_request(request).size());
+  if (!placing.has_polygons()) return placed;
   for (const auto& map : placing.resolved.maps)
     placed.stored.map_versions.push_back(map.record.version);
   std::map<std::pair<const RegionSet*, bool>, std::string> keys;
@@ -38,7 +43,7 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
 
 void RegionAdmission::submit(Submission submission, const SharedGeoJson& geojson,
                              const Reply<JobStatus>& reply) {
-  name_region_field(submission.request);
+  if (geojson || !submission.request.value("regions", Json()).is_null()) {name_region_field(submission.request);}
   const auto begin = [=, this](const std::optional<JobRecord>& earlier) {
     if (placing_ < max_placing) return place(submission, geojson, earlier, most_tries, reply);
     admit(submission,
@@ -60,13 +65,14 @@ void RegionAdmission::submit(Submission submission, const SharedGeoJson& geojson
 void RegionAdmission::place(const Submission& submission, const SharedGeoJson& geojson,
                             const std::optional<JobRecord>& earlier, int tries_left,
                             const Reply<JobStatus>& reply) {
-  const auto placing = placing_for(context_.live(), submission.request, geojson, earlier);
+  auto placing = placing_for(context_.live(), submission.request, geojson, earlier);
   if (!placing) return admit(submission, fail(placing.error()), reply);
+  placing->shapes = submission.shapes;
   ++placing_;
-  begin_brief_upload(context_, submission.caller, [=, this](const Result<std::string>& upload) {
+  const auto place_into = [=, this](const Result<std::string>& upload) {
     const auto go_on = [=, this](const Result<Placed>& placed) {
       --placing_;
-      if (placed) context_.runner.expect_regions(placed->stored.layers.front().key, placed->set);
+      if (placed && placed->set) context_.runner.expect_regions(placed->stored.layers.front().key, placed->set);
       auto regions = placed.map([](const Placed& each) { return each.stored; });
       if (!placing->is_current(context_.live())) regions = outdated_regions();
       admit(submission, std::move(regions), [=, this](Result<JobStatus> status) {
@@ -84,12 +90,14 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
           return place_and_store(store, *placer, *placing, *upload, reserve);
         },
         [=, this](const Result<Placed>& placed) {
-          if (!placed) return go_on(placed);
+          if (!placed || !placed->set) return go_on(placed);
           admission_.prove_upload(
               submission.caller, placed->stored.layers.front().key,
               [=](const Result<>& proven) { go_on(proven ? placed : fail(proven.error())); });
         });
-  });
+  };
+  if (!placing->has_polygons()) return place_into(std::string());
+  begin_brief_upload(context_, submission.caller, place_into);
 }
 
 // A refusal goes through admission too, as the job may have been entered by an earlier try.

@@ -7,6 +7,8 @@
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
 #include "ledger/keys.h"
+#include "analyses/request_tail.h"
+#include "census/edit_options.h"
 
 namespace patchcensus {
 namespace {
@@ -91,6 +93,17 @@ Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions
   return {};
 }
 
+Result<> add_changes(const Resolved& asked, const StoredRegions& placed, Proposal& proposal) {
+  const std::string versions = asked.request.substr(json_of_request(asked.request).size());
+  if (!placed.request_tail || versions != placed.versions_in_tail) return outdated_regions();
+  proposal.job.request = with_tail(proposal.job.request, placed.request_tail);
+  if (const auto& mask = asked.mask) {
+    proposal.job.masks = {{mask->record.name, mask->record.version, mask->record.folder}};
+    proposal.transaction.conditions.push_back({keys::maps + mask->record.name, mask->revision});
+  }
+  return {};
+}
+
 }  // namespace
 
 tl::unexpected<Error> outdated_regions() {
@@ -128,6 +141,7 @@ Result<Proposal> propose_census(const Context& context, Json request,
       proposal.job.kind = JobKind::census;
     if (!asked.has_layers) proposal.job.request = job.request.dump();
   }
+  if (needs_placing(asked.job.request)) TRY(add_changes(asked, *regions, proposal));
   for (const auto& [name, kind] : outputs_asked_for(asked.job))
     proposal.job.outputs[name] = name_of(kind);
   if (!asked.job.region_field.empty() || !asked.job.region_set.empty()) {

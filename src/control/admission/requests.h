@@ -23,6 +23,10 @@ struct StoredRegions {
   std::string upload_id;
   std::vector<std::string> map_versions;  // In whose cell coordinates they are.
   std::vector<OfLayer> layers;
+
+  // Its edits, barriers and mask, and what Resolved::request ended with when they were placed.
+  std::shared_ptr<const std::string> request_tail;
+  std::string versions_in_tail;
 };
 
 [[nodiscard]] tl::unexpected<Error> outdated_regions();

@@ -7,6 +7,8 @@
 #include "census/table_filters.h"
 #include "control/maps.h"
 #include "control/names.h"
+#include "census/edit_options.h"
+#include "control/region_sets.h"
 
 namespace patchcensus {
 namespace {
@@ -121,13 +123,38 @@ Result<> add_legends(Resolved& found, Json request) {
   return {};
 }
 
+Result<> add_mask_and_sets(const LiveRecords& live, Resolved& found) {
+  if (const auto mask = mask_of(found.job)) {
+    if (!check_name("map", mask->raster)) {
+      return fail(Problem::bad_input,
+                  "On a cluster, a mask is the name of a map; import it first, with a --reclass "
+                  "if it holds heights or the like.");
+    }
+    TRY_ASSIGN(found.mask, find_map(live, mask->raster));
+    found.request += "\n" + found.mask->record.version;
+  }
+  for (const ShapeUse use : all_shape_uses) {
+    const auto name = found.job.request.find(name_of(use));
+    if (name == found.job.request.end() || !name->is_string()) continue;
+    TRY_ASSIGN(const auto set, find_region_set(live, *name));
+    found.shape_sets[name_of(use)] = set.record;
+    found.request += "\n" + set.record.upload_id;
+  }
+  return {};
+}
+
 }  // namespace
 
 bool Resolved::is_current(const LiveRecords& live) const {
-  return std::ranges::all_of(maps, [&](const Stored<MapRecord>& map) {
+  const auto is_same = [&](const Stored<MapRecord>& map) {
     const auto* now = find_in(live.maps, map.record.name);
     return now != nullptr && now->record.version == map.record.version;
-  });
+  };
+  for (const auto& [use, set] : shape_sets) {
+    const auto* now = find_in(live.region_sets, set.name);
+    if (now == nullptr || now->record.upload_id != set.upload_id) return false;
+  }
+  return std::ranges::all_of(maps, is_same) && (!mask || is_same(*mask));
 }
 
 Result<std::string> take_map_name(Json& request, const std::string& field) {
@@ -159,6 +186,7 @@ Result<Resolved> resolve(const LiveRecords& live, Json request) {
     TRY(check_may_have_layers(found.job));
   }
   TRY(add_legends(found, std::move(request)));
+  TRY(add_mask_and_sets(live, found));
   return found;
 }
 

@@ -6,11 +6,18 @@
 
 namespace patchcensus {
 
+// The GeoJSON of a request's edits and barriers, by the option's name. The request has its hash.
+using SentShapes = std::map<std::string, std::shared_ptr<const std::string>>;
+
 struct Resolved {
   Job job;                              // Not yet fitted to any map.
   std::vector<Stored<MapRecord>> maps;  // At least one.
   bool has_layers = false;              // If so, the job is done for each map (census/layers.h).
   std::string request;                  // As an Order has it, with the maps' legends.
+
+  // What else it reads. `request` ends with their versions, after a newline.
+  std::optional<Stored<MapRecord>> mask;
+  std::map<std::string, RegionSetRecord> shape_sets;  // By the option's name.
 
   // How often the job is done, and the maps that it reads each time.
   [[nodiscard]] size_t layer_count() const { return has_layers ? maps.size() : 1; }

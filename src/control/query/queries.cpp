@@ -157,6 +157,7 @@ void Queries::prepare(Asked& asked, std::optional<JobRecord> earlier) {
   const Result<> is_query =
       placing ? check_is_a_query(placing->resolved.job) : fail(placing.error());
   if (!is_query) return end(asked, fail(is_query.error()));
+  placing->shapes = asked.shapes;
   asked.placing = std::make_shared<const Placing>(std::move(*placing));
   gate_.offload_or_give_up(
       asked.caller.user,

@@ -22,6 +22,7 @@ struct Query {
   Json request;           // The body of a job.
   SharedGeoJson geojson;  // Its polygons, if it had them inline.
   Reserve reserve = reserve_nothing;
+  SentShapes shapes;
 };
 
 class Queries {

@@ -1,5 +1,7 @@
 #include "control/query/query_plan.h"
 
+#include "analyses/request_tail.h"
+
 namespace patchcensus {
 namespace {
 
@@ -57,7 +59,7 @@ Result<LayerPlan> plan_layer(Job job, std::span<const PlacedMap> placed, uint64_
   const auto& has_one_pass = analysis_of(job).has_one_pass;
   if (is_worth_cutting && has_one_pass && has_one_pass(job)) {
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
-    const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid;
+    const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid && !job.request.contains("barriers") && !job.request.contains("mask");
     return LayerPlan{bounds, fixed + (is_indexed ? std::max(at_borders, of_cells / cells_over_index)
                                                  : of_cells)};
   }
@@ -103,7 +105,7 @@ Result<QueryPlan> plan_query(const Resolved& resolved, std::span<const PlacedMap
         plan.pieces.back().cost + each.cost > most_cost_of_piece) {
       plan.pieces.push_back(
           {{.kind = analysis_of(resolved.job).name,
-            .request = resolved.request,
+            .request = with_tail(resolved.request, placed[layer].request_tail),
             .needs_usual_leaves = true,
             .form = each.is_whole ? OrderForm::whole_query : OrderForm::query_in_parts,
             .regions = placed[layer].regions,

@@ -113,7 +113,7 @@ Result<CrsPair> way_between(const std::string& from, const std::string& to) {
 
 Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map) {
   if (!uses_sandboxes()) return place_here(std::move(given), map);
-  const uint64_t bytes = given.edits.memory_bytes() + given.barriers.memory_bytes();
+  const uint64_t bytes = given.memory_bytes();
   const std::chrono::duration<double> seconds(least_seconds +
                                               seconds_per_byte * static_cast<double>(bytes));
   const std::string all_crs =

@@ -1,0 +1,78 @@
+#include "control/admission/request_changes.h"
+
+#include "analyses/request_tail.h"
+#include "census/edit_options.h"
+#include "census/fit_to_map.h"
+#include "control/region_sets.h"
+#include "edits/shape_text.h"
+#include "raster/vector/place_changes.h"
+#include "regions/geojson.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr size_t max_grids = 8;
+
+// For each grid: as a sandbox's request and reply, as they were placed, and in the tail.
+constexpr uint64_t copies_of_shapes = 5;
+
+Result<GivenChanges> changes_given(const Placing& placing, Store& store) {
+  GivenChanges given{.barrier_width_m = barrier_width_of(placing.resolved.job)};
+  for (const ShapeUse use : all_shape_uses) {
+    if (!placing.resolved.job.request.contains(name_of(use))) continue;
+    std::string stored = "{}";
+    const auto& sets = placing.resolved.shape_sets;
+    if (const auto set = sets.find(name_of(use)); set != sets.end()) {
+      TRY_ASSIGN(stored, read_region_set(store, set->second));
+    }
+    const auto sent = placing.shapes.find(name_of(use));
+    const auto text =
+        JsonView::of_checked_object(sent == placing.shapes.end() ? stored : *sent->second);
+    TRY_ASSIGN(given.of(use),
+               shapes_from_geojson(text, use).map_error(std::bind_front(about_shapes, use)));
+  }
+  return given;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const std::string>> place_changes_of(const Placing& placing, Store& store,
+                                                            const FactsOfFolder& facts_of,
+                                                            const Reserve& reserve) {
+  const Resolved& resolved = placing.resolved;
+  if (!needs_placing(resolved.job.request)) return nullptr;
+  uint64_t bytes = 0;
+  for (const auto& [use, set] : resolved.shape_sets) bytes += set.size_bytes;
+  for (const auto& [use, text] : placing.shapes) bytes += text->size();
+  TRY(reserve(memory_per_geojson_byte * bytes));
+  TRY_ASSIGN(GivenChanges given, changes_given(placing, store));
+  ChangesOnMaps changes;
+  if (resolved.mask) {
+    changes.mask_folder = resolved.mask->record.folder;
+    TRY_ASSIGN(const auto mask, facts_of(changes.mask_folder));
+    given.mask = mask->info;
+  }
+  std::map<std::string, size_t> grids;
+  for (const auto& each : resolved.maps) {
+    TRY_ASSIGN(const auto facts, facts_of(each.record.folder));
+    Job job = resolved.job;
+    MapInfo map = facts->info;
+    TRY(fit_to_map(job, map));
+    TRY(check_changes(given, map));
+    const auto [grid, is_new] = grids.try_emplace(facts->grid_key, grids.size());
+    changes.grid_of_folder[each.record.folder] = grid->second;
+    if (!is_new) continue;
+    if (grids.size() > max_grids) {
+      return fail(Problem::bad_input,
+                  "A request that changes cells may have maps on {} grids at most; send several.",
+                  max_grids);
+    }
+    TRY(reserve(bytes += copies_of_shapes * given.memory_bytes()));
+    TRY_ASSIGN(const PlacedChanges placed, place_changes(given, map));
+    const uint64_t placed_bytes = changes.on_each_grid.emplace_back(encode(placed)).size();
+    TRY(reserve(bytes += copies_of_shapes * (placed_bytes - std::min(placed_bytes, given.memory_bytes()))));
+  }
+  return std::make_shared<const std::string>(tail_with(changes));
+}
+
+}  // namespace patchcensus
