@@ -30,6 +30,8 @@ TYPES = {
     "legend": ("Mapping[int, Any] | FilePath", "string | Record<string, { name?: string; colour?: string }>"),
     "region_names": ("str | int | Iterable[str | int]", "string | string[]"),
     "bbox": ("Iterable[float]", "[number, number, number, number]"),
+    "shapes": ("GeoDataFrame | Mapping[str, Any] | FilePath", "object | string"),
+    "point": ("Iterable[float]", "[number, number]"),
     "regions": ("GeoDataFrame | FilePath", "RegionFile | string"),
 }
 UNKNOWN_TYPE = ("Any", "unknown")
@@ -182,6 +184,10 @@ def r_code(analyses, _):
 # R cannot tell a number from a vector of one, but JSON can.
 list_options <- c(
 {names(lambda option: option["schema"].get("type") == "array")}
+)
+
+shape_options <- c(
+{names(lambda option: option["type"] == "shapes")}
 )
 
 output_options <- c(

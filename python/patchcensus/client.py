@@ -15,6 +15,7 @@ import pandas as pd
 from .arrays import CellSize
 from .changes import Change
 from .connection import OUTAGE_SECONDS, Connection
+from .edits import as_geojson, for_a_cluster, shapes_in
 from .errors import BadInput, Error, JobFailed, Unavailable
 from .layers import Layers
 from .local import import_to_cluster, whole_if_possible
@@ -135,7 +136,7 @@ class Client:
         status = self._connection.ask(
             "POST",
             "/v1/jobs",
-            takes_seconds=0 if regions is None else 20,
+            takes_seconds=0 if regions is None and not shapes_in(options) else 20,
             json=request,
             headers={"Idempotency-Key": key} if key else new_key(),
         ).json()
@@ -227,6 +228,11 @@ class Client:
         params = {"overwrite": "true" if overwrite else "false"}
         change_name(self._connection, "PUT", "regions", name, params, takes_seconds=20, json=geojson)
 
+    def add_shapes(self, shapes: Any, name: str, *, use: str, overwrite: bool = False) -> None:
+        """Keeps lines and polygons, which a job can then name as its `use`: "edits" or "barriers"."""
+        params = {"overwrite": "true" if overwrite else "false"}
+        change_name(self._connection, "PUT", "regions", name, params, takes_seconds=20, json=as_geojson(use, shapes))
+
     def regions(self, name: str) -> GeoDataFrame:
         """The polygons of a set, as it is now."""
         geojson = self._connection.ask("GET", f"/v1/regions/{quote(name, safe='')}", takes_seconds=20).json()
@@ -259,6 +265,7 @@ def _request_for(
 ) -> tuple[dict[str, Any], Regions | None]:
     is_list = isinstance(name, Iterable) and not isinstance(name, str)
     request = request_of(options) | {"raster": list(name) if is_list else name}
+    request |= {option: for_a_cluster(option, value) for option, value in shapes_in(options).items()}
     if regions := Regions.of_job(options):
         if region_set:
             raise BadInput("Give either regions or a region_set.")

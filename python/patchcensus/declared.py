@@ -29,6 +29,17 @@ class DeclaredOptions(TypedDict, total=False):
     legend: Mapping[int, Any] | FilePath | None
     """Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover,
     nlcd, corine, cci, dynamicworld, mapbiomas."""
+    edits: GeoDataFrame | Mapping[str, Any] | FilePath | None
+    """Polygons and lines that are burnt into the map in order, before the reclass. Each has a field
+    class, and a line may have a width in metres. In a change, they edit the later map."""
+    mask: str | None
+    """Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else
+    any value but 0. On a cluster, it names an imported map."""
+    barriers: GeoDataFrame | Mapping[str, Any] | FilePath | None
+    """Lines or polygons, such as roads, that no patch crosses. The cells that they touch become
+    background, unless they are no-data."""
+    barrier_width: int | str | None
+    """The whole width of the barriers' lines, such as 20m."""
     window: Iterable[int] | None
     """Treats this rectangle of cells as the whole landscape: column, row, columns, rows."""
     bbox: Iterable[float] | None
@@ -123,6 +134,10 @@ OPTION_TYPES = {
     "reclass": "reclass",
     "group": "groups",
     "legend": "legend",
+    "edits": "shapes",
+    "mask": "text",
+    "barriers": "shapes",
+    "barrier_width": "distance",
     "window": "window",
     "bbox": "bbox",
     "regions": "regions",

@@ -20,6 +20,7 @@ from .arrays import ArrayMap, CellSize
 from .changes import Change
 from .dataset_files import file_behind
 from .declared import DEFAULT_OUTPUTS, OUTPUTS
+from .edits import as_file, shapes_in
 from .errors import BadInput
 from .from_rasterio import is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
@@ -242,7 +243,9 @@ def _run(
         if regions := Regions.of_job(options):
             own_file = {"regions": regions.path, "region_layer": options.get("region_layer")}
             flags |= own_file if regions.path else _regions_as_file(regions, Path(inputs))
-        behind = [file for each in maps for file in each.files_behind()]
+        shapes = {name: as_file(name, value, Path(inputs)) for name, value in shapes_in(options).items()}
+        flags |= shapes
+        behind = [*shapes.values(), *(file for each in maps for file in each.files_behind())]
         names = [str(each) for each in [*paths, *behind, flags.get("regions")] if each]
         kept.inputs = [path for name in names for path in paths_in(name)]
         # Only the program knows every file of a map, such as the tiles of an index.

@@ -57,7 +57,7 @@ def regions_in(options: JobOptions) -> Any:
 
 
 def request_of(options: JobOptions) -> dict[str, Any]:
-    """The job's JSON, less the regions. Judging the values is left to the program."""
+    """The job's JSON, less the regions and other shapes. Judging the values is left to the program."""
     if unknown := sorted(set(options) - set(JobOptions.__annotations__)):
         known = ", ".join(JobOptions.__annotations__)
         raise TypeError(f"A job has no option {unknown[0]!r}; use one of {known}.")
@@ -65,6 +65,7 @@ def request_of(options: JobOptions) -> dict[str, Any]:
         name: _plain(_in_order(name, value))
         for name, value in options.items()
         if value is not None and value is not False and name not in _NOT_IN_THE_REQUEST
+        if OPTION_TYPES.get(name) != "shapes"
     }
     for name, value in request.items():
         if OPTION_TYPES.get(name) == "names" and isinstance(value, str):
@@ -72,6 +73,8 @@ def request_of(options: JobOptions) -> dict[str, Any]:
         elif OPTION_TYPES.get(name) == "legend" and _names_a_file(value):
             words = ["legend", "--format=json", "--", os.path.abspath(value)]
             request[name] = json.loads(call_program(words, False))
+        elif name == "mask" and isinstance(value, os.PathLike):
+            request[name] = os.fspath(value)
         elif OPTION_TYPES.get(name) == "reclass" and isinstance(value, dict):
             request[name] = {rule: _class_of(target) for rule, target in value.items()}
         if not _is_finite(request[name]):

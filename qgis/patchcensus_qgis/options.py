@@ -10,10 +10,13 @@ from qgis.core import (
     QgsProcessingParameterBoolean,
     QgsProcessingParameterDefinition,
     QgsProcessingParameterEnum,
+    QgsProcessingParameterFeatureSource,
     QgsProcessingParameterNumber,
     QgsProcessingParameterString,
     QgsProperty,
 )
+
+from .shapes import file_of_shapes
 
 DECLARED = json.loads(Path(__file__).with_name("declared.json").read_text())  # By kind of job.
 OPTIONS = {option["name"]: option for option in DECLARED["census"]}
@@ -32,6 +35,8 @@ def parameter_for(option, title=None, default=None, is_common=False):
         parameter = QgsProcessingParameterEnum(
             name, title, choices, False, default and str(default), default is None, True
         )
+    elif kind == "shapes":
+        parameter = QgsProcessingParameterFeatureSource(name, title, optional=True)
     elif kind in ("integer", "number"):
         number = QgsProcessingParameterNumber
         parameter = number(name, title, number.Integer if kind == "integer" else number.Double, default, True)
@@ -55,6 +60,11 @@ def flags_for(option, algorithm, parameters, context):
         return [option["flag"]] if algorithm.parameterAsBool(parameters, name, context) else []
     if parameters.get(name) in (None, NULL) and algorithm.parameterDefinition(name).defaultValue() is None:
         return []
+    if option["type"] == "shapes":
+        source = algorithm.parameterAsSource(parameters, name, context)
+        if source is None and parameters[name] != "":
+            raise QgsProcessingException(algorithm.invalidSourceError(parameters, name))
+        return [] if source is None else [f"{option['flag']}={file_of_shapes(source)}"]
     text = _text_of(option, algorithm, parameters, context)
     texts = text.split(";") if option.get("repeats") else [text]
     return [f"{option['flag']}={each.strip()}" for each in texts if each.strip()]

@@ -48,7 +48,7 @@ on_one_cluster <- function(x) {
 
 body_of_job <- function(raster, options, polygons) {
   names(options)[names(options) == "region_set"] <- "regions"
-  request <- c(list(raster = raster), request_of(options))
+  request <- c(list(raster = raster), request_of(with_shapes_to_send(options)))
   if (!is.null(polygons)) request$regions <- geojson_of(polygons)
   to_json(request)
 }
@@ -56,7 +56,7 @@ body_of_job <- function(raster, options, polygons) {
 run_on_cluster <- function(map, options, polygons, files, overwrite) {
   cluster <- map$cluster
   job <- ask(cluster, "/v1/jobs", body = body_of_job(map$name, options, polygons), key = new_key(),
-             takes_seconds = if (is.null(polygons)) 0 else 20)
+             takes_seconds = if (is.null(polygons) && !any(shape_options %in% names(options))) 0 else 20)
   path <- paste0("/v1/jobs/", job$id)
   withCallingHandlers(
     while (job$state == "pending") {

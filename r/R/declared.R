@@ -5,6 +5,10 @@ list_options <- c(
   "window", "bbox", "radii", "metrics", "patch_metrics", "patch_classes", "forest"
 )
 
+shape_options <- c(
+  "edits", "barriers"
+)
+
 output_options <- c(
   "patches", "polygons", "links", "labels", "fates", "density", "focal", "morphology"
 )

@@ -12,6 +12,7 @@ run_here <- function(map, options, polygons, files, overwrite) {
   folder <- tempfile("patchcensus-")
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
+  options <- with_changes_as_files(options, folder)
   of_program <- names(options) %in% c("band", "nodata", "fill", "threads")
   if (!is.null(polygons)) {
     files["regions"] <- write_polygons(polygons, folder)

@@ -12,6 +12,10 @@
   \item{\code{reclass}}{Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5.}
   \item{\code{group}}{In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data.}
   \item{\code{legend}}{Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas.}
+  \item{\code{edits}}{Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map.}
+  \item{\code{mask}}{Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map.}
+  \item{\code{barriers}}{Lines or polygons, such as roads, that no patch crosses. The cells that they touch become background, unless they are no-data.}
+  \item{\code{barrier_width}}{The whole width of the barriers' lines, such as 20m.}
   \item{\code{window}}{Treats this rectangle of cells as the whole landscape: column, row, columns, rows.}
   \item{\code{bbox}}{A window in the map's own coordinates. It takes the cells whose centres lie within it.}
   \item{\code{regions}}{Polygons. Those with the same name are one region, which is a landscape of its own.}

@@ -19,7 +19,8 @@ inline constexpr FormatTag request_tag = "PCreq001";
 }
 
 // With that tail in place of its own. A null one is none.
-[[nodiscard]] inline std::string with_tail(std::string_view request, const std::shared_ptr<const std::string>& tail) {
+[[nodiscard]] inline std::string with_tail(std::string_view request,
+                                           const std::shared_ptr<const std::string>& tail) {
   return std::string(json_of_request(request)).append(tail ? std::string_view(*tail) : "");
 }
 

@@ -1,6 +1,7 @@
 #include "api/api_server.h"
 
 #include "api/confirmed_exchange.h"
+#include "api/job_body.h"
 #include "api/routes.h"
 #include "base/text.h"
 #include "control/proof/confirming.h"
@@ -72,8 +73,7 @@ void identify(Control& control, Access access, const std::string& secret,
 }
 
 void parse_and_handle(const ApiRoute& route, Call call, const std::string& text) {
-  if (route.body == Body::json_with_regions && (text.find(R"("regions")") != std::string::npos ||
-                                                text.find(R"("points")") != std::string::npos)) {
+  if (route.body == Body::json_with_regions && may_hold_geojson(text)) {
     call.text = std::make_shared<const std::string>(text);
   } else {
     auto body = parse_body(text);

@@ -15,10 +15,6 @@ SharedGeoJson cut_down(std::string text, size_t start, size_t length) {
   return std::make_shared<std::string>(std::move(text));
 }
 
-bool takes_shapes(const std::string& option) {
-  return std::ranges::any_of(all_shape_uses, [&](ShapeUse use) { return option == name_of(use); });
-}
-
 void parse_and_use(const UseJob& use, Call call, std::string text) {
   const auto whole = JsonView::of_object(text);
   if (!whole) return call.refuse(whole.error());
@@ -29,7 +25,8 @@ void parse_and_use(const UseJob& use, Call call, std::string text) {
     if (regions.empty() && (*member).is_object() &&
         (member.key().string() == "regions" || member.key().string() == "points")) {
       regions = (*member).text();
-    } else if (const std::string key = member.key().string(); (*member).is_object() && takes_shapes(key)) {
+    } else if (const std::string key = member.key().string();
+               (*member).is_object() && shape_use_named(key)) {
       shapes[key] = std::make_shared<std::string>((*member).text());
       rest += fmt::format(R"({}"{}":{{"sha256":"{}"}})", rest.size() > 1 ? "," : "", key,
                           sha256_of(*shapes[key]));
@@ -55,6 +52,14 @@ void parse_and_use(const UseJob& use, Call call, std::string text) {
 }
 
 }  // namespace
+
+bool may_hold_geojson(std::string_view body) {
+  const auto names = [&](const char* key) {
+    return body.find(fmt::format("\"{}\"", key)) != body.npos;
+  };
+  return names("regions") || names("points") ||
+         std::ranges::any_of(all_shape_uses, [&](ShapeUse use) { return names(name_of(use)); });
+}
 
 void with_job_body(const Call& call, uint64_t most_bytes, const UseJob& use) {
   if (call.body) return use(call, {});

@@ -14,6 +14,8 @@ struct JobPolygons {
 // It runs on the loop's thread, in the user's turn. Call::body is then the rest of the request.
 using UseJob = std::function<void(const Call& call, const JobPolygons& polygons)>;
 
+[[nodiscard]] bool may_hold_geojson(std::string_view body);
+
 // Either refuses the call or runs `use`.
 void with_job_body(const Call& call, uint64_t most_bytes, const UseJob& use);
 

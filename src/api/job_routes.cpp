@@ -1,10 +1,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "analyses/request_tail.h"
 #include "api/documents.h"
 #include "api/routes.h"
 #include "control/admission/long_requests.h"
-#include "analyses/request_tail.h"
 
 namespace patchcensus {
 namespace {
@@ -72,7 +72,9 @@ void get_job_request(const Call& call) {
     call.run_quick([call, job = status->job] {
       const auto whole = job.request_key.empty() ? Result<std::string>(job.request)
                                                  : read_long_request(call.context().store, job);
-      if (whole) return call.exchange->respond(json_response(document_of_request(with_tail(*whole, nullptr))));
+      if (whole)
+        return call.exchange->respond(
+            json_response(document_of_request(with_tail(*whole, nullptr))));
       // An ended job's upload leaves the store in time.
       if (job.state == JobState::pending || whole.error().problem != Problem::damaged) {
         return call.refuse(whole.error());

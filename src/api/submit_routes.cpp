@@ -20,8 +20,8 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
   const SharedGeoJson& geojson = polygons.geojson;
   const auto key = call.idempotency_key();
   if (!key) return call.refuse(key.error());
-  Submission submission{call.caller,  *key, is_import,      *call.body,
-                              polygons.hash, {}, call.reserver()};
+  Submission submission{call.caller,   *key, is_import,      *call.body,
+                        polygons.hash, {},   call.reserver()};
   submission.shapes = polygons.shapes;
   const auto reply = [call](const Result<JobStatus>& status) {
     const int code = status ? 202 : status_of(status.error().problem);
@@ -34,7 +34,8 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
     if (!caller) return call.exchange->respond(problem_response(401, caller.error().message));
     call.refuse(status.error());
   };
-  if (!is_import && (geojson || needs_placing(*call.body) || !call.body->value("regions", Json()).is_null())) {
+  if (!is_import &&
+      (geojson || needs_placing(*call.body) || !call.body->value("regions", Json()).is_null())) {
     return call.run_in_turn(call.services.region_throttle, [=] {
       call.control().region_admission.submit(submission, geojson, reply);
     });

@@ -63,6 +63,14 @@ Result<> LocalChanges::check_unchanged() const {
   return last_.mask ? last_.mask->check_unchanged() : Result<>();
 }
 
+void add_shape_use_option(CLI::App& command, std::string& use) {
+  std::set<std::string> names;
+  for (const ShapeUse each : all_shape_uses) names.insert(name_of(each));
+  command.add_option("--as", use, "Read the file as the option of this name does, not as regions")
+      ->check(CLI::IsMember(names))
+      ->excludes("--region-field", "--region-layer");
+}
+
 Result<std::string> take_shapes_to_send(Job& job, const std::vector<std::string>& outputs) {
   std::string members;
   for (const ShapeUse use : all_shape_uses) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "analyses/open_inputs.h"
+#include "cli/command.h"
 
 namespace patchcensus {
 
@@ -21,6 +22,9 @@ class LocalChanges {
   OpenChanges last_;
   std::string last_grid_;
 };
+
+// --as, for a command that otherwise reads its file as regions.
+void add_shape_use_option(CLI::App& command, std::string& use);
 
 // For a cluster: takes the shapes that are no stored set's name out of the job's request, and gives
 // them as members of its body, each with a comma after it.

@@ -1,8 +1,11 @@
 // patchcensus regions, regions add and regions delete.
+#include "cli/given_changes.h"
 #include "cli/remote.h"
+#include "edits/shape_text.h"
 #include "net/url.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/read_regions.h"
+#include "raster/vector/read_shapes.h"
 #include "raster/vector/region_geometry.h"
 #include "regions/geojson.h"
 
@@ -14,6 +17,7 @@ struct Options {
   std::string path;
   std::string field = default_region_field;
   std::string layer;
+  std::string use;
   bool overwrite = false;
   std::string format;
 };
@@ -32,13 +36,21 @@ Result<> list_sets(ApiClient& client, const Options& options) {
   return print_sets(document, document.at("regions"), options.format);
 }
 
-Result<> add_set(ApiClient& client, const Options& options) {
-  TRY_ASSIGN(const SeenName seen, look_up(client, "regions", options.name));
+Result<std::string> geojson_to_keep(const Options& options) {
+  if (const auto use = shape_use_named(options.use)) {
+    TRY_ASSIGN(const Shapes shapes, shapes_from_file(options.path, *use));
+    return to_geojson(shapes, *use);
+  }
   TRY_ASSIGN(RegionLayer layer, read_regions(options.path, options.field, options.layer));
   TRY(check_polygons(layer.regions));
   print_warnings(layer.warnings);
   layer.crs = code_of_crs(layer.crs).value_or(layer.crs);  // The page knows CRSs by their codes.
-  const std::string body = to_geojson(layer, options.field);
+  return to_geojson(layer, options.field);
+}
+
+Result<> add_set(ApiClient& client, const Options& options) {
+  TRY_ASSIGN(const SeenName seen, look_up(client, "regions", options.name));
+  TRY_ASSIGN(const std::string body, geojson_to_keep(options));
   const std::string path =
       fmt::format("/v1/regions/{}?overwrite={}&{}", percent_encode(options.name), options.overwrite,
                   seen.as_query());
@@ -68,6 +80,7 @@ void add_regions_command(CLI::App& app) {
   // Saves removing the name's holder first, which was not measured. Off so that a slip destroys
   // nothing; turn it on to replace it. See journal/conditional-names.md.
   add.add_flag("--overwrite", options->overwrite, "Replace a set of that name");
+  add_shape_use_option(add, options->use);
   on_run_remote(add, [options](ApiClient& client) { return add_set(client, *options); });
 
   CLI::App& remove = *sets.add_subcommand("delete", "Free a name; jobs keep their regions");

@@ -1,7 +1,10 @@
 // patchcensus shapes. Python and R use it for the files that their own libraries cannot read.
 #include "cli/command.h"
+#include "cli/given_changes.h"
 #include "cli/table.h"
+#include "edits/shape_text.h"
 #include "raster/vector/read_regions.h"
+#include "raster/vector/read_shapes.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
@@ -11,10 +14,15 @@ struct Options {
   std::string path;
   std::string field = default_region_field;
   std::string layer;
+  std::string use;
   bool are_points = false;
 };
 
 Result<> print_shapes(const Options& options) {
+  if (const auto use = shape_use_named(options.use)) {
+    TRY_ASSIGN(const Shapes shapes, as_bad_input(shapes_from_file(options.path, *use)));
+    return print_to_stdout(to_geojson(shapes, *use) + '\n');
+  }
   TRY_ASSIGN(
       const RegionLayer layer,
       as_bad_input(read_regions(options.path, options.field, options.layer,
@@ -35,6 +43,7 @@ void add_shapes_command(CLI::App& app) {
   command.add_option("--region-layer", options->layer, "If the file has several")
       ->type_name("NAME");
   command.add_flag("--points", options->are_points, "The file holds points, not polygons");
+  add_shape_use_option(command, options->use);
   on_run(command, [=] { return print_shapes(*options); });
 }
 

@@ -15,7 +15,9 @@ struct GivenChanges {
   double barrier_width_m = 0;
   std::optional<MapInfo> mask;
 
-  [[nodiscard]] uint64_t memory_bytes() const { return edits.memory_bytes() + barriers.memory_bytes(); }
+  [[nodiscard]] uint64_t memory_bytes() const {
+    return edits.memory_bytes() + barriers.memory_bytes();
+  }
   [[nodiscard]] Shapes& of(ShapeUse use) { return use == ShapeUse::edits ? edits : barriers; }
 };
 

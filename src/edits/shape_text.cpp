@@ -113,6 +113,10 @@ Result<Shapes> shapes_from_geojson(JsonView geojson, ShapeUse use) {
     }
   } else if (type.is_string()) {
     TRY(add_feature(geojson, {}, gatherer));
+  } else if (geojson.find("sha256")) {
+    return fail(Problem::bad_input,
+                "A job's request keeps only a hash of the regions; send them again, or name a "
+                "stored set.");
   } else {
     return fail(Problem::bad_input, "The regions must be a GeoJSON FeatureCollection.");
   }

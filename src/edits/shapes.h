@@ -20,6 +20,13 @@ inline constexpr std::array all_shape_uses{ShapeUse::edits, ShapeUse::barriers};
   return use == ShapeUse::edits ? "edits" : "barriers";
 }
 
+[[nodiscard]] inline std::optional<ShapeUse> shape_use_named(std::string_view name) {
+  for (const ShapeUse use : all_shape_uses) {
+    if (name == name_of(use)) return use;
+  }
+  return std::nullopt;
+}
+
 inline constexpr const char* class_field = "class";
 inline constexpr const char* width_field = "width";
 

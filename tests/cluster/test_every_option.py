@@ -45,6 +45,10 @@ VALUES = {
     "map_units": (True, True, "TRUE"),
     "tile": ("64", 64, "64"),
     "no_reuse": (True, True, "TRUE"),
+    "edits": ("edits.geojson", "edits.geojson", 'sf::read_sf("edits.geojson")'),
+    "barriers": ("roads.geojson", Path("roads.geojson"), '"roads.geojson"'),
+    "barrier_width": ("300m", "300m", '"300m"'),
+    "mask": ("later:..24", "later:..24", '"later:..24"'),
     "forest": ("23", [23], "23"),
     "side": ("5", 5, "5"),
     "measure": ("fac", "fac", '"fac"'),
@@ -70,6 +74,11 @@ KINDS_AND_OPTIONS = [
     ("census", f"connectivity reclass legend window {MEASURED}"),
     ("census", "group bbox"),
     ("census", "grid window"),
+    ("census", "edits mask barriers barrier_width"),
+    ("change", "edits mask"),
+    ("density", "forest side edits mask density"),
+    ("focal", "metric side stride edits mask focal"),
+    ("morphology", "forest edits mask morphology"),
     ("census", "regions region_field group"),
     ("census", "regions region_field region"),
     ("census", "points region_field radii min_cells patches"),
@@ -134,8 +143,9 @@ JOBS = [Job(number, *each) for number, each in enumerate(KINDS_AND_OPTIONS)]
 
 
 def figures(result):
-    """With the options that the job ran with, apart from two that each client spells in its own way."""
-    job = {name: value for name, value in result["run"]["job"].items() if name not in ("region_field", "group")}
+    """With the options that the job ran with, apart from those that each client spells in its own way."""
+    own_ways = "region_field", "group", "edits", "barriers", "at"
+    job = {name: value for name, value in result["run"]["job"].items() if name not in own_ways}
     return {name: value for name, value in result.items() if name not in ("run", "warnings")} | {"job": job}
 
 
@@ -165,8 +175,11 @@ def folder(samples, tmp_path_factory):
         "points": lambda x, y: {"type": "Point", "coordinates": [x, y]},
         "plots": lambda x, y: {"type": "Polygon", "coordinates": [[[x, y], [x + 0.1, y], [x, y + 0.05], [x, y]]]},
     }
+    shapes["edits"] = shapes["plots"]
+    shapes["roads"] = lambda x, y: {"type": "LineString", "coordinates": [[x, y], [x + 0.2, y + 0.1]]}
+    (folder / "later").symlink_to("later.tif")  # So a mask has one name here and on the cluster.
     for name, shape in shapes.items():
-        features = [{"type": "Feature", "properties": {"name": "other", "site": site}, "geometry": shape(*at)}
+        features = [{"type": "Feature", "properties": {"name": "other", "site": site, "class": 23}, "geometry": shape(*at)}
                     for site, at in sites.items()]
         (folder / f"{name}.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
     for name in "expected", "submit", "qgis", "python-0", "python-1", "r-1", "r-2":

@@ -47,6 +47,7 @@ const REQUESTS: Record<string, object> = {
   },
   "points and radii": { regions: POINTS, region_field: "name", radii: ["500m", "3km"] },
   polygons: { regions: POLYGONS, region: ["B"], legend: "corine" },
+  "changed cells": { edits: "plot", mask: "hanover:..24", barriers: "plot", barrier_width: "20m" },
   "a grid": { grid: "5km", window: [10, 20, 500, 400], group: { wood: [23], rest: "*" } },
 };
 
@@ -63,6 +64,13 @@ async function ask(page: Page, cluster: Cluster, path: string, data?: object) {
 
 async function submit(page: Page, cluster: Cluster, request: object): Promise<string> {
   return (await ask(page, cluster, "jobs", { raster: "hanover", ...request })).id;
+}
+
+function storeEdits(cluster: Cluster) {
+  const file = `${cluster.dir}/plot.shapes`;
+  const features = POLYGONS.features.map((each) => ({ ...each, properties: { class: 23 } }));
+  writeFileSync(file, JSON.stringify({ ...POLYGONS, features }));
+  cluster.run("regions", "add", "plot", file, "--as", "edits");
 }
 
 async function cancelledJob(page: Page, cluster: Cluster, request: object) {
@@ -116,6 +124,7 @@ for (const [title, request] of Object.entries(REQUESTS)) {
     page,
     cluster,
   }) => {
+    if ("edits" in request) storeEdits(cluster);
     const done = await submit(page, cluster, request);
     const expected = findings(cluster, done);
     await cluster.signIn(page);

@@ -1,10 +1,10 @@
 #include "control/admission/long_requests.h"
 
+#include "analyses/request_tail.h"
 #include "base/bytes.h"
 #include "control/store_layout.h"
 #include "ledger/keys.h"
 #include "store/promised.h"
-#include "analyses/request_tail.h"
 
 namespace patchcensus {
 namespace {

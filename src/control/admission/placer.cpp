@@ -5,10 +5,10 @@
 #include "census/fit_to_map.h"
 #include "census/imported_map.h"
 #include "census/region_job.h"
+#include "control/admission/request_changes.h"
 #include "control/region_sets.h"
 #include "raster/sandboxed/placing.h"
 #include "regions/geojson.h"
-#include "control/admission/request_changes.h"
 
 namespace patchcensus {
 namespace {

@@ -1,9 +1,9 @@
 #include "control/admission/region_admission.h"
 
 #include "analyses/regions/region_attachments.h"
+#include "analyses/request_tail.h"
 #include "control/maps.h"
 #include "control/store_layout.h"
-#include "analyses/request_tail.h"
 
 namespace patchcensus {
 namespace {
@@ -27,7 +27,7 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
   for (const auto& map : placing.resolved.maps)
     placed.stored.map_versions.push_back(map.record.version);
   std::map<std::pair<const RegionSet*, bool>, std::string> keys;
-  for (const auto& [facts, set] : std::span(maps).first(placing.resolved.layer_count())) {
+  for (const auto& [facts, set, tail] : std::span(maps).first(placing.resolved.layer_count())) {
     std::string& key = keys[{set.get(), facts->is_transposed}];
     if (key.empty()) {
       TRY_ASSIGN(key,
@@ -43,7 +43,9 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
 
 void RegionAdmission::submit(Submission submission, const SharedGeoJson& geojson,
                              const Reply<JobStatus>& reply) {
-  if (geojson || !submission.request.value("regions", Json()).is_null()) {name_region_field(submission.request);}
+  if (geojson || !submission.request.value("regions", Json()).is_null()) {
+    name_region_field(submission.request);
+  }
   const auto begin = [=, this](const std::optional<JobRecord>& earlier) {
     if (placing_ < max_placing) return place(submission, geojson, earlier, most_tries, reply);
     admit(submission,
@@ -72,7 +74,8 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
   const auto place_into = [=, this](const Result<std::string>& upload) {
     const auto go_on = [=, this](const Result<Placed>& placed) {
       --placing_;
-      if (placed && placed->set) context_.runner.expect_regions(placed->stored.layers.front().key, placed->set);
+      if (placed && placed->set)
+        context_.runner.expect_regions(placed->stored.layers.front().key, placed->set);
       auto regions = placed.map([](const Placed& each) { return each.stored; });
       if (!placing->is_current(context_.live())) regions = outdated_regions();
       admit(submission, std::move(regions), [=, this](Result<JobStatus> status) {

@@ -1,5 +1,7 @@
 #include "control/admission/requests.h"
 
+#include "analyses/request_tail.h"
+#include "census/edit_options.h"
 #include "control/admission/import_source.h"
 #include "control/freed_names.h"
 #include "control/garbage/trash.h"
@@ -7,8 +9,6 @@
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
 #include "ledger/keys.h"
-#include "analyses/request_tail.h"
-#include "census/edit_options.h"
 
 namespace patchcensus {
 namespace {

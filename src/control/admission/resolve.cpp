@@ -3,11 +3,11 @@
 #include <fnmatch.h>
 
 #include "analyses/layer_orders.h"
+#include "census/edit_options.h"
 #include "census/region_job.h"
 #include "census/table_filters.h"
 #include "control/maps.h"
 #include "control/names.h"
-#include "census/edit_options.h"
 #include "control/region_sets.h"
 
 namespace patchcensus {

@@ -59,7 +59,8 @@ Result<LayerPlan> plan_layer(Job job, std::span<const PlacedMap> placed, uint64_
   const auto& has_one_pass = analysis_of(job).has_one_pass;
   if (is_worth_cutting && has_one_pass && has_one_pass(job)) {
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
-    const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid && !job.request.contains("barriers") && !job.request.contains("mask");
+    const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid &&
+                            !job.request.contains("barriers") && !job.request.contains("mask");
     return LayerPlan{bounds, fixed + (is_indexed ? std::max(at_borders, of_cells / cells_over_index)
                                                  : of_cells)};
   }

@@ -38,6 +38,11 @@ Result<> add_geometry(OGRGeometryH geometry, const std::string& name, DrawnFeatu
 Result<Shapes> read_layer(const std::string& path, const std::string& layer_name, ShapeUse use) {
   register_all_drivers();
   const ErrorTrap trap;
+  if (path.ends_with(".shapes") && open_file(path)) {
+    const std::string text = text_in(path);
+    TRY_ASSIGN(const JsonView geojson, JsonView::of_object(text));
+    return shapes_from_geojson(geojson, use);
+  }
   RegionFile file;
   TRY_ASSIGN(OGRLayerH layer, open_layer(file, path, class_field, layer_name, trap));
   OGRFeatureDefnH fields = GDAL(OGR_L_GetLayerDefn)(layer);

@@ -11,6 +11,14 @@ export interface CensusRequest {
   group?: { name: string; classes: (number | string)[] }[];
   /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
   legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
+  edits?: object | string;
+  /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
+  mask?: string;
+  /** Lines or polygons, such as roads, that no patch crosses. The cells that they touch become background, unless they are no-data. */
+  barriers?: object | string;
+  /** The whole width of the barriers' lines, such as 20m. */
+  barrier_width?: number | string;
   /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -79,6 +87,10 @@ export interface ChangeRequest {
   group?: { name: string; classes: (number | string)[] }[];
   /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
   legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
+  edits?: object | string;
+  /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
+  mask?: string;
   /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -135,6 +147,10 @@ export interface DensityRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
+  /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
+  edits?: object | string;
+  /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
+  mask?: string;
   /** The part of the map to answer for. Moving windows still see beyond it. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -173,6 +189,10 @@ export interface FocalRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
+  /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
+  edits?: object | string;
+  /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
+  mask?: string;
   /** The part of the map to answer for. Moving windows still see beyond it. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -207,6 +227,10 @@ export interface MorphologyRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
+  /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
+  edits?: object | string;
+  /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
+  mask?: string;
   /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */

@@ -1,0 +1,48 @@
+# Edits, barriers, a mask and the points of `at`, on their way to the program or to a cluster.
+
+# Each becomes the name of a file.
+with_changes_as_files <- function(options, folder) {
+  for (name in intersect(names(Filter(Negate(is.null), options)), c(shape_options, "mask"))) {
+    value <- options[[name]]
+    if (!is.character(value)) {
+      if (name == "mask") refuse("Give the mask as the name of a file, as in \"dem.tif:..<500\".")
+      text <- to_json(shapes_as_geojson(name, value))
+      writeLines(text, value <- file.path(folder, paste0(name, ".shapes")), useBytes = TRUE)
+    }
+    options[[name]] <- path.expand(value)
+  }
+  options
+}
+
+# Text that names no file names a stored set.
+with_shapes_to_send <- function(options) {
+  for (name in intersect(names(Filter(Negate(is.null), options)), shape_options)) {
+    value <- options[[name]]
+    if (is.character(value) && grepl("^[[:alnum:]_.-]+$", value) && !file.exists(value)) next
+    options[[name]] <- shapes_as_geojson(name, value)
+  }
+  options
+}
+
+shapes_as_geojson <- function(option, shapes) {
+  if (is.character(shapes)) {
+    text <- call_program(c("shapes", paste0("--as=", option), "--", path.expand(shapes)))
+    return(structure(paste(text, collapse = "\n"), class = "json"))
+  }
+  need_package("sf")
+  shapes <- sf::st_as_sf(if (inherits(shapes, "sfg")) sf::st_sfc(shapes) else shapes)
+  fields <- sf::st_drop_geometry(shapes)
+  fields <- lapply(fields[tolower(names(fields)) %in% c("class", "width", "name")], function(column) {
+    if (inherits(column, "units")) as.numeric(`units<-`(column, "m")) else column
+  })
+  geometry <- sf::st_zm(sf::st_geometry(shapes))
+  if (any(sf::st_is(geometry, "GEOMETRYCOLLECTION"))) {
+    refuse("The ", option, " hold a GEOMETRYCOLLECTION; take it apart with sf::st_cast().")
+  }
+  features <- Map(function(row, shape, wkb) {
+    list(type = "Feature", properties = lapply(fields, `[`, row), geometry = geometry_json(shape, wkb))
+  }, seq_along(geometry), geometry, sf::st_as_binary(geometry, endian = "little"))
+  crs <- sf::st_crs(shapes)
+  list(type = "FeatureCollection", features = unname(features),
+       crs = list(type = "name", properties = list(name = if (is.na(crs)) "map" else crs$wkt)))
+}

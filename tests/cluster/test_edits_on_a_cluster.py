@@ -1,0 +1,120 @@
+"""Jobs and queries with edits, barriers and a mask, whatever the cluster remembers of others."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+from program import Program
+from sample_maps import land, save
+from sample_shapes import box, geojson_on, line, random_shapes, save_shapes
+
+ROWS, COLS = 600, 8400
+
+
+def figures(result):
+    return {name: value for name, value in result.items() if name != "run"}
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("edits")
+    cells = np.pad(land(ROWS, 4400, codes=(1, 2, 3, 200)), ((0, 0), (0, COLS - 4400)), constant_values=200)
+    save(str(folder / "land.tif"), cells, nodata=200)
+    save(str(folder / "coarse.tif"), land(200, 2000, codes=(1, 2, 3)), cell=(70, 70))
+    return folder
+
+
+@pytest.fixture(scope="module")
+def cluster(new_module_cluster, folder):
+    cluster = new_module_cluster()
+    for name in "land", "coarse":
+        cluster.run("import", folder / f"{name}.tif", "--name", name)
+    return cluster
+
+
+@pytest.fixture
+def cli(patchcensus_path, folder, monkeypatch):
+    monkeypatch.chdir(folder)
+    return Program(patchcensus_path)
+
+
+def both_ways(cluster, *job):
+    results = [cluster.run(*verb, *job, "--format=json").stdout for verb in (["query"], ["submit", "--wait"])]
+    query, submitted = (figures(json.loads(each)) for each in results)
+    assert query == submitted
+    return query
+
+
+@pytest.mark.parametrize("count", [5, 3000], ids=["sent", "stored"])
+@pytest.mark.parametrize("place", [(), ("--grid", 2500, "--metrics", "np,mesh_cbc")], ids=["whole", "grid"])
+def test_a_cluster_agrees_with_one_machine(cluster, cli, folder, count, place):
+    shapes = [box(8300, 9, 5, 5, code=2), *random_shapes(count, ROWS, COLS, count)]
+    file = save_shapes(folder / "shapes.geojson", "land.tif", shapes, 4326)
+    job = "--edits", file, "--barriers", file, "--barrier-width", "50m", "--reclass", "7=1", *place
+    assert both_ways(cluster, "land", *job) == cli.census("land.tif", *job)
+
+
+def test_maps_on_two_grids_each_get_their_own(cluster, cli, folder):
+    job = "--barriers", save_shapes(folder / "road.geojson", "land.tif", [line((0, 0), (4000, 400))])
+    expected = cli.census("land.tif", "coarse.tif", *job, "--mask", "coarse.tif:1,2")
+    assert both_ways(cluster, "land", "coarse", *job, "--mask", "coarse:1,2") == expected
+
+
+@pytest.mark.parametrize("with_region", [False, True])
+def test_nothing_that_is_remembered_stands_in_for_other_changes(cluster, cli, folder, with_region):
+    place = ["--metrics", "np,ed,mesh_cbc"]
+    if with_region:
+        place += ["--regions", save_shapes(folder / "town.geojson", "land.tif", [box(10, 10, 1200, 580, name="a")])]
+
+    def check(on_the_cluster, here):
+        expected = cli.census("land.tif", *place, *here)
+        for _ in range(4):  # Some summaries are remembered only once they have been needed several times.
+            found = cluster.run("query", "land", *place, *on_the_cluster, "--format=json").stdout
+            assert figures(json.loads(found)) == expected
+
+    check([], [])
+    for col in 300, 1300:  # The second lies outside the region, but changes patches that reach into it.
+        file = save_shapes(folder / "plot.geojson", "land.tif", [box(col - 89, 20, 90, 500, code=1)])
+        cluster.run("regions", "add", "plot", file, "--as", "edits", "--overwrite")
+        for option in "--edits", "--barriers":
+            check([option, file], [option, file])
+            check([option, "plot"], [option, file])
+        save("mask.tif", np.ones((ROWS, col - 89), np.uint8))
+        cluster.run("import", folder / "mask.tif", "--name", "mask", "--overwrite")
+        check(["--mask", "mask"], ["--mask", "mask.tif"])
+    check([], [])
+
+
+def test_a_job_keeps_its_mask_and_its_set_when_they_are_replaced(cluster, cli, folder):
+    file = save_shapes(folder / "many.geojson", "land.tif", random_shapes(1, ROWS, COLS, 3000))
+    cluster.run("regions", "add", "brief", file, "--as", "barriers")
+    cluster.run("import", folder / "coarse.tif", "--name", "brief")
+    workers = cluster.names("worker")
+    cluster.freeze(*workers)
+    try:
+        job = cluster.run("submit", "land", "--barriers", "brief", "--mask", "brief:1").stdout.strip()
+        cluster.run("regions", "delete", "brief")
+        cluster.run("maps", "delete", "brief")
+    finally:
+        cluster.thaw(*workers)
+    result = json.loads(cluster.run("result", job, "--wait", "--format=json").stdout)
+    assert figures(result) == cli.census("land.tif", "--barriers", file, "--mask", "coarse.tif:1")
+    assert cluster.request("GET", f"/v1/jobs/{job}").json()["request"]["barriers"] == "brief"
+
+
+@pytest.mark.parametrize("path", ["/v1/query", "/v1/jobs"])
+def test_bad_changes_are_refused_at_once(cluster, folder, path):
+    for changes, status, words in [
+        ({"mask": str(Path(folder, "coarse.tif"))}, 400, "a mask is the name of a map"),
+        ({"mask": "nowhere:1"}, 404, "nowhere"),
+        ({"edits": "nothing"}, 404, "nothing"),
+        ({"edits": geojson_on(folder / "land.tif", [box(1, 1, 5, 5)])}, 400, "Feature 1 of the edits has no class"),
+        ({"edits": geojson_on(folder / "land.tif", [box(1, 1, 5, 5, code=200)])}, 400, "its no-data value"),
+        ({"barriers": {"type": "LineString", "coordinates": [[4e6, 3e6], [5e6, 2e6]]}}, 400, "true CRS"),
+        ({"barriers": {"type": "LineString", "coordinates": [[5, 50]]}}, 400, "a line of one vertex"),
+        ({"barriers": {"sha256": "0"}}, 400, "send them again"),
+        ({"barriers": [1]}, 400, "GeoJSON"),
+    ]:
+        answer = cluster.request("POST", path, json={"raster": "land"} | changes)
+        assert (answer.status_code, words in answer.text) == (status, True), answer.text
