@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include "base/bytes.h"
-#include "base/memory_meter.h"
+#include "base/memo.h"
 #include "base/text.h"
 #include "cluster/worker.h"
 #include "control/store_layout.h"
@@ -20,6 +20,7 @@
 #include "node/process.h"
 #include "node/renewal.h"
 #include "node/store_watch.h"
+#include "packed/chores.h"
 #include "sandbox/sandbox.h"
 #include "sandbox/sandbox_process.h"
 
@@ -41,10 +42,11 @@ uint32_t cores_of(const Config& config) {
 }
 
 WorkerCache cache_of(const Config& config) {
-  if (config.settings.cache_bytes == 0) return {};
+  if (config.settings.cache_bytes == 0) return {.memory = &process_memo()};
   const bool is_shared = !config.settings.shared_cache.empty();
   const std::string folder = is_shared ? config.settings.shared_cache : config.dir + "/cache";
-  return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes, maps_area), is_shared};
+  return {std::make_shared<DiskCache>(folder, config.settings.cache_bytes, maps_area), is_shared,
+          &process_memo(), std::make_shared<Chores>()};
 }
 
 // A job whose every read hangs costs each core a thread every 15 s, so this takes minutes.
@@ -87,6 +89,7 @@ Result<> run_worker_node(const Config& config) {
   const uint32_t cores = cores_of(config);
   set_up_heap(cores);
   limit_memory_of_all_tasks(config.settings.memory.worker_bytes(cores));
+  process_memo().set_budget(limit_of_all_tasks_bytes() / 3);
   TimeAccount::size_for_cores(static_cast<int>(cores));
   AsioLoop loop(Worker::offload_threads_per_core * static_cast<int>(cores), 3s);
   const NatsSettings settings = engine_settings(config);

@@ -11,6 +11,14 @@ export interface CensusRequest {
   group?: { name: string; classes: (number | string)[] }[];
   /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
   legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
+  edits?: object | string;
+  /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
+  mask?: string;
+  /** Lines or polygons, such as roads, that no patch crosses. The cells that they touch become background, unless they are no-data. */
+  barriers?: object | string;
+  /** The whole width of the barriers' lines, such as 20m. */
+  barrier_width?: number | string;
   /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -47,6 +55,8 @@ export interface CensusRequest {
   map_units?: boolean;
   /** Labels the cells in tiles of at most this side. It never changes the answer. */
   tile?: number;
+  /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
+  no_reuse?: boolean;
   /** A table of every patch. */
   patches?: boolean;
   /** The patch table with each patch's outline, as a multipolygon. */
@@ -77,6 +87,10 @@ export interface ChangeRequest {
   group?: { name: string; classes: (number | string)[] }[];
   /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
   legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
+  edits?: object | string;
+  /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
+  mask?: string;
   /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -113,6 +127,8 @@ export interface ChangeRequest {
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
   grid?: number | string;
+  /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
+  no_reuse?: boolean;
   /** A table of the patches of both maps, with each one's fate: lost, new, split, merged or continued. */
   fates?: boolean;
 }
@@ -131,12 +147,18 @@ export interface DensityRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
+  /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
+  edits?: object | string;
+  /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
+  mask?: string;
   /** The part of the map to answer for. Moving windows still see beyond it. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
   bbox?: [number, number, number, number];
   /** Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground. */
   map_units?: boolean;
+  /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
+  no_reuse?: boolean;
   /** Polygons. Those with the same name are one region. Moving windows see across its border. */
   regions?: RegionFile | string;
   /** The field that names a region; by default "name". */
@@ -167,12 +189,18 @@ export interface FocalRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
+  /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
+  edits?: object | string;
+  /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
+  mask?: string;
   /** The part of the map to answer for. Moving windows still see beyond it. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
   bbox?: [number, number, number, number];
   /** Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground. */
   map_units?: boolean;
+  /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
+  no_reuse?: boolean;
   /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
   connectivity?: 4 | 8;
   /** Counts no-data and the map's edge in te and ed. */
@@ -199,6 +227,10 @@ export interface MorphologyRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
+  /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
+  edits?: object | string;
+  /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
+  mask?: string;
   /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -207,6 +239,8 @@ export interface MorphologyRequest {
   map_units?: boolean;
   /** Labels the cells in tiles of at most this side. It never changes the answer. */
   tile?: number;
+  /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
+  no_reuse?: boolean;
 }
 
 export const CHOICES = {"census": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "density": {"measure": ["fad", "fac"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}} as const;
