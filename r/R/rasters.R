@@ -92,7 +92,7 @@ check_warp_kept_classes <- function(x) {
     values <- setdiff(unique(as.vector(x[[layer]])), c(0, NA, NaN))
     if (length(values) %in% 2:255 && all(values == round(values)) && (min(values) == 1 || max(values) > 999)) {
       refuse("st_warp(use_gdal = TRUE) numbers the classes of a factor afresh, and these may be such numbers: ",
-             toString(sort(values), width = 60), "; warp the map with use_gdal = FALSE. If they are its classes, ",
+             toString(sort(values), width = 60), "; read the file with proxy = TRUE, and warp that. If they are its classes, ",
              "confirm that with names(x) <- \"cover\".")
     }
   }

@@ -24,7 +24,8 @@ def test_a_resampling_that_mixes_classes_is_refused(cli, tool):
         assert cells_by_class(cli, "map.vrt").keys() == {10, 50, 90}
     for method in "bilinear", "average":
         shell(f"{tool} -r {method} -tr 90 90 {files}")
-        assert "makes up classes" in (refusal := cli.refusal("run", "map.vrt"))
+        refusal = cli.refusal("run", "map.vrt")
+        assert "makes up classes" in refusal
     shell(refusal.rpartition(": ")[2])
     assert sum(cells_by_class(cli, "amounts.tif", "--reclass", "30..=1,*=0").values()) == 400
 

@@ -15,8 +15,8 @@ from .test_r_and_qgis import in_r  # noqa: F401
 CELLS = np.array([[1, 2, 3, 4]], "uint8").repeat(10, 0).repeat(5, 1)
 AT_60_NORTH = (1e6, 100, 0, 8_400_238, 0, -100)
 AREAS = """
-    areas <- function(x) tryCatch({
-      found <- subset(suppressWarnings(census(x, metrics = "ca")), level == "class")
+    areas <- function(x, ...) tryCatch({
+      found <- subset(suppressWarnings(census(x, metrics = "ca", ...)), level == "class")
       as.list(structure(found$value, names = found$class))
     }, patchcensus_error = conditionMessage)
 """
@@ -66,13 +66,13 @@ def test_a_stars_map_that_may_have_lost_classes_is_counted_once_they_are_confirm
 
 
 def test_classes_that_a_warp_in_stars_has_numbered_afresh_are_refused(in_r):
-    garbled, confirmed, plain, of_numbers = in_r(AREAS + """
-    x <- stars::read_stars(system.file("tif/lc.tif", package = "stars"), quiet = TRUE)
-    warp <- function(x, ...) stars::st_warp(x, crs = sf::st_crs(32619), no_data_value = 255, ...)
-    y <- warp(droplevels(x), use_gdal = TRUE)
-    answer <- list(areas(y), areas(setNames(y, "cover")), areas(warp(x)), areas(warp(x, use_gdal = TRUE)))
+    garbled, confirmed, of_proxy, of_numbers = in_r(AREAS + """
+    read <- function(...) stars::read_stars(system.file("tif/lc.tif", package = "stars"), quiet = TRUE, ...)
+    warp <- function(x) stars::st_warp(x, crs = sf::st_crs(32619), no_data_value = 255, use_gdal = TRUE)
+    y <- warp(droplevels(read()))
+    answer <- list(areas(y), areas(setNames(y, "cover")), areas(warp(read(proxy = TRUE)), fill = 0), areas(warp(read())))
     """)
-    assert "use_gdal = FALSE" in garbled[0] and "1" in confirmed and "42" in plain and "42" in of_numbers
+    assert "proxy = TRUE" in garbled[0] and "1" in confirmed and "42" in of_proxy and "42" in of_numbers
 
 
 def test_kilometres_that_stars_lost_are_converted_on_a_polar_grid(in_r):

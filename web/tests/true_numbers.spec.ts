@@ -39,7 +39,7 @@ test("one name does not pair different land", async ({ page, cluster }) => {
 test("a patch's card follows the units of the form", async ({ page, cluster }) => {
   const mercator = `${cluster.dir}/mercator.tif`;
   execFileSync("gdalwarp", ["-q", "-t_srs", "EPSG:3857", sample("clc.tif"), mercator]);
-  cluster.run("import", mercator, "--name=mercator");
+  cluster.run("import", mercator, "--name=mercator", "--fill=0");
   const [onTheMap, onTheGround] = [["--map-units"], []].map(
     (words) => cluster.census("mercator", ...words).landscape.largest_patches[0],
   );

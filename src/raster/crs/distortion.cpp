@@ -163,10 +163,12 @@ bool is_beside_the_origin(const MapInfo& map) {
 bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
   if (!is_beside_the_origin(map) || GDAL(OSRGetLinearUnits)(crs, nullptr) != 1) return false;
   const Globe globe(crs);
-  // A polar grid has its origin within its area, but there is no land cover to map at a pole. No
-  // map has cells of 100 km.
+  // A polar grid has its origin within its area, but there is no land cover to map within 500 km
+  // of a pole. No such map has cells of 100 km.
   if (const auto origin = globe.degrees_at(0, 0); origin && std::abs(origin->y) > 89.9) {
-    return std::hypot(map.transform[1], map.transform[4]) < 100;
+    const auto is_far = [](const auto& corner) { return std::hypot(corner[0], corner[1]) > 5e5; };
+    return std::hypot(map.transform[1], map.transform[4]) < 100 &&
+           std::ranges::any_of(corners_times(1000, map), is_far);
   }
   double west = 0;
   double south = 0;

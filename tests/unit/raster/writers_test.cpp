@@ -102,7 +102,7 @@ TEST_F(GeoTiffs, FailureLeavesNothing) {
 
 TEST_F(Points, EachFormatHoldsThePlaceAndTheSizes) {
   MapInfo map =
-      opened(save({.crs = "EPSG:6931", .transform = {4000, 10, 0, 3000, 0, -20}}))->info();
+      opened(save({.crs = "EPSG:3978", .transform = {4000, 10, 0, 3000, 0, -20}}))->info();
   for (const std::string name : {"p.gpkg", "p.shp", "p.geojson", "p.fgb", "p.SQLITE"}) {
     map.cell.known = true;
     ASSERT_TRUE(write_points(path_of(name), map, 0)) << name;
