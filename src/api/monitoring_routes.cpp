@@ -121,6 +121,8 @@ void add_queries(const QueryMeters& meters, Exposition& out) {
   out.sample(R"(outcome="bad_input")", meters.bad_input);
   out.sample(R"(outcome="refused")", meters.refused);
   out.sample(R"(outcome="failed")", meters.failed);
+  out.single("query_layers_total", meters.layers, "Layers in the answers to queries.");
+  out.single("query_reused_layers_total", meters.reused_layers, "Those that took no computing.");
   out.family("query_wait_seconds", "histogram", "From a query's arrival until it was answered.");
   out.histogram(R"(outcome="answered")", meters.until_answered);
 }

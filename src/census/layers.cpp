@@ -1,12 +1,34 @@
 #include "census/layers.h"
 
+#include "census/whole_layer.h"
+
 namespace patchcensus {
 namespace {
 
 // Of a JSON object on one line, each with a comma before it.
-std::string members_of(std::string_view object) {
-  return object.size() > 2 ? fmt::format(",{}", object.substr(1, object.size() - 2)) : "";
+void append_members(std::string& text, std::string_view object) {
+  if (object.size() > 2) text.append(",").append(object.substr(1, object.size() - 2));
 }
+
+std::string as_object(std::string members) {
+  members.front() = '{';
+  members += '}';
+  return members;
+}
+
+void open_layer(std::string& text, std::span<const LayerName> names, size_t layer) {
+  text += layer == 0 ? R"({"layers":[{"layer":)" : R"(},{"layer":)";
+  text += on_one_line(names[layer].name);
+}
+
+// In the layout of result_text.h.
+void append_regions(std::string& text, std::span<const std::string> entries) {
+  std::string_view before = "\"regions\":[\n";
+  for (const std::string& entry : entries) text.append(std::exchange(before, ",\n")).append(entry);
+  text += "\n]";
+}
+
+constexpr std::string_view between_layers_and_run = R"(}],"run":)";
 
 // A member that `own` lacks is null.
 Json differences(const Json& own, const Json& usual) {
@@ -20,21 +42,25 @@ Json differences(const Json& own, const Json& usual) {
   return found;
 }
 
-std::string run_of(std::span<const LayerName> names, std::span<const LayerResult> layers,
+// Requires: no layer's `run` has a member of `more_run`.
+std::string run_of(std::span<const LayerName> names, std::span<const std::string_view> runs,
                    const Json& more_run) {
-  Json run = Json::parse(layers.front().run);
+  Json usual;
   Json maps = Json::array();
   for (size_t i = 0; i < names.size(); ++i) {
-    Json& map = maps.emplace_back(Json{{"name", names[i].name}});
+    Json& map = maps.emplace_back();
+    map["name"] = names[i].name;
     if (!names[i].version.empty()) map["version"] = names[i].version;
-    if (i < layers.size() && layers[i].run != layers.front().run) {
-      map.update(differences(Json::parse(layers[i].run), run));
-    }
+    if (i >= runs.size() || runs[i] == runs.front()) continue;
+    if (usual.is_null()) usual = Json::parse(runs.front());
+    map.update(differences(Json::parse(runs[i]), usual));
   }
-  run["maps"] = std::move(maps);
-  run["program_version"] = PATCHCENSUS_VERSION;
-  run.update(more_run);
-  return on_one_line(run);
+  std::string text;
+  append_members(text, runs.front());
+  text.append(R"(,"maps":)").append(on_one_line(maps));
+  text.append(R"(,"program_version":")" PATCHCENSUS_VERSION "\"");
+  append_members(text, on_one_line(more_run));
+  return as_object(std::move(text));
 }
 
 }  // namespace
@@ -47,20 +73,51 @@ LayerResult as_layer(Json document, size_t regions) {
 
 std::string document_of_layers(std::span<const LayerName> names,
                                std::span<const LayerResult> layers, const Json& more_run) {
-  std::string text = R"({"layers":[)";
-  for (size_t i = 0; i < layers.size(); ++i) {
-    text += fmt::format(R"({}{{"layer":{})", i == 0 ? "" : ",", on_one_line(names[i].name));
-    if (layers[i].regions > 0) text += fmt::format(R"(,"regions":{})", layers[i].regions);
-    text.append(members_of(layers[i].document)).push_back('}');
+  std::string text;
+  std::vector<std::string_view> runs;
+  for (const LayerResult& layer : layers) {
+    open_layer(text, names, runs.size());
+    if (layer.regions > 0) text += fmt::format(R"(,"regions":{})", layer.regions);
+    append_members(text, layer.document);
+    runs.emplace_back(layer.run);
   }
-  return text.append(R"(],"run":)").append(run_of(names, layers, more_run)).append("}");
+  return text.append(between_layers_and_run).append(run_of(names, runs, more_run)).append("}");
 }
 
-std::string document_of_one(std::span<const LayerName> names, const LayerResult& result,
-                            const Json& more_run) {
-  const std::string members =
-      members_of(result.document) + R"(,"run":)" + run_of(names, {&result, 1}, more_run);
-  return fmt::format("{{{}}}", std::string_view(members).substr(1));
+uint64_t WholeLayer::text_bytes() const {
+  uint64_t bytes = result.document.size() + result.run.size();
+  for (const std::string& entry : entries) bytes += entry.size();
+  return bytes;
+}
+
+std::string text_of_layers(std::span<const LayerName> names, const WholeLayers& layers,
+                           const Json& more_run) {
+  constexpr size_t most_bytes_round_a_layer = 256;
+  std::vector<std::string_view> runs;
+  size_t bytes = 0;
+  for (const auto& layer : layers) {
+    bytes += layer->text_bytes() + 2 * layer->entries.size() + most_bytes_round_a_layer;
+    bytes -= runs.emplace_back(layer->result.run).size();
+  }
+  const std::string run = run_of(names, runs, more_run);
+  std::string text;
+  text.reserve(bytes + run.size());
+  for (size_t i = 0; i < layers.size(); ++i) {
+    open_layer(text, names, i);
+    if (!layers[i]->entries.empty()) append_regions(text += ',', layers[i]->entries);
+    append_members(text, layers[i]->result.document);
+  }
+  text.append(between_layers_and_run).append(run).append("}");
+  return text;
+}
+
+std::string text_of_one(std::span<const LayerName> names, const WholeLayer& layer,
+                        const Json& more_run) {
+  const std::string_view run = layer.result.run;
+  std::string text;
+  append_members(text, layer.result.document);
+  text.append(R"(,"run":)").append(run_of(names, {&run, 1}, more_run));
+  return with_entries(as_object(std::move(text)), layer.entries);
 }
 
 Error about_layer(const std::string& name, Error error) {

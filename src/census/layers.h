@@ -28,15 +28,11 @@ struct LayerName {
   std::string version;  // Only a cluster's maps have one.
 };
 
-// These give a document on one line, to which with_entries adds the layers' regions in order.
+// Gives a document on one line, to which with_entries adds the layers' regions in order.
 // `more_run` has the members of `run` that are about the whole request, such as its time.
 [[nodiscard]] std::string document_of_layers(std::span<const LayerName> names,
                                              std::span<const LayerResult> layers,
                                              const Json& more_run);
-
-// In the form of a request that is not for layers. `names` are all the maps that it has read.
-[[nodiscard]] std::string document_of_one(std::span<const LayerName> names,
-                                          const LayerResult& result, const Json& more_run);
 
 [[nodiscard]] Error about_layer(const std::string& name, Error error);
 

@@ -37,6 +37,8 @@ struct QueryMeters {
   uint64_t bad_input = 0;
   uint64_t refused = 0;  // For now.
   uint64_t failed = 0;
+  uint64_t layers = 0;
+  uint64_t reused_layers = 0;
   WaitHistogram until_answered;
 
   void count(const Error* error, double seconds);  // Null if it was answered.

@@ -19,6 +19,10 @@ void with_table_of(LiveRecords& live, const std::string& key, Use use) {
   offer(keys::heartbeats, live.heartbeats);
 }
 
+bool is_a_name(const std::string& key) {
+  return key.starts_with(keys::maps) || key.starts_with(keys::region_sets);
+}
+
 // A record's checksum does not cover its key, so those that know their own name are held to it.
 template <class Record>
 bool belongs_under(const std::string& key, const Record& record) {
@@ -80,7 +84,16 @@ Result<> LiveRecords::check_readable(const std::string& key) const {
   return fail(Error{Problem::conflict, damage->record.message});
 }
 
+std::shared_ptr<const LiveRecords> LiveRecords::names() const {
+  if (!copy_of_names) {
+    copy_of_names = std::make_shared<const LiveRecords>(LiveRecords{
+        .maps = maps, .region_sets = region_sets, .generation = generation, .undecodable = undecodable});
+  }
+  return copy_of_names;
+}
+
 void LiveRecords::put(const Entry& entry) {
+  if (is_a_name(entry.key)) copy_of_names.reset();
   undecodable.erase(entry.key);
   if (entry.key == keys::clock) decode_into(clock, entry, *this);
   if (entry.key == keys::purges) {
@@ -96,6 +109,7 @@ void LiveRecords::put(const Entry& entry) {
 }
 
 void LiveRecords::erase(const std::string& key) {
+  if (is_a_name(key)) copy_of_names.reset();
   undecodable.erase(key);
   if (key == keys::clock) clock = {};
   if (key == keys::purges) purges = {};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 
 #include "ledger/records.h"
@@ -30,6 +31,10 @@ struct LiveRecords {
 
   // Problem::conflict if the key is among those, and so neither free nor fit to be changed.
   [[nodiscard]] Result<> check_readable(const std::string& key) const;
+
+  // Only the maps and the sets of regions, for other threads. It is copied anew after they change.
+  [[nodiscard]] std::shared_ptr<const LiveRecords> names() const;
+  mutable std::shared_ptr<const LiveRecords> copy_of_names;
 
   void put(const Entry& entry);
   void erase(const std::string& key);

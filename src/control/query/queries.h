@@ -1,27 +1,34 @@
 // Answers a census in one request. A query acknowledges nothing, so it has no record in the ledger,
 // needs no proof of the store, and writes nothing (journal/queries.md).
 //
-//     read the ledger -> resolve -> place and plan -> wait for a turn -> run -> put the text
-//     together
+//     read the ledger -> parse, resolve, place and plan -> gather the layers -> write the text
 //
 // The read of the ledger begins after the query came, so the query sees every change that was
 // confirmed before. Nothing keeps its maps from being removed meanwhile. A version's cells never
 // change, so that can only make it fail, and it then begins again with the newer names.
+//
+// Only the second step looks at the request, and it runs on another thread. So a request can
+// neither hold up the loop nor crash it, and the loop can still tell the client of a crash.
 #pragma once
 
 #include "control/jobs.h"
-#include "control/query/query_plan.h"
-#include "control/query/query_queue.h"
+#include "control/query/answers.h"
 #include "control/tokens.h"
 
 namespace patchcensus {
 
+struct QueryBody {
+  Json request;           // The body of a job.
+  SharedGeoJson geojson;  // Its polygons, if it had them inline.
+};
+
 struct Query {
   Caller caller;
   std::string visitor;
-  Json request;           // The body of a job.
-  SharedGeoJson geojson;  // Its polygons, if it had them inline.
+  std::function<Result<QueryBody>()> parse;  // Called once, on a thread that may block.
+  uint64_t body_checksum = 0;                // By which one that has crashed a node is known again.
   Reserve reserve = reserve_nothing;
+  Duration waited{};  // For the loop's thread, before it was asked.
 };
 
 class Queries {
@@ -38,31 +45,39 @@ class Queries {
 
  private:
   struct Asked;
+  struct Preparation;
 
   // For a callback. It does nothing if the query has ended, or has begun again.
   template <class Then>
   auto for_this_try(const Asked& asked, Then then);
 
-  [[nodiscard]] Result<> check_room(const Asked& asked) const;
+  [[nodiscard]] Result<> check_is_welcome(const Asked& asked);
+  [[nodiscard]] std::shared_ptr<void> count_as_preparing(const std::string& account);
   void begin(Asked& asked);
   void prepare(Asked& asked, std::optional<JobRecord> earlier);
-  void enqueue(Asked& asked, QueryPlan plan);
-  void start_piece(Asked& asked, size_t piece);
-  void on_outcome(Asked& asked, size_t piece, Result<Outcome> outcome);
+  void on_prepared(Asked& asked);
   void write_answer(Asked& asked);
   void fail_or_begin_again(Asked& asked, const Error& error);
-  void end_if_late(uint64_t number);
-  void stop_pieces(Asked& asked);
+  void ban(const std::string& name, const Error& error);
+  void sweep_later();
+  void end_if_late(Asked& asked);
   void end(Asked& asked, Result<std::string> answer);
+
+  struct Ban {
+    Instant until;
+    Error error;
+  };
 
   Context& context_;
   Jobs& jobs_;
   std::shared_ptr<Placer> placer_;
   Gate gate_{context_.loop, offload_threads, /*spare=*/2};
-  QueryQueue small_;
-  QueryQueue large_;
+  Answers answers_{context_};
+  WaitLimit wait_to_prepare_;
+  std::map<std::string, std::list<Instant>> preparing_;  // By account: since when each has been.
+  std::map<std::string, Ban> banned_;  // By Asked::name.
+  bool is_sweep_due_ = false;
   uint64_t asked_so_far_ = 0;
-  std::map<std::string, size_t> preparing_;  // By account: those that are not in a queue yet.
   std::map<uint64_t, std::shared_ptr<Asked>> unanswered_;
 };
 

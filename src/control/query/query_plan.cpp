@@ -1,5 +1,10 @@
 #include "control/query/query_plan.h"
 
+#include "analyses/layer_orders.h"
+#include "census/reuse.h"
+#include "cluster/messages.h"
+#include "net/sha256.h"
+
 namespace patchcensus {
 namespace {
 
@@ -13,19 +18,14 @@ constexpr uint64_t cells_over_index = 16;
 constexpr uint64_t most_cost_of_whole_layer = 32;
 constexpr uint64_t most_bounds_of_whole_layer = 256;
 
-// Layers are added to a whole piece until it would take about 30 ms.
-constexpr uint64_t most_cost_of_piece = uint64_t{1} << 24;
-
-constexpr uint64_t most_cost_of_small_query = uint64_t{1} << 30;
+// A query is small if it is about a place up to a town, or costs little wherever it is.
+constexpr uint64_t most_cells_of_small_layer = uint64_t{1} << 26;
 constexpr uint64_t most_cost_of_small_layer = uint64_t{1} << 27;
+constexpr uint64_t most_cost_of_small_query = uint64_t{1} << 31;
+constexpr uint64_t little_cost = uint64_t{1} << 26;
 
 constexpr uint64_t max_cost_on_one_worker = uint64_t{1} << 31;
 constexpr uint64_t max_cost = uint64_t{1} << 38;
-
-struct LayerPlan {
-  uint64_t cost = 0;
-  bool is_whole = false;
-};
 
 tl::unexpected<Error> too_costly(uint64_t cost, uint64_t most, std::string_view which) {
   return fail(Problem::bad_input,
@@ -34,7 +34,9 @@ tl::unexpected<Error> too_costly(uint64_t cost, uint64_t most, std::string_view 
               cost / 1'000'000, which, most / 1'000'000);
 }
 
-Result<LayerPlan> plan_layer(Job job, std::span<const PlacedMap> placed, uint64_t tiny_cells) {
+Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolved,
+                             std::span<const PlacedMap> placed, uint64_t tiny_cells) {
+  Job job = resolved.job;
   std::vector<MapInfo> maps;
   for (const PlacedMap& each : placed) maps.push_back(each.facts->info);
   const RegionSet* const regions = placed.front().regions.get();
@@ -50,27 +52,47 @@ Result<LayerPlan> plan_layer(Job job, std::span<const PlacedMap> placed, uint64_
       cells * extent.cost.per_cell + (job.crosses_borders() ? bounds.cell_count() : 0);
   const uint64_t fixed = cost_of_a_layer + cost_of_a_tile * tiles_of_work(extent);
 
-  const bool is_worth_cutting =
-      of_cells + fixed - cost_of_a_layer > most_cost_of_whole_layer * tiny_cells ||
-      bounds.cell_count() > most_bounds_of_whole_layer * tiny_cells;
+  Order order{.kind = analysis_of(job).name,
+              .request = resolved.request,
+              .user = account,
+              .needs_usual_leaves = true,
+              .form = OrderForm::whole_query,
+              .regions = placed.front().regions,
+              .map_rect = maps.front().rect(),
+              .place = bounds};
+  uint64_t cost = of_cells + fixed;
+  const bool is_worth_cutting = cost - cost_of_a_layer > most_cost_of_whole_layer * tiny_cells ||
+                                bounds.cell_count() > most_bounds_of_whole_layer * tiny_cells;
   const auto& has_one_pass = analysis_of(job).has_one_pass;
   if (is_worth_cutting && has_one_pass && has_one_pass(job)) {
+    order.form = OrderForm::query_in_parts;
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
     const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid;
-    return LayerPlan{fixed +
-                     (is_indexed ? std::max(at_borders, of_cells / cells_over_index) : of_cells)};
+    if (is_indexed) cost = fixed + std::max(at_borders, of_cells / cells_over_index);
+  } else if (cost > max_cost_on_one_worker) {
+    return too_costly(cost, max_cost_on_one_worker, "a query that takes several passes");
   }
-  if (of_cells + fixed > max_cost_on_one_worker) {
-    return too_costly(of_cells + fixed, max_cost_on_one_worker,
-                      "a query that takes several passes");
-  }
-  return LayerPlan{of_cells + fixed, /*is_whole=*/true};
+  return LayerPlan{cost, cells > most_cells_of_small_layer || cost > most_cost_of_small_layer,
+                   std::make_shared<const Order>(std::move(order))};
 }
 
-void add_layer(const Resolved& resolved, size_t layer, Order& order) {
-  for (const auto& map : std::span(resolved.maps).subspan(layer, resolved.maps_per_layer())) {
-    order.map_folders.push_back(map.record.folder);
-    if (resolved.maps_per_layer() == 1) order.layers.push_back({map.record.name});
+// A worker computes a layer from its order, its polygons and the folders of its maps, which never
+// change. So the key is all of those as the worker gets them, and no option can be forgotten.
+void add_keys(QueryPlan& plan) {
+  const auto& maps = plan.placing->resolved.maps;
+  std::map<const RegionSet*, std::string> of_regions{{nullptr, ""}};
+  std::string hash;
+  for (size_t layer = 0; layer < plan.layers.size(); ++layer) {
+    if (layer == 0 || plan.layers[layer].order != plan.layers[layer - 1].order ||
+        maps[layer].record.legend != maps[layer - 1].record.legend) {
+      Order order = plan.order_of({.layers = {layer}});
+      if (!order.layers.empty()) order = order_of_layer(order, 0);
+      order.map_folders.front().clear();
+      const auto [polygons, is_new] = of_regions.try_emplace(order.regions.get());
+      if (is_new) polygons->second = sha256_of(encode(*order.regions));
+      hash = sha256_of(encode(Task{.order = std::move(order)}) + polygons->second);
+    }
+    plan.layers[layer].key = hash + maps[layer].record.folder;
   }
 }
 
@@ -85,37 +107,57 @@ Result<> check_is_a_query(const Job& job) {
               outputs.begin()->first);
 }
 
-Result<QueryPlan> plan_query(const Resolved& resolved, std::span<const PlacedMap> placed,
-                             uint64_t tiny_cells) {
-  QueryPlan plan{.is_small = true};
-  LayerPlan each;
+Result<QueryPlan> plan_query(const std::string& account,
+                             const std::shared_ptr<const Placing>& placing,
+                             std::span<const PlacedMap> placed, uint64_t tiny_cells) {
+  const Resolved& resolved = placing->resolved;
+  QueryPlan plan{placing};
+  uint64_t cost = 0;
   for (size_t layer = 0; layer < resolved.layer_count(); ++layer) {
-    const bool is_like_last =
-        layer > 0 && placed[layer].facts->grid_key == placed[layer - 1].facts->grid_key;
-    if (!is_like_last) {
-      auto own =
-          plan_layer(resolved.job, placed.subspan(layer, resolved.maps_per_layer()), tiny_cells);
+    if (layer > 0 && placed[layer].facts->grid_key == placed[layer - 1].facts->grid_key) {
+      plan.layers.push_back(plan.layers.back());
+    } else {
+      auto own = plan_layer(account, resolved, placed.subspan(layer, resolved.maps_per_layer()),
+                            tiny_cells);
       if (!own) return fail(about_layer(resolved, layer, std::move(own.error())));
-      each = *own;
+      plan.layers.push_back(std::move(*own));
     }
-    if (!is_like_last || !each.is_whole ||
-        plan.pieces.back().cost + each.cost > most_cost_of_piece) {
-      plan.pieces.push_back(
-          {{.kind = analysis_of(resolved.job).name,
-            .request = resolved.request,
-            .needs_usual_leaves = true,
-            .form = each.is_whole ? OrderForm::whole_query : OrderForm::query_in_parts,
-            .regions = placed[layer].regions}});
-    }
-    add_layer(resolved, layer, plan.pieces.back().order);
-    plan.pieces.back().cost += each.cost;
-    plan.cost += std::min(each.cost, 64 * max_cost);
-    plan.is_small &= each.cost <= most_cost_of_small_layer;
+    cost += std::min(plan.layers.back().cost, 64 * max_cost);
   }
-  if (plan.cost > max_cost) return too_costly(plan.cost, max_cost, "a query");
-  plan.is_small &= plan.cost <= most_cost_of_small_query;
-  for (QueryPiece& piece : plan.pieces) piece.order.urgent = plan.is_small;
+  if (cost > max_cost) return too_costly(cost, max_cost, "a query");
+  plan.is_small = cost <= (std::ranges::any_of(plan.layers, &LayerPlan::is_large)
+                               ? little_cost
+                               : most_cost_of_small_query);
+  if (may_reuse(resolved.job)) add_keys(plan);
   return plan;
+}
+
+std::vector<QueryPiece> QueryPlan::pieces_of(std::span<const size_t> some_layers,
+                                             uint64_t most_cost) const {
+  std::vector<QueryPiece> pieces;
+  for (const size_t number : some_layers) {
+    const LayerPlan& layer = layers[number];
+    if (pieces.empty() || layers[pieces.back().layers.back()].order != layer.order ||
+        layer.order->form != OrderForm::whole_query ||
+        pieces.back().cost + layer.cost > most_cost) {
+      pieces.emplace_back();
+    }
+    pieces.back().layers.push_back(number);
+    pieces.back().cost += layer.cost;
+  }
+  return pieces;
+}
+
+Order QueryPlan::order_of(const QueryPiece& piece) const {
+  const Resolved& resolved = placing->resolved;
+  Order order = *layers[piece.layers.front()].order;
+  for (const size_t layer : piece.layers) {
+    for (const auto& map : std::span(resolved.maps).subspan(layer, resolved.maps_per_layer())) {
+      order.map_folders.push_back(map.record.folder);
+      if (resolved.maps_per_layer() == 1) order.layers.push_back({map.record.name});
+    }
+  }
+  return order;
 }
 
 }  // namespace patchcensus

@@ -1,10 +1,10 @@
-// Cuts a query into pieces, each of which is one order.
+// Estimates what a query's layers cost, and cuts them into pieces, each of which is one order.
 //
-//     A farm in 40 years       one piece, which one worker does whole
+//     A farm in 40 years       a piece or a few, each of which one worker does whole
 //     A town in 40 years       whole pieces of a few years each, which run side by side
 //     A state in 40 years      a piece for each year, which is cut by place as a job is
 //
-// Costs are counted in cells of a plain census. docs/reference/limits.md gives the limits.
+// Costs are counted in cells of a plain census. docs/reference/api.md gives the limits.
 #pragma once
 
 #include "control/admission/placer.h"
@@ -17,22 +17,39 @@ inline constexpr uint64_t cells_per_core_second = 500'000'000;
 // Opening a map and writing its report take as long as this many cells.
 inline constexpr uint64_t cost_of_a_layer = 250'000;
 
+struct LayerPlan {
+  uint64_t cost = 0;
+  bool is_large = false;
+
+  // It lacks its id and its maps. Layers that share it can go in one piece.
+  std::shared_ptr<const Order> order;
+
+  // Layers with equal keys have equal results. Empty if the job forbids reuse.
+  std::string key;
+};
+
 struct QueryPiece {
-  Order order;  // It lacks its id and its user.
+  std::vector<size_t> layers;
   uint64_t cost = 0;
 };
 
 struct QueryPlan {
-  std::vector<QueryPiece> pieces;  // Their layers, in turn, are the query's.
-  uint64_t cost = 0;
+  std::shared_ptr<const Placing> placing;
+  std::vector<LayerPlan> layers;
   bool is_small = false;  // Its tasks pass those of larger work.
+
+  // Layers are added to a whole piece while it costs no more than `most_cost`.
+  [[nodiscard]] std::vector<QueryPiece> pieces_of(std::span<const size_t> some_layers,
+                                                  uint64_t most_cost) const;
+  [[nodiscard]] Order order_of(const QueryPiece& piece) const;
 };
 
 // Refuses a job that only the store could answer, because it has outputs.
 [[nodiscard]] Result<> check_is_a_query(const Job& job);
 
 // Refuses a query that costs too much. `tiny_cells` is ControlSettings::tiny_job_cells.
-[[nodiscard]] Result<QueryPlan> plan_query(const Resolved& resolved,
+[[nodiscard]] Result<QueryPlan> plan_query(const std::string& account,
+                                           const std::shared_ptr<const Placing>& placing,
                                            std::span<const PlacedMap> placed, uint64_t tiny_cells);
 
 }  // namespace patchcensus

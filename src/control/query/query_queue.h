@@ -1,18 +1,23 @@
 // Decides which queries a control node takes, and whose piece goes to the workers next.
 //
-// Workers share their cores between accounts (cluster/sharing.h). This shares an account's part
-// between its visitors: only a few of its pieces are with the workers at once, and the visitors
-// take turns at those places. A query that could not begin soon is refused at once.
+// The workers get only enough pieces to stay busy, so the backlog is here, where it can be shared
+// out and measured. An account may not have more with the workers than is left free, which always
+// leaves room for a newcomer (as in api/quota.h). Its visitors take turns.
+//
+// A query is refused if the work ahead of it would take too long, at the pace at which pieces have
+// lately been done (journal/query-admission.md).
 #pragma once
 
 #include <deque>
 #include <list>
 #include <map>
 
-#include "base/loop.h"
 #include "base/result.h"
+#include "control/query/wait_limit.h"
 
 namespace patchcensus {
+
+[[nodiscard]] tl::unexpected<Error> too_much_waiting();
 
 class QueryQueue {
  public:
@@ -21,55 +26,70 @@ class QueryQueue {
     std::string visitor;  // Empty if the account names none.
   };
 
-  // These follow the number of workers, so they are asked for each time.
+  // In units of cost. They follow the number of workers, so they are asked for each time.
   struct Limits {
-    Duration longest_wait{};
-    uint64_t cost = 0;  // What the whole cluster does in that time.
-    size_t places = 1;  // For the pieces of one account.
+    uint64_t per_second = 1;    // What the whole cluster does at best.
+    uint64_t room = 2;          // For the pieces that are with the workers. One account gets half.
+    uint64_t least_weight = 1;  // A piece takes up its cost there, within these bounds.
+    uint64_t most_weight = 1;
+    uint64_t turn = 1;  // A visitor's turn ends once it has started this much.
   };
 
   // A piece waits and then holds its place for as long as this lives.
   using Ticket = std::shared_ptr<void>;
 
-  QueryQueue(Loop& loop, std::function<Limits()> limits)
-      : loop_(loop), limits_(std::move(limits)) {}
+  QueryQueue(Loop& loop, WaitLimit wait_limit, std::function<Limits()> limits)
+      : loop_(loop), wait_limit_(wait_limit), limits_(std::move(limits)) {}
 
-  // Problem::overloaded if the asker, or its account, has more than its share waiting.
-  [[nodiscard]] Result<> check_room(const Asker& asker) const;
+  // Problem::overloaded if a further piece of this asker would wait too long.
+  [[nodiscard]] Result<> check_room(const Asker& asker);
 
   // Calls `start` later, in the piece's turn, unless the ticket has gone by then.
   [[nodiscard]] Ticket enter(const Asker& asker, uint64_t cost, std::function<void()> start);
 
  private:
   struct Piece {
-    Instant came;
+    Asker asker;
+    uint64_t cost = 0;
     std::function<void()> start;  // Null once it has its place.
+    Instant started;
+    uint64_t weight = 0;
   };
   struct Visitor {
-    size_t pieces = 0;
-    uint64_t cost = 0;
+    std::string name;
     std::deque<std::shared_ptr<Piece>> waiting;
-  };
-  struct Turn {
-    std::string visitor;
-    Instant since;
+    uint64_t waiting_cost = 0;
+    uint64_t cost_in_this_turn = 0;
   };
   struct Account {
-    std::map<std::string, Visitor> visitors;  // Those with unfinished pieces.
-    std::list<Turn> turns;                    // One for each visitor with waiting pieces.
-    uint64_t cost = 0;
-    size_t running = 0;
+    std::list<Visitor> turns;  // The visitors with waiting pieces.
+    uint64_t waiting_cost = 0;
+    uint64_t weight = 0;
+    uint64_t served_at = 0;  // By `events_`.
   };
 
-  void leave(const Asker& asker, uint64_t cost, const std::shared_ptr<Piece>& piece);
+  [[nodiscard]] uint64_t cost_ahead_of(const Asker& asker, const Limits& limits) const;
+  void leave(const std::shared_ptr<Piece>& piece);
+  void note_end_of(const Piece& piece);
   void start_pieces_later();
   void start_pieces();
-  [[nodiscard]] std::function<void()> give_place_to_next(Account& account);
+  [[nodiscard]] Account* next_account();
+  [[nodiscard]] std::function<void()> give_place(Account& account, const Limits& limits);
 
   Loop& loop_;
+  WaitLimit wait_limit_;
   std::function<Limits()> limits_;
   std::map<std::string, Account> accounts_;  // Those with unfinished pieces.
+  uint64_t waiting_cost_ = 0;
+  uint64_t running_cost_ = 0;
+  uint64_t weight_ = 0;
+  uint64_t events_ = 0;
   bool is_start_due_ = false;
+
+  // Fading sums over the pieces that have ended since the queue was last idle.
+  double ended_cost_ = 0;
+  double ended_cost_times_seconds_ = 0;
+  Instant last_move_;
 };
 
 }  // namespace patchcensus

@@ -1,0 +1,257 @@
+#include "control/query/answers.h"
+
+#include <numeric>
+
+#include "analyses/whole_query.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t cost_of(Duration time) {
+  return cells_per_core_second * time.count() / Duration(1s).count();
+}
+
+// Workers do not interrupt a piece, so others wait for it. While cores are idle, smaller pieces
+// shorten the query's own wait too, but each costs some messages.
+constexpr uint64_t cost_of_piece = cost_of(16ms);
+constexpr uint64_t cost_of_piece_when_idle = cost_of(6500us);
+
+// A tiny piece spends most of its time on the way.
+constexpr uint64_t least_weight_of_piece = cost_of(3ms);
+
+// Each piece of a large query fills many cores by itself.
+constexpr uint64_t places_for_large = 16;
+
+// A result is held as its pieces gave it, as one text, and once more while it is sent.
+constexpr uint64_t copies_of_result = 3;
+
+// Remembering takes a copy, on the loop's thread.
+constexpr uint64_t most_remembered_bytes_of_piece = 4 << 20;
+
+constexpr std::array counts_of_effort{"cache_misses",     "reused_cells",    "tasks", "retries",
+                                      "store_bytes_read", "cache_bytes_read"};
+
+QueryQueue::Limits limits_of_large(uint32_t live_cores) {
+  const uint64_t cores = std::max(live_cores, 1U);
+  return {.per_second = cores * cells_per_core_second,
+          .room = places_for_large,
+          .turn = cores * cost_of(8ms)};
+}
+
+// Two pieces for each core keep it busy while an answer and the next task are on their way.
+QueryQueue::Limits limits_of_small(uint32_t cores) {
+  QueryQueue::Limits limits = limits_of_large(cores);
+  limits.room = 2 * cost_of_piece * (2 * cores + 1);
+  limits.least_weight = least_weight_of_piece;
+  limits.most_weight = cost_of_piece;
+  return limits;
+}
+
+void add_effort(Json& run, const Json& of_piece) {
+  run["core_seconds"] = run["core_seconds"].get<double>() + of_piece.value("core_seconds", 0.0);
+  for (const char* key : counts_of_effort) {
+    run[key] = run[key].get<uint64_t>() + of_piece.value(key, uint64_t{0});
+  }
+}
+
+void take_layer(Answers::Gathering& gathering, size_t number,
+                std::shared_ptr<const WholeLayer> layer, bool is_reused) {
+  gathering.text_bytes += layer->text_bytes();
+  gathering.layers[number] = std::move(layer);
+  --gathering.layers_left;
+  if (is_reused) ++gathering.run["reused_layers"].get_ref<uint64_t&>();
+}
+
+void reply_to(Answers::Gathering& gathering, const Result<>& result) {
+  if (const auto reply = std::exchange(gathering.reply, nullptr)) reply(result);
+}
+
+void reply_if_over(Answers::Gathering& gathering) {
+  const Result<> fits = check_query_result_bytes(gathering.text_bytes).and_then([&] {
+    return gathering.reserve(copies_of_result * gathering.text_bytes);
+  });
+  if (!fits || gathering.layers_left == 0) reply_to(gathering, fits);
+}
+
+Result<> check_has_layers(const Outcome& outcome, size_t layers) {
+  size_t entries = 0;
+  for (const LayerResult& layer : outcome.layers) entries += layer.regions;
+  if (outcome.layers.size() == layers && outcome.entry_texts.size() == entries) return {};
+  return fail(Problem::failed, "A part of the answer is missing; please report this as a bug.");
+}
+
+}  // namespace
+
+struct Answers::Piece : QueryPiece, std::enable_shared_from_this<Piece> {
+  Piece(Answers& of, QueryPiece part, std::shared_ptr<const QueryPlan> whole)
+      : QueryPiece(std::move(part)), answers(of), plan(std::move(whole)) {
+    ++answers.pieces_;
+  }
+  Piece(const Piece&) = delete;
+  Piece& operator=(const Piece&) = delete;
+  ~Piece() { answers.withdraw(*this); }
+
+  [[nodiscard]] const LayerPlan& layer(size_t number) const { return plan->layers[layers[number]]; }
+
+  Answers& answers;
+  std::shared_ptr<const QueryPlan> plan;
+  std::vector<Waiter> waiters;  // The first has ordered it.
+  QueryQueue::Ticket ticket;
+  std::string id;  // Empty until its turn.
+  bool is_over = false;
+};
+
+Answers::Answers(Context& context)
+    : context_(context),
+      small_(context.loop, {1s, 150ms}, [this] { return limits_of_small(context_.runner.cores()); }),
+      large_(context.loop, {5s, 2s}, [this] { return limits_of_large(context_.runner.cores()); }),
+      remembered_(context.settings.request_memory_bytes / 8) {}
+
+void Answers::gather(const std::shared_ptr<Gathering>& gathering) {
+  std::vector<size_t> all(gathering->plan->layers.size());
+  std::iota(all.begin(), all.end(), 0);
+  gathering->layers.resize(all.size());
+  gathering->layers_left = all.size();
+  gathering->run = {{"seconds", 0.0}, {"core_seconds", 0.0}, {"reused_layers", uint64_t{0}}};
+  for (const char* key : counts_of_effort) gathering->run[key] = uint64_t{0};
+  find_or_order(gathering, all);
+}
+
+void Answers::find_or_order(const std::shared_ptr<Gathering>& gathering,
+                            std::span<const size_t> layers) {
+  std::vector<size_t> missing;
+  for (const size_t layer : layers) {
+    const std::string& key = gathering->plan->layers[layer].key;
+    if (auto known = key.empty() ? nullptr : remembered_.find<WholeLayer>(key)) {
+      take_layer(*gathering, layer, std::move(known), /*is_reused=*/true);
+    } else if (!join(gathering, layer)) {
+      missing.push_back(layer);
+    }
+  }
+  const Result<> ordered = missing.empty() ? Result<>() : order(gathering, missing);
+  ordered ? reply_if_over(*gathering) : reply_to(*gathering, ordered);
+}
+
+// A small query must not wait in the queue of the large ones.
+bool Answers::join(const std::shared_ptr<Gathering>& gathering, size_t layer) {
+  const auto found = in_flight_.find(gathering->plan->layers[layer].key);
+  if (found == in_flight_.end()) return false;
+  const auto [piece, number] = found->second;
+  if (gathering->plan->is_small && !piece->plan->is_small) return false;
+  if (piece->waiters.back().gathering.lock() != gathering) {
+    piece->waiters.push_back({gathering});
+    gathering->pieces.push_back(piece->shared_from_this());
+  }
+  piece->waiters.back().layers.emplace_back(number, layer);
+  return true;
+}
+
+Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
+                        std::span<const size_t> layers) {
+  const uint32_t cores = context_.runner.cores();
+  if (cores == 0) {
+    return fail(Problem::unavailable, "No workers are alive; try again when one joins.");
+  }
+  QueryQueue& queue = gathering->plan->is_small ? small_ : large_;
+  TRY(queue.check_room(gathering->asker));
+  const uint64_t most_cost = pieces_ <= cores / 4 ? cost_of_piece_when_idle : cost_of_piece;
+  for (QueryPiece& part : gathering->plan->pieces_of(layers, most_cost)) {
+    const auto piece = std::make_shared<Piece>(*this, std::move(part), gathering->plan);
+    Waiter& waiter = piece->waiters.emplace_back(Waiter{gathering});
+    for (size_t number = 0; number < piece->layers.size(); ++number) {
+      waiter.layers.emplace_back(number, piece->layers[number]);
+      const std::string& key = piece->layer(number).key;
+      if (!key.empty()) in_flight_[key] = {piece.get(), number};
+    }
+    piece->ticket = queue.enter(gathering->asker, piece->cost, [this, weak = std::weak_ptr(piece)] {
+      if (const auto wanted = weak.lock()) start(wanted);
+    });
+    gathering->pieces.push_back(piece);
+  }
+  return {};
+}
+
+void Answers::start(const std::shared_ptr<Piece>& piece) {
+  Order order = piece->plan->order_of(*piece);
+  order.job_id = piece->id = "query-" + context_.surroundings.random_id();
+  order.submitted_ms = context_.surroundings.wall_clock_ms();
+  order.urgent = piece->plan->is_small;
+  context_.runner.start(order, [this, weak = std::weak_ptr(piece)](Result<Outcome> outcome) {
+    const auto same = weak.lock();
+    if (!same) return;
+    withdraw(*same);
+    const Result<> whole =
+        outcome ? check_has_layers(*outcome, same->layers.size()) : fail(outcome.error());
+    whole ? on_outcome(*same, std::move(*outcome)) : on_failure(*same, whole.error());
+  });
+}
+
+void Answers::withdraw(Piece& piece) {
+  if (std::exchange(piece.is_over, true)) return;
+  --pieces_;
+  piece.ticket.reset();
+  if (!piece.id.empty()) context_.runner.stop(piece.id);
+  for (size_t number = 0; number < piece.layers.size(); ++number) {
+    const auto found = in_flight_.find(piece.layer(number).key);
+    if (found != in_flight_.end() && found->second.piece == &piece) in_flight_.erase(found);
+  }
+}
+
+void Answers::on_outcome(const Piece& piece, Outcome outcome) {
+  const Json& effort = outcome.document["run"];
+  context_.meters.on_computed(effort);
+  const bool is_short = outcome.text_bytes() <= most_remembered_bytes_of_piece;
+  const std::chrono::duration<double> took(effort.value("core_seconds", 0.0));
+  WholeLayers layers;
+  auto entry = std::make_move_iterator(outcome.entry_texts.begin());
+  for (LayerResult& result : outcome.layers) {
+    const auto first = std::exchange(entry, entry + static_cast<ptrdiff_t>(result.regions));
+    const std::string& key = piece.layer(layers.size()).key;
+    layers.push_back(std::make_shared<WholeLayer>(WholeLayer{std::move(result), {first, entry}}));
+    if (key.empty() || !is_short) continue;
+    remembered_.put(key, *layers.back(), ceil<Duration>(took / piece.layers.size()));
+  }
+  for (const Waiter& waiter : piece.waiters) {
+    const auto gathering = waiter.gathering.lock();
+    if (!gathering) continue;
+    const bool is_reused = &waiter != &piece.waiters.front();
+    if (!is_reused) add_effort(gathering->run, effort);
+    for (const auto& [here, there] : waiter.layers) {
+      take_layer(*gathering, there, layers[here], is_reused);
+    }
+    reply_if_over(*gathering);
+  }
+}
+
+void Answers::on_failure(const Piece& piece, const Error& error) {
+  for (const Waiter& waiter : piece.waiters) {
+    const auto gathering = waiter.gathering.lock();
+    if (!gathering) continue;
+    std::vector<size_t> own;
+    own.reserve(waiter.layers.size());
+    for (const auto& [here, there] : waiter.layers) own.push_back(there);
+    own.size() == piece.layers.size() ? reply_to(*gathering, fail(error))
+                                      : find_or_order(gathering, own);
+  }
+}
+
+bool Answers::is_queued(const Gathering& gathering) {
+  return gathering.layers_left > 0 &&
+         std::ranges::all_of(gathering.pieces, &std::string::empty, &Piece::id);
+}
+
+std::string Answers::set_aside_if_stuck(const Gathering& gathering) {
+  std::string reason;
+  for (const auto& piece : gathering.pieces) {
+    if (piece->is_over || piece->id.empty()) continue;
+    if (std::string own = context_.runner.waiting_for(piece->id); !own.empty()) {
+      piece->ticket.reset();
+      reason = std::move(own);
+    }
+  }
+  return reason;
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,82 @@
+// Gets the layers of a planned query. Each is remembered, or is being computed for another query
+// already, or else goes to the workers in a new piece (journal/remembered-answers.md).
+//
+// A piece belongs to no query. It goes on while any still wants one of its layers. Its failure is
+// that of the queries which want all of it, and the others ask again for their own layers.
+//
+// Keys hold the account, so neither a result nor its speed tells what another has asked.
+#pragma once
+
+#include <unordered_map>
+
+#include "base/memo.h"
+#include "census/whole_layer.h"
+#include "control/context.h"
+#include "control/query/query_plan.h"
+#include "control/query/query_queue.h"
+
+namespace patchcensus {
+
+class Answers {
+  struct Piece;
+
+ public:
+  // One query's layers as they come in. It is called off by dropping it.
+  struct Gathering {
+    std::shared_ptr<const QueryPlan> plan;
+    QueryQueue::Asker asker;
+    Reserve reserve;
+    Reply<> reply;  // Called once, perhaps at once.
+
+    WholeLayers layers;
+    size_t layers_left = 0;
+    uint64_t text_bytes = 0;
+    Json run;  // What was computed for this query, and how many layers were not.
+    std::vector<std::shared_ptr<Piece>> pieces;
+  };
+
+  explicit Answers(Context& context);
+  Answers(const Answers&) = delete;
+  Answers& operator=(const Answers&) = delete;
+
+  // For a query that is not yet planned. If small ones must wait, so must all.
+  [[nodiscard]] Result<> check_room(const QueryQueue::Asker& asker) {
+    return small_.check_room(asker);
+  }
+
+  void gather(const std::shared_ptr<Gathering>& gathering);
+
+  // Whether none of its pieces has had its turn.
+  [[nodiscard]] static bool is_queued(const Gathering& gathering);
+
+  // What its pieces wait for, such as a store that is away. Those give up their places to others.
+  std::string set_aside_if_stuck(const Gathering& gathering);
+
+ private:
+  struct Waiter {
+    std::weak_ptr<Gathering> gathering;
+    std::vector<std::pair<size_t, size_t>> layers;  // Their numbers in the piece and in the query.
+  };
+  struct LayerInFlight {
+    Piece* piece = nullptr;
+    size_t number = 0;
+  };
+
+  void find_or_order(const std::shared_ptr<Gathering>& gathering, std::span<const size_t> layers);
+  [[nodiscard]] bool join(const std::shared_ptr<Gathering>& gathering, size_t layer);
+  [[nodiscard]] Result<> order(const std::shared_ptr<Gathering>& gathering,
+                               std::span<const size_t> layers);
+  void start(const std::shared_ptr<Piece>& piece);
+  void withdraw(Piece& piece);
+  void on_outcome(const Piece& piece, Outcome outcome);
+  void on_failure(const Piece& piece, const Error& error);
+
+  Context& context_;
+  QueryQueue small_;
+  QueryQueue large_;
+  Memo remembered_;
+  std::unordered_map<std::string, LayerInFlight> in_flight_;  // By key.
+  size_t pieces_ = 0;
+};
+
+}  // namespace patchcensus
