@@ -1,6 +1,7 @@
 #include "api/api_server.h"
 
 #include "api/confirmed_exchange.h"
+#include "api/job_body.h"
 #include "api/routes.h"
 #include "base/text.h"
 #include "control/proof/confirming.h"
@@ -8,9 +9,6 @@
 
 namespace patchcensus {
 namespace {
-
-// A list of empty objects grows 30 times when it is parsed, and a few copies are made of it.
-constexpr uint64_t memory_per_json_byte = 128;
 
 // A job is judged again after each answer of the ledger, outside its user's turn. That took 6 ms
 // for the longest requests, and as much of the loop's time as their turns did.
@@ -63,17 +61,17 @@ void turn_away(Services& services, const SharedExchange& exchange, Response resp
 // Each identification waits for a poll of the ledger. Those that may come in floods are batched.
 void identify(Control& control, Access access, const std::string& secret,
               const Reply<Caller>& reply) {
-  if (access == Access::picture || !caller_with(control.context.live(), sha256_of(secret))) {
+  const auto at_last_poll = caller_with(control.context.live(), sha256_of(secret));
+  if (access == Access::picture || !at_last_poll) {
     return control.tokens.identify_unhurried(secret, reply);
   }
-  access == Access::submission || access == Access::query
-      ? control.tokens.identify_quickly(secret, reply)
-      : control.tokens.identify(secret, reply);
+  // These two check the token again, in their transaction or their own read of the ledger.
+  access == Access::submission || access == Access::query ? reply(at_last_poll)
+                                                          : control.tokens.identify(secret, reply);
 }
 
 void parse_and_handle(const ApiRoute& route, Call call, const std::string& text) {
-  if (route.body == Body::json_with_regions && (text.find(R"("regions")") != std::string::npos ||
-                                                text.find(R"("points")") != std::string::npos)) {
+  if (route.body == Body::json_with_regions && may_hold_geojson(text)) {
     call.text = std::make_shared<const std::string>(text);
   } else {
     auto body = parse_body(text);
@@ -95,6 +93,8 @@ void handle_with_body(const ApiRoute& route, const Call& call, const std::string
 }
 
 void handle(const ApiRoute& route, const Call& call) {
+  // A query needs no turn. It costs the loop little, and has queues of its own.
+  if (route.access == Access::query) return route.handle(call);
   const bool is_large = call.exchange->head().content_bytes > max_json_bytes;
   if (route.body == Body::unread || (route.body == Body::json_with_regions && is_large)) {
     return call.run_in_turn([&route, call] { route.handle(call); });

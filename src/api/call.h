@@ -18,6 +18,9 @@ namespace patchcensus {
 // Every control node holds every pending job's request in memory.
 inline constexpr uint64_t max_json_bytes = 64 * 1024;
 
+// A list of empty objects grows 30 times when it is parsed, and a few copies are made of it.
+inline constexpr uint64_t memory_per_json_byte = 128;
+
 // One piece of an upload, or one job's polygons, can hold a thread for many seconds.
 inline constexpr Duration longest_wait_for_a_thread = std::chrono::seconds(25);
 

@@ -22,7 +22,8 @@ using TlsStream = beast::ssl_stream<RationedStream>;
 
 constexpr uint32_t max_head_bytes = 16 * 1024;
 constexpr size_t read_step_bytes = 64 * 1024;
-constexpr size_t first_write_bytes = 16 * 1024;
+constexpr size_t first_read_bytes = 2 * 1024;
+constexpr size_t first_write_bytes = 64 * 1024;
 constexpr auto linger = std::chrono::seconds(5);
 
 // Some clients, such as `nc`, close their side as soon as they have sent a request, and still read
@@ -234,7 +235,8 @@ class HttpConnection final : public Connection,
   }
 
   void read_head() {
-    if (buffer_.size() == 0) buffer_.shrink_to_fit();
+    if (buffer_.size() == 0 && buffer_.capacity() > first_read_bytes) buffer_.shrink_to_fit();
+    buffer_.reserve(first_read_bytes);
     parser_.emplace();
     parser_->header_limit(max_head_bytes);
     parser_->body_limit(UINT64_MAX);  // The route sets the limit, in read_body.
@@ -249,9 +251,19 @@ class HttpConnection final : public Connection,
     if (error || !is_open()) return refuse_or_close(error);
     ConnectionTable::note_activity(place_);
     *descriptor_ = tcp().socket().native_handle();
+    auto body = body_in_buffer();
     if (parser_->is_done()) watch_for_hang_up();
-    site_.handler(
-        relayed_exchange(parser_->head, answered_, this->weak_from_this(), site_.mailbox));
+    site_.handler(relayed_exchange(parser_->head, std::move(body), answered_,
+                                   this->weak_from_this(), site_.mailbox));
+  }
+
+  // This spares the request two passages between threads.
+  std::optional<std::string> body_in_buffer() {
+    const uint64_t bytes = parser_->content_length().value_or(0);
+    if (bytes == 0 || bytes > std::min(buffer_.size(), first_read_bytes)) return std::nullopt;
+    beast::error_code never;
+    buffer_.consume(parser_->put(buffer_.data(), never));
+    return std::move(parser_->body);
   }
 
   void read_more_body(uint64_t most_bytes, const std::function<void(std::string)>& then) {

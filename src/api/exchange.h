@@ -49,7 +49,8 @@ class Exchange {
   // Says whose connection this is; see connection_table.h.
   virtual void count_for(const std::string& user) = 0;
 
-  // A longer body is answered with 413, a broken one with 400, and `then` is not called.
+  // A longer body is answered with 413, a broken one with 400, and `then` is not called. For a
+  // short body that came together with its head, `then` is called at once, on the caller's thread.
   virtual void read_body(uint64_t most_bytes, std::function<void(std::string)> then) = 0;
 
   virtual void respond(Response response) = 0;

@@ -13,12 +13,37 @@ SharedGeoJson cut_down(std::string text, size_t start, size_t length) {
   return std::make_shared<std::string>(std::move(text));
 }
 
+Error too_long() {
+  return {Problem::bad_input,
+          fmt::format("Apart from its regions, a job may have {} bytes at most; send less.",
+                      max_json_bytes)};
+}
+
 void parse_and_use(const UseJob& use, Call call, std::string text) {
-  const auto whole = JsonView::of_object(text);
-  if (!whole) return call.refuse(whole.error());
+  auto body = parse_job_body(std::move(text));
+  if (!body) return call.exchange->respond(refusal_of_job(body.error()));
+  call.body = std::make_shared<const Json>(std::move(body->request));
+  const auto geojson = body->geojson;
+  const bool may_repeat = geojson && call.exchange->head().idempotency_key;
+  const std::string hash = may_repeat ? std::to_string(checksum(*geojson)) : "";
+  call.run_in_turn([use, call, geojson, hash] { use(call, {geojson, hash}); });
+}
+
+}  // namespace
+
+Response refusal_of_job(const Error& error) {
+  return error.message == too_long().message ? problem_response(413, error.message)
+                                             : problem_response(error);
+}
+
+Result<JobBody> parse_job_body(std::string text) {
+  if (text.size() <= max_json_bytes && !may_hold_geojson(text)) {
+    return parse_body(text).map([](Json request) { return JobBody{std::move(request)}; });
+  }
+  TRY_ASSIGN(const JsonView whole, JsonView::of_object(text));
   std::string_view regions;
   std::string rest = "{";
-  for (auto member = whole->begin(); member != whole->end(); ++member) {
+  for (auto member = whole.begin(); member != whole.end(); ++member) {
     if (regions.empty() && (*member).is_object() &&
         (member.key().string() == "regions" || member.key().string() == "points")) {
       regions = (*member).text();
@@ -28,22 +53,18 @@ void parse_and_use(const UseJob& use, Call call, std::string text) {
     }
   }
   rest += '}';
-  if (rest.size() > max_json_bytes) {
-    return call.exchange->respond(problem_response(
-        413, fmt::format("Apart from its regions, a job may have {} bytes at most; send less.",
-                         max_json_bytes)));
-  }
-  const auto request = parse_body(rest);
-  if (!request) return call.refuse(request.error());
-  call.body = std::make_shared<const Json>(*request);
-  const size_t start = regions.empty() ? 0 : regions.data() - text.data();
-  const auto geojson = regions.empty() ? nullptr : cut_down(std::move(text), start, regions.size());
-  const bool may_repeat = geojson && call.exchange->head().idempotency_key;
-  const std::string hash = may_repeat ? std::to_string(checksum(*geojson)) : "";
-  call.run_in_turn([use, call, geojson, hash] { use(call, {geojson, hash}); });
+  if (rest.size() > max_json_bytes) return fail(too_long());
+  JobBody body;
+  TRY_ASSIGN(body.request, parse_body(rest));
+  if (regions.empty()) return body;
+  const size_t start = regions.data() - text.data();
+  body.geojson = cut_down(std::move(text), start, regions.size());
+  return body;
 }
 
-}  // namespace
+bool may_hold_geojson(std::string_view text) {
+  return text.find(R"("regions")") != text.npos || text.find(R"("points")") != text.npos;
+}
 
 void with_job_body(const Call& call, uint64_t most_bytes, const UseJob& use) {
   if (call.body) return use(call, {});

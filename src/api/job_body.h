@@ -5,6 +5,14 @@
 
 namespace patchcensus {
 
+[[nodiscard]] bool may_hold_geojson(std::string_view text);
+
+// A large body takes long, so this is not for the loop's thread.
+[[nodiscard]] Result<JobBody> parse_job_body(std::string text);
+
+// As problem_response, but with 413 for a body that parse_job_body found too long.
+[[nodiscard]] Response refusal_of_job(const Error& error);
+
 struct JobPolygons {
   SharedGeoJson geojson;  // Null unless the body holds some.
   std::string hash;       // Of those, if the request has an idempotency key.

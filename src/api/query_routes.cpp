@@ -1,6 +1,7 @@
 // POST /v1/query.
 #include "api/job_body.h"
 #include "api/routes.h"
+#include "regions/geojson.h"
 
 namespace patchcensus {
 namespace {
@@ -11,24 +12,32 @@ constexpr size_t max_visitor_bytes = 200;
 
 Response response_to(Result<std::string> answer) {
   if (answer) return {200, {{"Content-Type", "application/json"}}, std::move(*answer)};
-  Response refusal = problem_response(answer.error());
+  Response refusal = refusal_of_job(answer.error());
   if (refusal.status == 429) refusal.headers["Retry-After"] = "1";  // No queue is longer.
   return refusal;
 }
 
-void ask(const Call& call, const JobPolygons& polygons) {
-  Query query{call.caller, call.exchange->head().visitor, *call.body, polygons.geojson,
-              call.reserver()};
-  if (query.geojson ||
-      (query.request.is_object() && !query.request.value("regions", Json()).is_null())) {
-    name_region_field(query.request);
+Result<JobBody> parse_query(std::string text) {
+  TRY_ASSIGN(JobBody body, parse_job_body(std::move(text)));
+  if (body.geojson || !body.request.value("regions", Json()).is_null()) {
+    name_region_field(body.request);
   }
-  call.exchange->end_turn();  // From here on, the queries' own queue shares out the work.
-  const auto call_off = call.control().queries.ask(
-      std::move(query), [exchange = call.exchange](Result<std::string> answer) {
+  return body;
+}
+
+void ask(Control& control, const Caller& caller, const std::shared_ptr<MeteredExchange>& exchange,
+         std::string body, Duration waited) {
+  Query query{.caller = caller,
+              .visitor = exchange->head().visitor,
+              .body_checksum = checksum(body),
+              .reserve = std::bind_front(&MeteredExchange::reserve_in_all, exchange),
+              .waited = waited};
+  query.parse = [text = std::move(body)]() mutable { return parse_query(std::move(text)); };
+  const auto call_off =
+      control.queries.ask(std::move(query), [exchange](Result<std::string> answer) {
         exchange->respond(response_to(std::move(answer)));
       });
-  call.exchange->when_gone([&loop = call.context().loop, call_off] { loop.after({}, call_off); });
+  exchange->when_gone([&loop = control.context.loop, call_off] { loop.after({}, call_off); });
 }
 
 }  // namespace
@@ -40,7 +49,17 @@ void ask_query(const Call& call) {
          fmt::format("A Patchcensus-Visitor may have {} bytes at most; send a hash of it.",
                      max_visitor_bytes)});
   }
-  with_job_body(call, max_query_bytes, ask);
+  const bool is_large = call.exchange->head().content_bytes > max_json_bytes;
+  call.read_body(is_large ? max_query_bytes : max_json_bytes,
+                 is_large ? memory_per_geojson_byte : memory_per_json_byte,
+                 [&control = call.control(), caller = call.caller,
+                  exchange = call.exchange](std::string body) {
+                   Loop& loop = control.context.loop;
+                   loop.after({}, [&control, &loop, caller, exchange, body = std::move(body),
+                                   read = loop.now()]() mutable {
+                     ask(control, caller, exchange, std::move(body), loop.now() - read);
+                   });
+                 });
 }
 
 }  // namespace patchcensus

@@ -7,9 +7,10 @@ namespace {
 
 class RelayedExchange final : public Exchange {
  public:
-  RelayedExchange(RequestHead head, uint64_t request, std::weak_ptr<Connection> connection,
-                  std::shared_ptr<Mailbox> mailbox)
+  RelayedExchange(RequestHead head, std::optional<std::string> body, uint64_t request,
+                  std::weak_ptr<Connection> connection, std::shared_ptr<Mailbox> mailbox)
       : head_(std::move(head)),
+        body_(std::move(body)),
         request_(request),
         connection_(std::move(connection)),
         mailbox_(std::move(mailbox)) {}
@@ -33,6 +34,7 @@ class RelayedExchange final : public Exchange {
 
   void count_for(const std::string& user) override { relay(&Connection::count_for, user); }
   void read_body(uint64_t most_bytes, std::function<void(std::string)> then) override {
+    if (body_ && body_->size() <= most_bytes) return then(std::move(*body_));
     relay(&Connection::read_body, most_bytes, std::move(then));
   }
   void respond(Response response) override {
@@ -59,6 +61,7 @@ class RelayedExchange final : public Exchange {
   }
 
   RequestHead head_;
+  std::optional<std::string> body_;
   uint64_t request_;
   std::atomic<bool> answered_ = false;
   std::weak_ptr<Connection> connection_;
@@ -77,11 +80,11 @@ void Mailbox::shut() {
   post_ = nullptr;
 }
 
-SharedExchange relayed_exchange(RequestHead head, uint64_t request,
+SharedExchange relayed_exchange(RequestHead head, std::optional<std::string> body, uint64_t request,
                                 std::weak_ptr<Connection> connection,
                                 std::shared_ptr<Mailbox> mailbox) {
-  return std::make_shared<RelayedExchange>(std::move(head), request, std::move(connection),
-                                           std::move(mailbox));
+  return std::make_shared<RelayedExchange>(std::move(head), std::move(body), request,
+                                           std::move(connection), std::move(mailbox));
 }
 
 }  // namespace patchcensus

@@ -46,8 +46,9 @@ class Mailbox {
   Post post_;
 };
 
-// `request` counts the requests on that connection.
-[[nodiscard]] SharedExchange relayed_exchange(RequestHead head, uint64_t request,
+// `request` counts the requests on that connection. `body` is set if it has been read already.
+[[nodiscard]] SharedExchange relayed_exchange(RequestHead head, std::optional<std::string> body,
+                                              uint64_t request,
                                               std::weak_ptr<Connection> connection,
                                               std::shared_ptr<Mailbox> mailbox);
 

@@ -17,7 +17,7 @@ ApiRoute without_a_key(ApiRoute route) {
 
 std::span<const ApiRoute> api_routes() {
   static const std::vector<ApiRoute> all{
-      {"POST", "/v1/query", ask_query, Access::query, Body::json_with_regions},
+      {"POST", "/v1/query", ask_query, Access::query},
       {"POST", "/v1/jobs", submit_census, Access::submission, Body::json_with_regions},
       {"GET", "/v1/jobs", list_jobs},
       {"GET", "/v1/jobs/{id}", get_job},

@@ -19,6 +19,14 @@ constexpr Duration retry_pause = 20ms;
 constexpr size_t jobs_that_cost_a_poll_little = 200;
 constexpr Duration rest_per_further_job = 25us;
 
+// Reads that followed each other at once took a core of etcd for each node. So the more share one,
+// the longer they gather for the next.
+constexpr Duration rest_per_further_asker = 400us;
+constexpr Duration longest_rest_for_askers = 3ms;
+
+// With no more, a poll takes about as long as a probe.
+constexpr size_t keys_that_cost_a_poll_little = 1000;
+
 constexpr uint64_t own_removal_slots = 80;
 
 }  // namespace
@@ -39,15 +47,49 @@ void LedgerSession::start(Hooks hooks) {
 void LedgerSession::catch_up(Reply<> reply) {
   if (lost_) return reply(fail(*lost_));
   on_next_poll_.push_back(std::move(reply));
-  poll_once_rested();
+  catch_up_once_rested();
 }
 
-void LedgerSession::poll_once_rested() {
-  if (polling_ || loop_.now() >= rest_until_) return poll();
-  if (std::exchange(rests_after_poll_, polls_) == polls_) return;
-  loop_.after(rest_until_ - loop_.now(), [this, polls = polls_] {
-    if (polls == polls_) poll();
+void LedgerSession::catch_up_once_rested() {
+  if (polling_ || on_next_poll_.empty()) return;
+  if (loop_.now() >= rest_until_) {
+    const bool expects_news =
+        polls_with_news_ >= 3 && mirror_.key_count() <= keys_that_cost_a_poll_little;
+    return expects_news || mirror_.is_known_to_lag() || unanswered_since_ ? poll() : probe();
+  }
+  if (std::exchange(is_resting_, true)) return;
+  loop_.after(rest_until_ - loop_.now(), [this] {
+    is_resting_ = false;
+    catch_up_once_rested();
   });
+}
+
+// The regular polls go on beside probes, and send the heartbeats. A poll also deals with any error.
+void LedgerSession::probe() {
+  polling_ = true;
+  unanswered_since_ = loop_.now();
+  on_this_poll_ = std::exchange(on_next_poll_, {});
+  offload_for(
+      loop_, [this] { return key_value_.transact({.reads = {{.key = keys::clock}}}); },
+      [this](const Result<Answer>& answer) {
+        const bool is_current = answer && mirror_.is_current_at(*answer);
+        if (is_current) {
+          polls_with_news_ = 0;
+          end_round();
+        }
+        polling_ = false;
+        is_current && !is_poll_due_ ? catch_up_once_rested() : poll();
+      });
+}
+
+void LedgerSession::end_round() {
+  unanswered_since_.reset();
+  const auto further_jobs = static_cast<int64_t>(
+      std::max(live().pending.size(), jobs_that_cost_a_poll_little) - jobs_that_cost_a_poll_little);
+  const Duration for_askers = rest_per_further_asker * (std::ssize(on_this_poll_) - 1);
+  rest_until_ = loop_.now() + std::max(std::min(further_jobs * rest_per_further_job, poll_every_),
+                                       std::min(for_askers, longest_rest_for_askers));
+  for (const auto& reply : std::exchange(on_this_poll_, {})) reply({});
 }
 
 void LedgerSession::catch_up_unhurried(Reply<> reply) {
@@ -61,6 +103,7 @@ void LedgerSession::catch_up_unhurried(Reply<> reply) {
 }
 
 void LedgerSession::poll() {
+  is_poll_due_ = polling_;
   if (polling_) return;
   polling_ = true;
   ++polls_;
@@ -83,12 +126,13 @@ void LedgerSession::poll() {
 }
 
 void LedgerSession::on_poll_answer(const Result<Answer>& answer) {
+  const Revision before = mirror_.revision();
   const bool current = answer && mirror_.take_poll(*answer);
   if (current) {
     if (std::exchange(lost_, std::nullopt)) spdlog::info("The ledger answers again.");
-    unanswered_since_.reset();
+    polls_with_news_ = mirror_.revision() == before ? 0 : std::min(polls_with_news_ + 1, 3);
     hooks_.on_poll();
-    for (const auto& reply : std::exchange(on_this_poll_, {})) reply({});
+    end_round();
   } else if (!answer && loop_.now() - *unanswered_since_ > patience) {
     if (!lost_) spdlog::warn("The ledger does not answer: {}", answer.error().message);
     lost_ = Error{Problem::unavailable,
@@ -100,12 +144,9 @@ void LedgerSession::on_poll_answer(const Result<Answer>& answer) {
     hooks_.on_lost(*lost_);
   }
   polling_ = false;
-  const auto further_jobs = static_cast<int64_t>(
-      std::max(live().pending.size(), jobs_that_cost_a_poll_little) - jobs_that_cost_a_poll_little);
-  rest_until_ = loop_.now() + std::min(further_jobs * rest_per_further_job, poll_every_);
   if (answer && !current) return poll();
-  if (answer && !on_next_poll_.empty()) return poll_once_rested();
   poll_later();
+  if (answer) catch_up_once_rested();
 }
 
 // A client who waits here for another node's job learns of its end from a poll. So they come

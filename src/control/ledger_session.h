@@ -2,7 +2,9 @@
 //
 // It polls the live records into a mirror. To read linearizably is to wait for a poll that left
 // after the question came (catch_up), and then to look at the mirror. All who ask meanwhile share
-// that poll, so a thousand clients cost etcd no more than one.
+// that poll, so a thousand clients cost etcd no more than one. A poll takes etcd longer the more
+// records there are, so they first *probe*: they read one key, and poll only if the ledger's
+// revision has moved (journal/query-path.md).
 #pragma once
 
 #include <functional>
@@ -74,7 +76,9 @@ class LedgerSession {
   [[nodiscard]] Batcher::Send sender_through(Gate& gate);
   void use_own_removal_slots(Transaction& transaction);
   void poll();
-  void poll_once_rested();
+  void catch_up_once_rested();
+  void probe();
+  void end_round();
   void on_poll_answer(const Result<Answer>& answer);
   void poll_later();
   [[nodiscard]] Duration pause_before_poll() const;
@@ -96,13 +100,15 @@ class LedgerSession {
   Hooks hooks_;
   Mirror mirror_;
 
-  bool polling_ = false;
+  bool polling_ = false;      // Or probing.
+  int polls_with_news_ = 0;   // In a row.
+  bool is_poll_due_ = false;  // As soon as the probe is back.
   uint64_t polls_ = 0;
   std::vector<Reply<>> on_this_poll_;
   std::vector<Reply<>> on_next_poll_;
   Instant poll_left_;
   Instant rest_until_;
-  uint64_t rests_after_poll_ = 0;  // A timer is set to end the rest after this one.
+  bool is_resting_ = false;  // A timer is set to end the rest.
   std::vector<Reply<>> unhurried_;
   std::optional<Instant> unanswered_since_;
   std::optional<Error> lost_;

@@ -37,7 +37,7 @@ bool found_the_same(const Answer& first, const Answer& second) {
 
 // Returns a revision that both have reached.
 Result<Revision> compare(const EtcdGateway& first, const EtcdGateway& second,
-                         const Transaction& transaction, const Answer& answer,
+                         const Transaction& transaction, Answer& answer,
                          std::future<Result<Answer>> early_answer, milliseconds timeout) {
   const Transaction reads{.reads = answer.held ? transaction.reads : transaction.reads_otherwise};
   // A write is checked at its own revision. A read is checked against the newest, because a member
@@ -47,6 +47,7 @@ Result<Revision> compare(const EtcdGateway& first, const EtcdGateway& second,
              early_answer.valid()
                  ? early_answer.get()
                  : read_from(second, reads, wrote ? answer.revision : absent, timeout));
+  answer.was_overtaken |= other.revision != answer.revision;
   if (found_the_same(answer, other)) return std::min(answer.revision, other.revision);
   // A write may have come in between, so the member that answered earlier is asked again.
   if (!wrote && other.revision != answer.revision) {

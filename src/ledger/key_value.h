@@ -76,6 +76,7 @@ struct Answer {
   std::vector<std::vector<Entry>> found;  // One list for each read of the branch taken.
   std::vector<uint64_t> counts;  // For each, its keys regardless of `limit` and `written_after`.
   uint64_t generation = 0;       // Of the ledger (witness.h). Revisions count only within one.
+  bool was_overtaken = false;    // A member that confirmed it was at another revision.
 };
 
 // Blocks, for a bounded time. May be called from many threads at once.

@@ -86,8 +86,10 @@ Result<> LiveRecords::check_readable(const std::string& key) const {
 
 std::shared_ptr<const LiveRecords> LiveRecords::names() const {
   if (!copy_of_names) {
-    copy_of_names = std::make_shared<const LiveRecords>(LiveRecords{
-        .maps = maps, .region_sets = region_sets, .generation = generation, .undecodable = undecodable});
+    copy_of_names = std::make_shared<const LiveRecords>(LiveRecords{.maps = maps,
+                                                                    .region_sets = region_sets,
+                                                                    .generation = generation,
+                                                                    .undecodable = undecodable});
   }
   return copy_of_names;
 }

@@ -36,6 +36,14 @@ class Mirror {
   // this node. If false, poll again.
   [[nodiscard]] bool take_poll(const Answer& answer);
 
+  // Whether any read's answer shows that nothing has been written since the last poll.
+  [[nodiscard]] bool is_current_at(const Answer& answer) const {
+    return !start_afresh_ && !answer.was_overtaken && answer.revision == revision_ &&
+           answer.generation == records_.generation;
+  }
+  [[nodiscard]] bool is_known_to_lag() const { return start_afresh_ || !own_writes_.empty(); }
+  [[nodiscard]] size_t key_count() const { return polled_.size(); }
+
   void take_own_write(const Transaction& transaction, const Answer& answer);
 
  private:

@@ -68,7 +68,7 @@ def test_a_query_a_job_and_one_machine_give_the_same(cluster, job):
 
 def test_a_small_query_is_one_task_and_a_costly_one_is_cut(cluster):
     assert answer(query(cluster, {"raster": YEARS[:2], "window": [0, 0, 300, 300]}))["run"]["tasks"] == 1
-    assert answer(query(cluster, {"raster": YEARS[0], "tile": 4}))["run"]["tasks"] > 3
+    assert answer(query(cluster, {"raster": YEARS[0], "tile": 4, "no_reuse": True}))["run"]["tasks"] > 3
 
 
 @pytest.mark.parametrize("job", [[], ["--regions", "REGIONS"], ["--grid", "20"]], ids=" ".join)
@@ -183,7 +183,7 @@ def test_a_crowd_is_answered_or_refused_and_a_light_visitor_is_served(new_cluste
     cluster = new_cluster("--set", "worker_cores=1", workers=1)
     assert cluster.wait(cluster.submit_synth("land", size=(4096, 4096)))["state"] == "done"
     portal = new_user(cluster, "portal")
-    heavy = {"raster": "land", "edge_depth": 1, "window": [0, 0, 3500, 3500]}
+    heavy = {"raster": "land", "edge_depth": 1, "window": [0, 0, 3500, 3500], "no_reuse": True}
     expected = answer(query(cluster, heavy))["digest"]
 
     def ask(visitor, body):

@@ -197,8 +197,8 @@ void Clients::query() {
   const Request& request = judge_.enter(draw_query(++requests_, fleet_.scenario.map, dice_));
   const auto refusals = std::make_shared<uint32_t>();
   const auto question = [=, this, &request](const Try& call) {
-    Query asked{call.caller, fmt::format("visitor-{}", dice_.below(2)), 
-                [&request] { return QueryBody{request.body, request.geojson}; }};
+    Query asked{call.caller, fmt::format("visitor-{}", dice_.below(2)),
+                [&request] { return JobBody{request.body, request.geojson}; }};
     const auto is_open = std::make_shared<bool>(true);
     const auto call_off = call.control.queries.ask(
         std::move(asked),

@@ -30,8 +30,8 @@ constexpr uint64_t copies_of_result = 3;
 // Remembering takes a copy, on the loop's thread.
 constexpr uint64_t most_remembered_bytes_of_piece = 4 << 20;
 
-constexpr std::array counts_of_effort{"cache_misses",     "reused_cells",    "tasks", "retries",
-                                      "store_bytes_read", "cache_bytes_read"};
+constexpr std::array counts_of_effort{"cache_misses", "reused_cells",     "tasks",
+                                      "retries",      "store_bytes_read", "cache_bytes_read"};
 
 QueryQueue::Limits limits_of_large(uint32_t live_cores) {
   const uint64_t cores = std::max(live_cores, 1U);
@@ -75,7 +75,12 @@ void reply_if_over(Answers::Gathering& gathering) {
   if (!fits || gathering.layers_left == 0) reply_to(gathering, fits);
 }
 
-Result<> check_has_layers(const Outcome& outcome, size_t layers) {
+Result<> check_has_layers(Outcome& outcome, size_t layers) {
+  if (outcome.layers.empty())
+    outcome.layers = {as_layer(outcome.document, outcome.entries.count())};
+  if (outcome.entries.count() > 0) {
+    TRY_ASSIGN(outcome.entry_texts, std::exchange(outcome.entries, {}).inline_texts());
+  }
   size_t entries = 0;
   for (const LayerResult& layer : outcome.layers) entries += layer.regions;
   if (outcome.layers.size() == layers && outcome.entry_texts.size() == entries) return {};
@@ -91,7 +96,11 @@ struct Answers::Piece : QueryPiece, std::enable_shared_from_this<Piece> {
   }
   Piece(const Piece&) = delete;
   Piece& operator=(const Piece&) = delete;
-  ~Piece() { answers.withdraw(*this); }
+  ~Piece() {
+    if (is_over) return;
+    answers.withdraw(*this);
+    if (!id.empty()) answers.context_.runner.stop(id);
+  }
 
   [[nodiscard]] const LayerPlan& layer(size_t number) const { return plan->layers[layers[number]]; }
 
@@ -105,7 +114,8 @@ struct Answers::Piece : QueryPiece, std::enable_shared_from_this<Piece> {
 
 Answers::Answers(Context& context)
     : context_(context),
-      small_(context.loop, {1s, 150ms}, [this] { return limits_of_small(context_.runner.cores()); }),
+      small_(context.loop, {1s, 150ms},
+             [this] { return limits_of_small(context_.runner.cores()); }),
       large_(context.loop, {5s, 2s}, [this] { return limits_of_large(context_.runner.cores()); }),
       remembered_(context.settings.request_memory_bytes / 8) {}
 
@@ -189,10 +199,9 @@ void Answers::start(const std::shared_ptr<Piece>& piece) {
 }
 
 void Answers::withdraw(Piece& piece) {
-  if (std::exchange(piece.is_over, true)) return;
+  piece.is_over = true;
   --pieces_;
   piece.ticket.reset();
-  if (!piece.id.empty()) context_.runner.stop(piece.id);
   for (size_t number = 0; number < piece.layers.size(); ++number) {
     const auto found = in_flight_.find(piece.layer(number).key);
     if (found != in_flight_.end() && found->second.piece == &piece) in_flight_.erase(found);

@@ -59,21 +59,21 @@ Error crashed_this_node(const ControlSettings& settings) {
 // Another thread has it to itself while it runs.
 struct Queries::Preparation {
   std::string account;
-  std::function<Result<QueryBody>()> parse;
+  std::function<Result<JobBody>()> parse;
   Reserve reserve;
   std::shared_ptr<const LiveRecords> names;
   std::optional<JobRecord> earlier;
 
   // As far as it has got. Without an error or a plan, it needs the job that the request names.
-  std::shared_ptr<const QueryBody> body;
+  std::shared_ptr<const JobBody> body;
   std::shared_ptr<const Placing> placing;
   std::shared_ptr<const QueryPlan> plan;
   Result<> outcome;
 
   Result<> run(Placer& placer, uint64_t tiny_cells) {
     if (!body) {
-      TRY_ASSIGN(QueryBody parsed, std::exchange(parse, nullptr)());
-      body = std::make_shared<const QueryBody>(std::move(parsed));
+      TRY_ASSIGN(JobBody parsed, std::exchange(parse, nullptr)());
+      body = std::make_shared<const JobBody>(std::move(parsed));
     }
     if (!body->geojson && !earlier && job_with_regions(body->request)) return {};
     TRY_ASSIGN(Placing found,
@@ -92,7 +92,7 @@ struct Queries::Asked : Query {
   Instant came;
   Reply<std::string> reply;
   int tries = 0;
-  std::shared_ptr<const QueryBody> body;
+  std::shared_ptr<const JobBody> body;
 
   // Of the present try.
   std::shared_ptr<void> place_while_preparing;
@@ -183,17 +183,17 @@ void Queries::prepare(Asked& asked, std::optional<JobRecord> earlier) {
                   context_.live().names(), std::move(earlier), asked.body});
   // A query that is called off must not keep its body in the gate's queue.
   asked.preparation = step;
-  gate_.offload_or_give_up(
-      asked.caller.user,
-      for_job(asked.name(),
-              [wanted = std::weak_ptr(step), placer = placer_,
-               tiny_cells = context_.settings.tiny_job_cells] {
-                if (const auto still = wanted.lock()) still->outcome = still->run(*placer, tiny_cells);
-                return Result<>();
-              }),
-      for_this_try(asked, [this](Asked& same, const Result<>& returned) {
-        returned ? on_prepared(same) : end(same, fail(returned.error()));
-      }));
+  gate_.offload_or_give_up(asked.caller.user,
+                           for_job(asked.name(),
+                                   [wanted = std::weak_ptr(step), placer = placer_,
+                                    tiny_cells = context_.settings.tiny_job_cells] {
+                                     if (const auto still = wanted.lock())
+                                       still->outcome = still->run(*placer, tiny_cells);
+                                     return Result<>();
+                                   }),
+                           for_this_try(asked, [this](Asked& same, const Result<>& returned) {
+                             returned ? on_prepared(same) : end(same, fail(returned.error()));
+                           }));
 }
 
 void Queries::on_prepared(Asked& asked) {
@@ -229,13 +229,11 @@ void Queries::write_answer(Asked& asked) {
   if (is_quick_to_write(all)) {
     return end(asked, text_of(asked.placing->resolved, all.layers, all.run));
   }
-  gate_.offload(asked.caller.user,
-                for_job(asked.name(), [placing = asked.placing, layers = all.layers, run = all.run] {
-                  return text_of(placing->resolved, layers, run);
-                }),
-                for_this_try(asked, [this](Asked& same, std::string text) {
-                  end(same, std::move(text));
-                }));
+  gate_.offload(
+      asked.caller.user,
+      for_job(asked.name(), [placing = asked.placing, layers = all.layers,
+                             run = all.run] { return text_of(placing->resolved, layers, run); }),
+      for_this_try(asked, [this](Asked& same, std::string text) { end(same, std::move(text)); }));
 }
 
 // A purge can remove a map before this node has heard that it was deleted.

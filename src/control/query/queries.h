@@ -17,7 +17,7 @@
 
 namespace patchcensus {
 
-struct QueryBody {
+struct JobBody {
   Json request;           // The body of a job.
   SharedGeoJson geojson;  // Its polygons, if it had them inline.
 };
@@ -25,8 +25,8 @@ struct QueryBody {
 struct Query {
   Caller caller;
   std::string visitor;
-  std::function<Result<QueryBody>()> parse;  // Called once, on a thread that may block.
-  uint64_t body_checksum = 0;                // By which one that has crashed a node is known again.
+  std::function<Result<JobBody>()> parse;  // Called once, on a thread that may block.
+  uint64_t body_checksum = 0;              // By which one that has crashed a node is known again.
   Reserve reserve = reserve_nothing;
   Duration waited{};  // For the loop's thread, before it was asked.
 };
@@ -75,7 +75,7 @@ class Queries {
   Answers answers_{context_};
   WaitLimit wait_to_prepare_;
   std::map<std::string, std::list<Instant>> preparing_;  // By account: since when each has been.
-  std::map<std::string, Ban> banned_;  // By Asked::name.
+  std::map<std::string, Ban> banned_;                    // By Asked::name.
   bool is_sweep_due_ = false;
   uint64_t asked_so_far_ = 0;
   std::map<uint64_t, std::shared_ptr<Asked>> unanswered_;

@@ -125,9 +125,9 @@ Result<QueryPlan> plan_query(const std::string& account,
     cost += std::min(plan.layers.back().cost, 64 * max_cost);
   }
   if (cost > max_cost) return too_costly(cost, max_cost, "a query");
-  plan.is_small = cost <= (std::ranges::any_of(plan.layers, &LayerPlan::is_large)
-                               ? little_cost
-                               : most_cost_of_small_query);
+  plan.is_small =
+      cost <= (std::ranges::any_of(plan.layers, &LayerPlan::is_large) ? little_cost
+                                                                      : most_cost_of_small_query);
   if (may_reuse(resolved.job)) add_keys(plan);
   return plan;
 }

@@ -43,9 +43,9 @@ uint64_t QueryQueue::cost_ahead_of(const Asker& asker, const Limits& limits) con
     const uint64_t most = limits.turn + (visitor == turns.end() ? 0 : visitor->waiting_cost);
     for (const Visitor& each : turns) in_account += std::min(each.waiting_cost, most);
   }
-  uint64_t in_all = 0;
+  uint64_t in_all = in_account;
   for (const auto& [name, account] : accounts_) {
-    in_all += std::min(account.waiting_cost, in_account + limits.turn);
+    if (name != asker.account) in_all += std::min(account.waiting_cost, in_account + limits.turn);
   }
   return in_all;
 }

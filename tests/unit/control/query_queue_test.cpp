@@ -37,7 +37,8 @@ class QueryQueueTest : public testing::Test, Loop {
 
   Instant now_;
   std::vector<std::function<void()>> due_;
-  QueryQueue queue_{*this, [] { return QueryQueue::Limits{1s, /*cost=*/100, /*places=*/1}; }};
+  QueryQueue::Limits limits_{.per_second = 100};
+  QueryQueue queue_{*this, {1s, 200ms}, [this] { return limits_; }};
   std::vector<std::string> started_;
   std::map<std::string, QueryQueue::Ticket> tickets_;
 };
@@ -47,9 +48,9 @@ TEST_F(QueryQueueTest, VisitorsTakeTurnsAndAccountsDoNotWaitForEachOther) {
   enter("bob", "b1");
   enter("", "lender's", 1, "lender");
   settle();
-  EXPECT_THAT(started_, ElementsAre("lender's", "a1"));
+  EXPECT_THAT(started_, ElementsAre("a1", "lender's"));
   for (const char* piece : {"a1", "b1", "a2"}) finish(piece);
-  EXPECT_THAT(started_, ElementsAre("lender's", "a1", "b1", "a2", "a3"));
+  EXPECT_THAT(started_, ElementsAre("a1", "lender's", "b1", "a2", "a3"));
 }
 
 TEST_F(QueryQueueTest, APieceThatIsCalledOffNeverStarts) {
@@ -61,6 +62,7 @@ TEST_F(QueryQueueTest, APieceThatIsCalledOffNeverStarts) {
 }
 
 TEST_F(QueryQueueTest, ABusyVisitorIsRefusedBeforeTheOthers) {
+  limits_.turn = 8;
   enter("robot", "r", 150);
   enter("ann", "a", 5);
   EXPECT_FALSE(has_room("robot"));
@@ -82,6 +84,27 @@ TEST_F(QueryQueueTest, ALongWaitRefusesWhateverTheEstimatesSay) {
   EXPECT_FALSE(has_room("cy"));
   finish("a");
   EXPECT_TRUE(has_room("cy"));
+}
+
+TEST_F(QueryQueueTest, AfterARefusalTheQueueStaysShortUntilTheOverloadHasEnded) {
+  enter("ann", "half a second", 50);
+  EXPECT_TRUE(has_room("ann"));
+  enter("ann", "a second", 100);
+  EXPECT_FALSE(has_room("ann"));
+  tickets_.erase("a second");
+  EXPECT_FALSE(has_room("ann"));
+  now_ += 3s;
+  EXPECT_TRUE(has_room("ann"));
+}
+
+TEST_F(QueryQueueTest, ManyAccountsTogetherCannotFloodTheWorkers) {
+  limits_.room = 10;
+  for (int i = 0; i < 200; ++i) enter("", std::to_string(i), 1, std::to_string(i));
+  settle();
+  EXPECT_EQ(started_.size(), 10);
+  EXPECT_FALSE(has_room("", "newcomer"));
+  finish("0");
+  EXPECT_EQ(started_.back(), "10");
 }
 
 }  // namespace
