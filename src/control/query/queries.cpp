@@ -79,6 +79,7 @@ struct Queries::Preparation {
     TRY_ASSIGN(Placing found,
                placing_for(*names, body->request, body->geojson, std::move(earlier)));
     TRY(check_is_a_query(found.resolved.job));
+    found.shapes = body->shapes;
     placing = std::make_shared<const Placing>(std::move(found));
     TRY_ASSIGN(const auto placed, placer.place(*placing, reserve));
     TRY_ASSIGN(QueryPlan made, plan_query(account, placing, placed, tiny_cells));

@@ -20,6 +20,7 @@ namespace patchcensus {
 struct JobBody {
   Json request;           // The body of a job.
   SharedGeoJson geojson;  // Its polygons, if it had them inline.
+  SentShapes shapes;
 };
 
 struct Query {

@@ -1,6 +1,7 @@
 #include "control/query/query_plan.h"
 
 #include "analyses/layer_orders.h"
+#include "analyses/request_tail.h"
 #include "census/reuse.h"
 #include "cluster/messages.h"
 #include "net/sha256.h"
@@ -53,7 +54,7 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   const uint64_t fixed = cost_of_a_layer + cost_of_a_tile * tiles_of_work(extent);
 
   Order order{.kind = analysis_of(job).name,
-              .request = resolved.request,
+              .request = with_tail(resolved.request, placed.front().request_tail),
               .user = account,
               .needs_usual_leaves = true,
               .form = OrderForm::whole_query,
@@ -67,7 +68,8 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   if (is_worth_cutting && has_one_pass && has_one_pass(job)) {
     order.form = OrderForm::query_in_parts;
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
-    const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid;
+    const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid &&
+                            !job.request.contains("barriers") && !job.request.contains("mask");
     if (is_indexed) cost = fixed + std::max(at_borders, of_cells / cells_over_index);
   } else if (cost > max_cost_on_one_worker) {
     return too_costly(cost, max_cost_on_one_worker, "a query that takes several passes");
