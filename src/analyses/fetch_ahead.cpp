@@ -34,7 +34,8 @@ void add_missing(const std::shared_ptr<const PackedMap>& map, const Rect& rect,
 }  // namespace
 
 void fetch_ahead(Workloads& workloads, const Order& order, const Rect& rect) {
-  if (order.form == OrderForm::job || !workloads.store().is_remote()) return;
+  const Store& store = workloads.store();
+  if (order.form == OrderForm::job || store.puts_at_once() == 1 || !store.is_remote()) return;
   const std::vector<std::string> folders = folders_of_pass(order);
   std::vector<std::string> closed;
   std::ranges::copy_if(folders, std::back_inserter(closed),
