@@ -13,6 +13,7 @@ struct Sinks {
   decltype(RegionHooks::patches) patches;
   decltype(RegionHooks::batches) batches;
   EntrySink entries;
+  std::function<void(std::string)> numbers;  // Of a ReportInHalves. The document then has the rest.
 };
 
 inline constexpr const char* patches_output = "patches";

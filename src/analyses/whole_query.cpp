@@ -27,8 +27,13 @@ class WholeQuery final : public Workload {
     Writer out;
     for (size_t layer = 0; layer < layers_; ++layer) {
       TRY_ASSIGN(Inputs inputs, layer == 0 ? first_ : open_layer_(layer));
+      std::string numbers;
+      if (analysis_of(inputs.job).name == census_kind) {
+        inputs.sinks.numbers = [&](std::string text) { numbers = std::move(text); };
+      }
       TRY_ASSIGN(ResultDocument result, run_locally(std::move(inputs), /*threads=*/1, watch));
-      const LayerResult text = as_layer(std::move(result.json), result.regions.size());
+      const LayerResult text =
+          as_layer(std::move(result.json), result.regions.size(), std::move(numbers));
       out.text(text.document);
       out.text(text.run);
       out.number(text.regions);

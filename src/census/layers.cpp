@@ -39,10 +39,12 @@ std::string run_of(std::span<const LayerName> names, std::span<const LayerResult
 
 }  // namespace
 
-LayerResult as_layer(Json document, size_t regions) {
-  std::string run = on_one_line(document.value("run", Json::object()));
+LayerResult as_layer(Json document, size_t regions, std::string numbers) {
+  std::string run = document.contains("run") ? on_one_line(document["run"]) : "{}";
   document.erase("run");
-  return {on_one_line(document), std::move(run), regions};
+  if (numbers.empty()) return {on_one_line(document), std::move(run), regions};
+  numbers.insert(numbers.size() - 1, members_of(on_one_line(document)));
+  return {std::move(numbers), std::move(run), regions};
 }
 
 std::string document_of_layers(std::span<const LayerName> names,

@@ -21,7 +21,8 @@ struct LayerResult {
   size_t regions = 0;
 };
 
-[[nodiscard]] LayerResult as_layer(Json document, size_t regions);
+// `numbers` are those of a ReportInHalves, if the document is only its rest.
+[[nodiscard]] LayerResult as_layer(Json document, size_t regions, std::string numbers = "");
 
 struct LayerName {
   std::string name;

@@ -24,7 +24,17 @@ constexpr std::string_view classes_opening = R"(,"classes":[)";
 using Text = fmt::basic_memory_buffer<char, 32'768>;
 
 void append(std::string_view more, Text& text) {
-  text.append(more);
+  const size_t end = text.size();
+  text.resize(end + more.size());
+  std::ranges::copy(more, text.data() + end);
+}
+
+// For a few keys and up to four numbers, which are written without checking for room.
+void append_short(Text& text, const auto& format, auto... numbers) {
+  constexpr size_t most_bytes = 256;
+  static_assert(sizeof...(numbers) <= 4 && (std::is_arithmetic_v<decltype(numbers)> && ...));
+  text.reserve(text.size() + most_bytes);
+  text.resize(fmt::format_to(text.end(), format, numbers...) - text.data());
 }
 
 std::string in_quotes(const std::string& text) {
@@ -34,8 +44,9 @@ std::string in_quotes(const std::string& text) {
 
 // The fewest digits that read back as `value`, and never in the form of an integer.
 void append_real(double value, Text& text) {
+  if (!std::isfinite(value)) return append("null", text);
   const size_t start = text.size();
-  fmt::format_to(fmt::appender(text), FMT_COMPILE("{}"), value);
+  append_short(text, FMT_COMPILE("{}"), value);
   if (value != std::trunc(value)) return;
   if (std::find(&text[start], text.end(), 'e') == text.end()) append(".0", text);
 }
@@ -52,46 +63,53 @@ void append_metrics(const Subject& subject, const Landscape& land,
     if (!value) {
       append("null", text);
     } else if (metric->is_count) {
-      fmt::format_to(fmt::appender(text), FMT_COMPILE("{}"), static_cast<uint64_t>(*value));
+      append_short(text, FMT_COMPILE("{}"), static_cast<uint64_t>(*value));
     } else {
       append_real(*value, text);
     }
   }
 }
 
-Json histogram_of(const ClassTotals& totals) {
-  Json bins = Json::array();
+void append_histogram(const ClassTotals& totals, Text& text) {
+  append(R"(,"histogram":[)", text);
   for (size_t i = 0; i < totals.histogram.size(); ++i) {
-    bins.push_back({{"min_cells", uint64_t{1} << i},
-                    {"max_cells", (uint64_t{2} << i) - 1},
-                    {"patches", totals.histogram[i].patches},
-                    {"cells", totals.histogram[i].cells}});
+    if (i > 0) append(",", text);
+    append_short(text, FMT_COMPILE(R"({{"min_cells":{},"max_cells":{},"patches":{},"cells":{}}})"),
+                 uint64_t{1} << i, (uint64_t{2} << i) - 1, totals.histogram[i].patches,
+                 totals.histogram[i].cells);
   }
-  return bins;
+  append("]", text);
 }
 
-Json largest_of(const ClassTotals& totals, const Job& job, const MapInfo& map) {
-  Json patches = Json::array();
-  for (const Patch& patch : totals.largest) {
+void append_largest(const ClassTotals& totals, const Job& job, const MapInfo& map, Text& text) {
+  const auto member = [&](std::string_view opening, double value) {
+    append(opening, text);
+    append_real(value, text);
+  };
+  const auto hectares = [&](Uint128 size) {
+    return map.cell.gives_areas() ? area_ha(map.cell, size) : undefined;
+  };
+  append(R"(,"largest_patches":[)", text);
+  for (size_t i = 0; i < totals.largest.size(); ++i) {
+    const Patch& patch = totals.largest[i];
     const auto [x, y] = map.centre_of(col_of(patch.first), row_of(patch.first));
-    const auto hectares = [&](Uint128 size) {
-      return map.cell.gives_areas() ? Json(area_ha(map.cell, size)) : Json();
-    };
-    patches.push_back(
-        {{"class", patch.code},
-         {"row", row_of(patch.first)},
-         {"col", col_of(patch.first)},
-         {"x", x},
-         {"y", y},
-         {"cells", patch.area_cells},
-         {"faces", patch.perimeter_faces},
-         {"area_ha", hectares(patch.size())},
-         {"perimeter_m", map.cell.gives_lengths() ? Json(perimeter_m(map.cell, patch)) : Json()}});
-    if (job.edge_depth == 0) continue;
-    patches.back()["core_ha"] = hectares(patch.core_size);
-    patches.back()["cores"] = patch.cores;
+    if (i > 0) append(",", text);
+    append_short(text, FMT_COMPILE(R"({{"class":{},"row":{},"col":{})"), patch.code,
+                 row_of(patch.first), col_of(patch.first));
+    member(R"(,"x":)", x);
+    member(R"(,"y":)", y);
+    append_short(text, FMT_COMPILE(R"(,"cells":{},"faces":{})"), patch.area_cells,
+                 patch.perimeter_faces);
+    member(R"(,"area_ha":)", hectares(patch.size()));
+    member(R"(,"perimeter_m":)",
+           map.cell.gives_lengths() ? perimeter_m(map.cell, patch) : undefined);
+    if (job.edge_depth > 0) {
+      member(R"(,"core_ha":)", hectares(patch.core_size));
+      append_short(text, FMT_COMPILE(R"(,"cores":{})"), patch.cores);
+    }
+    append("}", text);
   }
-  return patches;
+  append("]", text);
 }
 
 struct Layout {
@@ -109,7 +127,7 @@ void append_member(std::string_view key, std::string_view value, Text& text) {
 void describe(const Subject& subject, const Landscape& land, const Layout& layout, Text& text) {
   append("{", text);
   if (subject.code) {
-    fmt::format_to(fmt::appender(text), FMT_COMPILE("\"class\":{}"), *subject.code);
+    append_short(text, FMT_COMPILE("\"class\":{}"), *subject.code);
     const auto entry = layout.styles.find(*subject.code);
     const ClassStyle* style = entry == layout.styles.end() ? nullptr : &entry->second;
     if (style && !style->name.empty()) append_member("name", in_quotes(style->name), text);
@@ -117,16 +135,15 @@ void describe(const Subject& subject, const Landscape& land, const Layout& layou
     append(",", text);
   }
   const ClassTotals& totals = subject.totals;
-  fmt::format_to(fmt::appender(text),
-                 FMT_COMPILE(R"("patches":{},"cells":{},"faces":{},"largest":{},"metrics":{{)"),
-                 totals.patches, totals.cells, totals.faces,
-                 totals.largest.empty() ? 0 : totals.largest.front().area_cells);
+  append_short(text, FMT_COMPILE(R"("patches":{},"cells":{},"faces":{},"largest":{},"metrics":{{)"),
+               totals.patches, totals.cells, totals.faces,
+               totals.largest.empty() ? 0 : totals.largest.front().area_cells);
   append_metrics(subject, land, layout.metrics, text);
   append("}", text);
   if (!subject.code) append_member("background_cells", fmt::to_string(land.background_cells), text);
   if (layout.in_detail) {
-    append_member("histogram", on_one_line(histogram_of(totals)), text);
-    append_member("largest_patches", on_one_line(largest_of(totals, layout.job, layout.map)), text);
+    append_histogram(totals, text);
+    append_largest(totals, layout.job, layout.map, text);
   }
   append("}", text);
 }
@@ -162,9 +179,10 @@ std::vector<std::string> warnings_about_nulls(const Landscape& land) {
 }
 
 // A JSON object that begins with `opening`. It is written as text, since for thousands of regions
-// a tree of values would cost more than their census.
+// a tree of values would cost more than their census. Its warnings go to `document`, if there is
+// one.
 std::string landscape_text(std::string_view opening, const Totals& totals, uint64_t cells,
-                           const Layout& layout) {
+                           const Layout& layout, Json* document = nullptr) {
   const Landscape land(totals, layout.job.size_metrics(layout.map), layout.job.metric_options);
   Text text;
   fmt::format_to(fmt::appender(text), R"({}"digest":"{:016x}","left_out":)", opening,
@@ -178,7 +196,11 @@ std::string landscape_text(std::string_view opening, const Totals& totals, uint6
   describe(land.whole, land, layout, text);
   std::vector<std::string> warnings = warnings_about_clumpy(land, layout);
   std::ranges::move(warnings_about_nulls(land), std::back_inserter(warnings));
-  if (!warnings.empty()) append_member("warnings", on_one_line(warnings), text);
+  if (document != nullptr) {
+    add_warnings(warnings, *document);
+  } else if (!warnings.empty()) {
+    append_member("warnings", on_one_line(warnings), text);
+  }
   append(classes_opening, text);
   for (const Subject& each : land.classes) {
     if (&each != land.classes.data()) append(",", text);
@@ -186,6 +208,13 @@ std::string landscape_text(std::string_view opening, const Totals& totals, uint6
   }
   append("]}", text);
   return fmt::to_string(text);
+}
+
+// An object that outgrows its room copies its members, with all that they hold.
+Json object_with_room() {
+  Json::object_t members;
+  members.reserve(8);
+  return members;
 }
 
 }  // namespace
@@ -206,15 +235,29 @@ void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   if (auto sizes = warning_about_sizes(job, map); !sizes.empty()) add_warnings({sizes}, json);
   add_warnings(job.warnings, json);
   add_warnings(job.measures.warnings, json);
-  json["run"] = {{"job", as_run(job)}, {"map", how_cells_were_read(map)}};
-  json["run"]["map"].update({{"transform", map.transform}, {"crs", valid_text(map.crs_wkt)}});
+  Json read = how_cells_were_read(map);
+  read["transform"] = map.transform;
+  read["crs"] = valid_text(map.crs_wkt);
+  Json& run = json["run"] = object_with_room();
+  run["job"] = as_run(job);
+  run["map"] = std::move(read);
 }
 
 Json report(const Totals& totals, const Job& job, const MapInfo& map,
             const std::set<Code>& absent) {
-  Json document = Json::parse(landscape_text(
+  const auto [numbers, rest] = report_in_halves(totals, job, map, absent);
+  Json document = Json::parse(numbers);
+  document.update(rest);
+  return document;
+}
+
+ReportInHalves report_in_halves(const Totals& totals, const Job& job, const MapInfo& map,
+                                const std::set<Code>& absent) {
+  Json document;
+  std::string numbers = landscape_text(
       "{", totals, job.window.value_or(map.rect()).cell_count(),
-      {job, map, styles_of(job, map), select_metrics(job.metrics, job.edge_depth > 0).value()}));
+      {job, map, styles_of(job, map), select_metrics(job.metrics, job.edge_depth > 0).value()},
+      &document);
   add_warnings_and_run(document, job, map);
   add_warnings(warnings_about_classes(job, map, absent, &totals), document);
   std::set<Code> codes;
@@ -222,7 +265,7 @@ Json report(const Totals& totals, const Job& job, const MapInfo& map,
   if (const auto fitting = legends_to_suggest(job, map, codes); !fitting.empty()) {
     document["run"]["legends_that_fit"] = fitting;
   }
-  return document;
+  return {std::move(numbers), std::move(document)};
 }
 
 RegionReporter::RegionReporter(Job job, const MapInfo& map, size_t regions)

@@ -14,6 +14,14 @@ namespace patchcensus {
 [[nodiscard]] Json report(const Totals& totals, const Job& job, const MapInfo& map,
                           const std::set<Code>& absent = {});
 
+// The same, for whoever only passes its numbers on. Parsing them takes longer than a small census.
+struct ReportInHalves {
+  std::string numbers;  // A JSON object on one line.
+  Json rest;
+};
+[[nodiscard]] ReportInHalves report_in_halves(const Totals& totals, const Job& job,
+                                              const MapInfo& map, const std::set<Code>& absent);
+
 void add_warnings(const std::vector<std::string>& sentences, Json& document);
 
 // What every result ends with: the warnings of its map, and the job as it was run.

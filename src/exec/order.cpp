@@ -3,7 +3,11 @@
 namespace patchcensus {
 
 void Outcome::add(Outcome later) {
-  document.update(later.document, /*merge_objects=*/true);
+  if (document.empty()) {
+    document = std::move(later.document);
+  } else {
+    document.update(later.document, /*merge_objects=*/true);
+  }
   std::ranges::move(later.outputs, std::back_inserter(outputs));
   std::ranges::move(later.meters, std::back_inserter(meters));
   std::ranges::move(later.layers, std::back_inserter(layers));

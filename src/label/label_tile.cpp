@@ -91,7 +91,8 @@ std::array<Rim, 4> Labeler::visit_patches(const Cells& cells, const Rect& tile, 
 // Leaves each patch's sums at its first label, and none at its others.
 void Labeler::scan_and_add_up(const Cells& cells, const Rect& tile, const Frame& frame,
                               Findings& findings) {
-  scan_tile(cells, tile, frame.rule, scan_);
+  scan_tile(cells, tile, frame.rule, scan_, frame.ground);
+  on_ground_ = frame.ground != nullptr;
   make_room(root_of_label_, scan_.labels);
   make_room(patch_of_label_, scan_.labels);
   bytes_seen_.clear();
@@ -104,6 +105,11 @@ void Labeler::scan_and_add_up(const Cells& cells, const Rect& tile, const Frame&
     scan_.sums[label] = {own.byte_and_first};
     scan_.sums[root].contact_faces += own.contact_faces;
     scan_.sums[root].runs_and_cells += own.runs_and_cells;
+    if (on_ground_) {
+      const TrueSize size = std::exchange(scan_.true_sizes[label], {});
+      scan_.true_sizes[root].area += size.area;
+      scan_.true_sizes[root].length += size.length;
+    }
     if (labels_of_byte_[own.byte()]++ == 0) bytes_seen_.push_back(own.byte());
     cells_counted += own.cells();
     no_data_cells += cells.palette[own.byte()] == no_data ? own.cells() : 0;
@@ -112,11 +118,6 @@ void Labeler::scan_and_add_up(const Cells& cells, const Rect& tile, const Frame&
         cells_counted);
   findings.no_data_cells += no_data_cells;
   collect_edges(cells.palette, findings);
-  on_ground_ = frame.ground != nullptr;
-  if (on_ground_) {
-    measure_true_sizes({cells, tile, scan_, root_of_label_, bytes_seen_}, *frame.ground,
-                       true_sizes_, findings);
-  }
 
   uint32_t slots = 0;
   for (const uint8_t byte : bytes_seen_) {
@@ -127,7 +128,7 @@ void Labeler::scan_and_add_up(const Cells& cells, const Rect& tile, const Frame&
 
 Patch Labeler::patch_of(uint32_t root, Code code, const Rect& tile) const {
   const LabelSums& sums = scan_.sums[root];
-  const TrueSize size = on_ground_ ? true_sizes_[root] : TrueSize();
+  const TrueSize size = on_ground_ ? scan_.true_sizes[root] : TrueSize();
   return {.first = place_of(tile.col + sums.first() % max_tile_side,
                             tile.row + sums.first() / max_tile_side),
           .area_cells = sums.cells(),
@@ -184,8 +185,8 @@ void Labeler::hand_over_the_rest(const Palette& palette, const Rect& tile,
     half_faces[slot] = sums.half_faces();
     half_upright_faces[slot] = sums.runs();
     if (!on_ground_) continue;
-    area[slot] = true_sizes_[label].area;
-    length[slot] = true_sizes_[label].length;
+    area[slot] = scan_.true_sizes[label].area;
+    length[slot] = scan_.true_sizes[label].length;
   }
   for (const uint8_t byte : bytes_seen_) {
     const uint32_t at = first_slot_[byte];
@@ -204,6 +205,10 @@ void Labeler::collect_edges(const Palette& palette, Findings& findings) {
       }
       if (const uint32_t faces = std::exchange(scan_.level_faces[a * 256 + b], 0)) {
         findings.add_edge(palette[a], palette[b], faces, false);
+      }
+      if (!on_ground_) continue;
+      if (const uint64_t length = std::exchange(scan_.true_lengths[a * 256 + b], 0)) {
+        findings.add_edge(palette[a], palette[b], 0, false, length);
       }
     }
   }

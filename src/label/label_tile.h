@@ -4,7 +4,6 @@
 #include "grid/patch_batch.h"
 #include "grid/summary.h"
 #include "label/scan.h"
-#include "label/true_sizes.h"
 
 namespace patchcensus {
 
@@ -49,7 +48,6 @@ class Labeler {
   std::vector<uint8_t> bytes_seen_;
   std::array<uint32_t, 256> labels_of_byte_{};  // Zeros between tiles.
   bool on_ground_ = false;
-  std::vector<TrueSize> true_sizes_;  // By root label, on a longitude/latitude map.
 
   // The columns of the batches. Each byte has a stretch of them, with a slot for each label.
   std::array<std::vector<uint32_t>, 4> columns_;

@@ -18,7 +18,7 @@ namespace {
 
 class Scanner {
  public:
-  explicit Scanner(Scan& scan) : scan_(scan) {}
+  explicit Scanner(Scan& scan) : scan_(scan), on_ground_(!scan.row_sizes.empty()) {}
 
   void scan_rows(const Cells& cells, const Rect& tile, Connectivity rule) {
     scan_.labels = 0;
@@ -53,6 +53,7 @@ class Scanner {
       note_joins(labels_above, labels);
     }
     add_up_runs(labels, &scan_.run_col[first_run]);
+    if (on_ground_) add_true_sizes(&scan_.row_sizes[y], labels);
     for (const size_t i : segments_.row_starts.all()) {
       scan_.first_run[y++] = first_run + segments_.run(i);
     }
@@ -129,7 +130,31 @@ class Scanner {
     }
   }
 
+  // To avoid branches on the cells, it also adds up sizes for no-data, and a length between the
+  // first run of a row and itself. Nothing reads those.
+  void add_true_sizes(const Scan::RowSizes* rows, const uint32_t* labels) {
+    make_room(scan_.true_sizes, scan_.labels);
+    TrueSize* const sizes = scan_.true_sizes.data();
+    uint64_t* const lengths = scan_.true_lengths.data();
+    for (const size_t i : segments_.edges.all()) {
+      lengths[segments_.byte_above(i) * 256 + segments_.byte(i)] +=
+          segments_.faces(i) * rows[segments_.row(i)].width_above;
+    }
+    const auto starts = segments_.run_starts.all();
+    const auto ends = segments_.run_ends.all();
+    for (size_t run = 0; run < starts.size(); ++run) {
+      const Scan::RowSizes row = rows[segments_.row(starts[run])];
+      const uint64_t cells = segments_.col(ends[run]) - segments_.col(starts[run]);
+      lengths[segments_.byte_and_last(starts[run])] += row.height;
+      TrueSize& own = sizes[labels[run]];
+      own.area += cells * row.area;
+      own.length +=
+          cells * row.both_widths + 2 * (row.height - contact_faces_[run] * row.width_above);
+    }
+  }
+
   Scan& scan_;
+  bool on_ground_;
   size_t joins_ = 0;
   Segments segments_;
   uint32_t contact_faces_[max_segments];  // Of each run of the segments.
@@ -149,10 +174,21 @@ namespace patchcensus {
 
 HWY_EXPORT(scan_on_target);  // NOLINT(readability-identifier-naming)
 
-void scan_tile(const Cells& cells, const Rect& tile, Connectivity rule, Scan& scan) {
+void scan_tile(const Cells& cells, const Rect& tile, Connectivity rule, Scan& scan,
+               const Ground* ground) {
   CHECK(!tile.empty() && cells.rect().contains(tile) &&
             std::max(tile.cols, tile.rows) <= max_tile_side,
         "cannot scan the tile {} of {}", to_string(tile), to_string(cells.rect()));
+  scan.row_sizes.clear();
+  scan.true_sizes.clear();
+  if (ground != nullptr) {
+    scan.true_lengths.resize(scan.level_faces.size());
+    uint64_t below = ground->width(tile.row);
+    for (int64_t row = tile.row; row < tile.end_row(); ++row) {
+      const uint64_t above = std::exchange(below, ground->width(row + 1));
+      scan.row_sizes.push_back({ground->area(row), ground->height(row), above, above + below});
+    }
+  }
   HWY_DYNAMIC_DISPATCH(scan_on_target)(cells, tile, rule, scan);
 }
 

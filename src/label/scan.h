@@ -11,6 +11,7 @@
 
 #include "grid/cells.h"
 #include "grid/disjoint_sets.h"
+#include "grid/ground.h"
 #include "grid/patch.h"
 
 namespace patchcensus {
@@ -34,6 +35,13 @@ struct LabelSums {
   [[nodiscard]] uint32_t half_faces() const { return runs() + cells() - contact_faces; }
 };
 
+// In GroundUnits.
+struct TrueSize {
+  uint64_t area = 0;
+  uint64_t length = 0;
+};
+static_assert(max_tile_side * max_tile_side <= most_narrow_cells);
+
 // Working memory and result in one, so that tile after tile allocates nothing.
 struct Scan {
   std::vector<uint32_t> first_run;  // For each row, and one past the last.
@@ -49,6 +57,19 @@ struct Scan {
   std::vector<uint32_t> upright_faces = std::vector<uint32_t>(256 * 256);
   std::vector<uint32_t> level_faces = std::vector<uint32_t>(256 * 256);
 
+  // Only a scan with a Ground fills these. The lengths are of both kinds of faces together, and are
+  // laid out and set back as those are.
+  std::vector<TrueSize> true_sizes;  // Of labels.
+  std::vector<uint64_t> true_lengths;
+
+  struct RowSizes {
+    uint64_t area;
+    uint64_t height;
+    uint64_t width_above;
+    uint64_t both_widths;
+  };
+  std::vector<RowSizes> row_sizes;  // Of one cell.
+
   struct Join {
     uint32_t a;
     uint32_t b;
@@ -57,6 +78,7 @@ struct Scan {
 };
 
 // Treats each byte as a class of its own, no-data too. Requires: `tile` lies within `cells`.
-void scan_tile(const Cells& cells, const Rect& tile, Connectivity rule, Scan& scan);
+void scan_tile(const Cells& cells, const Rect& tile, Connectivity rule, Scan& scan,
+               const Ground* ground = nullptr);
 
 }  // namespace patchcensus

@@ -71,6 +71,10 @@ const std::vector<Metric>& all_metrics() {
 Result<std::vector<const Metric*>> select_metrics(const std::vector<std::string>& names,
                                                   bool with_cores) {
   if (names.empty()) return select_metrics({"default"}, with_cores);
+  // Each layer of a query asks for the same several times, and a search outlasts a farm's census.
+  thread_local std::pair<std::vector<std::string>, bool> last_asked;
+  thread_local std::vector<const Metric*> last_selected;
+  if (last_asked.first == names && last_asked.second == with_cores) return last_selected;
   std::vector<const Metric*> selected;
   for (const std::string& name : names) {
     bool known = false;
@@ -84,6 +88,9 @@ Result<std::vector<const Metric*>> select_metrics(const std::vector<std::string>
                   "There is no metric called '{}'; `patchcensus metrics` lists the names.", name);
     }
   }
+  last_asked.first.clear();  // In case there is no memory for the next line.
+  last_selected = selected;
+  last_asked = {names, with_cores};
   return selected;
 }
 

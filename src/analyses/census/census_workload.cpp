@@ -168,7 +168,13 @@ Result<Outcome> CensusPass::finish(CensusAnswer whole) const {
   }
   const Job& job = medians_ ? medians_->asked().job : inputs_.job;
   TRY_ASSIGN(const auto absent, inputs_.absent_classes());
-  outcome.document = report(all.totals, job, inputs_.map->info(), absent);
+  if (inputs_.sinks.numbers) {
+    auto [numbers, rest] = report_in_halves(all.totals, job, inputs_.map->info(), absent);
+    inputs_.sinks.numbers(std::move(numbers));
+    outcome.document = std::move(rest);
+  } else {
+    outcome.document = report(all.totals, job, inputs_.map->info(), absent);
+  }
   return outcome;
 }
 
