@@ -1,6 +1,6 @@
 // A real cluster on this machine, and a browser that is signed in to it.
 import { test as plainTest, expect, type Locator, type Page } from "@playwright/test";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { fileURLToPath } from "node:url";
@@ -46,6 +46,18 @@ export class Cluster {
   signalWorkers(signal: NodeJS.Signals) {
     const workers = this.roster.nodes.filter((node) => node.role === "worker");
     for (const pid of workers.flatMap((node) => node.pids)) process.kill(pid, signal);
+  }
+
+  /** The workers come back with empty caches, so they must read the store as `change` left it. */
+  async withoutWorkers(change: () => void) {
+    const dir = `${this.dir}/cluster`;
+    const names = this.roster.nodes.filter(({ role }) => role === "worker").map(({ name }) => name);
+    const status = () => spawnSync(PROGRAM, ["cluster", "status", "--dir", dir]).output.join("");
+    this.signalWorkers("SIGKILL");
+    await expect.poll(status).toContain(`0 of ${names.length} workers are up`);
+    rmSync(`${dir}/cache`, { recursive: true });
+    change();
+    this.run("cluster", "start", "--dir", dir, ...names);
   }
 
   async signIn(page: Page, place = "", token = this.roster.token, server = 0) {

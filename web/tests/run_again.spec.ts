@@ -84,7 +84,7 @@ async function failedJob(page: Page, cluster: Cluster, request: object) {
   const raster = `fragile-${others.size}`;
   cluster.run("import", sample("clc.tif"), "--name", raster);
   const own = files().filter((file) => !others.has(file) && file.endsWith(".cells"));
-  for (const file of own) renameSync(file, `${file}.away`);
+  await cluster.withoutWorkers(() => own.forEach((file) => renameSync(file, `${file}.away`)));
   const id = await submit(page, cluster, { ...request, raster });
   await expect
     .poll(async () => (await ask(page, cluster, `jobs/${id}?wait=1`)).cause)
