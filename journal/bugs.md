@@ -3,7 +3,173 @@
 Each page tells how the bug showed, its cause, the fix, its test and its cost. A hole in a fix is often told on that fix's page.
 [The manual](../docs/reference/known-issues.md) lists those that are still open. The letter of an id says only which review found it.
 
-## Reproduced by the outside reviewers
+## Reading a raster: damage, formats and no-data
+
+- [I3: a file that was cut short was counted, with the rest as class 0](bug-i3-cut-short.md)
+- [I5: the wheel turned negative bytes into class 0, in a VRT from an older GDAL](bug-i5-signed-bytes-in-vrt.md)
+- [K3: a flipped bit in a deflated GeoTIFF gave another census](bug-k3-deflate-checksums.md)
+- [K8: damage in a stored zip member was counted](bug-k8-stored-zip-member.md)
+- [K10: a missing Zarr chunk became class 0](bug-k10-missing-zarr-chunk.md)
+- [K17: a netCDF file without coordinates was read upside down](bug-k17-netcdf-rows.md)
+- [K18: negative bytes of a classic netCDF file were 256 too high beneath a VRT](bug-k18-netcdf-bytes-in-vrt.md)
+- [K22: one passing disk error made a sound netCDF-4 file "not recognized"](bug-k22-hdf5-broken-handle.md)
+- [E5: a gzipped ENVI file that was shorter than its header says was padded with class 0](bug-e5-short-gzipped-envi.md)
+- [E9: one passing disk error failed a job on a netCDF-4 file, if the command named a pipe](bug-e9-restart-with-streams.md)
+- [E20: a setting of GDAL's changed the census](bug-e20-gdals-settings.md)
+- [E23: a disk's outage further on in a netCDF file was reported as damage](bug-e23-outage-within-netcdf.md)
+- [E24: JPEG tiles in a GeoPackage and lossy JPEG 2000 got no warning](bug-e24-other-jpegs.md)
+- [E35, E36, E39, E40: sound maps were refused](bug-e35-refused-without-need.md)
+- [E38, P22: lossy LERC, and JPEG beneath a mosaic, got no warning](bug-e38-lossy-lerc.md)
+- [E42: a lossy tile among many, or on a server, got no warning](bug-e42-lossy-tiles.md)
+- [E52: a fax that was cut at some lengths was counted](bug-e52-cut-fax.md)
+- [E83: in a VRT, cells outside a netCDF file's valid range counted as class 0](bug-e83-invalid-cells-beneath-a-vrt.md)
+- [F84: a derived subdataset made class 0 of cells outside a valid range](bug-f84-invalid-cells-in-a-derived-subdataset.md)
+- [L14: a tar file that was cut short lost its later tiles and side files](bug-l14-tar-cut-short.md)
+- [N70, N71, N72: sound maps that the new checks refused, and a refusal that named the wrong file](bug-n70-sound-maps-refused.md)
+- [Q3: a float map was refused though it was opened with its mask](bug-q3-masked-floats.md)
+- [T59: a GeoTIFF lost its no-data value under two of GDAL's names](bug-t59-no-data-under-another-name.md)
+- [X4: the new limits refused legal maps](bug-x4-legal-maps-refused.md)
+- [Four unlikely misreadings](bug-small-misreadings.md)
+
+## Side files, and a map's CRS
+
+- [I4: our own advice made a map's areas a million times too large](bug-i4-inherited-unit.md)
+- [I19: a damaged world file was not an error](bug-i19-world-file.md)
+- [K15: a side file that the server refused with 403 counted as absent](bug-k15-withheld-side-file.md)
+- [K19: a map without a CRS got no warning in ENVI and GeoPackage](bug-k19-placeholder-crs.md)
+- [K20: the warning about zeros round a clipped map was missing in most jobs](bug-k20-zeros-round-a-clip.md)
+- [E31: a key with a question mark lost its side files](bug-e31-question-mark-in-a-key.md)
+- [E32: the CRS in ArcGIS's metadata counted in only one build](bug-e32-arcgis-metadata.md)
+- [E33: Debian's build overlooked the CRS of a Zarr array](bug-e33-zarr-crs.md)
+- [E34: a side file that failed beneath an inline VRT counted as absent](bug-e34-side-files-that-gdal-fetches.md)
+- [E50: a side file that GDAL failed to fetch by itself still counted as absent](bug-e50-side-files-past-our-file-system.md)
+- [E54: the tiles of a folder lost the CRS in their ArcGIS metadata](bug-e54-metadata-of-tiles.md)
+- [E61: a tile's ArcGIS metadata was missed in another case, and could change unnoticed](bug-e61-listed-metadata-of-tiles.md)
+- [F22: a tile's `.AUX.XML` was passed over](bug-f22-endings-in-capitals.md)
+- [F26: a setting for one folder hid side files](bug-f26-settings-for-one-folder.md)
+- [L9: one web page from a server made a side file count as absent](bug-l9-page-for-a-side-file.md)
+- [L19: a world file whose name differed in case was not found](bug-l19-world-file-in-another-case.md)
+- [L30: the CRS in ArcGIS's metadata was still overlooked in three cases](bug-l30-metadata-overlooked.md)
+- [L32: map.xml outranks map.tif.xml](bug-l32-two-files-of-metadata.md)
+- [L33: through vrt://, stale metadata outranked a GeoTIFF's own CRS](bug-l33-stale-metadata-through-vrt.md)
+- [L57: a VRT gave all its tiles the CRS in the first tile's metadata](bug-l57-one-tiles-crs-for-all.md)
+- [N73: ArcGIS's metadata in an archive was missed if its name differed in case](bug-n73-metadata-in-an-archive.md)
+- [P52: the wheel lacked the datum grids](bug-p52-datum-grids-of-the-wheel.md)
+- [T53: ArcGIS's metadata was passed over if it was in capitals, damaged or withheld](bug-t53-arcgis-metadata-as-a-side-file.md)
+- [U16: a mask whose name differed in case was passed over](bug-u16-side-files-in-another-case.md)
+- [Y21: sandboxes ignored `PROJ_AUX_DB`](bug-y21-proj-settings.md)
+
+## Mosaics, VRTs and STAC items
+
+- [K9: a VRT lost a class that was another member's no-data value](bug-k9-vrt-no-data.md)
+- [K16: the gaps of a remote VRT that was named .tif became class 0](bug-k16-vrt-named-tif.md)
+- [A80, A81: seams between tiles opened again](bug-a80-seams-opened-again.md)
+- [A82: an older GDAL left out the sources that it did not know](bug-a82-sources-of-a-newer-gdal.md)
+- [C80: a pixel function over a resampled source counted no cell](bug-c80-arguments-of-a-pixel-function.md)
+- [C81: tiles a round distance apart got another cell size](bug-c81-exact-cells-taken-for-rounded.md)
+- [E1: the gaps of a remote VRT named .tif still became class 0 beneath a warp](bug-e1-vrt-beneath-a-warp.md)
+- [E21: a warped VRT changed classes](bug-e21-values-in-a-warp.md)
+- [E41: a STAC item whose only map GDAL skips was a gap](bug-e41-stac-item-without-a-map.md)
+- [E43: beneath a VRT, a tile index or STAC items were refused unless their name showed what they are](bug-e43-mosaics-of-any-name.md)
+- [E53: with Debian's GDAL, an older STAC item did not show through the no-data of a newer one](bug-e53-covered-stac-items.md)
+- [E60: a tile index resampled its tiles to the cell size of the first](bug-e60-tile-index-of-two-cell-sizes.md)
+- [E62: following the advice of two refusals made class 0 of gaps](bug-e62-advice-that-made-zeros.md)
+- [E80: a tile beside the grid of a user's VRT gained a row and a column](bug-e80-tile-beside-the-grid-of-a-vrt.md)
+- [E81: tiles whose rounded cell size drifts over a whole mosaic gained or lost columns](bug-e81-tiles-that-drift.md)
+- [F20: a STAC item that GDAL could not place was a gap](bug-f20-skipped-stac-assets.md)
+- [F21: a warp by the mode merged class 0 into class 1](bug-f21-warp-by-the-mode.md)
+- [F74: tiles that touch got a seam of no-data](bug-f74-seams-between-tiles.md)
+- [F80: STAC items after 50 empty pages under one link were left out](bug-f80-empty-pages-under-one-link.md)
+- [F81: tiles with a coarsely rounded cell size got a seam](bug-f81-seam-at-a-narrow-gap.md)
+- [F82: a coarsened map of odd width was refused beneath another VRT](bug-f82-last-cell-of-a-coarser-vrt.md)
+- [F83: tiles that overlap and drift gained or lost columns](bug-f83-overlapping-tiles-that-drift.md)
+- [I80: an aligned VRT without a no-data value is refused beneath one that resamples it](bug-i80-aligned-vrt-beneath-another.md)
+- [I81, I82: a finer VRT showed the slivers that resampled tiles leave of a cell](bug-i81-slivers-beneath-a-finer-vrt.md)
+- [I83: a warped VRT is refused for invalid cells that it does not show](bug-i83-cropped-warp-of-a-valid-range.md)
+- [J80: a source beside the grid of a pixel function gains a row and a column](bug-j80-tile-beside-the-grid-of-a-pixel-function.md)
+- [J81: tiles with a coarsely rounded size in metres lose a column or get a seam](bug-j81-rounded-size-in-metres.md)
+- [L31: the wheel counts one page of STAC items under a name without quotes](bug-l31-stac-name-without-quotes.md)
+- [L34: pages of STAC items that need a POST or headers are left out](bug-l34-stac-pages-by-post.md)
+- [L56: a last page of STAC items that links to itself was fetched for ever](bug-l56-endless-pages.md)
+- [M80: a remark in a VRT was taken for an unknown source](bug-m80-remark-taken-for-a-source.md)
+- [M81: beneath `vrt://`, an unknown kind of source was still left out](bug-m81-unknown-source-beneath-a-view.md)
+- [M83: a rounded size in degrees that drifts by half a cell within one tile](bug-m83-drift-within-one-tile.md)
+- [P20: the wheel counted only the first page of STAC items](bug-p20-next-page-of-items.md)
+- [Q5: a large warped VRT was counted from a new source of the same name](bug-q5-large-warped-vrt.md)
+- [Q71: a tile half a cell off the grid gained a column from its rounded cell size](bug-q71-rounded-tile-half-a-cell-off.md)
+- [R81: `VRT://` in capitals got past the checks of a view](bug-r81-view-in-capitals.md)
+- [R82: two sound VRTs are refused for an unknown source](bug-r82-needless-refusal-of-a-source.md)
+- [T29: a large warped VRT was counted from a new ERDAS source of the same name](bug-t29-sources-in-other-formats.md)
+- [T57: later pages of STAC items were lost in three more cases](bug-t57-more-pages-of-stac.md)
+- [T75: pages of STAC items were fetched for ever](bug-t75-endless-stac-pages.md)
+- [U5: the gaps of a tile index or of STAC items were counted as class 0](bug-u5-other-mosaics.md)
+- [U6: only the first 1,000 items of a STAC collection were counted](bug-u6-stac-items.md)
+- [U52: STAC items of two cell sizes were resampled to their mean](bug-u52-stac-items-of-two-cell-sizes.md)
+- [Y54, B72: a tile beside the grid of its index gained cells](bug-y54-tile-beside-the-grid.md)
+- [P21, P23, P24: holes in the fixes of U5, F20 and F26](bug-p21-resampling-of-an-index.md)
+
+## Maps on servers and in buckets
+
+- [K12: a file that changed on a server without ETag or time gave a mixture](bug-k12-server-without-versions.md)
+- [K13: a remote member that changed beneath a warp gave a mixture](bug-k13-change-beneath-a-warp.md)
+- [K14: answers through /vsicurl/ were not checked](bug-k14-vsicurl-answers.md)
+- [E2: a listing that a proxy broke off was taken for the whole set of tiles](bug-e2-broken-listing.md)
+- [E3: a Location or a second Date in an answer made its first 16 kB pass for the file](bug-e3-headers-of-one-answer.md)
+- [E4: a redirect's ETag passed for the version of a file that had none](bug-e4-redirects-etag.md)
+- [F24: the text of a 426 became cells](bug-f24-status-426.md)
+- [L10: tiles that a bucket had archived became gaps](bug-l10-archived-tiles.md)
+- [L13: a listing in short pages that broke off was taken for the whole set of tiles](bug-l13-short-pages.md)
+- [L15: an answer that broke off inside its head passed for a whole, empty one](bug-l15-broken-head.md)
+- [N74: a VRT was refused if its server says 400 or 401 for what it lacks](bug-n74-rejected-side-files.md)
+- [V1: the range of an answer from a bucket was not checked](bug-v1-range-from-a-bucket.md)
+
+## Regions, windows and the round Earth
+
+- [K24: a polygon in Mollweide got the wrong cells beside a pole](bug-k24-mollweide-at-the-pole.md)
+- [N3: buffers lost their cells beside 180°](bug-n3-buffers-across-180.md)
+- [N5: a thresholded map of bytes was refused with regions](bug-n5-thresholded-bytes.md)
+- [N6: an empty buffer could go without a warning](bug-n6-empty-buffers.md)
+- [N7: only 1,000 regions were checked for lying off the map](bug-n7-regions-off-the-map.md)
+- [B74: a cluster accepted a `bbox` across 180° of a cylindrical map, and then failed the job](bug-b74-bad-bbox-accepted.md)
+- [J21, J22: `run` and `verify` disagreed where a turn is no whole number of columns](bug-j21-turns-in-verify.md)
+- [J23: a world grid of half a degree was refused on a map in Mollweide](bug-j23-world-grid.md)
+- [L51: a cylindrical map that 0.2.0 imported kept its wrong numbers](bug-l51-earlier-imports.md)
+- [L52: a `--bbox` across 180° lost one side of a cylindrical map](bug-l52-bbox-across-180.md)
+- [M1: a buffer was displaced if its point lay in a row that a pole cuts short](bug-m1-buffer-at-a-pole.md)
+- [M6: a polygon round the world in Robinson's projection lost cells on 180°](bug-m6-robinson.md)
+- [N50, N51, N52, N55: cylindrical maps did not go round the Earth as maps in degrees do](bug-n50-cylindrical-maps.md)
+- [N61: a world map with its axes swapped did not wrap](bug-n61-columns-round-the-earth.md)
+- [P74: on a map that 0.2.0 imported, a `bbox` across 180° is accepted and then fails](bug-p74-bbox-on-an-earlier-record.md)
+- [Q8: names like dates were rewritten in GeoJSON lines](bug-q8-sequences-of-features.md)
+- [Q10: a key that JSON gave twice lost one of its values](bug-q10-repeated-keys.md)
+- [Q55: an import by 0.2.0 of a world map with swapped axes did not wrap](bug-q55-earlier-import-with-swapped-axes.md)
+- [Q57: a `--bbox` across 180° loses one side of a map with a rotated pole](bug-q57-bbox-and-a-rotated-pole.md)
+- [R52: a world map with a rotated pole did not wrap](bug-r52-rotated-pole-did-not-wrap.md)
+- [R53: an import by 0.2.0 in an unusual CRS kept its wrong numbers](bug-r53-earlier-imports-in-unusual-crss.md)
+- [T24: an odd record made a file of GeoJSON lose features](bug-t24-odd-records.md)
+- [T72: a cluster refused polygons in an azimuthal equidistant CRS](bug-t72-azimuthal-equidistant.md)
+- [X71: an earlier job's regions were refused on the same grid, if its CRS had other words](bug-x71-earlier-regions-crs-as-text.md)
+- [Z50: a `--bbox` past the edge of a narrow map with a wrong CRS was refused](bug-z50-narrow-map-in-metres.md)
+
+## Metrics and analyses
+
+- [A12: `focal` took nine times the map's size in memory, on a GeoTIFF in strips](bug-a12-focal-on-strips.md)
+- [A13: `synth --part` divided by zero](bug-a13-empty-part.md)
+- [A15: `focal --stride` was refused on a very large map](bug-a15-stride-on-a-planet.md)
+- [A18: near a pole, a link's ends depended on the tiles](bug-a18-links-near-a-pole.md)
+- [K11: in degrees, the nearest neighbour was not the nearest](bug-k11-nearest-on-the-ellipsoid.md)
+- [N1: medians failed on a world map with a belt](bug-n1-medians-with-a-belt.md)
+- [N2: a limit for one tile was applied to whole seams](bug-n2-pairs-on-a-seam.md)
+- [N4: `enn` went the long way round](bug-n4-short-way-round.md)
+- [N8: on oblong cells, a tie went to the wrong neighbour](bug-n8-ties-on-oblong-cells.md)
+- [N9: the deviation of `prox` overflowed beside a pole](bug-n9-prox-overflow.md)
+- [M2: enn between two far shores took quadratic time](bug-m2-far-shores.md)
+- [M3: the pairs within a radius filled the memory](bug-m3-waiting-links.md)
+- [M4: of two mirror images across the equator, enn_id was the higher](bug-m4-mirror-images.md)
+- [M5: on a map of over 540 degrees, distances went the long way](bug-m5-several-turns.md)
+- [Q22: `enn` seemed to hang on a map that touches a pole](bug-q22-enn-at-a-pole.md)
+
+## Output files
 
 - [A1: `import --to` deleted the user's own files](bug-a1-import-deletes.md)
 - [A2: side files replaced other files without `--overwrite`](bug-a2-side-files-replaced.md)
@@ -16,553 +182,444 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [A9: a job that failed had already replaced some outputs](bug-a9-outputs-together.md)
 - [A10: a file that appeared during the job was replaced](bug-a10-file-appears.md)
 - [A11: `--regions-out` drew a grid on another map](bug-a11-grid-of-another-map.md)
-- [A12: `focal` took nine times the map's size in memory, on a GeoTIFF in strips](bug-a12-focal-on-strips.md)
-- [A13: `synth --part` divided by zero](bug-a13-empty-part.md)
 - [A14: a `.fgb` without rows had no bytes](bug-a14-empty-flatgeobuf.md)
-- [A15: `focal --stride` was refused on a very large map](bug-a15-stride-on-a-planet.md)
 - [A16: a full or closed stderr aborted the program](bug-a16-full-stderr.md)
 - [A17: a long outline could not be written as GeoJSON](bug-a17-long-geojson.md)
-- [A18: near a pole, a link's ends depended on the tiles](bug-a18-links-near-a-pole.md)
 - [A19: a style that the user had edited was replaced](bug-a19-edited-style.md)
+- [I17: names that look like dates were rewritten, and Python lost their polygons](bug-i17-names-like-dates.md)
+- [I18: side files were replaced unasked or kept, also by Python and R](bug-i18-side-files-in-clients.md)
+- [E6: in KML, a link across 180° went round the Earth](bug-e6-links-in-kml.md)
+- [E7: a style that the job read as its legend was replaced](bug-e7-legend-beside-the-output.md)
+- [E8: a crash within malloc left the hidden folders](bug-e8-crash-within-malloc.md)
+- [E10: some formats changed a region's name](bug-e10-values-in-layers.md)
+- [E30: a shapefile could lie far from its map](bug-e30-shapefiles-crs.md)
+- [E82: a disk that filled under a geodatabase could lose all its tables](bug-e82-disk-that-fills-under-a-geodatabase.md)
+- [F23: an output removed its own map's mask](bug-f23-output-removes-a-mask.md)
+- [F25: a link that started on 180° went round the Earth in GeoJSON](bug-f25-link-that-starts-on-180.md)
+- [N54: `--regions-out` aborted on a full disk](bug-n54-regions-out-on-a-full-disk.md)
+- [Q20: `--regions-out` joined metrics to the attributes of a later file](bug-q20-regions-out-read-twice.md)
+- [Q72: SQLite took the polygons' `ogc_fid` for its key](bug-q72-ogc-fid-in-sqlite.md)
+- [T71: a GeoPackage turned UTM in feet into metres](bug-t71-utm-in-feet.md)
+- [T77: a format without nulls had 0 for an undefined metric](bug-t77-zero-for-undefined.md)
+- [Y53: a style that finds no room is lost in silence](bug-y53-style-without-room.md)
+- [Y72: a style whose rename failed was left out in silence](bug-y72-last-rename-of-a-style.md)
+- [Z76: a disk that filled at the wrong moment cost a GeoPackage its old table](bug-z76-disk-that-fills-under-a-geopackage.md)
+- [Five suspected bugs of the outputs](bug-suspected-in-outputs.md)
+
+## The ledger: elections, and old or damaged disks
+
+- [C10: the ledger waited for ever if a disk was lost while another node was rejoining](bug-c10-no-voter-left.md)
+- [C11 and K2: a job that was acknowledged while the store was away was lost to two old disks](bug-c11-unmarked-job.md)
+- [H6: nothing replaced an etcd that never joined](bug-h6-etcd-never-joins.md)
+- [B71: a machine that woke replaced its successor's stamp in the ledger](bug-b71-stamp-of-a-woken-machine.md)
+- [C27: good disks that returned as the last node went on alone confirmed jobs that were then lost](bug-c27-two-ledgers.md)
+- [D4: three good disks formed no ledger after a repair that was cut off](bug-d4-repair-cut-off.md)
+- [D50: a machine that woke after it had been replaced made the cluster refuse its own store](bug-d50-stamp-of-a-paused-machine.md)
+- [D51: a control node and its clone were in two quorums](bug-d51-cloned-node.md)
+- [D81: nodes that start while the store is away keep no true ceiling on elections](bug-d81-ceiling-without-the-store.md)
+- [D83: two good disks formed no quorum if one had just rejoined](bug-d83-promotion-not-on-disk.md)
+- [G2: a job that ended while the store was away moved back after two old disks](bug-g2-unmarked-ending.md)
+- [G20 (a limit): a job that fails at its deadline while the store is away can run again](bug-g20-deadline-in-an-outage.md)
+- [G23: a damaged leader's snapshot made the sound member leave](bug-g23-damaged-snapshot.md)
+- [G25: a node that had missed very much never caught up](bug-g25-missed-too-much.md)
+- [J62: an admin could not remove an unreadable job, token, upload or item of the trash](bug-j62-unreadable-records.md)
+- [O72: an old disk that had forgotten only elections lost acknowledged jobs](bug-o72-forgotten-elections.md)
+- [P73: only a restore got a cluster past an unreadable `live/clock`](bug-p73-unreadable-clock.md)
+- [R25: an etcd that hung was not restarted unless the others had a quorum](bug-r25-mute-etcd.md)
+- [R71: an admin could not remove an unreadable record of an ended job or a closed upload](bug-r71-unreadable-ended-job.md)
+- [U70: two of five members confirmed each other's stale answers](bug-u70-two-stale-members.md)
+- [U71: a sound member that had missed a skip of terms gave up its vote](bug-u71-needless-rejoin.md)
+- [U72: an old disk skipped to the same term as a node that was cut off, and jobs were lost](bug-u72-unmarked-skip.md)
+- [V70: an old disk could still lose jobs to elections that the store never heard of](bug-v70-terms-that-nobody-noted.md)
+- [V75 (open): a flipped counter in the leader can make the sound member leave](bug-v75-counters-of-a-changed-key.md)
+- [V80: on a full store, or with worn skips, an old disk could lose jobs to forgotten elections](bug-v80-elections-without-a-ceiling.md)
+- [V81 (open): a node that took part in forgotten elections is no half of a quorum](bug-v81-no-quorum-beside-forgotten-terms.md)
+- [V83: a sound member whose last term was never marked may give up its vote](bug-v83-rejoin-after-an-unmarked-election.md)
+- [Z9: a machine that had been replaced and its successor threw each other out of the ledger](bug-z9-twin-machines.md)
+
+## Backups, restores and take-overs
+
 - [C1: a former ledger deleted the maps and results of the ledger that took over](bug-c1-former-collector.md)
 - [C2: a former ledger went on acknowledging jobs, and they were lost](bug-c2-former-ledger.md)
-- [C3: a job had a legend that was replaced before it was submitted](bug-c3-stale-legend.md)
 - [C4: a restore was silently undone if the store was put back with it](bug-c4-founding-identity.md)
 - [C5 and H2: restoring an older backup destroyed what a newer one needed](bug-c5-hold-after-take-over.md)
 - [C6: a rehearsal with a bad backup threw the real control node out](bug-c6-rehearsal-as-a-twin.md)
-- [C7: `cluster up` on a folder that was moved while it ran hung, and cut off the running members' logs](bug-c7-moved-folder.md)
-- [C8: one 403 from the store failed an acknowledged job](bug-c8-refused-key.md)
-- [C10: the ledger waited for ever if a disk was lost while another node was rejoining](bug-c10-no-voter-left.md)
-- [C11 and K2: a job that was acknowledged while the store was away was lost to two old disks](bug-c11-unmarked-job.md)
-- [C12, H7: a poisonous job crashed a third control node, while its reason said two](bug-c12-third-crash.md)
-- [C13: a local node whose port was taken while it was down could not start again](bug-c13-taken-port.md)
-- [C14: a port that was taken for a moment made a node delete its good ledger](bug-c14-taken-port-costs-a-disk.md)
-- [C15: with one damaged disk and one taken port, `cluster up` disowned the two good disks](bug-c15-founding-from-a-damaged-disk.md)
 - [C16: after a restore, revisions repeated](bug-c16-revisions-repeat.md)
 - [C17 and O2: after a restore, the trash offered what had been collected](bug-c17-trash-after-a-restore.md)
-- [C18: one user's legends stopped the collection of garbage](bug-c18-many-legends.md)
-- [C19: `patchcensus open` deleted a user's own cluster](bug-c19-open-removes-a-cluster.md)
 - [C20: another cluster's backup could take over a store](bug-c20-another-clusters-backup.md)
 - [C21: `ledger backup` returned before its name was on the disk](bug-c21-backup-not-synced.md)
+- [C26: a restored node answered 409 to `HEAD`](bug-c26-head-in-a-rehearsal.md)
+- [B3: after a restore, one unreadable map closed the whole trash](bug-b3-unreadable-trash.md)
+- [B73: `restore --from-disk` named a disk that was no better](bug-b73-wrong-better-disk.md)
+- [D22: a restore that is refused left the earlier one](bug-d22-refused-restore.md)
+- [D23: a left-over restore answered if its node started first](bug-d23-restore-starts-first.md)
+- [F51: a left-over restore on a new disk still answered](bug-f51-restore-on-a-new-disk.md)
+- [G51: a backup followed a stranger's link](bug-g51-backup-through-a-strangers-link.md)
+- [G52: a take-over that was broken off could not be repeated](bug-g52-repeated-take-over.md)
+- [G54: a left-over restore of a backup from before a move still answered](bug-g54-backup-from-before-a-move.md)
+- [G71: after any take-over, no result could be restored on a full store](bug-g71-new-result-on-a-full-store.md)
+- [O1: a young backup lacked the deleted map of its pending job](bug-o1-map-of-a-pending-job.md)
+- [O3: a restore from a disk that lagged destroyed acknowledged jobs](bug-o3-lagging-disk.md)
+- [O5: a take-over by a cluster of another size left two ledgers owning the store](bug-o5-another-size.md)
+- [O7: two backups at once spoiled each other, and `up --store ./s` could not be repeated](bug-o7-repeated-commands.md)
+- [O51: `restore --from-disk` took a disk from before the last take-over](bug-o51-disk-from-before-a-take-over.md)
+- [O52: after a restore that was refused, a rehearsal served the earlier one](bug-o52-rehearsal-of-an-earlier-restore.md)
+- [O53: a former ledger removed a map that its successor had restored from the trash](bug-o53-former-ledger-deletes.md)
+- [O56: one object with a strange name blocked every take-over](bug-o56-strange-name-in-the-store.md)
+- [O58: a former ledger's nodes stood aside in the names of the new ones](bug-o58-notes-of-a-former-ledger.md)
+- [O76: a former ledger showed an import as done after the take-over](bug-o76-end-after-the-take-over.md)
+- [O83: after a take-over, an archived result could not be restored](bug-o83-archived-result.md)
+- [P71: a take-over overlooked a set of regions that had only a spare](bug-p71-spare-not-kept.md)
+- [R20: a restore that was only looked at answered the cluster's clients](bug-r20-leftover-restore.md)
+- [R21: `restore --from-disk` took a lagging disk if the better nodes had once stood aside](bug-r21-better-disk-aside.md)
+- [R22: a take-over on a full store failed after it had stopped the former ledger](bug-r22-take-over-on-a-full-store.md)
+- [R23: after a failed restore, `take-over` used an earlier one](bug-r23-earlier-restore.md)
+- [R50: a folder store was emptied whatever had made the notice fail](bug-r50-failed-notice-in-a-folder.md)
+- [R51: a former collector on a full store could destroy what its successor had restored](bug-r51-full-store-without-notice.md)
+- [V73: a former collector can destroy an archived item that was restored](bug-v73-archived-head-without-a-spare.md)
+- [V74: a node whose store turns into a copy can show an end after a take-over](bug-v74-copy-during-a-take-over.md)
+- [V82: a former collector of 0.2.0 can destroy an item that its successor restores](bug-v82-former-collector-of-0-2-0.md)
+- [V85: a paused collector of 0.2.0 empties a map that was restored](bug-v85-paused-collector-of-0-2-0.md)
+
+## The store: proofs, copies and moves
+
+- [C8: one 403 from the store failed an acknowledged job](bug-c8-refused-key.md)
+- [C25: a pack that was cut to nothing in a bucket was taken for an outage](bug-c25-empty-object.md)
+- [H1 and K1: a control node on a copy of the store confirmed what the real store never got](bug-h1-copy-of-the-store.md)
+- [B1: one map that the bucket refused held up the jobs on all others](bug-b1-unreadable-map.md)
+- [D57: an incomplete copy of a bucket passed beneath running nodes](bug-d57-incomplete-bucket.md)
+- [D80: nodes with endpoints of their own took a restart for a move](bug-d80-restart-taken-for-a-move.md)
+- [D84: a node that stayed on the first store did not check it when the others came back](bug-d84-node-that-never-left.md)
+- [G4: a worker on a replica that is kept up to date failed large jobs](bug-g4-worker-on-a-replica.md)
+- [G21: a copy of the store that was broken off passed for the store](bug-g21-incomplete-copy.md)
+- [G22: a write that was under way landed on a folder that covered the store](bug-g22-write-on-a-cover.md)
+- [G24: a restarted node removed the stamp that the ledger held, and the cluster refused its own store](bug-g24-proven-stamp-removed.md)
+- [H88: the first round of a proof on a slow store was always given up](bug-h88-first-round-on-a-slow-store.md)
+- [M82: one node's new endpoint makes the others check a store that never moved](bug-m82-new-endpoint-of-one-node.md)
+- [O54: a copy of the store without `uploads/` passed, and pending jobs failed](bug-o54-copy-without-uploads.md)
+- [O80: a store that was moved back to where it had once been was not checked](bug-o80-store-moved-back.md)
+- [O81: a store that was moved in the same stop as a take-over was not checked](bug-o81-move-after-a-take-over.md)
+- [O82: a round of a proof passed an end that was later than its stamp](bug-o82-look-after-the-stamp.md)
+- [O84: a copy whose maps might not be read passed for whole](bug-o84-copy-that-may-not-be-read.md)
+- [P70: `run` refused a map's folder that had only a spare manifest](bug-p70-run-on-a-spare-manifest.md)
+- [Q53: a bucket that throttled every write was taken for full](bug-q53-every-write-throttled.md)
+- [R55: a copy of the store that lacked a part of a result or an upload passed](bug-r55-parts-of-results-and-uploads.md)
+- [R70: a bucket's replica with the same name and times was not checked](bug-r70-replica-with-the-same-times.md)
+- [R80: after a hang that lost a stamp, a node waits long for one that is down](bug-r80-patience-after-a-lost-stamp.md)
+- [V71: a bucket's replica behind the same address is not checked](bug-v71-replica-at-the-same-address.md)
+- [V84: a copied map or result whose head is archived is not checked](bug-v84-archived-head-of-a-copy.md)
+- [Z2: under the documented S3 policy, control nodes could not read what workers wrote](bug-z2-workers-objects.md)
+- [Z8: the versioning that the manual advised made every change ever slower](bug-z8-versioned-bucket.md)
+- [P72: reads stop while a store's folder is away](bug-p72-reads-without-the-folder.md)
+
+## Upgrades
+
+- [B2: in an upgrade, a node of 0.2.0 failed the jobs on buffers that it took over](bug-b2-buffers-in-an-upgrade.md)
+- [B6: during an upgrade, a node of 0.2.0 can still undo a delete](bug-b6-old-node-in-an-upgrade.md)
+- [D52: a late request of an older client undid a delete](bug-d52-abandoned-request.md)
+- [D82: in the middle of an upgrade, a sound job was called a bad request](bug-d82-early-job-called-wrong.md)
+- [F73: a job that waited through the upgrade counted another window](bug-f73-window-of-a-waiting-job.md)
+- [G72: a whole store that 0.2.0 had taken over was refused in the upgrade](bug-g72-restored-under-0-2-0.md)
+- [P81: in the middle of an upgrade, a node of 0.2.0 could count other ground](bug-p81-job-run-by-020.md)
+- [Q73: a window that 0.2.0 admitted in the middle of an upgrade counted other ground](bug-q73-window-admitted-by-020.md)
+- [R54: a store that was moved in the same stop as the upgrade was not checked](bug-r54-move-with-the-upgrade.md)
+- [V72: a store that 0.2.0 took over is only partly checked if it moves with the upgrade](bug-v72-taken-over-and-moved.md)
+- [W54: after pip had replaced the wheel, a node that started anew died](bug-w54-renewal-after-pip.md)
+- [Y22: after pip had upgraded the wheel, a running node could start no sandbox](bug-y22-moved-program.md)
+- [Z6: in an upgrade, a node of 0.2.0 took a repeated request for another](bug-z6-key-in-an-upgrade.md)
+
+## Requests, names, quotas and the trash
+
+- [C3: a job had a legend that was replaced before it was submitted](bug-c3-stale-legend.md)
+- [C18: one user's legends stopped the collection of garbage](bug-c18-many-legends.md)
 - [C22 and H3: a request for a free name undid a later delete](bug-c22-free-names.md)
 - [C23: repeating the restore of a result gave 404](bug-c23-repeated-restore.md)
 - [C24: a new legend on a restored map failed an import](bug-c24-legend-on-a-restored-map.md)
-- [C25: a pack that was cut to nothing in a bucket was taken for an outage](bug-c25-empty-object.md)
-- [C26: a restored node answered 409 to `HEAD`](bug-c26-head-in-a-rehearsal.md)
-- [H1 and K1: a control node on a copy of the store confirmed what the real store never got](bug-h1-copy-of-the-store.md)
-- [H4: a control node exited, blaming etcd's version, if its etcd was killed as the node started](bug-h4-killed-version-check.md)
-- [H5: `--wait` gave up after 8 s if the outage began first](bug-h5-wait-through-an-outage.md)
-- [H6: nothing replaced an etcd that never joined](bug-h6-etcd-never-joins.md)
+- [B50: a late purge destroyed a result that had been restored](bug-b50-late-purge-of-a-result.md)
+- [B51: a late restore undid a newer delete of its name](bug-b51-late-restore.md)
+- [B52: an import ignored `if_revision` in its query](bug-b52-query-of-an-import.md)
+- [B70: a late copy of an upload's manifest gave another map, or mixed two](bug-b70-late-manifest.md)
+- [B75: the key of an import was accepted for a delete](bug-b75-one-key-for-two-changes.md)
+- [B76: what a paused node deleted had no time left in the trash](bug-b76-late-delete.md)
+- [C28: a late purge gave up a map that had been restored and deleted again](bug-c28-late-purge.md)
+- [C29: the repeat of a successful `PUT` of regions could get 429](bug-c29-repeated-regions.md)
+- [D2: on a distant bucket, twenty good imports locked their user out of uploads for a day](bug-d2-leaked-uploads.md)
+- [D3: a refused `tokens create` left several tokens](bug-d3-leaked-tokens.md)
+- [D53: a request that a proxy has held back can undo a delete](bug-d53-request-held-by-a-proxy.md)
+- [D56: failed imports added up past their owner's quota](bug-d56-failed-imports-add-up.md)
+- [D58: a key that was used again for another revision succeeded, and changed nothing](bug-d58-key-for-another-revision.md)
+- [F50: an import that was read just before a pause undid a delete](bug-f50-import-read-before-a-pause.md)
+- [G53: the collector removed a map although its notice had been throttled](bug-g53-throttled-notice.md)
+- [G70: an item whose head was archived could not be restored](bug-g70-archived-head.md)
+- [L8: a key that was used again with the groups in another order gave the first job](bug-l8-key-and-order-of-groups.md)
+- [M73: the advice for freeing an upload purged a map from the trash](bug-m73-purge-of-an-import.md)
+- [N63, N64: an import that lacked room misreported it](bug-n63-import-without-room.md)
+- [O73: one object with a strange name kept a purged map in the store](bug-o73-strange-name-in-a-map.md)
+- [P2: after a purge, other control nodes still charged for the result](bug-p2-purge-on-other-nodes.md)
+- [R1: an import that had been refused could still run](bug-r1-refused-import-runs.md)
+
+## Jobs that hung, waited or failed
+
+- [C12, H7: a poisonous job crashed a third control node, while its reason said two](bug-c12-third-crash.md)
+- [K4: leaves that had hung kept all of their user's turns](bug-k4-hung-leaves.md)
+- [K7: a job whose read hung on the control nodes outlasted its deadline](bug-k7-hang-on-control-nodes.md)
+- [S9: a GeoTIFF that was slow to open turned off takeovers, and a cancel did not stop it](bug-s9-slow-to-open.md)
+- [W2: time in a queue counted against a job after a fault](bug-w2-fault-that-is-over.md)
+- [W3: a task that was computing was taken to hang](bug-w3-computing-is-no-hang.md)
+- [W4: a job stood still when a busy cluster shrank](bug-w4-pool-that-is-gone.md)
+- [W5: one read that hung in a lead's step stopped its whole worker](bug-w5-hung-step.md)
+- [B4: on the only control node, a job's own call to the store that hung was never begun again](bug-b4-hung-step-of-a-job.md)
+- [B5: waiting for room in a worker's memory counted against a job](bug-b5-queue-for-memory.md)
+- [B53: the fault tests' clock jumps also moved a sandbox's processor time](bug-b53-faked-processor-time.md)
+- [D5: one call to the store that hung stopped a part of a node for good](bug-d5-hung-calls.md)
+- [J20: a node whose reads of maps all hung kept its queue](bug-j20-queue-behind-stuck-jobs.md)
+- [P1: a control node that could end no job kept them all while clients used it](bug-p1-unfit-node-keeps-jobs.md)
+- [P3: a task never left a pool whose workers had all lost the store](bug-p3-pool-without-store.md)
+- [P4: an import failed if only its control node could not reach the source](bug-p4-driver-without-source.md)
+- [P25: two submissions that hung stopped a user's jobs with regions for good](bug-p25-hung-submissions.md)
+- [P26: a control node whose writes of results hung kept its jobs ever longer](bug-p26-calls-of-dropped-attempts.md)
+- [P27: on the only control node, a job waited for minutes after a hang was mended](bug-p27-mended-hang.md)
+- [R73: a start that failed turned a clean stop into a death](bug-r73-note-of-a-clean-stop.md)
+- [S70: a sound job could reach its deadline while its retry was still held back](bug-s70-deadline-in-a-delay.md)
+- [U80: a job fails although the store returned just before its deadline](bug-u80-store-returns-before-the-deadline.md)
+- [W10: a task that was repeated on a new thread named no job](bug-w10-crash-on-a-new-thread.md)
+- [W12: with a shared cache, an import waited for its indexes](bug-w12-import-builds-indexes.md)
+- [W13: threads of the API that hang were not replaced](bug-w13-hung-downloads.md)
+- [W22: one odd answer to a job's last write failed the job](bug-w22-last-write.md)
+- [W30: a worker's death could count twice against a job](bug-w30-death-counted-twice.md)
+- [W51: workers that shared a cache each spent all of its room](bug-w51-shared-cache.md)
+- [W52: a cache did not give way to the store on its disk](bug-w52-cache-on-a-full-disk.md)
+- [W53: one cached file whose read hung failed a job](bug-w53-hung-cache-file.md)
+- [X52: on a full disk, a job could have its workers killed for ever](bug-x52-note-on-a-full-disk.md)
+- [X53: a cache whose writes hung stopped every job on a bucket](bug-x53-cache-that-hangs.md)
+
+## Memory, and other limits of a node
+
+- [K5: an upload of 1.5 MB took every worker to 1.6 GB](bug-k5-huge-tile.md)
+- [S4: a job that named one map thousands of times took gigabytes](bug-s4-one-map-many-times.md)
+- [S5: a radius with many digits filled a control node's memory](bug-s5-long-radius.md)
+- [S6: an upload of 4 MiB made a control node fill 8 GB](bug-s6-claimed-strips.md)
+- [S10: a tall map in degrees took nodes far past their memory](bug-s10-tall-map.md)
+- [S11: a GeoTIFF of 646 bytes made a worker take 8 GB](bug-s11-wide-strips.md)
+- [S12: a result was read before its memory was reserved](bug-s12-huge-result-head.md)
+- [S13: polygons took 50 times their text](bug-s13-small-polygons.md)
+- [S16: a worker's message took 72 times its size](bug-s16-long-lists.md)
+- [S17: a long error page filled a worker's memory](bug-s17-long-error-page.md)
+- [W1: building one pack's index took up to 1.5 GB](bug-w1-index-memory.md)
+- [W6: the roots of a control node had no limit together](bug-w6-memory-of-roots.md)
+- [W7: one user's polygons filled a lane, which then dropped everybody's tasks](bug-w7-full-lane.md)
+- [W8: the order of its answers decided whether a job fitted in memory](bug-w8-order-of-answers.md)
+- [G80: on a busy worker, gaps in the heap still kept a job from running](bug-g80-gaps-on-a-busy-worker.md)
+- [J50: leads that waited left no room for their own leaves](bug-j50-leads-starve-leaves.md)
+- [J60: the leads above one leaf could leave it no room](bug-j60-leads-above-one-leaf.md)
+- [J63: the vertices that another CRS adds were not reserved first](bug-j63-added-vertices.md)
+- [J64: an earlier job's regions were read before their memory was reserved](bug-j64-earlier-regions.md)
+- [J70: a worker's messages piled up in a control node](bug-j70-backlog-of-messages.md)
+- [J71: a worker's unsent answers were on no budget](bug-j71-unsent-answers.md)
+- [J73: the buffers that a worker's threads keep were on no budget](bug-j73-buffers-of-threads.md)
+- [O8: a large worker ran out of file descriptors](bug-o8-open-files.md)
+- [W9: a worker never raised its limit of open files](bug-w9-open-files.md)
+- [W11: all the answers to a lead arrived at once, outside its budget](bug-w11-answers-on-their-way.md)
+- [W21: polygons in another CRS took more memory than they reserved](bug-w21-polygons-in-another-crs.md)
+- [W55: imports that had ended kept 100 MiB each in a worker](bug-w55-sources-of-ended-imports.md)
+- [W56: a small upload could fill a worker's TMPDIR, and the file stayed](bug-w56-temporary-copies.md)
+- [W80: gaps in a worker's heap kept a job from running for good](bug-w80-heap-in-pieces.md)
+- [W81: large leaves stopped each other again and again](bug-w81-leaves-that-stop-each-other.md)
+- [X20: a read that hung under a large sandbox kept a worker's memory](bug-x20-hung-sandbox.md)
+- [X50: the names on forged reports of damage piled up on a control node](bug-x50-forged-reports-of-damage.md)
+- [X51: a control node kept up to 1 GB that its requests had freed](bug-x51-ends-of-heaps.md)
+- [Y2: side files of 200 kB took a worker to 4.4 GB](bug-y2-table-of-empty-cells.md)
+- [Y20: the sandbox's limit refused a legal folder of tiles](bug-y20-idle-tiles.md)
+- [Y23: one user's idle sandbox starved another's import](bug-y23-starved-import.md)
+
+## Hostile input, floods and secrets
+
 - [H8: a hostile user makes the others' slowest waits 3.9 times as long (open)](bug-h8-hostile-waits.md)
 - [I1: one upload of 16 kB killed every worker](bug-i1-damaged-header.md)
 - [I2: a huge x in Web Mercator hung `run` and a control node's thread](bug-i2-huge-x.md)
-- [I3: a file that was cut short was counted, with the rest as class 0](bug-i3-cut-short.md)
-- [I4: our own advice made a map's areas a million times too large](bug-i4-inherited-unit.md)
-- [I5: the wheel turned negative bytes into class 0, in a VRT from an older GDAL](bug-i5-signed-bytes-in-vrt.md)
-- [I6: Python counted another file than the rasterio dataset](bug-i6-another-file.md)
-- [I7: in QGIS, polygons that shared an id got the metrics of their union](bug-i7-shared-ids.md)
-- [I8: in R, buffers lost their names, and a cluster refused them](bug-i8-buffers-in-r.md)
-- [I9: R ignored the names of a `bbox`](bug-i9-named-bbox.md)
+- [K6: TLS handshakes without a token slowed every user](bug-k6-handshakes.md)
+- [K21: nested XML from an S3 server crashed the program](bug-k21-nested-xml.md)
+- [S1: a CRS's authority made a node send out its own files](bug-s1-crs-authority.md)
+- [S2: an area of use that begins at 180 degrees crashed a control node](bug-s2-area-of-use.md)
+- [S3: a map whose corner is NaN poisoned the ledger](bug-s3-corner-is-nan.md)
+- [S7: one user's legends froze every listing of the maps](bug-s7-legends-in-the-list.md)
+- [S8, C9: a revoked token could still replace a set of regions](bug-s8-revoked-token.md)
+- [S14: the workers' password could delete the queues](bug-s14-reply-subject.md)
+- [S15: one message from a worker cut a control node off from the ledger](bug-s15-long-excuse.md)
+- [S18: `patchcensus open` showed its token to every user of the machine](bug-s18-token-on-a-command-line.md)
+- [S19: the lines of `cluster up` ran a part of the folder's name](bug-s19-folder-name-in-eval.md)
+- [B80: a flood of new connections slows users at known addresses (open)](bug-b80-flood-of-connections.md)
+- [C30: a revoked token that repeated a key was shown its job](bug-c30-revoked-repeat.md)
+- [C31: a revocation turned a 503 into a 401](bug-c31-revoked-during-an-outage.md)
+- [J51: false workers kept a control node from its users](bug-j51-false-workers.md)
+- [J52: a flood from very many addresses closed users' new connections](bug-j52-flood-from-many-addresses.md)
+- [J61: a flood from very many addresses closes a user's first connection from a new one (open)](bug-j61-first-connection-in-a-flood.md)
+- [J72: idle strangers closed a burst of connections from a new address](bug-j72-burst-from-a-new-address.md)
+- [M71: other users of a machine could read the store and the cache](bug-m71-readable-store-and-cache.md)
+- [O75: a cluster on a folder handed out the operator's own AWS keys](bug-o75-operators-own-keys.md)
+- [S20: a small GeoTIFF could fill the store](bug-s20-import-past-the-quota.md)
+- [S21: GDAL and PROJ handled a stranger's bytes inside a node](bug-s21-libraries-in-the-node.md)
+- [S22: lengths in a worker's answer were not checked](bug-s22-lengths-from-a-worker.md)
+- [U50: idle strangers closed a burst of connections from a known address](bug-u50-burst-from-a-known-address.md)
+- [W50: a flood without a token still closed other users' new connections](bug-w50-silent-connections.md)
+- [W70: idle strangers with many connections each still closed a new address's burst](bug-w70-strangers-with-many-connections.md)
+- [X1: a file's name could follow the null grid](bug-x1-after-the-null-grid.md)
+- [Z5: revoking a token that did not exist could succeed](bug-z5-revoking-nothing.md)
+- [A password in an import's URL was shown to every analyst](bug-url-password.md)
+
+## Running nodes: local clusters, systemd and Slurm
+
+- [C7: `cluster up` on a folder that was moved while it ran hung, and cut off the running members' logs](bug-c7-moved-folder.md)
+- [C13: a local node whose port was taken while it was down could not start again](bug-c13-taken-port.md)
+- [C14: a port that was taken for a moment made a node delete its good ledger](bug-c14-taken-port-costs-a-disk.md)
+- [C15: with one damaged disk and one taken port, `cluster up` disowned the two good disks](bug-c15-founding-from-a-damaged-disk.md)
+- [C19: `patchcensus open` deleted a user's own cluster](bug-c19-open-removes-a-cluster.md)
+- [H4: a control node exited, blaming etcd's version, if its etcd was killed as the node started](bug-h4-killed-version-check.md)
+- [D6: a copy of a local cluster took a dead node's ports if the original was paused](bug-d6-copy-of-a-paused-cluster.md)
+- [D54: `cluster up` replaced good S3 keys with wrong ones](bug-d54-untried-s3-keys.md)
+- [D55: a renewal moved a relative `shared_cache`](bug-d55-relative-cache-in-a-renewal.md)
+- [G50: the same `cluster up` was refused the second time behind a link](bug-g50-up-behind-a-link.md)
+- [H89: a local cluster's page could be on a port that browsers refuse](bug-h89-port-that-browsers-refuse.md)
+- [M70: under systemd, a sandbox that was killed for memory would restart its node](bug-m70-oom-policy.md)
+- [M72: the image had no volume for the ledger](bug-m72-no-volume-for-the-ledger.md)
+- [O4: a copy of a local cluster took the place of the original's dead node](bug-o4-copied-folder.md)
+- [O6: renewing the credentials undid every edited setting](bug-o6-renewal.md)
+- [O9: a requeued Slurm job stopped at once](bug-o9-requeued-job.md)
+- [O50: another user of a Slurm node could overwrite the submitter's files](bug-o50-slurm-scratch.md)
+- [O55: a copy of a local cluster's folder worked on the original's store](bug-o55-copy-on-the-originals-store.md)
+- [O57: the operator's commands replaced files that were not theirs](bug-o57-operators-own-files.md)
+- [O70: the last task of a Slurm array stopped the clusters of all the others](bug-o70-slurm-array.md)
+- [O71: a requeued Slurm job removed the user's own files](bug-o71-requeue-removes-too-much.md)
+- [O74: as a container's first process, a command ignored Ctrl-C](bug-o74-first-process-of-a-container.md)
+- [R24: a renewal with the first `init`'s options undid an edited setting](bug-r24-set-in-a-renewal.md)
+- [R26: `cluster up` kept new ports although it could not move the ledger](bug-r26-ports-without-a-ledger.md)
+- [R72: an `init` that failed kept the store for a cluster that never existed](bug-r72-init-keeps-the-store.md)
+- [W20: a control node that started anew left two zombies](bug-w20-zombies.md)
+- [Z1: raising `task_memory_bytes` as the manual said did nothing](bug-z1-settings-of-workers.md)
+- [Z3: with a proxy in the environment, no ledger formed](bug-z3-proxy.md)
+- [Z7: `cluster up` ignored new S3 keys](bug-z7-new-s3-keys.md)
+
+## The command line as a client
+
+- [H5: `--wait` gave up after 8 s if the outage began first](bug-h5-wait-through-an-outage.md)
+- [D1: the command line could not submit on a store that takes 0.8 s a call](bug-d1-slow-store.md)
+- [E22: a client of HTTP/1.0 got a table in chunks](bug-e22-chunks-in-http-1-0.md)
+- [T28: behind a proxy that weakens ETags, the command line could not download a table](bug-t28-weak-etags.md)
+- [T55: the command line could not send polygons over a slow line](bug-t55-polygons-on-a-slow-line.md)
+- [T78: behind a proxy that rewords ETags, the command line could not download a table](bug-t78-reworded-etags.md)
+- [Z4: a download that spanned a restore was made of two files](bug-z4-spliced-download.md)
+- [Z77: `download` kept the bytes of another version if their answer broke off](bug-z77-broken-range-of-another-version.md)
+
+## The page
+
 - [I10: the page swapped groups that were named by numbers](bug-i10-numbered-groups.md)
 - [I11: ◐ beside a left-out class took all the left-out classes](bug-i11-left-out-class.md)
 - [I12: the page's form dropped or hid options of the job that it restored](bug-i12-restored-form.md)
 - [I13: the page read other regions from a file than the command line](bug-i13-region-files.md)
 - [I14: tables gave FRAGSTATS's units under the convention of landscapemetrics](bug-i14-units-of-convention.md)
-- [I15: Python counted the cells that an alpha band hides](bug-i15-alpha-in-python.md)
-- [I16: Python ignored a `crs` that GDAL cannot parse](bug-i16-unreadable-crs.md)
-- [I17: names that look like dates were rewritten, and Python lost their polygons](bug-i17-names-like-dates.md)
-- [I18: side files were replaced unasked or kept, also by Python and R](bug-i18-side-files-in-clients.md)
-- [I19: a damaged world file was not an error](bug-i19-world-file.md)
-- [I20: a result from another process had lost its tables and maps](bug-i20-pickled-result.md)
-- [I21: on oblong cells, `lsm_p_shape` was not that package's](bug-i21-shape-on-oblong-cells.md)
-- [K3: a flipped bit in a deflated GeoTIFF gave another census](bug-k3-deflate-checksums.md)
-- [K4: leaves that had hung kept all of their user's turns](bug-k4-hung-leaves.md)
-- [K5: an upload of 1.5 MB took every worker to 1.6 GB](bug-k5-huge-tile.md)
-- [K6: TLS handshakes without a token slowed every user](bug-k6-handshakes.md)
-- [K7: a job whose read hung on the control nodes outlasted its deadline](bug-k7-hang-on-control-nodes.md)
-- [K8: damage in a stored zip member was counted](bug-k8-stored-zip-member.md)
-- [K9: a VRT lost a class that was another member's no-data value](bug-k9-vrt-no-data.md)
-- [K10: a missing Zarr chunk became class 0](bug-k10-missing-zarr-chunk.md)
-- [K11: in degrees, the nearest neighbour was not the nearest](bug-k11-nearest-on-the-ellipsoid.md)
-- [K12: a file that changed on a server without ETag or time gave a mixture](bug-k12-server-without-versions.md)
-- [K13: a remote member that changed beneath a warp gave a mixture](bug-k13-change-beneath-a-warp.md)
-- [K14: answers through /vsicurl/ were not checked](bug-k14-vsicurl-answers.md)
-- [K15: a side file that the server refused with 403 counted as absent](bug-k15-withheld-side-file.md)
-- [K16: the gaps of a remote VRT that was named .tif became class 0](bug-k16-vrt-named-tif.md)
-- [K17: a netCDF file without coordinates was read upside down](bug-k17-netcdf-rows.md)
-- [K18: negative bytes of a classic netCDF file were 256 too high beneath a VRT](bug-k18-netcdf-bytes-in-vrt.md)
-- [K19: a map without a CRS got no warning in ENVI and GeoPackage](bug-k19-placeholder-crs.md)
-- [K20: the warning about zeros round a clipped map was missing in most jobs](bug-k20-zeros-round-a-clip.md)
-- [K21: nested XML from an S3 server crashed the program](bug-k21-nested-xml.md)
-- [K22: one passing disk error made a sound netCDF-4 file "not recognized"](bug-k22-hdf5-broken-handle.md)
 - [K23: the page could not run a job again that had radii, or cut polygons](bug-k23-regions-of-a-job.md)
-- [K24: a polygon in Mollweide got the wrong cells beside a pole](bug-k24-mollweide-at-the-pole.md)
-- [N1: medians failed on a world map with a belt](bug-n1-medians-with-a-belt.md)
-- [N2: a limit for one tile was applied to whole seams](bug-n2-pairs-on-a-seam.md)
-- [N3: buffers lost their cells beside 180°](bug-n3-buffers-across-180.md)
-- [N4: `enn` went the long way round](bug-n4-short-way-round.md)
-- [N5: a thresholded map of bytes was refused with regions](bug-n5-thresholded-bytes.md)
-- [N6: an empty buffer could go without a warning](bug-n6-empty-buffers.md)
-- [N7: only 1,000 regions were checked for lying off the map](bug-n7-regions-off-the-map.md)
-- [N8: on oblong cells, a tie went to the wrong neighbour](bug-n8-ties-on-oblong-cells.md)
-- [N9: the deviation of `prox` overflowed beside a pole](bug-n9-prox-overflow.md)
-- [S1: a CRS's authority made a node send out its own files](bug-s1-crs-authority.md)
-- [S2: an area of use that begins at 180 degrees crashed a control node](bug-s2-area-of-use.md)
-- [S3: a map whose corner is NaN poisoned the ledger](bug-s3-corner-is-nan.md)
-- [S4: a job that named one map thousands of times took gigabytes](bug-s4-one-map-many-times.md)
-- [S5: a radius with many digits filled a control node's memory](bug-s5-long-radius.md)
-- [S6: an upload of 4 MiB made a control node fill 8 GB](bug-s6-claimed-strips.md)
-- [S7: one user's legends froze every listing of the maps](bug-s7-legends-in-the-list.md)
-- [S8, C9: a revoked token could still replace a set of regions](bug-s8-revoked-token.md)
-- [S9: a GeoTIFF that was slow to open turned off takeovers, and a cancel did not stop it](bug-s9-slow-to-open.md)
-- [S10: a tall map in degrees took nodes far past their memory](bug-s10-tall-map.md)
-- [S11: a GeoTIFF of 646 bytes made a worker take 8 GB](bug-s11-wide-strips.md)
-- [S12: a result was read before its memory was reserved](bug-s12-huge-result-head.md)
-- [S13: polygons took 50 times their text](bug-s13-small-polygons.md)
-- [S14: the workers' password could delete the queues](bug-s14-reply-subject.md)
-- [S15: one message from a worker cut a control node off from the ledger](bug-s15-long-excuse.md)
-- [S16: a worker's message took 72 times its size](bug-s16-long-lists.md)
-- [S17: a long error page filled a worker's memory](bug-s17-long-error-page.md)
-- [S18: `patchcensus open` showed its token to every user of the machine](bug-s18-token-on-a-command-line.md)
-- [S19: the lines of `cluster up` ran a part of the folder's name](bug-s19-folder-name-in-eval.md)
-- [W1: building one pack's index took up to 1.5 GB](bug-w1-index-memory.md)
-- [W2: time in a queue counted against a job after a fault](bug-w2-fault-that-is-over.md)
-- [W3: a task that was computing was taken to hang](bug-w3-computing-is-no-hang.md)
-- [W4: a job stood still when a busy cluster shrank](bug-w4-pool-that-is-gone.md)
-- [W5: one read that hung in a lead's step stopped its whole worker](bug-w5-hung-step.md)
-- [W6: the roots of a control node had no limit together](bug-w6-memory-of-roots.md)
-- [W7: one user's polygons filled a lane, which then dropped everybody's tasks](bug-w7-full-lane.md)
-- [W8: the order of its answers decided whether a job fitted in memory](bug-w8-order-of-answers.md)
-
-## Found since
-
-- [A70: QGIS froze while it compared every cell of a map that had not changed](bug-a70-statistics-beside-a-map.md)
-- [A71: R refuses a file of polygons whose field `Name` is blank](bug-a71-blank-names-in-r.md)
-- [A72: `Result.regions` cannot be joined by `region` if the polygons have a column `REGION`](bug-a72-unnamed-index-of-regions.md)
-- [A80, A81: seams between tiles opened again](bug-a80-seams-opened-again.md)
-- [A82: an older GDAL left out the sources that it did not know](bug-a82-sources-of-a-newer-gdal.md)
-- [B1: one map that the bucket refused held up the jobs on all others](bug-b1-unreadable-map.md)
-- [B2: in an upgrade, a node of 0.2.0 failed the jobs on buffers that it took over](bug-b2-buffers-in-an-upgrade.md)
-- [B3: after a restore, one unreadable map closed the whole trash](bug-b3-unreadable-trash.md)
-- [B4: on the only control node, a job's own call to the store that hung was never begun again](bug-b4-hung-step-of-a-job.md)
-- [B5: waiting for room in a worker's memory counted against a job](bug-b5-queue-for-memory.md)
-- [B6: during an upgrade, a node of 0.2.0 can still undo a delete](bug-b6-old-node-in-an-upgrade.md)
-- [B50: a late purge destroyed a result that had been restored](bug-b50-late-purge-of-a-result.md)
-- [B51: a late restore undid a newer delete of its name](bug-b51-late-restore.md)
-- [B52: an import ignored `if_revision` in its query](bug-b52-query-of-an-import.md)
-- [B53: the fault tests' clock jumps also moved a sandbox's processor time](bug-b53-faked-processor-time.md)
-- [B70: a late copy of an upload's manifest gave another map, or mixed two](bug-b70-late-manifest.md)
-- [B71: a machine that woke replaced its successor's stamp in the ledger](bug-b71-stamp-of-a-woken-machine.md)
-- [B73: `restore --from-disk` named a disk that was no better](bug-b73-wrong-better-disk.md)
-- [B74: a cluster accepted a `bbox` across 180° of a cylindrical map, and then failed the job](bug-b74-bad-bbox-accepted.md)
-- [B75: the key of an import was accepted for a delete](bug-b75-one-key-for-two-changes.md)
-- [B76: what a paused node deleted had no time left in the trash](bug-b76-late-delete.md)
-- [B80: a flood of new connections slows users at known addresses (open)](bug-b80-flood-of-connections.md)
-- [C27: good disks that returned as the last node went on alone confirmed jobs that were then lost](bug-c27-two-ledgers.md)
-- [C28: a late purge gave up a map that had been restored and deleted again](bug-c28-late-purge.md)
-- [C29: the repeat of a successful `PUT` of regions could get 429](bug-c29-repeated-regions.md)
-- [C30: a revoked token that repeated a key was shown its job](bug-c30-revoked-repeat.md)
-- [C31: a revocation turned a 503 into a 401](bug-c31-revoked-during-an-outage.md)
-- [C80: a pixel function over a resampled source counted no cell](bug-c80-arguments-of-a-pixel-function.md)
-- [C81: tiles a round distance apart got another cell size](bug-c81-exact-cells-taken-for-rounded.md)
-- [C82: in R, a map in kilometres still had tiny areas once it was given another CRS](bug-c82-kilometres-and-a-new-crs.md)
-- [D1: the command line could not submit on a store that takes 0.8 s a call](bug-d1-slow-store.md)
-- [D2: on a distant bucket, twenty good imports locked their user out of uploads for a day](bug-d2-leaked-uploads.md)
-- [D3: a refused `tokens create` left several tokens](bug-d3-leaked-tokens.md)
-- [D4: three good disks formed no ledger after a repair that was cut off](bug-d4-repair-cut-off.md)
-- [D5: one call to the store that hung stopped a part of a node for good](bug-d5-hung-calls.md)
-- [D6: a copy of a local cluster took a dead node's ports if the original was paused](bug-d6-copy-of-a-paused-cluster.md)
-- [D22: a restore that is refused left the earlier one](bug-d22-refused-restore.md)
-- [D23: a left-over restore answered if its node started first](bug-d23-restore-starts-first.md)
-- [D50: a machine that woke after it had been replaced made the cluster refuse its own store](bug-d50-stamp-of-a-paused-machine.md)
-- [D51: a control node and its clone were in two quorums](bug-d51-cloned-node.md)
-- [D52: a late request of an older client undid a delete](bug-d52-abandoned-request.md)
-- [D53: a request that a proxy has held back can undo a delete](bug-d53-request-held-by-a-proxy.md)
-- [D54: `cluster up` replaced good S3 keys with wrong ones](bug-d54-untried-s3-keys.md)
-- [D55: a renewal moved a relative `shared_cache`](bug-d55-relative-cache-in-a-renewal.md)
-- [D56: failed imports added up past their owner's quota](bug-d56-failed-imports-add-up.md)
-- [D57: an incomplete copy of a bucket passed beneath running nodes](bug-d57-incomplete-bucket.md)
-- [D58: a key that was used again for another revision succeeded, and changed nothing](bug-d58-key-for-another-revision.md)
-- [D80: nodes with endpoints of their own took a restart for a move](bug-d80-restart-taken-for-a-move.md)
-- [D81: nodes that start while the store is away keep no true ceiling on elections](bug-d81-ceiling-without-the-store.md)
-- [D82: in the middle of an upgrade, a sound job was called a bad request](bug-d82-early-job-called-wrong.md)
-- [D83: two good disks formed no quorum if one had just rejoined](bug-d83-promotion-not-on-disk.md)
-- [D84: a node that stayed on the first store did not check it when the others came back](bug-d84-node-that-never-left.md)
-- [E1: the gaps of a remote VRT named .tif still became class 0 beneath a warp](bug-e1-vrt-beneath-a-warp.md)
-- [E2: a listing that a proxy broke off was taken for the whole set of tiles](bug-e2-broken-listing.md)
-- [E3: a Location or a second Date in an answer made its first 16 kB pass for the file](bug-e3-headers-of-one-answer.md)
-- [E4: a redirect's ETag passed for the version of a file that had none](bug-e4-redirects-etag.md)
-- [E5: a gzipped ENVI file that was shorter than its header says was padded with class 0](bug-e5-short-gzipped-envi.md)
-- [E6: in KML, a link across 180° went round the Earth](bug-e6-links-in-kml.md)
-- [E7: a style that the job read as its legend was replaced](bug-e7-legend-beside-the-output.md)
-- [E8: a crash within malloc left the hidden folders](bug-e8-crash-within-malloc.md)
-- [E9: one passing disk error failed a job on a netCDF-4 file, if the command named a pipe](bug-e9-restart-with-streams.md)
-- [E10: some formats changed a region's name](bug-e10-values-in-layers.md)
-- [E20: a setting of GDAL's changed the census](bug-e20-gdals-settings.md)
-- [E21: a warped VRT changed classes](bug-e21-values-in-a-warp.md)
-- [E22: a client of HTTP/1.0 got a table in chunks](bug-e22-chunks-in-http-1-0.md)
-- [E23: a disk's outage further on in a netCDF file was reported as damage](bug-e23-outage-within-netcdf.md)
-- [E24: JPEG tiles in a GeoPackage and lossy JPEG 2000 got no warning](bug-e24-other-jpegs.md)
-- [E30: a shapefile could lie far from its map](bug-e30-shapefiles-crs.md)
-- [E31: a key with a question mark lost its side files](bug-e31-question-mark-in-a-key.md)
-- [E32: the CRS in ArcGIS's metadata counted in only one build](bug-e32-arcgis-metadata.md)
-- [E33: Debian's build overlooked the CRS of a Zarr array](bug-e33-zarr-crs.md)
-- [E34: a side file that failed beneath an inline VRT counted as absent](bug-e34-side-files-that-gdal-fetches.md)
-- [E35, E36, E39, E40: sound maps were refused](bug-e35-refused-without-need.md)
-- [E37: in R, a window of a map whose rows run north had other cells](bug-e37-windows-of-south-up-maps.md)
-- [E38, P22: lossy LERC, and JPEG beneath a mosaic, got no warning](bug-e38-lossy-lerc.md)
-- [E41: a STAC item whose only map GDAL skips was a gap](bug-e41-stac-item-without-a-map.md)
-- [E42: a lossy tile among many, or on a server, got no warning](bug-e42-lossy-tiles.md)
-- [E43: beneath a VRT, a tile index or STAC items were refused unless their name showed what they are](bug-e43-mosaics-of-any-name.md)
-- [E50: a side file that GDAL failed to fetch by itself still counted as absent](bug-e50-side-files-past-our-file-system.md)
-- [E51: Python's save replaced a tile of the job's tile index or STAC items](bug-e51-save-over-a-tile.md)
-- [E52: a fax that was cut at some lengths was counted](bug-e52-cut-fax.md)
-- [E53: with Debian's GDAL, an older STAC item did not show through the no-data of a newer one](bug-e53-covered-stac-items.md)
-- [E54: the tiles of a folder lost the CRS in their ArcGIS metadata](bug-e54-metadata-of-tiles.md)
-- [E60: a tile index resampled its tiles to the cell size of the first](bug-e60-tile-index-of-two-cell-sizes.md)
-- [E61: a tile's ArcGIS metadata was missed in another case, and could change unnoticed](bug-e61-listed-metadata-of-tiles.md)
-- [E62: following the advice of two refusals made class 0 of gaps](bug-e62-advice-that-made-zeros.md)
-- [E80: a tile beside the grid of a user's VRT gained a row and a column](bug-e80-tile-beside-the-grid-of-a-vrt.md)
-- [E81: tiles whose rounded cell size drifts over a whole mosaic gained or lost columns](bug-e81-tiles-that-drift.md)
-- [E82: a disk that filled under a geodatabase could lose all its tables](bug-e82-disk-that-fills-under-a-geodatabase.md)
-- [E83: in a VRT, cells outside a netCDF file's valid range counted as class 0](bug-e83-invalid-cells-beneath-a-vrt.md)
-- [F20: a STAC item that GDAL could not place was a gap](bug-f20-skipped-stac-assets.md)
-- [F21: a warp by the mode merged class 0 into class 1](bug-f21-warp-by-the-mode.md)
-- [F22: a tile's `.AUX.XML` was passed over](bug-f22-endings-in-capitals.md)
-- [F23: an output removed its own map's mask](bug-f23-output-removes-a-mask.md)
-- [F24: the text of a 426 became cells](bug-f24-status-426.md)
-- [F25: a link that started on 180° went round the Earth in GeoJSON](bug-f25-link-that-starts-on-180.md)
-- [F26: a setting for one folder hid side files](bug-f26-settings-for-one-folder.md)
-- [F50: an import that was read just before a pause undid a delete](bug-f50-import-read-before-a-pause.md)
-- [F51: a left-over restore on a new disk still answered](bug-f51-restore-on-a-new-disk.md)
-- [F70, F71, F72: three regressions of the fixes in QGIS](bug-f70-holes-in-the-qgis-fixes.md)
-- [F73: a job that waited through the upgrade counted another window](bug-f73-window-of-a-waiting-job.md)
-- [F74: tiles that touch got a seam of no-data](bug-f74-seams-between-tiles.md)
-- [F80: STAC items after 50 empty pages under one link were left out](bug-f80-empty-pages-under-one-link.md)
-- [F81: tiles with a coarsely rounded cell size got a seam](bug-f81-seam-at-a-narrow-gap.md)
-- [F82: a coarsened map of odd width was refused beneath another VRT](bug-f82-last-cell-of-a-coarser-vrt.md)
-- [F83: tiles that overlap and drift gained or lost columns](bug-f83-overlapping-tiles-that-drift.md)
-- [F84: a derived subdataset made class 0 of cells outside a valid range](bug-f84-invalid-cells-in-a-derived-subdataset.md)
-- [G2: a job that ended while the store was away moved back after two old disks](bug-g2-unmarked-ending.md)
-- [G4: a worker on a replica that is kept up to date failed large jobs](bug-g4-worker-on-a-replica.md)
-- [G20 (a limit): a job that fails at its deadline while the store is away can run again](bug-g20-deadline-in-an-outage.md)
-- [G21: a copy of the store that was broken off passed for the store](bug-g21-incomplete-copy.md)
-- [G22: a write that was under way landed on a folder that covered the store](bug-g22-write-on-a-cover.md)
-- [G23: a damaged leader's snapshot made the sound member leave](bug-g23-damaged-snapshot.md)
-- [G24: a restarted node removed the stamp that the ledger held, and the cluster refused its own store](bug-g24-proven-stamp-removed.md)
-- [G25: a node that had missed very much never caught up](bug-g25-missed-too-much.md)
-- [G50: the same `cluster up` was refused the second time behind a link](bug-g50-up-behind-a-link.md)
-- [G51: a backup followed a stranger's link](bug-g51-backup-through-a-strangers-link.md)
-- [G52: a take-over that was broken off could not be repeated](bug-g52-repeated-take-over.md)
-- [G53: the collector removed a map although its notice had been throttled](bug-g53-throttled-notice.md)
-- [G54: a left-over restore of a backup from before a move still answered](bug-g54-backup-from-before-a-move.md)
-- [G70: an item whose head was archived could not be restored](bug-g70-archived-head.md)
-- [G71: after any take-over, no result could be restored on a full store](bug-g71-new-result-on-a-full-store.md)
-- [G72: a whole store that 0.2.0 had taken over was refused in the upgrade](bug-g72-restored-under-0-2-0.md)
-- [G80: on a busy worker, gaps in the heap still kept a job from running](bug-g80-gaps-on-a-busy-worker.md)
-- [H88: the first round of a proof on a slow store was always given up](bug-h88-first-round-on-a-slow-store.md)
-- [H89: a local cluster's page could be on a port that browsers refuse](bug-h89-port-that-browsers-refuse.md)
-- [I80: an aligned VRT without a no-data value is refused beneath one that resamples it](bug-i80-aligned-vrt-beneath-another.md)
-- [I81, I82: a finer VRT showed the slivers that resampled tiles leave of a cell](bug-i81-slivers-beneath-a-finer-vrt.md)
-- [I83: a warped VRT is refused for invalid cells that it does not show](bug-i83-cropped-warp-of-a-valid-range.md)
-- [J20: a node whose reads of maps all hung kept its queue](bug-j20-queue-behind-stuck-jobs.md)
-- [J21, J22: `run` and `verify` disagreed where a turn is no whole number of columns](bug-j21-turns-in-verify.md)
-- [J23: a world grid of half a degree was refused on a map in Mollweide](bug-j23-world-grid.md)
-- [J50: leads that waited left no room for their own leaves](bug-j50-leads-starve-leaves.md)
-- [J51: false workers kept a control node from its users](bug-j51-false-workers.md)
-- [J52: a flood from very many addresses closed users' new connections](bug-j52-flood-from-many-addresses.md)
-- [J60: the leads above one leaf could leave it no room](bug-j60-leads-above-one-leaf.md)
-- [J61: a flood from very many addresses closes a user's first connection from a new one (open)](bug-j61-first-connection-in-a-flood.md)
-- [J62: an admin could not remove an unreadable job, token, upload or item of the trash](bug-j62-unreadable-records.md)
-- [J63: the vertices that another CRS adds were not reserved first](bug-j63-added-vertices.md)
-- [J64: an earlier job's regions were read before their memory was reserved](bug-j64-earlier-regions.md)
-- [J70: a worker's messages piled up in a control node](bug-j70-backlog-of-messages.md)
-- [J71: a worker's unsent answers were on no budget](bug-j71-unsent-answers.md)
-- [J72: idle strangers closed a burst of connections from a new address](bug-j72-burst-from-a-new-address.md)
-- [J73: the buffers that a worker's threads keep were on no budget](bug-j73-buffers-of-threads.md)
-- [J80: a source beside the grid of a pixel function gains a row and a column](bug-j80-tile-beside-the-grid-of-a-pixel-function.md)
-- [J81: tiles with a coarsely rounded size in metres lose a column or get a seam](bug-j81-rounded-size-in-metres.md)
-- [L1: forked processes got the results of each other's jobs](bug-l1-forked-clients.md)
-- [L2: QGIS dropped any option that came as a list](bug-l2-lists-in-qgis.md)
-- [L3: R lost the names of regions that were not UTF-8](bug-l3-latin-1-names-in-r.md)
 - [L4: the page took a file's CRS for another, and missed a GeoPackage's edits](bug-l4-crs-of-dropped-regions.md)
 - [L5: the page garbled the names of regions, and merged some](bug-l5-encodings-on-the-page.md)
-- [L6: groups from a table lost classes](bug-l6-groups-from-a-table.md)
-- [L7: three Python calls ended in a foreign or an untrue exception](bug-l7-foreign-exceptions.md)
-- [L8: a key that was used again with the groups in another order gave the first job](bug-l8-key-and-order-of-groups.md)
-- [L9: one web page from a server made a side file count as absent](bug-l9-page-for-a-side-file.md)
-- [L10: tiles that a bucket had archived became gaps](bug-l10-archived-tiles.md)
 - [L11: the page showed the result for a set of regions that had been replaced](bug-l11-replaced-set.md)
-- [L12: Python gave up on a healthy cluster, or too early](bug-l12-impatient-python.md)
-- [L13: a listing in short pages that broke off was taken for the whole set of tiles](bug-l13-short-pages.md)
-- [L14: a tar file that was cut short lost its later tiles and side files](bug-l14-tar-cut-short.md)
-- [L15: an answer that broke off inside its head passed for a whole, empty one](bug-l15-broken-head.md)
-- [L16: on a cluster, Python and R read a file of regions differently from `run`](bug-l16-arcs-on-a-cluster.md)
-- [L17: in R, Ctrl-C neither ended the wait for a job nor cancelled it](bug-l17-interrupts-in-r.md)
-- [L18: R and Python let an output replace the map's own file](bug-l18-clients-replace-their-map.md)
-- [L19: a world file whose name differed in case was not found](bug-l19-world-file-in-another-case.md)
-- [L30: the CRS in ArcGIS's metadata was still overlooked in three cases](bug-l30-metadata-overlooked.md)
-- [L31: the wheel counts one page of STAC items under a name without quotes](bug-l31-stac-name-without-quotes.md)
-- [L32: map.xml outranks map.tif.xml](bug-l32-two-files-of-metadata.md)
-- [L33: through vrt://, stale metadata outranked a GeoTIFF's own CRS](bug-l33-stale-metadata-through-vrt.md)
-- [L34: pages of STAC items that need a POST or headers are left out](bug-l34-stac-pages-by-post.md)
-- [L50: a decoded array lost a class that equals its file's no-data value](bug-l50-decoded-array-edited.md)
-- [L51: a cylindrical map that 0.2.0 imported kept its wrong numbers](bug-l51-earlier-imports.md)
-- [L52: a `--bbox` across 180° lost one side of a cylindrical map](bug-l52-bbox-across-180.md)
-- [L53: a stars proxy lost its new CRS or NA_value, and a cropped one its file's mask](bug-l53-more-stars-proxies.md)
-- [L54, N62: QGIS's destinations were not read as QGIS reads them](bug-l54-names-that-qgis-completes.md)
-- [L55: in QGIS, a table in SpatiaLite replaced the job's polygons](bug-l55-tables-in-spatialite.md)
-- [L56: a last page of STAC items that links to itself was fetched for ever](bug-l56-endless-pages.md)
-- [L57: a VRT gave all its tiles the CRS in the first tile's metadata](bug-l57-one-tiles-crs-for-all.md)
-- [M1: a buffer was displaced if its point lay in a row that a pole cuts short](bug-m1-buffer-at-a-pole.md)
-- [M2: enn between two far shores took quadratic time](bug-m2-far-shores.md)
-- [M3: the pairs within a radius filled the memory](bug-m3-waiting-links.md)
-- [M4: of two mirror images across the equator, enn_id was the higher](bug-m4-mirror-images.md)
-- [M5: on a map of over 540 degrees, distances went the long way](bug-m5-several-turns.md)
-- [M6: a polygon round the world in Robinson's projection lost cells on 180°](bug-m6-robinson.md)
-- [M70: under systemd, a sandbox that was killed for memory would restart its node](bug-m70-oom-policy.md)
-- [M71: other users of a machine could read the store and the cache](bug-m71-readable-store-and-cache.md)
-- [M72: the image had no volume for the ledger](bug-m72-no-volume-for-the-ledger.md)
-- [M73: the advice for freeing an upload purged a map from the trash](bug-m73-purge-of-an-import.md)
-- [M80: a remark in a VRT was taken for an unknown source](bug-m80-remark-taken-for-a-source.md)
-- [M81: beneath `vrt://`, an unknown kind of source was still left out](bug-m81-unknown-source-beneath-a-view.md)
-- [M82: one node's new endpoint makes the others check a store that never moved](bug-m82-new-endpoint-of-one-node.md)
-- [M83: a rounded size in degrees that drifts by half a cell within one tile](bug-m83-drift-within-one-tile.md)
-- [N50, N51, N52, N55: cylindrical maps did not go round the Earth as maps in degrees do](bug-n50-cylindrical-maps.md)
-- [N53: QGIS's tables were cut short, or replaced by a job that failed](bug-n53-files-of-qgis.md)
-- [N54: `--regions-out` aborted on a full disk](bug-n54-regions-out-on-a-full-disk.md)
-- [N56: Python ignored the names of a `window` or a `bbox`](bug-n56-named-tuples.md)
-- [N60: Python refused named tuples that used to work](bug-n60-usual-names-of-a-rectangle.md)
-- [N61: a world map with its axes swapped did not wrap](bug-n61-columns-round-the-earth.md)
-- [N63, N64: an import that lacked room misreported it](bug-n63-import-without-room.md)
-- [N70, N71, N72: sound maps that the new checks refused, and a refusal that named the wrong file](bug-n70-sound-maps-refused.md)
-- [N73: ArcGIS's metadata in an archive was missed if its name differed in case](bug-n73-metadata-in-an-archive.md)
-- [N74: a VRT was refused if its server says 400 or 401 for what it lacks](bug-n74-rejected-side-files.md)
-- [O1: a young backup lacked the deleted map of its pending job](bug-o1-map-of-a-pending-job.md)
-- [O3: a restore from a disk that lagged destroyed acknowledged jobs](bug-o3-lagging-disk.md)
-- [O4: a copy of a local cluster took the place of the original's dead node](bug-o4-copied-folder.md)
-- [O5: a take-over by a cluster of another size left two ledgers owning the store](bug-o5-another-size.md)
-- [O6: renewing the credentials undid every edited setting](bug-o6-renewal.md)
-- [O7: two backups at once spoiled each other, and `up --store ./s` could not be repeated](bug-o7-repeated-commands.md)
-- [O8: a large worker ran out of file descriptors](bug-o8-open-files.md)
-- [O9: a requeued Slurm job stopped at once](bug-o9-requeued-job.md)
-- [O50: another user of a Slurm node could overwrite the submitter's files](bug-o50-slurm-scratch.md)
-- [O51: `restore --from-disk` took a disk from before the last take-over](bug-o51-disk-from-before-a-take-over.md)
-- [O52: after a restore that was refused, a rehearsal served the earlier one](bug-o52-rehearsal-of-an-earlier-restore.md)
-- [O53: a former ledger removed a map that its successor had restored from the trash](bug-o53-former-ledger-deletes.md)
-- [O54: a copy of the store without `uploads/` passed, and pending jobs failed](bug-o54-copy-without-uploads.md)
-- [O55: a copy of a local cluster's folder worked on the original's store](bug-o55-copy-on-the-originals-store.md)
-- [O56: one object with a strange name blocked every take-over](bug-o56-strange-name-in-the-store.md)
-- [O57: the operator's commands replaced files that were not theirs](bug-o57-operators-own-files.md)
-- [O58: a former ledger's nodes stood aside in the names of the new ones](bug-o58-notes-of-a-former-ledger.md)
-- [O70: the last task of a Slurm array stopped the clusters of all the others](bug-o70-slurm-array.md)
-- [O71: a requeued Slurm job removed the user's own files](bug-o71-requeue-removes-too-much.md)
-- [O72: an old disk that had forgotten only elections lost acknowledged jobs](bug-o72-forgotten-elections.md)
-- [O73: one object with a strange name kept a purged map in the store](bug-o73-strange-name-in-a-map.md)
-- [O74: as a container's first process, a command ignored Ctrl-C](bug-o74-first-process-of-a-container.md)
-- [O75: a cluster on a folder handed out the operator's own AWS keys](bug-o75-operators-own-keys.md)
-- [O76: a former ledger showed an import as done after the take-over](bug-o76-end-after-the-take-over.md)
-- [O80: a store that was moved back to where it had once been was not checked](bug-o80-store-moved-back.md)
-- [O81: a store that was moved in the same stop as a take-over was not checked](bug-o81-move-after-a-take-over.md)
-- [O82: a round of a proof passed an end that was later than its stamp](bug-o82-look-after-the-stamp.md)
-- [O83: after a take-over, an archived result could not be restored](bug-o83-archived-result.md)
-- [O84: a copy whose maps might not be read passed for whole](bug-o84-copy-that-may-not-be-read.md)
-- [P1: a control node that could end no job kept them all while clients used it](bug-p1-unfit-node-keeps-jobs.md)
-- [P2: after a purge, other control nodes still charged for the result](bug-p2-purge-on-other-nodes.md)
-- [P3: a task never left a pool whose workers had all lost the store](bug-p3-pool-without-store.md)
-- [P4: an import failed if only its control node could not reach the source](bug-p4-driver-without-source.md)
-- [P20: the wheel counted only the first page of STAC items](bug-p20-next-page-of-items.md)
-- [P21, P23, P24: holes in the fixes of U5, F20 and F26](bug-p21-resampling-of-an-index.md)
-- [P25: two submissions that hung stopped a user's jobs with regions for good](bug-p25-hung-submissions.md)
-- [P26: a control node whose writes of results hung kept its jobs ever longer](bug-p26-calls-of-dropped-attempts.md)
-- [P27: on the only control node, a job waited for minutes after a hang was mended](bug-p27-mended-hang.md)
-- [P50: an array that was coarsened to one row kept its old cell height](bug-p50-coarsened-row.md)
-- [P51: Python gave up a download during an outage](bug-p51-download-in-an-outage.md)
-- [P52: the wheel lacked the datum grids](bug-p52-datum-grids-of-the-wheel.md)
 - [P53: a link to the page could store files, and replace the reader's token](bug-p53-links-to-the-page.md)
-- [P54: Python and R could not send polygons through a slow tunnel](bug-p54-polygons-through-a-tunnel.md)
-- [P70: `run` refused a map's folder that had only a spare manifest](bug-p70-run-on-a-spare-manifest.md)
-- [P71: a take-over overlooked a set of regions that had only a spare](bug-p71-spare-not-kept.md)
-- [P72: reads stop while a store's folder is away](bug-p72-reads-without-the-folder.md)
-- [P73: only a restore got a cluster past an unreadable `live/clock`](bug-p73-unreadable-clock.md)
-- [P74: on a map that 0.2.0 imported, a `bbox` across 180° is accepted and then fails](bug-p74-bbox-on-an-earlier-record.md)
-- [P80: QGIS missed a new map on a server that had the old length and date](bug-p80-same-length-and-date.md)
-- [P81: in the middle of an upgrade, a node of 0.2.0 could count other ground](bug-p81-job-run-by-020.md)
-- [Q1: R, and Python on a cluster, counted a file of regions that was cut short](bug-q1-cut-regions.md)
-- [Q2: a DataArray whose bands were renamed crashed, or lost its file's mask](bug-q2-renamed-bands.md)
-- [Q3: a float map was refused though it was opened with its mask](bug-q3-masked-floats.md)
-- [Q4: a masked DataArray counted no-data as a class if its file had a mask band too](bug-q4-no-data-beside-a-mask.md)
-- [Q5: a large warped VRT was counted from a new source of the same name](bug-q5-large-warped-vrt.md)
-- [Q6: Python's save replaced the file behind a DataArray](bug-q6-file-of-an-array.md)
-- [Q7: R ignored the names of a bbox that was a row of a matrix](bug-q7-bbox-from-a-matrix.md)
-- [Q8: names like dates were rewritten in GeoJSON lines](bug-q8-sequences-of-features.md)
-- [Q9: QGIS dropped an option whose expression failed, and NumPy's True](bug-q9-failed-expression.md)
-- [Q10: a key that JSON gave twice lost one of its values](bug-q10-repeated-keys.md)
-- [Q20: `--regions-out` joined metrics to the attributes of a later file](bug-q20-regions-out-read-twice.md)
-- [Q22: `enn` seemed to hang on a map that touches a pole](bug-q22-enn-at-a-pole.md)
-- [Q50: a decoded array lost a class when it was given new integers](bug-q50-decoded-array-with-new-integers.md)
-- [Q51: R failed on a stars proxy that stacks files](bug-q51-stack-of-stars-proxies.md)
-- [Q52: a table that QGIS was told to write into a shapefile deleted the polygons](bug-q52-table-in-a-shapefile.md)
-- [Q53: a bucket that throttled every write was taken for full](bug-q53-every-write-throttled.md)
-- [Q54: QGIS refused to save a table without shapes to SQLite](bug-q54-table-in-sqlite.md)
-- [Q55: an import by 0.2.0 of a world map with swapped axes did not wrap](bug-q55-earlier-import-with-swapped-axes.md)
-- [Q57: a `--bbox` across 180° loses one side of a map with a rotated pole](bug-q57-bbox-and-a-rotated-pole.md)
-- [Q70: Python heeded an `_Unsigned` that a GeoTIFF had only inherited](bug-q70-inherited-unsigned.md)
-- [Q71: a tile half a cell off the grid gained a column from its rounded cell size](bug-q71-rounded-tile-half-a-cell-off.md)
-- [Q72: SQLite took the polygons' `ogc_fid` for its key](bug-q72-ogc-fid-in-sqlite.md)
-- [Q73: a window that 0.2.0 admitted in the middle of an upgrade counted other ground](bug-q73-window-admitted-by-020.md)
-- [R1: an import that had been refused could still run](bug-r1-refused-import-runs.md)
-- [R20: a restore that was only looked at answered the cluster's clients](bug-r20-leftover-restore.md)
-- [R21: `restore --from-disk` took a lagging disk if the better nodes had once stood aside](bug-r21-better-disk-aside.md)
-- [R22: a take-over on a full store failed after it had stopped the former ledger](bug-r22-take-over-on-a-full-store.md)
-- [R23: after a failed restore, `take-over` used an earlier one](bug-r23-earlier-restore.md)
-- [R24: a renewal with the first `init`'s options undid an edited setting](bug-r24-set-in-a-renewal.md)
-- [R25: an etcd that hung was not restarted unless the others had a quorum](bug-r25-mute-etcd.md)
-- [R26: `cluster up` kept new ports although it could not move the ledger](bug-r26-ports-without-a-ledger.md)
-- [R50: a folder store was emptied whatever had made the notice fail](bug-r50-failed-notice-in-a-folder.md)
-- [R51: a former collector on a full store could destroy what its successor had restored](bug-r51-full-store-without-notice.md)
-- [R52: a world map with a rotated pole did not wrap](bug-r52-rotated-pole-did-not-wrap.md)
-- [R53: an import by 0.2.0 in an unusual CRS kept its wrong numbers](bug-r53-earlier-imports-in-unusual-crss.md)
-- [R54: a store that was moved in the same stop as the upgrade was not checked](bug-r54-move-with-the-upgrade.md)
-- [R55: a copy of the store that lacked a part of a result or an upload passed](bug-r55-parts-of-results-and-uploads.md)
-- [R70: a bucket's replica with the same name and times was not checked](bug-r70-replica-with-the-same-times.md)
-- [R71: an admin could not remove an unreadable record of an ended job or a closed upload](bug-r71-unreadable-ended-job.md)
-- [R72: an `init` that failed kept the store for a cluster that never existed](bug-r72-init-keeps-the-store.md)
-- [R73: a start that failed turned a clean stop into a death](bug-r73-note-of-a-clean-stop.md)
-- [R80: after a hang that lost a stamp, a node waits long for one that is down](bug-r80-patience-after-a-lost-stamp.md)
-- [R81: `VRT://` in capitals got past the checks of a view](bug-r81-view-in-capitals.md)
-- [R82: two sound VRTs are refused for an unknown source](bug-r82-needless-refusal-of-a-source.md)
-- [S20: a small GeoTIFF could fill the store](bug-s20-import-past-the-quota.md)
-- [S21: GDAL and PROJ handled a stranger's bytes inside a node](bug-s21-libraries-in-the-node.md)
-- [S22: lengths in a worker's answer were not checked](bug-s22-lengths-from-a-worker.md)
-- [S70: a sound job could reach its deadline while its retry was still held back](bug-s70-deadline-in-a-delay.md)
-- [T1: Python on a cluster still counted regions that were cut short, in a zip, a folder or GeoJSON lines](bug-t1-cut-regions-in-archives.md)
-- [T2: an array with a type in its encoding lost its file's mask](bug-t2-type-in-the-encoding.md)
-- [T3: R misread a bbox whose columns are X and Y](bug-t3-corners-as-rows.md)
-- [T20, T21, T22: holes in the fixes of U1, U2 and U3](bug-t20-files-behind-objects.md)
-- [T23: QGIS's tables still destroyed inputs](bug-t23-qgis-replaces-files.md)
-- [T24: an odd record made a file of GeoJSON lose features](bug-t24-odd-records.md)
-- [T25: R misread a bbox matrix unless its columns were named X and Y](bug-t25-bbox-matrix.md)
-- [T26: Python on a cluster counted a cut shapefile that was named zip:// or /vsizip/](bug-t26-regions-by-any-name.md)
-- [T27: Python's save replaced the file behind an array of a WarpedVRT](bug-t27-file-within-a-name.md)
-- [T28: behind a proxy that weakens ETags, the command line could not download a table](bug-t28-weak-etags.md)
-- [T29: a large warped VRT was counted from a new ERDAS source of the same name](bug-t29-sources-in-other-formats.md)
-- [T40: R missed a repeated key in regions that only GDAL can open](bug-t40-key-twice-in-r.md)
-- [T50: on a full disk, QGIS's tables were cut short and the algorithm succeeded](bug-t50-tables-of-qgis-on-a-full-disk.md)
-- [T51: in QGIS, a table in a GeoPackage replaced the job's polygons, or another output](bug-t51-tables-in-a-geopackage.md)
-- [T52: a leftover missing_value hid a class once the no-data value was unset](bug-t52-missing-value-without-no-data.md)
-- [T53: ArcGIS's metadata was passed over if it was in capitals, damaged or withheld](bug-t53-arcgis-metadata-as-a-side-file.md)
-- [T54: a netCDF or Zarr file of a computed array lost its CRS](bug-t54-crs-of-a-saved-array.md)
-- [T55: the command line could not send polygons over a slow line](bug-t55-polygons-on-a-slow-line.md)
-- [T56: a fill value in an array's encoding passed for its file's mask](bug-t56-encoded-fill-value.md)
-- [T57: later pages of STAC items were lost in three more cases](bug-t57-more-pages-of-stac.md)
-- [T58: R counted the whole file of an indexed stars proxy](bug-t58-stars-proxy.md)
-- [T59: a GeoTIFF lost its no-data value under two of GDAL's names](bug-t59-no-data-under-another-name.md)
-- [T70: Python gave polygons a guessed datum](bug-t70-guessed-datum-of-polygons.md)
-- [T71: a GeoPackage turned UTM in feet into metres](bug-t71-utm-in-feet.md)
-- [T72: a cluster refused polygons in an azimuthal equidistant CRS](bug-t72-azimuthal-equidistant.md)
-- [T73: QGIS refused an ASCII grid whose CRS was set in the layer](bug-t73-ascii-grid-in-qgis.md)
-- [T74: QGIS still refused most tables in SQLite](bug-t74-sqlite-by-any-name.md)
-- [T75: pages of STAC items were fetched for ever](bug-t75-endless-stac-pages.md)
-- [T76: Python ignored `_Unsigned` on an array that was not decoded](bug-t76-unsigned-array.md)
-- [T77: a format without nulls had 0 for an undefined metric](bug-t77-zero-for-undefined.md)
-- [T78: behind a proxy that rewords ETags, the command line could not download a table](bug-t78-reworded-etags.md)
-- [T80: R numbered the classes of a categorical stars map from 1](bug-t80-stars-factors.md)
-- [T81: in R, a changed map in kilometres had areas a million times too small](bug-t81-kilometres-in-terra.md)
-- [T82: QGIS counted cells that the layer hid, once its side file was gone](bug-t82-side-file-removed.md)
-- [T83: R mixed up the cells of a cropped stars map with four dimensions](bug-t83-four-dimensions.md)
-- [U1, U4: R counted what terra had made up](bug-u1-changed-spatraster.md)
-- [U2, U3: Python counted a file's gaps and its missing end as class 0](bug-u2-files-behind-arrays.md)
-- [U5: the gaps of a tile index or of STAC items were counted as class 0](bug-u5-other-mosaics.md)
-- [U6: only the first 1,000 items of a STAC collection were counted](bug-u6-stac-items.md)
 - [U7: behind a proxy, the page saved a download that broke off](bug-u7-page-saves-part.md)
 - [U8: the page's buffers were not those of `--radii`](bug-u8-page-buffers.md)
-- [U9, U10, U11, Q21: QGIS guessed a class, replaced a map, wrote formulas and dropped options](bug-u9-qgis-tables.md)
+
+## Python
+
+- [I6: Python counted another file than the rasterio dataset](bug-i6-another-file.md)
+- [I15: Python counted the cells that an alpha band hides](bug-i15-alpha-in-python.md)
+- [I16: Python ignored a `crs` that GDAL cannot parse](bug-i16-unreadable-crs.md)
+- [I20: a result from another process had lost its tables and maps](bug-i20-pickled-result.md)
+- [A72: `Result.regions` cannot be joined by `region` if the polygons have a column `REGION`](bug-a72-unnamed-index-of-regions.md)
+- [E51: Python's save replaced a tile of the job's tile index or STAC items](bug-e51-save-over-a-tile.md)
+- [L1: forked processes got the results of each other's jobs](bug-l1-forked-clients.md)
+- [L6: groups from a table lost classes](bug-l6-groups-from-a-table.md)
+- [L7: three Python calls ended in a foreign or an untrue exception](bug-l7-foreign-exceptions.md)
+- [L12: Python gave up on a healthy cluster, or too early](bug-l12-impatient-python.md)
+- [L16: on a cluster, Python and R read a file of regions differently from `run`](bug-l16-arcs-on-a-cluster.md)
+- [L18: R and Python let an output replace the map's own file](bug-l18-clients-replace-their-map.md)
+- [L50: a decoded array lost a class that equals its file's no-data value](bug-l50-decoded-array-edited.md)
+- [N56: Python ignored the names of a `window` or a `bbox`](bug-n56-named-tuples.md)
+- [N60: Python refused named tuples that used to work](bug-n60-usual-names-of-a-rectangle.md)
+- [P50: an array that was coarsened to one row kept its old cell height](bug-p50-coarsened-row.md)
+- [P51: Python gave up a download during an outage](bug-p51-download-in-an-outage.md)
+- [P54: Python and R could not send polygons through a slow tunnel](bug-p54-polygons-through-a-tunnel.md)
+- [Q1: R, and Python on a cluster, counted a file of regions that was cut short](bug-q1-cut-regions.md)
+- [Q2: a DataArray whose bands were renamed crashed, or lost its file's mask](bug-q2-renamed-bands.md)
+- [Q4: a masked DataArray counted no-data as a class if its file had a mask band too](bug-q4-no-data-beside-a-mask.md)
+- [Q6: Python's save replaced the file behind a DataArray](bug-q6-file-of-an-array.md)
+- [Q50: a decoded array lost a class when it was given new integers](bug-q50-decoded-array-with-new-integers.md)
+- [Q70: Python heeded an `_Unsigned` that a GeoTIFF had only inherited](bug-q70-inherited-unsigned.md)
+- [T1: Python on a cluster still counted regions that were cut short, in a zip, a folder or GeoJSON lines](bug-t1-cut-regions-in-archives.md)
+- [T2: an array with a type in its encoding lost its file's mask](bug-t2-type-in-the-encoding.md)
+- [T20, T21, T22: holes in the fixes of U1, U2 and U3](bug-t20-files-behind-objects.md)
+- [T26: Python on a cluster counted a cut shapefile that was named zip:// or /vsizip/](bug-t26-regions-by-any-name.md)
+- [T27: Python's save replaced the file behind an array of a WarpedVRT](bug-t27-file-within-a-name.md)
+- [T52: a leftover missing_value hid a class once the no-data value was unset](bug-t52-missing-value-without-no-data.md)
+- [T54: a netCDF or Zarr file of a computed array lost its CRS](bug-t54-crs-of-a-saved-array.md)
+- [T56: a fill value in an array's encoding passed for its file's mask](bug-t56-encoded-fill-value.md)
+- [T70: Python gave polygons a guessed datum](bug-t70-guessed-datum-of-polygons.md)
+- [T76: Python ignored `_Unsigned` on an array that was not decoded](bug-t76-unsigned-array.md)
+- [U2, U3: Python counted a file's gaps and its missing end as class 0](bug-u2-files-behind-arrays.md)
 - [U12: with fiona, Python sent part of a file of regions to a cluster](bug-u12-fiona.md)
 - [U13, U14, U15: a field in another case, impatience after a job's end, and foreign exceptions](bug-u13-small-faults-of-clients.md)
-- [U16: a mask whose name differed in case was passed over](bug-u16-side-files-in-another-case.md)
-- [U50: idle strangers closed a burst of connections from a known address](bug-u50-burst-from-a-known-address.md)
 - [U51: the advice for one coarsened row gave the old wrong area](bug-u51-advice-for-one-row.md)
-- [U52: STAC items of two cell sizes were resampled to their mean](bug-u52-stac-items-of-two-cell-sizes.md)
-- [U70: two of five members confirmed each other's stale answers](bug-u70-two-stale-members.md)
-- [U71: a sound member that had missed a skip of terms gave up its vote](bug-u71-needless-rejoin.md)
-- [U72: an old disk skipped to the same term as a node that was cut off, and jobs were lost](bug-u72-unmarked-skip.md)
-- [U80: a job fails although the store returned just before its deadline](bug-u80-store-returns-before-the-deadline.md)
-- [V1: the range of an answer from a bucket was not checked](bug-v1-range-from-a-bucket.md)
-- [V70: an old disk could still lose jobs to elections that the store never heard of](bug-v70-terms-that-nobody-noted.md)
-- [V71: a bucket's replica behind the same address is not checked](bug-v71-replica-at-the-same-address.md)
-- [V72: a store that 0.2.0 took over is only partly checked if it moves with the upgrade](bug-v72-taken-over-and-moved.md)
-- [V73: a former collector can destroy an archived item that was restored](bug-v73-archived-head-without-a-spare.md)
-- [V74: a node whose store turns into a copy can show an end after a take-over](bug-v74-copy-during-a-take-over.md)
-- [V75 (open): a flipped counter in the leader can make the sound member leave](bug-v75-counters-of-a-changed-key.md)
-- [V80: on a full store, or with worn skips, an old disk could lose jobs to forgotten elections](bug-v80-elections-without-a-ceiling.md)
-- [V81 (open): a node that took part in forgotten elections is no half of a quorum](bug-v81-no-quorum-beside-forgotten-terms.md)
-- [V82: a former collector of 0.2.0 can destroy an item that its successor restores](bug-v82-former-collector-of-0-2-0.md)
-- [V85: a paused collector of 0.2.0 empties a map that was restored](bug-v85-paused-collector-of-0-2-0.md)
-- [V83: a sound member whose last term was never marked may give up its vote](bug-v83-rejoin-after-an-unmarked-election.md)
-- [V84: a copied map or result whose head is archived is not checked](bug-v84-archived-head-of-a-copy.md)
-- [W9: a worker never raised its limit of open files](bug-w9-open-files.md)
-- [W10: a task that was repeated on a new thread named no job](bug-w10-crash-on-a-new-thread.md)
-- [W11: all the answers to a lead arrived at once, outside its budget](bug-w11-answers-on-their-way.md)
-- [W12: with a shared cache, an import waited for its indexes](bug-w12-import-builds-indexes.md)
-- [W13: threads of the API that hang were not replaced](bug-w13-hung-downloads.md)
-- [W20: a control node that started anew left two zombies](bug-w20-zombies.md)
-- [W21: polygons in another CRS took more memory than they reserved](bug-w21-polygons-in-another-crs.md)
-- [W22: one odd answer to a job's last write failed the job](bug-w22-last-write.md)
-- [W30: a worker's death could count twice against a job](bug-w30-death-counted-twice.md)
-- [W50: a flood without a token still closed other users' new connections](bug-w50-silent-connections.md)
-- [W51: workers that shared a cache each spent all of its room](bug-w51-shared-cache.md)
-- [W52: a cache did not give way to the store on its disk](bug-w52-cache-on-a-full-disk.md)
-- [W53: one cached file whose read hung failed a job](bug-w53-hung-cache-file.md)
-- [W54: after pip had replaced the wheel, a node that started anew died](bug-w54-renewal-after-pip.md)
-- [W55: imports that had ended kept 100 MiB each in a worker](bug-w55-sources-of-ended-imports.md)
-- [W56: a small upload could fill a worker's TMPDIR, and the file stayed](bug-w56-temporary-copies.md)
-- [W70: idle strangers with many connections each still closed a new address's burst](bug-w70-strangers-with-many-connections.md)
-- [W80: gaps in a worker's heap kept a job from running for good](bug-w80-heap-in-pieces.md)
-- [W81: large leaves stopped each other again and again](bug-w81-leaves-that-stop-each-other.md)
-- [X1: a file's name could follow the null grid](bug-x1-after-the-null-grid.md)
-- [X4: the new limits refused legal maps](bug-x4-legal-maps-refused.md)
-- [X20: a read that hung under a large sandbox kept a worker's memory](bug-x20-hung-sandbox.md)
-- [X50: the names on forged reports of damage piled up on a control node](bug-x50-forged-reports-of-damage.md)
-- [X51: a control node kept up to 1 GB that its requests had freed](bug-x51-ends-of-heaps.md)
-- [X52: on a full disk, a job could have its workers killed for ever](bug-x52-note-on-a-full-disk.md)
-- [X53: a cache whose writes hung stopped every job on a bucket](bug-x53-cache-that-hangs.md)
+- [Y71: Python's patient second try lasted only 5 s with urllib3 1.x](bug-y71-patience-on-a-kept-connection.md)
+- [Y73: Python and R misread or refused some regions that the command line takes](bug-y73-region-files-in-clients.md)
+- [Z72, Z73: Python guessed a file's unit, and R missed its field](bug-z72-regions-in-python-and-r.md)
+- [Z74: `Result.regions` cannot be saved as a GeoPackage if the polygons have a column `region` (open)](bug-z74-column-named-region.md)
+
+## R
+
+- [I8: in R, buffers lost their names, and a cluster refused them](bug-i8-buffers-in-r.md)
+- [I9: R ignored the names of a `bbox`](bug-i9-named-bbox.md)
+- [I21: on oblong cells, `lsm_p_shape` was not that package's](bug-i21-shape-on-oblong-cells.md)
+- [A71: R refuses a file of polygons whose field `Name` is blank](bug-a71-blank-names-in-r.md)
+- [C82: in R, a map in kilometres still had tiny areas once it was given another CRS](bug-c82-kilometres-and-a-new-crs.md)
+- [E37: in R, a window of a map whose rows run north had other cells](bug-e37-windows-of-south-up-maps.md)
+- [L3: R lost the names of regions that were not UTF-8](bug-l3-latin-1-names-in-r.md)
+- [L17: in R, Ctrl-C neither ended the wait for a job nor cancelled it](bug-l17-interrupts-in-r.md)
+- [L53: a stars proxy lost its new CRS or NA_value, and a cropped one its file's mask](bug-l53-more-stars-proxies.md)
+- [Q7: R ignored the names of a bbox that was a row of a matrix](bug-q7-bbox-from-a-matrix.md)
+- [Q51: R failed on a stars proxy that stacks files](bug-q51-stack-of-stars-proxies.md)
+- [T3: R misread a bbox whose columns are X and Y](bug-t3-corners-as-rows.md)
+- [T25: R misread a bbox matrix unless its columns were named X and Y](bug-t25-bbox-matrix.md)
+- [T40: R missed a repeated key in regions that only GDAL can open](bug-t40-key-twice-in-r.md)
+- [T58: R counted the whole file of an indexed stars proxy](bug-t58-stars-proxy.md)
+- [T80: R numbered the classes of a categorical stars map from 1](bug-t80-stars-factors.md)
+- [T81: in R, a changed map in kilometres had areas a million times too small](bug-t81-kilometres-in-terra.md)
+- [T83: R mixed up the cells of a cropped stars map with four dimensions](bug-t83-four-dimensions.md)
+- [U1, U4: R counted what terra had made up](bug-u1-changed-spatraster.md)
 - [X70: with terra 1.8.29, a changed map whose rows run north was counted upside down](bug-x70-terra-upside-down.md)
-- [X71: an earlier job's regions were refused on the same grid, if its CRS had other words](bug-x71-earlier-regions-crs-as-text.md)
-- [Y2: side files of 200 kB took a worker to 4.4 GB](bug-y2-table-of-empty-cells.md)
-- [Y20: the sandbox's limit refused a legal folder of tiles](bug-y20-idle-tiles.md)
-- [Y21: sandboxes ignored `PROJ_AUX_DB`](bug-y21-proj-settings.md)
-- [Y22: after pip had upgraded the wheel, a running node could start no sandbox](bug-y22-moved-program.md)
-- [Y23: one user's idle sandbox starved another's import](bug-y23-starved-import.md)
+- [Y52: R takes a full disk for an outage of the cluster](bug-y52-r-blames-the-cluster.md)
+- [Z78: in R, a harmless change to a south-up map mirrored its `window`](bug-z78-window-of-a-changed-south-up-map.md)
+
+## QGIS
+
+- [I7: in QGIS, polygons that shared an id got the metrics of their union](bug-i7-shared-ids.md)
+- [A70: QGIS froze while it compared every cell of a map that had not changed](bug-a70-statistics-beside-a-map.md)
+- [F70, F71, F72: three regressions of the fixes in QGIS](bug-f70-holes-in-the-qgis-fixes.md)
+- [L2: QGIS dropped any option that came as a list](bug-l2-lists-in-qgis.md)
+- [L54, N62: QGIS's destinations were not read as QGIS reads them](bug-l54-names-that-qgis-completes.md)
+- [L55: in QGIS, a table in SpatiaLite replaced the job's polygons](bug-l55-tables-in-spatialite.md)
+- [N53: QGIS's tables were cut short, or replaced by a job that failed](bug-n53-files-of-qgis.md)
+- [P80: QGIS missed a new map on a server that had the old length and date](bug-p80-same-length-and-date.md)
+- [Q9: QGIS dropped an option whose expression failed, and NumPy's True](bug-q9-failed-expression.md)
+- [Q52: a table that QGIS was told to write into a shapefile deleted the polygons](bug-q52-table-in-a-shapefile.md)
+- [Q54: QGIS refused to save a table without shapes to SQLite](bug-q54-table-in-sqlite.md)
+- [T23: QGIS's tables still destroyed inputs](bug-t23-qgis-replaces-files.md)
+- [T50: on a full disk, QGIS's tables were cut short and the algorithm succeeded](bug-t50-tables-of-qgis-on-a-full-disk.md)
+- [T51: in QGIS, a table in a GeoPackage replaced the job's polygons, or another output](bug-t51-tables-in-a-geopackage.md)
+- [T73: QGIS refused an ASCII grid whose CRS was set in the layer](bug-t73-ascii-grid-in-qgis.md)
+- [T74: QGIS still refused most tables in SQLite](bug-t74-sqlite-by-any-name.md)
+- [T82: QGIS counted cells that the layer hid, once its side file was gone](bug-t82-side-file-removed.md)
+- [U9, U10, U11, Q21: QGIS guessed a class, replaced a map, wrote formulas and dropped options](bug-u9-qgis-tables.md)
 - [Y50: `ogr:all.gpkg` in QGIS appends the rows to another table](bug-y50-rows-in-another-table.md)
 - [Y51: QGIS counts the new file behind an open layer](bug-y51-replaced-file-of-an-open-layer.md)
-- [Y52: R takes a full disk for an outage of the cluster](bug-y52-r-blames-the-cluster.md)
-- [Y53: a style that finds no room is lost in silence](bug-y53-style-without-room.md)
-- [Y54, B72: a tile beside the grid of its index gained cells](bug-y54-tile-beside-the-grid.md)
 - [Y70: most outputs that began with `ogr:` failed in QGIS](bug-y70-one-way-for-qgis-tables.md)
-- [Y71: Python's patient second try lasted only 5 s with urllib3 1.x](bug-y71-patience-on-a-kept-connection.md)
-- [Y72: a style whose rename failed was left out in silence](bug-y72-last-rename-of-a-style.md)
-- [Y73: Python and R misread or refused some regions that the command line takes](bug-y73-region-files-in-clients.md)
-- [Z1: raising `task_memory_bytes` as the manual said did nothing](bug-z1-settings-of-workers.md)
-- [Z2: under the documented S3 policy, control nodes could not read what workers wrote](bug-z2-workers-objects.md)
-- [Z3: with a proxy in the environment, no ledger formed](bug-z3-proxy.md)
-- [Z4: a download that spanned a restore was made of two files](bug-z4-spliced-download.md)
-- [Z5: revoking a token that did not exist could succeed](bug-z5-revoking-nothing.md)
-- [Z6: in an upgrade, a node of 0.2.0 took a repeated request for another](bug-z6-key-in-an-upgrade.md)
-- [Z7: `cluster up` ignored new S3 keys](bug-z7-new-s3-keys.md)
-- [Z8: the versioning that the manual advised made every change ever slower](bug-z8-versioned-bucket.md)
-- [Z9: a machine that had been replaced and its successor threw each other out of the ledger](bug-z9-twin-machines.md)
-- [Z50: a `--bbox` past the edge of a narrow map with a wrong CRS was refused](bug-z50-narrow-map-in-metres.md)
 - [Z51: `ogr:all.fgb` in QGIS loses a table's rows](bug-z51-rows-lost-in-flatgeobuf.md)
 - [Z52: `ogr:all.sqlite` in QGIS fails if the file is new](bug-z52-new-sqlite-file.md)
 - [Z70: QGIS still counted other cells than the layer's](bug-z70-changes-that-the-comparison-missed.md)
 - [Z71: QGIS could count the new map on a server while the layer showed the old](bug-z71-map-replaced-on-a-server.md)
-- [Z72, Z73: Python guessed a file's unit, and R missed its field](bug-z72-regions-in-python-and-r.md)
-- [Z74: `Result.regions` cannot be saved as a GeoPackage if the polygons have a column `region` (open)](bug-z74-column-named-region.md)
 - [Z75: QGIS refused polygons in a plain `.sqlite`](bug-z75-polygons-in-sqlite.md)
-- [Z76: a disk that filled at the wrong moment cost a GeoPackage its old table](bug-z76-disk-that-fills-under-a-geopackage.md)
-- [Z77: `download` kept the bytes of another version if their answer broke off](bug-z77-broken-range-of-another-version.md)
-- [Z78: in R, a harmless change to a south-up map mirrored its `window`](bug-z78-window-of-a-changed-south-up-map.md)
-- [Four unlikely misreadings](bug-small-misreadings.md)
-- [Five suspected bugs of the outputs](bug-suspected-in-outputs.md)
-- [A password in an import's URL was shown to every analyst](bug-url-password.md)
