@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::string_view opening_of_error =
     "The workers that took one task of this job were killed while over their memory budget";
+constexpr std::string_view opening_of_crash = "The task for the region ";
+constexpr std::string_view words_of_crash = " crashed the workers that took it";
 
 }  // namespace
 
@@ -18,6 +20,16 @@ Error killed_over_budget(const std::string& worker_name) {
 
 bool is_killed_over_budget(const Error& error) {
   return error.message.starts_with(opening_of_error);
+}
+
+Error crashed_in(const std::string& region, const std::string& worker_name) {
+  return {Problem::failed, fmt::format("{}{}{}, the last of them {}; see that worker's log.",
+                                       opening_of_crash, region, words_of_crash, worker_name)};
+}
+
+bool is_death_of_worker(const Error& error) {
+  return is_killed_over_budget(error) || (error.message.starts_with(opening_of_crash) &&
+                                          error.message.find(words_of_crash) != std::string::npos);
 }
 
 constexpr FormatTag note_tag = "PCdie001";

@@ -25,6 +25,11 @@ struct UnsentMessage {
 [[nodiscard]] Error killed_over_budget(const std::string& worker_name);
 [[nodiscard]] bool is_killed_over_budget(const Error& error);
 
+[[nodiscard]] Error crashed_in(const std::string& region, const std::string& worker_name);
+
+// Whether it is either of those two.
+[[nodiscard]] bool is_death_of_worker(const Error& error);
+
 // Empty if there are no messages.
 [[nodiscard]] std::string encode_death_note(const std::vector<UnsentMessage>& messages);
 

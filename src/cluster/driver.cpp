@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "analyses/whole_query.h"
 #include "base/working_for.h"
 
 namespace patchcensus {
@@ -55,9 +56,9 @@ Driver::Driver(Runtime& runtime, DriverSettings settings)
 void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done) {
   const bool found_driver_busy = !order.urgent && !order.needs_usual_leaves && is_busy();
   Drive drive{order, std::move(done), found_driver_busy, runtime_.loop.now()};
-  drive.order.flow = flow_for(order);
-  jobs_[order.job_id] = std::make_shared<Drive>(std::move(drive));
-  place_jobs();
+  if (!goes_direct(order)) drive.order.flow = flow_for(order);
+  const auto& started = jobs_[order.job_id] = std::make_shared<Drive>(std::move(drive));
+  if (const auto lane = best_lane()) place(started, *lane);
 }
 
 // A user keeps one flow. A newcomer gets a free one, or else shares the one with the youngest jobs,
@@ -65,7 +66,7 @@ void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done
 uint32_t Driver::flow_for(const Order& order) const {
   std::array<Duration, flows> ages{};
   for (const auto& [id, drive] : jobs_) {
-    if (drive->order.urgent != order.urgent) continue;
+    if (drive->order.urgent != order.urgent || goes_direct(drive->order)) continue;
     if (drive->order.user == order.user) return drive->order.flow;
     ages[drive->order.flow] += runtime_.loop.now() - drive->started + Duration(1);
   }
@@ -103,11 +104,21 @@ void Driver::forget_silent_workers() {
 }
 
 void Driver::tell_roots_of_pools() {
-  if (jobs_.empty() || !has_heard_everyone()) return;
-  const LivePools pools{pools_.count(), pools_.empty_pools()};
   for (const auto& [id, drive] : jobs_) {
-    if (drive->root) drive->root->set_pools(pools);
+    if (drive->root && (has_heard_everyone() || goes_direct(drive->order)))
+      drive->root->set_pools(live_pools(drive->lane));
   }
+}
+
+std::shared_ptr<const LivePools> Driver::live_pools(Lane lane) {
+  auto& known = live_pools_[lane];
+  if (known) return known;
+  const auto heard = workers_.find(lane);
+  LivePools live = pools_.live([&](const std::string& name) {
+    return heard != workers_.end() && heard->second.contains(name);
+  });
+  if (!has_heard_everyone()) live.empty.clear();
+  return known = std::make_shared<const LivePools>(std::move(live));
 }
 
 // Another control node usually takes the job over first, but there may be none.
@@ -148,11 +159,16 @@ size_t Driver::workers_on(Lane lane) const {
   return heard == workers_.end() ? 0 : heard->second.size();
 }
 
-// This node's own lane, unless another reaches over a tenth more workers.
+// This node's own lane, unless another reaches over a tenth more workers, or is far quicker.
 std::optional<Lane> Driver::best_lane() const {
   Lane best = settings_.own_lane;
   for (const auto& [lane, heard] : workers_) {
     if (10 * workers_on(best) < 9 * heard.size()) best = lane;
+  }
+  for (const auto& [lane, heard] : workers_) {
+    if (heard.size() >= workers_on(best) &&
+        timing::is_far_slower(runtime_.engine.lag(best), runtime_.engine.lag(lane)))
+      best = lane;
   }
   return workers_on(best) > 0 ? std::optional(best) : std::nullopt;
 }
@@ -168,17 +184,31 @@ void Driver::place_jobs() {
   for (const auto& [id, drive] : jobs_) {
     if (drive->awaits_memory_since) continue;
     if (drive->concluding || (drive->root && !must_move(*drive, *lane))) continue;
-    if (++drive->attempts > 1) spdlog::info("Job {} starts again, on lane {}.", id, *lane);
-    drive->lane = *lane;
-    drive->root = leads_.start(
-        *lane, drive->order, plan_for(*drive), std::nullopt,
-        [this, weak = std::weak_ptr(drive)](Result<Product> product) {
-          const auto same = weak.lock();
-          if (!product) return on_root_failure(*same, product.error());
-          conclude(same, std::make_shared<Product>(std::move(*product)));
-        },
-        "", drive->goes_first);
+    place(drive, *lane);
   }
+}
+
+void Driver::place(const std::shared_ptr<Drive>& drive, Lane lane) {
+  if (++drive->attempts > 1)
+    spdlog::info("Job {} starts again, on lane {}.", drive->order.job_id, lane);
+  drive->lane = lane;
+  drive->root = leads_.start(
+      lane, drive->order, plan_for(*drive), std::nullopt,
+      [this, weak = std::weak_ptr(drive)](Result<Product> product) {
+        const auto same = weak.lock();
+        if (!product) return on_root_failure(*same, product.error());
+        if (!same->root->workload()) return end_query(*same, *product);
+        conclude(same, std::make_shared<Product>(std::move(*product)));
+      },
+      goes_direct(drive->order) ? live_pools(lane) : nullptr, "", drive->goes_first);
+}
+
+// A worker has concluded it already.
+void Driver::end_query(Drive& drive, const Product& product) {
+  auto outcome = outcome_of_query(std::max<size_t>(drive.order.layers.size(), 1), product.bytes);
+  if (!outcome && !drive.failed_merges.add(outcome.error())) return drive.root.reset();
+  if (outcome) add_effort(outcome->document["run"], product.effort, {});
+  finish(drive, std::move(outcome));
 }
 
 // Until every live worker has had time to announce itself, no pool can be called empty.
@@ -228,6 +258,7 @@ void Driver::on_message(Lane lane, std::string bytes) {
 void Driver::on_presence(Lane lane, const Presence& worker) {
   if (worker.leaving) {
     workers_[lane].erase(worker.name);
+    live_pools_.erase(lane);
     // It may have left for the lack of a stamp that a restored store will never have.
     if (std::string key = runtime_.newest_stamp(); !key.empty()) {
       runtime_.engine.send(lane, worker.address, encode(NewestStamp{std::move(key)}));
@@ -235,7 +266,8 @@ void Driver::on_presence(Lane lane, const Presence& worker) {
     return;
   }
   if (!pools_.hear(worker)) return;
-  workers_[lane][worker.name] = runtime_.loop.now();
+  const bool is_new = workers_[lane].insert_or_assign(worker.name, runtime_.loop.now()).second;
+  if (is_new || worker.share.pools == 0) live_pools_.erase(lane);
   if (worker.share.pools == 0 && !std::exchange(is_assignment_due_, true)) {
     runtime_.loop.after(timing::assign_new_workers_after, [this] { assign_pools(); });
   }
@@ -266,6 +298,7 @@ void Driver::expect_jobs_on(const LiveMaps& maps) {
 // An assignment that is lost shows in the worker's next presence, and is then made again.
 void Driver::assign_pools() {
   is_assignment_due_ = false;
+  live_pools_.clear();
   const auto lane = best_lane();
   if (!lane) return;
   std::vector<Pools::Move> moves;

@@ -80,7 +80,10 @@ class Driver final : public Runner, public EngineListener {
   void give_up_hung_roots();
   void tell_roots_of_pools();
   void resume_jobs_that_await_memory();
+  [[nodiscard]] std::shared_ptr<const LivePools> live_pools(Lane lane);
   void place_jobs();
+  void place(const std::shared_ptr<Drive>& drive, Lane lane);
+  void end_query(Drive& drive, const Product& product);
   [[nodiscard]] bool must_move(const Drive& drive, Lane best) const;
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool has_heard_everyone() const;
@@ -112,6 +115,7 @@ class Driver final : public Runner, public EngineListener {
   Instant listening_since_;
 
   Pools pools_;
+  std::map<Lane, std::shared_ptr<const LivePools>> live_pools_;  // Until a change or the next tick.
   bool is_assignment_due_ = false;
   Instant seating_paid_until_ = runtime_.loop.now();
   LiveMaps maps_;

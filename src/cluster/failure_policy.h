@@ -35,6 +35,9 @@ inline constexpr uint32_t failures_to_give_up = 3;
 // One crash may be the machine's fault. A third would leave none of three control nodes untouched.
 inline constexpr uint32_t driver_crashes_to_give_up = 2;
 
+// A client asks again by itself, so a query gets fewer chances than a job.
+inline constexpr size_t deaths_to_give_up_a_query = 2;
+
 // Counts the errors of one step. If they all come from one worker, it takes twice as many to give
 // up, because that worker's own disk or memory may be at fault.
 class FailureCount {

@@ -3,7 +3,11 @@
 #include <spdlog/spdlog.h>
 #include <numeric>
 
+#include "analyses/even_shards.h"
+#include "analyses/regions/region_attachments.h"
+#include "analyses/whole_query.h"
 #include "base/working_for.h"
+#include "cluster/death_note.h"
 #include "exec/within_memory.h"
 
 namespace patchcensus {
@@ -85,7 +89,35 @@ void Lead::persist(uint64_t answer_bytes, const Work& work, const Then& then, ui
   });
 }
 
+// A control node gives all of a query's piece to one worker, and so need not even open its map.
+// Copying a few polygons takes less time than handing them to another thread.
+bool Lead::hand_over_query() {
+  constexpr size_t most_bytes_on_the_loop = 256 << 10;
+  const auto part = order_.form == OrderForm::whole_query
+                        ? leaf_at(order_.map_rect, order_.place, plan_)
+                        : Part{{order_.map_rect, 0, all_leaves}};
+  if (!part) return false;
+  Layout layout{.bounds = order_.map_rect,
+                .parts = {*part},
+                .needs_cache = runtime_.workloads.store().is_remote(),
+                .passes_on = true};
+  layout.parts[0].branch.rect = order_.map_rect;
+  const auto attach = [layout, regions = order_.regions]() -> Result<Layout> {
+    Layout whole = layout;
+    whole.attachments = {regions ? attach_whole_set(*regions) : ""};
+    return whole;
+  };
+  if (order_.regions && order_.regions->memory_bytes() > most_bytes_on_the_loop) {
+    persist(/*answer_bytes=*/0, attach, [this](Layout whole) { publish_parts(std::move(whole)); });
+  } else {
+    publish_parts(attach().value());
+  }
+  return true;
+}
+
 void Lead::start(std::string attachment) {
+  if (!branch_ && order_.form != OrderForm::job && !order_.map_rect.empty() && hand_over_query())
+    return;
   if (branch_)
     scope_ = std::make_shared<const TaskScope>(TaskScope{branch_->rect, std::move(attachment)});
   persist(/*answer_bytes=*/0,
@@ -94,7 +126,8 @@ void Lead::start(std::string attachment) {
             TRY_ASSIGN(auto workload, workloads.open(order, plan, scope.get()));
             const WorkArea work_area = workload->work_area(plan);
             const Plan cuts(work_area, plan);
-            auto parts = cuts.parts_of(branch.value_or(cuts.root()));
+            auto parts =
+                cuts.parts_of(branch && branch->leaves != all_leaves ? *branch : cuts.root());
             TRY(workload->prepare(parts));
             TRY_ASSIGN(auto attachments, workload->attachments(parts));
             attachments.resize(parts.size());
@@ -106,7 +139,8 @@ void Lead::start(std::string attachment) {
 }
 
 void Lead::publish_parts(Layout layout) {
-  if (const Result<> fits = meter_->check(); !branch_ && !fits && is_short_of_room(fits.error())) {
+  if (const Result<> fits = meter_->check();
+      !branch_ && !layout.passes_on && !fits && is_short_of_room(fits.error())) {
     return finish(short_of_room());
   }
   bytes_before_merging_ = meter_->held_bytes;
@@ -114,10 +148,10 @@ void Lead::publish_parts(Layout layout) {
   started_ = tick_due_ = runtime_.loop.now();
   answers_ = std::make_shared<std::vector<std::string>>(layout_.parts.size());
   for (Part& part : layout_.parts) {
-    part.pool = pools_.heir_of(part.pool);
+    part.pool = pools_->heir_of(part.pool);
     const bool is_leaf = part.branch.is_leaf();
     slots_.emplace_back(is_leaf, is_leaf && layout_.needs_cache && !order_.urgent,
-                        checksum(order_.job_id), started_);
+                        goes_direct(order_), checksum(order_.job_id), started_);
     records_.push_back({intersect(part.branch.rect, layout_.bounds)});
   }
 
@@ -127,7 +161,8 @@ void Lead::publish_parts(Layout layout) {
                            [&](uint32_t part) { return layout_.parts[part].cost; });
   for (const uint32_t part : costliest_first) review(part);
   tick();
-  const auto step = branch_ ? nullptr : layout_.workload->step_beside_the_parts();
+  const bool has_all = branch_ ? branch_->leaves == all_leaves : !layout_.passes_on;
+  const auto step = has_all ? layout_.workload->step_beside_the_parts() : nullptr;
   if (!step) return;
   is_busy_meanwhile_ = true;
   // The workload is captured so that it outlives the step, should we be called off meanwhile.
@@ -160,68 +195,9 @@ void Lead::review(uint32_t part) {
   const Slot::Publish where =
       slot.review(runtime_.loop.now(), sibling_times_, runtime_.engine.lag(lane_));
   if (slot.hopeless()) return finish(fail(*slot.hopeless()));
-  if (where != Slot::Publish::no) publish(part, where);
-}
-
-void Lead::publish(uint32_t part, Slot::Publish where) {
-  using enum Slot::Publish;
-  const Slot& slot = slots_[part];
-  const Branch& branch = layout_.parts[part].branch;
-  spdlog::debug("job {}, leaves {}+{}: {}, retry {}", order_.job_id, branch.first_leaf,
-                branch.leaves,
-                where == home         ? "published"
-                : where == home_again ? "published again"
-                : where == next_pool  ? "published for the next pool"
-                                      : "published as spare",
-                slot.retries());
-  const bool is_copy = where != home || slot.retries() > 0;
-  Task task{runtime_.address, {id_, part}, order_, plan_, branch, is_copy};
-  const std::string& attachment = layout_.attachments[part];
-  task.lacks_body =
-      order_.request.size() + attachment.size() > timing::most_body_bytes_in_queue(is_copy);
-  if (task.lacks_body) {
-    task.order.request.clear();
-  } else {
-    task.attachment = attachment;
-  }
-  // A referral or an answer may have been lost on its way, so what follows takes no such risk.
-  task.may_be_referred = where == home && slot.retries() <= 1;
-  if (!is_copy) task.reply_lanes.assign(runtime_.lanes_up.begin(), runtime_.lanes_up.end());
-  const uint32_t pool = layout_.parts[part].pool;
-  if (order_.urgent && layout_.needs_cache && !is_copy && runtime_.members_of)
-    task.owners = runtime_.members_of(pool);
-  // Every worker pulls the urgent queues, and a lost urgent leaf must not wait for an idle one.
-  const bool is_spare = (where == spare || where == spare_and_busy) && !order_.urgent;
-  const Queue queue = queue_of(part, where == next_pool ? slot.pools_tried() : 0);
-  runtime_.engine.enqueue(lane_, is_spare ? spare_queue : queue, encode(task));
-  if (is_spare && where == spare_and_busy) {
-    runtime_.engine.enqueue(lane_, queue_of(part, slot.pools_to_skip()), encode(task));
-  }
-}
-
-Queue Lead::queue_of(uint32_t part, uint32_t pools_to_skip) const {
-  if (!layout_.parts[part].branch.is_leaf()) return open_queue;
-  if (order_.urgent) return urgent_queue(order_.flow);
-  const uint32_t own = layout_.parts[part].pool;
-  const uint32_t count = pools_.count > 0 ? pools_.count : plan_.pools;
-  const uint32_t pool = pools_to_skip > 0 ? pools_.heir_of((own + pools_to_skip) % count) : own;
-  return queue_of_pool(pool, order_.flow);
-}
-
-void Lead::set_pools(LivePools pools) {
-  if (pools.count == 0 || !done_) return;
-  pools_ = std::move(pools);
-  for (uint32_t part = 0; part < slots_.size(); ++part) {
-    const Queue before = queue_of(part);
-    layout_.parts[part].pool = pools_.heir_of(layout_.parts[part].pool);
-    if (queue_of(part) != before && slots_[part].is_in_queue()) {
-      publish(part, Slot::Publish::home_again);
-    }
-  }
-}
-
-LivePools Lead::pools_for(uint32_t part) const {
-  return part < slots_.size() && !layout_.parts[part].branch.is_leaf() ? pools_ : LivePools{};
+  if (where != Slot::Publish::no)
+    goes_direct(order_) ? void(candidates_.erase(part)) : publish(part, where);
+  if (goes_direct(order_)) send_if_wanted(part);
 }
 
 bool Lead::on_heartbeat(const Heartbeat& heartbeat) {
@@ -235,27 +211,21 @@ bool Lead::on_heartbeat(const Heartbeat& heartbeat) {
   return wanted;
 }
 
-void Lead::send_body(const std::string& worker, const Ticket& ticket) {
-  Engine& engine = runtime_.engine;
-  if (!slots_[ticket.part].take_wish_for_body(worker, runtime_.loop.now(), engine.lag(lane_)))
-    return;
-  engine.send(
-      lane_, worker,
-      encode(TaskBody{runtime_.address, ticket, order_.request, layout_.attachments[ticket.part]}));
-}
-
 void Lead::on_report(Message& message) {
   const Instant now = runtime_.loop.now();
   if (auto* answer = std::get_if<PartAnswer>(&message)) {
     if (answer->ticket.part < slots_.size()) on_answer(*answer);
-  } else if (const auto* failure = std::get_if<Failure>(&message)) {
+  } else if (auto* failure = std::get_if<Failure>(&message)) {
+    if (order_.form != OrderForm::job && is_death_of_worker(failure->error)) {
+      killed_workers_.insert(failure->worker);
+      failure->is_final |= killed_workers_.size() >= deaths_to_give_up_a_query;
+    }
     if (failure->ticket.part < slots_.size())
       slots_[failure->ticket.part].on_failure(*failure, now);
   } else if (const auto* back = std::get_if<HandBack>(&message)) {
     spdlog::debug("job {}: {} hands back part {}", order_.job_id, name_in(back->worker),
                   back->ticket.part);
-    if (back->ticket.part < slots_.size())
-      slots_[back->ticket.part].on_hand_back(back->worker, now);
+    if (back->ticket.part < slots_.size()) slots_[back->ticket.part].on_hand_back(*back, now);
   } else if (const auto* referred = std::get_if<Referred>(&message)) {
     if (referred->ticket.part < slots_.size()) slots_[referred->ticket.part].on_referred(now);
   }
@@ -267,6 +237,10 @@ void Lead::on_answer(PartAnswer& answer) {
   answers_meter_.held_bytes += std::ssize(answer.bytes);
   if (const Result<> fits = answers_meter_.check(); !fits) return finish(fail(fits.error()));
   const Instant now = runtime_.loop.now();
+  for (const std::string& other : slot.workers()) {
+    if (other != answer.worker && goes_direct(order_))
+      runtime_.engine.send(lane_, other, encode(Decision{runtime_.address, answer.ticket}));
+  }
   run_times_.push_back(slot.fill(answer.worker, now));
   PartRecord& record = records_[answer.ticket.part];
   record.worker = name_in(answer.worker);
@@ -284,7 +258,9 @@ void Lead::on_answer(PartAnswer& answer) {
 
 void Lead::merge_what_is_ready() {
   if (!done_ || is_busy_meanwhile_) return;
-  if (layout_.early) {
+  if (layout_.passes_on) {
+    finish(Product{std::move(answers_->front()), effort_});
+  } else if (layout_.early) {
     merge_arrivals();
   } else if (run_times_.size() == slots_.size()) {
     combine();
@@ -323,7 +299,7 @@ void Lead::merge_arrivals() {
     if (!product && is_outage(product.error())) return give_up_early_merge();
     if (!product) return finish(std::move(product));
     effort_ += product->effort;
-    if (is_last) return finish(Product{std::move(product->bytes), effort_});
+    if (is_last) return on_merged({std::move(product->bytes), effort_});
     // Leads that held their merges while they waited left no room for the leaves that they wait
     // for.
     const bool is_in_the_way =
@@ -356,8 +332,27 @@ void Lead::combine() {
       },
       [this](Product product) {
         product.effort += effort_;
-        finish(std::move(product));
+        on_merged(std::move(product));
       });
+}
+
+void Lead::on_merged(Product product) {
+  if (!branch_ || branch_->leaves != all_leaves) return finish(std::move(product));
+  const auto merged = std::make_shared<const Product>(std::move(product));
+  const auto conclude = [workload = layout_.workload, merged,
+                         earlier = passes_so_far]() -> Result<std::pair<Outcome, Product>> {
+    Outcome outcome = earlier ? *earlier : Outcome();
+    TRY_ASSIGN(Outcome own, workload->conclude(merged->bytes));
+    outcome.add(std::move(own));
+    TRY_ASSIGN(std::string text, outcome.next_pass ? "" : query_answer(outcome));
+    return std::pair(outcome.next_pass ? outcome : Outcome(),
+                     Product{std::move(text), merged->effort});
+  };
+  compute(merged->bytes.size(), conclude, [this](Result<std::pair<Outcome, Product>> both) {
+    if (!both) return finish(fail(both.error()));
+    passes_so_far = std::make_shared<const Outcome>(std::move(both->first));
+    finish(std::move(both->second));
+  });
 }
 
 void Lead::finish(Result<Product> outcome) {
@@ -435,12 +430,15 @@ std::string Lead::waiting_for() const {
 
 std::shared_ptr<Lead> Leads::start(Lane lane, const Order& order, const PlanSettings& plan,
                                    const std::optional<Branch>& branch, Lead::Done done,
-                                   std::string attachment, bool goes_first) {
-  std::erase_if(leads_, [](const auto& entry) { return entry.second.expired(); });
+                                   std::shared_ptr<const LivePools> pools, std::string attachment,
+                                   bool goes_first) {
+  if (next_id_ % 64 == 0)
+    std::erase_if(leads_, [](const auto& entry) { return entry.second.expired(); });
   auto lead =
       std::make_shared<Lead>(runtime_, lane, next_id_, order, plan, branch, std::move(done));
   leads_[next_id_++] = lead;
   if (goes_first) lead->go_first();
+  if (pools) lead->set_pools(std::move(pools));
   lead->start(std::move(attachment));
   return lead;
 }

@@ -23,6 +23,7 @@ struct Runtime {
   MergeQueue merges{limit_of_all_tasks_bytes() / 2, workloads.task_memory_bytes()};
 
   std::set<Lane> lanes_up;
+  Dispatcher dispatcher{loop};
 
   // The addresses of a pool's workers. Only a driver knows them.
   std::function<std::vector<std::string>(uint32_t pool)> members_of;
@@ -55,7 +56,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void on_report(Message& message);  // A PartAnswer, a Failure, a HandBack or a Referred.
 
   // Leaves that wait for a pool which is gone are published again, for its heir.
-  void set_pools(LivePools pools);
+  void set_pools(std::shared_ptr<const LivePools> pools);
   [[nodiscard]] LivePools pools_for(uint32_t part) const;
 
   [[nodiscard]] uint64_t cells_done() const;
@@ -89,6 +90,9 @@ class Lead : public std::enable_shared_from_this<Lead> {
   // Null until the parts are published, and after release_polygons.
   [[nodiscard]] std::shared_ptr<const Workload> workload() const { return layout_.workload; }
 
+  // A lead of all_leaves adds its pass to this. If that asks for another, it answers with no bytes.
+  std::shared_ptr<const Outcome> passes_so_far;
+
  private:
   struct Layout {
     std::shared_ptr<const Workload> workload;
@@ -97,6 +101,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
     std::vector<std::string> attachments;
     bool needs_cache = false;
     std::shared_ptr<EarlyMerge> early;  // May be null.
+    bool passes_on = false;             // Its one part's answer is its own.
   };
 
   template <class Work, class Then>
@@ -104,10 +109,16 @@ class Lead : public std::enable_shared_from_this<Lead> {
   template <class Work, class Then>
   void persist(uint64_t answer_bytes, const Work& work, const Then& then, uint32_t tries = 1,
                const FailureCount& failures = {});
+  [[nodiscard]] bool hand_over_query();
   void publish_parts(Layout layout);
   void tick();
   void review(uint32_t part);
   void publish(uint32_t part, Slot::Publish where);
+  [[nodiscard]] Task task_for(uint32_t part, size_t most_body_bytes) const;
+  void send_if_wanted(uint32_t part);
+  [[nodiscard]] Dispatcher::Wish wish_for(uint32_t part);
+  [[nodiscard]] bool on_offer(const std::string& worker);
+  [[nodiscard]] Lane lane_for_hedge() const;
   [[nodiscard]] Queue queue_of(uint32_t part, uint32_t pools_to_skip = 0) const;
   void send_body(const std::string& worker, const Ticket& ticket);
   void on_answer(PartAnswer& answer);
@@ -117,6 +128,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   void merge_arrivals();
   void give_up_early_merge();
   [[nodiscard]] uint64_t bytes_of_answers(size_t end) const;
+  void on_merged(Product product);
   void finish(Result<Product> outcome);
   [[nodiscard]] uint64_t unanswered_bytes() const;
   [[nodiscard]] bool stops_for_lack_of_room();
@@ -131,7 +143,8 @@ class Lead : public std::enable_shared_from_this<Lead> {
   std::shared_ptr<const TaskScope> scope_;  // Null for a root.
   Done done_;
 
-  LivePools pools_;
+  std::shared_ptr<const LivePools> pools_ = std::make_shared<LivePools>();
+  std::map<uint32_t, Candidates> candidates_;  // By part. They are found when they are needed.
   Layout layout_;
   std::vector<Slot> slots_;
   std::shared_ptr<std::vector<std::string>> answers_;  // Steps read those that have come.
@@ -144,6 +157,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   bool waits_to_merge_ = false;
   bool is_busy_meanwhile_ = false;  // With Workload::step_beside_the_parts.
   std::string own_wait_;
+  std::set<std::string> killed_workers_;  // By a query.
   std::optional<Instant> stuck_since_;
   std::shared_ptr<HangWatch::Step> step_;
 
@@ -161,6 +175,7 @@ class Leads {
   // The lead lasts as long as the caller keeps it.
   [[nodiscard]] std::shared_ptr<Lead> start(Lane lane, const Order& order, const PlanSettings& plan,
                                             const std::optional<Branch>& branch, Lead::Done done,
+                                            std::shared_ptr<const LivePools> pools = nullptr,
                                             std::string attachment = "", bool goes_first = false);
 
   // Passes on a message from a worker to its lead, and ignores any other.

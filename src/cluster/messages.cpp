@@ -43,21 +43,23 @@ auto fields_of(T& v) {
   }
   if constexpr (is_same_v<Plain, Task>) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,
-                    v.may_be_referred, v.owners, v.reply_lanes, v.lacks_body);
+                    v.may_be_referred, v.owners, v.reply_lanes, v.lacks_body, v.is_spare, v.pools);
   }
   if constexpr (is_same_v<Plain, Heartbeat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,
                     v.is_stalled, v.lacks_store, v.is_waiting, v.shows_life, v.lacks_body,
-                    v.stored_bytes);
+                    v.stored_bytes, v.load);
   if constexpr (is_same_v<Plain, PartAnswer>)
-    return std::tie(v.worker, v.ticket, v.effort, v.bytes);
+    return std::tie(v.worker, v.ticket, v.effort, v.bytes, v.load);
   if constexpr (is_same_v<Plain, Failure>) return std::tie(v.worker, v.ticket, v.error, v.is_final);
-  if constexpr (is_same_v<Plain, HandBack>) return std::tie(v.worker, v.ticket);
+  if constexpr (is_same_v<Plain, HandBack>) return std::tie(v.worker, v.ticket, v.is_busy);
   if constexpr (is_same_v<Plain, Decision>)
     return std::tie(v.lead_address, v.ticket, v.is_wanted, v.pools);
   if constexpr (is_same_v<Plain, TaskBody>)
     return std::tie(v.lead_address, v.ticket, v.request, v.attachment);
-  if constexpr (is_same_v<Plain, LivePools>) return std::tie(v.count, v.empty);
+  if constexpr (is_same_v<Plain, LivePools>) return std::tie(v.count, v.empty, v.workers);
+  if constexpr (is_same_v<Plain, LiveWorker>)
+    return std::tie(v.name, v.address, v.cores, v.seats, v.warmth);
   if constexpr (is_same_v<Plain, Referred>) return std::tie(v.worker, v.ticket);
   if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pools, v.seats);
   if constexpr (is_same_v<Plain, Presence>) {
@@ -156,6 +158,12 @@ uint64_t checksum_of_fields(const T& value) {
 }
 
 }  // namespace
+
+bool goes_direct(const Order& order) {
+  static const bool all = std::getenv("ALL_DIRECT") != nullptr;  // TEMP
+  if (all) return true;                                          // TEMP
+  return order.form != OrderForm::job;
+}
 
 uint64_t checksum_of(const LiveMaps& maps) {
   return checksum_of_fields(maps);

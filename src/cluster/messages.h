@@ -27,6 +27,55 @@ struct Ticket {
   bool operator==(const Ticket&) const = default;
 };
 
+// What one worker has of the files that it wants of a map (wanted_files.h).
+struct MapWarmth {
+  uint64_t map = 0;  // The checksum of its folder.
+  uint64_t packs_of_map = 0;
+  uint64_t first_indexes = 0;
+  uint64_t further_indexes = 0;
+  // It has the cells and indexes of every shard of which it keeps one of the first so many copies.
+  uint32_t whole_copies = all_copies;
+
+  static constexpr uint32_t all_copies = UINT32_MAX;
+};
+
+// Zero if the worker has not reported on the map with that checksum.
+[[nodiscard]] inline uint32_t whole_copies_of(const std::vector<MapWarmth>& warmth, uint64_t map) {
+  const auto found = std::ranges::find(warmth, map, &MapWarmth::map);
+  return found == warmth.end() ? 0 : found->whole_copies;
+}
+
+struct LiveWorker {
+  std::string name;
+  std::string address;
+  uint32_t cores = 1;
+  std::vector<uint32_t> seats;  // As in PoolShare.
+  std::vector<MapWarmth> warmth;
+};
+
+// The pools as they are now. A job's plan has those of when it began.
+struct LivePools {
+  uint32_t count = 0;           // Zero if it is not known.
+  std::vector<uint32_t> empty;  // Ascending.
+  std::vector<LiveWorker> workers;
+
+  // `pool` itself if it is alive. When the pools halve, its shards go to the one that this gives.
+  [[nodiscard]] uint32_t heir_of(uint32_t pool) const {
+    if (empty.size() >= count) return pool;
+    pool %= count;
+    if (!std::ranges::binary_search(empty, pool)) return pool;
+    pool %= static_cast<uint32_t>(count - empty.size());
+    for (const uint32_t skipped : empty) pool += skipped <= pool ? 1 : 0;
+    return pool;
+  }
+};
+
+// A branch of so many leaves is all of a query. Its lead also concludes it, and answers with text.
+inline constexpr uint32_t all_leaves = UINT32_MAX;
+
+// Whether an order's tasks go straight to workers (dispatcher.h), and not through queues.
+[[nodiscard]] bool goes_direct(const Order& order);
+
 struct Task {
   std::string reply_to;
   Ticket ticket;
@@ -39,6 +88,8 @@ struct Task {
   std::vector<std::string> owners;  // Of an urgent leaf's shard, since its queue is no pool's.
   std::vector<Lane> reply_lanes;    // For a long answer. If empty, the lane that the task came on.
   bool lacks_body = false;          // Its request and attachment are left out. See TaskBody.
+  bool is_spare = false;            // A worker without a free core hands it back.
+  LivePools pools;                  // For a branch that goes direct.
 };
 
 // The parts of a task that a user can make large. All users' queues share one lane's memory, so
@@ -73,6 +124,7 @@ struct Heartbeat {
   bool shows_life = false;    // "It has computed since my last heartbeat", if not a whole tile.
   bool lacks_body = false;    // "Send me its TaskBody."
   uint64_t stored_bytes = 0;  // As in Effort.
+  uint32_t load = 0;          // The worker's leaves that are as urgent as this task, or as little.
 };
 
 struct PartAnswer {
@@ -80,6 +132,7 @@ struct PartAnswer {
   Ticket ticket;
   Effort effort;
   std::string bytes;
+  uint32_t load = 0;  // As in Heartbeat.
 };
 
 struct Failure {
@@ -93,28 +146,13 @@ struct Failure {
 struct HandBack {
   std::string worker;
   Ticket ticket;
+  bool is_busy = false;  // "I am staying, but have no core for a spare task."
 };
 
 // "I have passed this task on to a partner", who may be dead. See referral.h.
 struct Referred {
   std::string worker;
   Ticket ticket;
-};
-
-// The pools whose queues workers pull now. A job's plan has those of when it began.
-struct LivePools {
-  uint32_t count = 0;           // Zero if it is not known.
-  std::vector<uint32_t> empty;  // Ascending.
-
-  // `pool` itself if it is alive. When the pools halve, its shards go to the one that this gives.
-  [[nodiscard]] uint32_t heir_of(uint32_t pool) const {
-    if (empty.size() >= count) return pool;
-    pool %= count;
-    if (!std::ranges::binary_search(empty, pool)) return pool;
-    pool %= static_cast<uint32_t>(count - empty.size());
-    for (const uint32_t skipped : empty) pool += skipped <= pool ? 1 : 0;
-    return pool;
-  }
 };
 
 // From a lead to a worker: "go ahead" if it asked, or "that is no longer needed."
@@ -145,24 +183,6 @@ struct Partner {
   std::string name;
   std::string address;
 };
-
-// What one worker has of the files that it wants of a map (wanted_files.h).
-struct MapWarmth {
-  uint64_t map = 0;  // The checksum of its folder.
-  uint64_t packs_of_map = 0;
-  uint64_t first_indexes = 0;
-  uint64_t further_indexes = 0;
-  // It has the cells and indexes of every shard of which it keeps one of the first so many copies.
-  uint32_t whole_copies = all_copies;
-
-  static constexpr uint32_t all_copies = UINT32_MAX;
-};
-
-// Zero if the worker has not reported on the map with that checksum.
-[[nodiscard]] inline uint32_t whole_copies_of(const std::vector<MapWarmth>& warmth, uint64_t map) {
-  const auto found = std::ranges::find(warmth, map, &MapWarmth::map);
-  return found == warmth.end() ? 0 : found->whole_copies;
-}
 
 // From a worker to the control nodes.
 struct Presence {

@@ -187,6 +187,16 @@ uint32_t Pools::cores() const {
   return cores;
 }
 
+LivePools Pools::live(const std::function<bool(const std::string&)>& is_heard) const {
+  LivePools live{count_, empty_pools()};
+  for (const auto& [name, member] : members_) {
+    if (!is_heard(name)) continue;
+    live.workers.push_back({name, member.address, member.cores, member.share.seats, member.warmth});
+    if (member.share.pools != count_) live.workers.back().seats.clear();
+  }
+  return live;
+}
+
 std::vector<std::string> Pools::members_of(uint32_t pool) const {
   std::vector<std::string> addresses;
   for (Partner& member : partners_of("", {count_, {pool}}))

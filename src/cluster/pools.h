@@ -52,6 +52,9 @@ class Pools {
   [[nodiscard]] std::vector<uint32_t> empty_pools() const;
   [[nodiscard]] uint32_t cores() const;
 
+  // With those workers for whose names this is true.
+  [[nodiscard]] LivePools live(const std::function<bool(const std::string& name)>& is_heard) const;
+
   // Their addresses.
   [[nodiscard]] std::vector<std::string> members_of(uint32_t pool) const;
 

@@ -18,12 +18,15 @@ bool HeldLeaves::has_room_for(Lane lane, uint32_t flow, bool urgent) const {
 }
 
 // One user runs at most one ordinary and one urgent leaf on each core. No user holds more places
-// than are left free, so the next user finds one.
+// than are left free, so the next user finds one. Urgent leaves take the cores of their user's
+// other leaves as those end, all but a quarter, since on a shared core each would take twice as
+// long.
 bool has_turn(const Order& order, const std::list<Order>& running, uint32_t cores) {
   const size_t own = std::ranges::count(running, order.user, &Order::user);
   const size_t alike = std::ranges::count_if(running, [&](const Order& other) {
     return other.user == order.user && other.urgent == order.urgent;
   });
+  if (!order.urgent && own >= cores && 4 * alike >= cores) return false;
   return alike < cores && own + running.size() < size_t{most_leaves_per_core} * cores;
 }
 

@@ -9,16 +9,18 @@ namespace patchcensus {
 Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& siblings, Duration lag) {
   if (filled_) return Publish::no;
   const Review at{now, siblings, timing::slack_for(lag)};
+  drop_unheard_holders(at);
   replace_dead_holders(at);
   seems_to_hang_ = seems_to_hang(now);
   fault_lasts_ = fault_lasts(now);
+  if (is_direct_ && !needs_backup(at)) holders_wanted_ = holders_.size();
   if (holders_.size() >= holders_wanted_) {
-    if (!needs_backup(at)) return Publish::no;
+    if (!allows_another_worker(at) || !needs_backup(at)) return Publish::no;
     ++holders_wanted_;
     pool_may_hang_ = seems_to_hang_ && holders_wanted_ > timing::most_workers_per_task;
     retry_at(now + timing::delay_after_deaths(job_hash_, deaths_));
   }
-  if (!publish_at_) return publish_copy_if_due(at);
+  if (!publish_at_) return is_direct_ ? Publish::no : publish_copy_if_due(at);
   return now < *publish_at_ ? Publish::no : publish_attempt(now);
 }
 
@@ -72,10 +74,64 @@ bool Slot::is_spare_copy_due(const Review& at) const {
          (!at.siblings || is_late_in_queue(at) || seems_to_hang_);
 }
 
+void Slot::on_sent(std::shared_ptr<Dispatcher::Credit> credit, Instant now) {
+  Holder& holder = holders_[credit->worker] = {.since = now, .heard = now};
+  holder.credit = std::move(credit);
+  holders_wanted_ = std::max(holders_wanted_, holders_.size());
+}
+
+std::optional<uint32_t> Slot::setbacks_of(const std::string& worker) const {
+  if (holders_.contains(worker)) return std::nullopt;
+  const auto found = setbacks_.find(worker);
+  return found == setbacks_.end() ? 0 : found->second;
+}
+
+bool Slot::waits_in_a_worker() const {
+  return std::ranges::any_of(holders_,
+                             [](const auto& entry) { return entry.second.latest.is_waiting; });
+}
+
+bool Slot::is_worth_a_hedge(Instant not_since, bool urgent) const {
+  if (holders_.empty() || holders_.size() >= timing::most_workers_per_task) return false;
+  return std::ranges::all_of(holders_, [&](const auto& entry) {
+    return urgent ? entry.second.since < not_since : is_leaf_ && entry.second.advanced < not_since;
+  });
+}
+
+std::vector<std::string> Slot::workers() const {
+  std::vector<std::string> workers;
+  for (const auto& [worker, holder] : holders_) workers.push_back(worker);
+  return workers;
+}
+
+// Says whether that worker had the task.
+bool Slot::drop_for_setback(const std::string& worker, uint32_t strikes) {
+  const auto holder = holders_.extract(worker);
+  if (holder && holder.mapped().credit) {
+    ++setbacks_[worker];
+    if (strikes > 0) holder.mapped().credit->set_worker_aside(strikes);
+  }
+  return !holder.empty();
+}
+
+// That is no death of the task's making: the worker may have been gone before it was chosen.
+void Slot::drop_unheard_holders(const Review& at) {
+  for (auto next = holders_.begin(); next != holders_.end();) {
+    const auto& [worker, holder] = *next++;
+    const Duration limit = timing::first_word_within(times_unheard_) + at.slack;
+    if (!holder.has_spoken() && at.now - holder.heard > limit)
+      times_unheard_ += drop_for_setback(worker, timing::strikes_for_silence) ? 1 : 0;
+  }
+}
+
 // A dead worker is replaced, unless another worker has the task too.
 void Slot::replace_dead_holders(const Review& at) {
-  const size_t lost =
-      std::erase_if(holders_, [&](const auto& entry) { return is_dead(entry.second, at); });
+  size_t lost = 0;
+  for (auto next = holders_.begin(); next != holders_.end();) {
+    const auto& [worker, holder] = *next++;
+    if (holder.has_spoken() && is_dead(holder, at))
+      lost += drop_for_setback(worker, timing::strikes_for_silence) ? 1 : 0;
+  }
   if (lost == 0) return;
   holders_wanted_ -= std::min(lost, holders_wanted_ - 1);
   if (holders_.empty()) retry_at(at.now + timing::delay_after_deaths(job_hash_, deaths_));
@@ -142,11 +198,10 @@ bool Slot::allows_another_worker(const Review& at) const {
 
 // One more worker is asked when none of those that have the task looks likely to finish soon.
 bool Slot::needs_backup(const Review& at) const {
-  return allows_another_worker(at) && std::ranges::all_of(holders_, [&](const auto& entry) {
-           const Holder& holder = entry.second;
-           return asks_for_backup(holder, at) || missed_heartbeats(holder, at) ||
-                  is_straggler(holder, at);
-         });
+  return std::ranges::all_of(holders_, [&](const auto& entry) {
+    const Holder& holder = entry.second;
+    return asks_for_backup(holder, at) || missed_heartbeats(holder, at) || is_straggler(holder, at);
+  });
 }
 
 // A lead without the store gets a backup only if its siblings show that others can reach it.
@@ -211,6 +266,11 @@ bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
   holder.heard = now;
   const bool has_advanced = heartbeat.cells_done > holder.latest.cells_done;
   holder.latest = heartbeat;
+  if (holder.credit) {
+    holder.credit->on_load(heartbeat.load);
+    if (heartbeat.is_stalled || now - holder.advanced > timing::stuck_limit)
+      holder.credit->stop_counting();
+  }
   pool_lacks_store_ |= heartbeat.lacks_store;
   if (has_advanced || heartbeat.shows_life || heartbeat.is_waiting)
     advanced_ = holder.advanced = now;
@@ -228,15 +288,20 @@ bool Slot::take_wish_for_body(const std::string& worker, Instant now, Duration l
   return true;
 }
 
-void Slot::on_hand_back(const std::string& worker, Instant now) {
-  if (holders_.erase(worker) > 0) retry_at(now);
+void Slot::on_hand_back(const HandBack& back, Instant now) {
+  if (back.is_busy) {
+    const auto holder = holders_.extract(back.worker);
+    if (holder && holder.mapped().credit) holder.mapped().credit->on_busy();
+  } else if (drop_for_setback(back.worker, timing::strikes_for_silence)) {
+    retry_at(now);
+  }
 }
 
 void Slot::on_failure(const Failure& failure, Instant now) {
   if (filled_) return;
   // A process dies once, however often we hear of it.
   if (is_killed_over_budget(failure.error) && !dead_workers_.insert(failure.worker).second) return;
-  holders_.erase(failure.worker);
+  drop_for_setback(failure.worker, failure.is_final || is_short_of_room(failure.error) ? 0 : 1);
   const Duration delay = timing::retry_delay(retries_);
   retry_at(now + delay);
   if (is_outage(failure.error)) {
@@ -255,10 +320,17 @@ Duration Slot::fill(const std::string& worker, Instant now) {
   filled_ = true;
   seems_to_hang_ = false;
   fault_.clear();
-  const auto holder = holders_.find(worker);
-  if (holder == holders_.end()) return {};
-  longest_gap_ = std::max(longest_gap_, now - holder->second.heard);
-  return now - holder->second.since;
+  const auto holders = std::exchange(holders_, {});
+  const auto found = holders.find(worker);
+  if (found == holders.end()) return {};
+  const Holder& winner = found->second;
+  const Duration took = now - winner.since;
+  if (winner.credit) winner.credit->on_answer();
+  for (const auto& [other, loser] : holders) {
+    if (loser.credit && now - loser.since > 2 * took) loser.credit->set_worker_aside();
+  }
+  longest_gap_ = std::max(longest_gap_, now - winner.heard);
+  return took;
 }
 
 void Slot::excuse_silence(Duration pause, Instant now) {

@@ -7,6 +7,7 @@
 
 #include <map>
 
+#include "cluster/dispatcher.h"
 #include "cluster/failure_policy.h"
 #include "cluster/messages.h"
 #include "cluster/timing.h"
@@ -25,12 +26,25 @@ class Slot {
   // A task's home is its pool's queue, or one that all workers pull.
   enum class Publish { no, home, home_again, next_pool, spare, spare_and_busy };
 
-  Slot(bool is_leaf, bool needs_cache, uint64_t job_hash, Instant now)
-      : is_leaf_(is_leaf), needs_cache_(needs_cache), job_hash_(job_hash), publish_at_(now) {}
+  Slot(bool is_leaf, bool needs_cache, bool is_direct, uint64_t job_hash, Instant now)
+      : is_leaf_(is_leaf),
+        needs_cache_(needs_cache),
+        is_direct_(is_direct),
+        job_hash_(job_hash),
+        publish_at_(now) {}
 
   // Where the task should be published now, if anywhere. Call it often.
   [[nodiscard]] Publish review(Instant now, const std::optional<SiblingTimes>& siblings,
                                Duration lag = {});
+
+  // These five are for a task that goes direct. It wants a worker while is_in_queue().
+  void on_sent(std::shared_ptr<Dispatcher::Credit> credit, Instant now);
+  [[nodiscard]] std::optional<uint32_t> setbacks_of(const std::string& worker) const;
+  [[nodiscard]] bool avoids_its_pool() const { return spare_copies_ > 0; }
+  [[nodiscard]] bool waits_in_a_worker() const;
+  [[nodiscard]] bool is_worth_a_hedge(Instant not_since, bool urgent) const;
+
+  [[nodiscard]] std::vector<std::string> workers() const;
 
   // Whether the worker should go on.
   [[nodiscard]] bool on_heartbeat(const Heartbeat& heartbeat, Instant now);
@@ -38,7 +52,7 @@ class Slot {
   // Whether a worker that should go on, and asks for the task's body, is to be sent it now.
   [[nodiscard]] bool take_wish_for_body(const std::string& worker, Instant now, Duration lag);
 
-  void on_hand_back(const std::string& worker, Instant now);
+  void on_hand_back(const HandBack& back, Instant now);
   void on_referred(Instant now) { referred_ = now; }
   void on_failure(const Failure& failure, Instant now);
 
@@ -81,7 +95,9 @@ class Slot {
     Instant advanced = since;
     Instant body_due = since;
     uint32_t bodies_sent = 0;
+    std::shared_ptr<Dispatcher::Credit> credit;  // If we chose it.
 
+    [[nodiscard]] bool has_spoken() const { return !latest.worker.empty(); }
     [[nodiscard]] Duration announced_period() const {
       return std::chrono::milliseconds(latest.next_in_ms);
     }
@@ -99,6 +115,8 @@ class Slot {
   [[nodiscard]] bool is_late_in_queue(const Review& at) const;
   [[nodiscard]] bool is_spare_copy_due(const Review& at) const;
 
+  void drop_unheard_holders(const Review& at);
+  bool drop_for_setback(const std::string& worker, uint32_t strikes);
   void replace_dead_holders(const Review& at);
   [[nodiscard]] bool is_dead(const Holder& holder, const Review& at) const;
 
@@ -118,11 +136,14 @@ class Slot {
 
   bool is_leaf_;
   bool needs_cache_;
+  bool is_direct_;
   uint64_t job_hash_;
   Duration longest_gap_{};
   bool filled_ = false;
   std::map<std::string, Holder> holders_;
   size_t holders_wanted_ = 1;
+  std::map<std::string, uint32_t> setbacks_;  // Of the workers that we chose.
+  uint32_t times_unheard_ = 0;
 
   std::optional<Instant> publish_at_;  // When the next attempt is due.
   Instant published_;

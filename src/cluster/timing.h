@@ -77,6 +77,50 @@ inline constexpr Duration referral_timeout = 2s;
 // A worker asks with every heartbeat, and a large body takes a while.
 inline constexpr Duration send_body_again_after = 1s;
 
+// Choosing a worker (Dispatcher) [direct-dispatch]
+
+// A few leaves more than cores keep the cores busy while an answer and the next task are on their
+// way. Many more would be kept from the pool's other workers, which may be quicker. Urgent leaves
+// often take less time than that way.
+[[nodiscard]] constexpr uint32_t enough_leaves(uint32_t cores, bool urgent) {
+  return cores + (urgent ? cores : cores / 4);
+}
+
+// For so long, a worker's word on its load is believed.
+[[nodiscard]] constexpr Duration load_holds_for(bool urgent) {
+  return urgent ? 50ms : 500ms;
+}
+
+// A leaf spills once it has waited about as long as a worker without its files would take.
+[[nodiscard]] constexpr Duration spill_after(bool urgent, bool needs_cache) {
+  if (urgent) return needs_cache ? 100ms : 0ms;
+  return needs_cache ? spare_copy_of_cached_leaf_after : spare_copy_after;
+}
+
+// A worker that has said nothing about a task for this long has probably not got it.
+[[nodiscard]] constexpr Duration first_word_within(uint32_t times_unheard) {
+  return 150ms * (int64_t{1} << std::min(times_unheard / 2, 4U));
+}
+
+// A larger body would be late for that, so it is sent once the worker asks for it.
+inline constexpr size_t most_body_bytes_with_task = 1 << 20;
+
+// A piece of a query is planned to take 30 ms at most.
+[[nodiscard]] constexpr Duration hedge_after(bool urgent, Duration usual_time) {
+  return (urgent ? 40ms : 1s) + 3 * usual_time;
+}
+inline constexpr int time_per_hedge_time = 10;
+inline constexpr Duration most_hedge_budget = 3s;
+
+// Losing one race may be chance, and is one strike. Silence seldom is.
+inline constexpr uint32_t strikes_for_silence = 3;
+inline constexpr uint32_t most_strikes = 7;
+[[nodiscard]] constexpr Duration set_aside_for(uint32_t strikes) {
+  return 50ms * (int64_t{1} << strikes);
+}
+
+inline constexpr Duration forget_worker_after = 1min;
+
 // A task that a worker holds (Slot)
 
 // A worker is presumed dead after this long without a heartbeat. The timeout grows with each retry,
@@ -169,6 +213,10 @@ inline constexpr Duration own_retry_after = 250ms;
 
 inline constexpr Duration presence_every = 2s;
 
+// A worker that is told to stop hands back what it has not finished by then. A leaf is planned to
+// take half a second at most, and `cluster down` waits for three.
+inline constexpr Duration longest_drain = 2s;
+
 // A shorter answer stays on its job's lane, where the loss of another lane cannot touch it.
 inline constexpr size_t long_answer_bytes = 8 << 10;
 
@@ -201,6 +249,11 @@ inline constexpr uint32_t stops_by_gaps_to_start_anew = 6;
 // Driver
 
 inline constexpr Duration driver_review_every = 250ms;
+
+// New work leaves a lane that is this much slower than another. Zones may lie 30 ms apart.
+[[nodiscard]] constexpr bool is_far_slower(Duration lag, Duration other_lag) {
+  return lag > 4 * other_lag + 40ms;
+}
 
 // One presence may be lost.
 inline constexpr Duration presence_timeout = 2 * presence_every + 1s;

@@ -12,6 +12,8 @@ namespace patchcensus {
 
 using namespace std::chrono_literals;
 
+constexpr Queue no_queue = UINT32_MAX;
+
 Worker::Worker(Runtime& runtime, WorkerSettings settings)
     : runtime_(runtime),
       settings_(std::move(settings)),
@@ -41,8 +43,13 @@ void Worker::send_presence(Lane lane) {
 }
 
 void Worker::leave() {
+  hand_back_if([](const Held& /*held*/) { return true; });
+}
+
+void Worker::hand_back_if(const std::function<bool(const Held&)>& condition) {
   leaving_ = true;
   release_if([&](const Held& held) {
+    if (!condition(held)) return false;
     runtime_.engine.send(held.lane, held.task.reply_to,
                          encode(HandBack{runtime_.address, held.task.ticket}));
     return true;
@@ -52,8 +59,20 @@ void Worker::leave() {
   }
 }
 
+// A job's branch may wait for minutes, and the sooner another worker leads it, the less is lost.
+void Worker::drain(std::function<void()> done) {
+  if (std::exchange(when_drained_, std::move(done))) return leave();
+  for (auto& [lane, pulls] : pulls_) {
+    for (const Queue queue : std::exchange(pulls, {})) runtime_.engine.stop_pulling(lane, queue);
+  }
+  hand_back_if([&](const Held& held) {
+    return hangs(held) || (!held.watch && (!held.lead || held.task.order.form == OrderForm::job));
+  });
+  runtime_.loop.after(timing::longest_drain, [this] { leave(); });
+}
+
 void Worker::come_back() {
-  if (!std::exchange(leaving_, false)) return;
+  if (when_drained_ || !std::exchange(leaving_, false)) return;
   for (const auto& [lane, pulls] : pulls_) send_presence(lane);
   pull_what_we_can();
 }
@@ -80,6 +99,7 @@ void Worker::on_lane_down(Lane lane) {
 void Worker::on_message(Lane lane, std::string bytes) {
   auto message = decode_message(bytes);
   if (!message) return;
+  if (auto* task = std::get_if<Task>(&*message)) return on_direct_task(lane, std::move(*task));
   if (const auto* decision = std::get_if<Decision>(&*message)) return on_decision(*decision);
   if (auto* body = std::get_if<TaskBody>(&*message)) return on_body(*body);
   if (const auto* assignment = std::get_if<Assignment>(&*message)) {
@@ -127,7 +147,8 @@ void Worker::on_decision(const Decision& decision) {
   if (const auto held = std::ranges::find_if(held_, is_meant); held != held_.end()) {
     held->confirmed = runtime_.loop.now();
     held->may_start = true;
-    if (held->lead) held->lead->set_pools(decision.pools);
+    held->task.pools = decision.pools;
+    if (held->lead) held->lead->set_pools(std::make_shared<LivePools>(decision.pools));
   }
   carry_on();
 }
@@ -168,6 +189,36 @@ void Worker::on_task(Lane lane, Delivery delivery) {
   }
   runtime_.engine.accept(lane, delivery.receipt);
   carry_on();
+}
+
+// Most of a query's leaves are done before their first heartbeat is due.
+void Worker::on_direct_task(Lane lane, Task task) {
+  if (!pulls_.contains(lane)) return;
+  if (Held* const held = find(task)) return send_heartbeat(*held);
+  if (leaving_ || (task.is_spare && !has_core_for_spare(task.order))) {
+    return runtime_.engine.send(lane, task.reply_to,
+                                encode(HandBack{runtime_.address, task.ticket, !leaving_}));
+  }
+  if (task.lacks_body || !task.branch.is_leaf() || task.order.form == OrderForm::job)
+    return take(lane, no_queue, std::move(task));
+  Held& held = held_.emplace_back(
+      Held{lane, no_queue, std::move(task), runtime_.loop.now(), /*may_start=*/true});
+  held.heartbeat_due = held.came + timing::young_heartbeat_every;
+  carry_on();
+}
+
+bool Worker::has_core_for_spare(const Order& order) const {
+  if (order.urgent) return load_like(order) < settings_.cores;
+  return is_mostly_idle(load_like(order)) &&
+         runtime_.loop.now() - idle_since_ >= timing::pull_spare_queue_after;
+}
+
+uint32_t Worker::load_like(const Order& order) const {
+  return std::ranges::count(running_leaves_, order.urgent, &Order::urgent) +
+         std::ranges::count_if(held_, [&](const Held& held) {
+           return !held.watch && held.task.branch.is_leaf() &&
+                  held.task.order.urgent == order.urgent;
+         });
 }
 
 // A task that we cannot run after all goes back to its queue as a copy, which is not referred here
@@ -235,10 +286,7 @@ void Worker::report_crash() {
   if (const auto job_id = settings_.job_that_crashed()) jobs_computing_ = {*job_id};
   for (const Held& held : held_) {
     if (!would_be_blamed(held)) continue;
-    report(held, fail(Problem::failed,
-                      "The task for the region {} crashed the workers that took it, the last of "
-                      "them {}; see that worker's log.",
-                      to_string(held.task.branch.rect), settings_.name));
+    report(held, fail(crashed_in(to_string(held.task.branch.rect), settings_.name)));
   }
   leave();
 }
@@ -250,6 +298,7 @@ void Worker::send_heartbeat(Held& held) {
   Heartbeat heartbeat{runtime_.address, held.task.ticket};
   heartbeat.asks = !held.may_start || now - held.confirmed > timing::ask_lead_every;
   heartbeat.lacks_body = held.task.lacks_body;
+  heartbeat.load = load_like(held.task.order);
   heartbeat.next_in_ms = static_cast<uint16_t>(period / 1ms);
   if (held.watch) {
     heartbeat.cells_done = held.watch->cells_done;
@@ -337,6 +386,7 @@ void Worker::carry_on() {
   update_death_note();
   plan_tick();
   pull_what_we_can();
+  if (when_drained_ && held_.empty()) runtime_.loop.after({}, when_drained_);
 }
 
 // A core's memory has room for one leaf of any size. Large leaves that all start again at once may
@@ -380,11 +430,20 @@ void Worker::forget_stopped_jobs() {
 void Worker::start_lead(Held& held) {
   const auto on_end = [this, &held](Result<Product> outcome) {
     if (!outcome && is_short_of_room(outcome.error())) put_leads_aside();
+    if (outcome) outcome->effort += held.effort_so_far;
+    if (const auto passes = held.lead->passes_so_far; outcome && passes && passes->next_pass) {
+      held.task.order.carried = *passes->next_pass;
+      held.passes_so_far = passes;
+      held.effort_so_far = outcome->effort;
+      held.lead.reset();
+      return carry_on();
+    }
     report(held, std::move(outcome));
     release_if([&](const Held& other) { return &other == &held; });
   };
   held.lead = leads_.start(held.lane, held.task.order, held.task.plan, held.task.branch, on_end,
-                           held.task.attachment);
+                           std::make_shared<LivePools>(held.task.pools), held.task.attachment);
+  held.lead->passes_so_far = held.passes_so_far;
 }
 
 // They get half of the limit on all tasks, which leaves room for any one task below the ceiling.
@@ -589,9 +648,10 @@ void Worker::report(const Held& held, Result<Product> outcome) {
                   task.order.job_id, task.branch.first_leaf, task.branch.leaves, held.queue,
                   (runtime_.loop.now() - held.came).count(), outcome->effort.cpu_microseconds);
     const Lane lane = lane_for_answer(held, outcome->bytes.size());
-    return runtime_.engine.send(lane, task.reply_to,
-                                encode(PartAnswer{runtime_.address, task.ticket, outcome->effort,
-                                                  std::move(outcome->bytes)}));
+    return runtime_.engine.send(
+        lane, task.reply_to,
+        encode(PartAnswer{runtime_.address, task.ticket, outcome->effort, std::move(outcome->bytes),
+                          load_like(task.order)}));
   }
   spdlog::warn("Job {}, region {}: {}", task.order.job_id, to_string(task.branch.rect),
                outcome.error().message);

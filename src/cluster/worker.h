@@ -61,6 +61,9 @@ class Worker final : public EngineListener {
   void leave();
   void come_back();
 
+  // Leaves for good, but first finishes the leaves that it runs and the queries that it leads.
+  void drain(std::function<void()> done);
+
   // Whether it holds a task, or did a moment ago. Any thread may ask.
   [[nodiscard]] bool has_tasks() const { return runtime_.loop.now() < has_tasks_until_.load(); }
 
@@ -85,6 +88,8 @@ class Worker final : public EngineListener {
     uint32_t hangs = 0;         // How often it has been begun again here.
     bool is_put_aside = false;  // A branch that waits for memory (lead_room.h).
     uint64_t lead_bytes = 0;    // The most that its lead is known to have held while it waited.
+    std::shared_ptr<const Outcome> passes_so_far;  // As in Lead.
+    Effort effort_so_far;
 
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;
@@ -95,6 +100,10 @@ class Worker final : public EngineListener {
   void announce();
   void send_presence(Lane lane);
   [[nodiscard]] Held* find(const Task& task);
+  void on_direct_task(Lane lane, Task task);
+  [[nodiscard]] bool has_core_for_spare(const Order& order) const;
+  [[nodiscard]] uint32_t load_like(const Order& order) const;
+  void hand_back_if(const std::function<bool(const Held&)>& condition);
   void take(Lane lane, Queue queue, Task task);
   [[nodiscard]] uint32_t backlog() const;
   void on_assignment(const Assignment& assignment);
@@ -167,6 +176,7 @@ class Worker final : public EngineListener {
 
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;
+  std::function<void()> when_drained_;
   bool is_over_budget_ = false;  // Its memory, as of the last tick.
   std::string death_note_;
   std::vector<UnsentMessage> unsent_;  // From its last life, until their lanes are up.

@@ -125,15 +125,12 @@ Result<> run_worker_node(const Config& config) {
       watch_store(store, config, on_change, [&] { return worker.has_tasks(); });
   const std::jthread trimming = keep_trimming(workloads.cache().files);
   const std::jthread closing = keep_closing_idle_imports(workloads);
-  const auto stop = [&] {
-    worker.leave();
-    loop.stop();
-  };
-  loop.on_stop_signal(stop);
+  loop.on_stop_signal([&] { worker.drain([&] { loop.stop(); }); });
   bool must_renew = false;
   renew = [&] {
     must_renew = true;
-    stop();
+    worker.leave();
+    loop.stop();
   };
   watch_lost_threads(loop, renewal_settings(config), renew);
   loop.run();

@@ -33,9 +33,18 @@ class Faults {
       });
     }
   }
+  void warn_workers() {
+    for (WorkerNode* node : some_workers()) {
+      node->process.after({}, [node] { node->worker.drain([node] { node->process.kill(); }); });
+    }
+  }
   void pause_workers() {
     for (WorkerNode* node : some_workers()) pause(node->process);
   }
+  void slow_workers() {
+    for (WorkerNode* node : some_workers()) slow_down(node->process);
+  }
+  void slow_a_lane() { slow_down(fleet_.lanes.servers[lane_]->process); }
   void cut_workers_from_a_lane() {
     for (WorkerNode* node : some_workers()) node->engine.cut(lane_, 1100ms, span_);
   }
@@ -191,6 +200,13 @@ class Faults {
     process.pause();
     world_.after(span_, [&process] { process.resume(); });
   }
+  // To a tenth of its speed.
+  void slow_down(Process& process) {
+    for (Duration from{}; from + 90ms < span_; from += 100ms) {
+      world_.after(from, [&process] { process.pause(); });
+      world_.after(from + 90ms, [&process] { process.resume(); });
+    }
+  }
   void raise(bool& flag) {
     flag = true;
     world_.after(span_, [&flag] { flag = false; });
@@ -217,6 +233,9 @@ struct Kind {
   }
 constexpr std::array kinds{KIND(kill_workers),
                            KIND(stop_workers),
+                           KIND(warn_workers),
+                           KIND(slow_workers),
+                           KIND(slow_a_lane),
                            KIND(pause_workers),
                            KIND(cut_workers_from_a_lane),
                            KIND(cut_workers_from_the_store),

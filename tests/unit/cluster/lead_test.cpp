@@ -51,7 +51,7 @@ class LeadStage final : public Stage {
     commands["pools"] = [this](const Arguments& in) {
       LivePools pools{in.number(0)};
       for (size_t i = 1; i < in.words.size(); ++i) pools.empty.push_back(in.number(i));
-      lead_->set_pools(pools);
+      lead_->set_pools(std::make_shared<LivePools>(pools));
     };
     commands["hand-back"] = [this](const Arguments& in) {
       report(in, HandBack{in[1], ticket_of(in)});

@@ -1,0 +1,222 @@
+#include "cluster/dispatcher.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr size_t most_strangers = 16;
+
+Candidates::Workers strangers_to(const LivePools& pools, std::optional<uint32_t> pool,
+                                 uint64_t first) {
+  Candidates::Workers strangers;
+  for (size_t i = 0; i < pools.workers.size() && strangers.size() < most_strangers; ++i) {
+    const LiveWorker& worker = pools.workers[(first + i) % pools.workers.size()];
+    if (!pool || std::ranges::count(worker.seats, *pool) == 0) strangers.push_back(&worker);
+  }
+  return strangers;
+}
+
+}  // namespace
+
+// While no member has a shard, only the keeper of its first copy is a home. So a cold map is read
+// from the store once, into the caches where it belongs.
+Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map, bool needs_cache,
+                          uint64_t turn) {
+  if (!part.branch.is_leaf()) return {.homes = strangers_to(pools, std::nullopt, turn)};
+  const uint32_t pool = pools.heir_of(part.pool);
+  std::vector<std::pair<uint64_t, const LiveWorker*>> members;
+  for (const LiveWorker& worker : pools.workers) {
+    if (std::ranges::count(worker.seats, pool) > 0)
+      members.emplace_back(rank_of(worker.name, part.shard), &worker);
+  }
+  std::ranges::sort(members);
+  Candidates found{.strangers =
+                       strangers_to(pools, pool, rank_of("", part.shard) + turn * most_strangers)};
+  bool has_caches = false;
+  for (size_t copy = 0; copy < members.size(); ++copy) {
+    const LiveWorker* const member = members[copy].second;
+    (copy < whole_copies_of(member->warmth, map) ? found.homes : found.partners).push_back(member);
+    has_caches |= std::ranges::count(member->warmth, map, &MapWarmth::map) > 0;
+  }
+  if (members.empty()) return {.homes = std::move(found.strangers)};
+  if (found.homes.empty()) {
+    const auto end = needs_cache && has_caches ? found.partners.begin() + 1 : found.partners.end();
+    found.homes.assign(found.partners.begin(), end);
+    found.partners.erase(found.partners.begin(), end);
+  }
+  return found;
+}
+
+Dispatcher::Credit::Credit(Dispatcher& dispatcher, const LiveWorker& to, const Order& order,
+                           bool is_leaf, bool spare)
+    : worker(to.address),
+      is_spare(spare),
+      dispatcher_(dispatcher),
+      peer_(dispatcher.peer_of(to)),
+      share_(order.user, order.urgent),
+      is_leaf_(is_leaf),
+      since_(dispatcher.now_) {
+  ++peer_.tasks;
+  if (!is_leaf_) return;
+  ++peer_.leaves[share_];
+  ++peer_.loads[share_.second].ours;
+}
+
+Dispatcher::Credit::~Credit() {
+  if (deposit_) {
+    Duration& budget = dispatcher_.hedge_budget_[share_.second];
+    budget = std::max(budget + *deposit_ - (dispatcher_.loop_.now() - since_),
+                      -timing::most_hedge_budget);
+  }
+  --peer_.tasks;
+  stop_counting();
+}
+
+void Dispatcher::Credit::stop_counting() {
+  if (!std::exchange(is_leaf_, false)) return;
+  if (--peer_.leaves[share_] == 0) peer_.leaves.erase(share_);
+  --peer_.loads[share_.second].ours;
+  dispatcher_.offer_later(worker);
+}
+
+void Dispatcher::Credit::on_load(uint32_t leaves) {
+  Load& load = peer_.loads[share_.second];
+  load.theirs = leaves - std::min(leaves, load.ours);
+  load.known_until = dispatcher_.loop_.now() + timing::load_holds_for(share_.second);
+}
+
+void Dispatcher::Credit::on_busy() {
+  on_load(peer_.loads[share_.second].ours + peer_.cores);
+}
+
+void Dispatcher::Credit::on_answer() {
+  const Duration took = dispatcher_.loop_.now() - since_;
+  if (since_ + took >= peer_.aside_until) peer_.strikes /= 2;
+  if (!is_leaf_ && !share_.second) return;
+  Duration& usual = dispatcher_.usual_time_[share_.second];
+  usual += (std::min(took, dispatcher_.hedge_after(share_.second)) - usual) / 32;
+  Duration& budget = dispatcher_.hedge_budget_[share_.second];
+  budget = std::min(budget + took / timing::time_per_hedge_time, timing::most_hedge_budget);
+}
+
+// All the tasks that a worker holds are let down together, which is one fault.
+void Dispatcher::Credit::set_worker_aside(uint32_t strikes) {
+  const Instant now = dispatcher_.loop_.now();
+  if (now < peer_.aside_until) return;
+  peer_.strikes = std::min(peer_.strikes + strikes, timing::most_strikes);
+  peer_.aside_until = now + timing::set_aside_for(peer_.strikes);
+}
+
+std::shared_ptr<Dispatcher::Credit> Dispatcher::choose(const Wish& wish) {
+  now_ = loop_.now();
+  forget_unused_peers();
+  const auto credit_for = [&](const LiveWorker* worker, bool is_spare) {
+    return worker ? std::make_shared<Credit>(*this, *worker, wish.order, wish.is_leaf, is_spare)
+                  : nullptr;
+  };
+  const auto& [homes, partners, strangers] = wish.candidates;
+  bool has_fit_worker = false;
+  for (const Candidates::Workers* workers : {&homes, &partners, &strangers}) {
+    if (!wish.may_spill && (has_fit_worker || workers == &strangers)) break;
+    const bool is_spare = wish.is_spare || has_fit_worker;
+    if (const LiveWorker* worker = least_loaded(*workers, wish, is_spare, has_fit_worker))
+      return credit_for(worker, is_spare);
+  }
+  return has_fit_worker || wish.is_spare ? nullptr : credit_for(least_bad(wish), false);
+}
+
+// A hedge pays a deposit, and at its end what it has taken. So hedges that help soon go on, while
+// those that meet the same slow store use up the budget.
+std::shared_ptr<Dispatcher::Credit> Dispatcher::choose_for_hedge(Wish wish) {
+  Duration& budget = hedge_budget_[wish.order.urgent];
+  wish.is_spare = true;
+  auto credit = budget > Duration{} ? choose(wish) : nullptr;
+  if (credit) budget -= credit->deposit_.emplace(hedge_after(wish.order.urgent));
+  return credit;
+}
+
+// The first worker that is mostly idle is taken at once, since it remembers most about the place.
+const LiveWorker* Dispatcher::least_loaded(const Candidates::Workers& workers, const Wish& wish,
+                                           bool is_spare, bool& has_fit_worker) {
+  const LiveWorker* best = nullptr;
+  double least = 0;
+  for (const LiveWorker* worker : workers) {
+    const Peer& peer = peer_of(*worker);
+    if (is_aside(peer) || wish.setbacks_of(worker->address) != 0U) continue;
+    has_fit_worker = true;
+    const double load =
+        static_cast<double>(wish.is_leaf ? load_of(peer, wish.order.urgent) : peer.tasks) /
+        peer.cores;
+    if (load == 0 || (wish.is_leaf && load < 0.5)) return worker;
+    const bool has_room = !wish.is_leaf || (is_spare ? load < 1 : has_credit(peer, wish.order));
+    if (has_room && (best == nullptr || load < least))
+      std::tie(best, least) = std::pair(worker, load);
+  }
+  return best;
+}
+
+// When every worker has let us down, they take turns.
+const LiveWorker* Dispatcher::least_bad(const Wish& wish) {
+  const LiveWorker* best = nullptr;
+  std::pair<uint32_t, uint32_t> least{UINT32_MAX, 0};
+  const auto& [homes, partners, strangers] = wish.candidates;
+  for (const Candidates::Workers* workers : {&homes, &partners, &strangers}) {
+    if (!wish.may_spill && workers == &strangers) break;
+    for (const LiveWorker* worker : *workers) {
+      const Peer& peer = peer_of(*worker);
+      const auto setbacks = wish.setbacks_of(worker->address);
+      if (!setbacks || (wish.is_leaf && !has_credit(peer, wish.order))) continue;
+      const std::pair badness(*setbacks, workers == &homes ? peer.strikes : UINT32_MAX);
+      if (badness < least) std::tie(best, least) = std::pair(worker, badness);
+    }
+  }
+  return best;
+}
+
+Dispatcher::Peer& Dispatcher::peer_of(const LiveWorker& worker) {
+  Peer& peer = peers_[worker.address];
+  peer.cores = std::clamp(worker.cores, 1U, max_worker_cores);
+  peer.used = now_;
+  return peer;
+}
+
+uint32_t Dispatcher::load_of(const Peer& peer, bool urgent) const {
+  const Load& load = peer.loads[urgent];
+  return load.ours + (now_ < load.known_until ? load.theirs : 0);
+}
+
+bool Dispatcher::has_credit(const std::string& worker, const Order& order) {
+  now_ = loop_.now();
+  return has_credit(peers_[worker], order);
+}
+
+// In a worker that is full, each user may still have an equal part.
+bool Dispatcher::has_credit(const Peer& peer, const Order& order) const {
+  const auto own = peer.leaves.find({order.user, order.urgent});
+  const uint32_t enough = timing::enough_leaves(peer.cores, order.urgent);
+  const uint32_t load = load_of(peer, order.urgent);
+  if (own == peer.leaves.end() || load < enough) return true;
+  const size_t users = std::ranges::count_if(
+      peer.leaves, [&](const auto& entry) { return entry.first.second == order.urgent; });
+  return own->second * (users + (load > peer.loads[order.urgent].ours ? 1 : 0)) < enough;
+}
+
+bool Dispatcher::is_aside(const Peer& peer) const {
+  return now_ < peer.aside_until || (peer.strikes > 1 && peer.tasks > 0);
+}
+
+void Dispatcher::offer_later(const std::string& worker) {
+  if (waiting_.empty()) return;
+  loop_.after({}, [this, worker] {
+    std::erase_if(waiting_, [&](const auto& lead) { return !lead.second(worker); });
+  });
+}
+
+void Dispatcher::forget_unused_peers() {
+  if (now_ < forget_at_) return;
+  forget_at_ = now_ + timing::forget_worker_after;
+  std::erase_if(peers_, [&](const auto& entry) {
+    return entry.second.tasks == 0 && now_ - entry.second.used > timing::forget_worker_after;
+  });
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,136 @@
+// Chooses the worker for each task that the leads of one process send (journal/direct-dispatch.md).
+//
+// A task goes straight to a worker, and a quick one costs two messages: itself and its answer.
+//
+//     Homes       A leaf goes to a member of its pool that has its shard cached. One that has
+//     waited
+//                 long enough for those *spills* to any worker with a free core.
+//     Credits     A worker gets only a few more of a user's leaves than it has cores. The rest wait
+//                 with their leads, for whichever worker has room first. Workers say how many
+//                 leaves they hold, so those of other processes count too.
+//     Hedges      A second worker is asked early. That may take a tenth of the time of all tasks.
+//     Set aside   A worker that is silent, fails or loses to a later one gets no tasks for a while,
+//                 unless there is nobody else. Then it is tried with one task at a time.
+//
+// All of this is guesswork from old news, and none of it can change an answer.
+#pragma once
+
+#include <array>
+#include <map>
+#include <unordered_map>
+
+#include "cluster/messages.h"
+#include "cluster/timing.h"
+
+namespace patchcensus {
+
+// The workers that may get one part, in the order of preference. They point into a LivePools.
+struct Candidates {
+  using Workers = std::vector<const LiveWorker*>;
+  Workers homes;
+  Workers partners;   // The rest of its pool.
+  Workers strangers;  // A few from other pools.
+};
+
+// `map` is the checksum of its folder. Each `turn` gives other strangers.
+[[nodiscard]] Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map,
+                                        bool needs_cache, uint64_t turn);
+
+class Dispatcher {
+  struct Peer;
+  using Share = std::pair<std::string, bool>;  // A user, and whether the tasks are urgent.
+
+ public:
+  // A task counts as being with its worker for as long as this lives.
+  class Credit {
+   public:
+    Credit(Dispatcher& dispatcher, const LiveWorker& to, const Order& order, bool is_leaf,
+           bool spare);
+    Credit(const Credit&) = delete;
+    Credit& operator=(const Credit&) = delete;
+    ~Credit();
+
+    void on_load(uint32_t leaves);  // As the worker reports it, with this one.
+    void on_busy();
+    void on_answer();
+    void set_worker_aside(uint32_t strikes = 1);
+    void stop_counting();  // A leaf that hangs does not make its worker busy.
+
+    const std::string worker;
+    const bool is_spare;  // As in Task.
+
+   private:
+    friend Dispatcher;
+    Dispatcher& dispatcher_;
+    Peer& peer_;
+    Share share_;
+    bool is_leaf_;
+    Instant since_;
+    std::optional<Duration> deposit_;  // A hedge's.
+  };
+
+  struct Wish {
+    const Order& order;
+    const Candidates& candidates;
+    bool is_leaf = true;
+    bool may_spill = false;
+    bool is_spare = false;  // Only a free core will do.
+
+    // How often a worker has let this task down. Nothing if it has the task now.
+    std::function<std::optional<uint32_t>(const std::string& worker)> setbacks_of;
+  };
+
+  explicit Dispatcher(Loop& loop) : loop_(loop) {}
+
+  // Null if the task must wait.
+  [[nodiscard]] std::shared_ptr<Credit> choose(const Wish& wish);
+
+  // How long a task may take before a hedge, or if it is not urgent, may give no sign of life.
+  [[nodiscard]] Duration hedge_after(bool urgent) const {
+    return timing::hedge_after(urgent, usual_time_[urgent]);
+  }
+  [[nodiscard]] std::shared_ptr<Credit> choose_for_hedge(Wish wish);
+
+  // Whenever a worker has room again, the leads that wait are offered it, the lowest key first.
+  // Each says whether it still waits.
+  using Offer = std::function<bool(const std::string& worker)>;
+  void wait(uint64_t key, Offer offer) { waiting_.try_emplace(key, std::move(offer)); }
+  [[nodiscard]] bool has_credit(const std::string& worker, const Order& order);
+
+ private:
+  // The leaves that one worker holds, either the urgent ones or the others.
+  struct Load {
+    uint32_t ours = 0;
+    uint32_t theirs = 0;  // Of other processes.
+    Instant known_until;
+  };
+  struct Peer {
+    uint32_t cores = 1;
+    uint32_t tasks = 0;  // With the branches.
+    std::map<Share, uint32_t> leaves;
+    std::array<Load, 2> loads;
+    uint32_t strikes = 0;
+    Instant aside_until;
+    Instant used;
+  };
+
+  [[nodiscard]] Peer& peer_of(const LiveWorker& worker);
+  [[nodiscard]] uint32_t load_of(const Peer& peer, bool urgent) const;
+  [[nodiscard]] bool has_credit(const Peer& peer, const Order& order) const;
+  [[nodiscard]] bool is_aside(const Peer& peer) const;
+  [[nodiscard]] const LiveWorker* least_loaded(const Candidates::Workers& workers, const Wish& wish,
+                                               bool is_spare, bool& has_fit_worker);
+  [[nodiscard]] const LiveWorker* least_bad(const Wish& wish);
+  void offer_later(const std::string& worker);
+  void forget_unused_peers();
+
+  Loop& loop_;
+  Instant now_;                                  // As of the call that is under way.
+  std::unordered_map<std::string, Peer> peers_;  // By address.
+  Instant forget_at_;
+  std::map<uint64_t, Offer> waiting_;
+  std::array<Duration, 2> usual_time_{};
+  std::array<Duration, 2> hedge_budget_{timing::most_hedge_budget, timing::most_hedge_budget};
+};
+
+}  // namespace patchcensus

@@ -1,0 +1,179 @@
+// How a lead's tasks get to workers.
+#include <spdlog/spdlog.h>
+
+#include "cluster/lead.h"
+
+namespace patchcensus {
+namespace {
+
+// So that a branch's task has a bounded size, however large the cluster is.
+constexpr size_t most_workers_of_a_branch = 1024;
+
+uint64_t map_of(const Order& order) {
+  if (order.map_folders.empty()) return 0;
+  return checksum(order.form == OrderForm::whole_query ? order.map_folders.front()
+                                                       : folders_of_pass(order).front());
+}
+
+}  // namespace
+
+Task Lead::task_for(uint32_t part, size_t most_body_bytes) const {
+  Task task{runtime_.address, {id_, part}, order_, plan_, layout_.parts[part].branch};
+  const std::string& attachment = layout_.attachments[part];
+  task.lacks_body = order_.request.size() + attachment.size() > most_body_bytes;
+  if (task.lacks_body) {
+    task.order.request.clear();
+  } else {
+    task.attachment = attachment;
+  }
+  return task;
+}
+
+void Lead::send_if_wanted(uint32_t part) {
+  Slot& slot = slots_[part];
+  Dispatcher& dispatcher = runtime_.dispatcher;
+  const Instant now = runtime_.loop.now();
+  const bool is_hedge = !slot.is_in_queue();
+  if (is_hedge &&
+      !slot.is_worth_a_hedge(now - dispatcher.hedge_after(order_.urgent), order_.urgent))
+    return;
+  auto credit =
+      is_hedge ? dispatcher.choose_for_hedge(wish_for(part)) : dispatcher.choose(wish_for(part));
+  if (!credit) {
+    if (is_hedge) return;
+    return dispatcher.wait(id_, [self = weak_from_this()](const std::string& worker) {
+      const auto lead = self.lock();
+      return lead && lead->on_offer(worker);
+    });
+  }
+  Task task = task_for(part, timing::most_body_bytes_with_task);
+  spdlog::debug("job {}, leaves {}+{}: sent to {}{}, retry {}", order_.job_id,
+                task.branch.first_leaf, task.branch.leaves, credit->worker,
+                is_hedge ? " as a hedge" : "", slot.retries());
+  task.is_spare = credit->is_spare;
+  task.pools = pools_for(part);
+  runtime_.engine.send(is_hedge ? lane_for_hedge() : lane_, credit->worker,
+                       encode(std::move(task)));
+  slot.on_sent(std::move(credit), now);
+}
+
+Dispatcher::Wish Lead::wish_for(uint32_t part) {
+  const Slot& slot = slots_[part];
+  const bool is_leaf = layout_.parts[part].branch.is_leaf();
+  const auto [known, is_new] = candidates_.try_emplace(part);
+  if (is_new) {
+    const uint64_t turn =
+        slot.retries() +
+        (is_leaf ? 0 : checksum(order_.job_id) + layout_.parts[part].branch.first_leaf);
+    known->second =
+        candidates_for(*pools_, layout_.parts[part], map_of(order_), layout_.needs_cache, turn);
+  }
+  const Duration waited = runtime_.loop.now() - started_;
+  return {.order = order_,
+          .candidates = known->second,
+          .is_leaf = is_leaf,
+          .may_spill = slot.avoids_its_pool() ||
+                       waited >= timing::spill_after(order_.urgent, layout_.needs_cache),
+          .is_spare = slot.waits_in_a_worker(),
+          .setbacks_of = [&slot](const std::string& worker) { return slot.setbacks_of(worker); }};
+}
+
+bool Lead::on_offer(const std::string& worker) {
+  for (uint32_t part = 0; done_ && part < slots_.size(); ++part) {
+    if (!slots_[part].is_in_queue()) continue;
+    if (!runtime_.dispatcher.has_credit(worker, order_)) return true;
+    send_if_wanted(part);
+  }
+  return done_ && std::ranges::any_of(slots_, &Slot::is_in_queue);
+}
+
+// It may be our lane that is slow, and not the worker.
+Lane Lead::lane_for_hedge() const {
+  const Engine& engine = runtime_.engine;
+  for (const Lane lane : runtime_.lanes_up) {
+    if (lane != lane_ && engine.lag(lane) < engine.lag(lane_) + timing::young_heartbeat_every)
+      return lane;
+  }
+  return lane_;
+}
+
+void Lead::publish(uint32_t part, Slot::Publish where) {
+  using enum Slot::Publish;
+  const Slot& slot = slots_[part];
+  const Branch& branch = layout_.parts[part].branch;
+  spdlog::debug("job {}, leaves {}+{}: {}, retry {}", order_.job_id, branch.first_leaf,
+                branch.leaves,
+                where == home         ? "published"
+                : where == home_again ? "published again"
+                : where == next_pool  ? "published for the next pool"
+                                      : "published as spare",
+                slot.retries());
+  const bool is_copy = where != home || slot.retries() > 0;
+  Task task = task_for(part, timing::most_body_bytes_in_queue(is_copy));
+  task.is_copy = is_copy;
+  // A referral or an answer may have been lost on its way, so what follows takes no such risk.
+  task.may_be_referred = where == home && slot.retries() <= 1;
+  if (!is_copy) task.reply_lanes.assign(runtime_.lanes_up.begin(), runtime_.lanes_up.end());
+  const uint32_t pool = layout_.parts[part].pool;
+  if (order_.urgent && layout_.needs_cache && !is_copy && runtime_.members_of)
+    task.owners = runtime_.members_of(pool);
+  // Every worker pulls the urgent queues, and a lost urgent leaf must not wait for an idle one.
+  const bool is_spare = (where == spare || where == spare_and_busy) && !order_.urgent;
+  const Queue queue = queue_of(part, where == next_pool ? slot.pools_tried() : 0);
+  runtime_.engine.enqueue(lane_, is_spare ? spare_queue : queue, encode(task));
+  if (is_spare && where == spare_and_busy) {
+    runtime_.engine.enqueue(lane_, queue_of(part, slot.pools_to_skip()), encode(task));
+  }
+}
+
+Queue Lead::queue_of(uint32_t part, uint32_t pools_to_skip) const {
+  if (!layout_.parts[part].branch.is_leaf()) return open_queue;
+  if (order_.urgent) return urgent_queue(order_.flow);
+  const uint32_t own = layout_.parts[part].pool;
+  const uint32_t count = pools_->count > 0 ? pools_->count : plan_.pools;
+  const uint32_t pool = pools_to_skip > 0 ? pools_->heir_of((own + pools_to_skip) % count) : own;
+  return queue_of_pool(pool, order_.flow);
+}
+
+void Lead::set_pools(std::shared_ptr<const LivePools> pools) {
+  if (pools->count == 0 || !done_) return;
+  pools_ = std::move(pools);
+  candidates_.clear();
+  for (uint32_t part = 0; !goes_direct(order_) && part < slots_.size(); ++part) {
+    const Queue before = queue_of(part);
+    layout_.parts[part].pool = pools_->heir_of(layout_.parts[part].pool);
+    if (queue_of(part) != before && slots_[part].is_in_queue()) {
+      publish(part, Slot::Publish::home_again);
+    }
+  }
+}
+
+LivePools Lead::pools_for(uint32_t part) const {
+  if (part >= slots_.size() || layout_.parts[part].branch.is_leaf()) return {};
+  LivePools pools{pools_->count, pools_->empty};
+  if (!goes_direct(order_)) return pools;
+  const std::vector<LiveWorker>& all = pools_->workers;
+  const uint64_t map = map_of(order_);
+  const uint64_t first = all.size() > most_workers_of_a_branch
+                             ? checksum(order_.job_id) + part * most_workers_of_a_branch
+                             : 0;
+  for (size_t i = 0; i < std::min(all.size(), most_workers_of_a_branch); ++i) {
+    const LiveWorker& worker = all[(first + i) % all.size()];
+    LiveWorker& copy = pools.workers.emplace_back(
+        LiveWorker{worker.name, worker.address, worker.cores, worker.seats});
+    const auto warmth = std::ranges::find(worker.warmth, map, &MapWarmth::map);
+    if (warmth != worker.warmth.end()) copy.warmth = {*warmth};
+  }
+  return pools;
+}
+
+void Lead::send_body(const std::string& worker, const Ticket& ticket) {
+  Engine& engine = runtime_.engine;
+  if (!slots_[ticket.part].take_wish_for_body(worker, runtime_.loop.now(), engine.lag(lane_)))
+    return;
+  engine.send(
+      lane_, worker,
+      encode(TaskBody{runtime_.address, ticket, order_.request, layout_.attachments[ticket.part]}));
+}
+
+}  // namespace patchcensus
