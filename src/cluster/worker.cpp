@@ -61,7 +61,8 @@ void Worker::hand_back_if(const std::function<bool(const Held&)>& condition) {
 
 // A job's branch may wait for minutes, and the sooner another worker leads it, the less is lost.
 void Worker::drain(std::function<void()> done) {
-  if (std::exchange(when_drained_, std::move(done))) return leave();
+  if (std::exchange(is_draining_, true)) return leave();
+  when_drained_ = std::move(done);
   for (auto& [lane, pulls] : pulls_) {
     for (const Queue queue : std::exchange(pulls, {})) runtime_.engine.stop_pulling(lane, queue);
   }
@@ -72,7 +73,7 @@ void Worker::drain(std::function<void()> done) {
 }
 
 void Worker::come_back() {
-  if (when_drained_ || !std::exchange(leaving_, false)) return;
+  if (is_draining_ || !std::exchange(leaving_, false)) return;
   for (const auto& [lane, pulls] : pulls_) send_presence(lane);
   pull_what_we_can();
 }
@@ -386,7 +387,7 @@ void Worker::carry_on() {
   update_death_note();
   plan_tick();
   pull_what_we_can();
-  if (when_drained_ && held_.empty()) runtime_.loop.after({}, when_drained_);
+  if (when_drained_ && held_.empty()) runtime_.loop.after({}, std::exchange(when_drained_, {}));
 }
 
 // A core's memory has room for one leaf of any size. Large leaves that all start again at once may

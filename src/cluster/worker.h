@@ -62,6 +62,7 @@ class Worker final : public EngineListener {
   void come_back();
 
   // Leaves for good, but first finishes the leaves that it runs and the queries that it leads.
+  // A second call hands those back too.
   void drain(std::function<void()> done);
 
   // Whether it holds a task, or did a moment ago. Any thread may ask.
@@ -176,6 +177,7 @@ class Worker final : public EngineListener {
 
   Instant tick_due_ = Instant::max();
   bool leaving_ = false;
+  bool is_draining_ = false;
   std::function<void()> when_drained_;
   bool is_over_budget_ = false;  // Its memory, as of the last tick.
   std::string death_note_;

@@ -1,15 +1,18 @@
-// Runs scripts/lead.txt and scripts/slot.txt against a real Lead and its slots.
+// Runs lead.txt, slot.txt and dispatcher.txt of scripts/ against a real Lead and its slots.
 //
 //     start [leaves=N] [fan_in=N] [pools=N] [urgent] [long] [branch]
 //                                             With "branch", the lead is not a job's root.
 //                                             With room=N, it may store so many bytes. Give
 //                                             stored=N to "take" and "answer".
+//     workers COUNT [cores=N] [pools=N] [warm=N]
+//                                             The job is a query, for w0, w1 and so on, who fill
+//                                             the pools in turn. The first N have the map cached.
 //     take PART WORKER [every=MS] [FLAG...]   The worker sends heartbeats until it is turned away.
 //     silence WORKER                          It stops sending them.
 //     die PART COUNT                          So many workers in turn take the part and vanish.
 //     answer PART WORKER
 //     fail PART WORKER [unavailable|damaged] [final] [death]
-//     hand-back PART WORKER
+//     hand-back PART WORKER [busy]
 //     referred PART WORKER                    It has passed the part on to a partner.
 //     pools COUNT [EMPTY...]                  The pools that there are now.
 //     status                                  What the lead is waiting for.
@@ -25,6 +28,7 @@ class LeadStage final : public Stage {
  public:
   LeadStage() {
     commands["start"] = [this](const Arguments& in) { start(in); };
+    commands["workers"] = [this](const Arguments& in) { set_workers(in); };
     commands["take"] = [this](const Arguments& in) { take(in); };
     commands["silence"] = [this](const Arguments& in) { holders_.erase(in[0]); };
     commands["die"] = [this](const Arguments& in) { die_in_turn(in); };
@@ -54,7 +58,7 @@ class LeadStage final : public Stage {
       lead_->set_pools(std::make_shared<LivePools>(pools));
     };
     commands["hand-back"] = [this](const Arguments& in) {
-      report(in, HandBack{in[1], ticket_of(in)});
+      report(in, HandBack{in[1], ticket_of(in), in.has("busy")});
     };
   }
 
@@ -68,10 +72,27 @@ class LeadStage final : public Stage {
     if (in.has("branch")) branch = Branch{{0, 0, 2 * pack_side, 2}, 0, plan.wanted_leaves};
     Order order = order_for("job", in);
     order.max_stored_bytes = in.option("room", UINT32_MAX);
-    lead_ = leads_.start(0, order, plan, branch, [this](Result<Product> product) {
-      record(product ? "end with an answer"
-                     : fmt::format("end with \"{:.60}\"", product.error().message));
-    });
+    if (pools_) order.form = OrderForm::query_in_parts;
+    lead_ = leads_.start(
+        0, order, plan, branch,
+        [this](Result<Product> product) {
+          record(product ? "end with an answer"
+                         : fmt::format("end with \"{:.60}\"", product.error().message));
+        },
+        pools_);
+  }
+
+  void set_workers(const Arguments& in) {
+    pools_ = std::make_shared<LivePools>(LivePools{in.option("pools", 1)});
+    for (uint32_t number = 0; number < in.number(0); ++number) {
+      const std::string name = fmt::format("w{}", number);
+      const uint32_t copies = number < in.option("warm", UINT32_MAX) ? MapWarmth::all_copies : 0;
+      pools_->workers.push_back({name,
+                                 name,
+                                 in.option("cores", 1),
+                                 {number % pools_->count},
+                                 {{.map = checksum("old/"), .whole_copies = copies}}});
+    }
   }
 
   [[nodiscard]] Ticket ticket_of(const Arguments& in) const {
@@ -87,7 +108,8 @@ class LeadStage final : public Stage {
             .is_waiting = in.has("waiting"),
             .shows_life = in.has("computing"),
             .lacks_body = in.has("no-body"),
-            .stored_bytes = in.option("stored", 0)};
+            .stored_bytes = in.option("stored", 0),
+            .load = in.option("load", 0)};
   }
 
   void take(const Arguments& in) {
@@ -119,6 +141,11 @@ class LeadStage final : public Stage {
     if (const auto* body = std::get_if<TaskBody>(&message)) {
       return record(fmt::format("body of {} bytes to {}", body->request.size(), address));
     }
+    if (const auto* task = std::get_if<Task>(&message)) {
+      tasks_[task->ticket.part] = *task;
+      return record(fmt::format("send part {} to {}{}", task->ticket.part, address,
+                                task->is_spare ? ", for a free core" : ""));
+    }
     if (std::get<Decision>(message).is_wanted) return;
     record(fmt::format("refuse {}", address));
     holders_.erase(std::string(address));
@@ -132,6 +159,7 @@ class LeadStage final : public Stage {
   }
 
   Leads leads_{runtime};
+  std::shared_ptr<LivePools> pools_;
   std::shared_ptr<Lead> lead_;
   std::map<uint32_t, Task> tasks_;
   std::map<std::string, uint64_t> holders_;  // The number of each worker's latest "take".
@@ -140,6 +168,8 @@ class LeadStage final : public Stage {
 
 const bool has_slot_scripts =
     register_scripts("SlotScript", "slot.txt", std::make_unique<LeadStage>);
+const bool has_dispatcher_scripts =
+    register_scripts("DispatcherScript", "dispatcher.txt", std::make_unique<LeadStage>);
 const bool has_lead_scripts =
     register_scripts("LeadScript", "lead.txt", std::make_unique<LeadStage>);
 

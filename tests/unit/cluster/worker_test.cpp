@@ -5,12 +5,14 @@
 //                               Its lane comes up, and it is given a pool and these maps.
 //     task ID [job=N] [lead=N] [user=N] [flow=N] [map=new] [urgent] [copy] [backup] [repeat]
 //             [branch] [outside] [owners=N] [change [second|matrix]]
+//     send ID [spare] [OPTION...]
+//                               Such a task comes straight from a query's lead.
 //     referred ID [to-ask=N] [shortfall=N] [final]
 //                               A partner that lacks so much refers such a task to it.
 //     confirm ID, refuse ID     The task's lead says whether it is wanted.
 //     body ID                   It sends what a task with the flag no-body lacks.
 //     leads-answer              From now on, every lead confirms whenever it is asked.
-//     crash [job=N], fill-memory, leave, lane-down
+//     crash [job=N], fill-memory, leave, drain, lane-down
 //     store-silent-for TIME
 //     behind yes|no             Whether too many of its answers wait to be sent.
 //     cache, wipe-cache         List the cache's files, or remove them.
@@ -27,6 +29,13 @@ class WorkerStage final : public Stage {
   WorkerStage(uint64_t cache_bytes, uint32_t cores) : Stage(cache_bytes), cores_(cores) {
     commands["join"] = [this](const Arguments& in) { join(in); };
     commands["task"] = [this](const Arguments& in) { deliver_task(in); };
+    commands["send"] = [this](const Arguments& in) {
+      Task task = task_for(in);
+      task.order.form = OrderForm::query_in_parts;
+      task.is_spare = in.has("spare");
+      worker_.on_message(0, encode(task));
+    };
+    commands["drain"] = [this](const Arguments&) { worker_.drain([this] { record("exit"); }); };
     commands["referred"] = [this](const Arguments& in) { refer_task(in); };
     commands["confirm"] = [this](const Arguments& in) { decide(in.number(0), true); };
     commands["refuse"] = [this](const Arguments& in) { decide(in.number(0), false); };
