@@ -160,8 +160,6 @@ uint64_t checksum_of_fields(const T& value) {
 }  // namespace
 
 bool goes_direct(const Order& order) {
-  static const bool all = std::getenv("ALL_DIRECT") != nullptr;  // TEMP
-  if (all) return true;                                          // TEMP
   return order.form != OrderForm::job;
 }
 

@@ -16,6 +16,7 @@
 //     referred PART WORKER                    It has passed the part on to a partner.
 //     pools COUNT [EMPTY...]                  The pools that there are now.
 //     status                                  What the lead is waiting for.
+#include "analyses/even_shards.h"
 #include "cluster/death_note.h"
 #include "script.h"
 
@@ -82,13 +83,17 @@ class LeadStage final : public Stage {
         pools_);
   }
 
+  // w0 keeps the first copy of the first shard, w1 the second, and so on.
   void set_workers(const Arguments& in) {
+    const uint32_t shard = leaf_at({0, 0, 2 * pack_side, 2}, {0, 0, 1, 1}, {}).value().shard;
+    std::vector<std::string> names;
+    while (names.size() < in.number(0)) names.push_back(std::to_string(names.size()));
+    std::ranges::sort(names, {}, [&](const std::string& name) { return rank_of(name, shard); });
     pools_ = std::make_shared<LivePools>(LivePools{in.option("pools", 1)});
     for (uint32_t number = 0; number < in.number(0); ++number) {
-      const std::string name = fmt::format("w{}", number);
       const uint32_t copies = number < in.option("warm", UINT32_MAX) ? MapWarmth::all_copies : 0;
-      pools_->workers.push_back({name,
-                                 name,
+      pools_->workers.push_back({names[number],
+                                 fmt::format("w{}", number),
                                  in.option("cores", 1),
                                  {number % pools_->count},
                                  {{.map = checksum("old/"), .whole_copies = copies}}});
