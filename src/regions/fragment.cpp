@@ -9,22 +9,16 @@ namespace {
 // three micrometres, which is too little for PROJ to wrap 180 round to -180.
 constexpr double nudge_turns = 8e-14;
 
-Fragment fragment_of(size_t polygon, Polygon rings, bool is_whole) {
+Fragment fragment_of(Polygon rings, bool is_whole) {
   const Box box = box_around(rings.front());
-  return {polygon, std::make_shared<const Polygon>(std::move(rings)), box, is_whole};
+  return {std::make_shared<const Polygon>(std::move(rings)), box, is_whole};
 }
 
 }  // namespace
 
-std::vector<Fragment> take_fragments(std::vector<Region>& regions, const Plane& plane) {
-  std::vector<Fragment> fragments;
-  for (Region& region : regions) {
-    for (Polygon& polygon : region.polygons) {
-      shift(polygon, nudge_turns * plane.period);
-      fragments.push_back(fragment_of(fragments.size(), std::move(polygon), true));
-    }
-  }
-  return fragments;
+Fragment whole_fragment(Polygon polygon, const Plane& plane) {
+  shift(polygon, nudge_turns * plane.period);
+  return fragment_of(std::move(polygon), true);
 }
 
 std::vector<Fragment> fragments_within(const Fragment& fragment, Box box, const Plane& plane) {
@@ -43,7 +37,7 @@ std::vector<Fragment> fragments_within(const Fragment& fragment, Box box, const 
     if (!is_inside) rings = clip(rings, box);
     if (rings.empty()) continue;
     within.push_back(
-        fragment_of(fragment.polygon, std::move(rings), fragment.is_whole && is_inside));
+        fragment_of(std::move(rings), fragment.is_whole && is_inside));
   }
   return within;
 }

@@ -8,15 +8,12 @@
 namespace patchcensus {
 
 struct Fragment {
-  size_t polygon = 0;  // Counted through all regions.
   std::shared_ptr<const Polygon> rings;
   Box box;
   bool is_whole = true;  // Nothing has been clipped from it.
 };
 
-// Takes the polygons out of `regions`.
-[[nodiscard]] std::vector<Fragment> take_fragments(std::vector<Region>& regions,
-                                                   const Plane& plane);
+[[nodiscard]] Fragment whole_fragment(Polygon polygon, const Plane& plane);
 
 // What lies within `box` on the ground. Fragments move by whole periods to get there.
 [[nodiscard]] std::vector<Fragment> fragments_within(const Fragment& fragment, Box box,

@@ -126,7 +126,8 @@ Result<Region> region_from(JsonView feature, size_t number, const std::string& f
   TRY_ASSIGN(region.name, field.empty() ? std::to_string(number) : name_of(feature, number, field));
   const JsonView geometry = feature["geometry"];
   if (kind == Features::polygons) {
-    TRY(add_polygons(geometry, region.name, region.polygons));
+    const Result<> added = add_polygons(geometry, region.name, region.polygons);
+    if (!added) mark_as_flawed(region, added.error().message);
     return region;
   }
   const std::string type = geometry["type"].string();
@@ -137,8 +138,11 @@ Result<Region> region_from(JsonView feature, size_t number, const std::string& f
     }
   }
   const auto point = place.first_two_numbers();
-  if (!point) return not_a_point(region.name);
-  region.disc = Disc{{point->front(), point->back()}};
+  if (point) {
+    region.disc = Disc{{point->front(), point->back()}};
+  } else {
+    mark_as_flawed(region, not_a_point(region.name).value().message);
+  }
   return region;
 }
 
@@ -155,10 +159,10 @@ Result<> add_features(std::span<const JsonView> features, size_t first_number,
               });
   for (Result<Region>& region : regions) {
     if (!region) return fail(region.error());  // TRY would copy its polygons.
-    TRY(region->disc ? gatherer.add(region->name, region->disc->centre)
+    TRY(!region->flaw.empty() ? gatherer.add_flawed(region->name, {Problem::bad_input, region->flaw}) : region->disc ? gatherer.add(region->name, region->disc->centre)
                      : gatherer.add(region->name, std::move(region->polygons)));
   }
-  return {};
+  return check_region_count(gatherer.size());
 }
 
 void append_polygon(const Polygon& polygon, std::string& text) {
@@ -207,7 +211,7 @@ bool is_stand_in_for_no_crs(std::string_view wkt) {
 }
 
 Result<RegionLayer> regions_from_geojson(JsonView geojson, std::string field, Features kind,
-                                         Nameless nameless) {
+                                         Nameless nameless, Flawed flawed) {
   const auto [type_value, listed, crs] = geojson.members<3>({"type", "features", "crs"});
   const std::string type = type_value.string();
   const JsonView features = type == "FeatureCollection" ? listed : JsonView();
@@ -222,7 +226,7 @@ Result<RegionLayer> regions_from_geojson(JsonView geojson, std::string field, Fe
     is_numbered = has_no_name(*each);
   }
   if (is_numbered) field.clear();
-  RegionGatherer gatherer;
+  RegionGatherer gatherer(flawed);
   if (type == "Feature") TRY(add_features({&geojson, 1}, 1, field, kind, gatherer));
   auto next = features.begin();
   for (size_t number = 1; next != features.end(); number += features_at_once) {

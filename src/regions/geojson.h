@@ -19,7 +19,7 @@ enum class Nameless { refused, numbered };
 // take at most five times the memory of their text, whatever else that holds.
 [[nodiscard]] Result<RegionLayer> regions_from_geojson(JsonView geojson, std::string field,
                                                        Features kind = Features::polygons,
-                                                       Nameless nameless = Nameless::refused);
+                                                       Nameless nameless = Nameless::refused, Flawed flawed = Flawed::refused);
 
 // As the standard writes them, or as {"type": "WKB", "base64": "..."}. Only this program reads the
 // second form, which is half the size and needs no decimal conversions.

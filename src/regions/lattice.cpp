@@ -24,6 +24,7 @@ Lattice::Lattice(const Box& box, Transform move, const Plane& plane, double tole
   move_(moved_);
   unwrap();
   if (!is_complete()) return;
+  span_of_x_ = box_around(moved_).width();
   bend_ = largest_difference(2);
   is_smooth_ = largest_difference(4) <= std::max(tolerance, max_fourth_over_second * bend_);
 }
@@ -145,10 +146,10 @@ bool Lattice::is_undone_by(const Transform& back, const Plane& origin, double to
 
 // A curve whose second difference over one step is d strays d / 8 from its chord, and over a part
 // of a step by the square of that part. The bend is doubled for what the samples missed.
-double Lattice::parts_of_edge(Vertex from, Vertex to) const {
+double Lattice::most_stray_of_edge(Vertex from, Vertex to) const {
   const double steps =
       std::max(std::abs(to.x - from.x) / step_.x, std::abs(to.y - from.y) / step_.y);
-  return std::max(1.0, std::ceil(steps * std::sqrt(2 * bend_ / (8 * tolerance_))));
+  return steps * steps * 2 * bend_ / 8;
 }
 
 // Lagrange's weights for samples at 0, 1, ... 8.
@@ -181,33 +182,15 @@ Vertex Lattice::interpolate(Vertex point) const {
   return sum;
 }
 
-Ring Lattice::move_exactly(const Ring& ring) const {
-  Ring moved = ring;
+Ring Lattice::move(const Ring& points) const {
+  Ring moved = points;
   move_(moved);
   if (plane_.period == 0) return moved;
-  for (size_t i = 0; i < ring.size(); ++i) {
-    moved[i].x = plane_.unwrap(moved[i].x, interpolate(ring[i]).x);
+  const bool is_narrow = span_of_x_ < plane_.period / 4;
+  for (size_t i = 0; i < points.size(); ++i) {
+    moved[i].x = plane_.unwrap(moved[i].x, is_narrow ? moved_[0].x : interpolate(points[i]).x);
   }
   return moved;
-}
-
-// PROJ may change its datum shift within an area that lies between the samples, so some vertices of
-// each ring are checked.
-Lattice::Estimate Lattice::estimate(const Ring& ring) const {
-  Estimate found{Ring(ring.size())};
-  std::ranges::transform(ring, found.moved.begin(), [&](Vertex v) { return interpolate(v); });
-  for (size_t i = 0; i < ring.size(); i += check_every) found.checks.push_back(ring[i]);
-  return found;
-}
-
-bool Lattice::confirms(const Estimate& estimate) const {
-  const Ring exact = move_exactly(estimate.checks);
-  for (size_t i = 0; i < exact.size(); ++i) {
-    const Vertex v = estimate.moved[i * check_every];
-    const double miss = std::abs(v.x - exact[i].x) + std::abs(v.y - exact[i].y);
-    if (!(miss <= tolerance_ / 100)) return false;
-  }
-  return true;
 }
 
 }  // namespace patchcensus

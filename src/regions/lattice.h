@@ -34,27 +34,15 @@ class Lattice {
   [[nodiscard]] bool is_undone_by(const Transform& back, const Plane& origin,
                                   double tolerance_m) const;
 
-  // Into how many parts an edge within the box must be cut, so that they are straight to within
-  // the tolerance after they are moved. Requires: is_smooth().
-  [[nodiscard]] double parts_of_edge(Vertex from, Vertex to) const;
+  // How far an edge within the box may stray from a straight line once it is moved.
+  // Requires: is_smooth().
+  [[nodiscard]] double most_stray_of_edge(Vertex from, Vertex to) const;
 
-  // A ring that was moved by interpolating between the samples.
-  struct Estimate {
-    Ring moved;
-    Ring checks;  // Some of its vertices, before they were moved.
-  };
-
-  // Both require is_smooth(), and that the ring lies in the box. The second does not call the
-  // transform, so many threads may use it at once.
-  [[nodiscard]] Ring move_exactly(const Ring& ring) const;
-  [[nodiscard]] Estimate estimate(const Ring& ring) const;
-
-  // Whether its checks are true to a hundredth of the tolerance.
-  [[nodiscard]] bool confirms(const Estimate& estimate) const;
+  // Requires: is_smooth(), and the points lie in the box.
+  [[nodiscard]] Ring move(const Ring& points) const;
 
  private:
   static constexpr int side = 9;
-  static constexpr size_t check_every = 32;
 
   [[nodiscard]] Vertex sample(int col, int row) const;
   void unwrap();
@@ -71,6 +59,7 @@ class Lattice {
   double tolerance_;
   std::vector<Vertex> moved_;  // Row by row.
   double bend_ = 0;            // The largest second difference.
+  double span_of_x_ = 0;
   bool is_smooth_ = false;
 };
 

@@ -74,17 +74,59 @@ Result<> check_ring(const std::string& name, const Ring& ring) {
   return {};
 }
 
+void mark_as_flawed(Region& region, std::string flaw) {
+  if (region.flaw.empty()) region = {.name = std::move(region.name), .flaw = std::move(flaw)};
+}
+
+std::vector<SkippedRegion> take_flawed(std::vector<Region>& regions) {
+  std::vector<SkippedRegion> flawed;
+  for (const Region& region : regions) {
+    if (!region.flaw.empty()) flawed.push_back({region.name, region.flaw});
+  }
+  std::erase_if(regions, [](const Region& region) { return !region.flaw.empty(); });
+  return flawed;
+}
+
+tl::unexpected<Error> refusal_of(const std::vector<SkippedRegion>& flawed) {
+  if (flawed.size() == 1) return fail(Error{Problem::bad_input, flawed.front().flaw});
+  constexpr size_t most_bytes_of_names = 2'000;
+  std::string names;
+  size_t named = 1;
+  for (; named < flawed.size() && names.size() < most_bytes_of_names; ++named) {
+    names += fmt::format(", '{}'", flawed[named].name);
+  }
+  return fail(Problem::bad_input,
+              "These regions are not valid: '{}'{}{}; --invalid skip leaves them out, and lists "
+              "each with its reason. {}",
+              flawed.front().name, names, named < flawed.size() ? " and more" : "",
+              flawed.front().flaw);
+}
+
+Result<> RegionGatherer::add_flawed(const std::string& name, const Error& flaw) {
+  if (flawed_ == Flawed::refused) return fail(flaw);
+  TRY(add(name, std::vector<Polygon>()));
+  mark_as_flawed(regions_[index_of_.at(name)], flaw.message);
+  return {};
+}
+
 Result<> RegionGatherer::add(const std::string& name, std::vector<Polygon> polygons) {
   TRY(check_region_name(name));
   const auto [entry, is_new] = index_of_.try_emplace(name, regions_.size());
   if (is_new) regions_.push_back({name});
   regions_[entry->second].is_merged = !is_new;
-  if (regions_.size() > max_regions) {
-    return fail(Problem::bad_input, "A job may have {} regions at most; split them into several.",
-                max_regions);
+  if (regions_.size() > max_regions_in_a_set) {
+    return fail(Problem::bad_input, "A file may have {} regions at most; split it into several.",
+                max_regions_in_a_set);
   }
+  if (!regions_[entry->second].flaw.empty()) return {};
   for (const Polygon& polygon : polygons) {
-    for (const Ring& ring : polygon) TRY(check_ring(name, ring));
+    for (const Ring& ring : polygon) {
+      Result<> checked = check_ring(name, ring);
+      if (checked) continue;
+      if (flawed_ == Flawed::refused) return checked;
+      mark_as_flawed(regions_[entry->second], checked.error().message);
+      return {};
+    }
   }
   std::erase(polygons, Polygon());
   std::vector<Polygon>& gathered = regions_[entry->second].polygons;
@@ -97,7 +139,7 @@ Result<> RegionGatherer::add(const std::string& name, std::vector<Polygon> polyg
 }
 
 Result<> RegionGatherer::add(const std::string& name, Vertex point) {
-  if (!std::isfinite(point.x) || !std::isfinite(point.y)) return not_a_point(name);
+  if (!std::isfinite(point.x) || !std::isfinite(point.y)) return add_flawed(name, not_a_point(name).value());
   if (index_of_.contains(name)) {
     return fail(Problem::bad_input,
                 "Several points are named '{}'; choose a --region-field whose values are unique.",
@@ -111,6 +153,14 @@ Result<> RegionGatherer::add(const std::string& name, Vertex point) {
 Result<std::vector<Region>> RegionGatherer::finish() {
   if (!regions_.empty()) return std::move(regions_);
   return fail(Problem::bad_input, "The regions hold no features; give at least one polygon.");
+}
+
+Result<> check_region_count(size_t regions) {
+  if (regions <= max_regions) return {};
+  return fail(Problem::bad_input,
+              "A job may have {} regions at most; for more, write a --region-table from a file or "
+              "a stored set.",
+              max_regions);
 }
 
 tl::unexpected<Error> invalid_polygon(const std::string& name, std::string_view flaw) {

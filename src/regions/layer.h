@@ -12,7 +12,9 @@
 
 namespace patchcensus {
 
+// A result may have the first. A file, a stored set and a table of regions may have the second.
 inline constexpr size_t max_regions = 300'000;
+inline constexpr size_t max_regions_in_a_set = 10'000'000;
 inline constexpr size_t max_region_name_bytes = 200;
 inline constexpr const char* default_region_field = "name";
 
@@ -51,8 +53,17 @@ struct Region {
   bool goes_the_long_way = false;  // It was drawn with an edge of over 180 degrees of longitude.
   bool is_partly_off_the_map = false;
   std::optional<Disc> disc;  // In place of polygons.
+  std::string flaw;  // If it is not valid, the sentence that says why. It then has no shape.
 
   bool operator==(const Region&) const = default;
+};
+
+// What becomes of a region that is not valid: it is an error, or it stays with its `flaw`.
+enum class Flawed { refused, kept };
+
+struct SkippedRegion {
+  std::string name;
+  std::string flaw;
 };
 
 struct RegionLayer {
@@ -75,17 +86,34 @@ void transform_regions(const Geotransform& transform, std::vector<Region>& regio
 // Refuses a ring that is open or too short, or has a vertex that is no number.
 [[nodiscard]] Result<> check_ring(const std::string& name, const Ring& ring);
 
+void mark_as_flawed(Region& region, std::string flaw);
+
+// Removes the regions that have a flaw.
+[[nodiscard]] std::vector<SkippedRegion> take_flawed(std::vector<Region>& regions);
+
+// Says what is wrong with the first of them, and names the others. Requires: there is one.
+[[nodiscard]] tl::unexpected<Error> refusal_of(const std::vector<SkippedRegion>& flawed);
+
 // Makes one region of the features that share a name, in the order in which names first appear.
 class RegionGatherer {
  public:
+  explicit RegionGatherer(Flawed flawed = Flawed::refused) : flawed_(flawed) {}
+
+  // For a feature whose shape cannot be read.
+  [[nodiscard]] Result<> add_flawed(const std::string& name, const Error& flaw);
   [[nodiscard]] Result<> add(const std::string& name, std::vector<Polygon> polygons);
   [[nodiscard]] Result<> add(const std::string& name, Vertex point);
+  [[nodiscard]] size_t size() const { return regions_.size(); }
   [[nodiscard]] Result<std::vector<Region>> finish();
 
  private:
+  Flawed flawed_;
   std::vector<Region> regions_;
   std::unordered_map<std::string, size_t> index_of_;
 };
+
+// Refuses more than a result may have.
+[[nodiscard]] Result<> check_region_count(size_t regions);
 
 // What is wrong with a file and with GeoJSON is said in the same words.
 [[nodiscard]] tl::unexpected<Error> invalid_polygon(const std::string& name, std::string_view flaw);

@@ -1,6 +1,6 @@
 #include "regions/project.h"
 
-#include <malloc.h>
+#include <utility>
 
 #include "regions/tile_projector.h"
 
@@ -15,28 +15,22 @@ constexpr double tolerance_sides = 2e-8;
 constexpr double finest_tolerance_cells = 1e-5;
 constexpr double coarsest_tolerance_cells = 1e-2;
 
-constexpr double max_added_vertices = 8e6;  // 128 MB.
+// A polygon that would gain more than the first gets the coarsest tolerance. All together may gain
+// the second, which is 384 MB.
+constexpr double most_added_to_a_fine_polygon = 2e6;
+constexpr double max_added_vertices = 24e6;
+constexpr double max_added_to_one_polygon = 8e6;
+
 constexpr uint64_t spare_bytes_for_copies = 128 << 20;
-constexpr size_t polygons_worth_a_trim = 100'000;
 
 // A sandbox and its node each hold them as polygons and as a message.
 constexpr uint64_t copies_of_results = 4;
 
-std::vector<Region> regroup(std::vector<Region> regions, std::vector<Projected> projected) {
-  auto next = projected.begin();
-  for (Region& region : regions) {
-    const auto end = next + std::ssize(std::exchange(region.polygons, {}));
-    for (; next != end; ++next) {
-      std::ranges::move(next->polygons, std::back_inserter(region.polygons));
-    }
-  }
-  return regions;
-}
-
-const Region& owner_of(size_t polygon, const std::vector<Region>& regions) {
-  auto region = regions.begin();
-  for (; polygon >= region->polygons.size(); ++region) polygon -= region->polygons.size();
-  return *region;
+tl::unexpected<Error> too_much_work(const Region& region) {
+  return fail(Problem::bad_input,
+              "The region '{}' cannot be placed on the map, because following its edges into the "
+              "map's CRS takes too much work; give fewer regions, or give them in the map's CRS.",
+              region.name);
 }
 
 }  // namespace
@@ -49,29 +43,41 @@ Result<std::vector<Region>> project_regions(std::vector<Region> regions, const C
   const double coarsest = coarsest_tolerance_cells * cell;
   const double side = cell * static_cast<double>(std::max(map.shape.cols, map.shape.rows));
   const double wanted = std::max(tolerance_m / crs.map.metres_per_unit, tolerance_sides * side);
-  const double vertices = 2 * static_cast<double>(count_vertices(regions)) + max_added_vertices;
-  const auto reserve = [&, drawn_bytes = memory_bytes_of(regions)](uint64_t result_bytes,
-                                                                   uint64_t fragment_bytes) {
-    const uint64_t added_bytes = std::max(result_bytes, drawn_bytes) - drawn_bytes;
-    return reserve_extra(copies_of_results * added_bytes + fragment_bytes);
+  uint64_t added_bytes = 0;  // To the polygons that are done.
+  uint64_t drawn_bytes = 0;  // Of the one in hand.
+  const auto beyond_drawn = [&](uint64_t bytes) { return bytes - std::min(bytes, drawn_bytes); };
+  const auto reserve = [&](uint64_t result_bytes, uint64_t fragment_bytes) {
+    return reserve_extra(copies_of_results * (added_bytes + beyond_drawn(result_bytes)) +
+                         fragment_bytes);
   };
-  ProjectionLimits limits{std::clamp(wanted, finest_tolerance_cells * cell, coarsest), vertices,
-                          limit, reserve};
-  std::vector<Fragment> fragments = take_fragments(regions, crs.drawn);
-  auto projected = TileProjector(crs, map, limits).project(fragments);
-  if (!projected && !projected.error().refusal && limits.tolerance < coarsest) {
-    limits.tolerance = coarsest;
-    projected = TileProjector(crs, map, limits).project(fragments);
+  const double tolerance = std::clamp(wanted, finest_tolerance_cells * cell, coarsest);
+  TileProjector fine(crs, map, {tolerance, limit, reserve});
+  TileProjector coarse(crs, map, {coarsest, limit, reserve});
+  double vertices_left = max_added_vertices;
+  for (Region& region : regions) {
+    for (Polygon& polygon : std::exchange(region.polygons, {})) {
+      drawn_bytes = memory_bytes_of(polygon);
+      const double own_share = 2 * static_cast<double>(count_vertices(polygon));
+      const Fragment whole = whole_fragment(std::move(polygon), crs.drawn);
+      const auto project = [&](TileProjector& projector, double most_added) {
+        double left = own_share + most_added;
+        auto result = projector.project(whole, left);
+        if (result) vertices_left -= most_added - left;
+        return result;
+      };
+      auto projected = project(fine, most_added_to_a_fine_polygon);
+      if (!projected && !projected.error().refusal)
+        projected = project(coarse, max_added_to_one_polygon);
+      if (!projected) return fail(projected.error().refusal.value_or(too_much_work(region).value()));
+      if (vertices_left < 0) return too_much_work(region);
+      uint64_t bytes = 0;
+      for (Polygon& each : *projected) {
+        bytes += memory_bytes_of(region.polygons.emplace_back(std::move(each)));
+      }
+      added_bytes += beyond_drawn(bytes);
+    }
   }
-  // Their many small blocks would be of no use to the long lists that the caller makes next.
-  const size_t count = std::exchange(fragments, std::vector<Fragment>()).size();
-  if (count > polygons_worth_a_trim) malloc_trim(0);
-  if (projected) return regroup(std::move(regions), std::move(*projected));
-  if (const auto& refusal = projected.error().refusal) return fail(*refusal);
-  return fail(Problem::bad_input,
-              "The region '{}' cannot be placed on the map, because following its edges into the "
-              "map's CRS takes too much work; give fewer regions, or give them in the map's CRS.",
-              owner_of(projected.error().polygon, regions).name);
+  return regions;
 }
 
 Result<> wrap_regions(std::vector<Region>& regions, const Plane& plane, const MapInfo& map,

@@ -4,13 +4,15 @@
 // Asking that of every cell would be far too slow, and moving only the vertices goes wrong wherever
 // a projection bends, tears or ends. So the map is halved into tiles until one of these holds:
 //
-//   1. No polygon comes near the tile.
-//   2. A polygon covers all of the tile, which it then gets as a rectangle.
-//   3. The transformation is smooth and one-to-one over the polygons near the tile (see lattice.h).
-//      Their edges are cut into short parts, and moved.
+//   1. The polygon does not come near the tile.
+//   2. It covers all of the tile, which it then gets as a rectangle.
+//   3. The transformation is smooth and one-to-one over its part near the tile (see lattice.h).
+//      Its edges are cut into short parts, and moved.
 //   4. The tile is tiny, and each of its cells is asked.
 //
 // Usually the third holds at once for the whole map. No rule is about any one projection.
+//
+// Each polygon goes through this by itself, so its cells never depend on the others.
 #pragma once
 
 #include "base/reserve.h"

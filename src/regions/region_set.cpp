@@ -220,6 +220,7 @@ size_t RegionSet::memory_bytes() const {
   for (const Region& region : regions()) {
     bytes += region.name.size() + (1 + region.polygons.size()) * bytes_per_part;
   }
+  for (const SkippedRegion& each : skipped()) bytes += each.flaw.size() + bytes_per_part;
   return bytes;
 }
 
@@ -265,6 +266,11 @@ std::string encode(const RegionSet& set) {
   out.reserve(bytes);
   out.raw(set_tag);
   for (std::string& group : encoded) out.raw(std::exchange(group, {}));
+  if (!set.skipped().empty()) out.number(0);  // No group is empty.
+  for (const SkippedRegion& each : set.skipped()) {
+    out.text(each.name);
+    out.text(each.flaw);
+  }
   return seal_in_place(out.take());
 }
 
@@ -279,11 +285,18 @@ Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window,
     reserved = reserve(held_bytes += bytes);
     return reserved.has_value();
   };
-  while (!in.at_end()) read_group(in, PolygonReader(may_hold), regions);
+  while (!in.at_end() && in.rest().front() != 0) read_group(in, PolygonReader(may_hold), regions);
   TRY(reserved);
+  if (!in.at_end()) in.number();
+  std::vector<SkippedRegion> skipped;
+  while (!in.at_end() && in.require(skipped.size() < max_regions)) {
+    skipped.push_back({std::string(in.text()), std::string(in.text())});
+  }
   in.require(!regions.empty());
   if (!in.finished()) return fail(Problem::damaged, "is not a well-formed set of regions");
-  return RegionSet(std::move(regions), window);
+  RegionSet set(std::move(regions), window);
+  set.set_skipped(std::move(skipped));
+  return set;
 }
 
 }  // namespace patchcensus

@@ -31,6 +31,7 @@ class RegionSet {
     std::vector<Region> regions;
     std::vector<Rect> boxes;
     std::vector<PlacedPolygon> placed_polygons;
+    std::vector<SkippedRegion> skipped;  // A subset has none.
   };
 
   explicit RegionSet(Contents contents) : held_(std::move(contents)) {}
@@ -51,6 +52,10 @@ class RegionSet {
 
   // Of the whole set, even in a subset.
   [[nodiscard]] size_t size() const { return held_.size; }
+
+  // Those that --invalid skip has left out. They have no numbers.
+  [[nodiscard]] const std::vector<SkippedRegion>& skipped() const { return held_.skipped; }
+  void set_skipped(std::vector<SkippedRegion> skipped) { held_.skipped = std::move(skipped); }
 
   [[nodiscard]] bool holds(size_t region) const;
   [[nodiscard]] const std::vector<Region>& regions() const { return held_.regions; }

@@ -1,7 +1,9 @@
 #include "regions/tile_projector.h"
 
-#include "base/in_parallel.h"
-#include "regions/threads_for_vertices.h"
+#include <numeric>
+#include <utility>
+
+#include "regions/densify.h"
 
 namespace patchcensus {
 namespace {
@@ -20,11 +22,11 @@ constexpr std::array nudges_m{0.01, 100.0};
 // A change of datum that ignores heights comes back to a few centimetres.
 constexpr double datum_round_trip_m = 0.1;
 
-// PROJ moves this many vertices in about 15 ms.
-constexpr double many_vertices = 50'000;
-
-// The estimates of a small polygon take more memory than it does, so only this many have them.
-constexpr size_t polygons_estimated_at_once = 50'000;
+// Small polygons share the lattice of the fixed squares that they lie in. With squares of about this
+// side, the whole Earth has few enough to remember, in under 30 MB.
+constexpr double square_side_m = 300'000;
+constexpr size_t most_squares_kept = 20'000;
+constexpr size_t most_surveys_kept = 10'000;
 
 // The lists that hold a polygon take memory too.
 constexpr uint64_t bytes_per_result = 48;
@@ -37,33 +39,6 @@ std::array<Rect, 2> halves_of(const Rect& r) {
   }
   return {{{r.col, r.row, r.cols, r.rows / 2},
            {r.col, r.row + r.rows / 2, r.cols, r.rows - r.rows / 2}}};
-}
-
-// The new vertices do not depend on an edge's direction, so neighbours still share their border.
-Ring densified(const Ring& ring, const Lattice& lattice) {
-  Ring dense{ring.front()};
-  for (size_t i = 1; i < ring.size(); ++i) {
-    Vertex from = ring[i - 1];
-    Vertex to = ring[i];
-    const bool is_reversed = std::tie(to.x, to.y) < std::tie(from.x, from.y);
-    if (is_reversed) std::swap(from, to);
-    const auto parts = static_cast<int64_t>(lattice.parts_of_edge(from, to));
-    for (int64_t k = 1; k < parts; ++k) {
-      const double t =
-          static_cast<double>(is_reversed ? parts - k : k) / static_cast<double>(parts);
-      dense.push_back({std::lerp(from.x, to.x, t), std::lerp(from.y, to.y, t)});
-    }
-    dense.push_back(ring[i]);
-  }
-  return dense;
-}
-
-double vertices_when_densified(const Polygon& polygon, const Lattice& lattice) {
-  double count = 0;
-  for (const Ring& ring : polygon) {
-    for (size_t i = 1; i < ring.size(); ++i) count += lattice.parts_of_edge(ring[i - 1], ring[i]);
-  }
-  return count;
 }
 
 // A point on the very edge of a world map may round to just outside it, and then has no way back.
@@ -93,33 +68,6 @@ bool is_on_the_earth(Vertex on_map, const CrsPair& crs) {
   return crs.map.metres_between(on_map, returned) <= max_round_trip_m;
 }
 
-using Estimates = std::vector<Lattice::Estimate>;  // For each ring of a polygon, or for none.
-
-std::vector<Estimates> estimates_for(std::span<const Fragment> fragments, const Lattice& lattice,
-                                     double vertices) {
-  std::vector<Estimates> all(fragments.size());
-  if (vertices <= many_vertices) return all;
-  in_parallel(threads_for_vertices(static_cast<size_t>(vertices)), all.size(), [&](auto next) {
-    while (const auto i = next()) {
-      for (const Ring& ring : *fragments[*i].rings) {
-        all[*i].push_back(lattice.estimate(densified(ring, lattice)));
-      }
-    }
-  });
-  return all;
-}
-
-std::optional<Polygon> moved(const Polygon& polygon, const Lattice& lattice, Estimates estimates) {
-  Polygon result;
-  for (size_t i = 0; i < polygon.size(); ++i) {
-    result.push_back(!estimates.empty() && lattice.confirms(estimates[i])
-                         ? std::move(estimates[i].moved)
-                         : lattice.move_exactly(densified(polygon[i], lattice)));
-    if (!std::ranges::all_of(result.back(), has_place)) return std::nullopt;
-  }
-  return result;
-}
-
 }  // namespace
 
 Box box_on_the_map(const Rect& cells, const MapInfo& map) {
@@ -129,40 +77,70 @@ Box box_on_the_map(const Rect& cells, const MapInfo& map) {
 }
 
 TileProjector::TileProjector(const CrsPair& crs, const MapInfo& map, ProjectionLimits limits)
-    : crs_(crs), map_(map), limits_(std::move(limits)) {}
+    : crs_(crs),
+      map_(map),
+      limits_(std::move(limits)),
+      square_side_(std::exp2(std::round(std::log2(square_side_m / crs.drawn.metres_per_unit)))) {}
 
-tl::expected<std::vector<Projected>, ProjectionStop> TileProjector::project(
-    std::span<Fragment> polygons) && {
-  results_.resize(polygons.size());
-  // The first try clips nothing, so that a polygon that overhangs the map usually keeps its shape.
-  const Lattice from_map = survey(map_.rect());
-  const Box footprint = from_map.footprint();
-  const auto far = std::partition(polygons.begin(), polygons.end(), [&](const Fragment& fragment) {
-    return !crs_.drawn.shifts_onto(fragment.box, footprint).empty();
-  });
-  const std::span<const Fragment> near(polygons.begin(), far);
-  if (!near.empty() && !try_to_move(near, map_.rect(), from_map)) visit(map_.rect(), near);
+tl::expected<std::vector<Polygon>, ProjectionStop> TileProjector::project(const Fragment& polygon,
+                                                                          double& vertices) {
+  result_.clear();
+  is_finished_ = false;
+  vertices_left_ = vertices;
+  result_bytes_ = fragment_bytes_ = 0;
+  stopped_at_.reset();
+  const auto from_map = survey(map_.rect());
+  if (spend(0) && !crs_.drawn.shifts_onto(polygon.box, from_map->footprint).empty()) {
+    // The first two tries clip nothing, so a polygon that overhangs the map usually keeps its shape.
+    const std::span whole(&polygon, 1);
+    const auto& shared = lattice_of_squares_round(polygon.box);
+    const bool is_done = (shared && move(whole, *shared, map_.rect())) ||
+                         try_to_move(whole, map_.rect(), from_map->lattice);
+    if (!is_done) visit(map_.rect(), whole);
+  }
   if (stopped_at_) return tl::unexpected(*stopped_at_);
-  return std::move(results_);
+  vertices = vertices_left_;
+  return std::move(result_);
+}
+
+// Nothing if the box is large, or the transformation is not smooth and one-to-one over its squares.
+const std::optional<Lattice>& TileProjector::lattice_of_squares_round(const Box& box) {
+  static const std::optional<Lattice> none;
+  if (!std::isfinite(square_side_) || std::max(box.width(), box.height()) >= square_side_)
+    return none;
+  const auto down = [&](double at) { return std::floor(at / square_side_) * square_side_; };
+  const Box squares{{down(box.min.x), down(box.min.y)}, {-down(-box.max.x), -down(-box.max.y)}};
+  if (squares_.size() > most_squares_kept) squares_.clear();
+  const auto [entry, is_new] =
+      squares_.try_emplace({squares.min.x, squares.min.y, squares.max.x, squares.max.y});
+  if (is_new) {
+    Lattice to_map(squares, crs_.to_map, crs_.map, limits_.tolerance);
+    if (is_one_to_one(to_map)) entry->second = std::move(to_map);
+  }
+  return entry->second;
+}
+
+bool TileProjector::is_one_to_one(const Lattice& to_map) const {
+  const double tolerance_m = datum_round_trip_m + limits_.tolerance * crs_.map.metres_per_unit;
+  return to_map.is_smooth() && to_map.is_undone_by(crs_.to_drawn, crs_.drawn, tolerance_m);
 }
 
 void TileProjector::visit(const Rect& tile, std::span<const Fragment> near_parent) {
-  if (!spend(near_parent.front(), 0)) return;
+  if (is_finished_ || !spend(0)) return;
   if (tile.cell_count() <= max_cells_asked) return ask_each_cell(tile, near_parent);
-  const Lattice from_tile = survey(tile);
+  const auto surveyed = survey(tile);
+  const auto& [from_tile, footprint] = *surveyed;
   if (from_tile.is_lost()) return;
-  const Box footprint = from_tile.footprint();
   std::vector<Fragment> near;
   uint64_t held_bytes = 0;  // Until this tile is done.
   for (const Fragment& parent : near_parent) {
-    if (results_[parent.polygon].is_finished) continue;
     for (Fragment& fragment : fragments_within(parent, footprint, crs_.drawn)) {
       if (from_tile.is_complete() && fills(*fragment.rings, footprint)) {
-        add_from_cells(fragment, {box_of(tile).outline()});
+        add_from_cells({box_of(tile).outline()});
         continue;
       }
       const uint64_t copied = fragment.rings == parent.rings ? 0 : memory_bytes_of(*fragment.rings);
-      if (!spend(fragment, 0) || !hold(0, bytes_per_fragment + copied)) return;
+      if (!spend(0) || !hold(0, bytes_per_fragment + copied)) return;
       held_bytes += bytes_per_fragment + copied;
       near.push_back(std::move(fragment));
     }
@@ -174,13 +152,19 @@ void TileProjector::visit(const Rect& tile, std::span<const Fragment> near_paren
 }
 
 // It looks a little beyond the tile, so that ground which reaches in between two samples is seen.
-Lattice TileProjector::survey(const Rect& tile) const {
+std::shared_ptr<const TileProjector::Survey> TileProjector::survey(const Rect& tile) {
+  if (surveys_.size() > most_surveys_kept) surveys_.clear();
+  auto& known = surveys_[{tile.col, tile.row, tile.cols, tile.rows}];
+  if (known) return known;
   const Rect around = intersect(grown(tile, std::max(tile.cols, tile.rows) / 8), map_.rect());
   Box centres = box_of(around);
   centres = {{centres.min.x + 0.5, centres.min.y + 0.5},
              {centres.max.x - 0.5, centres.max.y - 0.5}};
-  return {centres, [this](std::span<Vertex> points) { cells_to_drawn(points); }, crs_.drawn,
-          limits_.tolerance * crs_.map.metres_per_unit / crs_.drawn.metres_per_unit};
+  Lattice lattice(
+      centres, [this](std::span<Vertex> points) { cells_to_drawn(points); }, crs_.drawn,
+      limits_.tolerance * crs_.map.metres_per_unit / crs_.drawn.metres_per_unit);
+  const Box footprint = lattice.footprint();
+  return known = std::make_shared<const Survey>(Survey{std::move(lattice), footprint});
 }
 
 void TileProjector::cells_to_drawn(std::span<Vertex> points) const {
@@ -213,40 +197,28 @@ bool TileProjector::try_to_move(std::span<const Fragment> fragments, const Rect&
     return true;
   }
 
-  const double tolerance_m = datum_round_trip_m + limits_.tolerance * crs_.map.metres_per_unit;
-  if (!to_map.is_smooth() || !to_map.is_undone_by(crs_.to_drawn, crs_.drawn, tolerance_m)) {
-    return false;
-  }
-  return move(fragments, to_map, tile);
+  return is_one_to_one(to_map) && move(fragments, to_map, tile);
 }
 
 // Returns false, and adds nothing, if a vertex turns out to have no place on the map.
 bool TileProjector::move(std::span<const Fragment> fragments, const Lattice& to_map,
                          const Rect& tile) {
-  double all_vertices = 0;
-  for (const Fragment& fragment : fragments) {
-    const double vertices = vertices_when_densified(*fragment.rings, to_map);
-    if (!spend(fragment, vertices)) return true;
-    all_vertices += vertices;
-  }
-  const uint64_t moved_bytes =
-      static_cast<uint64_t>(all_vertices) * sizeof(Vertex) + fragments.size() * bytes_per_result;
-  if (!hold(moved_bytes)) return true;
-  std::vector<Estimates> estimates;
-  std::vector<Polygon> polygons;
-  polygons.reserve(fragments.size());
+  const uint64_t bytes_before = result_bytes_;
+  const auto give_up = [&] {
+    result_bytes_ = bytes_before;
+    return false;
+  };
+  std::vector<Polygon> polygons(fragments.size());
   for (size_t i = 0; i < fragments.size(); ++i) {
-    const size_t place = i % polygons_estimated_at_once;
-    if (place == 0) {
-      const size_t count = std::min(polygons_estimated_at_once, fragments.size() - i);
-      estimates = estimates_for(fragments.subspan(i, count), to_map, all_vertices);
+    for (const Ring& ring : *fragments[i].rings) {
+      const auto parts = parts_of_edges(ring, crs_.drawn, to_map, limits_.tolerance);
+      if (!parts) return give_up();
+      const double vertices = std::accumulate(parts->begin(), parts->end(), 0.0);
+      if (!spend(vertices)) return true;
+      if (!hold(static_cast<uint64_t>(vertices) * sizeof(Vertex) + bytes_per_result)) return true;
+      polygons[i].push_back(to_map.move(densified(ring, *parts)));
+      if (!std::ranges::all_of(polygons[i].back(), has_place)) return give_up();
     }
-    auto polygon = moved(*fragments[i].rings, to_map, std::move(estimates[place]));
-    if (!polygon) {
-      result_bytes_ -= moved_bytes;
-      return false;
-    }
-    polygons.push_back(std::move(*polygon));
   }
   for (size_t i = 0; i < fragments.size(); ++i) {
     add_moved(fragments[i], std::exchange(polygons[i], {}), tile);  // Its copy takes its room.
@@ -257,25 +229,27 @@ bool TileProjector::move(std::span<const Fragment> fragments, const Lattice& to_
 // A clipped fragment is true only within its tile, so it is cut once more, along the sides of
 // cells.
 void TileProjector::add_moved(const Fragment& fragment, const Polygon& polygon, const Rect& tile) {
-  Projected& result = results_[fragment.polygon];
-  if (fragment.is_whole) result = {.is_finished = true};
+  if (fragment.is_whole) {
+    result_.clear();
+    is_finished_ = true;
+  }
   const Box target = box_on_the_map(fragment.is_whole ? map_.rect() : tile, map_);
   const auto shifts = crs_.map.shifts_onto(box_around(polygon.front()), target);
   if (shifts.size() > 1) {
     const uint64_t bytes = (shifts.size() - 1) * memory_bytes_of(polygon);
     // Only a map that spans several turns of longitude needs more than two copies.
-    if (shifts.size() > 2 && !spend(fragment, static_cast<double>(bytes) / sizeof(Vertex))) return;
+    if (shifts.size() > 2 && !spend(static_cast<double>(bytes) / sizeof(Vertex))) return;
     if (!hold(bytes)) return;
   }
   for (const double x : shifts) {
     Polygon copy = polygon;
     shift(copy, x);
     if (fragment.is_whole) {
-      result.polygons.push_back(std::move(copy));
+      result_.push_back(std::move(copy));
       continue;
     }
     for (Ring& ring : copy) transform_ring(inverse_of(map_.transform), ring);
-    add_from_cells(fragment, clip(copy, box_of(tile)));
+    add_from_cells( clip(copy, box_of(tile)));
   }
 }
 
@@ -288,14 +262,14 @@ void TileProjector::ask_each_cell(const Rect& tile, std::span<const Fragment> fr
   }
   cells_to_drawn(centres);
   for (const Fragment& fragment : fragments) {
-    if (!spend(fragment, 0)) return;
+    if (!spend(0)) return;
     for (int64_t row = 0; row < tile.rows; ++row) {
       int64_t run = 0;  // Cells inside, just before `col`.
       for (int64_t col = 0; col <= tile.cols; ++col) {
         if (col < tile.cols && holds(fragment, centres[row * tile.cols + col], crs_.drawn)) {
           ++run;
         } else if (const int64_t cols = std::exchange(run, 0); cols > 0) {
-          add_from_cells(fragment,
+          add_from_cells(
                          {box_of({tile.col + col - cols, tile.row + row, cols, 1}).outline()});
         }
       }
@@ -303,21 +277,20 @@ void TileProjector::ask_each_cell(const Rect& tile, std::span<const Fragment> fr
   }
 }
 
-void TileProjector::add_from_cells(const Fragment& fragment, Polygon polygon) {
+void TileProjector::add_from_cells(Polygon polygon) {
   // With its share of the lists that hold it, a rectangle takes the memory of ten vertices.
   constexpr uint32_t overhead_vertices = 10;
-  Projected& result = results_[fragment.polygon];
-  if (polygon.empty() || result.is_finished || !spend(fragment, overhead_vertices)) return;
+  if (polygon.empty() || is_finished_ || !spend(overhead_vertices)) return;
   if (!hold(overhead_vertices * sizeof(Vertex))) return;
   for (Ring& ring : polygon) transform_ring(map_.transform, ring);
-  result.polygons.push_back(std::move(polygon));
+  result_.push_back(std::move(polygon));
 }
 
 // Returns whether the work may go on.
-bool TileProjector::spend(const Fragment& fragment, double vertices) {
+bool TileProjector::spend(double vertices) {
   if (stopped_at_) return false;
-  limits_.vertices -= vertices;
-  if (!(limits_.vertices >= 0) || limits_.time.has_passed()) stopped_at_ = {fragment.polygon};
+  vertices_left_ -= vertices;
+  if (!(vertices_left_ >= 0) || limits_.time.has_passed()) stopped_at_.emplace();
   return !stopped_at_;
 }
 

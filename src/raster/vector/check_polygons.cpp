@@ -49,7 +49,6 @@ bool only_touches_itself(const Polygon& polygon, OGRGeometryH geometry) {
 
 // Nothing if there is none.
 std::optional<std::string> flaw_in(const Polygon& polygon, const TimeLimit& limit) {
-  if (polygon.size() == 1 && is_surely_simple(polygon.front())) return std::nullopt;
   static std::once_flag once;
   std::call_once(once, [] {
     using Register = void* (*)(void (*)());
@@ -73,14 +72,19 @@ double seconds_for_holes(const Polygon& polygon) {
   return seconds_per_hole_and_vertex * static_cast<double>((polygon.size() - 1) * vertices);
 }
 
-Result<> check_region(const Region& region, const TimeLimit& limit) {
+Result<> check_region(Region& region, const TimeLimit& limit) {
   for (const Polygon& polygon : region.polygons) {
+    if (is_surely_valid(polygon)) continue;
+    TRY(load_gdal());
     GDAL(CPLErrorReset)();
     const bool has_time = limit.has_left(seconds_for_holes(polygon));
     if (has_time) {
       const auto flaw = flaw_in(polygon, limit);
       if (!flaw) continue;
-      if (!limit.has_passed()) return tangled_polygon(region.name, *flaw);
+      if (!limit.has_passed()) {
+        mark_as_flawed(region, tangled_polygon(region.name, *flaw).value().message);
+        return {};
+      }
     }
     return fail(Problem::bad_input,
                 "Checking the polygons takes too long at the region '{}'; simplify it, or cut it "
@@ -91,7 +95,7 @@ Result<> check_region(const Region& region, const TimeLimit& limit) {
 }
 
 // Several threads share the time, and each stops at the first region that it cannot pass.
-std::vector<uint8_t> pass_in_parallel(const std::vector<Region>& regions, double seconds) {
+std::vector<uint8_t> pass_in_parallel(std::vector<Region>& regions, double seconds) {
   std::vector<uint8_t> has_passed(regions.size());
   const size_t threads = std::min(regions.size(), threads_for_vertices(count_vertices(regions)));
   if (threads < 2) return has_passed;
@@ -104,15 +108,31 @@ std::vector<uint8_t> pass_in_parallel(const std::vector<Region>& regions, double
 
 }  // namespace
 
-// Only the second pass refuses, so the verdict is about the first bad region whatever the threads
+bool are_surely_valid(const std::vector<Region>& regions) {
+  std::atomic<bool> is_sure = true;
+  const size_t threads = std::min(regions.size(), threads_for_vertices(count_vertices(regions)));
+  in_parallel(threads, regions.size(), [&](auto next) {
+    for (auto i = next(); i && is_sure; i = next()) {
+      if (!std::ranges::all_of(regions[*i].polygons, is_surely_valid)) is_sure = false;
+    }
+  });
+  return is_sure;
+}
+
+Result<> check_flaws(std::vector<Region>& regions, Flawed flawed) {
+  const auto has_flaw = [](const Region& region) { return !region.flaw.empty(); };
+  if (flawed == Flawed::kept || std::ranges::none_of(regions, has_flaw)) return {};
+  return refusal_of(take_flawed(regions));
+}
+
+// Only the second pass refuses, so the verdict is about the first slow region whatever the threads
 // did.
-Result<> check_polygons(const std::vector<Region>& regions, const TimeLimit& limit) {
-  TRY(load_gdal());
+Result<> check_polygons(std::vector<Region>& regions, const TimeLimit& limit, Flawed flawed) {
   const auto has_passed = pass_in_parallel(regions, limit.seconds_left() / 2);
   for (size_t i = 0; i < regions.size(); ++i) {
     if (has_passed[i] == 0) TRY(check_region(regions[i], limit));
   }
-  return {};
+  return check_flaws(regions, flawed);
 }
 
 }  // namespace patchcensus

@@ -190,11 +190,11 @@ Result<> add_shape(const std::string& name, OGRFeatureH feature, Features kind,
                    RegionGatherer& gatherer) {
   if (kind == Features::points) {
     const auto point = point_from(GDAL(OGR_F_GetGeometryRef)(feature));
-    return point ? gatherer.add(name, *point) : not_a_point(name);
+    return point ? gatherer.add(name, *point) : gatherer.add_flawed(name, not_a_point(name).value());
   }
   std::vector<Polygon> polygons;
-  TRY(add_polygons(GDAL(OGR_F_GetGeometryRef)(feature), name, polygons));
-  return gatherer.add(name, std::move(polygons));
+  const Result<> added = add_polygons(GDAL(OGR_F_GetGeometryRef)(feature), name, polygons);
+  return added ? gatherer.add(name, std::move(polygons)) : gatherer.add_flawed(name, added.error());
 }
 
 std::string warning_of_encoding(const std::string& path) {
@@ -206,7 +206,7 @@ std::string warning_of_encoding(const std::string& path) {
 
 Result<RegionLayer> read_layer(const std::string& path, const std::string& field,
                                const std::string& layer_name, Features kind,
-                               RegionAttributes* attributes) {
+                               RegionAttributes* attributes, Flawed flawed) {
   register_all_drivers();
   const ErrorTrap trap;
   RegionFile source;
@@ -216,7 +216,7 @@ Result<RegionLayer> read_layer(const std::string& path, const std::string& field
   const bool is_numbered = is_nameless(layer, field);
   const bool is_csv = source.driver() == "CSV";
   bool is_utf8 = true;
-  RegionGatherer gatherer;
+  RegionGatherer gatherer(flawed);
   size_t number = 0;
   while (const Feature feature{GDAL(OGR_L_GetNextFeature)(layer)}) {
     if (is_csv && is_blank_row(feature.get())) continue;
@@ -248,9 +248,9 @@ Result<RegionLayer> read_layer(const std::string& path, const std::string& field
 Result<RegionLayer> read_regions(const std::string& path, const std::string& field,
                                  const std::string& layer_name, Features kind,
                                  const std::vector<std::string>& outputs,
-                                 RegionAttributes* attributes) {
+                                 RegionAttributes* attributes, Flawed flawed) {
   TRY_ASSIGN(const auto files, Snapshot::of(path, {.outputs = outputs}));
-  return files->run([&] { return read_layer(path, field, layer_name, kind, attributes); });
+  return files->run([&] { return read_layer(path, field, layer_name, kind, attributes, flawed); });
 }
 
 Json RegionAttributes::of_region(const std::string& name) const {
