@@ -53,7 +53,7 @@ tl::unexpected<Error> has_no_regions(const Analysis& analysis) {
 Result<Job> read_job(Json request) {
   TRY_ASSIGN(const Analysis* analysis, analysis_named_in(request));
   if (request.is_object()) request.erase("kind");
-  for (const char* name : {"regions", "region_field", "region", "grid", "radii"}) {
+  for (const char* name : {"regions", "region_field", "region", "invalid", "grid", "radii"}) {
     if (request.contains(name) && std::ranges::count(analysis->options, name, &Option::name) == 0) {
       return has_no_regions(*analysis);
     }

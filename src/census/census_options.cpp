@@ -6,6 +6,7 @@
 #include "census/choose_measures.h"
 #include "census/class_options.h"
 #include "census/picked_regions.h"
+#include "census/region_job.h"
 #include "grid/known_legends.h"
 #include "label/cores.h"
 #include "metrics/catalogue.h"
@@ -80,6 +81,7 @@ std::vector<Option> place_options() {
        .help = R"(The field that names a region; by default "name".)",
        .store = [](const Json& v, Job& job) { job.region_field = v; }},
       region_option(),
+      invalid_option(),
       {.name = "radii",
        .type = lengths(),
        .help = "Takes points in place of polygons, and makes a region of the cells within each of "

@@ -1,11 +1,12 @@
 #include "census/region_job.h"
 
 #include "base/check.h"
+#include "census/option_types.h"
 #include "census/picked_regions.h"
 #include "census/region_entries.h"
 #include "grid/grid_bytes.h"
 #include "metrics/catalogue.h"
-#include "raster/vector/region_geometry.h"
+#include "raster/sandboxed/placing.h"
 #include "regions/box.h"
 
 namespace patchcensus {
@@ -73,15 +74,44 @@ Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map) 
   return squares;
 }
 
-Result<std::vector<Region>> with_radii(std::vector<Region> regions, const Job& job,
-                                       const MapInfo& map) {
-  return job.radii.empty() ? std::move(regions) : discs_round(regions, job.radii, map);
+Option invalid_option() {
+  // Skipping saves repairing the file first. Off so that no report lacks a region unnoticed; turn
+  // it on for a register that is not yours to repair. See journal/registers.md.
+  return {.name = "invalid",
+          .type = one_of({"refuse", "skip"}),
+          .help = "What becomes of regions that are not valid; by default the job is refused."};
 }
 
-Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job,
-                                               const MapInfo& map) {
-  TRY_ASSIGN(auto regions, reproject(std::move(layer), map));
-  return with_radii(std::move(regions), job, map);
+Flawed flawed_regions_of(const Job& job) {
+  return job.request.value("invalid", "") == "skip" ? Flawed::kept : Flawed::refused;
+}
+
+Result<RegionSet> RegionsOnTheMap::place(const Job& job, const MapInfo& map) && {
+  if (regions.empty()) {
+    return fail(Problem::bad_input, "None of the regions is valid. {}", skipped.front().flaw);
+  }
+  TRY_ASSIGN(RegionSet set, RegionSet::place(std::move(regions), map, job.frame(map).bounds));
+  set.set_skipped(std::move(skipped));
+  return set;
+}
+
+Result<RegionsOnTheMap> regions_on_the_map(RegionLayer layer, const Job& job, const MapInfo& map,
+                                           const Reserve& reserve_extra) {
+  TRY(check_region_count(layer.regions.size()));
+  RegionsOnTheMap found;
+  TRY_ASSIGN(found.regions,
+             check_and_reproject(std::move(layer), map, flawed_regions_of(job), reserve_extra));
+  found.skipped = take_flawed(found.regions);
+  if (!job.radii.empty()) {
+    TRY_ASSIGN(found.regions, discs_round(found.regions, job.radii, map));
+  }
+  return found;
+}
+
+void add_skipped_regions(const RegionSet& set, Json& document) {
+  for (const auto& [name, flaw] : set.skipped()) {
+    document["skipped"].push_back({{"region", name}, {"status", "invalid"}, {"reason", flaw}});
+  }
 }
 
 std::string grid_key(MapInfo map) {
@@ -100,6 +130,9 @@ Result<> check_region_options(const Job& job, const MapInfo& map) {
   if (picks_regions(job) && job.region_field.empty()) {
     return fail(Problem::bad_input,
                 "--region picks from a file or a set; name one with --regions or --region-set.");
+  }
+  if (job.request.contains("invalid") && job.region_field.empty()) {
+    return fail(Problem::bad_input, "--invalid is about polygons; name them with --regions.");
   }
   if (job.grid && !job.region_field.empty()) {
     return fail(Problem::bad_input, "A job has either regions or a grid; leave one of them out.");

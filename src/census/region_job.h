@@ -16,13 +16,24 @@ namespace patchcensus {
 // The grid's squares in the map's own coordinates.
 [[nodiscard]] Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map);
 
-// The job's polygons, or the discs round its points, in the map's own coordinates.
-[[nodiscard]] Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job,
-                                                             const MapInfo& map);
+[[nodiscard]] Option invalid_option();
+[[nodiscard]] Flawed flawed_regions_of(const Job& job);
 
-// The last step of that, for polygons or points that are in the map's coordinates already.
-[[nodiscard]] Result<std::vector<Region>> with_radii(std::vector<Region> regions, const Job& job,
-                                                     const MapInfo& map);
+struct RegionsOnTheMap {
+  std::vector<Region> regions;  // The polygons, or the discs round the points, in its coordinates.
+  std::vector<SkippedRegion> skipped;
+
+  // Moves them into cell coordinates. It fails if all were skipped.
+  [[nodiscard]] Result<RegionSet> place(const Job& job, const MapInfo& map) &&;
+};
+
+// `reserve_extra` is as for check_and_reproject.
+[[nodiscard]] Result<RegionsOnTheMap> regions_on_the_map(
+    RegionLayer layer, const Job& job, const MapInfo& map,
+    const Reserve& reserve_extra = reserve_nothing);
+
+// Lists the regions that the set has skipped, if any.
+void add_skipped_regions(const RegionSet& set, Json& document);
 
 // Regions take the same cells on all maps for which this is the same.
 [[nodiscard]] std::string grid_key(MapInfo map);

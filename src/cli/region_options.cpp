@@ -68,7 +68,7 @@ Result<GivenRegions> RegionOptions::load(const Job& job, const MapInfo& map,
   GivenRegions given;
   if (has_file()) {
     TRY_ASSIGN(given.layer, read_regions(path_, job.region_field, layer_, job.features(), outputs,
-                                         has_output() ? &given.attributes : nullptr));
+                                         has_output() ? &given.attributes : nullptr, Flawed::kept));
     if (!crs_.empty()) given.layer.crs = is_stand_in_for_no_crs(crs_) ? "" : crs_;
     TRY_ASSIGN(given.layer, regions_picked_by(job, std::move(given.layer)));
     return given;

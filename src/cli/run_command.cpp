@@ -13,8 +13,6 @@
 #include "cli/progress_bar.h"
 #include "cli/reclassed_source.h"
 #include "raster/publishing/output_names.h"
-#include "raster/vector/check_polygons.h"
-#include "raster/vector/region_geometry.h"
 
 namespace patchcensus {
 namespace {
@@ -42,13 +40,16 @@ using RegionsByGrid = std::map<std::string, PlacedRegions>;
 Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job) {
   PlacedRegions placed;
   TRY_ASSIGN(placed.given, options.job.regions.load(job, map, options.job.output_paths()));
-  if (!job.grid) {
-    TRY(check_polygons(placed.given.layer.regions));
-    TRY_ASSIGN(placed.regions, regions_on_the_map(placed.given.layer, job, map));
-  }
-  TRY_ASSIGN(RegionSet set, job.grid
-                                ? grid_of(job, map)
-                                : RegionSet::place(placed.regions, map, job.frame(map).bounds));
+  const auto place_polygons = [&]() -> Result<RegionSet> {
+    TRY_ASSIGN(auto moved, regions_on_the_map(placed.given.layer, job, map));
+    std::set<std::string> skipped;
+    for (const SkippedRegion& each : moved.skipped) skipped.insert(each.name);
+    std::erase_if(placed.given.layer.regions,
+                  [&](const Region& region) { return skipped.contains(region.name); });
+    if (options.reference) placed.regions = moved.regions;
+    return std::move(moved).place(job, map);
+  };
+  TRY_ASSIGN(RegionSet set, job.grid ? grid_of(job, map) : place_polygons());
   TRY(check_regions(set, job, map));
   placed.set = std::make_shared<RegionSet>(std::move(set));
   return placed;

@@ -180,4 +180,23 @@ bool is_derived_geographic(std::string_view wkt) {
   return first_crs_has(all, "GEOGCRS") && first_crs_has(all, "DERIVINGCONVERSION");
 }
 
+bool is_wgs84_in_degrees(std::string_view wkt) {
+  if (!wkt.starts_with("GEOGCRS[")) return false;
+  const std::vector<Element> all = elements_of(wkt);
+  const auto has = [&](std::string_view keyword, std::string_view name) {
+    return !from(all, keyword).empty() && from(all, keyword)[0].name == name;
+  };
+  const auto is_another_unit = [](const Element& each) {
+    return each.keyword == "ANGLEUNIT" &&
+           !(std::abs(number_of({&each, 1}) / radians_per_degree - 1) < 1e-12);
+  };
+  return (has("DATUM", "World Geodetic System 1984") ||
+          has("ENSEMBLE", "World Geodetic System 1984 ensemble")) &&
+         amount_of(from(all, "ELLIPSOID"), 0) == 6378137 &&
+         number_of(from(all, "ELLIPSOID"), 1) == 298.257223563 &&
+         number_of(from(all, "PRIMEM")) == 0 && from(all, "DERIVINGCONVERSION").empty() &&
+         !from(all, "ANGLEUNIT").empty() && std::ranges::none_of(all, is_another_unit) &&
+         wkt.find(",north") != wkt.npos && wkt.find(",east") != wkt.npos;
+}
+
 }  // namespace patchcensus

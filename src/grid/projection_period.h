@@ -42,4 +42,7 @@ struct Ellipsoid {
 // Whether it is a geographic CRS that is derived from another, as one with a rotated pole is.
 [[nodiscard]] bool is_derived_geographic(std::string_view wkt);
 
+// Whether it is plain longitude and latitude on WGS 84, in degrees, as GeoJSON has them.
+[[nodiscard]] bool is_wgs84_in_degrees(std::string_view wkt);
+
 }  // namespace patchcensus

@@ -39,7 +39,8 @@ constexpr unsigned seconds_to_end = 5;
 constexpr auto time_to_log_a_crash = 1s;
 constexpr auto time_to_report_a_crash = 20s;
 
-constexpr size_t most_idle_sandboxes = 12;
+// One for each user who has lately sent polygons in another CRS, as far as the memory allows.
+constexpr size_t most_idle_sandboxes = 256;
 
 constexpr int most_lost_threads = 256;
 constexpr auto time_to_write_the_log = 100ms;

@@ -36,8 +36,7 @@ std::vector<Fragment> fragments_within(const Fragment& fragment, Box box, const 
     shift(rings, x);
     if (!is_inside) rings = clip(rings, box);
     if (rings.empty()) continue;
-    within.push_back(
-        fragment_of(std::move(rings), fragment.is_whole && is_inside));
+    within.push_back(fragment_of(std::move(rings), fragment.is_whole && is_inside));
   }
   return within;
 }

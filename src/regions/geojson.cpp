@@ -6,6 +6,7 @@
 #include "base/in_parallel.h"
 #include "base/json.h"
 #include "base/text.h"
+#include "base/valid_text.h"
 #include "net/base64.h"
 #include "regions/threads_for_vertices.h"
 #include "regions/wkb.h"
@@ -14,6 +15,7 @@ namespace patchcensus {
 namespace {
 
 constexpr size_t max_crs_bytes = 1 << 16;
+constexpr size_t max_flaw_bytes = 600;
 constexpr size_t fields_listed = 20;
 constexpr size_t longest_quotation = 60;
 constexpr size_t features_at_once = 4096;
@@ -125,12 +127,15 @@ Result<Region> region_from(JsonView feature, size_t number, const std::string& f
   Region region;
   TRY_ASSIGN(region.name, field.empty() ? std::to_string(number) : name_of(feature, number, field));
   const JsonView geometry = feature["geometry"];
+  const std::string type = geometry["type"].string();
+  if (type == "Invalid")
+    region.flaw = valid_text(geometry["reason"].string().substr(0, max_flaw_bytes));
+  if (!region.flaw.empty()) return region;
   if (kind == Features::polygons) {
     const Result<> added = add_polygons(geometry, region.name, region.polygons);
     if (!added) mark_as_flawed(region, added.error().message);
     return region;
   }
-  const std::string type = geometry["type"].string();
   JsonView place = type == "Point" ? geometry["coordinates"] : JsonView();
   if (const JsonView parts = geometry["coordinates"]; type == "MultiPoint" && parts.is_array()) {
     if (auto part = parts.begin(); part != parts.end()) {
@@ -159,8 +164,10 @@ Result<> add_features(std::span<const JsonView> features, size_t first_number,
               });
   for (Result<Region>& region : regions) {
     if (!region) return fail(region.error());  // TRY would copy its polygons.
-    TRY(!region->flaw.empty() ? gatherer.add_flawed(region->name, {Problem::bad_input, region->flaw}) : region->disc ? gatherer.add(region->name, region->disc->centre)
-                     : gatherer.add(region->name, std::move(region->polygons)));
+    TRY(!region->flaw.empty()
+            ? gatherer.add_flawed(region->name, {Problem::bad_input, region->flaw})
+        : region->disc ? gatherer.add(region->name, region->disc->centre)
+                       : gatherer.add(region->name, std::move(region->polygons)));
   }
   return check_region_count(gatherer.size());
 }
@@ -186,6 +193,10 @@ void append_feature(const std::string& field, const Region& region, Geometries f
   const std::span polygons = region.polygons;
   text += fmt::format(R"({{"type":"Feature","properties":{{{}:{}}},)", quoted(field),
                       quoted(region.name));
+  if (!region.flaw.empty()) {
+    text += fmt::format(R"("geometry":{{"type":"Invalid","reason":{}}}}})", quoted(region.flaw));
+    return;
+  }
   if (const auto& point = region.disc) {
     text += fmt::format(R"("geometry":{{"type":"Point","coordinates":[{},{}]}}}})", point->centre.x,
                         point->centre.y);

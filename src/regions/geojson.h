@@ -19,14 +19,16 @@ enum class Nameless { refused, numbered };
 // take at most five times the memory of their text, whatever else that holds.
 [[nodiscard]] Result<RegionLayer> regions_from_geojson(JsonView geojson, std::string field,
                                                        Features kind = Features::polygons,
-                                                       Nameless nameless = Nameless::refused, Flawed flawed = Flawed::refused);
+                                                       Nameless nameless = Nameless::refused,
+                                                       Flawed flawed = Flawed::refused);
 
 // As the standard writes them, or as {"type": "WKB", "base64": "..."}. Only this program reads the
 // second form, which is half the size and needs no decimal conversions.
 enum class Geometries { standard, wkb };
 
 // With every coordinate to its last bit. A merged region is followed by an empty feature of the
-// same name, so that it is merged again when it is read.
+// same name, so that it is merged again when it is read. One with a flaw has the geometry
+// {"type": "Invalid", "reason": "..."}.
 [[nodiscard]] std::string to_geojson(const RegionLayer& layer, const std::string& field,
                                      Geometries form = Geometries::standard);
 

@@ -95,11 +95,12 @@ tl::unexpected<Error> refusal_of(const std::vector<SkippedRegion>& flawed) {
   for (; named < flawed.size() && names.size() < most_bytes_of_names; ++named) {
     names += fmt::format(", '{}'", flawed[named].name);
   }
+  if (named < flawed.size()) names += fmt::format(" and {} more", flawed.size() - named);
+  std::string_view first = flawed.front().flaw;
+  if (first.ends_with('.')) first.remove_suffix(1);
   return fail(Problem::bad_input,
-              "These regions are not valid: '{}'{}{}; --invalid skip leaves them out, and lists "
-              "each with its reason. {}",
-              flawed.front().name, names, named < flawed.size() ? " and more" : "",
-              flawed.front().flaw);
+              "{} (in all, {} regions are not valid, and --invalid skip leaves them out: '{}'{}).",
+              first, flawed.size(), flawed.front().name, names);
 }
 
 Result<> RegionGatherer::add_flawed(const std::string& name, const Error& flaw) {
@@ -139,7 +140,8 @@ Result<> RegionGatherer::add(const std::string& name, std::vector<Polygon> polyg
 }
 
 Result<> RegionGatherer::add(const std::string& name, Vertex point) {
-  if (!std::isfinite(point.x) || !std::isfinite(point.y)) return add_flawed(name, not_a_point(name).value());
+  if (!std::isfinite(point.x) || !std::isfinite(point.y))
+    return add_flawed(name, not_a_point(name).value());
   if (index_of_.contains(name)) {
     return fail(Problem::bad_input,
                 "Several points are named '{}'; choose a --region-field whose values are unique.",

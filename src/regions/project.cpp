@@ -68,7 +68,8 @@ Result<std::vector<Region>> project_regions(std::vector<Region> regions, const C
       auto projected = project(fine, most_added_to_a_fine_polygon);
       if (!projected && !projected.error().refusal)
         projected = project(coarse, max_added_to_one_polygon);
-      if (!projected) return fail(projected.error().refusal.value_or(too_much_work(region).value()));
+      if (!projected)
+        return fail(projected.error().refusal.value_or(too_much_work(region).value()));
       if (vertices_left < 0) return too_much_work(region);
       uint64_t bytes = 0;
       for (Polygon& each : *projected) {

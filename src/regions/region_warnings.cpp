@@ -105,6 +105,13 @@ std::vector<std::string> warnings_about(const RegionSet& set, const MapInfo& map
         "their results are empty: {}.",
         set.size(), some_of(empty)));
   }
+  std::vector<std::string> skipped;
+  for (const SkippedRegion& each : set.skipped()) skipped.push_back(fmt::format("'{}'", each.name));
+  if (!skipped.empty()) {
+    warnings.push_back(fmt::format(
+        "These regions are not valid, and were left out: {}; the JSON has all under \"skipped\".",
+        some_of(skipped)));
+  }
   if (!partly_off.empty()) {
     warnings.push_back(
         fmt::format("Over {:.0f}% of each of these regions lies off the map, and only the rest is "

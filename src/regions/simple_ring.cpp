@@ -13,7 +13,7 @@ namespace {
 constexpr int64_t max_comparisons_per_edge = 60;
 
 constexpr size_t max_vertices = 1 << 17;  // The tree then takes 8 MiB.
-constexpr size_t max_rings = 64;  // Each is compared with each other.
+constexpr size_t max_rings = 64;          // Each is compared with each other.
 
 // On which side of the line from a to b the point c lies, or zero if rounding leaves that open. The
 // bound is three times Shewchuk's for this determinant, with a floor against underflow.

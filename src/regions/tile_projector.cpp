@@ -22,8 +22,8 @@ constexpr std::array nudges_m{0.01, 100.0};
 // A change of datum that ignores heights comes back to a few centimetres.
 constexpr double datum_round_trip_m = 0.1;
 
-// Small polygons share the lattice of the fixed squares that they lie in. With squares of about this
-// side, the whole Earth has few enough to remember, in under 30 MB.
+// Small polygons share the lattice of the fixed squares that they lie in. With squares of about
+// this side, the whole Earth has few enough to remember, in under 30 MB.
 constexpr double square_side_m = 300'000;
 constexpr size_t most_squares_kept = 20'000;
 constexpr size_t most_surveys_kept = 10'000;
@@ -91,7 +91,8 @@ tl::expected<std::vector<Polygon>, ProjectionStop> TileProjector::project(const 
   stopped_at_.reset();
   const auto from_map = survey(map_.rect());
   if (spend(0) && !crs_.drawn.shifts_onto(polygon.box, from_map->footprint).empty()) {
-    // The first two tries clip nothing, so a polygon that overhangs the map usually keeps its shape.
+    // The first two tries clip nothing, so a polygon that overhangs the map usually keeps its
+    // shape.
     const std::span whole(&polygon, 1);
     const auto& shared = lattice_of_squares_round(polygon.box);
     const bool is_done = (shared && move(whole, *shared, map_.rect())) ||
@@ -249,7 +250,7 @@ void TileProjector::add_moved(const Fragment& fragment, const Polygon& polygon, 
       continue;
     }
     for (Ring& ring : copy) transform_ring(inverse_of(map_.transform), ring);
-    add_from_cells( clip(copy, box_of(tile)));
+    add_from_cells(clip(copy, box_of(tile)));
   }
 }
 
@@ -269,8 +270,7 @@ void TileProjector::ask_each_cell(const Rect& tile, std::span<const Fragment> fr
         if (col < tile.cols && holds(fragment, centres[row * tile.cols + col], crs_.drawn)) {
           ++run;
         } else if (const int64_t cols = std::exchange(run, 0); cols > 0) {
-          add_from_cells(
-                         {box_of({tile.col + col - cols, tile.row + row, cols, 1}).outline()});
+          add_from_cells({box_of({tile.col + col - cols, tile.row + row, cols, 1}).outline()});
         }
       }
     }

@@ -102,6 +102,22 @@ class IdleSandboxes {
   bool has_reviewer_ = false;
 };
 
+// The oldest, which has had the most time to load its libraries. Null if none can start.
+std::unique_ptr<WatchedSandbox> take_spare() {
+  constexpr size_t wanted = 2;
+  static auto* const mutex = new std::mutex;  // Threads may outlive main.
+  static auto* const spares = new std::list<std::unique_ptr<WatchedSandbox>>;
+  const std::lock_guard lock(*mutex);
+  while (spares->size() <= wanted) {
+    auto started = WatchedSandbox::start();
+    if (!started) return nullptr;
+    spares->push_back(std::move(*started));
+  }
+  auto oldest = std::move(spares->front());
+  spares->pop_front();
+  return oldest;
+}
+
 tl::unexpected<Error> error_for(Fault fault, const SandboxTerms& terms) {
   switch (fault) {
     case Fault::crashed:
@@ -143,6 +159,7 @@ Result<std::string> call_sandbox(const SandboxTerms& terms, std::string_view req
   if (request.size() > bytes_worth_a_trim) malloc_trim(0);
   MemoryTurn turn;
   std::unique_ptr<WatchedSandbox> sandbox = IdleSandboxes::all().take(terms);
+  if (!sandbox && terms.wants_spares) sandbox = take_spare();
   for (int tries = 1, crashes = 0;; ++tries, sandbox.reset()) {
     if (!sandbox) {
       if (is_called_off()) return error_for(Fault::called_off, terms);

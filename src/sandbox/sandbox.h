@@ -51,6 +51,11 @@ struct SandboxTerms {
   // If set, this call's requests are those of reserve_in_node instead. What it grants is added to
   // `memory_bytes`.
   Reserve reserve_extra;
+
+  // For calls that a user waits for. From then on the node keeps new sandboxes ready, which have
+  // been shown nothing. That saves each user's first call 80 ms, for 20 MB each
+  // (journal/placing.md).
+  bool wants_spares = false;
 };
 
 // It may be sent again to a new sandbox, so a request must have no effect but its reply.

@@ -55,6 +55,7 @@ VALUES = {
     "points": ("points.geojson", "points.geojson", '"points.geojson"'),
     "region_field": ("site", "site", '"site"'),
     "region": ("007", ["007"], 'list("007")'),
+    "invalid": ("skip", "skip", '"skip"'),
     "radii": ("200m,1km", ["200m", "1km"], 'c("200m", "1km")'),
     "patch_metrics": ("shape,enn", ["shape", "enn"], 'c("shape", "enn")'),
     "min_area": ("1.5", 1.5, "1.5"),
@@ -69,7 +70,7 @@ KINDS_AND_OPTIONS = [
     ("census", "group bbox"),
     ("census", "grid window"),
     ("census", "regions region_field group"),
-    ("census", "regions region_field region"),
+    ("census", "regions region_field region invalid"),
     ("census", "points region_field radii min_cells patches"),
     ("census", "window radius patch_metrics min_area min_cells patch_classes patches polygons links"),
     ("census", "window min_cells geoparquet patches"),
@@ -77,12 +78,12 @@ KINDS_AND_OPTIONS = [
     ("change", "window connectivity fates"),
     ("change", f"reclass legend window {MEASURED}"),
     ("change", "group bbox"),
-    ("change", "regions region_field region"),
+    ("change", "regions region_field region invalid"),
     ("change", "points region_field radii"),
     ("change", "grid window"),
     ("density", "forest side measure reclass bbox map_units density"),
     ("density", "forest side points region_field radii"),
-    ("density", "forest side regions region_field region"),
+    ("density", "forest side regions region_field region invalid"),
     ("density", "forest side grid window"),
     ("density", "forest side group window density"),
     ("focal", "metric of_class side stride window count_boundary convention focal"),
@@ -93,8 +94,8 @@ KINDS_AND_OPTIONS = [
     ("morphology", "forest group window morphology"),
 ]
 ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
-NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet", "region"}, change={"grid", "radii", "regions", "region", "region_field"},
-                          density={"grid", "radii", "regions", "region", "region_field"})
+NOT_IN_QGIS = defaultdict(set, census={"grid", "invalid", "radii", "geoparquet", "region"}, change={"grid", "invalid", "radii", "regions", "region", "region_field"},
+                          density={"grid", "invalid", "radii", "regions", "region", "region_field"})
 
 IN_QGIS = """
 import json, os, sys

@@ -107,7 +107,7 @@ def test_s21_no_request_makes_a_node_load_the_libraries(small):
     for node in NODES:
         libraries = Path(f"/proc/{cluster.pids(node)[0]}/maps").read_text()
         assert [name for name in ("libgdal", "libproj", "libgeos", "libtiff") if name in libraries] == []
-    eventually(lambda: not sandboxes_in(cluster))
+    eventually(lambda: [len(sandboxes_in(cluster, [node])) for node in NODES] == [2, 0])  # The spares stay.
 
 
 def test_s21_a_sandbox_holds_no_secret_and_ends_with_its_node(small, monkeypatch):

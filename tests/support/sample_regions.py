@@ -85,3 +85,17 @@ def save_noise(path, side):
     raster.SetProjection("EPSG:5070")
     raster.WriteArray(np.random.default_rng(1).integers(0, 250, (side, side), np.uint8))
     return path
+
+
+def geojson_of(shapes):
+    """From a dictionary by name of shapely's shapes, or of GeoJSON's geometries."""
+    features = [{"type": "Feature", "properties": {"name": name}, "geometry": getattr(shape, "__geo_interface__", shape)} for name, shape in shapes.items()]
+    return {"type": "FeatureCollection", "features": features}
+
+
+# In degrees. Each is found by another step: GEOS, the reader, and the placing.
+FLAWED = {
+    "bow tie": {"type": "Polygon", "coordinates": [[[10, 51], [11, 52], [11, 51], [10, 52], [10, 51]]]},
+    "road": {"type": "LineString", "coordinates": [[10, 51], [11, 52]]},
+    "metres": {"type": "Polygon", "coordinates": [[[5e5, 5e6], [6e5, 5e6], [6e5, 6e6], [5e5, 5e6]]]},
+}

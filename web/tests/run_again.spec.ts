@@ -45,7 +45,7 @@ const REQUESTS: Record<string, object> = {
     labels: "area",
   },
   "points and radii": { regions: POINTS, region_field: "name", radii: ["500m", "3km"] },
-  polygons: { regions: POLYGONS, region: ["B"], legend: "corine" },
+  polygons: { regions: POLYGONS, region: ["B"], invalid: "skip", legend: "corine" },
   "a grid": { grid: "5km", window: [10, 20, 500, 400], group: { wood: [23], rest: "*" } },
 };
 

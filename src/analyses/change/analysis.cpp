@@ -35,7 +35,7 @@ std::vector<Option> options() {
        {"connectivity", "reclass",    "group",          "legend",    "window", "bbox",
         "metrics",      "medians",    "count_boundary", "contrast",  "radius", "similarity",
         "max_classes",  "edge_depth", "convention",     "map_units", "tile",   "regions",
-        "region_field", "region",     "radii",          "grid"}) {
+        "region_field", "region",     "invalid",        "radii",     "grid"}) {
     all.push_back(census_option(name));
   }
   all.push_back(fates);

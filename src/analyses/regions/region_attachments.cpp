@@ -180,7 +180,9 @@ Result<RegionSet> with_buffers_measured_on(const MapInfo& map, const Rect& windo
                        .radius_m = disc.radius_m,
                        .turn = period};
   }
-  return RegionSet::place(std::move(regions), map, window);
+  TRY_ASSIGN(RegionSet again, RegionSet::place(std::move(regions), map, window));
+  again.set_skipped(set.skipped());
+  return again;
 }
 
 // Polygons are seldom spread evenly, so every lead may attach as much as one task can carry.

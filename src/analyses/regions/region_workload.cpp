@@ -328,6 +328,7 @@ Result<> store_outlines(const Inputs& inputs) {
 void add_warnings_and_run_of_regions(const Inputs& inputs, Json& result) {
   const MapInfo& map = inputs.map->info();
   if (!inputs.job.grid) add_warnings(warnings_about(*inputs.regions, map), result);
+  add_skipped_regions(*inputs.regions, result);
   add_warnings_and_run(result, inputs.job, map);
   if (inputs.job.grid) result["run"]["grid"] = describe_grid(inputs.job, map);
 }
@@ -335,6 +336,7 @@ void add_warnings_and_run_of_regions(const Inputs& inputs, Json& result) {
 Result<Json> document_without_regions(const Inputs& inputs) {
   Json document = RegionReporter(inputs.job, inputs.map->info(), inputs.regions->size()).rest();
   if (!inputs.job.grid) add_warnings(warnings_about(*inputs.regions, inputs.map->info()), document);
+  add_skipped_regions(*inputs.regions, document);
   TRY_ASSIGN(const auto absent, inputs.absent_classes());
   add_warnings(warnings_about_classes(inputs.job, inputs.map->info(), absent, nullptr), document);
   return document;

@@ -6,17 +6,10 @@
 #include "census/imported_map.h"
 #include "census/region_job.h"
 #include "control/region_sets.h"
-#include "raster/sandboxed/placing.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
 namespace {
-
-// The processor time for one job's polygons. Checking takes about 0.2 s for a million vertices.
-// Placing the world's countries on a 250 m map in Goode's interrupted projection took 7 s.
-constexpr double checking_seconds = 3;
-constexpr double placing_seconds = 12;
-constexpr double seconds_per_vertex = 5e-6;
 
 // Polygons are held as they were drawn, as they lie on the map, and as they are stored.
 constexpr uint64_t copies_of_polygons = 3;
@@ -67,7 +60,8 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
   const Job& job = placing.resolved.job;
   const auto parse = [&](const std::string& text) {
     return regions_from_geojson(JsonView::of_checked_object(text), job.region_field, job.features(),
-                                placing.geojson ? Nameless::numbered : Nameless::refused);
+                                placing.geojson ? Nameless::numbered : Nameless::refused,
+                                Flawed::kept);
   };
   const auto read_set = [&]() -> Result<RegionLayer> {
     TRY(reserve(memory_per_geojson_byte * placing.set.size_bytes));
@@ -111,13 +105,9 @@ Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record,
   const uint64_t usual_bytes = text_bytes + copies * memory_bytes_of(layer.regions);
   const auto reserve_extra = [&](uint64_t bytes) { return reserve(usual_bytes + bytes); };
   TRY(reserve(usual_bytes));
-  const double for_size = seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
-  TRY_ASSIGN(auto regions,
-             check_and_reproject(std::move(layer), map.info, checking_seconds + for_size,
-                                 placing_seconds + for_size, reserve_extra));
-  TRY_ASSIGN(regions, with_radii(std::move(regions), job, map.info));
-  TRY(reserve_for(regions));
-  return RegionSet::place(std::move(regions), map.info, job.frame(map.info).bounds);
+  TRY_ASSIGN(auto moved, regions_on_the_map(std::move(layer), job, map.info, reserve_extra));
+  TRY(reserve_for(moved.regions));
+  return std::move(moved).place(job, map.info);
 }
 
 Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reserve& reserve) {

@@ -124,7 +124,10 @@ Plane plane_of(OGRSpatialReferenceH crs) {
     return {.period = period_of_projection(crs),
             .metres_per_unit = GDAL(OSRGetLinearUnits)(crs, nullptr)};
   }
-  const double turn = full_turn(crs);
+  return lon_lat_plane(full_turn(crs));
+}
+
+Plane lon_lat_plane(double turn) {
   return {turn, turn / 4, 2 * std::numbers::pi * earth_radius_m / turn};
 }
 

@@ -8,6 +8,9 @@
 
 namespace patchcensus {
 
+// `turn` is 360 for degrees.
+[[nodiscard]] Plane lon_lat_plane(double turn);
+
 // Requires, for all of these: GDAL is loaded.
 [[nodiscard]] Plane plane_of(OGRSpatialReferenceH crs);
 

@@ -6,6 +6,7 @@
 #include "raster/crs/judge_projection.h"
 #include "raster/crs/period.h"
 #include "raster/crs/same_crs.h"
+#include "raster/crs/shared_plane.h"
 #include "raster/table_metadata.h"
 #include "sandbox/sandbox.h"
 
@@ -37,6 +38,7 @@ Result<std::string> answer_about_crs(Operation operation, Reader& in) {
   if (operation == Operation::projjson) return projjson_text_of(wkt);
   if (operation == Operation::sample_geotiff) return sample_geotiff(wkt);
   if (operation == Operation::judge_projection) return answer_about_projection(wkt, in.text());
+  if (operation == Operation::shared_plane) return answer_about_plane(wkt, std::string(in.text()));
   if (operation == Operation::period) {
     TRY_ASSIGN(const double period, period_by_proj(wkt));
     Writer out;

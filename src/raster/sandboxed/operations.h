@@ -17,6 +17,7 @@ enum class Operation : uint8_t {
   projjson,
   sample_geotiff,
   period,
+  shared_plane,
   judge_projection,
   // placing.h
   check_and_reproject,

@@ -1,7 +1,9 @@
 #include "raster/sandboxed/placing.h"
 
+#include "base/valid_text.h"
 #include "grid/grid_bytes.h"
 #include "net/sha256.h"
+#include "raster/crs/shared_plane.h"
 #include "raster/sandboxed/operations.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
@@ -10,11 +12,21 @@
 namespace patchcensus {
 namespace {
 
-// Reprojecting may triple the vertices and add eight million (regions/project.cpp), and works on
+// Reprojecting may triple the vertices and add 24 million (regions/project.cpp), and works on
 // copies of them.
 constexpr uint64_t most_added_bytes = 512 << 20;
 constexpr uint64_t copies_in_reply = 4;
 constexpr uint64_t copies_in_memory = 2 * copies_in_reply;
+
+// The processor time for one job's polygons. Checking takes about 0.2 s for a million vertices.
+// Placing the world's countries on a 250 m map in Goode's interrupted projection took 7 s.
+constexpr double checking_seconds = 3;
+constexpr double placing_seconds = 12;
+
+double seconds_for_size(const RegionLayer& layer) {
+  constexpr double seconds_per_vertex = 5e-6;
+  return seconds_per_vertex * static_cast<double>(count_vertices(layer.regions));
+}
 
 void write_polygon(Writer& out, const Polygon& polygon) {
   out.number(polygon.size());
@@ -42,6 +54,7 @@ void write_places(Writer& out, const std::vector<Region>& regions) {
   for (const Region& region : regions) {
     out.number(region.goes_the_long_way ? 1 : 0);
     out.number(region.is_partly_off_the_map ? 1 : 0);
+    out.text(region.flaw);
     if (region.disc) {
       out.fixed(region.disc->centre);
       out.fixed(region.disc->turn);
@@ -55,6 +68,7 @@ void read_places(Reader& in, std::vector<Region>& regions) {
   for (Region& region : regions) {
     region.goes_the_long_way = in.number_up_to(1) == 1;
     region.is_partly_off_the_map = in.number_up_to(1) == 1;
+    if (const std::string flaw(in.text()); !flaw.empty()) mark_as_flawed(region, valid_text(flaw));
     if (region.disc) {
       region.disc->centre = in.fixed<Vertex>();
       region.disc->turn = in.fixed<double>();
@@ -65,11 +79,8 @@ void read_places(Reader& in, std::vector<Region>& regions) {
   }
 }
 
-std::string request_to_place(const RegionLayer& layer, MapInfo map, double checking_seconds,
-                             double placing_seconds) {
+std::string request_to_place(const RegionLayer& layer, MapInfo map) {
   Writer out = request_for(Operation::check_and_reproject);
-  out.fixed(checking_seconds);
-  out.fixed(placing_seconds);
   map.legend.clear();
   map.warnings.clear();
   write_map_info(out, map);
@@ -83,31 +94,29 @@ std::string request_to_place(const RegionLayer& layer, MapInfo map, double check
   return out.take();
 }
 
-Result<std::vector<Region>> place_here(RegionLayer layer, const MapInfo& map,
-                                       double checking_seconds, double placing_seconds,
-                                       const Reserve& reserve_extra) {
-  TRY(check_polygons(layer.regions, TimeLimit(checking_seconds)));
-  return reproject(std::move(layer), map, TimeLimit(placing_seconds), in_steps(reserve_extra));
-}
-
-}  // namespace
-
-Result<std::vector<Region>> check_and_reproject(RegionLayer layer, const MapInfo& map,
-                                                double checking_seconds, double placing_seconds,
-                                                const Reserve& reserve_extra) {
+// Regions that are not valid stay, with their flaws.
+Result<std::vector<Region>> mark_and_reproject(RegionLayer layer, const MapInfo& map,
+                                               const Reserve& reserve_extra) {
   if (!uses_sandboxes()) {
-    return place_here(std::move(layer), map, checking_seconds, placing_seconds, reserve_extra);
+    TRY(check_polygons(layer.regions, {}, Flawed::kept));
+    return Reprojector()(std::move(layer), map, {}, in_steps(reserve_extra));
+  }
+  const auto plane = shared_plane(layer.crs, map.crs_wkt);
+  if (plane && are_surely_valid(layer.regions)) {
+    return place_as_drawn(std::move(layer), *plane, map, in_steps(reserve_extra));
   }
   // The two steps keep to their own limits where they can, and then name the region at fault.
-  const std::chrono::duration<double> seconds(2 * (checking_seconds + placing_seconds));
+  const std::chrono::duration<double> seconds(
+      2 * (checking_seconds + placing_seconds + 2 * seconds_for_size(layer)));
   const uint64_t bytes = memory_bytes_of(layer.regions);
   const SandboxTerms terms{.subject = "regions on " + sha256_of(map.crs_wkt),
                            .activity = "Placing the regions on the map",
                            .advice = "check their CRS and the map's, or give fewer at a time",
                            .processor_time = std::chrono::duration_cast<Duration>(seconds),
                            .memory_bytes = 2 * most_added_bytes + copies_in_memory * bytes,
-                           .reserve_extra = reserve_extra};
-  std::string request = request_to_place(layer, map, checking_seconds, placing_seconds);
+                           .reserve_extra = reserve_extra,
+                           .wants_spares = true};
+  std::string request = request_to_place(layer, map);
   for (Region& region : layer.regions) region.polygons = std::vector<Polygon>();
   TRY_ASSIGN(const std::string reply, call_sandbox(terms, std::exchange(request, {}),
                                                    most_added_bytes + copies_in_reply * bytes));
@@ -117,9 +126,16 @@ Result<std::vector<Region>> check_and_reproject(RegionLayer layer, const MapInfo
   return std::move(layer.regions);
 }
 
+}  // namespace
+
+Result<std::vector<Region>> check_and_reproject(RegionLayer layer, const MapInfo& map,
+                                                Flawed flawed, const Reserve& reserve_extra) {
+  TRY_ASSIGN(auto regions, mark_and_reproject(std::move(layer), map, reserve_extra));
+  TRY(check_flaws(regions, flawed));
+  return regions;
+}
+
 Result<std::string> answer_about_regions(Reader& in) {
-  const auto checking_seconds = in.fixed<double>();
-  const auto placing_seconds = in.fixed<double>();
   const MapInfo map = read_map_info(in);
   RegionLayer layer{std::string(in.text()), std::vector<Region>(in.count())};
   for (Region& region : layer.regions) {
@@ -128,8 +144,12 @@ Result<std::string> answer_about_regions(Reader& in) {
   }
   read_places(in, layer.regions);
   if (!in.finished()) return fail(Problem::bad_input, "The regions are malformed; check them.");
+  const double more_seconds = seconds_for_size(layer);
+  TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + more_seconds), Flawed::kept));
+  static Reprojector reprojector;
   TRY_ASSIGN(const auto regions,
-             place_here(std::move(layer), map, checking_seconds, placing_seconds, reserve_in_node));
+             reprojector(std::move(layer), map, TimeLimit(placing_seconds + more_seconds),
+                         in_steps(reserve_in_node)));
   Writer out;
   write_places(out, regions);
   return out.take();

@@ -7,11 +7,11 @@
 
 namespace patchcensus {
 
-// check_polygons and then reproject, each within its processor time. If that needs more memory than
-// polygons of their size usually do, `reserve_extra` is asked for the difference.
-[[nodiscard]] Result<std::vector<Region>> check_and_reproject(RegionLayer layer, const MapInfo& map,
-                                                              double checking_seconds,
-                                                              double placing_seconds,
-                                                              const Reserve& reserve_extra);
+// check_polygons and then reproject. A node gives each a limit of processor time, and uses a
+// sandbox unless the polygons are plainly valid and in the map's CRS. If that needs more memory
+// than polygons of their size usually do, `reserve_extra` is asked for the difference.
+[[nodiscard]] Result<std::vector<Region>> check_and_reproject(
+    RegionLayer layer, const MapInfo& map, Flawed flawed,
+    const Reserve& reserve_extra = reserve_nothing);
 
 }  // namespace patchcensus

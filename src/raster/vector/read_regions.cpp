@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 #include <algorithm>
 #include <chrono>
+#include <filesystem>
+#include <fstream>
 #include <set>
 
 #include "base/text.h"
@@ -190,7 +192,8 @@ Result<> add_shape(const std::string& name, OGRFeatureH feature, Features kind,
                    RegionGatherer& gatherer) {
   if (kind == Features::points) {
     const auto point = point_from(GDAL(OGR_F_GetGeometryRef)(feature));
-    return point ? gatherer.add(name, *point) : gatherer.add_flawed(name, not_a_point(name).value());
+    return point ? gatherer.add(name, *point)
+                 : gatherer.add_flawed(name, not_a_point(name).value());
   }
   std::vector<Polygon> polygons;
   const Result<> added = add_polygons(GDAL(OGR_F_GetGeometryRef)(feature), name, polygons);
@@ -242,6 +245,37 @@ Result<RegionLayer> read_layer(const std::string& path, const std::string& field
   return found;
 }
 
+// Loading GDAL takes several times as long as the census of a few plots. So a short file that keeps
+// to the letter of GeoJSON, with a text for each name or no attributes, is read as the API reads
+// it.
+std::optional<RegionLayer> read_plain_geojson(const std::string& path, const std::string& field,
+                                              Features kind) {
+  constexpr uintmax_t most_bytes = 16 << 20;
+  std::error_code error;
+  const uintmax_t bytes = std::filesystem::file_size(path, error);
+  if (!path.ends_with("json") || bytes > most_bytes) return std::nullopt;
+  std::string text(bytes, '\0');
+  if (!std::ifstream(path).read(text.data(), std::ssize(text))) return std::nullopt;
+  const auto all = JsonView::of_object(text);
+  if (!all || text.find("\\u0000") != text.npos) return std::nullopt;
+  const JsonView crs = (*all)["crs"];
+  if (!crs.is_null() && !crs["properties"]["name"].string().ends_with(":CRS84"))
+    return std::nullopt;
+  std::vector<JsonView> features;
+  for (const JsonView feature : (*all)["features"]) features.push_back(feature);
+  if (features.empty()) features.push_back(*all);
+  for (const JsonView feature : features) {
+    const auto [type, id, properties] = feature.members<3>({"type", "id", "properties"});
+    const bool is_bare = id.is_null() && properties.begin() == properties.end();
+    if (type.string() != "Feature" || (!is_bare && properties[field].string().empty()))
+      return std::nullopt;
+  }
+  auto layer = regions_from_geojson(*all, field, kind, Nameless::numbered);
+  if (!layer) return std::nullopt;
+  layer->crs = "EPSG:4326";
+  return std::move(*layer);
+}
+
 }  // namespace
 
 // Without a snapshot, a disk's error in a CSV file would look like its end.
@@ -249,6 +283,9 @@ Result<RegionLayer> read_regions(const std::string& path, const std::string& fie
                                  const std::string& layer_name, Features kind,
                                  const std::vector<std::string>& outputs,
                                  RegionAttributes* attributes, Flawed flawed) {
+  if (outputs.empty() && attributes == nullptr && layer_name.empty()) {
+    if (auto layer = read_plain_geojson(path, field, kind)) return std::move(*layer);
+  }
   TRY_ASSIGN(const auto files, Snapshot::of(path, {.outputs = outputs}));
   return files->run([&] { return read_layer(path, field, layer_name, kind, attributes, flawed); });
 }

@@ -31,6 +31,7 @@ struct RegionAttributes {
                                                const std::string& layer_name,
                                                Features kind = Features::polygons,
                                                const std::vector<std::string>& outputs = {},
-                                               RegionAttributes* attributes = nullptr, Flawed flawed = Flawed::refused);
+                                               RegionAttributes* attributes = nullptr,
+                                               Flawed flawed = Flawed::refused);
 
 }  // namespace patchcensus

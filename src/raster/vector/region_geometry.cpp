@@ -2,6 +2,8 @@
 
 #include "raster/crs/crs_pair.h"
 #include "raster/crs/crs_text.h"
+#include "raster/crs/shared_plane.h"
+#include "raster/vector/check_polygons.h"
 #include "regions/off_the_map.h"
 #include "regions/project.h"
 
@@ -18,8 +20,8 @@ bool goes_the_long_way(const Ring& ring, const Plane& plane) {
 }
 
 // GeoJSON that names no CRS is in degrees by definition, whatever its author meant.
-Result<> check_degrees(std::vector<Region>& regions, const Plane& plane) {
-  if (!plane.is_lon_lat()) return {};
+void mark_flaws_of_degrees(std::vector<Region>& regions, const Plane& plane) {
+  if (!plane.is_lon_lat()) return;
   const auto is_astray = [&](Vertex v) {
     return std::abs(v.x) > 1.5 * plane.period || std::abs(v.y) > 1.1 * plane.pole_y;
   };
@@ -29,48 +31,32 @@ Result<> check_degrees(std::vector<Region>& regions, const Plane& plane) {
       region.goes_the_long_way |= goes_the_long_way(polygon.front(), plane);
       strays |= std::ranges::any_of(polygon.front(), is_astray);
     }
-    if (strays) {
-      return fail(Problem::bad_input,
-                  "The region '{}' should be in longitude and latitude, but its coordinates are "
-                  "too large; give the file its true CRS.",
-                  region.name);
-    }
+    if (!strays) continue;
+    mark_as_flawed(region,
+                   fmt::format("The region '{}' should be in longitude and latitude, but its "
+                               "coordinates are too large; give the file its true CRS.",
+                               region.name));
   }
-  return {};
 }
 
 // A polygon may overhang the edge of the world, as a box around a world map does. But one with
 // neither a corner nor its middle on the Earth has the wrong CRS.
-Result<> check_on_the_earth(const std::vector<Region>& regions, OGRSpatialReferenceH crs) {
-  const Transform unproject = GDAL(OSRIsProjected)(crs) != 0 ? to_lon_lat(crs) : nullptr;
-  if (!unproject) return {};
+void mark_if_off_the_earth(std::vector<Region>& regions, const Transform& unproject) {
+  if (!unproject) return;
   const auto any_has_a_place = [&](Ring points) {
     unproject(points);
     return std::ranges::any_of(points, has_place);
   };
-  for (const Region& region : regions) {
-    for (const Polygon& polygon : region.polygons) {
-      const Ring& outline = polygon.front();
-      if (any_has_a_place({box_around(outline).centre()}) || any_has_a_place(outline)) continue;
-      return fail(Problem::bad_input,
-                  "The region '{}' cannot be placed, because in its CRS it lies off the Earth; "
-                  "give the file its true CRS.",
-                  region.name);
-    }
-  }
-  return {};
-}
-
-// For regions that are in the map's CRS already.
-Result<std::vector<Region>> place_as_drawn(std::vector<Region> regions, const Plane& plane,
-                                           const MapInfo& map, const Reserve& reserve_extra) {
-  const Transform unmoved = [](std::span<Vertex> /*points*/) {};
-  mark_regions_partly_off(regions, {plane, plane, unmoved, unmoved}, map);
-  if (plane.period > 0) TRY(wrap_regions(regions, plane, map, reserve_extra));
+  const auto is_on_it = [&](const Polygon& polygon) {
+    return any_has_a_place({box_around(polygon[0]).centre()}) || any_has_a_place(polygon[0]);
+  };
   for (Region& region : regions) {
-    if (region.disc) region.disc->turn = plane.period;
+    if (std::ranges::all_of(region.polygons, is_on_it)) continue;
+    mark_as_flawed(region,
+                   fmt::format("The region '{}' cannot be placed, because in its CRS it lies "
+                               "off the Earth; give the file its true CRS.",
+                               region.name));
   }
-  return regions;
 }
 
 Result<Crs> read_crs(const std::string& text, std::string_view owner) {
@@ -111,40 +97,70 @@ std::optional<std::string> code_of_crs(const std::string& wkt) {
   return std::nullopt;
 }
 
+Result<std::vector<Region>> place_as_drawn(RegionLayer layer, const Plane& plane,
+                                           const MapInfo& map, const Reserve& reserve_extra) {
+  if (!layer.crs.empty()) mark_flaws_of_degrees(layer.regions, plane);
+  const Transform unmoved = [](std::span<Vertex> /*points*/) {};
+  mark_regions_partly_off(layer.regions, {plane, plane, unmoved, unmoved}, map);
+  if (plane.period > 0) TRY(wrap_regions(layer.regions, plane, map, reserve_extra));
+  for (Region& region : layer.regions) {
+    if (region.disc) region.disc->turn = plane.period;
+  }
+  return std::move(layer.regions);
+}
+
+Result<> Reprojector::prepare(const std::string& drawn_crs, const std::string& map_wkt) {
+  if (std::tie(drawn_crs, map_wkt) == std::tie(drawn_crs_, map_wkt_)) return {};
+  *this = {};
+  const ErrorTrap trap;
+  if (drawn_crs.empty()) {
+    if (const Crs crs = crs_from(map_wkt)) pair_.map = plane_of(crs.get());
+  } else {
+    TRY_ASSIGN(const Crs from, read_crs(drawn_crs, "regions"));
+    TRY_ASSIGN(const Crs to, read_crs(map_wkt, "map"));
+    const bool is_same = GDAL(OSRIsSame)(from.get(), to.get()) != 0;
+    auto pair = is_same ? CrsPair{.map = plane_of(to.get())} : crs_pair(from.get(), to.get());
+    if (!pair) {
+      return fail(
+          Problem::bad_input,
+          "The regions cannot be moved from their CRS into the map's ({}); check their CRS.",
+          trap.reason());
+    }
+    pair_ = std::move(*pair);
+    if (!is_same && GDAL(OSRIsProjected)(from.get()) != 0) unproject_ = to_lon_lat(from.get());
+  }
+  drawn_crs_ = drawn_crs;
+  map_wkt_ = map_wkt;
+  return {};
+}
+
+Result<std::vector<Region>> Reprojector::operator()(RegionLayer layer, const MapInfo& map,
+                                                    const TimeLimit& limit,
+                                                    const Reserve& reserve_extra) {
+  if (const auto plane = shared_plane(layer.crs, map.crs_wkt)) {
+    return place_as_drawn(std::move(layer), *plane, map, reserve_extra);
+  }
+  TRY(load_gdal());
+  TRY(prepare(layer.crs, map.crs_wkt));
+  if (!pair_.to_map) return place_as_drawn(std::move(layer), pair_.map, map, reserve_extra);
+  const ErrorTrap ignored;
+  mark_flaws_of_degrees(layer.regions, pair_.drawn);
+  mark_if_off_the_earth(layer.regions, unproject_);
+  for (Region& point : layer.regions) {
+    if (!point.disc) continue;
+    pair_.to_map({&point.disc->centre, 1});
+    point.disc->turn = pair_.map.period;
+  }
+  if (count_vertices(layer.regions) == 0) return std::move(layer.regions);
+  mark_regions_partly_off(layer.regions, pair_, map, limit);
+  return project_regions(std::move(layer.regions), pair_, map, limit, reserve_extra);
+}
+
 Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map, const TimeLimit& limit,
                                       const Reserve& reserve_extra) {
-  if (map.crs_wkt.empty()) return place_as_drawn(std::move(layer.regions), {}, map, reserve_extra);
-  TRY(load_gdal());
-  const ErrorTrap trap;
-  if (layer.crs.empty()) {
-    const Crs crs = crs_from(map.crs_wkt);
-    return place_as_drawn(std::move(layer.regions), crs ? plane_of(crs.get()) : Plane(), map,
-                          reserve_extra);
-  }
-  TRY_ASSIGN(const Crs from, read_crs(layer.crs, "regions"));
-  TRY_ASSIGN(const Crs to, read_crs(map.crs_wkt, "map"));
-  if (GDAL(OSRIsSame)(from.get(), to.get()) != 0) {
-    const Plane plane = plane_of(to.get());
-    TRY(check_degrees(layer.regions, plane));
-    return place_as_drawn(std::move(layer.regions), plane, map, reserve_extra);
-  }
-  const auto pair = crs_pair(from.get(), to.get());
-  if (!pair) {
-    return fail(Problem::bad_input,
-                "The regions cannot be moved from their CRS into the map's ({}); check their CRS.",
-                trap.reason());
-  }
-  TRY(check_degrees(layer.regions, pair->drawn));
-  TRY(check_on_the_earth(layer.regions, from.get()));
-  if (!layer.regions.empty() && layer.regions.front().disc) {
-    for (Region& point : layer.regions) {
-      pair->to_map({&point.disc->centre, 1});
-      point.disc->turn = pair->map.period;
-    }
-    return std::move(layer.regions);
-  }
-  mark_regions_partly_off(layer.regions, *pair, map, limit);
-  return project_regions(std::move(layer.regions), *pair, map, limit, reserve_extra);
+  TRY_ASSIGN(auto regions, Reprojector()(std::move(layer), map, limit, reserve_extra));
+  TRY(check_flaws(regions, Flawed::refused));
+  return regions;
 }
 
 }  // namespace patchcensus

@@ -7,7 +7,7 @@
 
 #include "base/reserve.h"
 #include "raster/crs/georeference.h"
-#include "regions/layer.h"
+#include "regions/plane.h"
 #include "regions/time_limit.h"
 
 namespace patchcensus {
@@ -28,5 +28,27 @@ using Geometry = std::unique_ptr<void, DestroyGeometry>;
 [[nodiscard]] Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map,
                                                     const TimeLimit& limit = {},
                                                     const Reserve& reserve_extra = reserve_nothing);
+
+// The same again and again, on one thread. It keeps the last transformation, which took PROJ
+// milliseconds to find. Here and below, a region that cannot be in its CRS gets a flaw.
+class Reprojector {
+ public:
+  [[nodiscard]] Result<std::vector<Region>> operator()(RegionLayer layer, const MapInfo& map,
+                                                       const TimeLimit& limit,
+                                                       const Reserve& reserve_extra);
+
+ private:
+  Result<> prepare(const std::string& drawn_crs, const std::string& map_wkt);
+
+  std::string drawn_crs_;
+  std::string map_wkt_;
+  CrsPair pair_;  // Without transformations if the two are the same.
+  Transform unproject_;
+};
+
+// For regions that are in the map's CRS already, whose plane that is. It needs no GDAL.
+[[nodiscard]] Result<std::vector<Region>> place_as_drawn(RegionLayer layer, const Plane& plane,
+                                                         const MapInfo& map,
+                                                         const Reserve& reserve_extra);
 
 }  // namespace patchcensus

@@ -34,6 +34,29 @@ TEST(CheckPolygons, TheQuickProofPassesOnlyWhatGeosPasses) {
   EXPECT_GT(proved, 0.95 * valid);
 }
 
+TEST(CheckPolygons, TheQuickProofPassesOnlyTheHolesThatGeosPasses) {
+  ASSERT_TRUE(load_gdal());
+  std::mt19937_64 dice(2);
+  int proved = 0;
+  for (int round = 0; round < 20'000; ++round) {
+    Polygon polygon{{{2, 2}, {30, 2}, {30, 30}, {16, 20}, {2, 30}, {2, 2}}};
+    for (uint64_t holes = 1 + dice() % 3; holes > 0; --holes) {
+      const uint64_t side = dice() % 2 == 0 ? 3 : 16;
+      const std::array corner{dice() % (34 - side), dice() % (34 - side)};
+      const auto along = [&](int axis) {
+        return static_cast<double>(corner[axis] + dice() % side);
+      };
+      Ring& hole = polygon.emplace_back(3);
+      for (Vertex& v : hole) v = {along(0), along(1)};
+      hole.push_back(hole.front());
+    }
+    if (!is_surely_valid(polygon)) continue;
+    ASSERT_EQ(GDAL(OGR_G_IsValid)(geometry_of({&polygon, 1}).get()), 1) << "round " << round;
+    ++proved;
+  }
+  EXPECT_GT(proved, 2'000);
+}
+
 TEST(CheckPolygons, TheFirstInvalidRegionIsNamedWhicheverThreadFindsIt) {
   constexpr int vertices = 500;
   Ring circle;
