@@ -39,6 +39,8 @@ class DeclaredOptions(TypedDict, total=False):
     """The field that names a region; by default "name"."""
     region: str | int | Iterable[str | int] | None
     """Counts only the regions with these names, out of a file or a set of regions."""
+    invalid: Literal["refuse", "skip"] | None
+    """What becomes of regions that are not valid; by default the job is refused."""
     radii: str | Iterable[str] | None
     """Takes points in place of polygons, and makes a region of the cells within each of these
     distances of each point: 500m,1km."""
@@ -128,6 +130,7 @@ OPTION_TYPES = {
     "regions": "regions",
     "region_field": "text",
     "region": "region_names",
+    "invalid": "choice",
     "radii": "names",
     "grid": "distance",
     "metrics": "names",

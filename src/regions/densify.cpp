@@ -50,8 +50,8 @@ std::optional<std::vector<double>> parts_of_edges(const Ring& ring, const Plane&
     append_edge(from, to, steps, samples);
     const Ring moved = lattice.move(samples);
     if (!std::ranges::all_of(moved, has_place)) return std::nullopt;
-    // As in Lattice::most_stray_of_edge.
-    const double stray = 2 * largest_second_difference(moved) / 8;
+    // As in Lattice::most_stray_of_edge, with twice its margin since there are fewer samples.
+    const double stray = 4 * largest_second_difference(moved) / 8;
     parts[i] = std::max(1.0, std::ceil(static_cast<double>(steps) * std::sqrt(stray / tolerance)));
   }
   return parts;

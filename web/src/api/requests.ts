@@ -21,6 +21,8 @@ export interface CensusRequest {
   region_field?: string;
   /** Counts only the regions with these names, out of a file or a set of regions. */
   region?: string | string[];
+  /** What becomes of regions that are not valid; by default the job is refused. */
+  invalid?: "refuse" | "skip";
   /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
@@ -111,6 +113,8 @@ export interface ChangeRequest {
   region_field?: string;
   /** Counts only the regions with these names, out of a file or a set of regions. */
   region?: string | string[];
+  /** What becomes of regions that are not valid; by default the job is refused. */
+  invalid?: "refuse" | "skip";
   /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
@@ -149,6 +153,8 @@ export interface DensityRequest {
   region_field?: string;
   /** Counts only the regions with these names, out of a file or a set of regions. */
   region?: string | string[];
+  /** What becomes of regions that are not valid; by default the job is refused. */
+  invalid?: "refuse" | "skip";
   /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
@@ -219,4 +225,4 @@ export interface MorphologyRequest {
   no_reuse?: boolean;
 }
 
-export const CHOICES = {"census": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "density": {"measure": ["fad", "fac"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}} as const;
+export const CHOICES = {"census": {"connectivity": [4, 8], "invalid": ["refuse", "skip"], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "invalid": ["refuse", "skip"]}, "density": {"measure": ["fad", "fac"], "invalid": ["refuse", "skip"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}} as const;
