@@ -2,7 +2,6 @@
 
 #include <cmath>
 #include <map>
-#include <ranges>
 #include <utility>
 
 #include "grid/disjoint_sets.h"
@@ -178,8 +177,9 @@ class Evidence {
 
  private:
   [[nodiscard]] bool stands_apart(Code code) const {
-    const auto values = std::views::keys(of_value_);
-    return code == UINT8_MAX && leave_255_apart({values.begin(), values.end()});
+    std::set<Code> values;
+    for (const auto& [value, traces] : of_value_) values.insert(value);
+    return code == UINT8_MAX && leave_255_apart(values);
   }
 
   // A class that holds nearly all of the rim would hold much of the rest too.

@@ -46,7 +46,7 @@ const REQUESTS: Record<string, object> = {
     labels: "area",
   },
   "points and radii": { regions: POINTS, region_field: "name", radii: ["500m", "3km"] },
-  polygons: { regions: POLYGONS, region: ["B"], legend: "corine" },
+  polygons: { regions: POLYGONS, region: ["B"], invalid: "skip", legend: "corine" },
   "changed cells": { edits: "plot", mask: "hanover:..24", barriers: "plot", barrier_width: "20m" },
   "a grid": { grid: "5km", window: [10, 20, 500, 400], group: { wood: [23], rest: "*" } },
 };
@@ -92,7 +92,7 @@ async function failedJob(page: Page, cluster: Cluster, request: object) {
   const raster = `fragile-${others.size}`;
   cluster.run("import", sample("clc.tif"), "--name", raster);
   const own = files().filter((file) => !others.has(file) && file.endsWith(".cells"));
-  for (const file of own) renameSync(file, `${file}.away`);
+  await cluster.withoutWorkers(() => own.forEach((file) => renameSync(file, `${file}.away`)));
   const id = await submit(page, cluster, { ...request, raster });
   await expect
     .poll(async () => (await ask(page, cluster, `jobs/${id}?wait=1`)).cause)
