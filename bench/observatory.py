@@ -4,10 +4,12 @@
   mix        the whole mix at --rate; the last third of the time is a peak
   windows    windows of 256 x 256 cells at --rate, each with a new reclass
   polygons   single small polygons at --rate, from 200 users
-  farm       one farm in all years, one at a time; then the same from the command line
+  farm       one farm in all years, one at a time; then the same from the command line and from Python
   lender     10,000 plots in three years, one list at a time
   whole      a whole map with a new reclass, one at a time, for the control nodes' processor time
   prepare    only gives the cluster its maps and places
+
+With --overload, the first three take --rate for the cluster's capacity, and send five times that for --seconds.
 
 It uses the cluster in PATCHCENSUS_SERVER, with an admin's PATCHCENSUS_TOKEN, or else starts one here.
 The headline figure is on the last line. A wrong answer ends the run with an error.
@@ -15,11 +17,13 @@ The headline figure is on the last line. A wrong answer ends the run with an err
 
 import argparse
 import contextlib
+import itertools
 import multiprocessing
 import os
 import random
 import resource
 import socket
+import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -33,7 +37,7 @@ from observatory_check import Checker, choose_sample
 from observatory_cluster import Cluster, Programs, local_cluster, run
 from observatory_http import serve_blanks
 from observatory_load import Load, Target, map_name
-from observatory_mix import Askers, Question, arrivals, the_mix
+from observatory_mix import Askers, Phase, Question, arrivals, the_mix
 from observatory_places import Country
 
 AT_A_RATE = ("mix", "windows", "polygons")
@@ -48,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--years", type=int, default=40)
     add("--rate", type=float, default=200, help="questions a second")
     add("--seconds", type=float, default=30)
+    add("--overload", action="store_true", help="--rate for a third of --seconds, five times it for those, and then half of it")
     add("--warm-up", type=float, default=5, help="seconds of load before those")
     add("--count", type=int, help="of the questions that go one at a time")
     add("--patience", type=float, default=30, help="seconds until a question is given up")
@@ -70,10 +75,20 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
+def phases_of(arguments: argparse.Namespace) -> list[Phase]:
+    rate, seconds = arguments.rate, arguments.seconds
+    if not arguments.overload:
+        return [Phase("all", rate, 0, seconds)]
+    ends = list(itertools.accumulate([0, seconds / 3, seconds, 5, seconds / 3]))
+    rates = {"at capacity": rate, "five times that": 5 * rate, "the next 5 s": rate / 2, "afterwards": rate / 2}
+    return [Phase(*each, *times) for each, times in zip(rates.items(), itertools.pairwise(ends), strict=True)]
+
+
 def plan(arguments: argparse.Namespace, askers: Askers) -> list[Question]:
-    times = arrivals(arguments.rate, -arguments.warm_up, arguments.seconds, askers.dice)
+    phases = [Phase("warm-up", arguments.rate, -arguments.warm_up, 0), *phases_of(arguments)]
+    times: Iterator[float] = (due for each in phases for due in arrivals(each.rate, each.start, each.end, askers.dice))
     if arguments.mode == "mix":
-        return the_mix(askers, times, peak_begins=arguments.seconds * 2 / 3)
+        return the_mix(askers, times, peak_begins=phases[-1].end * (1 if arguments.overload else 2 / 3))
     make = {
         "windows": askers.tiny_window,
         "polygons": askers.small_polygon,
@@ -104,7 +119,7 @@ def measure_senders(arguments: argparse.Namespace, country: Country, questions: 
         target = Target(country, servers, defaultdict(str), has_queries=True, patience=arguments.patience)
         load = Load(target, questions, set(), arguments.senders)
         asked = [pair for pair in zip(questions, load.run(), strict=True) if pair[0].due >= 0]
-    report.print_load(asked, arguments.seconds)
+    report.print_load(asked, phases_of(arguments)[-1].end)
     print(f"They took {1000 * load.cpu_seconds / len(questions):.3f} ms of processor time a question.")
     print(report.headline(f"{arguments.mode} at {arguments.rate:g} a second, to an empty server", asked, 0.99))
 
@@ -140,6 +155,21 @@ def time_command_line(program: Path, cluster: Cluster, askers: Askers, count: in
     return f"From the command line: p50 {report.seconds(waits, 0.5)} s, worst {report.seconds(waits, 1)} s"
 
 
+def time_python(cluster: Cluster, askers: Askers, count: int) -> str:
+    sys.path.append(str(Path(__file__).parent.parent / "python"))
+    try:
+        import patchcensus
+    except ImportError as error:
+        return f"From Python: not timed ({error})"
+    client, waits = patchcensus.Client(",".join(cluster.servers), cluster.token), []
+    for question in (askers.farm_in_all_years() for _ in range(count)):
+        farm, maps = question.places[0], [map_name(askers.country, year) for year in question.years]
+        began = time.monotonic()
+        client.query(maps, region_set=farm.stored_in, region=[farm.name], **question.options)
+        waits.append(time.monotonic() - began)
+    return f"From Python: p50 {report.seconds(waits, 0.5)} s, worst {report.seconds(waits, 1)} s"
+
+
 def measure(arguments: argparse.Namespace, programs: Programs, cluster: Cluster, askers: Askers, scratch: Path) -> None:
     mode, questions = arguments.mode, plan(arguments, askers)
     sample = choose_sample(questions, arguments.check, askers.dice)
@@ -159,12 +189,15 @@ def measure(arguments: argparse.Namespace, programs: Programs, cluster: Cluster,
     report.print_waits(asked)
     report.print_failures(asked)
     if mode in AT_A_RATE:
-        report.print_load(asked, arguments.seconds)
+        report.print_load(asked, phases_of(arguments)[-1].end)
     report.print_usage(before, after, load.cpu_seconds, len(questions))
     if mode == "farm" and has_queries:
         print(time_command_line(programs.tested, cluster, askers, len(asked)))
+        print(time_python(cluster, askers, len(asked)))
     print(Checker(programs, askers.country, scratch, askers.dice).check(questions, outcomes, arguments.check))
-    if mode == "mix":
+    if arguments.overload and mode in AT_A_RATE:
+        report.print_overload(asked, phases_of(arguments))
+    elif mode == "mix":
         title = f"Up to a town, at {arguments.rate:g} a second{', without mesh_cbc' * arguments.no_mesh}"
         print(report.headline(title, report.up_to_a_town(asked), 0.99))
     elif mode in AT_A_RATE:

@@ -38,6 +38,14 @@ class Question:
         return json.dumps([list(self.years), self.options, where], sort_keys=True)
 
 
+@dataclass(frozen=True)
+class Phase:
+    name: str
+    rate: float
+    start: float
+    end: float
+
+
 def arrivals(rate: float, start: float, end: float, dice: random.Random) -> Iterator[float]:
     while (start := start + dice.expovariate(rate)) < end:
         yield start

@@ -10,7 +10,7 @@ from harness import percentile
 from observatory_check import group_of
 from observatory_cluster import Usage
 from observatory_load import Outcome
-from observatory_mix import KINDS, UP_TO_A_TOWN, Question
+from observatory_mix import KINDS, UP_TO_A_TOWN, Phase, Question
 
 Asked = Sequence[tuple[Question, Outcome]]
 REFUSALS = ("429", "503")
@@ -87,6 +87,25 @@ def print_load(asked: Asked, duration: float) -> None:
         f"received {sum(outcome.bytes_received for _, outcome in asked) / duration / 1e6:.1f} MB a second.\n"
         f"The senders were late by {seconds(lateness, 0.5)} s in the median, {seconds(lateness, 0.99)} s at p99 "
         f"and {seconds(lateness, 1)} s at worst."
+    )
+
+
+def print_overload(asked: Asked, phases: Sequence[Phase]) -> None:
+    """An answer counts in the phase in which it came. Waits are of the questions that were sent in a phase, up to a town."""
+    layout = "{:<16}{:>8}{:>11}{:>13}{:>8} |{:>9}{:>9}{:>11}{:>17}"
+    print(layout.format("", "sent/s", "answered/s", "map-years/s", "failed", "p50", "p99", "p99 of all", "p99 of refusals"))
+    rates, waits = [], []
+    for phase in phases:
+        sent = [pair for pair in asked if phase.start <= pair[0].due < phase.end]
+        done = [each for each, outcome in asked if not outcome.failure and phase.start <= each.due + outcome.wait < phase.end]
+        refusals = [outcome.wait for _, outcome in sent if outcome.failure in REFUSALS]
+        small = up_to_a_town(sent) or sent
+        rates.append([round(count / (phase.end - phase.start)) for count in (len(sent), len(done), sum(len(q.years) for q in done))])
+        waits.append([seconds(answered(small), 0.5), *(seconds(each, 0.99) for each in (answered(small), all_waits(small), refusals))])
+        print(layout.format(phase.name, *rates[-1], len(sent) - len(answered(sent)) - len(refusals), *waits[-1]))
+    print(
+        f"At five times {phases[0].rate:g} a second: {rates[1][1] / max(1, rates[0][1]):.0%} of the earlier rate went on, "
+        f"the p99 of refusals was {waits[1][3]} s, and 5 s later the p99 of all was {waits[3][2]} s"
     )
 
 
