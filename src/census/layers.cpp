@@ -69,8 +69,9 @@ LayerResult as_layer(Json document, size_t regions, std::string numbers) {
   std::string run = document.contains("run") ? on_one_line(document["run"]) : "{}";
   document.erase("run");
   if (numbers.empty()) return {on_one_line(document), std::move(run), regions};
-  numbers.insert(numbers.size() - 1, members_of(on_one_line(document)));
-  return {std::move(numbers), std::move(run), regions};
+  numbers.pop_back();
+  append_members(numbers, on_one_line(document));
+  return {as_object(std::move(numbers)), std::move(run), regions};
 }
 
 std::string document_of_layers(std::span<const LayerName> names,
