@@ -23,7 +23,6 @@ using TlsStream = beast::ssl_stream<RationedStream>;
 constexpr uint32_t max_head_bytes = 16 * 1024;
 constexpr size_t read_step_bytes = 64 * 1024;
 constexpr size_t first_read_bytes = 2 * 1024;
-constexpr size_t first_write_bytes = 64 * 1024;
 constexpr auto linger = std::chrono::seconds(5);
 
 // Some clients, such as `nc`, close their side as soon as they have sent a request, and still read
@@ -304,6 +303,9 @@ class HttpConnection final : public Connection,
   // Piece by piece, so that a slow client is cut off only when it stands still.
   void write_from(size_t sent) {
     tcp().expires_after(site_.settings.idle_timeout);
+    // Beast's TLS stream joins buffers up to 16 KiB. Given more, it would write the head alone, and
+    // then never get past an empty buffer.
+    constexpr size_t first_write_bytes = std::is_same_v<Stream, TlsStream> ? 16 << 10 : 64 << 10;
     const size_t most_bytes = sent == 0 ? first_write_bytes : SIZE_MAX;
     stream_.async_write_some(beast::buffers_prefix(most_bytes, outgoing_->buffers_from(sent)),
                              on_success([this, sent](size_t more) { on_written(sent + more); }));
