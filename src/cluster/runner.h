@@ -66,7 +66,7 @@ struct LiveMaps {
   // With this many pools, each owns so few shards that one of equal area may be all sea or all
   // city. A series is cut by area all the same, so that a place's years stay together.
   [[nodiscard]] bool is_cut_by_cost(const std::string& folder, uint32_t pools) const {
-    if (pools < 32) return false;
+    if (pools < 16) return false;
     const auto map = std::ranges::find(newest, folder, &NewMap::folder);
     return map == newest.end() || std::ranges::count(newest, map->rect, &NewMap::rect) < 3;
   }

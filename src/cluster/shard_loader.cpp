@@ -16,6 +16,16 @@ tl::unexpected<Error> hung() {
   return fail(Problem::failed, "A read of the store does not return.");
 }
 
+// The list keeps its maps open. A country's manifest takes 0.1 MB, and the planet's 30.
+constexpr uint64_t most_bytes_of_manifests = 256 << 20;
+
+uint64_t bytes_in_memory(const Manifest& manifest) {
+  uint64_t bytes = manifest.packs.size() * sizeof(PackEntry) + manifest.info.crs_wkt.size();
+  for (const auto& [code, style] : manifest.info.legend) bytes += 128 + style.name.size();
+  for (const std::string& warning : manifest.info.warnings) bytes += warning.size();
+  return bytes + manifest.info.nodata.values.size() * sizeof(double);
+}
+
 // Looking for a file takes some 10 microseconds, and should get only a tenth of the time.
 Duration pause_for(const std::shared_ptr<const WantedFiles>& wanted) {
   return std::chrono::milliseconds(wanted ? wanted->files().size() / 1000 * 100 : 0);
@@ -145,13 +155,16 @@ ShardLoader::Survey ShardLoader::look(const std::vector<RankedMap>& maps,
   Survey found;
   std::vector<std::shared_ptr<const PackedMap>> readable;
   size_t in_use = 0;
-  for (const RankedMap& each : maps) {
+  for (uint64_t bytes = 0; const RankedMap& each : maps) {
+    if (bytes > most_bytes_of_manifests) break;
     const auto map = unless_out_of_memory([&] { return workloads.open_map(each.folder); });
     ++opened;
     if (map) readable.push_back(*map);
+    if (map) bytes += bytes_in_memory((*map)->manifest());
     if (!each.is_idle) in_use = readable.size();
     found.lacked_store |= !map && is_outage(map.error());
   }
+  opened = maps.size();
   const WorkerCache& cache = workloads.cache();
   found.wanted = std::make_shared<WantedFiles>(std::move(readable), in_use, assignment, worker,
                                                cache.is_shared);
@@ -247,7 +260,9 @@ void ShardLoader::load_first_of(std::set<size_t>& places, size_t& running) {
         if (wanted == wanted_) on_loaded(place, had_room);
         recount_later();
         const auto percent = static_cast<int64_t>(50 + dice_() % 100);
-        const Duration took = runtime_.loop.now() - began;
+        const Duration allowed =
+            runtime_.loop.now() < in_demand_until_ ? timing::read_of_a_far_store : Duration{};
+        const Duration took = std::max(runtime_.loop.now() - began - allowed, Duration{});
         const Duration pause = timing::pause_after_read(took) * percent / 100;
         runtime_.loop.after(is_built(file.kind) ? Duration{} : pause, [&] {
           --running;

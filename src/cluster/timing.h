@@ -231,6 +231,10 @@ inline constexpr int jobs_of_a_busy_driver = 2;
   return std::min<Duration>(took * took.count() / Duration(40ms).count(), 5s);
 }
 
+// A cloud's bucket takes this long even when it is idle. It does not count towards the pause while
+// jobs miss the cache, since they would fetch the same files.
+inline constexpr Duration read_of_a_far_store = 100ms;
+
 // Further copies wait until the worker has held no task of a large job for this long. Each pause
 // between jobs earns some waiting. Once that is spent, the copies go on beside the jobs, on the
 // cores that are free, so they get at least a tenth of the time [planet].

@@ -168,10 +168,10 @@ std::pair<Part, Part> Plan::cut_between(bool columns, const Branch& branch, bool
   (columns ? second.cols : second.rows) -= cut;
 
   const double first_cost = sum_of(costs, slices);
-  const auto first_leaves = static_cast<uint32_t>(
-      std::clamp<int64_t>(std::llround(static_cast<double>(leaves) * first_cost / total),
-                          std::max<int64_t>(1, leaves - grain_count(second, work_area_.grain)),
-                          std::min(leaves - 1, grain_count(first, work_area_.grain))));
+  const auto first_leaves = static_cast<uint32_t>(std::clamp<int64_t>(
+      by_area ? half : std::llround(static_cast<double>(leaves) * first_cost / total),
+      std::max<int64_t>(1, leaves - grain_count(second, work_area_.grain)),
+      std::min(leaves - 1, grain_count(first, work_area_.grain))));
   return {{{first, branch.first_leaf, first_leaves}, first_cost},
           {{second, branch.first_leaf + first_leaves, branch.leaves - first_leaves},
            total - first_cost}};
@@ -184,7 +184,7 @@ std::pair<Part, Part> Plan::bisect_leaves(const Branch& branch, bool by_area) co
   const Shape count = grains_in(branch.rect, work_area_.grain);
   const auto [shorter, longer] = std::minmax(count.cols, count.rows);
   const auto usual = cut_between(count.cols > count.rows, branch, by_area);
-  if (longer > small_side || longer > 2 * shorter || shorter == 1) return usual;
+  if (by_area || longer > small_side || longer > 2 * shorter || shorter == 1) return usual;
   const auto costliest_leaf = [](const std::pair<Part, Part>& halves) {
     return std::max(halves.first.cost / halves.first.branch.leaves,
                     halves.second.cost / halves.second.branch.leaves);
@@ -289,7 +289,11 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
   return parts;
 }
 
+// Dealt out in plain turns, even shards would give one pool the same corner of every part of the
+// map, and every odd row of packs. This shuffle mirrors neighbouring parts, as a Gray code does.
+// With half of a map sea, the fullest of 8 pools then has 1.25 times its share, not 1.37.
 uint32_t Plan::owner_of(uint32_t shard) const {
+  if (is_even() && shards_ >= 16 && std::has_single_bit(shards_)) shard ^= shard >> 1 ^ shard >> 3;
   return (uint64_t{shard} + work_area_.pool_offset) % settings_.pools;
 }
 
@@ -315,7 +319,7 @@ std::vector<Rect> Plan::shards_of(uint32_t pool) const {
     stack.pop_back();
     const uint32_t to_ours =
         (pool + settings_.pools - owner_of(branch.first_leaf)) % settings_.pools;
-    if (to_ours >= branch.leaves) continue;
+    if (to_ours >= branch.leaves && (branch.is_leaf() || !is_even())) continue;
     if (branch.is_leaf()) {
       shards.push_back(branch.rect);
       continue;

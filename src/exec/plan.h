@@ -9,7 +9,7 @@
 // its messages follow the number of machines (journal/fewer-messages.md). Nobody holds the whole
 // tree: each lead works out its own parts.
 //
-// Shards and pools both come in powers of two, and shard N goes to pool N modulo their number. So
+// Shards and pools both come in powers of two, and the shards are dealt out to the pools. So
 // all pools own equally many, and when the pools double, each worker keeps half of what it had.
 #pragma once
 

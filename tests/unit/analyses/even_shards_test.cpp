@@ -1,6 +1,9 @@
 #include "analyses/even_shards.h"
 
 #include <gmock/gmock.h>
+#include <cmath>
+#include <numeric>
+#include <random>
 
 #include "analyses/census/census_workload.h"
 #include "analyses/workloads.h"
@@ -8,6 +11,53 @@
 
 namespace patchcensus {
 namespace {
+
+constexpr Rect country{0, 0, 155'000, 155'000};
+
+// A round island that covers half of the map. Its packs cost more or less from year to year.
+std::shared_ptr<const PackedMap> island(uint64_t year) {
+  Manifest manifest{.info = {.shape = {country.cols, country.rows}, .cell = {.known = false}}};
+  std::mt19937 dice(year);
+  for (size_t pack = 0; pack < manifest.grid().count(); ++pack) {
+    const Rect rect = manifest.grid().rect_of(pack);
+    const bool is_sea = std::hypot(rect.col - 66'000, rect.row - 70'000) > 62'000;
+    manifest.packs.push_back(
+        is_sea ? PackEntry{.uniform = no_data}
+               : PackEntry{.size_bytes = 1000, .estimated_patches = dice() % 100'000});
+  }
+  const auto store = std::make_shared<MemoryStore>();
+  const std::string folder = fmt::format("{}/", year);
+  store->contents[folder + manifest_name] = encode(manifest);
+  return PackedMap::open(store, folder).value();
+}
+
+TEST(EvenShards, APlaceHasTheSameHomeInEveryYearWhichNeedsNoManifest) {
+  const PlanSettings settings{.pools = 8, .fan_in = 1000};
+  for (uint64_t year = 0; year < 5; ++year) {
+    const WorkArea area = census_work_area(island(year), country, settings);
+    const Plan plan(area, settings);
+    for (const Part& leaf : plan.parts_of(plan.root())) {
+      const Part home = leaf_at(country, leaf.branch.rect, settings).value();
+      ASSERT_EQ(std::pair(home.pool, home.shard), std::pair(leaf.pool, leaf.shard));
+    }
+  }
+}
+
+TEST(EvenShards, PoolsGetAboutEqualWorkThoughHalfOfTheMapIsSea) {
+  for (uint32_t n : {2, 4, 8, 16, 32, 64})
+    for (bool by_cost : {false, true}) {  // X
+      const PlanSettings settings{.pools = n, .fan_in = 1000, .cuts_by_cost = by_cost};
+      const WorkArea area = census_work_area(island(0), country, settings);
+      const Plan plan(area, settings);
+      std::vector<double> costs(settings.pools);
+      for (const Part& leaf : plan.parts_of(plan.root())) costs[leaf.pool] += leaf.cost;
+      const double mean = std::reduce(costs.begin(), costs.end()) / settings.pools;
+      fmt::print("{} {} {} {}\n", n, by_cost, std::ranges::max(costs) / mean,
+                 plan.parts_of(plan.root()).size());
+      if (n != 8) continue;  // X
+      EXPECT_LT(std::ranges::max(costs), 1.25 * mean);
+    }  // X
+}
 
 // No cell is written: the import is told that its leaves found packs of very different costs.
 TEST(EvenShards, AVeryLargeMapIsImportedByThePoolsThatWillOwnIt) {
