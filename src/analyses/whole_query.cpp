@@ -36,8 +36,13 @@ class WholeQuery final : public Workload {
     Writer out;
     for (size_t layer = 0; layer < layers_; ++layer) {
       TRY_ASSIGN(Inputs inputs, layer == 0 ? first_ : open_layer_(layer));
+      std::string numbers;
+      if (analysis_of(inputs.job).name == census_kind) {
+        inputs.sinks.numbers = [&](std::string text) { numbers = std::move(text); };
+      }
       TRY_ASSIGN(ResultDocument result, run_locally(std::move(inputs), /*threads=*/1, watch));
-      write_layer(out, as_layer(std::move(result.json), result.regions.size()), result.regions);
+      write_layer(out, as_layer(std::move(result.json), result.regions.size(), std::move(numbers)),
+                  result.regions);
       TRY(check_query_result_bytes(out.size()));
     }
     return Product{seal(answer_tag, out.take())};
