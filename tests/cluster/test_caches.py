@@ -1,5 +1,8 @@
 """With a store across the network, every kind of job should find its map in the workers' caches."""
 
+import contextlib
+import json
+import random
 import shutil
 import uuid
 from collections import Counter
@@ -151,6 +154,42 @@ def test_a_job_needs_no_cache_and_brings_lost_ones_back(cluster):
         shutil.rmtree(cluster.dir / "nodes" / worker / "cache")
     assert census(cluster, {})["digest"] == warm["digest"]
     eventually(lambda: any(len(indexes_of(cluster, worker)) == PACKS for worker in cluster.names("worker")))
+
+
+def test_many_years_are_all_indexed_and_each_place_has_one_home(new_cluster, s3_server):
+    cluster = cluster_on_s3(new_cluster, s3_server, workers=2, pools=2)
+    years = [f"land_{year}" for year in range(20)]
+    for job in [cluster.submit_synth(name, size=(16384, 30), seed=seed) for seed, name in enumerate(years)]:
+        assert cluster.wait(job)["state"] == "done"
+    eventually(lambda: [each["warm"] for each in cluster.request("GET", "/v1/maps").json()["maps"]] == [1] * 20)
+    for worker in cluster.names("worker"):
+        packs = Counter(name.split("+")[-1].split("-")[0] for name in indexes_of(cluster, worker))
+        assert list(packs.values()) == [20, 20]
+
+
+@pytest.mark.parametrize("fault", ["lost", "damaged", "too small"])
+def test_a_query_on_several_years_is_the_same_whatever_befalls_the_cache(new_cluster, s3_server, fault):
+    cluster = cluster_on_s3(new_cluster, s3_server, workers=1, cache_bytes=100_000 if fault == "too small" else 1 << 30)
+    years = [f"land_{year}" for year in range(3)]
+    files = [cluster.dir.parent / f"{name}.tif" for name in years]
+    for seed, (name, file) in enumerate(zip(years, files, strict=True)):
+        cluster.run("synth", file, "--size", "1024x1024", "--preset", "typical", "--seed", seed + 1)
+        cluster.run("import", file, "--name", name)
+    dice = random.Random(1)
+    for _ in range(4):
+        for path in (cluster.dir / "nodes" / "worker-0" / "cache").glob("*"):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as cached:
+                if fault == "lost":
+                    path.unlink()
+                elif fault == "damaged":
+                    flipped = bytes(byte ^ (dice.random() < 0.001) for byte in cached.read())
+                    cached.seek(0)
+                    cached.write(flipped)
+        window = [dice.randrange(700), dice.randrange(700), 300, 300]
+        answer = cluster.request("POST", "/v1/query", json={"rasters": years, "window": window})
+        assert answer.status_code == 200, answer.text
+        truths = [cluster.run("verify", file, "--window", ",".join(map(str, window)), "--json") for file in files]
+        assert [layer["digest"] for layer in answer.json()["layers"]] == [json.loads(each.stdout)["digest"] for each in truths]
 
 
 def test_a_worker_that_cannot_cache_still_gives_right_answers(cluster):

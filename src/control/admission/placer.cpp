@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "base/side_by_side.h"
 #include "census/fit_to_map.h"
 #include "census/imported_map.h"
 #include "census/region_job.h"
@@ -124,13 +125,22 @@ Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record,
 Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reserve& reserve) {
   const Resolved& resolved = placing.resolved;
   std::vector<PlacedMap> placed;
-  const auto facts_of = [this](const std::string& folder) {
-    return maps_.get(folder, [&] { return read_facts(store_, folder); });
+  std::atomic<size_t> manifests_read = 0;
+  const auto facts_of = [&](const std::string& folder) {
+    return maps_.get(folder, [&] {
+      ++manifests_read;
+      return read_facts(store_, folder);
+    });
   };
   TRY_ASSIGN(const auto tail, place_changes_of(placing, store_, facts_of, reserve));
   for (const auto& map : resolved.maps) {
     TRY_ASSIGN(placed.emplace_back().facts, facts_of(map.record.folder));
     placed.back().request_tail = tail;
+    // After one miss, the other manifests are likely to be missing too.
+    if (manifests_read == 0 || store_.puts_at_once() == 1 || !store_.is_remote()) continue;
+    const auto rest = std::span(resolved.maps).subspan(placed.size());
+    side_by_side(rest.size(), [&](size_t i) { std::ignore = facts_of(rest[i].record.folder); });
+    manifests_read = 0;
   }
   if (!placing.has_polygons()) return placed;
 

@@ -44,19 +44,16 @@ TEST(EvenShards, APlaceHasTheSameHomeInEveryYearWhichNeedsNoManifest) {
 }
 
 TEST(EvenShards, PoolsGetAboutEqualWorkThoughHalfOfTheMapIsSea) {
-  for (uint32_t n : {2, 4, 8, 16, 32, 64})
-    for (bool by_cost : {false, true}) {  // X
-      const PlanSettings settings{.pools = n, .fan_in = 1000, .cuts_by_cost = by_cost};
-      const WorkArea area = census_work_area(island(0), country, settings);
-      const Plan plan(area, settings);
-      std::vector<double> costs(settings.pools);
-      for (const Part& leaf : plan.parts_of(plan.root())) costs[leaf.pool] += leaf.cost;
-      const double mean = std::reduce(costs.begin(), costs.end()) / settings.pools;
-      fmt::print("{} {} {} {}\n", n, by_cost, std::ranges::max(costs) / mean,
-                 plan.parts_of(plan.root()).size());
-      if (n != 8) continue;  // X
-      EXPECT_LT(std::ranges::max(costs), 1.25 * mean);
-    }  // X
+  const PlanSettings settings{.pools = 8, .fan_in = 1000};
+  const WorkArea area = census_work_area(island(0), country, settings);
+  const Plan plan(area, settings);
+  std::vector<double> costs(settings.pools);
+  for (const Part& leaf : plan.parts_of(plan.root())) {
+    costs[leaf.pool] += leaf.cost;
+    const auto holds_it = [&](const Rect& shard) { return shard.contains(leaf.branch.rect); };
+    ASSERT_EQ(std::ranges::count_if(plan.shards_of(leaf.pool), holds_it), 1);
+  }
+  EXPECT_LT(std::ranges::max(costs), 1.25 * std::reduce(costs.begin(), costs.end()) / 8);
 }
 
 // No cell is written: the import is told that its leaves found packs of very different costs.
