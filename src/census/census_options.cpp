@@ -7,6 +7,7 @@
 #include "census/class_options.h"
 #include "census/edit_options.h"
 #include "census/picked_regions.h"
+#include "census/region_job.h"
 #include "grid/known_legends.h"
 #include "label/cores.h"
 #include "metrics/catalogue.h"
@@ -81,6 +82,7 @@ std::vector<Option> place_options() {
        .help = R"(The field that names a region; by default "name".)",
        .store = [](const Json& v, Job& job) { job.region_field = v; }},
       region_option(),
+      invalid_option(),
       {.name = "radii",
        .type = lengths(),
        .help = "Takes points in place of polygons, and makes a region of the cells within each of "
