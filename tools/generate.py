@@ -31,6 +31,7 @@ TYPES = {
     "region_names": ("str | int | Iterable[str | int]", "string | string[]"),
     "bbox": ("Iterable[float]", "[number, number, number, number]"),
     "shapes": ("GeoDataFrame | Mapping[str, Any] | FilePath", "object | string"),
+    "class_or_word": ("int | str", "number | string"),
     "point": ("Iterable[float]", "[number, number]"),
     "regions": ("GeoDataFrame | FilePath", "RegionFile | string"),
 }

@@ -41,6 +41,7 @@ def as_geojson(option: str, shapes: Any) -> Any:
         return json.loads(call_program(["shapes", f"--as={option}", "--", os.fspath(shapes)], False))
     if isinstance(shapes, Mapping):
         return dict(shapes)
+    rows: list[dict[str, Any]]
     if hasattr(shapes, "wkb"):
         geometries, rows, crs = [shapes], [{}], None
     elif hasattr(shapes, "geometry") and hasattr(shapes, "crs"):
@@ -54,7 +55,7 @@ def as_geojson(option: str, shapes: Any) -> Any:
         "type": "FeatureCollection",
         "crs": {"type": "name", "properties": {"name": "map" if crs is None else crs.to_wkt()}},
         "features": [
-            {"type": "Feature", "properties": row, "geometry": _geometry(each)} for row, each in zip(rows, geometries)
+            {"type": "Feature", "properties": rows[i], "geometry": _geometry(each)} for i, each in enumerate(geometries)
         ],
     }
 

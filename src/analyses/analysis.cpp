@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/check.h"
+#include "census/edit_options.h"
 #include "census/fit_to_map.h"
 #include "census/legend_rules.h"
 #include "raster/crs/same_crs.h"
@@ -68,6 +69,10 @@ Result<Job> read_job(Json request) {
   TRY_ASSIGN(Job job, job_from_json(request, analysis->options));
   if (analysis->name == census_kind) return job;
   TRY(check_no_background(job, fmt::format("A {} job", analysis->name)));
+  if (sieve_of(job).value_or(Sieve()).fill.value_or(background_code) == background_code) {
+    return fail(Problem::bad_input, "In a {} job, --mmu-fill must be nodata or a class.",
+                analysis->name);
+  }
   job.request["kind"] = analysis->name;
   return job;
 }

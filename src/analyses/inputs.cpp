@@ -1,6 +1,7 @@
 #include "analyses/inputs.h"
 
 #include "analyses/analysis.h"
+#include "analyses/whole/chosen_rows.h"
 #include "table/row_order.h"
 
 namespace patchcensus {
@@ -32,6 +33,15 @@ Result<> Inputs::complete_output(const std::string& name, OutputParts& parts,
 
 Result<> Inputs::complete_tables(OutputParts& parts, Outcome& outcome) const {
   if (has_listed_patches) return {};
+  for (const char* name : {patches_output, polygons_output}) {
+    if (!outputs.contains(name) || !ChosenRows::are_needed(job)) continue;
+    Outputs table(outputs);
+    ChosenRows rows(*this, name, table);
+    TRY(rows.take_over(parts));
+    TRY(rows.write_all());
+    table.add(std::move(parts));
+    TRY_ASSIGN(parts, table.finish());
+  }
   for (const char* name : {patches_output, polygons_output, links_output}) {
     TRY(complete_output(name, parts, outcome));
   }
@@ -49,7 +59,13 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
     return;
   }
   const MapInfo& map = inputs.map->info();
-  if (outputs_.wants(patches_output)) {
+  const auto chosen_for = [&](const char* name) -> ChosenRows* {
+    if (!outputs_.wants(name) || !ChosenRows::are_needed(inputs.job)) return nullptr;
+    return chosen_.emplace_back(std::make_unique<ChosenRows>(inputs, name, outputs_)).get();
+  };
+  if (ChosenRows* rows = chosen_for(patches_output)) {
+    hooks_.patches = [rows](auto& region, auto patches) { return rows->add(region, patches, {}); };
+  } else if (outputs_.wants(patches_output)) {
     const TableForm form = inputs.job.table_form(map);
     rows_.emplace(form,
                   [this, is_parquet = !inputs.outputs.at(patches_output).rows,
@@ -63,7 +79,9 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
   const auto into = [this](const char* name) {
     return [this, name](const TableBatch& batch) { return outputs_.write(name, batch); };
   };
-  if (outputs_.wants(polygons_output)) {
+  if (ChosenRows* rows = chosen_for(polygons_output)) {
+    hooks_.outlines = std::bind_front(&ChosenRows::add, rows);
+  } else if (outputs_.wants(polygons_output)) {
     polygons_.emplace(inputs.job.polygons_form(map), into(polygons_output));
     hooks_.outlines = [this](auto& region, auto patches, auto outlines) {
       return polygons_->add(patches, outlines, region);
@@ -75,7 +93,24 @@ TaskOutput::TaskOutput(const Inputs& inputs, LeafWatch& watch)
   }
 }
 
+TaskOutput::~TaskOutput() = default;
+
+void TaskOutput::note_open(std::span<const Patch> patches) {
+  for (const auto& rows : chosen_) rows->note_open(patches);
+}
+
+void TaskOutput::add(OutputParts parts) {
+  for (const auto& rows : chosen_) {
+    if (taken_over_) taken_over_ = rows->take_over(parts);
+  }
+  outputs_.add(std::move(parts));
+}
+
 Result<OutputParts> TaskOutput::finish() {
+  TRY(taken_over_);
+  OutputParts held;
+  for (const auto& rows : chosen_) TRY(rows->finish(held));
+  outputs_.add(std::move(held));
   if (rows_) TRY(rows_->flush());
   if (polygons_) TRY(polygons_->flush());
   if (links_) TRY(links_->flush());

@@ -8,6 +8,10 @@
 
 namespace patchcensus {
 
+class ChosenRows;
+struct FurtherEdit;
+struct Shapes;
+
 // Results that the caller takes as they come, from many threads at once, in place of the store.
 struct Sinks {
   decltype(RegionHooks::patches) patches;
@@ -32,6 +36,14 @@ struct Inputs {
   std::vector<std::shared_ptr<const CellSource>> further_maps;
 
   std::vector<Region> polygons;  // For `verify` alone: the regions, in the map's coordinates.
+
+  // For `rank`: the map with one more edit.
+  std::function<Result<std::shared_ptr<const CellSource>>(const FurtherEdit&)> edited_further;
+
+  // The points of `at`. Earlier passes find the other two (whole/whole_patches.h).
+  std::shared_ptr<const Shapes> points;
+  std::vector<Place> patch_of_point;
+  std::function<Result<Patch>(Place cell)> whole_patch_at;
 
   std::shared_ptr<Store> store;
   std::string folder;   // In the store.
@@ -81,11 +93,15 @@ class TaskOutput {
   TaskOutput(const Inputs& inputs, LeafWatch& watch);
   TaskOutput(const TaskOutput&) = delete;
   TaskOutput& operator=(const TaskOutput&) = delete;
+  ~TaskOutput();
 
   [[nodiscard]] const RegionHooks& hooks() const { return hooks_; }
 
+  // Says which patches of a region this task leaves for another to close.
+  void note_open(std::span<const Patch> patches);
+
   // As in Outputs.
-  void add(OutputParts parts) { outputs_.add(std::move(parts)); }
+  void add(OutputParts parts);
   [[nodiscard]] Result<OutputParts> finish();
 
  private:
@@ -93,6 +109,8 @@ class TaskOutput {
   std::optional<PatchRows> rows_;
   std::optional<PatchRows> polygons_;
   std::optional<LinkRows> links_;
+  std::vector<std::unique_ptr<ChosenRows>> chosen_;
+  Result<> taken_over_;  // The first failure of add().
   RegionHooks hooks_;
 };
 

@@ -6,6 +6,7 @@
 #include "census/absent_classes.h"
 #include "census/edit_options.h"
 #include "census/measured_map.h"
+#include "edits/plain_sieve.h"
 #include "raster/vector/plain_edits.h"
 
 namespace patchcensus {
@@ -29,13 +30,34 @@ struct Watched {
   }
 };
 
+using SharedSource = std::shared_ptr<const CellSource>;
+
+// The cells change in this order: edits, the mask, the reclass, barriers, the minimum mapping unit.
 // Of two dates, the edits change the later one.
-Result<> wrap_with(const OpenChanges& changes, const Job& job, Maps& maps) {
+Result<> change_cells(const OpenChanges& changes, bool is_for_verify, Maps& maps, Inputs& inputs) {
+  const auto edit = [changes, is_for_verify, to_come = inputs.job.reclass,
+                     applied = inputs.job.reclass_on_reading](
+                        const SharedSource& map, bool takes_edits,
+                        const FurtherEdit& further) -> Result<SharedSource> {
+    const EditTerms terms{to_come, applied, takes_edits, changes.mask, changes.mask_rule, further};
+    return is_for_verify ? plainly_edited(map, changes.plain, terms)
+                         : edited(map, changes.indexed, terms);
+  };
+  inputs.edited_further = std::bind_front(edit, maps.back(), true);
+  if (inputs.job.request.contains("at")) inputs.points = {changes.indexed, &changes.indexed->at};
   for (auto& map : maps) {
-    const EditTerms terms{job.reclass, job.reclass_on_reading, &map == &maps.back(), changes.mask,
-                          changes.mask_rule};
-    TRY_ASSIGN(map, changes.plain ? plainly_edited(map, changes.plain, terms)
-                                  : edited(map, changes.indexed, terms));
+    TRY_ASSIGN(map, edit(map, &map == &maps.back(), {}));
+  }
+  return {};
+}
+
+// Neighbours take a pass of their own, so a census sieves by them later (whole/whole_patches.h).
+Result<> sieve_all(Sieve sieve, bool is_for_verify, Maps& maps, Job& job) {
+  sieve.reclass = job.reclass;
+  if (!job.reclass.empty()) job.reclass_on_reading = std::exchange(job.reclass, {});
+  if (!sieve.fill && !is_for_verify) sieve = {.reclass = sieve.reclass};
+  for (auto& map : maps) {
+    TRY_ASSIGN(map, is_for_verify ? plainly_sieved(*map, sieve) : sieved(map, sieve));
   }
   return {};
 }
@@ -43,7 +65,7 @@ Result<> wrap_with(const OpenChanges& changes, const Job& job, Maps& maps) {
 }  // namespace
 
 Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
-                           const ChangesFor& changes_for) {
+                           const ChangesFor& changes_for, bool is_for_verify) {
   std::vector<MapInfo> infos;
   for (const auto& map : maps) infos.push_back(map->info());
   TRY(fit_job(job, infos));
@@ -54,13 +76,19 @@ Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
   for (const auto& map : watched->maps) {
     seen.emplace_back(watched, &watched->watchers.emplace_back(*map, watched->job).source());
   }
-  if (needs_placing(job.request)) {
-    TRY_ASSIGN(const OpenChanges changes, changes_for(job, seen.front()->info()));
-    TRY(wrap_with(changes, job, seen));
+  Inputs inputs{.job = std::move(job)};
+  if (needs_placing(inputs.job.request)) {
+    TRY_ASSIGN(const OpenChanges changes, changes_for(inputs.job, seen.front()->info()));
+    TRY(change_cells(changes, is_for_verify, seen, inputs));
     watched->of_edits = changes.indexed->classes;
+  } else if (inputs.job.request.contains("to_class")) {
+    const OpenChanges none{std::make_shared<IndexedChanges>(), std::make_shared<PlacedChanges>()};
+    TRY(change_cells(none, is_for_verify, seen, inputs));
   }
-  Inputs inputs{
-      .job = std::move(job), .map = seen.front(), .further_maps = {seen.begin() + 1, seen.end()}};
+  if (const auto sieve = sieve_of(inputs.job))
+    TRY(sieve_all(*sieve, is_for_verify, seen, inputs.job));
+  inputs.map = seen.front();
+  inputs.further_maps = {seen.begin() + 1, seen.end()};
   if (inputs.job.has_regions()) {
     TRY_ASSIGN(inputs.regions, regions_for(inputs.job, *inputs.map));
   }

@@ -18,7 +18,7 @@ using RegionsFor =
 // A job's edits, barriers and mask, on the grid of its maps.
 struct OpenChanges {
   std::shared_ptr<const IndexedChanges> indexed;
-  std::shared_ptr<const PlacedChanges> plain;  // If set, these are drawn as `verify` does it.
+  std::shared_ptr<const PlacedChanges> plain;  // For `verify` alone.
   std::shared_ptr<const CellSource> mask;      // These two are as in EditTerms.
   Reclass mask_rule;
 };
@@ -28,6 +28,7 @@ using ChangesFor = std::function<Result<OpenChanges>(const Job& job, const MapIn
 
 // Fills in the job, the maps, the regions and the absent classes. The rest is the executor's.
 [[nodiscard]] Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
-                                         const ChangesFor& changes_for = {});
+                                         const ChangesFor& changes_for = {},
+                                         bool is_for_verify = false);
 
 }  // namespace patchcensus

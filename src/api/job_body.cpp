@@ -23,7 +23,8 @@ void parse_and_use(const UseJob& use, Call call, std::string text) {
   std::string rest = "{";
   for (auto member = whole->begin(); member != whole->end(); ++member) {
     if (regions.empty() && (*member).is_object() &&
-        (member.key().string() == "regions" || member.key().string() == "points")) {
+        (member.key().string() == "regions" || member.key().string() == "points" ||
+         member.key().string() == "candidates")) {
       regions = (*member).text();
     } else if (const std::string key = member.key().string();
                (*member).is_object() && shape_use_named(key)) {
@@ -31,7 +32,8 @@ void parse_and_use(const UseJob& use, Call call, std::string text) {
       rest += fmt::format(R"({}"{}":{{"sha256":"{}"}})", rest.size() > 1 ? "," : "", key,
                           sha256_of(*shapes[key]));
     } else if (rest.size() <= max_json_bytes) {
-      rest += fmt::format("{}{}:{}", rest.size() > 1 ? "," : "", member.key().text(),
+      rest += fmt::format("{}{}:{}", rest.size() > 1 ? "," : "",
+                          key == "candidates" ? R"("regions")" : member.key().text(),
                           (*member).text().substr(0, max_json_bytes));
     }
   }
@@ -57,7 +59,7 @@ bool may_hold_geojson(std::string_view body) {
   const auto names = [&](const char* key) {
     return body.find(fmt::format("\"{}\"", key)) != body.npos;
   };
-  return names("regions") || names("points") ||
+  return names("regions") || names("points") || names("candidates") ||
          std::ranges::any_of(all_shape_uses, [&](ShapeUse use) { return names(name_of(use)); });
 }
 

@@ -62,6 +62,12 @@ std::vector<Option> place_options() {
                               return must_be(v.is_string() && v != "",
                                              "GeoJSON, or the name of a set of regions");
                             }};
+  OptionType origin{"point", "X,Y", bounding_box().schema, nullptr, bounding_box().from_text};
+  origin.schema.update({{"minItems", 2}, {"maxItems", 2}});
+  origin.check = [](const Json& v) {
+    return must_be(v.is_array() && v.size() == 2 && v[0].is_number() && v[1].is_number(),
+                   "X,Y: two numbers");
+  };
   return {
       {.name = "window",
        .type = rectangle(),
@@ -93,6 +99,10 @@ std::vector<Option> place_options() {
        .type = distance(),
        .help = "Square regions with this side, in cells or with a unit: 500, 300m, 5km.",
        .store = [](const Json& v, Job& job) { job.grid = distance_from(v); }},
+      {.name = "grid_origin",
+       .type = origin,
+       .help = "A point that the grid's lines pass through, in the map's own coordinates. On a "
+               "projected map, a side in metres is then not rounded to cells."},
   };
 }
 
@@ -206,6 +216,7 @@ std::vector<Option> output_options() {
     measure_names.push_back(kind.name);
     if (kind.is_one_number()) labels.emplace_back(kind.name);
   }
+  measure_names.emplace_back(whole_area_metric);
   labels.insert(labels.end(), {true, false});
   return {
       // Gives a row for each patch. Off because the table takes time and about 4 bytes a patch;
@@ -276,8 +287,8 @@ std::vector<Option> output_options() {
 const std::vector<Option>& census_options() {
   static const std::vector<Option> all = [] {
     std::vector<Option> options = class_options();
-    for (const auto more :
-         {edit_options, place_options, metric_options, method_options, output_options}) {
+    for (const auto more : {edit_options, place_options, metric_options, method_options,
+                            output_options, row_options}) {
       std::ranges::move(more(), std::back_inserter(options));
     }
     return options;
@@ -317,7 +328,8 @@ Json as_run(const Job& job) {
   if (!job.metrics.empty()) json["metrics"] = job.metrics;
   json.erase("medians");
   if (job.edge_depth > 0 && job.edge_depth_m == 0) json["edge_depth"] = job.edge_depth;
-  if (job.grid && job.grid->cells > 0) json["grid"] = job.grid->cells;
+  if (job.grid && job.grid->cells > 0 && !json.contains("grid_origin"))
+    json["grid"] = job.grid->cells;
   if (const auto& w = job.window) json["window"] = {w->col, w->row, w->cols, w->rows};
   json.erase("bbox");
   return json;

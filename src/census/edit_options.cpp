@@ -51,6 +51,43 @@ OptionType width() {
   return type;
 }
 
+std::optional<Sieve> read_unit(const Json& value) {
+  const std::string text = value.is_string() ? in_lower_case(value.get<std::string>()) : "";
+  for (const auto& [unit, hectares] :
+       {std::pair<std::string_view, double>{"ha", 1}, {"km2", 100}, {"m2", 1e-4}, {"cells", 0}}) {
+    if (!text.ends_with(unit)) continue;
+    const auto number = trimmed(std::string_view(text).substr(0, text.size() - unit.size()));
+    const Sieve sieve{hectares * parse_number<double>(number).value_or(0),
+                      hectares > 0 ? 0 : parse_number<uint64_t>(number).value_or(0)};
+    if ((sieve.unit_ha > 0 && std::isfinite(sieve.unit_ha)) || sieve.unit_cells > 0) return sieve;
+  }
+  return std::nullopt;
+}
+
+OptionType mapping_unit() {
+  OptionType type = any_text("AREA");
+  type.check = [](const Json& value) {
+    return must_be(read_unit(value).has_value(),
+                   "an area with a unit, such as 0.5ha, 900m2, 1km2 or 6cells");
+  };
+  return type;
+}
+
+std::optional<Code> fill_named(const Json& value) {
+  return parse_new_code(value.is_string() ? value.get<std::string>() : value.dump());
+}
+
+OptionType fill_of_unit() {
+  OptionType type = any_text("nodata|background|CLASS|neighbour");
+  type.name = "class_or_word";
+  type.schema = {{"type", {"integer", "string"}}};
+  type.check = [](const Json& value) {
+    return must_be(fill_named(value) || value == "neighbour" || value == "neighbor",
+                   "nodata, background, a class or neighbour");
+  };
+  return type;
+}
+
 }  // namespace
 
 std::vector<Option> edit_options() {
@@ -71,11 +108,30 @@ std::vector<Option> edit_options() {
       {.name = "barrier_width",
        .type = width(),
        .help = "The whole width of the barriers' lines, such as 20m."},
+      {.name = "mmu",
+       .type = mapping_unit(),
+       .help = "A minimum mapping unit, such as 0.5ha or 6cells. The map's smaller patches are "
+               "replaced before anything is counted."},
+      {.name = "mmu_fill",
+       .type = fill_of_unit(),
+       .help = "What replaces them: nodata, which is the default, background, a class after the "
+               "reclass, or in a census their largest neighbour."},
   };
 }
 
+std::vector<Option> row_options() {
+  return {{.name = "largest",
+           .type = whole_number(1, 1'000'000),
+           .help = "Keeps only so many of the largest patches of each class, and of each region, "
+                   "in the tables."},
+          {.name = "at",
+           .type = shapes(),
+           .help = "Points. The patch table then has a row for each, with its name and the whole "
+                   "patch beneath it."}};
+}
+
 bool needs_placing(const Json& request) {
-  return std::ranges::any_of(std::array{"edits", "mask", "barriers"}, [&](const char* name) {
+  return std::ranges::any_of(std::array{"edits", "mask", "barriers", "at"}, [&](const char* name) {
     return request.contains(name) && !request[name].is_null();
   });
 }
@@ -90,9 +146,61 @@ std::optional<MaskChoice> mask_of(const Job& job) {
   return read_mask(job.request["mask"]).value();
 }
 
+std::optional<Sieve> sieve_of(const Job& job) {
+  auto sieve = job.request.contains("mmu") ? read_unit(job.request["mmu"]) : std::nullopt;
+  if (!sieve) return sieve;
+  sieve->rule = job.connectivity;
+  sieve->fill = fill_named(job.request.value("mmu_fill", Json("nodata")));
+  return sieve;
+}
+
+bool wants_whole_areas(const Job& job) {
+  const auto names = job.request.find("patch_metrics");
+  return names != job.request.end() &&
+         std::count(names->begin(), names->end(), whole_area_metric) > 0;
+}
+
+Result<> check_areas_asked_for(const Job& job, const MapInfo& map) {
+  const Sieve sieve = sieve_of(job).value_or(Sieve());
+  if (sieve.unit_ha > 0 || wants_whole_areas(job)) {
+    const char* const what =
+        sieve.unit_ha > 0 ? "an --mmu that is not in cells" : whole_area_metric;
+    if (!map.cell.gives_metres()) {
+      return fail(Problem::bad_input, "This map's cells cannot be measured, so it cannot have {}.",
+                  what);
+    }
+    TRY(check_unspoiled({.areas = true}, what, map));
+  }
+  if (!job.request.contains("mmu")) return {};
+  const Uint128 of_one = map.ground ? map.ground->area(map.shape.rows / 2) : 0;
+  if (!sieve.is_small({.area_cells = max_unit_cells, .ground_area = of_one * max_unit_cells},
+                      map.cell))
+    return {};
+  return fail(Problem::bad_input,
+              "A minimum mapping unit may have {} cells at most; choose a smaller one.",
+              max_unit_cells);
+}
+
 Result<> check_edit_options(const Job& job) {
-  if (!job.request.contains("barrier_width") || job.request.contains("barriers")) return {};
-  return fail(Problem::bad_input, "--barrier-width needs lines; name them with --barriers.");
+  const auto has = [&](const char* option) { return job.request.contains(option); };
+  for (const auto& [option, needed] : {std::pair("barrier_width", "barriers"),
+                                       {"mmu_fill", "mmu"},
+                                       {"grid_origin", "grid"},
+                                       {"at", "patches"},
+                                       {"largest", has("polygons") ? "polygons" : "patches"}}) {
+    if (!has(option) || has(needed)) continue;
+    return fail(Problem::bad_input, "{} needs {}; add that, or leave it out.", flag_named(option),
+                flag_named(needed));
+  }
+  for (const auto& [one, other] :
+       {std::pair("largest", "links"), {"at", "links"}, {"at", "largest"}, {"at", "geoparquet"}}) {
+    if (!has(one) || !has(other)) continue;
+    return fail(Problem::bad_input, "A job has either {} or {}; leave one of them out.",
+                flag_named(one), flag_named(other));
+  }
+  if (!has("at") || !job.has_regions()) return {};
+  return fail(Problem::bad_input,
+              "--at gives whole patches, which no region cuts; leave the regions out.");
 }
 
 Result<> check_changes(const GivenChanges& given, const MapInfo& map) {

@@ -3,12 +3,16 @@
 
 #include "census/job.h"
 #include "edits/changes.h"
+#include "edits/sieve.h"
 
 namespace patchcensus {
 
 [[nodiscard]] std::vector<Option> edit_options();
 
-// Whether it has edits, barriers or a mask.
+// Those that choose the rows of a table by whole patches: at and largest.
+[[nodiscard]] std::vector<Option> row_options();
+
+// Whether it has edits, barriers, a mask or the points of `at`.
 [[nodiscard]] bool needs_placing(const Json& request);
 
 [[nodiscard]] double barrier_width_of(const Job& job);  // In metres.
@@ -20,6 +24,15 @@ struct MaskChoice {
 
 // Nothing if the job has no mask.
 [[nodiscard]] std::optional<MaskChoice> mask_of(const Job& job);
+
+// Nothing without a minimum mapping unit. It lacks the reclass.
+[[nodiscard]] std::optional<Sieve> sieve_of(const Job& job);
+
+inline constexpr const char* whole_area_metric = "whole_area";
+[[nodiscard]] bool wants_whole_areas(const Job& job);
+
+// Refuses an area that makes no sense on this map.
+[[nodiscard]] Result<> check_areas_asked_for(const Job& job, const MapInfo& map);
 
 // Refuses options that make no sense together.
 [[nodiscard]] Result<> check_edit_options(const Job& job);

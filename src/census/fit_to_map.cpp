@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "census/measured_map.h"
+#include "census/square_grid.h"
 #include "grid/projection_period.h"
 #include "label/cores.h"
 #include "metrics/ruler.h"
@@ -193,7 +194,9 @@ Result<> fit_to_map(Job& job, MapInfo& map) {
                 map.ground ? ", or a --bbox that keeps further from the poles" : "");
   }
   if (job.grid) {
+    const size_t warnings = job.warnings.size();
     TRY_ASSIGN(const int64_t side, cells_along(*job.grid, "grid", job, map));
+    if (has_exact_side(job, map)) job.warnings.resize(warnings);  // It is not rounded.
     job.grid = Distance{.cells = side};
   }
   return {};

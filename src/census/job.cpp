@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "census/edit_options.h"
 #include "census/measured_map.h"
 #include "census/region_job.h"
 #include "metrics/catalogue.h"
@@ -129,6 +130,7 @@ Result<> check_window(const Job& job, const MapInfo& map) {
 Result<> check_job(const Job& job, const MapInfo& map) {
   TRY(check_window(job, map));
   TRY(check_nothing_spoiled(job, map));
+  TRY(check_areas_asked_for(job, map));
   if (job.filter.min_area_ha > 0 && !map.cell.gives_metres()) {
     return fail(Problem::bad_input,
                 "This map's cells cannot be measured, so its patches have no area in hectares; use "

@@ -35,41 +35,35 @@ Result<> check_result_size(const Job& job, size_t regions) {
 
 }  // namespace
 
-Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map) {
-  const int64_t side = job.grid->cells;
-  CHECK(side > 0, "the job has not been fitted to its map");
+Result<RegionSet> grid_of(const Job& job, const MapInfo& map, const std::optional<Rect>& part) {
+  TRY_ASSIGN(const SquareGrid grid, square_grid(job, map));
   const Rect window = job.window.value_or(map.rect());
-  const auto squares =
-      static_cast<size_t>(divide_up(window.cols, side) * divide_up(window.rows, side));
-  if (squares > max_regions) {
-    // A window is no remedy, since it would cut the whole patches that mesh_cbc measures.
-    return fail(Problem::bad_input,
-                "That grid has {} squares, and a job may have {} regions; make them larger, or "
-                "give them as polygons to several jobs, with --regions.",
-                squares, max_regions);
-  }
-  TRY(check_result_size(job, squares));
-  return side;
-}
-
-Result<RegionSet> grid_of(const Job& job, const MapInfo& map) {
-  TRY_ASSIGN(const int64_t side, grid_side_cells(job, map));
-  return RegionSet::grid(side, job.window.value_or(map.rect()));
+  return RegionSet::grid(grid.cols, grid.rows, intersect(part.value_or(window), window));
 }
 
 Json describe_grid(const Job& job, const MapInfo& map) {
   const Rect w = job.window.value_or(map.rect());
-  return {{"side_cells", grid_side_cells(job, map).value()},
-          {"window", {w.col, w.row, w.cols, w.rows}}};
+  Json json{{"side_cells", job.grid.value().cells}, {"window", {w.col, w.row, w.cols, w.rows}}};
+  if (!job.request.contains("grid_origin")) return json;
+  const SquareGrid grid = square_grid(job, map).value();
+  json.update({{"cols", grid.cols}, {"rows", grid.rows}, {"transform", grid.transform}});
+  return json;
 }
 
 Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map) {
-  TRY_ASSIGN(const RegionSet grid, grid_of(job, map));
+  TRY_ASSIGN(const SquareGrid lines, square_grid(job, map));
+  return squares_on_the_map(lines, map.transform);
+}
+
+std::vector<Region> squares_on_the_map(const SquareGrid& lines, const Geotransform& transform) {
+  const auto& [cols, rows, of_squares] = lines;
+  const RegionSet grid =
+      RegionSet::grid(cols, rows, {cols[0], rows[0], cols.back() - cols[0], rows.back() - rows[0]});
   std::vector<Region> squares = grid.regions();
   for (const PlacedPolygon& placed_polygon : grid.placed_polygons()) {
     squares[placed_polygon.region].polygons = {Polygon{box_of(placed_polygon.box).outline()}};
   }
-  transform_regions(map.transform, squares);
+  transform_regions(transform, squares);
   return squares;
 }
 
@@ -108,8 +102,9 @@ Result<> check_region_options(const Job& job, const MapInfo& map) {
     return fail(Problem::bad_input,
                 "Regions may overlap, so they have no labelled map; make one with a --window.");
   }
-  if (job.grid) TRY(grid_side_cells(job, map));
-  return {};
+  if (!job.grid) return {};
+  TRY_ASSIGN(const SquareGrid grid, square_grid(job, map));
+  return check_result_size(job, grid.squares());
 }
 
 Result<> check_regions(const RegionSet& set, const Job& job, const MapInfo& map) {

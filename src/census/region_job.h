@@ -2,19 +2,22 @@
 #pragma once
 
 #include "census/job.h"
+#include "census/square_grid.h"
 #include "regions/region_set.h"
 
 namespace patchcensus {
 
 // Fails unless that makes few enough squares. Requires: the job has a grid, and fit_to_map has run.
-[[nodiscard]] Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map);
-[[nodiscard]] Result<RegionSet> grid_of(const Job& job, const MapInfo& map);
+[[nodiscard]] Result<RegionSet> grid_of(const Job& job, const MapInfo& map,
+                                        const std::optional<Rect>& part = {});
 
-// As a result's `run.grid` has it. Requires: grid_side_cells succeeds.
+// As a result's `run.grid` has it. Requires: grid_of succeeds.
 [[nodiscard]] Json describe_grid(const Job& job, const MapInfo& map);
 
 // The grid's squares in the map's own coordinates.
 [[nodiscard]] Result<std::vector<Region>> grid_on_the_map(const Job& job, const MapInfo& map);
+[[nodiscard]] std::vector<Region> squares_on_the_map(const SquareGrid& lines,
+                                                     const Geotransform& transform);
 
 // The job's polygons, or the discs round its points, in the map's own coordinates.
 [[nodiscard]] Result<std::vector<Region>> regions_on_the_map(RegionLayer layer, const Job& job,

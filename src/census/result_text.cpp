@@ -8,6 +8,7 @@ namespace patchcensus {
 namespace {
 
 constexpr std::string_view regions_key = "\"regions\":";
+constexpr std::string_view candidates_key = "\"candidates\":";  // In its place, for `rank`.
 constexpr std::string_view list_opening = "[\n";
 constexpr std::string_view list_closing = "\n]";
 
@@ -18,10 +19,11 @@ ResultLayout::ResultLayout(std::string document, size_t entries) {
     ending_ = std::move(document);
     return;
   }
+  const bool ranks = document.find(R"("baseline":{"digest")") != std::string::npos;
   Json json =
       document.starts_with(R"({"layers":[)") ? Json::parse(document, nullptr, false) : Json();
   if (!json.is_object()) {
-    openings_[0] = fmt::format("{{{}{}", regions_key, list_opening);
+    openings_[0] = fmt::format("{{{}{}", ranks ? candidates_key : regions_key, list_opening);
     ending_ = fmt::format("{},{}", list_closing, std::string_view(document).substr(1));
     return;
   }
@@ -30,7 +32,8 @@ ResultLayout::ResultLayout(std::string document, size_t entries) {
   for (const Json& layer : json["layers"]) {
     std::string_view separator = first == 0 ? "{" : ",{";
     for (const auto& [key, value] : layer.items()) {
-      ending_ += fmt::format("{}{}:", std::exchange(separator, ","), on_one_line(key));
+      ending_ += fmt::format("{}{}:", std::exchange(separator, ","),
+                             on_one_line(ranks && key == "regions" ? "candidates" : key));
       if (key != "regions" || !value.is_number_unsigned()) {
         ending_ += on_one_line(value);
         continue;
@@ -65,7 +68,9 @@ std::string with_entries(std::string document, std::span<const std::string> regi
 }
 
 Result<ResultDocument> parse_result(std::string_view text) {
-  const std::string opening = fmt::format("{}{}", regions_key, list_opening);
+  const bool ranks = text.substr(0, text.find(list_opening)).ends_with(candidates_key);
+  const std::string opening =
+      fmt::format("{}{}", ranks ? candidates_key : regions_key, list_opening);
   ResultDocument result;
   std::string document;
   for (size_t start = 0; (start = text.find(opening)) != text.npos;) {

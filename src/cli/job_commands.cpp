@@ -1,4 +1,5 @@
 // patchcensus query, submit, status, result, cancel and jobs.
+#include "census/region_job.h"
 #include "cli/given_changes.h"
 #include "cli/job_options.h"
 #include "cli/output_files.h"
@@ -89,21 +90,16 @@ Result<Prepared> prepare(const Options& options) {
   return prepared;
 }
 
-// From the result alone, since the map's name may stand for another map by now.
-Result<GivenRegions> squares_of(const RegionOptions& regions, const Json& run) {
-  TRY_ASSIGN(Job job, read_job(run.at("job")));
-  const Json& window = run.at("grid").at("window");
-  job.window = Rect{window.at(0), window.at(1), window.at(2), window.at(3)};
-  return regions.load(job, {.transform = run.at("map").at("transform")}, {});
-}
-
 // `package` is what RegionOptions::stage gave.
 Result<> deliver(const ResultDocument& result, const Options& options, Prepared& prepared,
                  Publication& publication, const StagedOutput* package) {
   if (package && prepared.job.grid) {
-    TRY_ASSIGN(prepared.given, squares_of(options.job.regions, result.json.at("run")));
+    // From the result alone, since the map's name may stand for another map by now.
+    const Json& run = result.json.at("run");
+    prepared.given.layer.regions =
+        squares_on_the_map(square_grid_in(run), run.at("map").at("transform"));
   }
-  if (package) TRY(RegionOptions::save(*package, std::move(prepared.given), result));
+  if (package) TRY(options.job.regions.save(*package, std::move(prepared.given), result));
   TRY(publication.publish());
   return print_after_outputs(result, options.format, options.job.output_paths());
 }

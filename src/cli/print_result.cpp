@@ -9,6 +9,7 @@
 #include "census/class_rows.h"
 #include "census/layers.h"
 #include "cli/change_tables.h"
+#include "cli/ranking_table.h"
 #include "cli/result_tables.h"
 #include "metrics/wording.h"
 
@@ -218,6 +219,7 @@ Result<> print_regions(const ResultDocument& result, const std::string& format) 
     return print_to_stdout(transitions_by_region(result, format == "csv"));
   }
   if (format == "table") {
+    if (result.json.contains("baseline")) return print_to_stdout(ranking_table(result, value_text));
     return print_to_stdout(is_of_a_census(result.json) ? as_table_of_regions(result)
                                                        : as_table_of_landscapes(result));
   }

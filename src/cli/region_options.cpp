@@ -1,5 +1,6 @@
 #include "cli/region_options.h"
 
+#include "census/grid_raster.h"
 #include "census/picked_regions.h"
 #include "census/region_job.h"
 #include "census/region_package.h"
@@ -11,7 +12,7 @@ void RegionOptions::add_to(CLI::App& command, bool on_a_cluster) {
   const auto add = [&](const char* name, auto& target, const char* type, const char* help) {
     return command.add_option(name, target, help)->type_name(type)->group("The job");
   };
-  auto* file = add("--regions,--points", path_, "FILE",
+  auto* file = add("--regions,--points,--candidates", path_, "FILE",
                    "Polygons in any OGR format and CRS; each region is a landscape of its own. Or "
                    "points, with --radii");
   if (on_a_cluster) {
@@ -20,7 +21,8 @@ void RegionOptions::add_to(CLI::App& command, bool on_a_cluster) {
   add("--region-layer", layer_, "NAME", "If the file has several")->needs(file);
   // For the clients, which write the file themselves. Its driver may guess at another CRS.
   add("--region-crs", crs_, "WKT", "In place of the file's own")->needs(file)->group("");
-  add("--regions-out", output_path_, "FILE.gpkg", "Also write the polygons with their metrics");
+  add("--regions-out", output_path_, "FILE.gpkg",
+      "Also write the polygons with their metrics, or a grid as a FILE.tif");
 }
 
 Result<> RegionOptions::put_into(Json& request) const {
@@ -47,8 +49,9 @@ Result<> RegionOptions::check_output(const Job& job) const {
     return fail(Problem::bad_input,
                 "--regions-out writes polygons, and --radii makes none; use --format csv.");
   }
-  if (!output_path_.ends_with(".gpkg")) {
-    return fail(Problem::bad_input, "--regions-out writes a GeoPackage; name a .gpkg file.");
+  if (!output_path_.ends_with(".gpkg") && !(job.grid && has_raster_output())) {
+    return fail(Problem::bad_input,
+                "--regions-out writes a GeoPackage; name a .gpkg file, or for a grid a .tif file.");
   }
   return {};
 }
@@ -79,7 +82,8 @@ Result<GivenRegions> RegionOptions::load(const Job& job, const MapInfo& map,
 }
 
 Result<> RegionOptions::save(const StagedOutput& output, GivenRegions given,
-                             const ResultDocument& result) {
+                             const ResultDocument& result) const {
+  if (has_raster_output()) return write_grid_raster(output, result);
   if (given.layer.crs.empty()) given.layer.crs = result.json.at("run").at("map").at("crs");
   return write_region_package(output, given.layer, given.attributes, result);
 }

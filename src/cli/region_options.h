@@ -40,10 +40,14 @@ class RegionOptions {
                                           const std::vector<std::string>& outputs) const;
 
   // Fills what stage() gave. The regions are those that load() gave.
-  [[nodiscard]] static Result<> save(const StagedOutput& output, GivenRegions given,
-                                     const ResultDocument& result);
+  [[nodiscard]] Result<> save(const StagedOutput& output, GivenRegions given,
+                              const ResultDocument& result) const;
 
  private:
+  [[nodiscard]] bool has_raster_output() const {
+    return output_path_.ends_with(".tif") || output_path_.ends_with(".tiff");
+  }
+
   std::string path_;
   std::string set_name_;
   std::string layer_;

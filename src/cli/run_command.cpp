@@ -81,7 +81,8 @@ Result<ResultDocument> take_census(const RunOptions& options, Job asked, const M
   const auto changes_for = [&](const Job& /*job*/, const MapInfo& map) {
     return known.changes.on(map, options.reference);
   };
-  TRY_ASSIGN(Inputs inputs, open_inputs(std::move(asked), maps, regions_for, changes_for));
+  TRY_ASSIGN(Inputs inputs,
+             open_inputs(std::move(asked), maps, regions_for, changes_for, options.reference));
   const Job& job = inputs.job;
   const MapInfo& map = inputs.map->info();
   if (options.reference) inputs.polygons = job.grid ? placed.given.layer.regions : placed.regions;
@@ -109,7 +110,7 @@ Result<ResultDocument> take_census(const RunOptions& options, Job asked, const M
     if (!options.job.check_no_option_names({style_beside(raster)})) continue;
     publication.add_style(raster, style_of_output(name, job, map, result.json));
   }
-  if (package) TRY(RegionOptions::save(*package, std::move(placed.given), result));
+  if (package) TRY(options.job.regions.save(*package, std::move(placed.given), result));
   TRY(publication.publish());
   return result;
 }

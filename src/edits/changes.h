@@ -12,13 +12,16 @@ namespace patchcensus {
 struct GivenChanges {
   Shapes edits;
   Shapes barriers;
+  Shapes at;
   double barrier_width_m = 0;
   std::optional<MapInfo> mask;
 
   [[nodiscard]] uint64_t memory_bytes() const {
-    return edits.memory_bytes() + barriers.memory_bytes();
+    return edits.memory_bytes() + barriers.memory_bytes() + at.memory_bytes();
   }
-  [[nodiscard]] Shapes& of(ShapeUse use) { return use == ShapeUse::edits ? edits : barriers; }
+  [[nodiscard]] Shapes& of(ShapeUse use) {
+    return use == ShapeUse::edits ? edits : use == ShapeUse::at ? at : barriers;
+  }
 };
 
 // Polygons are now in the map's own coordinates, and lines in those of its cells. The rings of a
@@ -26,6 +29,7 @@ struct GivenChanges {
 struct PlacedChanges {
   Shapes edits;
   Shapes barriers;
+  Shapes at;  // Each point is a column and a row, which may be off the map.
   Sampling mask;
 };
 
@@ -37,6 +41,7 @@ struct IndexedChanges {
   ShapeIndex edits;
   ShapeIndex barriers;
   Sampling mask;
+  Shapes at;
   std::set<Code> classes;  // Of the edits.
 };
 

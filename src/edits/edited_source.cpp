@@ -30,7 +30,7 @@ class EditedSource final : public CellSource, public MapIndex {
     const auto code = map_->uniform_code(rect);
     if (!code) return code;
     const bool is_blank = reclassed(terms_.to_come, *code) == no_data;
-    return (is_blank ? edits_.may_touch(rect) : may_differ(rect)) ? std::nullopt : code;
+    return (is_blank ? is_edited(rect) : may_differ(rect)) ? std::nullopt : code;
   }
 
   [[nodiscard]] Origin origin_of(const Rect& rect) const override {
@@ -53,16 +53,32 @@ class EditedSource final : public CellSource, public MapIndex {
   }
 
  private:
+  [[nodiscard]] Rect further_within(const Rect& rect) const {
+    return terms_.further.cells != nullptr ? intersect(terms_.further.cells->rect(), rect) : Rect();
+  }
+  [[nodiscard]] bool is_edited(const Rect& rect) const {
+    return !further_within(rect).empty() || edits_.may_touch(rect);
+  }
   [[nodiscard]] bool may_differ(const Rect& rect) const {
-    return terms_.mask || edits_.may_touch(rect) || changes_->barriers.may_touch(rect);
+    return terms_.mask || is_edited(rect) || changes_->barriers.may_touch(rect);
   }
 
   Result<> change(Cells& cells, const Reclass& applied, const Reclass& to_come) const {
-    TRY(edits_.draw(cells.rect(), [&](Code code, std::span<const RowSpan> spans) -> Result<> {
+    const auto draw = [&](Code code, std::span<const RowSpan> spans) -> Result<> {
       TRY_ASSIGN(const uint8_t byte, claim_byte(reclassed(applied, code), cells, to_come));
       for (const auto& [row, col, end_col] : spans) cells.fill({col, row, end_col - col, 1}, byte);
       return {};
-    }));
+    };
+    TRY(edits_.draw(cells.rect(), draw));
+    if (const Rect part = further_within(cells.rect()); !part.empty()) {
+      std::vector<RowSpan> spans;
+      for (RowSpan span : terms_.further.cells->spans_of_rows(part.row, part.end_row())) {
+        span.col = std::max(span.col, static_cast<int32_t>(part.col));
+        span.end_col = std::min(span.end_col, static_cast<int32_t>(part.end_col()));
+        if (span.col < span.end_col) spans.push_back(span);
+      }
+      TRY(draw(terms_.further.code, spans));
+    }
     if (terms_.mask) {
       TRY_ASSIGN(const uint8_t blank, claim_byte(no_data, cells, to_come));
       TRY(changes_->mask.blank_out(*terms_.mask, terms_.mask_rule, cells.rect(), blank, cells));

@@ -3,8 +3,16 @@
 #pragma once
 
 #include "edits/changes.h"
+#include "regions/mask.h"
 
 namespace patchcensus {
+
+// One more edit after the job's own, as for a candidate of `rank`. It must outlive the source.
+struct FurtherEdit {
+  Code code = 0;
+  const Mask* cells = nullptr;
+  const Region* drawn = nullptr;  // For `verify`, in place of its cells. In the map's coordinates.
+};
 
 // What a job says about its changes, apart from where they lie.
 struct EditTerms {
@@ -13,6 +21,7 @@ struct EditTerms {
   bool takes_edits = true;
   std::shared_ptr<const CellSource> mask;  // Null if there is none.
   Reclass mask_rule;                       // What it leaves of the mask is kept.
+  FurtherEdit further;
 };
 
 [[nodiscard]] std::shared_ptr<const CellSource> edited(

@@ -27,19 +27,26 @@ Result<> add_line(JsonView positions, const std::string& name, DrawnFeature& fea
   return {};
 }
 
+Result<> add_point(JsonView position, const std::string& name, DrawnFeature& feature) {
+  const auto vertex = position.first_two_numbers();
+  if (!vertex) return not_a_shape(name, "");
+  feature.points.push_back({vertex->front(), vertex->back()});
+  return {};
+}
+
 Result<> add_geometry(JsonView geometry, const std::string& name, DrawnFeature& feature) {
   const std::string type = geometry["type"].string();
   if (type == "WKB") return add_wkb(from_base64(geometry["base64"].string()), name, feature);
   if (type.ends_with("Polygon")) return add_geojson_polygons(geometry, name, feature.polygons);
   if (type == "LineString") return add_line(geometry["coordinates"], name, feature);
+  if (type == "Point") return add_point(geometry["coordinates"], name, feature);
   const bool is_collection = type == "GeometryCollection";
   const JsonView parts = geometry[is_collection ? "geometries" : "coordinates"];
-  if (!parts.is_array() || (!is_collection && type != "MultiLineString")) {
+  if (!parts.is_array() || (!is_collection && type != "MultiLineString" && type != "MultiPoint")) {
     return geometry.is_null() ? Result<>() : not_a_shape(name, type);
   }
-  for (const JsonView part : parts) {
-    TRY(is_collection ? add_geometry(part, name, feature) : add_line(part, name, feature));
-  }
+  const auto add_part = is_collection ? add_geometry : type == "MultiPoint" ? add_point : add_line;
+  for (const JsonView part : parts) TRY(add_part(part, name, feature));
   return {};
 }
 
@@ -54,7 +61,8 @@ std::string property(JsonView properties, std::string_view name) {
 }
 
 Result<> add_feature(JsonView geometry, JsonView properties, ShapeGatherer& gatherer) {
-  DrawnFeature feature{property(properties, class_field), property(properties, width_field)};
+  DrawnFeature feature{property(properties, class_field), property(properties, width_field),
+                       property(properties, default_region_field)};
   TRY(add_geometry(geometry, gatherer.next_name(), feature));
   return gatherer.add(std::move(feature));
 }
@@ -125,6 +133,13 @@ Result<Shapes> shapes_from_geojson(JsonView geojson, ShapeUse use) {
 
 std::string to_geojson(const Shapes& shapes, ShapeUse use) {
   std::vector<std::string> features;
+  for (size_t i = 0; i < shapes.points.size(); ++i) {
+    const Json point{{"type", "Point"}, {"coordinates", {shapes.points[i].x, shapes.points[i].y}}};
+    const Json feature{{"type", "Feature"},
+                       {"properties", {{default_region_field, shapes.names[i]}}},
+                       {"geometry", point}};
+    features.push_back(feature.dump(-1, ' ', false, Json::error_handler_t::replace));
+  }
   size_t area = 0;
   auto line = shapes.lines.begin();
   for (uint32_t pen = 0; pen < shapes.pens.size(); ++pen) {

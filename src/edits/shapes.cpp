@@ -59,7 +59,8 @@ void Shapes::add_line(uint32_t pen, std::span<const Vertex> line) {
 
 uint64_t Shapes::memory_bytes() const {
   return memory_bytes_of(areas) + areas.size() * sizeof(Region) + pens.size() * sizeof(Pen) +
-         lines.size() * sizeof(Line) + vertices.size() * sizeof(Vertex);
+         lines.size() * sizeof(Line) + vertices.size() * sizeof(Vertex) +
+         points.size() * max_region_name_bytes;
 }
 
 uint32_t ShapeGatherer::number_of(const Pen& pen) {
@@ -67,10 +68,29 @@ uint32_t ShapeGatherer::number_of(const Pen& pen) {
   return static_cast<uint32_t>(shapes_.pens.size() - 1);
 }
 
+Result<> ShapeGatherer::add_point(const std::string& number, const DrawnFeature& feature) {
+  const size_t others = feature.lines.size() + feature.polygons.size();
+  if (feature.points.size() + others == 0 && feature.name.empty()) return {};  // A blank row.
+  if (feature.points.size() != 1 || others > 0 || !is_near_enough(feature.points.front())) {
+    return fail(Problem::bad_input,
+                "The region '{}' must be one point; correct it, or leave it out.", number);
+  }
+  if (shapes_.points.size() == max_regions || feature.name.size() > max_region_name_bytes) {
+    return fail(
+        Problem::bad_input,
+        "A job may have {} points, with names of up to {} bytes; give fewer, or shorter ones.",
+        max_regions, max_region_name_bytes);
+  }
+  shapes_.points.push_back(feature.points.front());
+  shapes_.names.push_back(feature.name.empty() ? number : feature.name);
+  return {};
+}
+
 Result<> ShapeGatherer::add(DrawnFeature feature) {
   const std::string name = next_name();
   ++features_;
-  std::erase(feature.lines, Ring());
+  if (use_ == ShapeUse::at) return add_point(name, feature);
+  if (!feature.points.empty()) return not_a_shape(name, "Point");
   if (feature.lines.empty() && feature.polygons.empty()) return {};
   Pen pen;
   if (use_ == ShapeUse::edits) {
@@ -97,8 +117,7 @@ Result<> ShapeGatherer::add(DrawnFeature feature) {
 Result<Shapes> ShapeGatherer::finish(std::string crs) {
   shapes_.crs = std::move(crs);
   if (!shapes_.empty()) return std::move(shapes_);
-  return fail(Problem::bad_input, "The {} hold no lines or polygons; give at least one.",
-              name_of(use_));
+  return fail(Problem::bad_input, "The regions hold no shapes; give at least one.");
 }
 
 tl::unexpected<Error> not_a_shape(const std::string& name, std::string_view type) {
@@ -116,7 +135,7 @@ tl::unexpected<Error> too_many_vertices() {
 
 Error about_shapes(ShapeUse use, Error error) {
   std::string& text = error.message;
-  const std::string what = name_of(use);
+  const std::string what = use == ShapeUse::at ? "points" : name_of(use);
   constexpr std::string_view one = "The region '";
   if (const size_t end = text.find('\'', one.size()); text.starts_with(one) && end != text.npos) {
     text = fmt::format("Feature {} of the {}{}", text.substr(one.size(), end - one.size()), what,
@@ -125,7 +144,8 @@ Error about_shapes(ShapeUse use, Error error) {
   for (const std::string before : {"he ", "as ", "fewer "}) {
     boost::replace_all(text, before + "regions", before + what);
   }
-  boost::replace_all(text, "--region-layer", fmt::format("--{} 'FILE|layername=NAME'", what));
+  boost::replace_all(text, "--region-layer",
+                     fmt::format("--{} 'FILE|layername=NAME'", name_of(use)));
   return error;
 }
 
@@ -164,6 +184,8 @@ void write_shapes(Writer& out, const Shapes& shapes) {
     out.number(line.pen);
     write_vertices(out, shapes.vertices_of(line));
   }
+  write_vertices(out, shapes.points);
+  for (const std::string& name : shapes.names) out.text(name);
 }
 
 Shapes read_shapes(Reader& in) {
@@ -193,6 +215,8 @@ Shapes read_shapes(Reader& in) {
     shapes.add_line(pen, read_vertices(in));
     in.require(shapes.lines.back().count > 1);
   });
+  shapes.points = read_vertices(in);
+  while (shapes.names.size() < shapes.points.size()) shapes.names.emplace_back(in.text());
   return shapes;
 }
 

@@ -1,4 +1,5 @@
-// The lines and polygons that a job burns into a map, as edits or as barriers.
+// The lines and polygons that a job burns into a map, as edits or as barriers. The points at
+// which it asks for patches travel in the same way.
 #pragma once
 
 #include <span>
@@ -13,11 +14,11 @@ inline constexpr size_t max_shape_vertices = 30'000'000;
 inline constexpr double max_line_width_m = 20'000;
 
 // Each is an option of that name.
-enum class ShapeUse : uint8_t { edits, barriers };
-inline constexpr std::array all_shape_uses{ShapeUse::edits, ShapeUse::barriers};
+enum class ShapeUse : uint8_t { edits, barriers, at };
+inline constexpr std::array all_shape_uses{ShapeUse::edits, ShapeUse::barriers, ShapeUse::at};
 
 [[nodiscard]] inline const char* name_of(ShapeUse use) {
-  return use == ShapeUse::edits ? "edits" : "barriers";
+  return use == ShapeUse::edits ? "edits" : use == ShapeUse::at ? "at" : "barriers";
 }
 
 [[nodiscard]] inline std::optional<ShapeUse> shape_use_named(std::string_view name) {
@@ -52,8 +53,10 @@ struct Shapes {
   std::vector<uint32_t> pen_of_area;
   std::vector<Line> lines;
   std::vector<Vertex> vertices;
+  std::vector<Vertex> points;
+  std::vector<std::string> names;  // Of the points.
 
-  [[nodiscard]] bool empty() const { return areas.empty() && lines.empty(); }
+  [[nodiscard]] bool empty() const { return areas.empty() && lines.empty() && points.empty(); }
   [[nodiscard]] std::span<const Vertex> vertices_of(const Line& line) const {
     return std::span(vertices).subspan(line.first, line.count);
   }
@@ -65,6 +68,8 @@ struct Shapes {
 struct DrawnFeature {
   std::string class_text;
   std::string width_text;
+  std::string name;
+  std::vector<Vertex> points;
   std::vector<Polygon> polygons;
   std::vector<std::vector<Vertex>> lines;
 };
@@ -82,6 +87,7 @@ class ShapeGatherer {
 
  private:
   uint32_t number_of(const Pen& pen);
+  Result<> add_point(const std::string& number, const DrawnFeature& feature);
 
   ShapeUse use_;
   size_t features_ = 0;

@@ -11,10 +11,14 @@
 namespace patchcensus {
 namespace {
 
+bool must_be_named(const Metric& metric) {
+  return metric.crosses_borders || metric.name == "eca";
+}
+
 bool stands_for(const std::string& name, const Metric& metric,
                 const std::vector<std::string>& names, bool with_cores) {
   if (name == metric.name || name == "everything") return true;
-  if (metric.crosses_borders) return false;
+  if (must_be_named(metric)) return false;
   if (metric.measure) {
     const auto is_its_group = [&](const std::string& each) {
       return each == "measures" || each == all_measures()[*metric.measure].name;
@@ -48,8 +52,9 @@ const std::vector<Metric>& all_metrics() {
                                          "clumpy",   "iji",    "contag",    "ent",   "joinent",
                                          "condent",  "mutinf", "relmutinf", "shape", "contig"};
     const std::set<std::string> counts{"np", "pr", "ndca"};
-    const std::set<std::string> amounts{"ca", "pland", "np",   "pd",  "lpi",    "mesh", "mesh_cbc",
-                                        "te", "ed",    "cwed", "tca", "cpland", "ndca", "dcad"};
+    const std::set<std::string> amounts{"ca",   "pland",    "np",     "pd",   "lpi",
+                                        "mesh", "mesh_cbc", "eca",    "te",   "ed",
+                                        "cwed", "tca",      "cpland", "ndca", "dcad"};
     std::vector<Metric> all;
     for (const auto& chapter :
          {patch_sum_metrics(), edge_metrics(), diversity_metrics(), patch_statistic_metrics(),
@@ -99,7 +104,7 @@ Json describe_metrics() {
                     {"unit", m.unit},
                     {"title", m.title},
                     {"definition", m.definition},
-                    {"default", !m.median_of && !m.needs_cores && !m.measure && !m.crosses_borders},
+                    {"default", !m.median_of && !m.needs_cores && !m.measure && !must_be_named(m)},
                     {"sets", sets_with(m)},
                     {"needs_metres", m.needs_metres},
                     {"needs_cores", m.needs_cores},

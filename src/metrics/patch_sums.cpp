@@ -46,6 +46,11 @@ double mesh_across_borders(const Subject& subject, const Landscape& land) {
   return to_double(*subject.across_borders) / (land.size() * land.size()) * land.hectares();
 }
 
+double connected_area(const Subject& subject, const Landscape& land) {
+  return std::sqrt(to_double(subject.totals.spreads[area].squares)) *
+         land.size_metrics.unit_of(area);
+}
+
 double division(const Subject& subject, const Landscape& land) {
   return 1 - coherence(subject, land);
 }
@@ -94,6 +99,9 @@ std::vector<Metric> patch_sum_metrics() {
        .formula = mesh_across_borders,
        .needs_metres = true,
        .crosses_borders = true},
+      {"eca", both, "ha", "equivalent connected area",
+       "The root of the sum of the squared patch areas. It is reported only if it is named.",
+       connected_area, true},
       {"division", both, "", "landscape division",
        "The chance that two random points are not in one of these patches together.", division},
       {"split", both, "", "splitting index",

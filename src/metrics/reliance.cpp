@@ -11,7 +11,7 @@ Sizes sizes_relied_on_by(std::string_view name, bool needs_metres) {
         return std::ranges::count(stems, stem) > 0;
       };
   const bool is_area =
-      is_among({"ca", "ta", "pd", "prd", "mesh", "area", "tca", "dcad", "core", "dcore"});
+      is_among({"ca", "ta", "pd", "prd", "mesh", "eca", "area", "tca", "dcad", "core", "dcore"});
   // The last four are ratios, but of lengths in different directions.
   const bool is_length =
       is_among({"te", "perim", "enn", "gyrate", "teci", "econ", "circle", "pafrac"});

@@ -156,16 +156,26 @@ Result<RegionSet> RegionSet::place(std::vector<Region> regions, const MapInfo& m
 }
 
 RegionSet RegionSet::grid(int64_t side_cells, const Rect& window) {
-  return grid(side_cells, window, window);
+  const auto lines = [&](int64_t first, int64_t end) {
+    std::vector<int64_t> found{first};
+    while (found.back() < end) found.push_back(std::min(found.back() + side_cells, end));
+    return found;
+  };
+  return grid(lines(window.col, window.end_col()), lines(window.row, window.end_row()), window);
 }
 
-RegionSet RegionSet::grid(int64_t side_cells, const Rect& window, const Rect& part) {
-  const int64_t in_a_row = divide_up(window.cols, side_cells);
-  Contents squares{static_cast<size_t>(in_a_row * divide_up(window.rows, side_cells)), window};
-  const int64_t end_down = divide_up(part.end_row() - window.row, side_cells);
-  const int64_t end_across = divide_up(part.end_col() - window.col, side_cells);
-  const int64_t first_down = (part.row - window.row) / side_cells;
-  const int64_t first_across = (part.col - window.col) / side_cells;
+RegionSet RegionSet::grid(std::span<const int64_t> cols, std::span<const int64_t> rows,
+                          const Rect& part) {
+  const int64_t in_a_row = std::ssize(cols) - 1;
+  Contents squares{in_a_row * (rows.size() - 1),
+                   {cols[0], rows[0], cols.back() - cols[0], rows.back() - rows[0]}};
+  const auto square_at = [](std::span<const int64_t> lines, int64_t cell) {
+    return std::ranges::upper_bound(lines, cell) - lines.begin() - 1;
+  };
+  const int64_t end_down = part.empty() ? 0 : square_at(rows, part.end_row() - 1) + 1;
+  const int64_t end_across = square_at(cols, part.end_col() - 1) + 1;
+  const int64_t first_down = square_at(rows, part.row);
+  const int64_t first_across = square_at(cols, part.col);
   const int64_t count =
       std::max<int64_t>(0, end_down - first_down) * std::max<int64_t>(0, end_across - first_across);
   squares.numbers.reserve(count);
@@ -174,9 +184,8 @@ RegionSet RegionSet::grid(int64_t side_cells, const Rect& window, const Rect& pa
   squares.placed_polygons.reserve(count);
   for (int64_t down = first_down; down < end_down; ++down) {
     for (int64_t across = first_across; across < end_across; ++across) {
-      const Rect square = intersect({window.col + across * side_cells,
-                                     window.row + down * side_cells, side_cells, side_cells},
-                                    window);
+      const Rect square{cols[across], rows[down], cols[across + 1] - cols[across],
+                        rows[down + 1] - rows[down]};
       squares.numbers.push_back(static_cast<uint32_t>(down * in_a_row + across));
       squares.regions.push_back({fmt::format(FMT_COMPILE("r{}c{}"), down, across)});
       squares.boxes.push_back(square);

@@ -46,8 +46,9 @@ class RegionSet {
   // polygons, so they are neither stored nor sent.
   [[nodiscard]] static RegionSet grid(int64_t side_cells, const Rect& window);
 
-  // The subset of those squares that meet `part`, which lies within the window.
-  [[nodiscard]] static RegionSet grid(int64_t side_cells, const Rect& window, const Rect& part);
+  // The subset of those squares that meet `part`, between any lines round it.
+  [[nodiscard]] static RegionSet grid(std::span<const int64_t> cols, std::span<const int64_t> rows,
+                                      const Rect& part);
 
   // Of the whole set, even in a subset.
   [[nodiscard]] size_t size() const { return held_.size; }

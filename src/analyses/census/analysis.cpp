@@ -4,6 +4,9 @@
 #include "analyses/census/census_workload.h"
 #include "analyses/labels/labels_workload.h"
 #include "analyses/regions/across_borders.h"
+#include "analyses/whole/chosen_rows.h"
+#include "analyses/whole/whole_patches.h"
+#include "census/edit_options.h"
 #include "census/run_reference.h"
 #include "paint/plain_painter.h"
 
@@ -22,13 +25,14 @@ Result<Cost> check(const Job& job, std::span<const MapInfo> /*maps*/) {
 OutputForms outputs(const Inputs& inputs) {
   const Job& job = inputs.job;
   const MapInfo& map = inputs.map->info();
-  return {{patches_output, patch_schema(job.table_form(map))},
-          {polygons_output, patch_schema(job.polygons_form(map))},
+  return {{patches_output, schema_of_table(inputs, patches_output)},
+          {polygons_output, schema_of_table(inputs, polygons_output)},
           {links_output, link_schema(job.table_form(map))},
           {labels_output, label_layout(job, map, inputs.block_side())}};
 }
 
 Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
+  if (auto earlier = pass_before_the_census(inputs, carried); !earlier || *earlier) return earlier;
   if (inputs.job.crosses_borders() && carried.empty()) return whole_areas_pass(inputs);
   if (inputs.job.measures.needs.whole_patches &&
       (carried.empty() || carried == after_whole_areas)) {
@@ -41,6 +45,7 @@ Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
 }
 
 bool has_one_pass(const Job& job) {
+  if (const auto sieve = sieve_of(job); sieve && !sieve->fill) return false;
   return !job.crosses_borders() && !job.measures.needs.whole_patches && !job.labels &&
          job.median_variables().empty();
 }
@@ -71,11 +76,14 @@ Result<ResultDocument> label_plainly(const Inputs& inputs, const RegionHooks& ho
   return ResultDocument{report(totals, inputs.job, map.info(), absent)};
 }
 
-Result<ResultDocument> verify(const Inputs& inputs, const PassListener& on_pass) {
+Result<ResultDocument> verify(Inputs inputs, const PassListener& on_pass) {
+  TRY(find_whole_patches_plainly(inputs));
   LeafWatch unwatched;
   TaskOutput output(inputs, unwatched);
   TRY_ASSIGN(auto result, label_plainly(inputs, output.hooks(), on_pass));
-  TRY(output.finish());
+  TRY_ASSIGN(OutputParts parts, output.finish());
+  Outcome unused;
+  TRY(inputs.complete_tables(parts, unused));
   return result;
 }
 

@@ -77,6 +77,7 @@ class RegionReducer final : public Reducer<RegionAnswer> {
     std::ranges::move(summarizer_.take_unsettled(), std::back_inserter(answer.unsettled));
     for (OpenRegion& part : answer.summary.open) {
       if (medians_) medians_->thin_answer(part.totals);
+      output_.note_open(part.summary.open);
     }
     summarizer_.drop_unreported(answer.summary);
     TRY_ASSIGN(answer.entries,
@@ -226,9 +227,8 @@ Result<RegionSet> regions_for(const TaskScope* scope, const Order& order, const 
   const MapInfo& map = packed.info();
   const Rect window = job.frame(map).bounds;
   if (job.grid) {
-    TRY_ASSIGN(const int64_t side, grid_side_cells(job, map));
     const bool is_part = scope != nullptr && order.form != OrderForm::whole_query;
-    return RegionSet::grid(side, window, is_part ? intersect(scope->rect, window) : window);
+    return grid_of(job, as_measured_by(job, map), is_part ? scope->rect : window);
   }
   if (scope != nullptr)
     return attached_regions(scope->attachment, window, store, order.output_folder);

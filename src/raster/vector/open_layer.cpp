@@ -15,6 +15,7 @@
 #include "raster/vector/feature.h"
 #include "raster/vector/kml_folders.h"
 #include "raster/vector/site_table.h"
+#include "raster/vector/zones.h"
 
 namespace patchcensus {
 namespace {
@@ -94,12 +95,6 @@ tl::unexpected<Error> why_not_opened(const std::string& path, const ErrorTrap& t
   if (!file.has_extension() || vector_driver_for(file, GDAL_DCAP_OPEN) != nullptr) {
     return unreadable_regions(path, trap);
   }
-  if (GDAL(GDALIdentifyDriverEx)(path.c_str(), GDAL_OF_RASTER, nullptr, nullptr) != nullptr) {
-    return fail(Problem::bad_input,
-                "{} is a raster, and regions are polygons; if its values are zones, use "
-                "--region-field DN with the file from: gdal_polygonize.py {} zones.gpkg",
-                path, shell_word(path));
-  }
   return fail(Problem::bad_input,
               "{} cannot be read as regions, because the GDAL in use has no driver for {} files "
               "of polygons; convert it to a GeoPackage, or in Python pass a GeoDataFrame.",
@@ -148,6 +143,13 @@ Result<OGRLayerH> open_sites(RegionFile& file, const std::string& path, Result<T
   return GDAL(GDALDatasetGetLayer)(file.replace_with(std::move(*sites)), 0);
 }
 
+Dataset raster_named(const std::string& path) {
+  const KeptErrorState kept;
+  const ErrorTrap ignored;
+  return Dataset(
+      GDAL(GDALOpenEx)(gdal_path_of(path).c_str(), GDAL_OF_RASTER, nullptr, nullptr, nullptr));
+}
+
 std::string kml_in(const std::string& path) {
   if (!ends_in(path, ".kmz")) return text_in(path);
   const auto files = layer_files_in(path);
@@ -186,7 +188,12 @@ Result<OGRLayerH> open_layer(RegionFile& file, const std::string& path, const st
       name.layer.clear();
     }
   }
-  if (dataset == nullptr) return why_not_opened(name.path, trap);
+  if (dataset == nullptr) {
+    const Dataset raster = raster_named(name.path);
+    if (!raster) return why_not_opened(name.path, trap);
+    TRY_ASSIGN(Dataset zones, layer_of_zones(raster.get(), name.path, field));
+    return GDAL(GDALDatasetGetLayer)(file.replace_with(std::move(zones)), 0);
+  }
   TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset, name));
   if (GDAL(OGR_L_GetGeomType)(layer) == wkbNone) {
     return open_sites(file, name.path, table_from_layer(layer));

@@ -20,13 +20,17 @@ constexpr uint64_t copies_in_reply = 3;
 constexpr uint64_t copies_in_memory = 12;
 
 // GeoJSON that names no CRS is in degrees by definition, whatever its author meant.
-Result<> check_degrees(const Shapes& shapes, const Plane& plane) {
+Result<> check_degrees(const Ring& vertices, const Plane& plane) {
   const Box earth{{-1.5 * plane.period, -1.1 * plane.pole_y},
                   {1.5 * plane.period, 1.1 * plane.pole_y}};
-  if (!plane.is_lon_lat() || earth.contains(box_around(shapes.vertices))) return {};
+  if (!plane.is_lon_lat() || earth.contains(box_around(vertices))) return {};
   return fail(Problem::bad_input,
               "The regions should be in longitude and latitude, but their coordinates are too "
               "large; give the file its true CRS.");
+}
+
+tl::unexpected<Error> none_on_the_map() {
+  return fail(Problem::bad_input, "None of the regions lies on the map; check their CRS.");
 }
 
 bool any_meets(const std::vector<Region>& areas, const MapInfo& map) {
@@ -47,13 +51,35 @@ Result<Shapes> place(Shapes shapes, const MapInfo& map) {
   }
   if (!shapes.lines.empty()) {
     TRY_ASSIGN(const CrsPair way, way_between(shapes.crs, map.crs_wkt));
-    TRY(check_degrees(shapes, way.drawn));
+    TRY(check_degrees(shapes.vertices, way.drawn));
     const ErrorTrap for_points_without_a_place;
     TRY(move_lines(shapes, way.to_map, way.map, map));
   }
   shapes.crs.clear();
   if (!shapes.lines.empty() || any_meets(shapes.areas, map)) return shapes;
-  return fail(Problem::bad_input, "None of the regions lies on the map; check their CRS.");
+  return none_on_the_map();
+}
+
+Result<Shapes> place_points(Shapes shapes, const MapInfo& map) {
+  if (shapes.empty()) return shapes;
+  TRY_ASSIGN(const CrsPair way, way_between(std::exchange(shapes.crs, {}), map.crs_wkt));
+  TRY(check_degrees(shapes.points, way.drawn));
+  const ErrorTrap for_points_without_a_place;
+  if (way.to_map) way.to_map(shapes.points);
+  bool is_any_on_the_map = false;
+  for (Vertex& point : shapes.points) {
+    const Vertex moved = std::exchange(point, {-1, -1});
+    for (const int turns : {-1, 1, 0}) {
+      const auto [x, y] =
+          transformed(inverse_of(map.transform), moved.x + turns * way.map.period, moved.y);
+      const Vertex cell{std::floor(x + sampling_nudge_cells), std::floor(y + sampling_nudge_cells)};
+      if (!box_of(map.rect()).contains({cell, {cell.x + 1, cell.y + 1}})) continue;
+      point = cell;
+      is_any_on_the_map = true;
+    }
+  }
+  if (is_any_on_the_map) return shapes;
+  return none_on_the_map();
 }
 
 // A polygon touches the cells whose centres it holds, and those that its rings touch.
@@ -86,6 +112,8 @@ Result<PlacedChanges> place_here(GivenChanges given, const MapInfo& map) {
   TRY_ASSIGN(placed.barriers,
              place(as_barriers(std::move(given.barriers), given.barrier_width_m), map)
                  .map_error(std::bind_front(about_shapes, ShapeUse::barriers)));
+  TRY_ASSIGN(placed.at, place_points(std::move(given.at), map)
+                            .map_error(std::bind_front(about_shapes, ShapeUse::at)));
   if (given.mask) {
     TRY_ASSIGN(placed.mask, sample(*given.mask, map));
   }
@@ -117,8 +145,8 @@ Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map) {
   const std::chrono::duration<double> seconds(least_seconds +
                                               seconds_per_byte * static_cast<double>(bytes));
   const std::string all_crs =
-      fmt::format("{}\n{}\n{}\n{}", map.crs_wkt, given.edits.crs, given.barriers.crs,
-                  given.mask ? given.mask->crs_wkt : "");
+      fmt::format("{}\n{}\n{}\n{}\n{}", map.crs_wkt, given.at.crs, given.edits.crs,
+                  given.barriers.crs, given.mask ? given.mask->crs_wkt : "");
   const SandboxTerms terms{.subject = "changes in " + sha256_of(all_crs),
                            .activity = "Placing the edits, barriers or mask on the map",
                            .advice = "check their CRS and the map's, or give fewer at a time",
@@ -138,7 +166,7 @@ Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map) {
 
 Result<std::string> answer_about_changes(Reader& in) {
   const MapInfo map = read_map_info(in);
-  GivenChanges given{read_shapes(in), read_shapes(in), in.fixed<double>()};
+  GivenChanges given{read_shapes(in), read_shapes(in), read_shapes(in), in.fixed<double>()};
   if (!in.at_end()) given.mask = read_map_info(in);
   if (!in.finished()) return fail(Problem::bad_input, "The shapes are malformed; check them.");
   TRY_ASSIGN(const PlacedChanges placed, place_here(std::move(given), map));

@@ -190,6 +190,13 @@ class PlainEdits final : public CellSource {
 Result<std::shared_ptr<const CellSource>> plainly_edited(
     std::shared_ptr<const CellSource> map, std::shared_ptr<const PlacedChanges> changes,
     EditTerms terms) {
+  if (terms.further.drawn != nullptr) {
+    const auto more = std::make_shared<PlacedChanges>(*changes);
+    more->edits.pen_of_area.push_back(more->edits.pens.size());
+    more->edits.pens.push_back({terms.further.code});
+    more->edits.areas.push_back(*terms.further.drawn);
+    changes = more;
+  }
   TRY_ASSIGN(CrsPair to_mask,
              way_between(map->info().crs_wkt, terms.mask ? terms.mask->info().crs_wkt : ""));
   return std::make_shared<PlainEdits>(std::move(map), std::move(changes), std::move(terms),

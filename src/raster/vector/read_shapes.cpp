@@ -5,6 +5,7 @@
 #include "raster/vector/feature.h"
 #include "raster/vector/open_layer.h"
 #include "raster/vector/region_geometry.h"
+#include "raster/vector/zones.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
@@ -23,6 +24,10 @@ Result<> add_geometry(OGRGeometryH geometry, const std::string& name, DrawnFeatu
     for (int i = 0; i < GDAL(OGR_G_GetGeometryCount)(geometry); ++i) {
       TRY(add_geometry(GDAL(OGR_G_GetGeometryRef)(geometry, i), name, feature));
     }
+    return {};
+  }
+  if (type == wkbPoint) {
+    feature.points.push_back({GDAL(OGR_G_GetX)(geometry, 0), GDAL(OGR_G_GetY)(geometry, 0)});
     return {};
   }
   if (type != wkbLineString && type != wkbPolygon) {
@@ -44,18 +49,25 @@ Result<Shapes> read_layer(const std::string& path, const std::string& layer_name
     return shapes_from_geojson(geojson, use);
   }
   RegionFile file;
-  TRY_ASSIGN(OGRLayerH layer, open_layer(file, path, class_field, layer_name, trap));
+  TRY_ASSIGN(OGRLayerH layer, open_layer(file, path, default_region_field, layer_name, trap));
+  if (std::string_view(GDAL(OGR_L_GetName)(layer)) == zones_layer) {
+    return fail(Problem::bad_input,
+                "{} is a raster, and the regions must be shapes; for a raster, see --mask.", path);
+  }
   OGRFeatureDefnH fields = GDAL(OGR_L_GetLayerDefn)(layer);
   const int of_class = GDAL(OGR_FD_GetFieldIndex)(fields, class_field);
   const int of_width = GDAL(OGR_FD_GetFieldIndex)(fields, width_field);
+  const int of_name =
+      use == ShapeUse::at ? GDAL(OGR_FD_GetFieldIndex)(fields, default_region_field) : -1;
+  TRY(file.check_not_rewritten(layer, of_name));
   ShapeGatherer gatherer(use);
   size_t count = 0;
   for (; const Feature feature{GDAL(OGR_L_GetNextFeature)(layer)}; ++count) {
     const auto text_in = [&](int field) {
-      const bool matters = field >= 0 && use == ShapeUse::edits;
+      const bool matters = field >= 0 && use != ShapeUse::barriers;
       return matters ? GDAL(OGR_F_GetFieldAsString)(feature.get(), field) : "";
     };
-    DrawnFeature drawn{text_in(of_class), text_in(of_width)};
+    DrawnFeature drawn{text_in(of_class), text_in(of_width), text_of(text_in(of_name))};
     TRY(add_geometry(GDAL(OGR_F_GetGeometryRef)(feature.get()), gatherer.next_name(), drawn));
     TRY(gatherer.add(std::move(drawn)));
   }

@@ -1,0 +1,328 @@
+#include "analyses/whole/patch_tree.h"
+
+#include "analyses/census/census_workload.h"
+#include "analyses/regions/region_workload.h"
+#include "analyses/tile_pass.h"
+#include "census/descent.h"
+#include "census/halve.h"
+#include "label/runs.h"
+#include "merge/summary_bytes.h"
+#include "metrics/totals_bytes.h"
+#include "store/promised.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr FormatTag tree_tag = "PCtre001";
+constexpr Shape tile_shape{256, 256};
+constexpr Shape pack_shape{pack_side, pack_side};
+constexpr size_t most_open_packs = 9;
+constexpr size_t most_inline_bytes = 128 << 10;
+
+// One machine holds all of the tree in memory.
+constexpr uint64_t most_local_leaves = 256;
+
+// A node as it is stored. Its two children are inline, or in the object that `below` names.
+struct Kept {
+  Summary summary;
+  Totals totals;  // Of all that is closed within it.
+  bool is_inline = false;
+  std::string below;  // Empty for a leaf.
+};
+
+void write_kept(Writer& out, const Kept& kept, const MeasureSet& measures) {
+  write(out, kept.summary, measures);
+  write(out, kept.totals, kept.summary.rect);
+  out.number(kept.is_inline ? 1 : 0);
+  out.text(kept.below);
+}
+
+Kept read_kept(Reader& in, const Frame& frame, const MeasureSet& measures) {
+  Kept kept{read_summary(in, frame, measures)};
+  kept.totals = read_totals(in, kept.summary.rect);
+  kept.is_inline = in.number() == 1;
+  kept.below = in.text();
+  in.require(in.ok() && is_conserved(kept.summary, kept.totals));
+  return kept;
+}
+
+Result<std::string> load(const Inputs& inputs, const std::string& name) {
+  return read_promised(*inputs.store, inputs.scratch + name, submit_again, [](auto bytes) {
+    return unseal(tree_tag, bytes).map([](std::string_view body) { return std::string(body); });
+  });
+}
+
+struct TreeAnswer {
+  Kept summary;
+};
+
+class TreeReducer final : public Reducer<TreeAnswer> {
+ public:
+  TreeReducer(const Inputs& inputs, LeafWatch& watch)
+      : inputs_(inputs),
+        measures_(inputs.measure_set()),
+        summarizer_(*inputs.map, inputs.job,
+                    {.progress = [&watch](uint64_t cells) { watch.add_progress(cells); },
+                     .abandoned = [&watch] { return watch.should_stop(); }}) {}
+
+  Result<Kept> leaf(const Rect& rect) override {
+    TRY_ASSIGN(auto summary, summarizer_.summarize(rect));
+    return Kept{std::move(summary), summarizer_.take_totals()};
+  }
+
+  Result<Kept> join(Kept first, Kept second) override {
+    Writer out;
+    for (const Kept* half : {&first, &second}) write_kept(out, *half, measures_);
+    TRY_ASSIGN(auto summary, summarizer_.join(first.summary, second.summary));
+    Kept both{std::move(summary), summarizer_.take_totals(), out.size() <= most_inline_bytes,
+              out.take()};
+    both.totals += first.totals;
+    both.totals += second.totals;
+    if (both.totals.classes.size() > max_classes) return too_many_classes();
+    if (both.is_inline) return both;
+    const std::string sealed = seal(tree_tag, both.below);
+    both.below = fmt::format("{:016x}.tree", seal_of(sealed));
+    TRY(inputs_.store->put(inputs_.scratch + both.below, sealed));
+    return both;
+  }
+
+  Result<> add(TreeAnswer /*other*/) override { return {}; }
+  Result<TreeAnswer> take(Kept kept) override { return TreeAnswer{std::move(kept)}; }
+  [[nodiscard]] uint64_t tiles_labeled() const override { return summarizer_.tiles_labeled(); }
+
+ private:
+  const Inputs& inputs_;
+  MeasureSet measures_;
+  Summarizer summarizer_;
+};
+
+class TreePass final : public Pass<TreeAnswer> {
+ public:
+  TreePass(Inputs inputs, std::string name)
+      : inputs_(std::move(inputs)), name_(std::move(name)), census_(inputs_, std::nullopt) {}
+
+  [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
+    return census_.work_area(plan);
+  }
+  [[nodiscard]] LocalCuts local_cuts(int threads) const override {
+    LocalCuts cuts = census_.local_cuts(threads);
+    cuts.leaf_cells = std::max(cuts.leaf_cells, bounds().cell_count() / most_local_leaves);
+    return cuts;
+  }
+  [[nodiscard]] double share_of_the_rest() const override { return 0.2; }
+
+  // A worker cannot open a task of a job with regions without them.
+  Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {
+    return inputs_.regions ? polygons_for_parts(inputs_, parts) : std::vector<std::string>();
+  }
+
+ private:
+  [[nodiscard]] Rect bounds() const override { return inputs_.frame().bounds; }
+  std::unique_ptr<Reducer<TreeAnswer>> make_reducer(LeafWatch& watch) const override {
+    return std::make_unique<TreeReducer>(inputs_, watch);
+  }
+
+  [[nodiscard]] std::string encode(const TreeAnswer& answer) const override {
+    Writer out;
+    write_kept(out, answer.summary, inputs_.measure_set());
+    return out.take();
+  }
+
+  Result<TreeAnswer> decode(const Rect& rect, std::string_view bytes) const override {
+    Reader in(bytes);
+    TreeAnswer answer{read_kept(in, inputs_.frame(), inputs_.measure_set())};
+    if (in.finished() && answer.summary.summary.rect == rect) return answer;
+    return malformed_answer();
+  }
+
+  Result<Outcome> finish(TreeAnswer whole) const override {
+    TRY(inputs_.store->put(inputs_.scratch + name_ + ".tree", seal(tree_tag, encode(whole))));
+    return Outcome{.next_pass = name_};
+  }
+
+  Inputs inputs_;
+  std::string name_;
+  CensusPass census_;  // Only for its cuts.
+};
+
+bool meets(const Rect& a, const Rect& b) {
+  return !intersect(a, b).empty();
+}
+
+}  // namespace
+
+PassPointer patch_tree_pass(Inputs inputs, const std::string& name) {
+  return std::make_shared<TreePass>(std::move(inputs), name);
+}
+
+struct PatchTree::Node {
+  Kept kept;
+  std::vector<Node> children;                // None, or two.
+  std::optional<std::vector<Patch>> wholes;  // Of its open patches, once they are known.
+
+  // Of a tile that has been labeled: its whole patches, and which of them each cell has.
+  std::vector<Patch> patches;
+  std::vector<uint16_t> labels;
+
+  [[nodiscard]] const Rect& rect() const { return kept.summary.rect; }
+  [[nodiscard]] bool is_tile() const { return kept.below.empty() && !halve(rect(), tile_shape); }
+  [[nodiscard]] bool is_in_pack() const { return kept.below.empty() && !halve(rect(), pack_shape); }
+};
+
+PatchTree::PatchTree(const Inputs& inputs, std::string name)
+    : inputs_{.job = inputs.job,
+              .map = inputs.map,
+              .store = inputs.store,
+              .scratch = inputs.scratch},
+      name_(std::move(name)),
+      frame_(inputs_.frame()),
+      measures_(inputs_.measure_set()),
+      chunks_(*inputs_.map),
+      source_(inputs_.map->index() != nullptr ? *inputs_.map : chunks_),
+      summarizer_(source_, inputs_.job, {.progress = [](uint64_t /*cells*/) { show_life(); }}),
+      expected_{frame_.bounds} {}
+
+PatchTree::~PatchTree() = default;
+
+Result<PatchTree::Node*> PatchTree::root() {
+  if (root_) return root_.get();
+  TRY_ASSIGN(const std::string bytes, load(inputs_, name_ + ".tree"));
+  Reader in(bytes);
+  Node top{.kept = read_kept(in, frame_, measures_), .wholes = std::vector<Patch>()};
+  if (!in.finished() || top.rect() != frame_.bounds) return patches_changed(frame_.bounds);
+  if (frame_.wraps) {
+    Findings findings;
+    const Joined joined = join_antimeridian(top.kept.summary, frame_, findings);
+    for (const uint32_t patch : joined.patch_of_piece)
+      top.wholes->push_back(findings.closed[patch]);
+  }
+  root_ = std::make_unique<Node>(std::move(top));
+  return root_.get();
+}
+
+void PatchTree::note_use(Node& pack) {
+  std::erase(open_packs_, &pack);
+  open_packs_.push_front(&pack);
+  if (open_packs_.size() <= most_open_packs) return;
+  Node& oldest = *open_packs_.back();
+  oldest = {.kept = std::move(oldest.kept), .wholes = std::move(oldest.wholes)};
+  open_packs_.pop_back();
+  last_tile_ = nullptr;
+}
+
+// Only the parts that are wanted keep their children, so the rest can come from an index.
+Result<> PatchTree::build(Node& node, const Rect& rect, std::vector<Rect> wanted, bool is_in_pack) {
+  std::erase_if(wanted, [near = frame_.neighbourhood_of(rect)](const Rect& each) {
+    return !meets(each, near);
+  });
+  const auto halves = wanted.empty() ? std::nullopt : halve(rect, tile_shape);
+  if (!halves) {
+    TRY_ASSIGN(node.kept.summary, summarizer_.summarize(rect));
+    node.kept.totals = summarizer_.take_totals();
+    return {};
+  }
+  const bool is_pack = !is_in_pack && !halve(rect, pack_shape);
+  if (is_pack) {
+    note_use(node);
+    wanted.insert(wanted.end(), expected_.begin(), expected_.end());
+  }
+  node.children.resize(2);
+  TRY(build(node.children[0], halves->first, wanted, is_in_pack || is_pack));
+  TRY(build(node.children[1], halves->second, std::move(wanted), is_in_pack || is_pack));
+  TRY_ASSIGN(Summary summary,
+             summarizer_.join(node.children[0].kept.summary, node.children[1].kept.summary));
+  if (node.rect() == rect && summary.open != node.kept.summary.open) return patches_changed(rect);
+  node.kept = {std::move(summary), summarizer_.take_totals()};
+  for (const Node& child : node.children) node.kept.totals += child.kept.totals;
+  return {};
+}
+
+Result<> PatchTree::expand(Node& node, const Rect& towards, bool is_in_pack) {
+  if (!is_in_pack && node.is_in_pack()) note_use(node);
+  if (!node.children.empty() || node.is_tile()) return {};
+  if (node.kept.below.empty()) return build(node, Rect(node.rect()), {towards}, is_in_pack);
+  TRY_ASSIGN(const std::string bytes,
+             node.kept.is_inline ? node.kept.below : load(inputs_, node.kept.below));
+  Reader in(bytes);
+  node.children.resize(2);
+  for (Node& child : node.children) child.kept = read_kept(in, frame_, measures_);
+  return in.finished() ? Result<>() : patches_changed(node.rect());
+}
+
+Result<> PatchTree::label(Node& tile) {
+  thread_local Cells cells;
+  thread_local Labeler labeler;
+  const Rect& rect = tile.rect();
+  TRY(source_.read(rect, cells));
+  regroup(cells, inputs_.job.reclass);
+  Findings unused;
+  Summary pieces = labeler.find_patches(cells, rect, frame_, unused);
+  const std::vector<uint32_t> open = open_patches_of(pieces, frame_);
+  if (open.size() != tile.wholes.value().size()) return patches_changed(rect);
+  tile.patches = std::move(pieces.open);
+  for (size_t i = 0; i < open.size(); ++i) tile.patches[open[i]] = tile.wholes.value()[i];
+  const auto none = static_cast<uint32_t>(tile.patches.size());
+  tile.patches.push_back({.code = no_data});
+  for_each_run(labeler, rect, [&](const RowSpan& run, uint32_t patch) {
+    tile.labels.insert(tile.labels.end(), run.end_col - run.col, std::min(patch, none));
+  });
+  return {};
+}
+
+Result<Patch> PatchTree::patch_at(int64_t col, int64_t row) {
+  const Rect cell{col, row, 1, 1};
+  if (last_tile_ == nullptr || !last_tile_->rect().contains(cell)) {
+    TRY_ASSIGN(Node * node, root());
+    for (bool is_in_pack = false;;) {
+      TRY(expand(*node, cell, is_in_pack));
+      if (node->is_tile()) break;
+      is_in_pack = node->is_in_pack();
+      std::vector<Node>& halves = node->children;
+      if (!halves[0].wholes) {
+        Findings findings;
+        const Joined joined =
+            join_pieces(halves[0].kept.summary, halves[1].kept.summary, frame_, findings);
+        std::vector<Patch> wholes = node->wholes.value();
+        wholes.insert(wholes.end(), findings.closed.begin(), findings.closed.end());
+        for (auto piece = joined.patch_of_piece.begin(); Node & half : halves) {
+          for (Patch& whole : half.wholes.emplace(half.kept.summary.open)) whole = wholes[*piece++];
+        }
+      }
+      node = &halves[halves[0].rect().contains(cell) ? 0 : 1];
+    }
+    if (node->labels.empty()) TRY(label(*node));
+    last_tile_ = node;
+  }
+  const Rect& rect = last_tile_->rect();
+  return last_tile_->patches[last_tile_->labels[(row - rect.row) * rect.cols + col - rect.col]];
+}
+
+Result<Summary> PatchTree::change(Node& node, const Rect& box, bool is_in_pack,
+                                  Summarizer& summarizer, Totals& unchanged) {
+  if (!meets(frame_.neighbourhood_of(node.rect()), box)) {
+    unchanged += node.kept.totals;
+    return node.kept.summary;
+  }
+  if (node.is_tile()) return summarizer.summarize(node.rect());
+  TRY(expand(node, box, is_in_pack));
+  std::array<Summary, 2> halves;
+  for (const size_t i : {0, 1}) {
+    TRY_ASSIGN(halves[i], change(node.children[i], box, node.is_in_pack(), summarizer, unchanged));
+  }
+  return summarizer.join(halves[0], halves[1]);
+}
+
+Result<Totals> PatchTree::totals_of(const CellSource& changed, const Rect& box) {
+  TRY_ASSIGN(Node * top, root());
+  Summarizer summarizer(changed, inputs_.job,
+                        {.progress = [](uint64_t /*cells*/) { show_life(); }});
+  Totals totals;
+  TRY_ASSIGN(Summary whole, change(*top, box, false, summarizer, totals));
+  TRY_ASSIGN(whole, summarizer.finish(whole));
+  totals += summarizer.take_totals();
+  if (totals.classes.size() > max_classes) return too_many_classes();
+  if (!whole.open.empty() || !is_conserved(whole, totals)) return patches_changed(box);
+  return totals;
+}
+
+}  // namespace patchcensus

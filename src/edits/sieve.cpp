@@ -1,0 +1,203 @@
+#include "edits/sieve.h"
+
+#include <unordered_map>
+
+#include "grid/free_byte.h"
+#include "grid/paste.h"
+#include "label/regroup.h"
+#include "label/runs.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr Shape tile_shape{1024, 1024};
+constexpr Shape block_shape{256, 256};
+
+// Only beside a pole can a small patch have so many cells.
+constexpr size_t most_cells_followed = 40 * max_unit_cells;
+
+// Follows patches from one rectangle into the cells around it.
+class Follower {
+ public:
+  Follower(const CellSource& map, const Sieve& sieve, const PatchAt& patch_at, const Cells& own)
+      : map_(map), info_(map.info()), sieve_(sieve), patch_at_(patch_at), own_(own) {}
+
+  // What becomes of the patch that has this cell, and this code.
+  Result<Code> fate_of(Place cell, Code code) {
+    std::vector<size_t> met;
+    for (Patch next{.first = cell, .code = code};;) {
+      TRY_ASSIGN(const size_t walk, follow(next.first, next.code));
+      if (!walks_[walk].is_small) return next.code;
+      if (sieve_.fill) return *sieve_.fill;
+      next = walks_[walk].neighbour;
+      if (!is_class(next.code) || std::ranges::count(met, walk) > 0) return code;
+      if (!sieve_.is_small(next, info_.cell)) return next.code;
+      met.push_back(walk);
+    }
+  }
+
+ private:
+  struct Walk {
+    bool is_small = false;
+    Patch neighbour{.code = no_data};  // The largest.
+  };
+
+  // A walk that meets an earlier one is in a large patch, or that would not have stopped short.
+  Result<size_t> follow(Place start, Code code) {
+    const auto [known, is_new] = walk_of_.try_emplace(start, walks_.size());
+    const size_t walk = known->second;
+    if (!is_new) return walk;
+    walks_.emplace_back();
+    Patch found{.code = code};
+    std::vector<Place> cells{start};
+    std::vector<Place> around;
+    while (found.area_cells < cells.size()) {
+      const Place cell = cells[found.area_cells++];
+      if (info_.ground) found.ground_area += info_.ground->area(row_of(cell));
+      if (!sieve_.is_small(found, info_.cell)) return walk;
+      for (const Place next : neighbours_of(cell)) {
+        TRY_ASSIGN(const Code other, code_at(col_of(next), row_of(next)));
+        if (other != code) {
+          if (!sieve_.fill && is_class(other)) around.push_back(next);
+        } else if (const auto [its, is_first] = walk_of_.try_emplace(next, walk); is_first) {
+          cells.push_back(next);
+        } else if (its->second != walk) {
+          return walk;
+        }
+      }
+      if (cells.size() > most_cells_followed) {
+        return fail(
+            Problem::bad_input,
+            "Beside a pole, the minimum mapping unit has too many cells; give it in cells.");
+      }
+    }
+    walks_[walk].is_small = true;
+    for (Patch& largest = walks_[walk].neighbour; const Place cell : around) {
+      TRY_ASSIGN(const Patch other, patch_at_(cell));
+      if (std::pair(other.size(), largest.first) > std::pair(largest.size(), other.first))
+        largest = other;
+    }
+    return walk;
+  }
+
+  // They last until the next call.
+  const std::vector<Place>& neighbours_of(Place cell) {
+    neighbours_.clear();
+    for (const int64_t down : {-1, 0, 1}) {
+      for (const int64_t across : {-1, 0, 1}) {
+        const int64_t steps = std::abs(down) + std::abs(across);
+        if (steps == 0 || (steps == 2 && sieve_.rule == Connectivity::four)) continue;
+        Rect next{col_of(cell) + across, row_of(cell) + down, 1, 1};
+        if (info_.wraps) next.col = (next.col + info_.shape.cols) % info_.shape.cols;
+        if (info_.rect().contains(next)) neighbours_.push_back(place_of(next.col, next.row));
+      }
+    }
+    return neighbours_;
+  }
+
+  Result<Code> code_at(int64_t col, int64_t row) {
+    if (own_.rect().contains({col, row, 1, 1})) return own_.code_at(col, row);
+    // A file in strips has to decode whole rows.
+    const Shape chunk = map_.chunk_shape();
+    const Rect rect = intersect(
+        tile_at(col, row, chunk.rows < block_shape.rows ? chunk : block_shape), info_.rect());
+    Cells& block = blocks_[place_of(rect.col, rect.row)];
+    if (block.rect().empty()) {
+      TRY(map_.read(rect, block));
+      for (Code& code : block.palette) code = reclassed(sieve_.reclass, code);
+    }
+    return block.code_at(col, row);
+  }
+
+  const CellSource& map_;
+  const MapInfo& info_;
+  const Sieve& sieve_;
+  const PatchAt& patch_at_;
+  const Cells& own_;
+  std::map<Place, Cells> blocks_;
+  std::vector<Walk> walks_;
+  std::unordered_map<Place, size_t> walk_of_;
+  std::vector<Place> neighbours_;
+};
+
+class SievedSource final : public CellSource {
+ public:
+  SievedSource(std::shared_ptr<const CellSource> map, Sieve sieve, PatchAt patch_at)
+      : map_(std::move(map)), sieve_(std::move(sieve)), patch_at_(std::move(patch_at)) {}
+
+  [[nodiscard]] const MapInfo& info() const override { return map_->info(); }
+  [[nodiscard]] Shape chunk_shape() const override { return map_->chunk_shape(); }
+  [[nodiscard]] const PackedMap* imported() const override { return map_->imported(); }
+
+  [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
+    const auto stored = map_->uniform_code(rect);
+    if (!stored) return stored;
+    Patch least{.area_cells = rect.cell_count(), .code = reclassed(sieve_.reclass, *stored)};
+    if (const auto& ground = info().ground) {
+      least.ground_area = Uint128{least.area_cells} *
+                          std::min(ground->area(rect.row), ground->area(rect.end_row() - 1));
+    }
+    return sieve_.is_small(least, info().cell) ? std::nullopt : std::optional(least.code);
+  }
+
+  // Looking up a neighbour reads and labels other cells on this thread, perhaps into `cells`. So
+  // that is written last, and no memory of the thread's is held meanwhile.
+  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
+    Cells own;
+    TRY(map_->read(rect, own));
+    regroup(own, sieve_.reclass);
+    std::map<Code, std::vector<RowSpan>> changes;
+    if (sieve_.unit_ha > 0 || sieve_.unit_cells > 0) {
+      Follower follower(*map_, sieve_, patch_at_, own);
+      for (const Rect& tile : tiles_of(rect, tile_shape)) TRY(sift(own, tile, follower, changes));
+    }
+    for (const auto& [code, runs] : changes) {
+      TRY_ASSIGN(const uint8_t byte, claim_byte(code, own, {}));
+      for (const auto& [row, col, end_col] : runs) own.fill({col, row, end_col - col, 1}, byte);
+    }
+    cells = std::move(own);
+    return {};
+  }
+
+ private:
+  Result<> sift(const Cells& own, const Rect& tile, Follower& follower,
+                std::map<Code, std::vector<RowSpan>>& changes) const {
+    thread_local Labeler labeler;
+    Findings unused;
+    const Summary pieces =
+        labeler.find_patches(own, tile, {info().rect(), sieve_.rule, info().ground.get()}, unused);
+    std::vector<uint8_t> is_small;
+    for (const Patch& piece : pieces.open) is_small.push_back(sieve_.is_small(piece, info().cell));
+    std::vector<std::pair<RowSpan, uint32_t>> runs;
+    for_each_run(labeler, tile, [&](const RowSpan& run, uint32_t piece) {
+      if (piece != no_patch && is_small[piece] != 0) runs.emplace_back(run, piece);
+    });
+    std::vector<std::optional<Code>> fates(pieces.open.size(), sieve_.fill);
+    for (const Rim& rim : pieces.rims) {
+      for (const RimRun& run : rim) {
+        if (run.patch != no_patch) fates[run.patch].reset();
+      }
+    }
+    for (const auto& [run, piece] : runs) {
+      if (!fates[piece]) {
+        TRY_ASSIGN(fates[piece],
+                   follower.fate_of(pieces.open[piece].first, pieces.open[piece].code));
+      }
+      changes[fates[piece].value()].push_back(run);
+    }
+    return {};
+  }
+
+  std::shared_ptr<const CellSource> map_;
+  Sieve sieve_;
+  PatchAt patch_at_;
+};
+
+}  // namespace
+
+std::shared_ptr<const CellSource> sieved(std::shared_ptr<const CellSource> map, Sieve sieve,
+                                         PatchAt patch_at) {
+  return std::make_shared<SievedSource>(std::move(map), std::move(sieve), std::move(patch_at));
+}
+
+}  // namespace patchcensus
