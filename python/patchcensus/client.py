@@ -119,6 +119,10 @@ class Client:
         options["kind"] = "change"
         return cast(Change, self.run([before, after], progress=progress, **options))
 
+    def rank(self, name: str | Sequence[str], candidates: Any, *, to_class: int, **more: Any) -> Result:
+        """Tries each polygon in turn, as `patchcensus.rank` does."""
+        return self.run(name, kind="rank", regions=candidates, to_class=to_class, **more)
+
     def submit(
         self,
         name: str | Sequence[str],

@@ -15,7 +15,7 @@ FilePath = Union[str, "os.PathLike[str]"]
 class DeclaredOptions(TypedDict, total=False):
     """None means the default."""
 
-    kind: Literal["census", "change", "density", "focal", "morphology"] | None
+    kind: Literal["census", "change", "density", "focal", "morphology", "rank"] | None
     """The analysis; by default a census."""
     connectivity: Literal[4, 8] | None
     """With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8."""
@@ -40,6 +40,12 @@ class DeclaredOptions(TypedDict, total=False):
     background, unless they are no-data."""
     barrier_width: int | str | None
     """The whole width of the barriers' lines, such as 20m."""
+    mmu: str | None
+    """A minimum mapping unit, such as 0.5ha or 6cells. The map's smaller patches are replaced
+    before anything is counted."""
+    mmu_fill: int | str | None
+    """What replaces them: nodata, which is the default, background, a class after the reclass, or
+    in a census their largest neighbour."""
     window: Iterable[int] | None
     """Treats this rectangle of cells as the whole landscape: column, row, columns, rows."""
     bbox: Iterable[float] | None
@@ -55,6 +61,9 @@ class DeclaredOptions(TypedDict, total=False):
     distances of each point: 500m,1km."""
     grid: int | str | None
     """Square regions with this side, in cells or with a unit: 500, 300m, 5km."""
+    grid_origin: Iterable[float] | None
+    """A point that the grid's lines pass through, in the map's own coordinates. On a projected map,
+    a side in metres is then not rounded to cells."""
     metrics: str | Iterable[str] | None
     """Names, or the groups default, cores, measures and medians. The group all is the default ones
     with their medians, and everything is every metric. `patchcensus metrics` explains them."""
@@ -102,6 +111,12 @@ class DeclaredOptions(TypedDict, total=False):
     labels: Literal["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", True, False] | None
     """A map in which each cell holds its patch's id, or else its area, its cells or a patch
     metric."""
+    largest: int | None
+    """Keeps only so many of the largest patches of each class, and of each region, in the
+    tables."""
+    at: GeoDataFrame | Mapping[str, Any] | FilePath | None
+    """Points. The patch table then has a row for each, with its name and the whole patch beneath
+    it."""
     fates: bool | None
     """A table of the patches of both maps, with each one's fate: lost, new, split, merged or
     continued."""
@@ -127,6 +142,8 @@ class DeclaredOptions(TypedDict, total=False):
     morphology: bool | None
     """A map of the classes: core 17, edge 3, perforation 5, islet 9, margin 1, core opening 100 and
     background 0."""
+    to_class: int | None
+    """The class that a candidate's cells get, before any reclass. Required."""
 
 
 OPTION_TYPES = {
@@ -138,6 +155,8 @@ OPTION_TYPES = {
     "mask": "text",
     "barriers": "shapes",
     "barrier_width": "distance",
+    "mmu": "text",
+    "mmu_fill": "class_or_word",
     "window": "window",
     "bbox": "bbox",
     "regions": "regions",
@@ -145,6 +164,7 @@ OPTION_TYPES = {
     "region": "region_names",
     "radii": "names",
     "grid": "distance",
+    "grid_origin": "point",
     "metrics": "names",
     "medians": "flag",
     "count_boundary": "flag",
@@ -166,6 +186,8 @@ OPTION_TYPES = {
     "patch_classes": "classes",
     "geoparquet": "flag",
     "labels": "choice",
+    "largest": "integer",
+    "at": "shapes",
     "fates": "flag",
     "forest": "classes",
     "side": "integer",
@@ -177,6 +199,7 @@ OPTION_TYPES = {
     "focal": "flag",
     "edge_width": "distance",
     "morphology": "flag",
+    "to_class": "integer",
 }
 
 OUTPUTS = {
@@ -191,4 +214,4 @@ OUTPUTS = {
 }
 
 # Those that each kind of job makes without being asked.
-DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "change": [], "density": [], "focal": ["focal"], "morphology": []}
+DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "change": [], "density": [], "focal": ["focal"], "morphology": [], "rank": []}

@@ -14,6 +14,7 @@ from .regions import Regions
 from .result import (
     KeptFiles,
     Result,
+    entries_in,
     class_table,
     landscape_table,
     tidy_table,
@@ -35,7 +36,7 @@ class Layers(Result):
         self._files = files
         self._regions = regions
         self._kind = document["run"].get("job", {}).get("kind")
-        self.has_regions = "regions" in document["layers"][0]
+        self.has_regions = bool(entries_in(document["layers"][0]))
         self._keys = ["layer", "region"] if self.has_regions else ["layer"]
         self.warnings = _warnings_of(document["layers"])
         warn_of(self.warnings)
@@ -119,7 +120,7 @@ class Layers(Result):
     @cached_property
     def _legend(self) -> dict[int, dict[str, Any]]:
         """Each class that any layer has, with its name and its colour."""
-        landscapes = (each for layer in self.document["layers"] for each in layer.get("regions", [layer]))
+        landscapes = (each for layer in self.document["layers"] for each in entries_in(layer) or [layer])
         return {one["class"]: one for each in landscapes for one in each.get("classes", [])}
 
     @property
@@ -131,7 +132,7 @@ class Layers(Result):
 
     def _chosen(self, metric: str | None, of_class: int | None) -> str:
         first = self.document["layers"][0]
-        of_landscapes = list(first.get("regions", [first])[0]["landscape"]["metrics"])
+        of_landscapes = list((entries_in(first) or [first])[0]["landscape"]["metrics"])
         if of_class is not None:
             offered = self._metrics_of_classes
         else:

@@ -127,6 +127,14 @@ def change(
     return Change(*_run(maps, (cell_size, origin, crs), threads, progress, options))
 
 
+def rank(raster: Any, candidates: Any, *, to_class: int, **more: Any) -> Result:
+    """The census that the map would have if one polygon were given that class, for each polygon.
+
+    The result's regions are the candidates. The map and the other keywords are those of `run`.
+    """
+    return run(raster, kind="rank", regions=candidates, to_class=to_class, **more)
+
+
 def import_to_cluster(
     raster: Any,
     band: int | str | None,

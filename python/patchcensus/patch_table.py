@@ -62,7 +62,7 @@ def read_csv(pieces: Iterator[bytes], name_type: type, chunksize: int | None) ->
     return pd.read_csv(
         io.BufferedReader(_Stream(pieces)),
         chunksize=chunksize,
-        converters={"region": lru_cache(maxsize=None)(region_in)},
+        converters={"region": lru_cache(maxsize=None)(region_in), "name": region_named},
         keep_default_na=False,  # A region may well be named NA.
         na_values=[""],
         float_precision="round_trip",

@@ -43,8 +43,8 @@ class Result:
         """Everything, as JSON has it: also histograms, the largest patches and timings."""
         self._files = files
         self._kind = document.get("run", {}).get("job", {}).get("kind")  # None for a census.
-        self.has_regions = "regions" in document
-        self._landscapes: list[dict[str, Any]] = document.get("regions", [document])
+        self.has_regions = bool(entries_in(document))
+        self._landscapes: list[dict[str, Any]] = entries_in(document) or [document]
         self._regions = regions
         self._name_type = name_type = regions.name_type() if regions else str
         if self.has_regions:
@@ -296,10 +296,15 @@ def tidy_table(rows: list[tuple[Any, ...]], has_regions: bool) -> pd.DataFrame:
     return table if has_regions else table.drop(columns="region")
 
 
+def entries_in(document: dict[str, Any]) -> list[dict[str, Any]]:
+    """Its regions, or the candidates of a ranking, which make the same tables."""
+    return list(document.get("regions") or document.get("candidates") or [])
+
+
 def warnings_in(document: dict[str, Any]) -> list[str]:
     of_regions = [
         f"Region '{each['region']}': {sentence}"
-        for each in document.get("regions", [])
+        for each in entries_in(document)
         for sentence in each.get("warnings", [])
     ]
     return [printable(each) for each in document.get("warnings", []) + of_regions[:10]]

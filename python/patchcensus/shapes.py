@@ -33,9 +33,11 @@ def squares_of(run: dict[str, Any]) -> Any:
 
     side, (left, top, cols, rows) = run["grid"]["side_cells"], run["grid"]["window"]
     squares = {}
-    for down, north in enumerate(range(top, top + rows, side)):
-        for across, west in enumerate(range(left, left + cols, side)):
-            east, south = min(west + side, left + cols), min(north + side, top + rows)
+    xs = run["grid"].get("cols") or [*range(left, left + cols, side), left + cols]
+    ys = run["grid"].get("rows") or [*range(top, top + rows, side), top + rows]
+    for down, north in enumerate(ys[:-1]):
+        for across, west in enumerate(xs[:-1]):
+            east, south = xs[across + 1], ys[down + 1]
             corners = (west, north), (west, south), (east, south), (east, north)
             squares[f"r{down}c{across}"] = Polygon([_place(run, *corner) for corner in corners])
     shapes = import_geopandas().GeoSeries(squares, crs=run["map"]["crs"] or None)

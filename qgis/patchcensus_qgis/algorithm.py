@@ -28,9 +28,9 @@ from .options import (
 from .program import run_program
 
 # Each algorithm deals with regions and outputs in its own way.
-SET_APART = {"regions", "region", "region_field", "radii", "grid", "geoparquet"}
+SET_APART = {"regions", "region", "region_field", "radii", "grid", "grid_origin", "geoparquet"}
 SET_APART |= {name for name, option in OPTIONS.items() if "output" in option}
-OF_PATCH_TABLE = {"min_area", "min_cells", "patch_classes", "patch_metrics"}
+OF_PATCH_TABLE = {"min_area", "min_cells", "patch_classes", "patch_metrics", "largest", "at"}
 FILL = {
     "name": "fill",
     "flag": "--fill",

@@ -6,6 +6,7 @@ from .change import Change
 from .metrics_by_polygon import MetricsByPolygon
 from .patch_map import PatchMap
 from .program import PROGRAM_SETTING
+from .rank import Rank
 from .window_maps import Density, Focal, Morphology
 
 
@@ -28,7 +29,7 @@ class Provider(QgsProcessingProvider):
         ProcessingConfig.removeSetting(PROGRAM_SETTING)
 
     def loadAlgorithms(self):
-        for algorithm in (Census, MetricsByPolygon, PatchMap, Density, Focal, Morphology, Change):
+        for algorithm in (Census, MetricsByPolygon, PatchMap, Density, Focal, Morphology, Change, Rank):
             self.addAlgorithm(algorithm())
 
     def supportedOutputRasterLayerExtensions(self):

@@ -13,6 +13,10 @@ census <- function(x, ...) {
   table
 }
 
+rank_candidates <- function(x, candidates, to_class, ...) {
+  census(x, kind = "rank", regions = candidates, to_class = to_class, ...)
+}
+
 patch_table <- function(x, ...) {
   table_from(x, list(...), "patches")
 }
@@ -100,7 +104,7 @@ run_job <- function(map, options, files = character(), overwrite = FALSE,
     if (!is.null(options[["region_set"]])) refuse("Give either regions or a region_set.")
     options[c("regions", "region_field")] <- NULL
   }
-  result <- run(map, options, regions$polygons, files, overwrite)
+  result <- with_candidates_as_regions(run(map, options, regions$polygons, files, overwrite))
   results <- results_in(result)
   for (crs in unique(lapply(results, function(each) each$run$map$crs))) check_crs_of_bbox(options[["bbox"]], crs)
   for (sentence in unique(unlist(lapply(results, warnings_in)))) caution(sentence)

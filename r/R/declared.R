@@ -2,11 +2,11 @@
 
 # R cannot tell a number from a vector of one, but JSON can.
 list_options <- c(
-  "window", "bbox", "radii", "metrics", "patch_metrics", "patch_classes", "forest"
+  "window", "bbox", "radii", "grid_origin", "metrics", "patch_metrics", "patch_classes", "forest"
 )
 
 shape_options <- c(
-  "edits", "barriers"
+  "edits", "barriers", "at"
 )
 
 output_options <- c(

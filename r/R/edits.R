@@ -46,3 +46,10 @@ shapes_as_geojson <- function(option, shapes) {
   list(type = "FeatureCollection", features = unname(features),
        crs = list(type = "name", properties = list(name = if (is.na(crs)) "map" else crs$wkt)))
 }
+
+# The candidates of a ranking then make the same tables as regions do.
+with_candidates_as_regions <- function(result) {
+  names(result)[names(result) == "candidates"] <- "regions"
+  if (!is.null(result[["layers"]])) result$layers <- lapply(result$layers, with_candidates_as_regions)
+  result
+}

@@ -39,17 +39,18 @@ numbers <- function(values) {
 
 read_rows <- function(file) {
   columns <- strsplit(readLines(file, 1), ",")[[1]]
-  types <- ifelse(columns %in% c("region", "geometry"), "character", "numeric")
+  types <- ifelse(columns %in% c("region", "name", "geometry"), "character", "numeric")
   types[grepl("^(class|(from_|to_)?(row|col))$", columns)] <- "integer"
   # read.csv is very slow if one of the first lines is long. "NA" is Namibia, not a missing name.
   table <- scan(file, structure(lapply(types, vector), names = columns), sep = ",", quote = "\"",
                 skip = 1, na.strings = "", quiet = TRUE, encoding = "UTF-8")
   table <- tibble::as_tibble(table)
-  if ("region" %in% columns) {
-    table$region[is.na(table$region)] <- ""
+  for (name in intersect(c("region", "name"), columns)) {
+    table[[name]][is.na(table[[name]])] <- ""
     # The program guards spreadsheets with an apostrophe before what looks like a formula.
-    table$region <- gsub("(^|;)'(['\" ]*[=+@-])", "\\1\\2", table$region)
+    table[[name]] <- gsub("(^|;)'(['\" ]*[=+@-])", "\\1\\2", table[[name]])
   }
+  if ("name" %in% columns) return(table)  # Points keep their order.
   sort_by <- intersect(c("region", "class", "row", "col", "from_id", "to_id"), columns)
   table[do.call(order, table[sort_by]), ]
 }

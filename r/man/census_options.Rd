@@ -16,6 +16,8 @@
   \item{\code{mask}}{Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map.}
   \item{\code{barriers}}{Lines or polygons, such as roads, that no patch crosses. The cells that they touch become background, unless they are no-data.}
   \item{\code{barrier_width}}{The whole width of the barriers' lines, such as 20m.}
+  \item{\code{mmu}}{A minimum mapping unit, such as 0.5ha or 6cells. The map's smaller patches are replaced before anything is counted.}
+  \item{\code{mmu_fill}}{What replaces them: nodata, which is the default, background, a class after the reclass, or in a census their largest neighbour.}
   \item{\code{window}}{Treats this rectangle of cells as the whole landscape: column, row, columns, rows.}
   \item{\code{bbox}}{A window in the map's own coordinates. It takes the cells whose centres lie within it.}
   \item{\code{regions}}{Polygons. Those with the same name are one region, which is a landscape of its own.}
@@ -23,6 +25,7 @@
   \item{\code{region}}{Counts only the regions with these names, out of a file or a set of regions.}
   \item{\code{radii}}{Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km.}
   \item{\code{grid}}{Square regions with this side, in cells or with a unit: 500, 300m, 5km.}
+  \item{\code{grid_origin}}{A point that the grid's lines pass through, in the map's own coordinates. On a projected map, a side in metres is then not rounded to cells.}
   \item{\code{metrics}}{Names, or the groups default, cores, measures and medians. The group all is the default ones with their medians, and everything is every metric. `patchcensus metrics` explains them.}
   \item{\code{medians}}{Also reports exact medians.}
   \item{\code{count_boundary}}{Counts no-data and the map's edge in te and ed.}
@@ -44,4 +47,6 @@
   \item{\code{patch_classes}}{Keeps only these classes in the tables.}
   \item{\code{geoparquet}}{Gives each patch a point in the table's Parquet file: the centre of its first cell.}
   \item{\code{labels}}{A map in which each cell holds its patch's id, or else its area, its cells or a patch metric.}
+  \item{\code{largest}}{Keeps only so many of the largest patches of each class, and of each region, in the tables.}
+  \item{\code{at}}{Points. The patch table then has a row for each, with its name and the whole patch beneath it.}
 }}

@@ -5,6 +5,7 @@
 #include "census/region_summarizer.h"
 #include "exec/workload.h"
 #include "outputs/outputs.h"
+#include "grid/patch_at.h"
 
 namespace patchcensus {
 
@@ -43,7 +44,7 @@ struct Inputs {
   // The points of `at`. Earlier passes find the other two (whole/whole_patches.h).
   std::shared_ptr<const Shapes> points;
   std::vector<Place> patch_of_point;
-  std::function<Result<Patch>(Place cell)> whole_patch_at;
+  WithPatches with_whole_patches;
 
   std::shared_ptr<Store> store;
   std::string folder;   // In the store.

@@ -122,8 +122,8 @@ class Follower {
 
 class SievedSource final : public CellSource {
  public:
-  SievedSource(std::shared_ptr<const CellSource> map, Sieve sieve, PatchAt patch_at)
-      : map_(std::move(map)), sieve_(std::move(sieve)), patch_at_(std::move(patch_at)) {}
+  SievedSource(std::shared_ptr<const CellSource> map, Sieve sieve, WithPatches patches)
+      : map_(std::move(map)), sieve_(std::move(sieve)), with_patches_(std::move(patches)) {}
 
   [[nodiscard]] const MapInfo& info() const override { return map_->info(); }
   [[nodiscard]] Shape chunk_shape() const override { return map_->chunk_shape(); }
@@ -140,22 +140,21 @@ class SievedSource final : public CellSource {
     return sieve_.is_small(least, info().cell) ? std::nullopt : std::optional(least.code);
   }
 
-  // Looking up a neighbour reads and labels other cells on this thread, perhaps into `cells`. So
-  // that is written last, and no memory of the thread's is held meanwhile.
-  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
-    Cells own;
+  [[nodiscard]] Result<> read(const Rect& rect, Cells& own) const override {
     TRY(map_->read(rect, own));
     regroup(own, sieve_.reclass);
     std::map<Code, std::vector<RowSpan>> changes;
-    if (sieve_.unit_ha > 0 || sieve_.unit_cells > 0) {
-      Follower follower(*map_, sieve_, patch_at_, own);
+    if (sieve_.unit_ha == 0 && sieve_.unit_cells == 0) return {};
+    const auto find_changes = [&](const PatchAt& patch_at) -> Result<> {
+      Follower follower(*map_, sieve_, patch_at, own);
       for (const Rect& tile : tiles_of(rect, tile_shape)) TRY(sift(own, tile, follower, changes));
-    }
+      return {};
+    };
+    TRY(sieve_.fill ? find_changes(nullptr) : with_patches_(find_changes));
     for (const auto& [code, runs] : changes) {
       TRY_ASSIGN(const uint8_t byte, claim_byte(code, own, {}));
       for (const auto& [row, col, end_col] : runs) own.fill({col, row, end_col - col, 1}, byte);
     }
-    cells = std::move(own);
     return {};
   }
 
@@ -190,14 +189,14 @@ class SievedSource final : public CellSource {
 
   std::shared_ptr<const CellSource> map_;
   Sieve sieve_;
-  PatchAt patch_at_;
+  WithPatches with_patches_;
 };
 
 }  // namespace
 
 std::shared_ptr<const CellSource> sieved(std::shared_ptr<const CellSource> map, Sieve sieve,
-                                         PatchAt patch_at) {
-  return std::make_shared<SievedSource>(std::move(map), std::move(sieve), std::move(patch_at));
+                                        WithPatches patches) {
+  return std::make_shared<SievedSource>(std::move(map), std::move(sieve), std::move(patches));
 }
 
 }  // namespace patchcensus

@@ -4,7 +4,7 @@
 // into the cells beyond, until it ends or is large enough. So no tiling can change a cell's fate.
 #pragma once
 
-#include "grid/patch.h"
+#include "grid/patch_at.h"
 #include "grid/reclass.h"
 #include "grid/source.h"
 
@@ -30,11 +30,8 @@ struct Sieve {
   }
 };
 
-// The whole patch at a cell of the reclassed map. For many threads at once.
-using PatchAt = std::function<Result<Patch>(Place cell)>;
-
-// `patch_at` is needed only without a fill.
+// `patches` are those of the reclassed map. They are needed only without a fill.
 [[nodiscard]] std::shared_ptr<const CellSource> sieved(std::shared_ptr<const CellSource> map,
-                                                       Sieve sieve, PatchAt patch_at = nullptr);
+                                                       Sieve sieve, WithPatches patches = nullptr);
 
 }  // namespace patchcensus

@@ -173,7 +173,7 @@ def test_bad_options_are_refused(cli):
     save_shapes("roads.geojson", save("map.tif", some_land()), [line((0, 0), (70, 90))])
     save("far.tif", some_land(), **DEGREES)
     assert "does not overlap the map" in cli.refusal("run", "map.tif", "--mask", "far.tif:1")
-    assert "needs lines" in cli.refusal("run", "map.tif", "--barrier-width", "20m")
+    assert "needs --barriers" in cli.refusal("run", "map.tif", "--barrier-width", "20m")
     roads = "--barriers", "roads.geojson"
     assert "a length with a unit" in cli.refusal("run", "map.tif", *roads, "--barrier-width", 20)
     assert "name them with --edits" in cli.refusal("run", "map.tif", "--job", '{"kind": "density", "barriers": "x"}')

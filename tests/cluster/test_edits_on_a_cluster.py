@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from program import Program
 from sample_maps import land, save
-from sample_shapes import box, geojson_on, line, random_shapes, save_shapes
+from sample_shapes import box, geojson_on, line, point, random_shapes, save_shapes
 
 ROWS, COLS = 600, 8400
 
@@ -118,3 +118,33 @@ def test_bad_changes_are_refused_at_once(cluster, folder, path):
     ]:
         answer = cluster.request("POST", path, json={"raster": "land"} | changes)
         assert (answer.status_code, words in answer.text) == (status, True), answer.text
+
+
+def test_candidates_are_ranked_as_on_one_machine(cluster, cli, folder):
+    shapes = [box(col, 250, 30, 20, name=str(col)) for col in (100, 4080, 4390, 8180, 9000)]
+    file = save_shapes(folder / "sites.geojson", "land.tif", shapes, 4326)
+    job = "--kind", "rank", "--candidates", file, "--to-class", 1
+    assert both_ways(cluster, "land", "coarse", *job) == cli.census("land.tif", "coarse.tif", *job)
+
+
+def test_a_mapping_unit_sees_across_tasks(cluster, cli):
+    job = "--mmu", "1ha", "--mmu-fill", "neighbour", "--grid", 3000, "--metrics", "np,mesh_cbc"
+    assert both_ways(cluster, "land", *job) == cli.census("land.tif", *job)
+
+
+@pytest.mark.parametrize(
+    "job",
+    [
+        "--at points.geojson",
+        "--at points.geojson --patch-metrics gyrate",
+        "--largest 50",
+        "--grid 3000 --patch-metrics whole_area --min-cells 20",
+    ],
+)
+def test_tables_of_whole_patches_are_those_of_one_machine(cluster, cli, folder, job):
+    save_shapes("points.geojson", "land.tif", [point(col + 0.5, 300.5) for col in range(4000, 4500)])
+    expected = cli.census("land.tif", *job.split(), "--patches", "here.csv", "--overwrite")
+    job_id = cluster.run("submit", "land", *job.split(), "--keep-patches").stdout.strip()
+    assert figures(json.loads(cluster.run("result", job_id, "--wait", "--format=json").stdout)) == expected
+    cluster.run("patches", job_id, folder / "there.csv", "--overwrite")
+    assert sorted(Path("there.csv").read_text().splitlines()) == sorted(Path("here.csv").read_text().splitlines())

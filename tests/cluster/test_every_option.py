@@ -49,6 +49,12 @@ VALUES = {
     "barriers": ("roads.geojson", Path("roads.geojson"), '"roads.geojson"'),
     "barrier_width": ("300m", "300m", '"300m"'),
     "mask": ("later:..24", "later:..24", '"later:..24"'),
+    "mmu": ("40ha", "40ha", '"40ha"'),
+    "mmu_fill": ("12", "12", '"12"'),
+    "at": ("points.geojson", "points.geojson", 'sf::read_sf("points.geojson")'),
+    "largest": ("3", 3, "3"),
+    "grid_origin": ("0,500", (0, 500), "c(0, 500)"),
+    "to_class": ("23", 23, "23"),
     "forest": ("23", [23], "23"),
     "side": ("5", 5, "5"),
     "measure": ("fac", "fac", '"fac"'),
@@ -74,11 +80,20 @@ KINDS_AND_OPTIONS = [
     ("census", f"connectivity reclass legend window {MEASURED}"),
     ("census", "group bbox"),
     ("census", "grid window"),
-    ("census", "edits mask barriers barrier_width"),
-    ("change", "edits mask"),
-    ("density", "forest side edits mask density"),
-    ("focal", "metric side stride edits mask focal"),
-    ("morphology", "forest edits mask morphology"),
+    ("census", "edits mask barriers barrier_width mmu mmu_fill"),
+    ("census", "at patches"),
+    ("census", "largest patches"),
+    ("census", "grid grid_origin window"),
+    ("change", "grid grid_origin window"),
+    ("density", "forest side grid grid_origin window"),
+    ("rank", "to_class regions region_field connectivity reclass legend edits mask barriers barrier_width window "
+             "count_boundary contrast max_classes edge_depth convention map_units tile no_reuse"),
+    ("rank", "to_class regions region_field group bbox metrics"),
+    ("rank", "to_class regions region_field region"),
+    ("change", "edits mask mmu mmu_fill"),
+    ("density", "forest side edits mask mmu mmu_fill density"),
+    ("focal", "metric side stride edits mask mmu mmu_fill focal"),
+    ("morphology", "forest edits mask mmu mmu_fill morphology"),
     ("census", "regions region_field group"),
     ("census", "regions region_field region"),
     ("census", "points region_field radii min_cells patches"),
@@ -104,8 +119,9 @@ KINDS_AND_OPTIONS = [
     ("morphology", "forest group window no_reuse morphology"),
 ]
 ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
-NOT_IN_QGIS = defaultdict(set, census={"grid", "radii", "geoparquet", "region"}, change={"grid", "radii", "regions", "region", "region_field"},
-                          density={"grid", "radii", "regions", "region", "region_field"})
+NOT_IN_QGIS = defaultdict(set, rank={"region"}, census={"grid", "grid_origin", "radii", "geoparquet", "region"},
+                          change={"grid", "grid_origin", "radii", "regions", "region", "region_field"},
+                          density={"grid", "grid_origin", "radii", "regions", "region", "region_field"})
 
 IN_QGIS = """
 import json, os, sys
@@ -136,6 +152,8 @@ class Job:
         self.maps = ["land", "later"] if kind == "change" else ["land"]
         self.options = [name for name in names.split() if name in VALUES]
         self.files = {name: f"{number}-{name}.{ENDINGS[name]}" for name in names.split() if name in ENDINGS}
+        # A ranking has no metric that takes two passes.
+        self.values = VALUES | ({"metrics": ("eca,np", "eca,np", 'c("eca", "np")')} if kind == "rank" else {})
         self.is_in_qgis = NOT_IN_QGIS[kind].isdisjoint(self.options)
 
 
@@ -146,6 +164,7 @@ def figures(result):
     """With the options that the job ran with, apart from those that each client spells in its own way."""
     own_ways = "region_field", "group", "edits", "barriers", "at"
     job = {name: value for name, value in result["run"]["job"].items() if name not in own_ways}
+    result = {"regions" if name == "candidates" else name: value for name, value in result.items()}  # As in R.
     return {name: value for name, value in result.items() if name not in ("run", "warnings")} | {"job": job}
 
 
@@ -189,7 +208,7 @@ def folder(samples, tmp_path_factory):
 
 def flags_of(job):
     for name in job.options:
-        text, flag = VALUES[name][0], "--points" if name == "points" else OPTIONS[name]["flag"]
+        text, flag = job.values[name][0], "--points" if name == "points" else OPTIONS[name]["flag"]
         yield from [flag] if text is True else (f"{flag}={each}" for each in text.split(";"))
 
 
@@ -240,7 +259,7 @@ def test_submit(expected, cluster):
 def test_python(expected):
     for number, (client, ending) in enumerate([(patchcensus, ".tif"), (patchcensus.Client(), "")]):
         for job, answer in zip(JOBS, expected):
-            options = dict.fromkeys(job.files, True) | {name: VALUES[name][1] for name in job.options}
+            options = dict.fromkeys(job.files, True) | {name: job.values[name][1] for name in job.options}
             run = client.change if job.kind == "change" else client.run
             result = run(*(name + ending for name in job.maps), kind=job.kind, **options)
             assert figures(result.document) == answer
@@ -252,7 +271,7 @@ def test_python(expected):
 
 def test_r(expected, r_package):
     def in_r(job):
-        values = dict.fromkeys(job.files, "TRUE") | {name: VALUES[name][2] for name in job.options}
+        values = dict.fromkeys(job.files, "TRUE") | {name: job.values[name][2] for name in job.options}
         options = ", ".join(f"{'regions' if name == 'points' else name} = {value}" for name, value in values.items())
         files = ", ".join(f'{name} = "{file}"' for name, file in job.files.items())
         return f'list(maps = {len(job.maps)}, options = list(kind = "{job.kind}", {options}), files = c({files}))'
@@ -281,7 +300,7 @@ def test_r(expected, r_package):
 
 def in_qgis(job, folder):
     """Its algorithm, and the parameters."""
-    parameters = {name.upper(): VALUES[name][0] for name in job.options}
+    parameters = {name.upper(): job.values[name][0] for name in job.options}
     parameters |= zip(["BEFORE", "AFTER"] if job.kind == "change" else ["INPUT"], (f"{name}.tif" for name in job.maps))
     for name, file in job.files.items():
         parameters["OUTPUT" if file.endswith(".tif") else name.upper()] = str(folder / "qgis" / file)
@@ -289,7 +308,8 @@ def in_qgis(job, folder):
         return "patchmap" if "labels" in job.files else job.kind, parameters
     del parameters["REGION_FIELD"]  # The features keep all their attributes.
     polygons = parameters.pop("REGIONS")
-    return "metricsbypolygon", parameters | {"POLYGONS": polygons, "OUTPUT": str(folder / "qgis/plots.csv")}
+    parameters |= {"POLYGONS": polygons, "OUTPUT": str(folder / f"qgis/plots-{JOBS.index(job)}.csv")}
+    return "rank" if job.kind == "rank" else "metricsbypolygon", parameters
 
 
 def test_qgis(expected, folder, tmp_path):
@@ -301,7 +321,7 @@ def test_qgis(expected, folder, tmp_path):
     assert_same_files("qgis", offered)
     for (job, answer), command in zip(offered.items(), log.splitlines(), strict=True):
         if "regions" in job.options:
-            table = pd.read_csv("qgis/plots.csv", dtype={"site": str}, index_col="site")
+            table = pd.read_csv(f"qgis/plots-{JOBS.index(job)}.csv", dtype={"site": str}, index_col="site")
             for region in answer["regions"]:
                 metrics = region["landscape"]["metrics"]
                 found = table.loc[region["region"], list(metrics)].astype(float)

@@ -47,7 +47,17 @@ const REQUESTS: Record<string, object> = {
   },
   "points and radii": { regions: POINTS, region_field: "name", radii: ["500m", "3km"] },
   polygons: { regions: POLYGONS, region: ["B"], legend: "corine" },
-  "changed cells": { edits: "plot", mask: "hanover:..24", barriers: "plot", barrier_width: "20m" },
+  "changed cells": {
+    edits: "plot",
+    mask: "hanover:..24",
+    barriers: "plot",
+    barrier_width: "20m",
+    mmu: "30ha",
+    mmu_fill: "background",
+    at: "sites",
+    patches: true,
+  },
+  "the largest in each square": { grid: "5km", grid_origin: [0, 0], largest: 2, patches: true },
   "a grid": { grid: "5km", window: [10, 20, 500, 400], group: { wood: [23], rest: "*" } },
 };
 
@@ -71,6 +81,8 @@ function storeEdits(cluster: Cluster) {
   const features = POLYGONS.features.map((each) => ({ ...each, properties: { class: 23 } }));
   writeFileSync(file, JSON.stringify({ ...POLYGONS, features }));
   cluster.run("regions", "add", "plot", file, "--as", "edits");
+  writeFileSync(file, JSON.stringify(POINTS));
+  cluster.run("regions", "add", "sites", file, "--as", "at");
 }
 
 async function cancelledJob(page: Page, cluster: Cluster, request: object) {

@@ -7,6 +7,7 @@
 #include "census/edit_options.h"
 #include "census/run_reference.h"
 #include "regions/mask.h"
+#include "edits/edited_source.h"
 
 namespace patchcensus {
 namespace {

@@ -96,15 +96,17 @@ void ChosenRows::note_open(std::span<const Patch> patches) {
 
 // Pack by pack, since the tree holds only a few at a time.
 Result<> ChosenRows::find_whole_areas(std::vector<Place> places) {
+  std::erase_if(places, [&](Place place) { return whole_areas_ha_.contains(place); });
+  if (places.empty()) return {};
   std::ranges::stable_sort(places, {}, [](Place cell) {
     return place_of(col_of(cell) / pack_side, row_of(cell) / pack_side);
   });
+  return inputs_.with_whole_patches([&](const PatchAt& patch_at) -> Result<> {
   for (const Place place : places) {
-    if (whole_areas_ha_.contains(place)) continue;
-    TRY_ASSIGN(const Patch whole, inputs_.whole_patch_at(place));
+    TRY_ASSIGN(const Patch whole, patch_at(place));
     whole_areas_ha_[place] = area_ha(inputs_.map->info().cell, whole);
   }
-  return {};
+  return {};});
 }
 
 Result<> ChosenRows::settle_waiting() {

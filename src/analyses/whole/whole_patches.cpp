@@ -1,6 +1,7 @@
 #include "analyses/whole/whole_patches.h"
 
 #include <tbb/enumerable_thread_specific.h>
+#include <future>
 
 #include "analyses/whole/chosen_rows.h"
 #include "analyses/whole/tree_questions.h"
@@ -22,13 +23,18 @@ Inputs bare_inputs(Inputs inputs) {
   return inputs;
 }
 
-PatchAt patch_at_in(const Inputs& inputs, const char* name) {
-  const auto trees =
-      std::make_shared<tbb::enumerable_thread_specific<std::unique_ptr<PatchTree>>>();
-  return [trees, name, of_tree = std::make_shared<Inputs>(inputs)](Place cell) {
+// Reading and labeling use memory that belongs to their thread, and the caller may be in the middle
+// of either. So the tree works on a thread of its own.
+WithPatches patches_in(const Inputs& inputs, const char* name) {
+  const auto trees = std::make_shared<tbb::enumerable_thread_specific<std::unique_ptr<PatchTree>>>();
+  return [trees, name, of_tree = std::make_shared<Inputs>(inputs)](const auto& use) {
     auto& tree = trees->local();
     if (!tree) tree = std::make_unique<PatchTree>(*of_tree, name);
-    return tree->patch_at(col_of(cell), row_of(cell));
+    const auto work = [&, pulse = Pulse::of_this_thread()] {
+      const Pulse::Scope same_pulse(pulse);
+      return use([&](Place cell) { return tree->patch_at(col_of(cell), row_of(cell)); });
+    };
+    return std::async(std::launch::async, work).get();
   };
 }
 
@@ -103,12 +109,12 @@ Result<PassPointer> pass_before_the_census(Inputs& inputs, std::string_view& car
     Inputs of_map = bare_inputs(inputs);
     of_map.job.window.reset();
     if (is_next(before_sieve)) return patch_tree_pass(std::move(of_map), before_sieve);
-    inputs.map = sieved(inputs.map, std::move(*sieve), patch_at_in(of_map, before_sieve));
+    inputs.map = sieved(inputs.map, std::move(*sieve), patches_in(of_map, before_sieve));
   }
   if (!inputs.points && !(wants_whole_areas(inputs.job) && inputs.regions)) return nullptr;
   if (is_next(whole_tree)) return patch_tree_pass(bare_inputs(inputs), whole_tree);
   if (!inputs.points) {
-    inputs.whole_patch_at = patch_at_in(bare_inputs(inputs), whole_tree);
+    inputs.with_whole_patches = patches_in(bare_inputs(inputs), whole_tree);
     return nullptr;
   }
   if (is_next(after_points)) return points_pass(inputs);
@@ -143,9 +149,10 @@ Result<> find_whole_patches_plainly(Inputs& inputs) {
   const auto name_at = [all, window = inputs.frame().bounds](int64_t col, int64_t row) {
     return all->names[(row - window.row) * window.cols + col - window.col];
   };
-  inputs.whole_patch_at = [all, name_at](Place cell) -> Result<Patch> {
+  const PatchAt patch_at = [all, name_at](Place cell) -> Result<Patch> {
     return all->patches.at(name_at(col_of(cell), row_of(cell)));
   };
+  inputs.with_whole_patches = [patch_at](const auto& use) { return use(patch_at); };
   for (const Vertex point : inputs.points ? inputs.points->points : Ring()) {
     const Rect cell = cell_of(point, inputs);
     inputs.patch_of_point.push_back(cell.empty() ? no_place : name_at(cell.col, cell.row));

@@ -143,7 +143,8 @@ Result<OGRLayerH> open_sites(RegionFile& file, const std::string& path, Result<T
   return GDAL(GDALDatasetGetLayer)(file.replace_with(std::move(*sites)), 0);
 }
 
-Dataset raster_named(const std::string& path) {
+Dataset raster_without_shapes(const std::string& path) {
+  if (!ends_in(path, ".tif .tiff .vrt .img .asc .bil .rst .sdat")) return nullptr;
   const KeptErrorState kept;
   const ErrorTrap ignored;
   return Dataset(
@@ -181,6 +182,10 @@ Result<OGRLayerH> open_layer(RegionFile& file, const std::string& path, const st
     if (is_in_archive(name.path)) TRY(check_archive_member(name.path));
     return open_sites(file, name.path, table_from_text(text_in(name.path)));
   }
+  if (const Dataset raster = raster_without_shapes(name.path)) {
+    TRY_ASSIGN(Dataset zones, layer_of_zones(raster.get(), name.path, field));
+    return GDAL(GDALDatasetGetLayer)(file.replace_with(std::move(zones)), 0);
+  }
   TRY_ASSIGN(GDALDatasetH dataset, file.open(name.path, field));
   if (dataset != nullptr && driver_of(dataset).ends_with("KML") && !name.layer.empty()) {
     if (auto kml = kml_of_folder(kml_in(name.path), name.layer)) {
@@ -188,12 +193,7 @@ Result<OGRLayerH> open_layer(RegionFile& file, const std::string& path, const st
       name.layer.clear();
     }
   }
-  if (dataset == nullptr) {
-    const Dataset raster = raster_named(name.path);
-    if (!raster) return why_not_opened(name.path, trap);
-    TRY_ASSIGN(Dataset zones, layer_of_zones(raster.get(), name.path, field));
-    return GDAL(GDALDatasetGetLayer)(file.replace_with(std::move(zones)), 0);
-  }
+  if (dataset == nullptr) return why_not_opened(name.path, trap);
   TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset, name));
   if (GDAL(OGR_L_GetGeomType)(layer) == wkbNone) {
     return open_sites(file, name.path, table_from_layer(layer));

@@ -19,6 +19,10 @@ export interface CensusRequest {
   barriers?: object | string;
   /** The whole width of the barriers' lines, such as 20m. */
   barrier_width?: number | string;
+  /** A minimum mapping unit, such as 0.5ha or 6cells. The map's smaller patches are replaced before anything is counted. */
+  mmu?: string;
+  /** What replaces them: nodata, which is the default, background, a class after the reclass, or in a census their largest neighbour. */
+  mmu_fill?: number | string;
   /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -33,6 +37,8 @@ export interface CensusRequest {
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
   grid?: number | string;
+  /** A point that the grid's lines pass through, in the map's own coordinates. On a projected map, a side in metres is then not rounded to cells. */
+  grid_origin?: [number, number];
   /** Names, or the groups default, cores, measures and medians. The group all is the default ones with their medians, and everything is every metric. `patchcensus metrics` explains them. */
   metrics?: string[];
   /** Also reports exact medians. */
@@ -75,6 +81,10 @@ export interface CensusRequest {
   geoparquet?: boolean;
   /** A map in which each cell holds its patch's id, or else its area, its cells or a patch metric. */
   labels?: "id" | "area" | "cells" | "circle" | "contig" | "econ" | "enn" | "gyrate" | "prox" | "simi" | "connect" | "perim" | "para" | "shape" | "frac" | "core" | "ncore" | "cai" | true | false;
+  /** Keeps only so many of the largest patches of each class, and of each region, in the tables. */
+  largest?: number;
+  /** Points. The patch table then has a row for each, with its name and the whole patch beneath it. */
+  at?: object | string;
 }
 
 export interface ChangeRequest {
@@ -91,6 +101,10 @@ export interface ChangeRequest {
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
   mask?: string;
+  /** A minimum mapping unit, such as 0.5ha or 6cells. The map's smaller patches are replaced before anything is counted. */
+  mmu?: string;
+  /** What replaces them: nodata, which is the default, background, a class after the reclass, or in a census their largest neighbour. */
+  mmu_fill?: number | string;
   /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -127,6 +141,8 @@ export interface ChangeRequest {
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
   grid?: number | string;
+  /** A point that the grid's lines pass through, in the map's own coordinates. On a projected map, a side in metres is then not rounded to cells. */
+  grid_origin?: [number, number];
   /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
   no_reuse?: boolean;
   /** A table of the patches of both maps, with each one's fate: lost, new, split, merged or continued. */
@@ -151,6 +167,10 @@ export interface DensityRequest {
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
   mask?: string;
+  /** A minimum mapping unit, such as 0.5ha or 6cells. The map's smaller patches are replaced before anything is counted. */
+  mmu?: string;
+  /** What replaces them: nodata, which is the default, background, a class after the reclass, or in a census their largest neighbour. */
+  mmu_fill?: number | string;
   /** The part of the map to answer for. Moving windows still see beyond it. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -169,6 +189,8 @@ export interface DensityRequest {
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
   grid?: number | string;
+  /** A point that the grid's lines pass through, in the map's own coordinates. On a projected map, a side in metres is then not rounded to cells. */
+  grid_origin?: [number, number];
 }
 
 export interface FocalRequest {
@@ -193,6 +215,10 @@ export interface FocalRequest {
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
   mask?: string;
+  /** A minimum mapping unit, such as 0.5ha or 6cells. The map's smaller patches are replaced before anything is counted. */
+  mmu?: string;
+  /** What replaces them: nodata, which is the default, background, a class after the reclass, or in a census their largest neighbour. */
+  mmu_fill?: number | string;
   /** The part of the map to answer for. Moving windows still see beyond it. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -231,6 +257,10 @@ export interface MorphologyRequest {
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
   mask?: string;
+  /** A minimum mapping unit, such as 0.5ha or 6cells. The map's smaller patches are replaced before anything is counted. */
+  mmu?: string;
+  /** What replaces them: nodata, which is the default, background, a class after the reclass, or in a census their largest neighbour. */
+  mmu_fill?: number | string;
   /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
   window?: Rect;
   /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
@@ -243,4 +273,54 @@ export interface MorphologyRequest {
   no_reuse?: boolean;
 }
 
-export const CHOICES = {"census": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "density": {"measure": ["fad", "fac"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}} as const;
+export interface RankRequest {
+  kind: "rank";
+  /** The class that a candidate's cells get, before any reclass. Required. */
+  to_class: number;
+  /** The candidates, which are polygons. They may be given as candidates too. */
+  regions?: RegionFile | string;
+  /** The field that names a region; by default "name". */
+  region_field?: string;
+  /** Counts only the regions with these names, out of a file or a set of regions. */
+  region?: string | string[];
+  /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
+  connectivity?: 4 | 8;
+  /** Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
+  reclass?: Reclass;
+  /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
+  group?: { name: string; classes: (number | string)[] }[];
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  legend?: string | Record<string, { name?: string; colour?: string }>;
+  /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
+  edits?: object | string;
+  /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
+  mask?: string;
+  /** Lines or polygons, such as roads, that no patch crosses. The cells that they touch become background, unless they are no-data. */
+  barriers?: object | string;
+  /** The whole width of the barriers' lines, such as 20m. */
+  barrier_width?: number | string;
+  /** Treats this rectangle of cells as the whole landscape: column, row, columns, rows. */
+  window?: Rect;
+  /** A window in the map's own coordinates. It takes the cells whose centres lie within it. */
+  bbox?: [number, number, number, number];
+  /** Names, or the groups default, cores, measures and medians. The group all is the default ones with their medians, and everything is every metric. `patchcensus metrics` explains them. */
+  metrics?: string[];
+  /** Counts no-data and the map's edge in te and ed. */
+  count_boundary?: boolean;
+  /** Weights of pairs of classes, for cwed, teci and econ: 10:20=0.3. Other pairs weigh 1. */
+  contrast?: Record<string, number>;
+  /** The number of possible classes, for rpr. */
+  max_classes?: number;
+  /** Also reports core areas, which lie this far inside patches: up to 100 steps from cell to cell, or a straight distance such as 100m. Naming a core metric implies 1. */
+  edge_depth?: number | string;
+  /** Whose definition holds where the two programs differ; by default FRAGSTATS's. */
+  convention?: "fragstats" | "landscapemetrics";
+  /** Takes areas and lengths as they are on the map, however its projection distorts them, as FRAGSTATS does. A map in degrees is still measured on the ground. */
+  map_units?: boolean;
+  /** Labels the cells in tiles of at most this side. It never changes the answer. */
+  tile?: number;
+  /** Uses no remembered summary or answer, for benchmarks. It never changes the answer. */
+  no_reuse?: boolean;
+}
+
+export const CHOICES = {"census": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "density": {"measure": ["fad", "fac"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}, "rank": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}} as const;

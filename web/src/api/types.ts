@@ -151,7 +151,7 @@ export interface Run {
   retries?: number;
   timeline?: Part[];
   absent_class?: Subject;
-  grid?: { side_cells: number; window: Rect };
+  grid?: { side_cells: number; window: Rect; cols?: number[]; rows?: number[] };
 }
 
 export interface RegionResult extends Census {

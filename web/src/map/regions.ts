@@ -24,24 +24,18 @@ export function shapesOf(file: RegionFile, plane: Plane): Feature[] | undefined 
   }
 }
 
-export function squaresOf(
-  { side_cells: side, window }: NonNullable<Run["grid"]>,
-  plane: Plane,
-): Feature[] {
-  const [col, row, cols, rows] = window;
-  const squares = [];
-  for (let down = 0; down < rows; down += side) {
-    for (let across = 0; across < cols; across += side) {
-      const extent = plane.extentOf([
-        col + across,
-        row + down,
-        Math.min(side, cols - across),
-        Math.min(side, rows - down),
-      ]);
-      squares.push(
-        new Feature({ geometry: fromExtent(extent), name: `r${down / side}c${across / side}` }),
-      );
-    }
-  }
-  return squares;
+export function squaresOf(grid: NonNullable<Run["grid"]>, plane: Plane): Feature[] {
+  const [col, row, cols, rows] = grid.window;
+  const side = grid.side_cells;
+  const spans = (lines: number[] | undefined, first: number, cells: number) => {
+    const length = Math.ceil(cells / side);
+    const starts = lines?.slice(0, -1) ?? Array.from({ length }, (_, i) => first + i * side);
+    return starts.map((start, i) => [start, (starts[i + 1] ?? first + cells) - start] as const);
+  };
+  return spans(grid.rows, row, rows).flatMap(([top, height], down) =>
+    spans(grid.cols, col, cols).map(([left, width], across) => {
+      const extent = plane.extentOf([left, top, width, height]);
+      return new Feature({ geometry: fromExtent(extent), name: `r${down}c${across}` });
+    }),
+  );
 }
