@@ -4,8 +4,8 @@
 
 #include "census/region_summarizer.h"
 #include "exec/workload.h"
-#include "outputs/outputs.h"
 #include "grid/patch_at.h"
+#include "outputs/outputs.h"
 
 namespace patchcensus {
 

@@ -195,7 +195,7 @@ class SievedSource final : public CellSource {
 }  // namespace
 
 std::shared_ptr<const CellSource> sieved(std::shared_ptr<const CellSource> map, Sieve sieve,
-                                        WithPatches patches) {
+                                         WithPatches patches) {
   return std::make_shared<SievedSource>(std::move(map), std::move(sieve), std::move(patches));
 }
 

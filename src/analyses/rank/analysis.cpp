@@ -6,8 +6,8 @@
 #include "analyses/whole/tree_questions.h"
 #include "census/edit_options.h"
 #include "census/run_reference.h"
-#include "regions/mask.h"
 #include "edits/edited_source.h"
+#include "regions/mask.h"
 
 namespace patchcensus {
 namespace {

@@ -102,11 +102,12 @@ Result<> ChosenRows::find_whole_areas(std::vector<Place> places) {
     return place_of(col_of(cell) / pack_side, row_of(cell) / pack_side);
   });
   return inputs_.with_whole_patches([&](const PatchAt& patch_at) -> Result<> {
-  for (const Place place : places) {
-    TRY_ASSIGN(const Patch whole, patch_at(place));
-    whole_areas_ha_[place] = area_ha(inputs_.map->info().cell, whole);
-  }
-  return {};});
+    for (const Place place : places) {
+      TRY_ASSIGN(const Patch whole, patch_at(place));
+      whole_areas_ha_[place] = area_ha(inputs_.map->info().cell, whole);
+    }
+    return {};
+  });
 }
 
 Result<> ChosenRows::settle_waiting() {

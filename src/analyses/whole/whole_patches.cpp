@@ -26,7 +26,8 @@ Inputs bare_inputs(Inputs inputs) {
 // Reading and labeling use memory that belongs to their thread, and the caller may be in the middle
 // of either. So the tree works on a thread of its own.
 WithPatches patches_in(const Inputs& inputs, const char* name) {
-  const auto trees = std::make_shared<tbb::enumerable_thread_specific<std::unique_ptr<PatchTree>>>();
+  const auto trees =
+      std::make_shared<tbb::enumerable_thread_specific<std::unique_ptr<PatchTree>>>();
   return [trees, name, of_tree = std::make_shared<Inputs>(inputs)](const auto& use) {
     auto& tree = trees->local();
     if (!tree) tree = std::make_unique<PatchTree>(*of_tree, name);
