@@ -126,6 +126,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Isolation](isolation.md) | Nearest neighbours at any distance, from the outermost cells alone. |
 | [Outlines and links](outlines.md) | Corners add up, so polygons need no stitching and no second pass. |
 | [Buffers and borders](buffers-and-borders.md) | 300,000 discs without polygons, and mesh size from whole patches. |
+| [Edits, barriers and masks](edits.md) | Whole numbers make lines watertight, and placed shapes ride on the request. |
+| [The patch tree](patch-tree.md) | One stored tree for rankings, the patch at a point, whole areas and largest neighbours. |
 | [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |
 | [Change between two dates](change.md) | Fates from the least and the greatest link, and a second map in the caches. |
