@@ -66,6 +66,7 @@ VALUES = {
     "points": ("points.geojson", "points.geojson", '"points.geojson"'),
     "region_field": ("site", "site", '"site"'),
     "region": ("007", ["007"], 'list("007")'),
+    "invalid": ("skip", "skip", '"skip"'),
     "radii": ("200m,1km", ["200m", "1km"], 'c("200m", "1km")'),
     "patch_metrics": ("shape,enn", ["shape", "enn"], 'c("shape", "enn")'),
     "min_area": ("1.5", 1.5, "1.5"),
@@ -89,13 +90,13 @@ KINDS_AND_OPTIONS = [
     ("rank", "to_class regions region_field connectivity reclass legend edits mask barriers barrier_width window "
              "count_boundary contrast max_classes edge_depth convention map_units tile no_reuse"),
     ("rank", "to_class regions region_field group bbox metrics"),
-    ("rank", "to_class regions region_field region"),
+    ("rank", "to_class regions region_field region invalid"),
     ("change", "edits mask mmu mmu_fill"),
     ("density", "forest side edits mask mmu mmu_fill density"),
     ("focal", "metric side stride edits mask mmu mmu_fill focal"),
     ("morphology", "forest edits mask mmu mmu_fill morphology"),
     ("census", "regions region_field group"),
-    ("census", "regions region_field region"),
+    ("census", "regions region_field region invalid"),
     ("census", "points region_field radii min_cells patches"),
     ("census", "window radius patch_metrics min_area min_cells patch_classes patches polygons links"),
     ("census", "window min_cells geoparquet patches"),
@@ -103,12 +104,12 @@ KINDS_AND_OPTIONS = [
     ("change", "window connectivity fates"),
     ("change", f"reclass legend window {MEASURED}"),
     ("change", "group bbox"),
-    ("change", "regions region_field region"),
+    ("change", "regions region_field region invalid"),
     ("change", "points region_field radii"),
     ("change", "grid window"),
     ("density", "forest side measure reclass bbox map_units density"),
     ("density", "forest side points region_field radii"),
-    ("density", "forest side regions region_field region"),
+    ("density", "forest side regions region_field region invalid"),
     ("density", "forest side grid window"),
     ("density", "forest side group window no_reuse density"),
     ("focal", "metric of_class side stride window count_boundary convention focal"),
@@ -119,9 +120,9 @@ KINDS_AND_OPTIONS = [
     ("morphology", "forest group window no_reuse morphology"),
 ]
 ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
-NOT_IN_QGIS = defaultdict(set, rank={"region"}, census={"grid", "grid_origin", "radii", "geoparquet", "region"},
-                          change={"grid", "grid_origin", "radii", "regions", "region", "region_field"},
-                          density={"grid", "grid_origin", "radii", "regions", "region", "region_field"})
+NOT_IN_QGIS = defaultdict(set, rank={"region", "invalid"}, census={"grid", "invalid", "grid_origin", "radii", "geoparquet", "region"},
+                          change={"grid", "invalid", "grid_origin", "radii", "regions", "region", "region_field"},
+                          density={"grid", "invalid", "grid_origin", "radii", "regions", "region", "region_field"})
 
 IN_QGIS = """
 import json, os, sys

@@ -46,7 +46,7 @@ const REQUESTS: Record<string, object> = {
     labels: "area",
   },
   "points and radii": { regions: POINTS, region_field: "name", radii: ["500m", "3km"] },
-  polygons: { regions: POLYGONS, region: ["B"], legend: "corine" },
+  polygons: { regions: POLYGONS, region: ["B"], invalid: "skip", legend: "corine" },
   "changed cells": {
     edits: "plot",
     mask: "hanover:..24",

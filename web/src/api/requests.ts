@@ -33,6 +33,8 @@ export interface CensusRequest {
   region_field?: string;
   /** Counts only the regions with these names, out of a file or a set of regions. */
   region?: string | string[];
+  /** What becomes of regions that are not valid; by default the job is refused. */
+  invalid?: "refuse" | "skip";
   /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
@@ -137,6 +139,8 @@ export interface ChangeRequest {
   region_field?: string;
   /** Counts only the regions with these names, out of a file or a set of regions. */
   region?: string | string[];
+  /** What becomes of regions that are not valid; by default the job is refused. */
+  invalid?: "refuse" | "skip";
   /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
@@ -185,6 +189,8 @@ export interface DensityRequest {
   region_field?: string;
   /** Counts only the regions with these names, out of a file or a set of regions. */
   region?: string | string[];
+  /** What becomes of regions that are not valid; by default the job is refused. */
+  invalid?: "refuse" | "skip";
   /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */
