@@ -36,8 +36,8 @@ std::vector<Option> options() {
         "mask",         "mmu",         "mmu_fill",       "window",     "bbox",
         "metrics",      "medians",     "count_boundary", "contrast",   "radius",
         "similarity",   "max_classes", "edge_depth",     "convention", "map_units",
-        "tile",         "regions",     "region_field",   "region", "invalid",     "radii",
-        "grid",         "grid_origin", "no_reuse"}) {
+        "tile",         "regions",     "region_field",   "region",     "invalid",
+        "radii",        "grid",        "grid_origin",    "no_reuse"}) {
     all.push_back(census_option(name));
   }
   all.push_back(fates);

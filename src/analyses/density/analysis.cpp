@@ -102,7 +102,8 @@ Result<PassPointer> open_pass(const Inputs& inputs, std::string_view /*carried*/
 
 Analysis density_analysis() {
   std::vector<Option> options = with_common_options({forest, side, measure, density});
-  for (const char* name : {"regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin"}) {
+  for (const char* name :
+       {"regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin"}) {
     options.push_back(census_option(name));
   }
   std::ranges::find(options, "regions", &Option::name)->help =
