@@ -14,8 +14,8 @@ from .regions import Regions
 from .result import (
     KeptFiles,
     Result,
-    entries_in,
     class_table,
+    entries_in,
     landscape_table,
     tidy_table,
     warn_of,

@@ -59,10 +59,11 @@ def read_csv(pieces: Iterator[bytes], name_type: type, chunksize: int | None) ->
     def region_in(field: str) -> Any:
         return name_type(region_named(field))
 
+    converters: dict[str, Any] = {"region": lru_cache(maxsize=None)(region_in), "name": region_named}
     return pd.read_csv(
         io.BufferedReader(_Stream(pieces)),
         chunksize=chunksize,
-        converters={"region": lru_cache(maxsize=None)(region_in), "name": region_named},
+        converters=converters,
         keep_default_na=False,  # A region may well be named NA.
         na_values=[""],
         float_precision="round_trip",

@@ -289,6 +289,8 @@ export interface RankRequest {
   region_field?: string;
   /** Counts only the regions with these names, out of a file or a set of regions. */
   region?: string | string[];
+  /** What becomes of regions that are not valid; by default the job is refused. */
+  invalid?: "refuse" | "skip";
   /** With 8, cells that meet at a corner belong to one patch. With 4 they do not. Default: 8. */
   connectivity?: 4 | 8;
   /** Regroups the classes, once: 10=1,20..40=2,80=nodata,9=background. Other classes stay as they are, unless there is a rule such as *=0. A range may be open, as in 30.., or lack its upper end, as in 0..<0.5. */
@@ -329,4 +331,4 @@ export interface RankRequest {
   no_reuse?: boolean;
 }
 
-export const CHOICES = {"census": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "density": {"measure": ["fad", "fac"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}, "rank": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}} as const;
+export const CHOICES = {"census": {"connectivity": [4, 8], "invalid": ["refuse", "skip"], "convention": ["fragstats", "landscapemetrics"], "labels": ["id", "area", "cells", "circle", "contig", "econ", "enn", "gyrate", "prox", "simi", "connect", "perim", "para", "shape", "frac", "core", "ncore", "cai", true, false]}, "change": {"connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"], "invalid": ["refuse", "skip"]}, "density": {"measure": ["fad", "fac"], "invalid": ["refuse", "skip"]}, "focal": {"metric": ["ca", "ta", "pland", "pr", "prd", "rpr", "shdi", "shei", "sidi", "siei", "msidi", "msiei", "te", "ed", "lsi", "nlsi", "pladj", "ai", "clumpy", "cwed", "teci", "iji", "contag", "ent", "joinent", "condent", "mutinf", "relmutinf", "np", "pd", "lpi", "mesh", "division", "split", "cohesion", "area_mn", "area_am", "area_sd", "area_cv", "area_ra", "area_md"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}, "morphology": {"connectivity": [4, 8]}, "rank": {"invalid": ["refuse", "skip"], "connectivity": [4, 8], "convention": ["fragstats", "landscapemetrics"]}} as const;
