@@ -188,7 +188,7 @@ def test_a_query_on_several_years_is_the_same_whatever_befalls_the_cache(new_clu
         window = [dice.randrange(700), dice.randrange(700), 300, 300]
         answer = cluster.request("POST", "/v1/query", json={"raster": years, "window": window})
         assert answer.status_code == 200, answer.text
-        truths = [cluster.run("verify", file, "--window", ",".join(map(str, window)), "--json") for file in files]
+        truths = [cluster.run("verify", file, "--window", ",".join(map(str, window)), "--format", "json") for file in files]
         assert [layer["digest"] for layer in answer.json()["layers"]] == [json.loads(each.stdout)["digest"] for each in truths]
 
 
