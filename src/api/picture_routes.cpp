@@ -6,7 +6,9 @@
 #include "base/valid_text.h"
 #include "census/class_options.h"
 #include "control/maps.h"
+#include "grid/grid_bytes.h"
 #include "grid/known_legends.h"
+#include "net/base64.h"
 #include "raster/crs/georeference.h"
 
 namespace patchcensus {
@@ -41,6 +43,8 @@ Result<Response> layout_of(const MapPictures& map) {
   // The map can be drawn without that, but a browser would keep the layout of a passing fault.
   const Result<std::string> proj = proj_string_of(info.crs_wkt);
   if (!proj && proj.error().problem == Problem::unavailable) return fail(proj.error());
+  Writer grid;  // For `import --from`, which draws its edits on it.
+  write_map_info(grid, info);
   return json_response({{"classes", classes},
                         {"legends", legends_for(map.manifest().classes)},
                         {"transform", info.transform},
@@ -48,6 +52,7 @@ Result<Response> layout_of(const MapPictures& map) {
                         {"proj", valid_text(proj.value_or(""))},
                         {"warnings", info.warnings},
                         {"wraps", info.wraps},
+                        {"grid", to_base64(grid.take())},
                         {"picture_side", picture_side},
                         {"top_level", map.top_level()}});
 }

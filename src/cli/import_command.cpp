@@ -1,12 +1,15 @@
 // patchcensus import
 
 #include "base/text.h"
+#include "cli/import_corrections.h"
 #include "cli/import_to_cluster.h"
 #include "cli/import_to_folder.h"
 #include "cli/local_layers.h"
 #include "cli/raster_to_import.h"
 #include "cli/remote.h"
 #include "control/names.h"
+#include "edits/corrected_map.h"
+#include "packed/packed_map.h"
 
 namespace patchcensus {
 namespace {
@@ -14,6 +17,8 @@ namespace {
 struct ImportOptions : RasterToImport {
   std::string folder;
   MapTarget target;
+  std::vector<std::string> further_tiles;
+  std::string edits;
   bool upload = false;
   bool for_regions = false;
   int threads = 1;
@@ -39,10 +44,42 @@ Result<> import_url(const RasterArgument& raster, const MapTarget& target) {
   return import_by_workers(source, target);
 }
 
+Result<> import_corrected(const ImportOptions& options) {
+  std::vector<RasterArgument> tiles;
+  if (!options.raster.path.empty()) tiles.push_back(options.raster);
+  for (const std::string& path : options.further_tiles)
+    tiles.emplace_back(options.raster).path = path;
+  TRY_ASSIGN(Job job, options.classes.shared_options());
+  if (!job.request.empty()) {
+    return fail(Problem::bad_input,
+                "With --from, a map keeps its classes and their names; leave out the reclass, "
+                "groups and legend.");
+  }
+  if (options.target.name.empty()) {
+    TRY_ASSIGN(const auto old_map,
+               as_bad_input(RasterArgument{options.target.from}.open(job, {options.folder})));
+    TRY_ASSIGN(auto corrections,
+               as_bad_input(open_corrections(tiles, options.edits, old_map->info())));
+    const auto indexes = old_map->imported() ? cache_of_folder(options.target.from) : nullptr;
+    return import_to_folder(*corrected(old_map, std::move(corrections)), options.folder,
+                            options.threads, options.for_regions, indexes.get());
+  }
+  TRY(check_name("map", options.target.from));
+  TRY_ASSIGN(const auto client, connect_to_cluster());
+  TRY_ASSIGN(const Json old_map, client->ask({.path = "/v1/maps/" + options.target.from}));
+  TRY_ASSIGN(const MapInfo grid, grid_of_map(*client, old_map));
+  TRY_ASSIGN(const auto corrections, as_bad_input(open_corrections(tiles, options.edits, grid)));
+  return import_by_upload(*client, *corrections, options.target, options.threads);
+}
+
 Result<> import_map(const ImportOptions& options) {
   const bool to_cluster = !options.target.name.empty();
   if (to_cluster != options.folder.empty()) {
     return fail(Problem::bad_input, "Say where the map goes: either --to FOLDER or --name NAME.");
+  }
+  if (!options.target.from.empty()) return import_corrected(options);
+  if (options.raster.path.empty() || !options.further_tiles.empty()) {
+    return fail(Problem::bad_input, "Name one raster to import, or a folder of tiles.");
   }
   if (to_cluster && is_url(options.raster.path) && !options.upload) {
     TRY_ASSIGN(const Job job, options.classes.shared_options());
@@ -88,6 +125,16 @@ void add_import_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("import", "Store a map in the form that reads fastest");
   const auto options = std::make_shared<ImportOptions>();
   options->add_to(command);
+  command.get_option("raster")->required(false);
+  command.add_option("tiles", options->further_tiles, "With --from, more corrected tiles")
+      ->type_name("RASTER");
+  command
+      .add_option("--from", options->target.from,
+                  "An old map, of which the rasters and the edits replace some cells")
+      ->type_name("NAME|FOLDER");
+  command.add_option("--edits", options->edits, "Shapes with a class, as for a job")
+      ->type_name("FILE")
+      ->needs("--from");
   command.add_option("--to", options->folder, "A new folder, which `run` can then read")
       ->type_name("FOLDER");
   // Builds chips, which make districts and grids about 1.6 times as fast. Off because they triple

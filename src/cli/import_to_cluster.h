@@ -11,6 +11,7 @@ namespace patchcensus {
 struct MapTarget {
   std::string name;
   bool overwrite = false;
+  std::string from;  // If set, an upload holds corrections of that map.
 };
 
 // The workers make or read the map. `source` holds "synth" or "url", as POST /v1/maps takes them.

@@ -18,6 +18,7 @@ class EditedSource final : public CellSource, public MapIndex {
 
   [[nodiscard]] const MapInfo& info() const override { return map_->info(); }
   [[nodiscard]] Shape chunk_shape() const override { return map_->chunk_shape(); }
+  [[nodiscard]] Result<> check_unchanged() const override { return map_->check_unchanged(); }
   [[nodiscard]] const PackedMap* imported() const override { return map_->imported(); }
   [[nodiscard]] const MapIndex* index() const override { return map_->index() ? this : nullptr; }
 

@@ -44,9 +44,8 @@ class Follower {
 
   // A walk that meets an earlier one is in a large patch, or that would not have stopped short.
   Result<size_t> follow(Place start, Code code) {
-    const auto [known, is_new] = walk_of_.try_emplace(start, walks_.size());
-    const size_t walk = known->second;
-    if (!is_new) return walk;
+    if (walk_of(start) != 0) return walk_of(start);
+    const uint32_t walk = walk_of(start) = static_cast<uint32_t>(walks_.size());
     walks_.emplace_back();
     Patch found{.code = code};
     std::vector<Place> cells{start};
@@ -59,9 +58,10 @@ class Follower {
         TRY_ASSIGN(const Code other, code_at(col_of(next), row_of(next)));
         if (other != code) {
           if (!sieve_.fill && is_class(other)) around.push_back(next);
-        } else if (const auto [its, is_first] = walk_of_.try_emplace(next, walk); is_first) {
+        } else if (uint32_t& its = walk_of(next); its == 0) {
+          its = walk;
           cells.push_back(next);
-        } else if (its->second != walk) {
+        } else if (its != walk) {
           return walk;
         }
       }
@@ -78,6 +78,14 @@ class Follower {
         largest = other;
     }
     return walk;
+  }
+
+  // Zero for a cell that no walk has met. For neighbours, every small patch is walked.
+  uint32_t& walk_of(Place cell) {
+    if (sieve_.fill || !own_.rect().contains({col_of(cell), row_of(cell), 1, 1}))
+      return walk_of_[cell];
+    walk_of_own_.resize(own_.rect().cell_count());
+    return walk_of_own_[own_.at(col_of(cell), row_of(cell)) - own_.data()];
   }
 
   // They last until the next call.
@@ -115,8 +123,9 @@ class Follower {
   const PatchAt& patch_at_;
   const Cells& own_;
   std::map<Place, Cells> blocks_;
-  std::vector<Walk> walks_;
-  std::unordered_map<Place, size_t> walk_of_;
+  std::vector<Walk> walks_ = std::vector<Walk>(1);
+  std::vector<uint32_t> walk_of_own_;
+  std::unordered_map<Place, uint32_t> walk_of_;
   std::vector<Place> neighbours_;
 };
 

@@ -37,7 +37,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     request_omits, submitted_ms, input_folder, replaces, driver, takeovers, state, ended_ms,
     ended_clock_ms, attempt, expired, due_clock_ms, error, cancelled, retry_key, upload_bytes,
     regions_key, crashes, reserved_bytes, if_revision, free_since, crash_ids, passed_deadline,
-    stored_upload_bytes, has_layers, further_regions_keys, masks)
+    stored_upload_bytes, has_layers, further_regions_keys, further_inputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, transform, lon_lat, size_bytes, imported_ms,
                                                 accepted, legend, generation, named, wraps,

@@ -62,7 +62,7 @@ struct JobRecord {
   bool has_layers = false;           // If so, it is done for each of its maps.
   // By the name of each map on another grid than the first: the polygons as they lie there.
   std::map<std::string, std::string> further_regions_keys;
-  std::vector<BoundMap> masks;  // None, or the one that it reads beside its maps.
+  std::vector<BoundMap> further_inputs;  // Its mask, or the map that an import corrects.
   Replaces replaces = Replaces::nothing;
   Revision if_revision = any_revision;  // The one that an import's name must still have at its end.
   Revision free_since = any_revision;   // If that is `absent`. See control/freed_names.h.

@@ -15,6 +15,7 @@
 #include "packed/overview.h"
 #include "packed/pack.h"
 #include "packed/shrink.h"
+#include "store/file_reader.h"
 
 namespace patchcensus {
 namespace {
@@ -85,6 +86,13 @@ Result<std::string> fold_within_budget(const MapInfo& map, const PackBlocks& blo
   return fold_within_limit(std::move(cells), map, identity);
 }
 
+// Empty if there is none. Whoever loads an index checks it, so a damaged one does no harm here.
+std::string earlier_index(const MapDestination& to, const std::string& name) {
+  if (to.earlier_indexes == nullptr) return "";
+  std::string bytes(to.earlier_indexes->size_of(name).value_or(0), '\0');
+  return FileReader(to.earlier_indexes->path_of(name)).read_at(0, bytes) ? bytes : "";
+}
+
 Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& blocks,
                             const MapDestination& to) {
   const std::set<Code> codes = blocks.codes();
@@ -99,7 +107,9 @@ Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& 
     MemoryMeter apart;  // The build has a limit of its own, and frees on another thread.
     const MeteredMemory not_the_imports(apart);
     // If there is no room now, it is built later, like an index that was lost.
-    if (const auto fold = fold_within_budget(map, blocks, entry)) {
+    if (const std::string same = earlier_index(to, index_name(index, entry)); !same.empty()) {
+      to.cache->put(to.folder + index_name(index, entry), same);
+    } else if (const auto fold = fold_within_budget(map, blocks, entry)) {
       to.cache->put(to.folder + index_name(index, entry), *fold);
     }
   }

@@ -178,3 +178,12 @@ def test_bad_options_are_refused(cli):
     assert "a length with a unit" in cli.refusal("run", "map.tif", *roads, "--barrier-width", 20)
     assert "name them with --edits" in cli.refusal("run", "map.tif", "--job", '{"kind": "density", "barriers": "x"}')
     assert "another name" in cli.refusal("run", "map.tif", *roads, "--patches", "roads.geojson", "--overwrite")
+
+
+def test_a_road_whose_text_cannot_be_read_is_not_passed_over(cli):
+    save("map.tif", some_land(), nodata=200)
+    road = '"LINESTRING (4000000 3000000,4003000 2997000)",A1\n'
+    Path("roads.csv").write_text(f"WKT,name\n{road},\n")
+    cli("run", "map.tif", "--barriers", "roads.csv")
+    Path("roads.csv").write_text(f"WKT,name\n{road}{road.replace('LINESTRING', 'LINE')}")
+    assert "Feature 2 of the barriers has no geometry" in cli.refusal("run", "map.tif", "--barriers", "roads.csv")

@@ -183,10 +183,9 @@ def test_the_advice_for_a_missing_shx_works(cli):
     assert cells(cli, "area.shp") == {"A": 400}
 
 
-def test_the_advice_for_a_raster_of_zones_works(cli):
+def test_a_raster_of_zones_is_read(cli):
     zones = np.repeat([[1] * 40 + [2] * 60], 100, axis=0).astype(np.uint8)
-    follow(refusal(cli, save("zones.tif", zones, epsg=saved.EPSG, at=saved.CORNER)))
-    assert cells(cli, "zones.gpkg", "--region-field", "DN") == {"1": 4000, "2": 6000}
+    assert cells(cli, save("zones.tif", zones, epsg=saved.EPSG, at=saved.CORNER)) == {"1": 4000, "2": 6000}
 
 
 def test_a_radius_under_a_cell_is_not_blamed_on_the_crs(cli):

@@ -1,10 +1,12 @@
 """Jobs and queries with edits, barriers and a mask, whatever the cluster remembers of others."""
 
 import json
+import shutil
 from pathlib import Path
 
 import numpy as np
 import pytest
+from osgeo import gdal
 from program import Program
 from sample_maps import land, save
 from sample_shapes import box, geojson_on, line, point, random_shapes, save_shapes
@@ -148,3 +150,25 @@ def test_tables_of_whole_patches_are_those_of_one_machine(cluster, cli, folder, 
     assert figures(json.loads(cluster.run("result", job_id, "--wait", "--format=json").stdout)) == expected
     cluster.run("patches", job_id, folder / "there.csv", "--overwrite")
     assert sorted(Path("there.csv").read_text().splitlines()) == sorted(Path("here.csv").read_text().splitlines())
+
+
+def test_a_new_map_is_an_old_one_with_corrected_tiles_and_edits(cluster, cli, folder):
+    cells = gdal.Open("land.tif").ReadAsArray()
+    for name, col, codes in ("west", 10, (5, 200)), ("east", 60, (1, 6)):
+        cells[20:70, col : col + 80] = tile = land(50, 80, codes=codes)
+        save(f"{name}.tif", tile, nodata=200, at=(4e6 + 30 * col, 3e6 - 30 * 20))
+    cells[:30, :30], cells[5:9, 8300:8310] = 200, 7
+    alerts = save_shapes("alerts.geojson", "land.tif", [box(0, 0, 30, 30, code="nodata"), box(8300, 5, 10, 4, code=7)])
+    expected = cli.census(save("corrected.tif", cells, nodata=200))
+    corrections = "import", "west.tif", "east.tif", "--edits", alerts, "--from", "old"
+
+    cli("import", "land.tif", "--to", "old")
+    cli(*corrections, "--to", "new")
+    shutil.rmtree("old")
+    assert cli.census("new") == expected
+    assert "on its grid" in cli.refusal("import", "coarse.tif", "--from", "new", "--to", "newer")
+
+    cluster.run("import", "land.tif", "--name", "old")
+    assert cluster.request("PUT", "/v1/maps/old/legend", json={"legend": "corine"}).ok
+    cluster.run(*corrections, "--name", "old", "--overwrite")
+    assert both_ways(cluster, "old") == cli.census("corrected.tif", "--legend", "corine")

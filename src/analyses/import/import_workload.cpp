@@ -1,11 +1,13 @@
 #include "analyses/import/import_workload.h"
 
+#include "analyses/analysis.h"
 #include "analyses/even_shards.h"
 #include "analyses/import/description_limits.h"
 #include "analyses/import/packed_upload.h"
 #include "analyses/import/uploaded_geotiff.h"
 #include "analyses/import/url_source.h"
 #include "census/imported_map.h"
+#include "edits/corrected_map.h"
 #include "grid/fill_question.h"
 #include "packed/write_map.h"
 #include "synth/synth.h"
@@ -33,6 +35,13 @@ Result<std::shared_ptr<const CellSource>> open_source(const Order& order,
   const Json source = Json::parse(order.request);
   if (source.contains("files")) {
     return open_uploaded_geotiff(source, store, memory_bytes, most_spool_bytes(order));
+  }
+  if (source.contains("from")) {
+    TRY_ASSIGN(std::shared_ptr<const CellSource> old_map,
+               open_imported_map(store, source["from"].at("folder")));
+    TRY_ASSIGN(auto corrections, open_packed_upload(store, source.at("upload")));
+    TRY(check_same_grid(old_map->info(), corrections->info()));
+    return corrected(std::move(old_map), std::move(corrections));
   }
   if (source.contains("upload")) return open_packed_upload(store, source.at("upload"));
   if (source.contains("synth")) {

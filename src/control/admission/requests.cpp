@@ -93,14 +93,16 @@ Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions
   return {};
 }
 
+void bind_beside_maps(const Stored<MapRecord>& map, Proposal& proposal) {
+  proposal.job.further_inputs = {{map.record.name, map.record.version, map.record.folder}};
+  proposal.transaction.conditions.push_back({keys::maps + map.record.name, map.revision});
+}
+
 Result<> add_changes(const Resolved& asked, const StoredRegions& placed, Proposal& proposal) {
   const std::string versions = asked.request.substr(json_of_request(asked.request).size());
   if (!placed.request_tail || versions != placed.versions_in_tail) return outdated_regions();
   proposal.job.request = with_tail(proposal.job.request, placed.request_tail);
-  if (const auto& mask = asked.mask) {
-    proposal.job.masks = {{mask->record.name, mask->record.version, mask->record.folder}};
-    proposal.transaction.conditions.push_back({keys::maps + mask->record.name, mask->revision});
-  }
+  if (asked.mask) bind_beside_maps(*asked.mask, proposal);
   return {};
 }
 
@@ -162,6 +164,13 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
   proposal.job.reserved_bytes = bytes_to_reserve(source);
   TRY(check_room_for_map(context, caller.user, proposal.job.map_name, proposal.job.reserved_bytes));
   if (source.contains("upload")) TRY(hand_over_upload(context.live(), caller, source, proposal));
+  if (source.contains("from")) {
+    TRY_ASSIGN(const std::string name, take_map_name(source, "from"));
+    TRY_ASSIGN(const auto old_map, find_map(context.live(), name));
+    bind_beside_maps(old_map, proposal);
+    source["from"] = {
+        {"name", name}, {"version", old_map.record.version}, {"folder", old_map.record.folder}};
+  }
   proposal.job.request = source.dump();
   return proposal;
 }

@@ -150,7 +150,8 @@ Result<Needs> files_of_upload(Store& store, const For& upload, const JobRecord& 
 void add_inputs(const JobRecord& job, Needs& needs) {
   const std::string name = fmt::format("the input of the job {}", job.id);
   for (const BoundMap& bound : job.maps) needs.push_back(map(purpose(name, bound.folder)));
-  for (const BoundMap& bound : job.masks) needs.push_back(map(purpose(name, bound.folder)));
+  for (const BoundMap& bound : job.further_inputs)
+    needs.push_back(map(purpose(name, bound.folder)));
   if (!job.regions_key.empty())
     needs.push_back(polygons(purpose(name, job.regions_key), job.regions_key));
   for (const auto& [map_name, key] : job.further_regions_keys)

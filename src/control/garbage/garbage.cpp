@@ -58,7 +58,7 @@ Result<> prolong_maps_in_use(KeyValue& ledger, const LiveRecords& live,
   std::set<std::string> versions;
   for (const auto& [id, job] : live.pending) {
     for (const BoundMap& map : job.record.maps) versions.insert(map.version);
-    for (const BoundMap& map : job.record.masks) versions.insert(map.version);
+    for (const BoundMap& map : job.record.further_inputs) versions.insert(map.version);
   }
   const uint64_t clock_ms = live.clock.record.clock_ms;
   const uint64_t due_clock_ms = end_of_trash_time(settings, clock_ms);
@@ -85,7 +85,7 @@ void note_uses(const LiveRecords& live, Inventory& inventory) {
     if (job.record.kind == JobKind::import)
       inventory.keys_being_imported.insert(keys::maps + job.record.map_name);
     for (const BoundMap& map : job.record.maps) in_use.insert(map.folder);
-    for (const BoundMap& map : job.record.masks) in_use.insert(map.folder);
+    for (const BoundMap& map : job.record.further_inputs) in_use.insert(map.folder);
     for (const std::string& upload : uploads_of(job.record)) in_use.insert(upload_folder(upload));
   }
   for (const auto& [id, item] : live.trash) {

@@ -94,6 +94,10 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
   const auto* holder = find_in(live.maps, map.name);
   map.accepted = job.created;
   map.generation = live.generation;
+  for (const BoundMap& corrected : job.record.further_inputs) {
+    const auto* old = find_in(live.maps, corrected.name);
+    if (old && old->record.version == corrected.version) map.legend = old->record.legend;
+  }
   const Put naming{keys::maps + map.name, encode_record(map)};
   const Result<> readable = check_reads_back(naming);
   if (!readable) return ending_as_failed(context, job, readable.error());

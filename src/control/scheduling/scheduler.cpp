@@ -48,7 +48,7 @@ LiveMaps live_maps(const LiveRecords& live) {
   }
   for (const auto& [id, job] : live.pending) {
     for (const BoundMap& map : job.record.maps) folders.insert(checksum(map.folder));
-    for (const BoundMap& map : job.record.masks) folders.insert(checksum(map.folder));
+    for (const BoundMap& map : job.record.further_inputs) folders.insert(checksum(map.folder));
     if (job.record.kind == JobKind::import) folders.insert(checksum(maps_area + id + "/"));
   }
   const size_t count = std::min(maps.size(), most_maps_expected);

@@ -4,6 +4,7 @@
 #include "grid/grid_bytes.h"
 #include "net/sha256.h"
 #include "raster/crs/crs_pair.h"
+#include "raster/crs/shared_plane.h"
 #include "raster/sandboxed/operations.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
@@ -43,16 +44,36 @@ bool any_meets(const std::vector<Region>& areas, const MapInfo& map) {
       areas, [&](const Region& area) { return std::ranges::any_of(area.polygons, meets); });
 }
 
-Result<Shapes> place(Shapes shapes, const MapInfo& map) {
+// `shared` is the map's plane, if all shapes are known to be valid and in its CRS. GDAL is then not
+// needed.
+Result<CrsPair> way_onto(const MapInfo& map, const std::string& crs,
+                         const std::optional<Plane>& shared) {
+  return shared ? CrsPair{*shared, *shared} : way_between(crs, map.crs_wkt);
+}
+
+std::optional<Plane> plane_shared_by(GivenChanges& given, const MapInfo& map) {
+  std::optional<Plane> plane;
+  for (const ShapeUse use : all_shape_uses) {
+    if (given.of(use).empty() || given.mask) continue;
+    plane = shared_plane(given.of(use).crs, map.crs_wkt);
+    if (!plane || !are_surely_valid(given.of(use).areas)) return std::nullopt;
+  }
+  return plane;
+}
+
+Result<Shapes> place(Shapes shapes, const MapInfo& map, const std::optional<Plane>& shared) {
   if (shapes.empty()) return shapes;
-  if (!shapes.areas.empty()) {
+  if (shared) {
+    TRY_ASSIGN(shapes.areas, place_as_drawn({shapes.crs, std::move(shapes.areas)}, *shared, map,
+                                            reserve_nothing));
+    TRY(check_flaws(shapes.areas, Flawed::refused));
+  } else if (!shapes.areas.empty()) {
     TRY(check_polygons(shapes.areas));
     TRY_ASSIGN(shapes.areas, reproject({shapes.crs, std::move(shapes.areas)}, map));
   }
   if (!shapes.lines.empty()) {
-    TRY_ASSIGN(const CrsPair way, way_between(shapes.crs, map.crs_wkt));
+    TRY_ASSIGN(const CrsPair way, way_onto(map, shapes.crs, shared));
     TRY(check_degrees(shapes.vertices, way.drawn));
-    const ErrorTrap for_points_without_a_place;
     TRY(move_lines(shapes, way.to_map, way.map, map));
   }
   shapes.crs.clear();
@@ -60,11 +81,10 @@ Result<Shapes> place(Shapes shapes, const MapInfo& map) {
   return none_on_the_map();
 }
 
-Result<Shapes> place_points(Shapes shapes, const MapInfo& map) {
+Result<Shapes> place_points(Shapes shapes, const MapInfo& map, const std::optional<Plane>& shared) {
   if (shapes.empty()) return shapes;
-  TRY_ASSIGN(const CrsPair way, way_between(std::exchange(shapes.crs, {}), map.crs_wkt));
+  TRY_ASSIGN(const CrsPair way, way_onto(map, std::exchange(shapes.crs, {}), shared));
   TRY(check_degrees(shapes.points, way.drawn));
-  const ErrorTrap for_points_without_a_place;
   if (way.to_map) way.to_map(shapes.points);
   bool is_any_on_the_map = false;
   for (Vertex& point : shapes.points) {
@@ -99,20 +119,23 @@ Result<Sampling> sample(const MapInfo& mask, const MapInfo& map) {
   if (!way) {
     return fail(Problem::bad_input, "No way leads from the map's CRS to the mask's; check both.");
   }
-  const ErrorTrap for_points_without_a_place;
   return Sampling::between(map, mask, way->to_map, way->map);
 }
 
-Result<PlacedChanges> place_here(GivenChanges given, const MapInfo& map) {
-  TRY(load_gdal());
+Result<PlacedChanges> place_here(GivenChanges given, const MapInfo& map,
+                                 const std::optional<Plane>& shared = {}) {
+  std::optional<ErrorTrap> for_points_without_a_place;
+  if (!shared) {
+    TRY(load_gdal());
+    for_points_without_a_place.emplace();
+  }
   PlacedChanges placed;
-  TRY_ASSIGN(
-      placed.edits,
-      place(std::move(given.edits), map).map_error(std::bind_front(about_shapes, ShapeUse::edits)));
+  TRY_ASSIGN(placed.edits, place(std::move(given.edits), map, shared)
+                               .map_error(std::bind_front(about_shapes, ShapeUse::edits)));
   TRY_ASSIGN(placed.barriers,
-             place(as_barriers(std::move(given.barriers), given.barrier_width_m), map)
+             place(as_barriers(std::move(given.barriers), given.barrier_width_m), map, shared)
                  .map_error(std::bind_front(about_shapes, ShapeUse::barriers)));
-  TRY_ASSIGN(placed.at, place_points(std::move(given.at), map)
+  TRY_ASSIGN(placed.at, place_points(std::move(given.at), map, shared)
                             .map_error(std::bind_front(about_shapes, ShapeUse::at)));
   if (given.mask) {
     TRY_ASSIGN(placed.mask, sample(*given.mask, map));
@@ -140,7 +163,8 @@ Result<CrsPair> way_between(const std::string& from, const std::string& to) {
 }
 
 Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map) {
-  if (!uses_sandboxes()) return place_here(std::move(given), map);
+  const auto shared = plane_shared_by(given, map);
+  if (shared || !uses_sandboxes()) return place_here(std::move(given), map, shared);
   const uint64_t bytes = given.memory_bytes();
   const std::chrono::duration<double> seconds(least_seconds +
                                               seconds_per_byte * static_cast<double>(bytes));

@@ -1,5 +1,6 @@
 #include "raster/vector/read_shapes.h"
 
+#include "base/text.h"
 #include "edits/shape_text.h"
 #include "raster/files/snapshot.h"
 #include "raster/vector/feature.h"
@@ -40,6 +41,14 @@ Result<> add_geometry(OGRGeometryH geometry, const std::string& name, DrawnFeatu
   return add_wkb(wkb, name, feature);
 }
 
+bool has_text(OGRFeatureH row) {
+  std::string all;
+  for (int i = 0; i < GDAL(OGR_F_GetFieldCount)(row); ++i)
+    all += GDAL(OGR_F_GetFieldAsString)(row, i);
+  return !trimmed(all).empty();
+}
+
+// In a file of text, GDAL takes a geometry that it cannot parse for none at all.
 Result<Shapes> read_layer(const std::string& path, const std::string& layer_name, ShapeUse use) {
   register_all_drivers();
   const ErrorTrap trap;
@@ -67,6 +76,12 @@ Result<Shapes> read_layer(const std::string& path, const std::string& layer_name
       const bool matters = field >= 0 && use != ShapeUse::barriers;
       return matters ? GDAL(OGR_F_GetFieldAsString)(feature.get(), field) : "";
     };
+    if (GDAL(OGR_F_GetGeometryRef)(feature.get()) == nullptr &&
+        (file.is_json() || (file.driver() == "CSV" && has_text(feature.get())))) {
+      return fail(Problem::bad_input,
+                  "The region '{}' has no geometry that can be read; correct it, or leave it out.",
+                  gatherer.next_name());
+    }
     DrawnFeature drawn{text_in(of_class), text_in(of_width), text_of(text_in(of_name))};
     TRY(add_geometry(GDAL(OGR_F_GetGeometryRef)(feature.get()), gatherer.next_name(), drawn));
     TRY(gatherer.add(std::move(drawn)));

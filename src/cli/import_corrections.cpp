@@ -1,0 +1,68 @@
+#include "cli/import_corrections.h"
+
+#include "analyses/analysis.h"
+#include "census/edit_options.h"
+#include "edits/corrected_map.h"
+#include "edits/edited_source.h"
+#include "grid/grid_bytes.h"
+#include "net/base64.h"
+#include "raster/vector/place_changes.h"
+#include "raster/vector/read_shapes.h"
+
+namespace patchcensus {
+namespace {
+
+Result<CorrectedTile> open_tile(const RasterArgument& raster, const MapInfo& map) {
+  Job plain;
+  TRY_ASSIGN(const auto cells, raster.open(plain));
+  const MapInfo& tile = cells->info();
+  const auto [col, row] =
+      transformed(inverse_of(map.transform), tile.transform[0], tile.transform[3]);
+  const Rect place{std::llrint(std::clamp(col, -1.0, 0x1p32)),
+                   std::llrint(std::clamp(row, -1.0, 0x1p32)), tile.shape.cols, tile.shape.rows};
+  MapInfo part = map;
+  part.shape = tile.shape;
+  const auto [x, y] = transformed(map.transform, std::rint(col), std::rint(row));
+  part.transform[0] = x;
+  part.transform[3] = y;
+  if (map.rect().contains(place) && check_same_grid(part, tile)) return CorrectedTile{cells, place};
+  return fail(
+      Problem::bad_input,
+      "The tile {} does not lie within the old map and on its grid of cells; cut or warp it "
+      "with gdalwarp -r near.",
+      raster.path);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const CellSource>> open_corrections(std::span<const RasterArgument> tiles,
+                                                           const std::string& edits,
+                                                           const MapInfo& old_map) {
+  std::vector<CorrectedTile> opened;
+  for (const RasterArgument& tile : tiles) {
+    TRY_ASSIGN(opened.emplace_back(), open_tile(tile, old_map));
+  }
+  auto of_tiles = corrections_from(old_map, std::move(opened));
+  if (edits.empty()) return of_tiles;
+  GivenChanges given;
+  TRY_ASSIGN(given.edits, shapes_from_file(edits, ShapeUse::edits));
+  TRY(check_changes(given, old_map));
+  TRY_ASSIGN(PlacedChanges placed, place_changes(std::move(given), old_map));
+  TRY_ASSIGN(IndexedChanges ready, indexed(std::move(placed), old_map));
+  if (ready.classes.contains(unchanged_code)) return corrections_hold_unchanged_code();
+  return edited(std::move(of_tiles), std::make_shared<IndexedChanges>(std::move(ready)), {});
+}
+
+Result<MapInfo> grid_of_map(ApiClient& client, const Json& document) {
+  const std::string path = fmt::format("/v1/maps/{}/{}/layout", document.value("name", ""),
+                                       document.value("version", ""));
+  TRY_ASSIGN(const Json layout, client.ask({.path = path}));
+  const std::string bytes = from_base64(layout.value("grid", ""));
+  Reader in(bytes);
+  MapInfo map = read_map_info(in);
+  if (in.finished()) return map;
+  return fail(Problem::failed,
+              "The cluster describes its map in another way; use its version of patchcensus.");
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,111 @@
+#include "edits/corrected_map.h"
+
+#include "grid/free_byte.h"
+#include "grid/paste.h"
+
+namespace patchcensus {
+namespace {
+
+class Corrections final : public CellSource {
+ public:
+  Corrections(MapInfo map, std::vector<CorrectedTile> tiles)
+      : info_(std::move(map)), tiles_(std::move(tiles)) {}
+
+  [[nodiscard]] const MapInfo& info() const override { return info_; }
+  [[nodiscard]] Shape chunk_shape() const override { return {1024, 1024}; }
+  [[nodiscard]] Result<> check_unchanged() const override {
+    for (const CorrectedTile& tile : tiles_) TRY(tile.cells->check_unchanged());
+    return {};
+  }
+  [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
+    const auto misses = [&](const CorrectedTile& tile) {
+      return intersect(tile.place, rect).empty();
+    };
+    return std::ranges::all_of(tiles_, misses) ? std::optional(unchanged_code) : std::nullopt;
+  }
+
+  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
+    Paste paste(rect, cells);
+    Cells piece;
+    piece.reset(rect);
+    piece.palette.fill(unchanged_code);
+    TRY(paste.add(piece));
+    for (const auto& [tile, place] : tiles_) {
+      const Rect part = intersect(place, rect);
+      if (part.empty()) continue;
+      TRY(tile->read({part.col - place.col, part.row - place.row, part.cols, part.rows}, piece));
+      piece.move_to(part.col, part.row);
+      for (size_t byte = 0; const bool is_used : bytes_in_use(piece, part)) {
+        if (piece.palette[byte++] == unchanged_code && is_used)
+          return corrections_hold_unchanged_code();
+      }
+      TRY(paste.add(piece));
+    }
+    return {};
+  }
+
+ private:
+  MapInfo info_;
+  std::vector<CorrectedTile> tiles_;
+};
+
+class CorrectedMap final : public CellSource {
+ public:
+  CorrectedMap(std::shared_ptr<const CellSource> old_map,
+               std::shared_ptr<const CellSource> corrections)
+      : old_(std::move(old_map)), corrections_(std::move(corrections)) {}
+
+  [[nodiscard]] const MapInfo& info() const override { return old_->info(); }
+  [[nodiscard]] Shape chunk_shape() const override { return old_->chunk_shape(); }
+  [[nodiscard]] bool is_gap(const Rect& rect) const override {
+    return uniform_code(rect) == no_data;
+  }
+  [[nodiscard]] std::vector<std::string> late_warnings() const override {
+    return old_->late_warnings();
+  }
+  [[nodiscard]] Result<> check_unchanged() const override {
+    return old_->check_unchanged().and_then([&] { return corrections_->check_unchanged(); });
+  }
+  [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
+    const auto code = corrections_->uniform_code(rect);
+    return code == unchanged_code ? old_->uniform_code(rect) : code;
+  }
+
+  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
+    TRY(old_->read(rect, cells));
+    if (corrections_->uniform_code(rect) == unchanged_code) return {};
+    Cells changes;
+    TRY(corrections_->read(rect, changes));
+    const auto in_use = bytes_in_use(changes, rect);
+    for (size_t from = 0; from < in_use.size(); ++from) {
+      if (!in_use[from] || changes.palette[from] == unchanged_code) continue;
+      TRY_ASSIGN(const uint8_t to, claim_byte(changes.palette[from], cells, {}));
+      std::transform(cells.data(), cells.data() + rect.cell_count(), changes.data(), cells.data(),
+                     [=](uint8_t own, uint8_t change) { return change == from ? to : own; });
+    }
+    return {};
+  }
+
+ private:
+  std::shared_ptr<const CellSource> old_;
+  std::shared_ptr<const CellSource> corrections_;
+};
+
+}  // namespace
+
+std::shared_ptr<const CellSource> corrected(std::shared_ptr<const CellSource> old_map,
+                                            std::shared_ptr<const CellSource> corrections) {
+  return std::make_shared<CorrectedMap>(std::move(old_map), std::move(corrections));
+}
+
+std::shared_ptr<const CellSource> corrections_from(MapInfo map, std::vector<CorrectedTile> tiles) {
+  return std::make_shared<Corrections>(std::move(map), std::move(tiles));
+}
+
+tl::unexpected<Error> corrections_hold_unchanged_code() {
+  return fail(Problem::bad_input,
+              "A correction cannot have the class {}; choose another, or name it with --nodata.",
+              unchanged_code);
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,25 @@
+// A new map from an old one. Its corrections are a map on the same grid, which is nearly all
+// `unchanged_code`. Packs that one code fills take no room, so they are as small as what changed.
+#pragma once
+
+#include "grid/source.h"
+
+namespace patchcensus {
+
+inline constexpr Code unchanged_code = min_code;
+
+[[nodiscard]] std::shared_ptr<const CellSource> corrected(
+    std::shared_ptr<const CellSource> old_map, std::shared_ptr<const CellSource> corrections);
+
+struct CorrectedTile {
+  std::shared_ptr<const CellSource> cells;
+  Rect place;  // Within the map.
+};
+
+// Each tile replaces all its cells, with its no-data too. A later one covers an earlier one.
+[[nodiscard]] std::shared_ptr<const CellSource> corrections_from(MapInfo map,
+                                                                 std::vector<CorrectedTile> tiles);
+
+[[nodiscard]] tl::unexpected<Error> corrections_hold_unchanged_code();
+
+}  // namespace patchcensus
