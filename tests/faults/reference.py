@@ -15,7 +15,7 @@ from pathlib import Path
 from faults.labelled_map import RASTERS, fingerprint
 
 # The fields of a request that cannot change a result.
-_NOT_ASKED = ("raster", "tile", "patches")
+_NOT_ASKED = ("raster", "tile", "no_reuse", "patches")
 
 # The outputs that are tables. A job asks for one at most.
 TABLES = ("patches", "fates", "polygons", "links")

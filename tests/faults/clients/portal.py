@@ -5,6 +5,7 @@ import math
 from faults.clients.questions import CHANGES, LARGEST_MEASURED_CELLS
 
 QUERY = "/v1/query"
+AFRESH = {"no_reuse": True}
 # The first makes a large map cost too much for a query. The others are outputs.
 _COSTLY, _OUTPUTS = {"metrics", "edge_depth"}, {"patches", "patch_metrics"}
 
@@ -24,5 +25,6 @@ class Portal:
         return {"raster": random.choice([names, names[0]]), **question}
 
     def ask(self, client):
-        """Some hang up almost at once."""
-        client.call("POST", QUERY, self._request(client.random), timeout=client.random.choice([0.02, *[5] * 19]))
+        """Some hang up almost at once. Three in four must reach the workers, whatever their node remembers."""
+        request = self._request(client.random) | (AFRESH if client.random.random() < 0.75 else {})
+        client.call("POST", QUERY, request, timeout=client.random.choice([0.02, *[5] * 19]))

@@ -12,6 +12,7 @@ from checker.client import is_final
 from checker.hostile import HOSTILE_USER
 from checker.layers import layers_are_right
 from checker.rig import RESULT_EXPIRY
+from checker.variant_judge import count_reuse, no_reuse_is_obeyed, variants_are_right
 
 NEVER = float("inf")
 JOB_PATH = re.compile(r"/v1/(jobs|trash)/(\w+)(?:/(\w+))?")
@@ -235,8 +236,8 @@ def names_hold(era):
                 yield era.lost("13"), call["sent"], (f"{name} is {str(entry)[:200]}, not one of"
                                                      f" {[state['now'] for state in states]}, when {told(call)}")
     for refusal in era.own("refusal"):
-        if "maps" in (ask := refusal["ask"]):
-            continue  # layers.py judges it.
+        if {"maps", "lands"} & (ask := refusal["ask"]).keys():
+            continue  # layers.py or variant_judge.py judges it.
         names = [("map", ask["raster"])] + [("regions", ask.get("set"))] * ("set" in ask) if "raster" in ask else []
         states = [state for name in names for state in era.possible(*name, refusal) or [{"now": None}]]
         if refusal["status"] != 404 or all(state["now"] for state in states):
@@ -374,11 +375,12 @@ def judge(events, answers):
     record, broken, start = Record(events), defaultdict(list), events[0]["time"]
     for era in record.eras:
         for promise, time, what in [*(each for check in CHECKS for each in check(era)), *answers_are_right(era, answers),
-                                    *layers_are_right(era, answers)]:
+                                    *layers_are_right(era, answers), *variants_are_right(era, answers),
+                                    *no_reuse_is_obeyed(era, answers)]:
             recent = [fault["kind"] for fault in record.faults_during(time - 1, time + 1)]
             broken[promise].append(f"[era {era.number}, {time - start:.1f} s, {' and '.join(recent) or 'no fault'}] {what}")
     return {"broken": dict(broken), "confused": [event["what"] for era in record.eras for event in era.own("confused")],
-            "counts": _counts(record)}
+            "counts": {**_counts(record), **count_reuse(record.eras[0], answers)}}
 
 
 def _counts(record):

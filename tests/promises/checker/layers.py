@@ -70,7 +70,7 @@ class Asked:
             parts = [(version["version"], layer, [((content,), held.get("legend", ...))
                                                   for held in each for content in held["contents"]])
                      for version, layer, each in zip(named, layers, found, strict=True)]
-        ask = json.dumps({name: value for name, value in self.ask.items() if name not in ("maps", "set", "drawn", "tile")})
+        ask = json.dumps({name: value for name, value in self.ask.items() if name not in ("maps", "set", "drawn", "tile", "no_reuse")})
         for drawn in {held["drawn"] for held in self.sets if held}:
             fitting, complaints = {}, []
             for version, layer, candidates in parts:

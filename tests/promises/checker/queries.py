@@ -19,6 +19,7 @@ from checker.rig import PATIENCE, run
 from checker.truth import POLYGON_CRS, RECLASS, SMALL, WINDOW
 
 QUERY_KINDS = ("store-away-from-warm-controls", "purge-under-waiting-queries")
+AFRESH = {"no_reuse": True}
 WARDS = ("a", "b")
 MORE = ({"reclass": {"30": "background"}}, {"metrics": ["np", "area_md", "tca"], "edge_depth": 2}, {"kind": "change"})
 
@@ -122,8 +123,9 @@ class QueryingLoad(Load):
         return ask
 
     def _query(self, client):
-        """Some hang up almost at once."""
-        query(client, self._draw(client.random), timeout=client.random.choice([0.02, *[5] * 19]))
+        """Some hang up almost at once. Half must reach the workers, whatever their node remembers."""
+        ask = {**self._draw(client.random), **client.random.choice([{}, AFRESH])}
+        query(client, ask, timeout=client.random.choice([0.02, *[5] * 19]))
 
     def _submit_layers(self, client):
         ask = self._draw(client.random)
@@ -151,7 +153,7 @@ class QueryingLoad(Load):
         """A query must get its answer in time too."""
         if super().probe():
             with self.prober.within(PATIENCE):
-                insist_on(self.prober, {"maps": [SMALL[0], "big"], "connectivity": 8})
+                insist_on(self.prober, {"maps": [SMALL[0], "big"], "connectivity": 8, **AFRESH})
                 return True
         return False
 
@@ -166,7 +168,7 @@ def cover_the_store_under_warm_controls(episode):
         for node in client.nodes:
             status = None
             with client.within(PATIENCE):
-                status = insist_on(client, ask, node)["status"]
+                status = max(insist_on(client, each, node)["status"] for each in (ask, {**ask, **AFRESH}))
             if status != 200:
                 rig.write("stall", promise=promise, what=f"node {node} answered no query in {PATIENCE} s {when}")
                 return
