@@ -14,12 +14,12 @@ SIZE, PACKS = (12288, 8192), 6
 KINDS = [{}, {"window": [100, 200, 11000, 7000]}, {"grid": 1000}, {"edge_depth": 10}, {"labels": True}]
 
 
-def cluster_on_s3(new_cluster, s3_server, workers, cache_bytes=1 << 30, pools=0):
+def cluster_on_s3(new_cluster, s3_server, workers, cache_bytes=1 << 30, pools=0, more=()):
     store = s3_server.store_settings(uuid.uuid4().hex)
     return new_cluster("--store", store["location"], "--s3-endpoint", store["endpoint"],
                        "--s3-access-key", store["access_key"],
                        "--s3-secret-key", store["secret_key"], "--set", f"cache_bytes={cache_bytes}",
-                       "--set", f"pools={pools}", workers=workers)
+                       "--set", f"pools={pools}", *more, workers=workers)
 
 
 @pytest.fixture
@@ -157,7 +157,7 @@ def test_a_job_needs_no_cache_and_brings_lost_ones_back(cluster):
 
 
 def test_many_years_are_all_indexed_and_each_place_has_one_home(new_cluster, s3_server):
-    cluster = cluster_on_s3(new_cluster, s3_server, workers=2, pools=2)
+    cluster = cluster_on_s3(new_cluster, s3_server, workers=2, pools=2, more=["--set", "worker_cores=1"])
     years = [f"land_{year}" for year in range(20)]
     for job in [cluster.submit_synth(name, size=(16384, 30), seed=seed) for seed, name in enumerate(years)]:
         assert cluster.wait(job)["state"] == "done"
