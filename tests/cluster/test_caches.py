@@ -159,12 +159,12 @@ def test_a_job_needs_no_cache_and_brings_lost_ones_back(cluster):
 def test_many_years_are_all_indexed_and_each_place_has_one_home(new_cluster, s3_server):
     cluster = cluster_on_s3(new_cluster, s3_server, workers=2, pools=2, more=["--set", "worker_cores=1"])
     years = [f"land_{year}" for year in range(20)]
-    for job in [cluster.submit_synth(name, size=(16384, 30), seed=seed) for seed, name in enumerate(years)]:
+    for job in [cluster.submit_synth(name, size=(16384, 400), seed=seed) for seed, name in enumerate(years)]:
         assert cluster.wait(job)["state"] == "done"
     eventually(lambda: [each["warm"] for each in cluster.request("GET", "/v1/maps").json()["maps"]] == [1] * 20)
     for worker in cluster.names("worker"):
         packs = Counter(name.split("+")[-1].split("-")[0] for name in indexes_of(cluster, worker))
-        assert list(packs.values()) == [20, 20]
+        assert list(packs.values()) == [20, 20], packs
 
 
 @pytest.mark.parametrize("fault", ["lost", "damaged", "too small"])
