@@ -98,7 +98,7 @@ class Client:
         visitor: str | None = None,
         **options: Unpack[JobOptions],
     ) -> Result:
-        """As `run`, but in one request, and the cluster keeps nothing. It makes no outputs.
+        """As `run`, but in one request, and the cluster keeps nothing. Its only output is `patches`.
 
         A portal names the `visitor` who asks, so that its visitors take turns within its share.
         """
@@ -110,7 +110,8 @@ class Client:
         answer = self._connection.ask("POST", "/v1/query", LONGEST_QUERY_SECONDS, json=request, headers=headers)
         shapes = Regions.fetched_by(_no_shapes) if region_set else None if "radii" in request else regions
         document = json.loads(answer.content)
-        return _type_of(document, request.get("kind"))(document, _NoFiles(), shapes)
+        files = _InlineFiles(document.pop("patches_csv", None))
+        return _type_of(document, request.get("kind"))(document, files, shapes)
 
     def change(
         self, before: str, after: str, *, progress: bool | None = None, **options: Unpack[JobOptions]
@@ -251,9 +252,16 @@ class Client:
         }
 
 
-class _NoFiles(KeptFiles):
+class _InlineFiles(KeptFiles):
+    has_parquet = False
+
+    def __init__(self, patches_csv: str | None) -> None:
+        self._patches_csv = patches_csv
+
     def read(self, name: str) -> Iterator[bytes]:
-        raise BadInput("A query keeps no outputs; use Client.run.")
+        if name != "patches.csv" or self._patches_csv is None:
+            raise BadInput("A query keeps no outputs, and gives `patches()` only with patches=True; use Client.run.")
+        return iter([self._patches_csv.encode()])
 
 
 def _no_shapes() -> dict[str, Any]:

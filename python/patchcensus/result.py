@@ -225,7 +225,7 @@ class Result:
 
     def table(self, name: str, chunksize: int | None = None) -> Any:
         """Any table that the job kept, read as `patches` reads its own."""
-        if has_pyarrow():
+        if has_pyarrow() and getattr(self._files, "has_parquet", True):
             pieces = self._files.read(f"{name}.parquet")
             return read_parquet(pieces, self._name_type, chunksize, name == "polygons")
         return read_csv(self._files.read(f"{name}.csv"), self._name_type, chunksize)

@@ -1,8 +1,9 @@
 #include "analyses/whole_query.h"
 
+#include "analyses/analysis.h"
 #include "analyses/census/census_workload.h"
+#include "analyses/inline_patches.h"
 #include "analyses/regions/region_attachments.h"
-#include "analyses/run_locally.h"
 
 namespace patchcensus {
 namespace {
@@ -40,7 +41,7 @@ class WholeQuery final : public Workload {
       if (analysis_of(inputs.job).name == census_kind) {
         inputs.sinks.numbers = [&](std::string text) { numbers = std::move(text); };
       }
-      TRY_ASSIGN(ResultDocument result, run_locally(std::move(inputs), /*threads=*/1, watch));
+      TRY_ASSIGN(ResultDocument result, run_with_inline_patches(std::move(inputs), watch));
       write_layer(out, as_layer(std::move(result.json), result.regions.size(), std::move(numbers)),
                   result.regions);
       TRY(check_query_result_bytes(out.size()));

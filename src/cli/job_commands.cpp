@@ -1,4 +1,5 @@
 // patchcensus query, submit, status, result, cancel and jobs.
+#include "analyses/inline_patches.h"
 #include "cli/given_changes.h"
 #include "cli/job_options.h"
 #include "cli/output_files.h"
@@ -108,18 +109,35 @@ Result<> deliver(const ResultDocument& result, const Options& options, Prepared&
   return print_after_outputs(result, options.format, options.job.output_paths());
 }
 
+// The node refuses any other output.
+Result<std::optional<OutputFile>> stage_patches(const JobOptions& job, Publication& publication) {
+  const auto path = job.files().find(patches_output);
+  if (path == job.files().end()) return std::nullopt;
+  if (table_format_of(path->second) != TableFormat::csv) {
+    return fail(Problem::bad_input,
+                "A query gives its patches as CSV; end the name with .csv, or submit it as a job.");
+  }
+  return OutputFile::staged_or_stream(path->second, publication);
+}
+
 // It goes to a node that has just answered, which then gets all the time that a query may take.
 Result<> query(ApiClient& client, const Options& options) {
   constexpr std::chrono::seconds longest_query(61);
   TRY_ASSIGN(Prepared prepared, prepare(options));
   Publication publication(options.overwrite);
   TRY_ASSIGN(const StagedOutput* package, options.job.regions.stage(publication));
+  TRY_ASSIGN(auto patches, stage_patches(options.job, publication));
   const std::string body = body_of_job(request_of(options, prepared.job), prepared.geojson);
   if (client.server_count() > 1) TRY(client.ask_for_text({.path = "/healthz"}));
   TRY_ASSIGN(const std::string text,
              client.ask_for_text(
                  {.method = "POST", .path = "/v1/query", .body = body, .takes = longest_query}));
-  TRY_ASSIGN(const ResultDocument result, parse_result(text));
+  TRY_ASSIGN(ResultDocument result, parse_result(text));
+  if (patches) {
+    TRY(patches->write(result.json.at(inline_patches_key).get_ref<const std::string&>()));
+    TRY(patches->close());
+    result.json.erase(inline_patches_key);
+  }
   return deliver(result, options, prepared, publication, package);
 }
 
@@ -179,32 +197,34 @@ Result<> list_jobs(ApiClient& client, const Options& options) {
   return print_statuses({{"jobs", jobs}}, jobs, options.format);
 }
 
-std::shared_ptr<Options> add_census_options(CLI::App& command) {
+std::shared_ptr<Options> add_census_options(CLI::App& command, bool keeps_outputs) {
   auto options = std::make_shared<Options>();
   command
       .add_option("name", options->map_names,
                   "Maps that `maps` lists, or a pattern such as 'brazil_*'")
       ->required();
+  options->job.keeps_outputs = keeps_outputs;
   options->job.add_to(command, /*on_a_cluster=*/true);
   // Saves removing an old file first, which was not measured. Off so that a slip destroys nothing;
   // turn it on to replace one. See journal/bug-a3-old-side-files.md.
-  command.add_flag("--overwrite", options->overwrite, "Replace the GeoPackage if it exists");
+  command.add_flag("--overwrite", options->overwrite, "Replace an output file if it exists");
   add_format_option(command, options->format);
   return options;
 }
 
 void add_query(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("query", "Ask a cluster for a census, and store nothing");
-  const auto options = add_census_options(command);
-  for (CLI::Option* option : command.get_options()) {
-    if (option->get_name().starts_with("--keep-")) option->group("");
+  const auto options = add_census_options(command, /*keeps_outputs=*/false);
+  for (const Option& option : census_options()) {
+    if (option.output == OutputKind::none || option.name == patches_output) continue;
+    command.get_option(flag_named(option.name))->group("");
   }
   on_run_remote(command, [options](ApiClient& client) { return query(client, *options); });
 }
 
 void add_submit(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("submit", "Take a census on a cluster, as a durable job");
-  const auto options = add_census_options(command);
+  const auto options = add_census_options(command, /*keeps_outputs=*/true);
   command.get_option("--regions-out")
       ->needs(
           command.add_flag("--wait", options->wait, "Print the result instead of the job's id"));

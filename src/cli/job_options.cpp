@@ -98,10 +98,10 @@ void JobOptions::add_option(CLI::App& command, const Option& option, const std::
 }
 
 void JobOptions::add_output(CLI::App& command, const Option& option, const std::string& group) {
-  const std::string flag = flag_named(on_a_cluster_ ? "keep_" + option.name : option.name);
+  const std::string flag = flag_named(keeps_outputs ? "keep_" + option.name : option.name);
   if (has_flag(command, flag)) return;
   const auto note = [this, name = option.name](const std::string& path) { files_[name] = path; };
-  if (on_a_cluster_) {
+  if (keeps_outputs) {
     command.add_flag_callback(flag, std::bind_front(note, ""), help_of(option))->group(group);
     return;
   }
@@ -127,7 +127,7 @@ Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) con
     // output. On one machine, the only way to ask for an output is to name its file.
     const bool is_asked_for = option.fallback == true || is_set(request, option.name);
     const bool is_lacking = option.output != OutputKind::none && !files_.contains(option.name);
-    if (is_lacking && (given || (is_asked_for && !on_a_cluster_))) {
+    if (is_lacking && (given || (is_asked_for && !keeps_outputs))) {
       return fail(Problem::bad_input,
                   "Ask for the output '{}' with {} FILE, or on a cluster with {}.", option.name,
                   flag_named(option.name), flag_named("keep_" + option.name));
@@ -146,7 +146,7 @@ Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) con
 
 std::vector<std::string> JobOptions::named_outputs() const {
   std::vector<std::string> paths;
-  if (!on_a_cluster_) {
+  if (!keeps_outputs) {
     for (const auto& [name, path] : files_) paths.push_back(path);
   }
   if (regions.has_output()) paths.push_back(regions.output_path());

@@ -33,6 +33,7 @@ class JobOptions {
   [[nodiscard]] Result<> check_no_option_names(const std::vector<std::string>& paths) const;
 
   RegionOptions regions;
+  bool keeps_outputs = false;  // In a cluster's store, in place of files. Set it before add_to.
 
  private:
   [[nodiscard]] std::vector<std::string> named_outputs() const;
@@ -46,7 +47,7 @@ class JobOptions {
   std::optional<std::string> kind_;
   std::string json_ = "{}";
   std::map<std::string, std::vector<std::string>> texts_;  // By flag, of those that were given.
-  std::map<std::string, std::string> files_;               // Empty texts on a cluster.
+  std::map<std::string, std::string> files_;               // Empty texts if they are kept.
 };
 
 }  // namespace patchcensus

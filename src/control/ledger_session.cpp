@@ -75,6 +75,7 @@ void LedgerSession::probe() {
         const bool is_current = answer && mirror_.is_current_at(*answer);
         if (is_current) {
           polls_with_news_ = 0;
+          hooks_.on_poll();
           end_round();
         }
         polling_ = false;

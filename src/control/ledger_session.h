@@ -24,7 +24,7 @@ class LedgerSession {
   struct Hooks {
     std::function<std::optional<Put>()> heartbeat;  // What the next poll shall write, if anything.
     std::function<bool()> is_awaited;               // Whether a client is waiting for news.
-    std::function<void()> on_poll;                  // After each that succeeded.
+    std::function<void()> on_poll;                  // After each that succeeded, or probe.
     std::function<void(const Transaction&, Revision)> on_commit;  // After each of our own.
     std::function<void(const Error&)> on_lost;  // The polls have been failing for a while.
   };

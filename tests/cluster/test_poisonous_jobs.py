@@ -40,3 +40,21 @@ def test_a_job_that_crashes_its_drivers_fails_at_the_second_and_says_so(cluster)
     assert "crashed the control node that drove it 2 times" in status["reason"]
     assert cluster.wait(cluster.submit({"raster": "sound"}))["state"] == "done"
     restart_the_dead()
+
+
+def test_a_query_that_crashes_a_node_is_sent_to_no_other_and_is_refused_after_the_restart(new_cluster):
+    cluster = new_cluster(workers=1)
+    cluster.run("synth", "--name", "poison", "--size", "64x64")
+    version = cluster.request("GET", "/v1/maps/poison").json()["version"]
+    cluster.kill(*cluster.names("worker"))
+    nodes = [cluster.pids(name)[0] for name in cluster.names("control")]
+    for pid in nodes:
+        resource.prlimit(pid, resource.RLIMIT_AS, (1 << 39, 1 << 39))
+    os.truncate(next(cluster.dir.glob(f"store/maps/{version}/*/manifest")), 1 << 40)
+
+    refusal = cluster.run("query", "poison", check=False).stderr
+    (victim,) = (name for name in cluster.names("control") if f"The query crashed the control node {name}" in refusal)
+    eventually(lambda: sum(map(is_alive, nodes)) == 2)
+    cluster.start(victim)
+    eventually(lambda: "crashed" in cluster.request("POST", "/v1/query", victim, data='{"raster":"poison","connectivity":8}').text)
+    assert sum(map(is_alive, nodes)) == 2 and cluster.log(victim).count("terminate called") == 1

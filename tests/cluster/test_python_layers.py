@@ -80,6 +80,8 @@ def test_a_layer_is_what_its_map_alone_gives(cluster, client):
         result.for_class(10)
     with pytest.raises(patchcensus.BadInput, match="keeps no outputs"):
         alone.patches()
+    tables = [ask(NAMES[1], regions=FARMS, patches=True).patches() for ask in (client.query, client.run)]
+    pd.testing.assert_frame_equal(*(each.sort_values(list(each), ignore_index=True) for each in tables), check_dtype=False)
 
 
 def test_a_list_of_one_has_layers_and_a_dict_names_files(cluster, client):

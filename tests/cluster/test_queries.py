@@ -111,6 +111,22 @@ def test_region_picks_from_a_stored_set_as_it_is_now(cluster):
     assert "No region has 'n4'" in problem(query(cluster, {"raster": YEARS[0], "regions": "plots", "region": "n4"}), 400)
 
 
+@pytest.mark.parametrize("job", [["--tile", "4"], ["--regions", "REGIONS", "--patch-metrics", "shape,enn", "--min-cells", "3"]], ids=" ".join)
+def test_a_table_of_patches_comes_with_the_answer(cluster, tmp_path, job):
+    job = [cluster.regions if word == "REGIONS" else word for word in job]
+    here, there = tmp_path / "here.csv", tmp_path / "there.csv"
+    assert census(cluster, "query", YEARS[0], *job, "--patches", there) == census(cluster, "run", cluster.files[0], *job, "--patches", here)
+    rows = sorted(here.read_text().splitlines())
+    assert sorted(there.read_text().splitlines()) == rows and len(rows) > 100
+    assert cluster.run("query", YEARS[0], "--patches", there, check=False).returncode == 2
+    assert sorted(there.read_text().splitlines()) == rows
+
+
+def test_a_long_table_of_patches_is_left_to_a_job(cluster):
+    cluster.run("synth", "--name", "dots", "--size", "1500x1500", "--preset", "checkerboard")
+    assert "submit it as a job" in problem(query(cluster, {"raster": "dots", "connectivity": 4, "patches": True}), 400)
+
+
 def test_a_query_leaves_nothing_behind(cluster):
     def traces():
         return stored_files(cluster, "results"), cluster.request("GET", "/v1/jobs?limit=1").json()["jobs"]
@@ -128,7 +144,8 @@ def test_a_query_leaves_nothing_behind(cluster):
     ({"raster": ["land_*", "land_1985"]}, 400, "twice"),
     ({"raster": "land_[0-9]*"}, 400, "cannot name a map"),
     ({"raster": []}, 400, "names a map"),
-    ({"raster": "land_1985", "patches": True}, 400, "submit it as a job"),
+    ({"raster": "land_1985", "polygons": True}, 400, "submit it as a job"),
+    ({"raster": "land_*", "patches": True}, 400, "one map at a time"),
     ({"raster": "land_*", "window": [0, 0, 800, 600]}, 400, "The map land_1987: The window"),
     ({"raster": "land_1985", "region": "n1"}, 400, "picks from"),
     ({"raster": "land_1985", "regions": "nowhere"}, 404, "no regions named"),

@@ -75,12 +75,7 @@ void reply_if_over(Answers::Gathering& gathering) {
   if (!fits || gathering.layers_left == 0) reply_to(gathering, fits);
 }
 
-Result<> check_has_layers(Outcome& outcome, size_t layers) {
-  if (outcome.layers.empty())
-    outcome.layers = {as_layer(outcome.document, outcome.entries.count())};
-  if (outcome.entries.count() > 0) {
-    TRY_ASSIGN(outcome.entry_texts, std::exchange(outcome.entries, {}).inline_texts());
-  }
+Result<> check_has_layers(const Outcome& outcome, size_t layers) {
   size_t entries = 0;
   for (const LayerResult& layer : outcome.layers) entries += layer.regions;
   if (outcome.layers.size() == layers && outcome.entry_texts.size() == entries) return {};

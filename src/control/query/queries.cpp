@@ -94,8 +94,11 @@ struct Queries::Asked : Query {
   Reply<std::string> reply;
   int tries = 0;
   std::shared_ptr<const JobBody> body;
+  bool has_read_ledger = false;
+  std::optional<Result<std::string>> early_answer;  // It waits for that read.
 
   // Of the present try.
+  std::shared_ptr<const LiveRecords> names;  // Null once the try is known to be in vain.
   std::shared_ptr<void> place_while_preparing;
   std::shared_ptr<Preparation> preparation;
   std::shared_ptr<const Placing> placing;
@@ -110,13 +113,16 @@ struct Queries::Asked : Query {
   }
 };
 
+std::shared_ptr<Queries::Asked> Queries::find(uint64_t number) const {
+  const auto found = unanswered_.find(number);
+  return found == unanswered_.end() ? nullptr : found->second;
+}
+
 template <class Then>
 auto Queries::for_this_try(const Asked& asked, Then then) {
   return [this, number = asked.number, tries = asked.tries, then](auto&&... values) {
-    const auto found = unanswered_.find(number);
-    if (found == unanswered_.end() || found->second->tries != tries) return;
-    const std::shared_ptr<Asked> alive = found->second;
-    then(*alive, std::forward<decltype(values)>(values)...);
+    const auto same = find(number);
+    if (same && same->tries == tries) then(*same, std::forward<decltype(values)>(values)...);
   };
 }
 
@@ -137,7 +143,10 @@ std::function<void()> Queries::ask(Query query, Reply<std::string> reply) {
   }
   unanswered_[number] = asked;
   sweep_later();
-  begin(*asked);
+  context_.ledger.catch_up([this, number](const Result<>& read) {
+    if (const auto same = find(number)) on_ledger_read(*same, read);
+  });
+  if (find(number)) begin(*asked);
   return [this, number] { std::ignore = unanswered_.extract(number); };
 }
 
@@ -168,30 +177,35 @@ std::shared_ptr<void> Queries::count_as_preparing(const std::string& account) {
           }};
 }
 
-void Queries::begin(Asked& asked) {
-  ++asked.tries;
-  context_.ledger.catch_up(for_this_try(asked, [this](Asked& same, const Result<>& caught_up) {
-    const auto caller =
-        caught_up.and_then([&] { return caller_with(context_.live(), same.caller.token_hash); });
-    caller ? prepare(same, std::nullopt) : end(same, fail(caller.error()));
-  }));
+// Names seldom change, so what has been done with the node's present ones is nearly always right.
+void Queries::on_ledger_read(Asked& asked, const Result<>& read) {
+  asked.has_read_ledger = true;
+  const auto caller =
+      read.and_then([&] { return caller_with(context_.live(), asked.caller.token_hash); });
+  if (!caller) return end(asked, fail(caller.error()));
+  auto answer = std::exchange(asked.early_answer, std::nullopt);
+  if (asked.names != context_.live().names()) {
+    asked.names.reset();
+    if (!asked.preparation) begin(asked);
+  } else if (answer) {
+    end(asked, std::move(*answer));
+  }
 }
 
-void Queries::prepare(Asked& asked, std::optional<JobRecord> earlier) {
+void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
+  ++asked.tries;
+  asked.names = context_.live().names();
   asked.place_while_preparing = count_as_preparing(asked.caller.user);
-  const auto step = std::make_shared<Preparation>(
+  asked.preparation = std::make_shared<Preparation>(
       Preparation{asked.caller.user, std::exchange(asked.parse, nullptr), asked.reserve,
-                  context_.live().names(), std::move(earlier), asked.body});
+                  asked.names, std::move(earlier), asked.body});
   // A query that is called off must not keep its body in the gate's queue.
-  asked.preparation = step;
-  gate_.offload_or_give_up(asked.caller.user,
-                           for_job(asked.name(),
-                                   [wanted = std::weak_ptr(step), placer = placer_,
-                                    tiny_cells = context_.settings.tiny_job_cells] {
-                                     if (const auto still = wanted.lock())
-                                       still->outcome = still->run(*placer, tiny_cells);
-                                     return Result<>();
-                                   }),
+  const auto prepare = [wanted = std::weak_ptr(asked.preparation), placer = placer_,
+                        tiny_cells = context_.settings.tiny_job_cells] {
+    if (const auto still = wanted.lock()) still->outcome = still->run(*placer, tiny_cells);
+    return Result<>();
+  };
+  gate_.offload_or_give_up(asked.caller.user, for_job(asked.name(), prepare),
                            for_this_try(asked, [this](Asked& same, const Result<>& returned) {
                              returned ? on_prepared(same) : end(same, fail(returned.error()));
                            }));
@@ -202,14 +216,17 @@ void Queries::on_prepared(Asked& asked) {
   asked.place_while_preparing.reset();
   asked.body = done->body;
   asked.placing = done->placing;
+  if (!asked.body) return end(asked, fail(done->outcome.error()));
+  if (!asked.names) return begin(asked);
   if (!done->outcome) {
     const Error& error = done->outcome.error();
-    return asked.placing ? fail_or_begin_again(asked, error) : end(asked, fail(error));
+    return asked.placing ? fail_or_begin_again(asked, error) : conclude(asked, fail(error));
   }
   if (!done->plan) {
+    if (!asked.has_read_ledger) return asked.names.reset();  // This node may not know the job yet.
     return jobs_.status(job_with_regions(asked.body->request).value_or(""),
                         for_this_try(asked, [this](Asked& same, const Result<JobStatus>& found) {
-                          found ? prepare(same, found->job) : end(same, fail(found.error()));
+                          found ? begin(same, found->job) : end(same, fail(found.error()));
                         }));
   }
   const auto gathering = std::make_shared<Answers::Gathering>(Answers::Gathering{
@@ -228,22 +245,22 @@ void Queries::write_answer(Asked& asked) {
   context_.meters.queries.layers += all.layers.size();
   context_.meters.queries.reused_layers += all.run["reused_layers"].get<uint64_t>();
   if (is_quick_to_write(all)) {
-    return end(asked, text_of(asked.placing->resolved, all.layers, all.run));
+    return conclude(asked, text_of(asked.placing->resolved, all.layers, all.run));
   }
   gate_.offload(
       asked.caller.user,
       for_job(asked.name(), [placing = asked.placing, layers = all.layers,
                              run = all.run] { return text_of(placing->resolved, layers, run); }),
-      for_this_try(asked, [this](Asked& same, std::string text) { end(same, std::move(text)); }));
+      for_this_try(asked,
+                   [this](Asked& same, std::string text) { conclude(same, std::move(text)); }));
 }
 
 // A purge can remove a map before this node has heard that it was deleted.
 void Queries::fail_or_begin_again(Asked& asked, const Error& error) {
   asked.gathering.reset();
   if (has_crashed_workers(error)) return ban(asked.name(), error);
-  if (error.problem == Problem::bad_input || error.problem == Problem::overloaded) {
-    return end(asked, fail(error));
-  }
+  if (error.problem == Problem::overloaded) return end(asked, fail(error));
+  if (error.problem == Problem::bad_input) return conclude(asked, fail(error));
   context_.ledger.catch_up(for_this_try(asked, [this, error](Asked& same,
                                                              const Result<>& caught_up) {
     if (!caught_up) return end(same, fail(caught_up.error()));
@@ -294,6 +311,11 @@ void Queries::end_if_late(Asked& asked) {
   end(asked, fail(Problem::unavailable,
                   "The query was not done within {} s; try again, or submit it as a job.{}{}",
                   deadline / 1s, reason.empty() ? "" : " ", reason));
+}
+
+void Queries::conclude(Asked& asked, Result<std::string> answer) {
+  if (asked.has_read_ledger) return end(asked, std::move(answer));
+  asked.early_answer = std::move(answer);
 }
 
 // Requires: the caller keeps `asked` alive.

@@ -1,14 +1,16 @@
 // Answers a census in one request. A query acknowledges nothing, so it has no record in the ledger,
 // needs no proof of the store, and writes nothing (journal/queries.md).
 //
-//     read the ledger -> parse, resolve, place and plan -> gather the layers -> write the text
+//     parse, resolve, place and plan -> gather the layers -> write the text -> answer
+//     read the ledger ------------------------------------------------------->
 //
-// The read of the ledger begins after the query came, so the query sees every change that was
-// confirmed before. Nothing keeps its maps from being removed meanwhile. A version's cells never
-// change, so that can only make it fail, and it then begins again with the newer names.
+// The read of the ledger begins after the query came, and the answer waits for it. If it shows that
+// any name has changed, the query begins again. So it sees every change that was confirmed before.
+// Nothing keeps its maps from being removed meanwhile. A version's cells never change, so that can
+// only make it fail, and it then begins again too.
 //
-// Only the second step looks at the request, and it runs on another thread. So a request can
-// neither hold up the loop nor crash it, and the loop can still tell the client of a crash.
+// Only the first step looks at the request, and it runs on another thread. So a request cannot hold
+// up the loop, and if it crashes that thread, the loop can still tell the client not to try again.
 #pragma once
 
 #include "control/jobs.h"
@@ -48,20 +50,23 @@ class Queries {
   struct Asked;
   struct Preparation;
 
+  [[nodiscard]] std::shared_ptr<Asked> find(uint64_t number) const;
+
   // For a callback. It does nothing if the query has ended, or has begun again.
   template <class Then>
   auto for_this_try(const Asked& asked, Then then);
 
   [[nodiscard]] Result<> check_is_welcome(const Asked& asked);
   [[nodiscard]] std::shared_ptr<void> count_as_preparing(const std::string& account);
-  void begin(Asked& asked);
-  void prepare(Asked& asked, std::optional<JobRecord> earlier);
+  void on_ledger_read(Asked& asked, const Result<>& read);
+  void begin(Asked& asked, std::optional<JobRecord> earlier = std::nullopt);
   void on_prepared(Asked& asked);
   void write_answer(Asked& asked);
   void fail_or_begin_again(Asked& asked, const Error& error);
   void ban(const std::string& name, const Error& error);
   void sweep_later();
   void end_if_late(Asked& asked);
+  void conclude(Asked& asked, Result<std::string> answer);
   void end(Asked& asked, Result<std::string> answer);
 
   struct Ban {

@@ -65,14 +65,15 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   const bool is_worth_cutting = cost - cost_of_a_layer > most_cost_of_whole_layer * tiny_cells ||
                                 bounds.cell_count() > most_bounds_of_whole_layer * tiny_cells;
   const auto& has_one_pass = analysis_of(job).has_one_pass;
-  if (is_worth_cutting && has_one_pass && has_one_pass(job)) {
+  if (is_worth_cutting && !job.patches && has_one_pass && has_one_pass(job)) {
     order.form = OrderForm::query_in_parts;
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
     const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid &&
                             !job.request.contains("barriers") && !job.request.contains("mask");
     if (is_indexed) cost = fixed + std::max(at_borders, of_cells / cells_over_index);
   } else if (cost > max_cost_on_one_worker) {
-    return too_costly(cost, max_cost_on_one_worker, "a query that takes several passes");
+    return too_costly(cost, max_cost_on_one_worker,
+                      "a query that lists patches or takes several passes");
   }
   return LayerPlan{cost, cells > most_cells_of_small_layer || cost > most_cost_of_small_layer,
                    std::make_shared<const Order>(std::move(order))};
@@ -101,7 +102,8 @@ void add_keys(QueryPlan& plan) {
 }  // namespace
 
 Result<> check_is_a_query(const Job& job) {
-  const auto outputs = outputs_asked_for(job);
+  auto outputs = outputs_asked_for(job);
+  outputs.erase(patches_output);  // See analyses/inline_patches.h.
   if (outputs.empty()) return {};
   return fail(Problem::bad_input,
               "A query stores nothing, so it cannot have the output '{}'; submit it as a job, with "
