@@ -169,7 +169,7 @@ def test_a_change_is_a_query_and_an_output_is_not(cluster, client):
     expected = patchcensus.change(*cluster.files[:2]).transitions
     pd.testing.assert_frame_equal(client.query(NAMES[:2], kind="change").transitions, expected)
     with pytest.raises(patchcensus.BadInput, match="submit it as a job"):
-        client.query(NAMES[0], patches=True)
+        client.query(NAMES[0], polygons=True)
     with pytest.raises(patchcensus.BadInput, match="one map at a time"):
         patchcensus.run(cluster.files, patches=True)
 

@@ -68,13 +68,6 @@ void reply_to(Answers::Gathering& gathering, const Result<>& result) {
   if (const auto reply = std::exchange(gathering.reply, nullptr)) reply(result);
 }
 
-void reply_if_over(Answers::Gathering& gathering) {
-  const Result<> fits = check_query_result_bytes(gathering.text_bytes).and_then([&] {
-    return gathering.reserve(copies_of_result * gathering.text_bytes);
-  });
-  if (!fits || gathering.layers_left == 0) reply_to(gathering, fits);
-}
-
 Result<> check_has_layers(const Outcome& outcome, size_t layers) {
   size_t entries = 0;
   for (const LayerResult& layer : outcome.layers) entries += layer.regions;
@@ -137,6 +130,18 @@ void Answers::find_or_order(const std::shared_ptr<Gathering>& gathering,
   }
   const Result<> ordered = missing.empty() ? Result<>() : order(gathering, missing);
   ordered ? reply_if_over(*gathering) : reply_to(*gathering, ordered);
+}
+
+void Answers::reply_if_over(Gathering& gathering) {
+  const Result<> fits = check_query_result_bytes(gathering.text_bytes).and_then([&] {
+    return gathering.reserve(copies_of_result * gathering.text_bytes);
+  });
+  if (!fits || gathering.layers_left == 0) reply_to(gathering, fits);
+}
+
+bool Answers::Gathering::can_stand_in_for(const Gathering& other) const {
+  return (reply || layers_left == 0) && !plan->layers.front().key.empty() &&
+         std::ranges::equal(plan->layers, other.plan->layers, {}, &LayerPlan::key, &LayerPlan::key);
 }
 
 // A small query must not wait in the queue of the large ones.

@@ -33,6 +33,9 @@ class Answers {
     uint64_t text_bytes = 0;
     Json run;  // What was computed for this query, and how many layers were not.
     std::vector<std::shared_ptr<Piece>> pieces;
+
+    // Whether it is for the same layers, and has not failed.
+    [[nodiscard]] bool can_stand_in_for(const Gathering& other) const;
   };
 
   explicit Answers(Context& context);
@@ -45,6 +48,8 @@ class Answers {
   }
 
   void gather(const std::shared_ptr<Gathering>& gathering);
+
+  static void reply_if_over(Gathering& gathering);
 
   // Whether none of its pieces has had its turn.
   [[nodiscard]] static bool is_queued(const Gathering& gathering);

@@ -234,6 +234,10 @@ void Queries::on_prepared(Asked& asked) {
       for_this_try(asked, [this](Asked& same, const Result<>& gathered) {
         gathered ? write_answer(same) : fail_or_begin_again(same, gathered.error());
       })});
+  if (const auto earlier = asked.gathering; earlier && earlier->can_stand_in_for(*gathering)) {
+    earlier->reply = gathering->reply;
+    return Answers::reply_if_over(*earlier);
+  }
   asked.planned = context_.loop.now();
   asked.gathering = gathering;
   answers_.gather(gathering);
