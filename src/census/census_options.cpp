@@ -193,7 +193,7 @@ std::vector<Option> method_options() {
        .help = "Labels the cells in tiles of at most this side. It never changes the answer.",
        .store = [](const Json& v, Job& job) { job.tile = v.get<int64_t>(); }},
       // Gains nothing, and is off because a repeated question then costs as much as a new one. Turn
-      // it on to time the computing itself. See journal/queries.md.
+      // it on to time the computing itself. See journal/remembered-answers.md.
       {.name = "no_reuse",
        .type = flag(),
        .help =

@@ -111,7 +111,7 @@ def test_region_picks_from_a_stored_set_as_it_is_now(cluster):
     assert "No region has 'n4'" in problem(query(cluster, {"raster": YEARS[0], "regions": "plots", "region": "n4"}), 400)
 
 
-@pytest.mark.parametrize("job", [["--tile", "4"], ["--regions", "REGIONS", "--patch-metrics", "shape,enn", "--min-cells", "3"]], ids=" ".join)
+@pytest.mark.parametrize("job", [["--tile", "4"], ["--largest", "20"], ["--regions", "REGIONS", "--patch-metrics", "shape,enn", "--min-cells", "3"]], ids=" ".join)
 def test_a_table_of_patches_comes_with_the_answer(cluster, tmp_path, job):
     job = [cluster.regions if word == "REGIONS" else word for word in job]
     here, there = tmp_path / "here.csv", tmp_path / "there.csv"

@@ -1,0 +1,41 @@
+# Admitting queries
+
+A control node keeps the backlog itself, and refuses a query if the work ahead of it would take too long at the measured pace.
+After one refusal the limit falls from 1 s to 0.15 s. A query that crashes a node is told so, and is not sent on.
+
+## The problem
+
+[Under overload](observatory-baseline.md), the queries that were answered had waited 2 to 8 s, against a limit of 1 s. Reading the code gave three causes.
+
+- Each account had two places for each core, on each node. With 70 or 200 accounts the backlog was at the workers, where no limit saw it.
+- Each node took the whole cluster's estimated pace for its own, though it shares the workers with two other nodes and with large queries.
+- The measured wait was that of the oldest piece. At five times the capacity, four seconds of work have come in by the time that is one second old.
+
+## The design
+
+| Part | Choice | What else was weighed |
+|---|---|---|
+| How much is with the workers | One room for the node, counted in estimated time. An account may not hold more than is left free. | A fixed number of pieces is too few for tiny ones, which spend their time on the way, or too many for large ones. With a plain shared limit, one account's hung pieces would stop all. |
+| The expected wait | The cost ahead, over the cost that is with the workers, times the time that pieces lately stayed there (Little's law) | A wrong scale of the estimates cancels out. Counting completions a second says nothing while the cluster is idle. |
+| What is ahead | Of each other visitor and account, only as much as it will get in turns before the asker | The whole backlog would let one robot lock out everybody. |
+| A visitor's turn | 8 ms for each core | With one piece a turn, a town's pieces would each wait for a round of farms. |
+| The limit | 1 s, and 0.15 s for two seconds after any refusal | A short limit alone refuses a script's burst. A long one alone makes every answer slow under overload. |
+| Small or large | By the place: up to 67 million cells on a map | By total cost alone, a state in 30 years was small and passed the farms, while a large town in 40 years waited with the country. |
+
+A piece that waits for the store gives up its place after a second, so that warm queries go on.
+The wait for a thread that parses and places has two limits of the same kind, 1 s and 40 ms.
+
+## A query that crashes a node
+
+A client whose connection breaks asks the next node, so a query could crash them all, and go on doing so as they came back.
+A job's crashes are counted in its record, but a query has none.
+
+| Option | Against |
+|---|---|
+| Clients retry only once | Two of three nodes is the ledger's quorum. It also does nothing for a proxy or a client of the user's own. |
+| Record the crash in the ledger | A new kind of record, and the retry may be quicker than the write. |
+| **Answer before dying** | It covers only a crash off the loop's thread. |
+
+All that looks at a request now runs on an offloaded thread. If that crashes, it is held for a second, as a job's is. The loop notices, and answers 500,
+which no client retries. The note of the crash names the account and a checksum of the body, so the node's next life refuses the query for ten minutes.
+So does a node whose query has crashed workers. A client that insists on asking each node can still crash each, once in ten minutes.
