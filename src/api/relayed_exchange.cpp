@@ -1,6 +1,7 @@
 #include "api/relayed_exchange.h"
 
 #include <atomic>
+#include <mutex>
 
 namespace patchcensus {
 namespace {
@@ -71,7 +72,7 @@ class RelayedExchange final : public Exchange {
 }  // namespace
 
 void Mailbox::post(std::function<void()> call) {
-  const std::lock_guard lock(mutex_);
+  const std::shared_lock lock(mutex_);
   if (post_) post_(std::move(call));
 }
 

@@ -6,7 +6,7 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
+#include <shared_mutex>
 
 #include "api/exchange.h"
 
@@ -42,7 +42,7 @@ class Mailbox {
   void shut();
 
  private:
-  std::mutex mutex_;
+  std::shared_mutex mutex_;
   Post post_;
 };
 

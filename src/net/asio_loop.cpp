@@ -33,7 +33,7 @@ struct AsioLoop::Parts {
             {.threads = threads, .threads_per_user = (threads + 1) / 2, .idle_limit = idle_limit}) {
   }
 
-  asio::io_context io;
+  asio::io_context io{1};  // One thread runs it, so its posts to itself need no lock.
   asio::executor_work_guard<asio::io_context::executor_type> stay_when_idle{io.get_executor()};
   asio::signal_set signals{io};
   UserPool pool;

@@ -1,14 +1,20 @@
 #include "net/sha256.h"
 
 #include <fmt/format.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 #include <array>
+
+#include "base/check.h"
 
 namespace patchcensus {
 
 std::string sha256_of(std::string_view bytes) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
+  // Looking it up takes longer than hashing a token.
+  static const EVP_MD* const method = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  const int done = EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, method, nullptr);
+  CHECK(done == 1, "OpenSSL gave no SHA-256");
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 

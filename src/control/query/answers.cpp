@@ -208,6 +208,13 @@ void Answers::withdraw(Piece& piece) {
   }
 }
 
+// Most tiny places are asked about once, and would fill the memory within seconds.
+bool Answers::is_worth_remembering(const LayerPlan& layer) {
+  if (layer.key.empty()) return false;
+  return layer.cost > cost_of(2ms) || remembered_.held_bytes() < remembered_.budget_bytes() / 8 ||
+         remembered_.count_asking(layer.key) > 0;
+}
+
 void Answers::on_outcome(const Piece& piece, Outcome outcome) {
   const Json& effort = outcome.document["run"];
   context_.meters.on_computed(effort);
@@ -217,10 +224,10 @@ void Answers::on_outcome(const Piece& piece, Outcome outcome) {
   auto entry = std::make_move_iterator(outcome.entry_texts.begin());
   for (LayerResult& result : outcome.layers) {
     const auto first = std::exchange(entry, entry + static_cast<ptrdiff_t>(result.regions));
-    const std::string& key = piece.layer(layers.size()).key;
+    const LayerPlan& plan = piece.layer(layers.size());
     layers.push_back(std::make_shared<WholeLayer>(WholeLayer{std::move(result), {first, entry}}));
-    if (key.empty() || !is_short) continue;
-    remembered_.put(key, *layers.back(), ceil<Duration>(took / piece.layers.size()));
+    if (!is_short || !is_worth_remembering(plan)) continue;
+    remembered_.put(plan.key, *layers.back(), ceil<Duration>(took / piece.layers.size()));
   }
   for (const Waiter& waiter : piece.waiters) {
     const auto gathering = waiter.gathering.lock();

@@ -73,6 +73,7 @@ class Answers {
                                std::span<const size_t> layers);
   void start(const std::shared_ptr<Piece>& piece);
   void withdraw(Piece& piece);
+  [[nodiscard]] bool is_worth_remembering(const LayerPlan& layer);
   void on_outcome(const Piece& piece, Outcome outcome);
   void on_failure(const Piece& piece, const Error& error);
 
