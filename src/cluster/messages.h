@@ -37,10 +37,12 @@ struct MapWarmth {
   uint32_t whole_copies = all_copies;
 
   static constexpr uint32_t all_copies = UINT32_MAX;
+  static constexpr uint64_t any_map = 0;  // A worker without a cache is as warm as it will get.
 };
 
 // Zero if the worker has not reported on the map with that checksum.
 [[nodiscard]] inline uint32_t whole_copies_of(const std::vector<MapWarmth>& warmth, uint64_t map) {
+  if (!warmth.empty() && warmth.front().map == MapWarmth::any_map) return MapWarmth::all_copies;
   const auto found = std::ranges::find(warmth, map, &MapWarmth::map);
   return found == warmth.end() ? 0 : found->whole_copies;
 }

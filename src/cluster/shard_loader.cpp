@@ -35,7 +35,7 @@ Duration pause_for(const std::shared_ptr<const WantedFiles>& wanted) {
 
 void ShardLoader::on_assignment(const Assignment& assignment) {
   const WorkerCache& cache = runtime_.workloads.cache();
-  if (!cache.files) return;
+  if (!cache.files) return warmth_.assign({{.map = MapWarmth::any_map}});
   const Assignment old = std::exchange(assignment_, assignment);
   const auto known = new_maps_to_load(old, cache.is_shared);
   const auto newest = new_maps_to_load(assignment, cache.is_shared);
@@ -168,7 +168,7 @@ ShardLoader::Survey ShardLoader::look(const std::vector<RankedMap>& maps,
   const WorkerCache& cache = workloads.cache();
   found.wanted = std::make_shared<WantedFiles>(std::move(readable), in_use, assignment, worker,
                                                cache.is_shared);
-  cache.files->want(found.wanted->keys());
+  cache.files->want(found.wanted->keys(), found.wanted->first_spare());
   found.work = missing_of(*found.wanted);
   found.warmth = found.wanted->count();
   return found;
@@ -251,8 +251,11 @@ void ShardLoader::load_first_of(std::set<size_t>& places, size_t& running) {
   const WantedFile file = wanted_->files()[place];
   ++running;
   const auto load = [wanted = wanted_, file] {
-    return unless_out_of_memory(
-        [&] { return wanted->map_of(file).add_to_cache(file.pack, file.kind); });
+    return unless_out_of_memory([&]() -> Result<bool> {
+      const PackedMap& map = wanted->map_of(file);
+      if (map.cache()->is_surplus(map.key_of(file.pack, file.kind))) return false;
+      return map.add_to_cache(file.pack, file.kind);
+    });
   };
   runtime_.steps.offload_or(
       is_in_demand(place) ? "" : loader_account, load, Result<bool>(hung()),

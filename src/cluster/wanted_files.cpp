@@ -58,6 +58,9 @@ WantedFiles::WantedFiles(std::vector<std::shared_ptr<const PackedMap>> maps, siz
   for (const Shard& shard : first_copies) add(shard, shard.rect, PackFile::cells);
   for (const Shard& shard : first_copies) add(shard, shard.rect, PackFile::index);
   for (const Shard& shard : first_copies) add_margin(shard, own_packs);
+  for (const Shard& shard : first_copies) {
+    if (maps_[shard.map]->wants_chips()) add(shard, shard.rect, PackFile::chips);
+  }
   for (const Shard& shard : std::span(later, shards_.end())) {
     add(shard, shard.rect, PackFile::cells);
     add(shard, shard.rect, PackFile::index);
@@ -120,6 +123,13 @@ void WantedFiles::add_margin(const Shard& shard,
       add(shard, whole, is_deep ? PackFile::cells : PackFile::border);
     }
   }
+}
+
+size_t WantedFiles::first_spare() const {
+  const auto is_spare = [](const WantedFile& file) {
+    return file.copy > 0 || file.kind == PackFile::chips;
+  };
+  return std::ranges::find_if(files_, is_spare) - files_.begin();
 }
 
 std::vector<std::string> WantedFiles::keys() const {

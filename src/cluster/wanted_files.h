@@ -7,8 +7,10 @@
 //     1. the cells of its first copies, of all the maps; from then on no job waits for the store
 //     2. their indexes; from then on jobs run at full speed
 //     3. the margins round them, which only core areas read
-//     4. its second copies, shard by shard; then its third, and so on
-//     5. the chips of all its copies, of those maps on which it has run small regions
+//     4. their chips, for those maps on which it has run small regions
+//     5. its second copies, shard by shard; then its third, and so on; and at last their chips
+//
+// The last two are spare (store/disk_cache.h).
 //
 // A cache holds as much of the list as fits. So a map that is too large for three copies gets two,
 // or one, and referral.h takes each task to a worker that has its shard.
@@ -40,6 +42,7 @@ class WantedFiles {
               const Assignment& assignment, const std::string& worker, bool is_cache_shared);
 
   [[nodiscard]] const std::vector<WantedFile>& files() const { return files_; }
+  [[nodiscard]] size_t first_spare() const;
   [[nodiscard]] const PackedMap& map_of(const WantedFile& file) const { return *maps_[file.map]; }
   [[nodiscard]] std::vector<std::string> keys() const;
 

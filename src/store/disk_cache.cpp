@@ -99,12 +99,23 @@ bool DiskCache::read(const std::string& key,
   return false;
 }
 
-void DiskCache::want(const std::vector<std::string>& keys) {
+void DiskCache::want(const std::vector<std::string>& keys, size_t first_spare) {
   if (calls_.one_hangs()) return;  // That call may hold the mutex.
   const std::lock_guard lock(mutex_);
+  first_spare_ = first_spare;
   places_.clear();
   for (const std::string& key : keys) places_.try_emplace(checksum(key), places_.size());
   count_due_ = {};
+}
+
+bool DiskCache::is_surplus(const std::string& key) {
+  if (calls_.one_hangs()) return false;
+  const DiskCalls::Call call(calls_);
+  const std::lock_guard lock(mutex_);
+  const auto place = places_.find(checksum(key));
+  if (place == places_.end() || place->second < first_spare_) return false;
+  if (Clock::now() >= count_due_) count_files();
+  return place->second >= first_surplus_;
 }
 
 bool DiskCache::put(const std::string& key, std::string_view bytes) {
@@ -151,7 +162,7 @@ std::vector<std::string> DiskCache::keys_on_disk() const {
 
 size_t DiskCache::place_of(const std::string& key) const {
   const auto place = places_.find(checksum(key));
-  return place == places_.end() ? unwanted : place->second;
+  return place == places_.end() || place->second >= first_surplus_ ? unwanted : place->second;
 }
 
 // A recent draft is still being written, and must not be dropped. An old one is a crash's leftover.
@@ -159,6 +170,7 @@ void DiskCache::count_files() {
   const auto began = Clock::now();
   files_.clear();
   used_bytes_ = 0;
+  first_surplus_ = unwanted;
   const auto lately = fs::file_time_type::clock::now() - count_every;
   std::error_code error;
   for (const std::string& key : keys_on_disk()) {
@@ -169,8 +181,29 @@ void DiskCache::count_files() {
     files_[key] = file;
     used_bytes_ += file.size_bytes;
   }
+  find_surplus();
   const auto ended = Clock::now();
   count_due_ = ended + std::min<Clock::duration>(pause_per_count * (ended - began), count_every);
+}
+
+void DiskCache::find_surplus() {
+  const int64_t disk_bytes = static_cast<int64_t>(used_bytes_) + spare_bytes_at(folder_);
+  const uint64_t most_bytes =
+      std::min<uint64_t>(budget_bytes_, std::max<int64_t>(disk_bytes, 0)) / 4 * 3;
+  if (used_bytes_ <= most_bytes) return;
+  std::vector<File*> listed;
+  for (auto& [key, file] : files_) {
+    if (file.place != unwanted) listed.push_back(&file);
+  }
+  std::ranges::sort(listed, {}, &File::place);
+  for (uint64_t bytes = 0; File* const file : listed) {
+    bytes += file->size_bytes;
+    if (file->place >= first_surplus_) {
+      file->place = unwanted;
+    } else if (bytes > most_bytes) {
+      first_surplus_ = std::max(first_spare_, file->place + 1);
+    }
+  }
 }
 
 uint64_t DiskCache::bytes_over_limit(uint64_t further_bytes) const {

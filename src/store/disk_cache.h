@@ -7,6 +7,9 @@
 // Its owner lists the files that it wants, the most important first. In a full cache, a file takes
 // the place only of those that come later in the list, or are not in it. So a map that does not fit
 // leaves a fixed part of itself here. Dropping the oldest file would drop the one needed next.
+//
+// The end of the list may be *spare* files. Those count as listed only while the list fills under
+// three quarters of the room. The rest is for what tasks fetch or build, such as a busy place.
 #pragma once
 
 #include <chrono>
@@ -62,7 +65,10 @@ class DiskCache {
   bool read(const std::string& key, const std::function<bool(const FileReader&)>& use) const;
 
   // Replaces the list. Of the files that are not in it, those used longest ago are dropped first.
-  void want(const std::vector<std::string>& keys);
+  void want(const std::vector<std::string>& keys, size_t first_spare = SIZE_MAX);
+
+  // Whether it is a spare file that does not count as listed.
+  [[nodiscard]] bool is_surplus(const std::string& key);
 
   // Says whether there was room. A reader sees the old file or the new one, never a part.
   bool put(const std::string& key, std::string_view bytes);
@@ -85,6 +91,7 @@ class DiskCache {
   [[nodiscard]] std::vector<std::string> keys_on_disk() const;
   [[nodiscard]] bool take_hung_reads_of(const std::string& key) const;
   void count_files();
+  void find_surplus();
   [[nodiscard]] bool make_room_for(const std::string& key, uint64_t size_bytes);
   [[nodiscard]] uint64_t bytes_over_limit(uint64_t further_bytes) const;
   [[nodiscard]] bool drop_files_after(size_t place, uint64_t needed_bytes);
@@ -99,6 +106,9 @@ class DiskCache {
   mutable DiskCalls calls_;
   std::mutex mutex_;
   std::unordered_map<uint64_t, size_t> places_;  // By the checksum of the key.
+
+  size_t first_spare_ = SIZE_MAX;
+  size_t first_surplus_ = SIZE_MAX;
 
   // As of the last count, with this process's changes since.
   std::unordered_map<std::string, File> files_;

@@ -182,6 +182,21 @@ TEST(DiskCache, AFileTakesThePlaceOnlyOfThoseThatAreWantedLess) {
   EXPECT_TRUE(cache.size_of("map/first") && cache.size_of("map/second"));
 }
 
+TEST(DiskCache, SpareFilesLeaveRoomForWhatTasksKeep) {
+  const ScratchFolder folder;
+  DiskCache cache(folder.path(), 1200);
+  const std::vector<std::string> keys{"first", "second", "third"};
+  for (const std::string& key : keys)
+    ASSERT_TRUE(cache.put(key, std::string(key == "third" ? 200 : 500, 'x')));
+  cache.want(keys);
+  EXPECT_FALSE(cache.put("busy", "x"));
+  cache.want(keys, /*first_spare=*/1);
+  EXPECT_FALSE(cache.is_surplus("second"));
+  EXPECT_TRUE(cache.is_surplus("third"));
+  EXPECT_TRUE(cache.put("busy", "x"));
+  EXPECT_TRUE(cache.size_of("first") && cache.size_of("second"));
+}
+
 TEST(DiskCache, LeavesOtherFilesInItsFolderAlone) {
   const ScratchFolder folder;
   std::ofstream(folder.path() / "thesis.odt") << std::string(900, 'x');
