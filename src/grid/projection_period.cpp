@@ -181,11 +181,6 @@ bool is_derived_geographic(std::string_view wkt) {
 }
 
 bool is_wgs84_in_degrees(std::string_view wkt) {
-  constexpr std::string_view in_wkt_1 =  // As the maps that a cluster makes itself have it.
-      R"(GEOGCS["WGS 84",DATUM["WGS_1984",SPHEROID["WGS 84",6378137,298.257223563]],)"
-      R"(PRIMEM["Greenwich",0],UNIT["degree",0.0174532925199433],)"
-      R"(AXIS["Latitude",NORTH],AXIS["Longitude",EAST],AUTHORITY["EPSG","4326"]])";
-  if (wkt == in_wkt_1) return true;
   if (!wkt.starts_with("GEOGCRS[")) return false;
   const std::vector<Element> all = elements_of(wkt);
   const auto has = [&](std::string_view keyword, std::string_view name) {
