@@ -66,7 +66,9 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The engine](engine-lanes.md) | Independent NATS servers. |
 | [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
 | [Bounded queues](bounded-queues.md) | A crowd of impatient clients, and what a long queue cost the ledger. |
-| [Cold caches](cold-caches.md) | Workers that were too busy to become quick. |
+| [Cold caches](cold-caches.md) | Workers that were too busy to become quick, the first question, and building an index once. |
+| [One cache](one-cache.md) | What the memory keeps, reading single blocks, and any number of maps. |
+| [Shared shards](shared-shards.md) | One home for a place in all its years. |
 | [Hung reads](hung-reads.md) | Workers that took task after task, and hung on each. |
 | [The scheduling rules](scheduling-rules.md) | Each rule, its script, and what happens without it. |
 | [Recovery](recovery.md) | The extra wait under each fault, and a node that loses only the store. |

@@ -34,3 +34,31 @@ At the lower rate the old loader found enough idle time, and the share costs wai
 **Not measured:** caches that are too small for their maps. Misses never stop there, so the loader keeps its share, and fetches what it may soon evict.
 
 **Test.** The script `WhileJobAfterJobMissesTheCache…` in `shard_loader.txt`.
+
+## The first question
+
+On empty caches, a farm read its 40 manifests and 40 packs in turn, after the control node had read the same manifests. Now each step reads all at once, on connections that outlive their threads.
+One manifest goes first, so that 40 sandboxes are not asked the same question about its projection. Threads that want the same pack share one read.
+
+With `bench/caches.py farms`, on a bucket of 60 ms, in seconds. The machine was busy with other work.
+
+| | With a cold control node too | Only the worker is cold |
+|---|--:|--:|
+| 8e20cdbb | 6.10 | 3.84, 3.58 |
+| **Side by side** | 0.67 | 0.44, 0.59 |
+
+It still fetches whole packs, or their borders. A stored pack has no checksum for one block. With a table of blocks, a question would make two reads in place of one, and a megabyte takes less time than
+a round trip. The question is also at its place's home, which wants the whole pack anyway.
+
+## Building an index once
+
+[A rival](rivals/index-through-the-store.patch), against 737ac934, puts each index in the store, where the other members of the pool look first. With `bench/caches.py import`, eight workers made four copies of
+1.07 G cells. That and the first job took **13.4 core-seconds, against 37.9**, once each.
+
+It wins on processor time, and we still left it out. First copies, which are what jobs wait for after an import, come no sooner, and further copies use idle cores. The store would hold up to seven times the bytes, which quotas,
+backups and the collector do not know of, and a late write would leave part of a purged map there. Passing indexes between workers avoids that, but they reach each other only through the lanes that carry queries. We did not build it.
+
+## Growing fourfold
+
+Further copies now wait until the pools have stood still for 3 s. That gained next to nothing: going from 4 workers to 16 left 4.6 times the map in new files, against 4.7 (`bench/caches.py growth`).
+Three of those are the new workers' own shards, in four copies, and the rest are margins, which are large on a map of 36 packs.
