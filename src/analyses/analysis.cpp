@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "census/fit_to_map.h"
 #include "census/legend_rules.h"
+#include "census/region_rows.h"
 #include "raster/crs/same_crs.h"
 #include "raster/qgis_style.h"
 
@@ -90,7 +91,7 @@ Result<> check_map_count(const Job& job, size_t count) {
 
 Result<> check_may_have_layers(const Job& job) {
   const auto outputs = outputs_asked_for(job);
-  if (outputs.empty()) return {};
+  if (outputs.empty() || has_region_table(job)) return {};
   return fail(Problem::bad_input,
               "The output '{}' is made for one map at a time; name one map, without a list or a "
               "pattern, or leave the output out.",

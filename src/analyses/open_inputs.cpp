@@ -6,6 +6,7 @@
 #include "census/absent_classes.h"
 #include "census/edit_options.h"
 #include "census/measured_map.h"
+#include "census/region_rows.h"
 #include "raster/vector/plain_edits.h"
 
 namespace patchcensus {
@@ -61,7 +62,7 @@ Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
   }
   Inputs inputs{
       .job = std::move(job), .map = seen.front(), .further_maps = {seen.begin() + 1, seen.end()}};
-  if (inputs.job.has_regions()) {
+  if (inputs.job.has_regions() && !has_region_table(inputs.job)) {
     TRY_ASSIGN(inputs.regions, regions_for(inputs.job, *inputs.map));
   }
   inputs.absent_classes = [watched, regions = inputs.regions] {

@@ -5,18 +5,32 @@
 #include "analyses/import/survey_workload.h"
 #include "analyses/layer_orders.h"
 #include "analyses/open_inputs.h"
+#include "analyses/regions/region_attachments.h"
+#include "analyses/regions/region_table.h"
 #include "analyses/regions/region_workload.h"
 #include "analyses/request_tail.h"
 #include "analyses/whole_query.h"
 #include "census/imported_map.h"
+#include "census/region_rows.h"
 #include "exec/within_memory.h"
 
 namespace patchcensus {
 
 constexpr const char* import_prefix = "source of ";
 
+namespace {
+
+// Within a text of the request, the quotes would be escaped.
+bool is_for_a_region_table(const Order& order) {
+  return order.form == OrderForm::job &&
+         json_of_request(order.request).find(R"("region_table":true)") != std::string_view::npos;
+}
+
+}  // namespace
+
 std::vector<std::string> folders_of_pass(const Order& order) {
-  if (order.form == OrderForm::whole_query) return order.map_folders;
+  if (order.form == OrderForm::whole_query || is_for_a_region_table(order))
+    return order.map_folders;
   if (!order.layers.empty()) return {order.map_folders[layer_of_pass(order)]};
   const auto analysis = std::ranges::find(all_analyses(), order.kind, &Analysis::name);
   if (analysis == all_analyses().end() || !analysis->maps_of_pass ||
@@ -41,6 +55,7 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
     return import_workload(order, std::move(source), store_, cache_);
   }
   if (order.form == OrderForm::whole_query) return open_whole_query(order, scope);
+  if (is_for_a_region_table(order)) return open_region_table(order, scope);
   const bool has_layers = !order.layers.empty();
   TRY_ASSIGN(Inputs inputs, has_layers ? inputs_of_layer(order, layer_of_pass(order), scope)
                                        : inputs_of(order, scope));
@@ -62,6 +77,24 @@ Result<std::shared_ptr<const Workload>> Workloads::open_whole_query(Order order,
   return whole_query(
       std::move(first), std::max<size_t>(order.layers.size(), 1),
       [this, order](size_t layer) { return inputs_of_layer(order, layer, nullptr); });
+}
+
+Result<std::shared_ptr<const Workload>> Workloads::open_region_table(const Order& order,
+                                                                     const TaskScope* scope) {
+  RegionTableJob table;
+  for (size_t layer = 0; layer < order.map_folders.size(); ++layer) {
+    TRY_ASSIGN(table.layers.emplace_back(), order.layers.empty()
+                                                ? inputs_of(order, scope)
+                                                : inputs_of_layer(order, layer, scope));
+  }
+  for (const OrderedLayer& layer : order.layers) table.names.push_back(layer.name);
+  Inputs& first = table.layers.front();
+  first.outputs = destinations_in(*store_, first.folder, output_forms(first), first.map->info());
+  if (!first.job.grid) {
+    TRY_ASSIGN(table.pages, scope != nullptr ? decode_paged_set(scope->attachment)
+                                             : fetch_directory(*store_, order.regions_key));
+  }
+  return region_table_pass(std::move(table));
 }
 
 Result<Inputs> Workloads::inputs_of_layer(const Order& order, size_t layer,

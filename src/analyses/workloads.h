@@ -55,7 +55,10 @@ class Workloads {
 
  private:
   Result<std::shared_ptr<const Workload>> open_whole_query(Order order, const TaskScope* scope);
-  Result<Inputs> inputs_of_layer(const Order& order, size_t layer, const TaskScope* scope);
+  [[nodiscard]] Result<std::shared_ptr<const Workload>> open_region_table(const Order& order,
+                                                                          const TaskScope* scope);
+  [[nodiscard]] Result<Inputs> inputs_of_layer(const Order& order, size_t layer,
+                                               const TaskScope* scope);
   Result<Inputs> inputs_of(const Order& order, const TaskScope* scope);
 
   std::shared_ptr<Store> store_;

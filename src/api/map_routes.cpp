@@ -7,6 +7,7 @@
 #include "control/maps.h"
 #include "control/names.h"
 #include "control/store_layout.h"
+#include "regions/paged_set.h"
 
 namespace patchcensus {
 namespace {
@@ -92,9 +93,13 @@ void open_upload(const Call& call) {
 }
 
 void put_upload_object(const Call& call) {
-  take_into_upload(call, max_object_bytes, 1, [parts = call.parts](Store& store, auto bytes) {
-    return put_upload_file(store, upload_folder(parts[0]), parts[1], bytes);
-  });
+  take_into_upload(call, max_object_bytes, 1,
+                   [parts = call.parts](Store& store, auto bytes) -> Result<> {
+                     if (parts[1] == geojson_name)
+                       return fail(Problem::bad_input, "That name is reserved; rename the file.");
+                     TRY(check_if_a_page(parts[1], bytes));
+                     return put_upload_file(store, upload_folder(parts[0]), parts[1], bytes);
+                   });
 }
 
 void put_geotiff_piece(const Call& call) {

@@ -13,7 +13,19 @@ namespace {
 // A set is parsed again for each job on it.
 constexpr uint64_t max_set_bytes = uint64_t{64} << 20;
 
-Result<RegionSetRecord> record_for(const Call& call, const std::string& text) {
+// A page that is listed twice would take more memory than the set's size allows for.
+Result<size_t> count_in_directory(const std::string& bytes) {
+  const PagedSet set = decode_paged_set(bytes).value_or(PagedSet());
+  std::set<uint64_t> distinct;
+  for (const SetPage& page : set.pages) distinct.insert(page.checksum);
+  if (set.region_count() > 0 && !set.names.empty() && distinct.size() == set.pages.size() &&
+      set.kind == Features::polygons) {
+    return set.region_count();
+  }
+  return fail(Problem::bad_input, "With an upload, the body must be the directory of its pages.");
+}
+
+Result<size_t> count_in_geojson(const std::string& text) {
   TRY_ASSIGN(const JsonView geojson, JsonView::of_object(text));
   const JsonView features = geojson["features"];
   size_t count = 0;
@@ -21,12 +33,24 @@ Result<RegionSetRecord> record_for(const Call& call, const std::string& text) {
   if (!features.is_array() || count == 0) {
     return fail(Problem::bad_input, "The regions must be a GeoJSON FeatureCollection.");
   }
+  return count;
+}
+
+// The one that holds the set's pages. Empty for GeoJSON.
+std::string upload_named_by(const Call& call) {
+  return call.target.text("upload");
+}
+
+Result<RegionSetRecord> record_for(const Call& call, const std::string& text) {
+  const bool is_paged = !upload_named_by(call).empty();
+  TRY_ASSIGN(const size_t count, is_paged ? count_in_directory(text) : count_in_geojson(text));
   return RegionSetRecord{.name = call.parts.front(),
                          .owner = call.caller.user,
                          .features = count,
                          .size_bytes = text.size(),
                          .checksum = checksum(text),
-                         .stored_ms = call.context().surroundings.wall_clock_ms()};
+                         .stored_ms = call.context().surroundings.wall_clock_ms(),
+                         .is_paged = is_paged};
 }
 
 struct Terms {
@@ -47,13 +71,32 @@ Reply<Revision> replying_with(const Call& call, const RegionSetRecord& set) {
   });
 }
 
+void find_or_begin_upload(const Call& call, const Reply<std::string>& reply) {
+  const std::string id = upload_named_by(call);
+  if (id.empty()) return begin_brief_upload(call.context(), call.caller, reply);
+  const auto found = find_upload(call.context().live(), call.caller, id);
+  if (!found) return reply(fail(found.error()));
+  if (!found->record.is_brief) return reply(id);
+  reply(fail(Problem::bad_input, "That upload is a node's own; begin one with POST /v1/uploads."));
+}
+
+Result<RegionSetRecord> write_set(Store& store, const std::string& upload_id,
+                                  const std::string& body, RegionSetRecord set) {
+  if (set.is_paged) {
+    TRY_ASSIGN(set.size_bytes, write_directory(store, upload_id, body));
+  } else {
+    TRY(write_region_set(store, upload_id, body));
+  }
+  return set;
+}
+
 // From any thread.
 void enter_set(const Call& call, const Terms& terms, const std::string& upload_id,
                Result<RegionSetRecord> set) {
   call.context().loop.after({}, [call, terms, upload_id, set]() mutable {
     if (set) set->upload_id = upload_id;
     const auto reply = [call, upload_id, set](const Result<Revision>& entered) {
-      abandon_if_open(call.context(), call.caller, upload_id);
+      if (upload_named_by(call).empty()) abandon_if_open(call.context(), call.caller, upload_id);
       set ? replying_with(call, *set)(entered) : call.refuse(set.error());
     };
     if (!set) return reply(fail(set.error()));
@@ -81,11 +124,10 @@ void put_region_set(const Call& call) {
       }
       held.exchange->end_turn();
       held.services.bulk.post(held.caller.user, [=] {  // Never dropped: it closes the upload.
-        const auto written = write_region_set(held.context().store, *upload, *text);
-        enter_set(held, terms, *upload, written ? set : fail(written.error()));
+        enter_set(held, terms, *upload, write_set(held.context().store, *upload, *text, *set));
       });
     };
-    held.run_in_turn([=] { begin_brief_upload(held.context(), held.caller, store_in); });
+    held.run_in_turn([=] { find_or_begin_upload(held, store_in); });
   });
 }
 
@@ -101,11 +143,8 @@ void list_region_sets(const Call& call) {
 void get_region_set(const Call& call) {
   const auto set = find_region_set(call.context().live(), call.parts.front());
   if (!set) return call.refuse(set.error());
-  // For the stored object, and for the text that is copied out of it.
-  const auto reserved = call.reserve(2 * set->record.size_bytes);
-  if (!reserved) return call.refuse(reserved.error());
   call.run_bulk([call, set] {
-    auto text = read_region_set(call.context().store, set->record);
+    auto text = read_region_set(call.context().store, set->record, call.reserver());
     if (!text) return call.refuse(text.error());
     call.exchange->respond({200, {{"Content-Type", "application/geo+json"}}, std::move(*text)});
   });

@@ -3,6 +3,7 @@
 #include "api/output_stream.h"
 #include "api/result_stream.h"
 #include "api/routes.h"
+#include "census/region_rows.h"
 #include "control/store_layout.h"
 #include "regions/outlines.h"
 #include "store/promised.h"
@@ -124,6 +125,10 @@ void get_job_regions(const Call& call) {
   call.control().jobs.status(call.parts.front(), [call](const Result<JobStatus>& status) {
     if (auto lack = lack_of_result(status)) return call.exchange->respond(std::move(*lack));
     const JobRecord& job = status->job;
+    if (job.outputs.contains(region_table_output)) {
+      return call.refuse(
+          {Problem::not_found, "A table of regions has no outlines; use the set's."});
+    }
     if (job.regions_key.empty()) {
       return call.refuse({Problem::not_found, "That job had no polygons; submit it with some."});
     }

@@ -8,6 +8,7 @@
 #include "census/edit_options.h"
 #include "census/picked_regions.h"
 #include "census/region_job.h"
+#include "census/region_rows.h"
 #include "grid/known_legends.h"
 #include "label/cores.h"
 #include "metrics/catalogue.h"
@@ -83,6 +84,7 @@ std::vector<Option> place_options() {
        .store = [](const Json& v, Job& job) { job.region_field = v; }},
       region_option(),
       invalid_option(),
+      region_table_option(),
       {.name = "radii",
        .type = lengths(),
        .help = "Takes points in place of polygons, and makes a region of the cells within each of "

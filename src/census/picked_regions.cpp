@@ -38,20 +38,26 @@ Option region_option() {
           .help = "Counts only the regions with these names, out of a file or a set of regions."};
 }
 
+std::vector<std::string> names_picked_by(const Job& job) {
+  std::set<std::string> names;
+  for (const Json& each : as_list(job.request.at("region"))) {
+    names.insert(each.is_string() ? each.get<std::string>() : each.dump());
+  }
+  return {names.begin(), names.end()};
+}
+
 RegionsByName::RegionsByName(RegionLayer layer) : layer_(std::move(layer)) {
   for (size_t i = 0; i < layer_.regions.size(); ++i) position_of_[layer_.regions[i].name] = i;
 }
 
 Result<RegionLayer> RegionsByName::picked_by(const Job& job) const {
   std::set<size_t> positions;
-  for (const Json& each : as_list(job.request.at("region"))) {
-    const std::string name = each.is_string() ? each.get<std::string>() : each.dump();
+  for (const std::string& name : names_picked_by(job)) {
     const auto found = position_of_.find(name);
     if (found == position_of_.end()) {
-      return fail(Problem::bad_input,
-                  "No region has '{}' in its field '{}'; name one that does, such as '{}'.",
+      return fail(Problem::bad_input, "No region has '{}' in its field '{}'; name one that does{}.",
                   name.substr(0, max_region_name_bytes), job.region_field,
-                  layer_.regions.empty() ? "" : layer_.regions.front().name);
+                  layer_.regions.empty() ? "" : ", such as '" + layer_.regions.front().name + "'");
     }
     positions.insert(found->second);
   }

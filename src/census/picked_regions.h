@@ -12,6 +12,9 @@ namespace patchcensus {
   return job.request.contains("region");
 }
 
+// Each once. Requires: the job picks regions.
+[[nodiscard]] std::vector<std::string> names_picked_by(const Job& job);
+
 // A layer whose regions can be found by name. Picking costs only as much as what is picked.
 class RegionsByName {
  public:

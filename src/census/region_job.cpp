@@ -4,6 +4,7 @@
 #include "census/option_types.h"
 #include "census/picked_regions.h"
 #include "census/region_entries.h"
+#include "census/region_rows.h"
 #include "grid/grid_bytes.h"
 #include "metrics/catalogue.h"
 #include "raster/sandboxed/placing.h"
@@ -25,6 +26,7 @@ constexpr uint64_t bytes_per_metric = 25;
 constexpr uint64_t max_estimate_bytes = 8 * max_result_bytes;
 
 Result<> check_result_size(const Job& job, size_t regions) {
+  if (has_region_table(job)) return {};
   TRY_ASSIGN(const auto metrics,
              select_metrics(metrics_for_regions(job, regions), job.edge_depth > 0));
   if (regions * metrics.size() <= max_regions_times_metrics) return {};
@@ -36,21 +38,25 @@ Result<> check_result_size(const Job& job, size_t regions) {
 
 }  // namespace
 
-Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map) {
+size_t count_squares(const Job& job, const MapInfo& map) {
   const int64_t side = job.grid->cells;
   CHECK(side > 0, "the job has not been fitted to its map");
   const Rect window = job.window.value_or(map.rect());
-  const auto squares =
-      static_cast<size_t>(divide_up(window.cols, side) * divide_up(window.rows, side));
-  if (squares > max_regions) {
+  return static_cast<size_t>(divide_up(window.cols, side) * divide_up(window.rows, side));
+}
+
+Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map) {
+  const size_t squares = count_squares(job, map);
+  if (squares > (has_region_table(job) ? max_squares_in_a_table : max_regions)) {
     // A window is no remedy, since it would cut the whole patches that mesh_cbc measures.
     return fail(Problem::bad_input,
-                "That grid has {} squares, and a job may have {} regions; make them larger, or "
-                "give them as polygons to several jobs, with --regions.",
-                squares, max_regions);
+                "That grid has {} squares, and a job may have {} regions, or {} with a "
+                "--region-table; make them larger, or give them as polygons to several jobs, with "
+                "--regions.",
+                squares, max_regions, max_squares_in_a_table);
   }
   TRY(check_result_size(job, squares));
-  return side;
+  return job.grid->cells;
 }
 
 Result<RegionSet> grid_of(const Job& job, const MapInfo& map) {
@@ -141,6 +147,7 @@ Result<> check_region_options(const Job& job, const MapInfo& map) {
     return fail(Problem::bad_input,
                 "Regions may overlap, so they have no labelled map; make one with a --window.");
   }
+  TRY(check_region_table(job));
   if (job.grid) TRY(grid_side_cells(job, map));
   return {};
 }

@@ -8,6 +8,7 @@ namespace patchcensus {
 
 // Fails unless that makes few enough squares. Requires: the job has a grid, and fit_to_map has run.
 [[nodiscard]] Result<int64_t> grid_side_cells(const Job& job, const MapInfo& map);
+[[nodiscard]] size_t count_squares(const Job& job, const MapInfo& map);
 [[nodiscard]] Result<RegionSet> grid_of(const Job& job, const MapInfo& map);
 
 // As a result's `run.grid` has it. Requires: grid_side_cells succeeds.

@@ -183,7 +183,7 @@ std::string as_table_of_regions(const ResultDocument& result) {
 }
 
 bool is_of_a_census(const Json& result) {
-  return !result.contains(Json::json_pointer("/run/job/kind"));
+  return !result.contains(Json::json_pointer("/run/job/kind")) && !result.contains("region_table");
 }
 
 // For any other analysis: a row for each region's landscape.

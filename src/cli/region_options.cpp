@@ -3,6 +3,7 @@
 #include "census/picked_regions.h"
 #include "census/region_job.h"
 #include "census/region_package.h"
+#include "census/region_rows.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
@@ -42,6 +43,9 @@ Result<> RegionOptions::check_output(const Job& job) const {
   if (job.request.value("kind", "") == "change") {
     return fail(Problem::bad_input,
                 "--regions-out writes metrics, and a change by region has none; use --format csv.");
+  }
+  if (has_region_table(job)) {
+    return fail(Problem::bad_input, "A job has --regions-out or a --region-table; leave one out.");
   }
   if (!job.radii.empty()) {
     return fail(Problem::bad_input,

@@ -1,13 +1,14 @@
 // patchcensus regions, regions add and regions delete.
+#include "api/upload_store.h"
 #include "cli/given_changes.h"
 #include "cli/remote.h"
 #include "edits/shape_text.h"
 #include "net/url.h"
-#include "raster/vector/check_polygons.h"
 #include "raster/vector/read_regions.h"
 #include "raster/vector/read_shapes.h"
 #include "raster/vector/region_geometry.h"
 #include "regions/geojson.h"
+#include "regions/paged_set.h"
 
 namespace patchcensus {
 namespace {
@@ -18,6 +19,7 @@ struct Options {
   std::string field = default_region_field;
   std::string layer;
   std::string use;
+  std::string invalid;
   bool overwrite = false;
   std::string format;
 };
@@ -36,28 +38,53 @@ Result<> list_sets(ApiClient& client, const Options& options) {
   return print_sets(document, document.at("regions"), options.format);
 }
 
-Result<std::string> geojson_to_keep(const Options& options) {
-  if (const auto use = shape_use_named(options.use)) {
-    TRY_ASSIGN(const Shapes shapes, shapes_from_file(options.path, *use));
-    return to_geojson(shapes, *use);
-  }
-  TRY_ASSIGN(RegionLayer layer, read_regions(options.path, options.field, options.layer));
-  TRY(check_polygons(layer.regions));
-  print_warnings(layer.warnings);
-  layer.crs = code_of_crs(layer.crs).value_or(layer.crs);  // The page knows CRSs by their codes.
-  return to_geojson(layer, options.field);
+Result<Json> send(ApiClient& client, const std::string& path, const std::string& body) {
+  return ask_once(
+      client, {.method = "PUT", .path = path, .body = body, .takes = time_to_take_in(body.size())});
 }
 
-Result<> add_set(ApiClient& client, const Options& options) {
+Result<Json> send_in_pages(ApiClient& client, const std::string& path, const RegionLayer& layer,
+                           const std::string& field) {
+  TRY_ASSIGN(const Json opened, client.create("/v1/uploads"));
+  const std::string id = opened.value("id", "");
+  UploadStore store(client, id);
+  auto set =
+      write_pages(store, "", layer, field, Features::polygons).and_then([&](const PagedSet& pages) {
+        return send(client, path + "&upload=" + id, encode(pages));
+      });
+  // If this fails too, the upload expires by itself.
+  if (!set)
+    std::ignore = client.ask({.method = "DELETE", .path = "/v1/uploads/" + id, .persistence = {}});
+  return set;
+}
+
+Result<Json> send_set(ApiClient& client, const Options& options) {
+  // A node reads a smaller set whole within some milliseconds.
+  constexpr size_t most_plain_regions = 10'000;
+  constexpr size_t most_plain_vertices = 500'000;
   TRY_ASSIGN(const SeenName seen, look_up(client, "regions", options.name));
-  TRY_ASSIGN(const std::string body, geojson_to_keep(options));
   const std::string path =
       fmt::format("/v1/regions/{}?overwrite={}&{}", percent_encode(options.name), options.overwrite,
                   seen.as_query());
-  TRY_ASSIGN(const Json set, ask_once(client, {.method = "PUT",
-                                               .path = path,
-                                               .body = body,
-                                               .takes = time_to_take_in(body.size())}));
+  if (const auto use = shape_use_named(options.use)) {
+    TRY_ASSIGN(const Shapes shapes, shapes_from_file(options.path, *use));
+    return send(client, path, to_geojson(shapes, *use));
+  }
+  TRY_ASSIGN(RegionLayer layer, read_regions(options.path, options.field, options.layer,
+                                             Features::polygons, {}, nullptr, Flawed::kept));
+  const bool is_large = layer.regions.size() > most_plain_regions ||
+                        count_vertices(layer.regions) > most_plain_vertices;
+  const Flawed flawed = options.invalid == "skip" ? Flawed::kept : Flawed::refused;
+  TRY(is_large ? check_layer(layer, flawed) : check_polygons(layer.regions, {}, flawed));
+  print_warnings(layer.warnings);
+  TRY(load_gdal());
+  layer.crs = code_of_crs(layer.crs).value_or(layer.crs);  // The page knows CRSs by their codes.
+  return is_large ? send_in_pages(client, path, layer, options.field)
+                  : send(client, path, to_geojson(layer, options.field));
+}
+
+Result<> add_set(ApiClient& client, const Options& options) {
+  TRY_ASSIGN(const Json set, send_set(client, options));
   return print_sets(set, Json::array({set}), options.format);
 }
 
@@ -80,6 +107,9 @@ void add_regions_command(CLI::App& app) {
   // Saves removing the name's holder first, which was not measured. Off so that a slip destroys
   // nothing; turn it on to replace it. See journal/conditional-names.md.
   add.add_flag("--overwrite", options->overwrite, "Replace a set of that name");
+  add.add_option("--invalid", options->invalid, "With skip, keep such regions for jobs to list")
+      ->type_name("refuse|skip")
+      ->check(CLI::IsMember({"refuse", "skip"}).description(""));
   add_shape_use_option(add, options->use);
   on_run_remote(add, [options](ApiClient& client) { return add_set(client, *options); });
 

@@ -4,12 +4,14 @@
 #include "analyses/open_inputs.h"
 #include "analyses/run_locally.h"
 #include "census/region_job.h"
+#include "census/region_rows.h"
 #include "census/report.h"
 #include "census/reuse.h"
 #include "cli/given_changes.h"
 #include "cli/job_options.h"
 #include "cli/keep_freed_memory.h"
 #include "cli/local_layers.h"
+#include "cli/local_region_table.h"
 #include "cli/output_files.h"
 #include "cli/print_result.h"
 #include "cli/progress_bar.h"
@@ -162,6 +164,38 @@ Result<ResultDocument> count_layers(const RunOptions& options,
   return all;
 }
 
+Result<ResultDocument> count_into_table(const RunOptions& options, const LocalLayers& named,
+                                        const Job& asked, LocalChanges& changes) {
+  const auto changes_for = [&](const Job& /*job*/, const MapInfo& map) {
+    return changes.on(map, options.reference);
+  };
+  LocalRegionTable table{.job = {.by_reference = options.reference}, .names = named.names};
+  for (const RasterArgument& raster : named.rasters) {
+    Job job = asked;
+    TRY_ASSIGN(const Maps maps, open_maps(options, {&raster, 1}, job));
+    table.maps.push_back(maps.front());
+    TRY_ASSIGN(table.job.layers.emplace_back(), open_inputs(std::move(job), maps, {}, changes_for));
+  }
+  Publication publication(options.overwrite);
+  TRY_ASSIGN(auto result,
+             write_region_table(std::move(table), options.job, options.threads, publication));
+  TRY(changes.check_unchanged());
+  TRY(publication.publish());
+  return result;
+}
+
+Result<ResultDocument> count(const RunOptions& options, const std::vector<RasterArgument>& rasters,
+                             const Job& job, CommonInputs& known) {
+  const bool has_layers =
+      (rasters.size() > 1 || takes_all_bands(options.raster)) && analysis_of(job).maps.size() == 1;
+  if (has_region_table(job)) {
+    TRY_ASSIGN(const LocalLayers named, has_layers ? layers_in(rasters) : LocalLayers{rasters});
+    return count_into_table(options, named, job, known.changes);
+  }
+  return has_layers ? count_layers(options, rasters, job, known)
+                    : count_maps(options, rasters, job, known);
+}
+
 Result<ResultDocument> result_of(const RunOptions& options) {
   keep_freed_memory();
   const auto started = std::chrono::steady_clock::now();
@@ -170,12 +204,9 @@ Result<ResultDocument> result_of(const RunOptions& options) {
   TRY(options.job.check_outputs(job));
   std::vector<RasterArgument> rasters(1 + options.further_paths.size(), options.raster);
   for (size_t i = 1; i < rasters.size(); ++i) rasters[i].path = options.further_paths[i - 1];
-  const bool has_layers =
-      (rasters.size() > 1 || takes_all_bands(options.raster)) && analysis_of(job).maps.size() == 1;
   CommonInputs known;
   TRY_ASSIGN(known.changes, LocalChanges::load(job, options.job.output_paths()));
-  TRY_ASSIGN(ResultDocument result, has_layers ? count_layers(options, rasters, job, known)
-                                               : count_maps(options, rasters, job, known));
+  TRY_ASSIGN(ResultDocument result, count(options, rasters, job, known));
 
   Json& run = result.json["run"];
   run["seconds"] =

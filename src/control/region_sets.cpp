@@ -6,7 +6,9 @@
 #include "control/garbage/trash.h"
 #include "control/maps.h"
 #include "control/store_layout.h"
+#include "control/whole.h"
 #include "ledger/keys.h"
+#include "regions/geojson.h"
 #include "store/promised.h"
 
 namespace patchcensus {
@@ -16,6 +18,7 @@ constexpr FormatTag geojson_tag = "PCgeo001";
 constexpr size_t max_region_sets = 10'000;
 constexpr size_t max_region_sets_per_user = 2'500;
 constexpr uint64_t max_bytes_per_user = uint64_t{1} << 30;
+constexpr uint64_t max_paged_bytes_per_user = uint64_t{32} << 30;  // Besides.
 
 Result<> check_owner(const Caller& caller, const RegionSetRecord& set) {
   if (caller.may_act_for(set.owner)) return {};
@@ -29,15 +32,16 @@ Result<> check_quota(const LiveRecords& live, const RegionSetRecord& set) {
   for (const auto& [name, other] : live.region_sets) {
     if (other.record.owner != set.owner || name == set.name) continue;
     ++own;
-    bytes += other.record.size_bytes;
+    if (other.record.is_paged == set.is_paged) bytes += other.record.size_bytes;
   }
   if (own >= max_region_sets_per_user) {
     return fail(Problem::conflict,
                 "You have {} sets of regions, the most for one user; delete some.", own);
   }
-  if (bytes <= max_bytes_per_user) return {};
+  const uint64_t most_bytes = set.is_paged ? max_paged_bytes_per_user : max_bytes_per_user;
+  if (bytes <= most_bytes) return {};
   return fail(Problem::conflict, "Your sets of regions would take more than {} MiB; delete some.",
-              max_bytes_per_user >> 20);
+              most_bytes >> 20);
 }
 
 Result<> check_room(const LiveRecords& live, const Caller& caller, const std::string& name,
@@ -55,6 +59,16 @@ Result<> check_room(const LiveRecords& live, const Caller& caller, const std::st
 
 std::string request_to_put(const RegionSetRecord& set) {
   return fmt::format("put regions {} {}", set.name, set.checksum);
+}
+
+Result<std::string> read_head(Store& store, const RegionSetRecord& set) {
+  const auto decode = [&](std::string_view bytes) -> Result<std::string> {
+    TRY_ASSIGN(const std::string_view body, unseal(geojson_tag, bytes));
+    if (checksum(body) == set.checksum) return std::string(body);
+    return fail(Problem::damaged, "holds other regions");
+  };
+  return read_promised(store, geojson_key(set.upload_id),
+                       fmt::format("upload the regions {} again", set.name), decode);
 }
 
 }  // namespace
@@ -76,14 +90,48 @@ Result<> write_region_set(Store& store, const std::string& upload_id, std::strin
   return store.put(geojson_key(upload_id), seal(geojson_tag, geojson));
 }
 
-Result<std::string> read_region_set(Store& store, const RegionSetRecord& set) {
-  const auto decode = [&](std::string_view bytes) -> Result<std::string> {
-    TRY_ASSIGN(const std::string_view body, unseal(geojson_tag, bytes));
-    if (checksum(body) == set.checksum) return std::string(body);
-    return fail(Problem::damaged, "holds other regions");
-  };
-  return read_promised(store, geojson_key(set.upload_id),
-                       fmt::format("upload the regions {} again", set.name), decode);
+Result<uint64_t> write_directory(Store& store, const std::string& upload_id,
+                                 std::string_view directory) {
+  TRY_ASSIGN(PagedSet set, decode_paged_set(directory));
+  set.folder = upload_folder(upload_id);
+  const Result<> is_whole = check_pages_are_present(store, set);
+  if (!is_whole && is_whole.error().problem == Problem::damaged) {
+    return fail(Problem::bad_input, "The upload lacks a page of the set; send all of it again.");
+  }
+  TRY(is_whole);
+  TRY(write_region_set(store, upload_id, directory));
+  return stored_bytes_in(store, set.folder);
+}
+
+Result<PagedSet> read_directory(Store& store, const RegionSetRecord& set) {
+  TRY_ASSIGN(PagedSet pages, read_head(store, set).and_then(decode_paged_set));
+  pages.folder = upload_folder(set.upload_id);
+  return pages;
+}
+
+Result<RegionLayer> read_all_pages(Store& store, const RegionSetRecord& set,
+                                   const Reserve& reserve) {
+  constexpr uint64_t most_bytes = 160 << 20;
+  if (set.size_bytes > most_bytes || set.features > max_regions) {
+    return fail(Problem::bad_input,
+                "The set {} is too large to be read whole; pick from it with --region, or count it "
+                "with --keep-region-table.",
+                set.name);
+  }
+  TRY(reserve(memory_per_geojson_byte * set.size_bytes));
+  TRY_ASSIGN(const PagedSet pages, read_directory(store, set));
+  return read_pages(store, pages, pages.pages);
+}
+
+Result<std::string> read_region_set(Store& store, const RegionSetRecord& set,
+                                    const Reserve& reserve) {
+  if (!set.is_paged) {
+    TRY(reserve(2 * set.size_bytes));  // For the object, and the text that is copied out of it.
+    return read_head(store, set);
+  }
+  TRY_ASSIGN(const RegionLayer layer, read_all_pages(store, set, reserve));
+  TRY_ASSIGN(const PagedSet pages, read_directory(store, set));
+  return to_geojson(layer, pages.field);
 }
 
 // The same polygons need no `overwrite`, so a client without an idempotency key may retry too.

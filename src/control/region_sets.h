@@ -1,8 +1,10 @@
 // Sets of regions that have a name, so that many jobs on any maps can share one upload. A set is
-// its GeoJSON as it was sent, in the folder of an upload that its record has taken over.
+// its GeoJSON as it was sent, or its pages, in the folder of an upload that its record has taken
+// over.
 #pragma once
 
 #include "control/name_change.h"
+#include "regions/paged_set.h"
 
 namespace patchcensus {
 
@@ -13,10 +15,18 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_room_for_region_set(const LiveRecords& live, const Caller& caller,
                                                  const RegionSetRecord& set, bool overwrite);
 
-// These two block.
+// These block. A set in pages is read as GeoJSON only if it is not too large.
 [[nodiscard]] Result<> write_region_set(Store& store, const std::string& upload_id,
                                         std::string_view geojson);
-[[nodiscard]] Result<std::string> read_region_set(Store& store, const RegionSetRecord& set);
+[[nodiscard]] Result<std::string> read_region_set(Store& store, const RegionSetRecord& set,
+                                                  const Reserve& reserve = reserve_nothing);
+[[nodiscard]] Result<PagedSet> read_directory(Store& store, const RegionSetRecord& set);
+[[nodiscard]] Result<RegionLayer> read_all_pages(Store& store, const RegionSetRecord& set,
+                                                 const Reserve& reserve);
+
+// For a directory that a client has sent, after its pages. Returns the bytes of the whole set.
+[[nodiscard]] Result<uint64_t> write_directory(Store& store, const std::string& upload_id,
+                                               std::string_view directory);
 
 // Requires: the set has been written to its upload, which is the caller's.
 void enter_region_set(Context& context, const NameChange& change, const RegionSetRecord& set,

@@ -2,6 +2,7 @@
 
 #include "base/text.h"
 #include "control/garbage/tripwire.h"
+#include "control/region_sets.h"
 #include "control/store_layout.h"
 #include "store/promised.h"
 #include "store/s3_store.h"
@@ -25,6 +26,10 @@ Result<Manifest> read_whole_map(Store& store, const std::string& folder) {
 }
 
 Result<> check_whole(Store& store, const TrashRecord& item) {
+  if (item.region_set.is_paged) {
+    TRY_ASSIGN(const PagedSet set, read_directory(store, item.region_set));
+    return check_pages_are_present(store, set);
+  }
   if (!item.is_map()) return check_present(store, item.folder, {head_of(item)});
   TRY(read_whole_map(store, item.folder));
   return {};

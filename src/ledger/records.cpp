@@ -36,15 +36,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     JobRecord, id, user, kind, analysis, maps, outputs, map_name, request, request_key,
     request_omits, submitted_ms, input_folder, replaces, driver, takeovers, state, ended_ms,
     ended_clock_ms, attempt, expired, due_clock_ms, error, cancelled, retry_key, upload_bytes,
-    regions_key, crashes, reserved_bytes, if_revision, free_since, crash_ids, passed_deadline,
-    stored_upload_bytes, has_layers, further_regions_keys, masks)
+    regions_key, paged_set, crashes, reserved_bytes, if_revision, free_since, crash_ids,
+    passed_deadline, stored_upload_bytes, has_layers, further_regions_keys, masks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, transform, lon_lat, size_bytes, imported_ms,
                                                 accepted, legend, generation, named, wraps,
                                                 turn_cols, has_current_grid, shown, is_cylindrical,
                                                 spacing, distortion)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegionSetRecord, name, owner, upload_id, features,
-                                                size_bytes, checksum, stored_ms, generation)
+                                                size_bytes, checksum, stored_ms, is_paged,
+                                                generation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TokenRecord, id, user, role, created_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UploadRecord, user, begun_clock_ms, is_brief,
                                                 upload_bytes)

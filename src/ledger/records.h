@@ -63,6 +63,8 @@ struct JobRecord {
   // By the name of each map on another grid than the first: the polygons as they lie there.
   std::map<std::string, std::string> further_regions_keys;
   std::vector<BoundMap> masks;  // None, or the one that it reads beside its maps.
+  std::string
+      paged_set;  // The upload of the named set whose pages it reads, which is kept likewise.
   Replaces replaces = Replaces::nothing;
   Revision if_revision = any_revision;  // The one that an import's name must still have at its end.
   Revision free_since = any_revision;   // If that is `absent`. See control/freed_names.h.
@@ -139,6 +141,7 @@ struct RegionSetRecord {
   uint64_t checksum = 0;
   int64_t stored_ms = 0;
   uint64_t generation = 0;  // See shown_revision.
+  bool is_paged = false;  // If so, it has a directory in the GeoJSON's place (regions/paged_set.h).
 };
 
 enum class Role { analyst, admin };

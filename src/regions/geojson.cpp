@@ -15,7 +15,6 @@ namespace patchcensus {
 namespace {
 
 constexpr size_t max_crs_bytes = 1 << 16;
-constexpr size_t max_flaw_bytes = 600;
 constexpr size_t fields_listed = 20;
 constexpr size_t longest_quotation = 60;
 constexpr size_t features_at_once = 4096;

@@ -7,6 +7,9 @@
 
 namespace patchcensus {
 
+// Of the reason that a client gives in place of a shape that is not valid.
+inline constexpr size_t max_flaw_bytes = 600;
+
 // As a MultiPolygon.
 [[nodiscard]] std::string to_wkb(std::span<const Polygon> polygons);
 

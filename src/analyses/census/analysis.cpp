@@ -4,6 +4,7 @@
 #include "analyses/census/census_workload.h"
 #include "analyses/labels/labels_workload.h"
 #include "analyses/regions/across_borders.h"
+#include "census/region_rows.h"
 #include "census/run_reference.h"
 #include "paint/plain_painter.h"
 
@@ -25,6 +26,7 @@ OutputForms outputs(const Inputs& inputs) {
   return {{patches_output, patch_schema(job.table_form(map))},
           {polygons_output, patch_schema(job.polygons_form(map))},
           {links_output, link_schema(job.table_form(map))},
+          {region_table_output, region_table_schema(job)},
           {labels_output, label_layout(job, map, inputs.block_side())}};
 }
 

@@ -112,6 +112,17 @@ Result<std::string> store_region_set(Store& store, const std::string& folder, co
   return key;
 }
 
+Result<std::string> store_directory(Store& store, const std::string& folder, const PagedSet& set) {
+  const std::string sealed = encode(set);
+  std::string key = region_set_key(folder, seal_of(sealed));
+  TRY(store_sliced(store, key, sealed, slices_at_once));
+  return key;
+}
+
+Result<PagedSet> fetch_directory(Store& store, const std::string& key) {
+  return fetch(store, key, decode_paged_set);
+}
+
 Result<> copy_region_set(Store& store, const std::string& key, const std::string& folder) {
   TRY_ASSIGN(auto slices, store.list(key.substr(0, key.rfind('/') + 1)));
   std::erase_if(slices, [&](const ObjectInfo& object) { return !object.key.starts_with(key); });

@@ -9,6 +9,7 @@
 #include "base/reserve.h"
 #include "exec/plan.h"
 #include "grid/frame.h"
+#include "regions/paged_set.h"
 #include "regions/region_set.h"
 #include "store/store.h"
 
@@ -19,6 +20,11 @@ namespace patchcensus {
 [[nodiscard]] Result<std::string> store_region_set(Store& store, const std::string& folder,
                                                    const RegionSet& set,
                                                    bool is_transposed = false);
+
+// A job with a table of regions has the directory of its pages in their place.
+[[nodiscard]] Result<std::string> store_directory(Store& store, const std::string& folder,
+                                                  const PagedSet& set);
+[[nodiscard]] Result<PagedSet> fetch_directory(Store& store, const std::string& key);
 
 // A job's own polygons go when it ends, so its result's folder gets a copy under the same name.
 [[nodiscard]] Result<> copy_region_set(Store& store, const std::string& key,

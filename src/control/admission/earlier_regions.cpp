@@ -2,6 +2,7 @@
 
 #include "analyses/regions/region_attachments.h"
 #include "census/imported_map.h"
+#include "census/region_rows.h"
 #include "control/store_layout.h"
 #include "packed/packed_map.h"
 #include "raster/crs/same_crs.h"
@@ -44,6 +45,11 @@ Result<RegionSet> read_earlier_regions(Store& store, const JobRecord& earlier, c
                                        const Reserve& reserve) {
   if (earlier.regions_key.empty()) {
     return fail(Problem::bad_input, "The job {} had no polygons; send some.", earlier.id);
+  }
+  if (has_region_table(job) || earlier.outputs.contains(region_table_output)) {
+    return fail(Problem::bad_input,
+                "A job with a table of regions shares its polygons with no other; send them, or "
+                "name a set.");
   }
   if (!job.radii.empty()) {
     return fail(Problem::bad_input,

@@ -2,11 +2,14 @@
 
 #include <malloc.h>
 
+#include "analyses/regions/region_batches.h"
 #include "census/fit_to_map.h"
 #include "census/imported_map.h"
 #include "census/region_job.h"
+#include "census/region_rows.h"
 #include "control/admission/request_changes.h"
 #include "control/region_sets.h"
+#include "raster/sandboxed/placing.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
@@ -56,6 +59,34 @@ Result<Placing> placing_for(const LiveRecords& live, Json request, SharedGeoJson
   return placing;
 }
 
+Result<std::shared_ptr<const PagedSet>> Placer::directory_for(const Placing& placing) {
+  const Job& job = placing.resolved.job;
+  TRY_ASSIGN(auto set, pages_.get<PagedSet>(placing.set.upload_id,
+                                            [&] { return read_directory(store_, placing.set); }));
+  if (set->field != job.region_field) return unnamed_feature(1, job.region_field, {set->field});
+  if (set->kind == job.features()) return set;
+  return fail(Problem::bad_input, "The set {} has polygons; leave out --radii.", placing.set.name);
+}
+
+Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, const std::string& folder,
+                                   const Reserve& reserve) {
+  Job job = placing.resolved.job;
+  TRY(fit_to_map(job, map));
+  TRY(check_job(job, map));
+  if (placing.set.is_paged && !picks_regions(job)) {
+    TRY_ASSIGN(const auto set, directory_for(placing));
+    return pages_on_the_map(*set, job, map);
+  }
+  TRY_ASSIGN(const RegionLayer layer, layer_for(placing, reserve));
+  const uint64_t usual_bytes = (placing.geojson ? placing.geojson->size() : 0) +
+                               (copies_while_moving + 1) * memory_bytes_of(layer.regions);
+  TRY(reserve(usual_bytes));
+  TRY(check_and_reproject(layer, map, flawed_regions_of(job),
+                          [&](uint64_t bytes) { return reserve(usual_bytes + bytes); }));
+  TRY_ASSIGN(PagedSet set, write_pages(store_, folder, layer, /*field=*/"", job.features()));
+  return pages_on_the_map(std::move(set), job, map);
+}
+
 // A set's upload never changes, so what was parsed of it stays true.
 Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& reserve) {
   const Job& job = placing.resolved.job;
@@ -70,6 +101,12 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
   };
   if (placing.geojson) {
     return parse(*placing.geojson).and_then(std::bind_front(regions_picked_by, std::cref(job)));
+  }
+  if (placing.set.is_paged) {
+    TRY_ASSIGN(const auto set, directory_for(placing));
+    if (!picks_regions(job)) return read_all_pages(store_, placing.set, reserve);
+    TRY_ASSIGN(auto found, pick_from_pages(store_, pages_, *set, names_picked_by(job), reserve));
+    return regions_picked_by(job, std::move(found));
   }
   if (!picks_regions(job)) return read_set();
   const std::string key =
@@ -122,7 +159,8 @@ Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reser
     TRY_ASSIGN(placed.emplace_back().facts, facts_of(map.record.folder));
     placed.back().request_tail = tail;
   }
-  if (!placing.has_polygons()) return placed;
+  if (!placing.has_polygons() || (has_region_table(resolved.job) && !placing.earlier))
+    return placed;
 
   std::map<std::string, std::shared_ptr<const RegionSet>> by_grid;
   uint64_t held_bytes = 0;

@@ -1,6 +1,6 @@
 // Moves a request's polygons into the cell coordinates of its maps, once for each grid.
 //
-// That is the only step of a census that needs GDAL, and it runs in a sandbox. Whoever computes
+// That is the only step of a census that may need GDAL, in a sandbox. Whoever computes
 // the census reads the same numbers, whatever its own PROJ would have made of them.
 #pragma once
 
@@ -8,6 +8,7 @@
 #include "census/picked_regions.h"
 #include "control/admission/earlier_regions.h"
 #include "control/admission/resolve.h"
+#include "regions/paged_set.h"
 
 namespace patchcensus {
 
@@ -49,7 +50,13 @@ class Placer {
   [[nodiscard]] Result<std::vector<PlacedMap>> place(const Placing& placing,
                                                      const Reserve& reserve);
 
+  // For a job with a table of regions, whose polygons place() leaves to the workers. Those that are
+  // not in pages yet are written to `folder`. `map` is the first.
+  [[nodiscard]] Result<PagedSet> pages_for(const Placing& placing, MapInfo map,
+                                           const std::string& folder, const Reserve& reserve);
+
  private:
+  Result<std::shared_ptr<const PagedSet>> directory_for(const Placing& placing);
   Result<RegionLayer> layer_for(const Placing& placing, const Reserve& reserve);
   Result<RegionSet> place_on(const MapFacts& map, const MapRecord& record, const Job& job,
                              const Placing& placing, const Reserve& reserve);
@@ -57,6 +64,7 @@ class Placer {
   Store& store_;
   Recent<MapFacts> maps_{2 * max_layers, 32 << 20};
   Recent<RegionsByName> sets_{256, 256 << 20};  // Those that requests have picked from.
+  Memo pages_{256 << 20};  // Of the sets that are in pages, with their directories.
   std::timed_mutex parsing_a_set_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "analyses/regions/region_attachments.h"
 #include "analyses/request_tail.h"
+#include "census/region_rows.h"
 #include "control/maps.h"
 #include "control/store_layout.h"
 
@@ -26,6 +27,17 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
   if (!placing.has_polygons()) return placed;
   for (const auto& map : placing.resolved.maps)
     placed.stored.map_versions.push_back(map.record.version);
+  if (has_region_table(placing.resolved.job)) {
+    const std::string folder = upload_folder(upload_id);
+    TRY_ASSIGN(const auto pages, placer.pages_for(placing, maps[0].facts->info, folder, reserve));
+    TRY_ASSIGN(const std::string key, store_directory(store, folder, pages));
+    if (pages.folder != folder) placed.stored.paged_set = placing.set;
+    for (const PlacedMap& map : maps) {
+      placed.stored.layers.push_back(
+          {key, {pages.region_count(), map.facts->info.rect().cell_count()}});
+    }
+    return placed;
+  }
   std::map<std::pair<const RegionSet*, bool>, std::string> keys;
   for (const auto& [facts, set, tail] : std::span(maps).first(placing.resolved.layer_count())) {
     std::string& key = keys[{set.get(), facts->is_transposed}];
@@ -93,7 +105,7 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
           return place_and_store(store, *placer, *placing, *upload, reserve);
         },
         [=, this](const Result<Placed>& placed) {
-          if (!placed || !placed->set) return go_on(placed);
+          if (!placed || placed->stored.layers.empty()) return go_on(placed);
           admission_.prove_upload(
               submission.caller, placed->stored.layers.front().key,
               [=](const Result<>& proven) { go_on(proven ? placed : fail(proven.error())); });

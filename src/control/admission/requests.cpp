@@ -83,6 +83,13 @@ Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions
   const auto* upload = find_in(live.uploads, regions.upload_id);
   if (!upload || !std::ranges::equal(regions.map_versions, job.maps, {}, {}, &BoundMap::version))
     return outdated_regions();
+  if (regions.paged_set.is_paged) {
+    const auto* set = find_in(live.region_sets, regions.paged_set.name);
+    job.paged_set = regions.paged_set.upload_id;
+    if (!set || set->record.upload_id != job.paged_set) return outdated_regions();
+    proposal.transaction.conditions.push_back(
+        {keys::region_sets + set->record.name, set->revision});
+  }
   job.regions_key = regions.layers.front().key;
   for (size_t layer = 1; layer < regions.layers.size(); ++layer) {
     const std::string& key = regions.layers[layer].key;

@@ -23,6 +23,7 @@ struct StoredRegions {
   std::string upload_id;
   std::vector<std::string> map_versions;  // In whose cell coordinates they are.
   std::vector<OfLayer> layers;
+  RegionSetRecord paged_set;  // If the job reads the pages of that set.
 
   // Its edits, barriers and mask, and what Resolved::request ended with when they were placed.
   std::shared_ptr<const std::string> request_tail;

@@ -5,6 +5,7 @@
 #include "analyses/layer_orders.h"
 #include "census/edit_options.h"
 #include "census/region_job.h"
+#include "census/region_rows.h"
 #include "census/table_filters.h"
 #include "control/maps.h"
 #include "control/names.h"
@@ -24,12 +25,6 @@ uint64_t tiles_asked_for(const Job& job, const Rect& bounds, uint64_t cells) {
   const int64_t side = std::min(*job.tile, max_side_cells);
   const uint64_t in_bounds = divide_up(bounds.cols, side) * divide_up(bounds.rows, side);
   return static_cast<uint64_t>(Uint128{in_bounds} * cells / bounds.cell_count());
-}
-
-uint64_t squares_of(const Job& job, const MapInfo& map) {
-  const Rect bounds = job.frame(map).bounds;
-  const int64_t side = grid_side_cells(job, map).value();
-  return divide_up(bounds.cols, side) * divide_up(bounds.rows, side);
 }
 
 Result<std::string> map_name_in(const Json& value, const std::string& field) {
@@ -204,9 +199,9 @@ Result<Extent> fit_and_measure(Job& job, std::span<const MapInfo> maps,
   TRY_ASSIGN(extent.cost, fit_job(job, maps));
   const Rect bounds = job.frame(maps.front()).bounds;
   extent.cells = polygons ? polygons->covered_cells : bounds.cell_count();
-  extent.regions = job.grid ? squares_of(job, maps.front()) : polygons ? polygons->regions : 0;
+  extent.regions = job.grid ? count_squares(job, maps.front()) : polygons ? polygons->regions : 0;
   extent.tiles = tiles_asked_for(job, bounds, extent.cells);
-  if (tiles_of_work(extent) <= max_tiles) return extent;
+  if ((has_region_table(job) ? extent.tiles : tiles_of_work(extent)) <= max_tiles) return extent;
   return fail(Problem::bad_input, "That makes {} tiles, and a job may have {}; use larger ones.",
               tiles_of_work(extent), max_tiles);
 }

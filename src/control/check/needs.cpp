@@ -1,6 +1,7 @@
 #include "control/check/needs.h"
 
 #include "analyses/regions/region_attachments.h"
+#include "census/region_rows.h"
 #include "control/admission/long_requests.h"
 #include "control/garbage/tombstones.h"
 #include "control/region_sets.h"
@@ -78,7 +79,26 @@ Need map(const For& purpose) {
           }};
 }
 
+// `read` is given the store, and returns a PagedSet.
+Need directory(const For& purpose, std::string key, auto read) {
+  return {purpose, std::move(key), [=](Store& store) -> Result<Needs> {
+            TRY_ASSIGN(const PagedSet set, read(store));
+            Needs needs;
+            for (const SetPage& page : set.objects()) {
+              needs.push_back(
+                  leaf(purpose, set.folder + page.name(), [page, folder = set.folder](Store& same) {
+                    return read_page(same, folder, page);
+                  }));
+            }
+            return needs;
+          }};
+}
+
 Need region_set(const std::string& name, const RegionSetRecord& set) {
+  if (set.is_paged) {
+    return directory(purpose(name, upload_folder(set.upload_id)), geojson_key(set.upload_id),
+                     [set](Store& store) { return read_directory(store, set); });
+  }
   return leaf(purpose(name, upload_folder(set.upload_id)), geojson_key(set.upload_id),
               [set](Store& store) { return read_region_set(store, set); });
 }
@@ -151,8 +171,12 @@ void add_inputs(const JobRecord& job, Needs& needs) {
   const std::string name = fmt::format("the input of the job {}", job.id);
   for (const BoundMap& bound : job.maps) needs.push_back(map(purpose(name, bound.folder)));
   for (const BoundMap& bound : job.masks) needs.push_back(map(purpose(name, bound.folder)));
-  if (!job.regions_key.empty())
-    needs.push_back(polygons(purpose(name, job.regions_key), job.regions_key));
+  if (const std::string& key = job.regions_key; !key.empty()) {
+    const auto read = [key](Store& store) { return fetch_directory(store, key); };
+    needs.push_back(job.outputs.contains(region_table_output)
+                        ? directory(purpose(name, key), key, read)
+                        : polygons(purpose(name, key), key));
+  }
   for (const auto& [map_name, key] : job.further_regions_keys)
     needs.push_back(polygons(purpose(name, key), key));
   if (!job.request_key.empty()) {

@@ -58,6 +58,7 @@ Result<> prolong_maps_in_use(KeyValue& ledger, const LiveRecords& live,
   std::set<std::string> versions;
   for (const auto& [id, job] : live.pending) {
     for (const BoundMap& map : job.record.maps) versions.insert(map.version);
+    if (!job.record.paged_set.empty()) versions.insert(job.record.paged_set);
     for (const BoundMap& map : job.record.masks) versions.insert(map.version);
   }
   const uint64_t clock_ms = live.clock.record.clock_ms;
@@ -86,6 +87,7 @@ void note_uses(const LiveRecords& live, Inventory& inventory) {
       inventory.keys_being_imported.insert(keys::maps + job.record.map_name);
     for (const BoundMap& map : job.record.maps) in_use.insert(map.folder);
     for (const BoundMap& map : job.record.masks) in_use.insert(map.folder);
+    if (!job.record.paged_set.empty()) in_use.insert(upload_folder(job.record.paged_set));
     for (const std::string& upload : uploads_of(job.record)) in_use.insert(upload_folder(upload));
   }
   for (const auto& [id, item] : live.trash) {

@@ -163,4 +163,16 @@ Result<std::vector<Region>> reproject(RegionLayer layer, const MapInfo& map, con
   return regions;
 }
 
+Result<> check_layer(RegionLayer& layer, Flawed flawed) {
+  TRY(check_polygons(layer.regions, {}, Flawed::kept));
+  TRY(load_gdal());
+  const ErrorTrap ignored;
+  if (const Crs crs = crs_from(layer.crs)) {
+    mark_flaws_of_degrees(layer.regions, plane_of(crs.get()));
+    if (GDAL(OSRIsProjected)(crs.get()) != 0)
+      mark_if_off_the_earth(layer.regions, to_lon_lat(crs.get()));
+  }
+  return check_flaws(layer.regions, flawed);
+}
+
 }  // namespace patchcensus

@@ -51,4 +51,7 @@ class Reprojector {
                                                          const MapInfo& map,
                                                          const Reserve& reserve_extra);
 
+// Finds all the flaws that check_polygons and reproject would, without a map.
+[[nodiscard]] Result<> check_layer(RegionLayer& layer, Flawed flawed);
+
 }  // namespace patchcensus

@@ -1,0 +1,331 @@
+#include "regions/paged_set.h"
+
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/first_error.h"
+#include "base/in_parallel.h"
+#include "base/valid_text.h"
+#include "regions/box.h"
+#include "regions/wkb.h"
+#include "store/promised.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr FormatTag directory_tag = "PCset001";
+constexpr FormatTag page_tag = "PCpag001";
+constexpr std::string_view page_ending = ".page";
+constexpr std::string_view upload_again = "upload the regions again";
+
+// A cloud's bucket sends this much in a fraction of the time that it takes to begin.
+constexpr uint64_t usual_page_bytes = 256 << 10;
+constexpr uint64_t max_page_bytes = 64 << 20;
+constexpr size_t max_pages = 200'000;
+constexpr size_t objects_at_once = 12;
+
+// A page is the least that a thread counts, so even a small set is cut into so many.
+constexpr size_t least_pages = 64;
+
+enum class Form : uint8_t { plain, merged, flawed };
+
+struct Spot {
+  Vertex place;
+  uint32_t region = 0;
+  uint64_t size_bytes = 0;
+};
+
+// Halves them across their longer side until each part makes a page.
+void cut_into_pages(std::span<Spot> spots, size_t most, std::vector<std::span<Spot>>& pages) {
+  Box box;
+  uint64_t bytes = 0;
+  for (const Spot& spot : spots) {
+    box.add({spot.place, spot.place});
+    bytes += spot.size_bytes;
+  }
+  const size_t half = spots.size() / 2;
+  std::ranges::nth_element(spots, spots.begin() + static_cast<ptrdiff_t>(half), {},
+                           [is_wide = box.width() > box.height()](const Spot& spot) {
+                             return std::pair(is_wide ? spot.place.x : spot.place.y, spot.region);
+                           });
+  if (half == 0 || (spots.size() <= most && bytes <= usual_page_bytes))
+    return pages.push_back(spots);
+  cut_into_pages(spots.first(half), most, pages);
+  cut_into_pages(spots.subspan(half), most, pages);
+}
+
+std::vector<Spot> spots_of(const std::vector<Region>& regions) {
+  std::vector<Spot> spots(regions.size());
+  for (uint32_t i = 0; i < regions.size(); ++i) {
+    const Region& region = regions[i];
+    spots[i].region = i;
+    if (region.disc) spots[i].place = region.disc->centre;
+    for (const Polygon& polygon : region.polygons) {
+      spots[i].place = polygon.front().front();
+      spots[i].size_bytes += count_vertices(polygon) * sizeof(Vertex);
+    }
+  }
+  return spots;
+}
+
+std::string shape_of(const Region& region) {
+  Writer out;
+  out.fixed(!region.flaw.empty() ? Form::flawed : region.is_merged ? Form::merged : Form::plain);
+  if (region.disc) {
+    out.fixed(region.disc->centre);
+  } else {
+    out.raw(region.flaw.empty() ? to_wkb(region.polygons) : region.flaw);
+  }
+  return out.take();
+}
+
+// One region of a page.
+template <class Text>
+struct Record {
+  uint64_t number = 0;
+  Text name;
+  Text shape;
+};
+using Records = std::vector<Record<std::string>>;
+
+tl::unexpected<Error> malformed_page() {
+  return fail(Problem::bad_input, "The set of regions has a malformed page; {}.", upload_again);
+}
+
+// Only those of that name, if there is one.
+Result<> add_records(std::string_view body, const SetPage& page, const std::string* wanted,
+                     Records& records) {
+  Reader in(body);
+  for (size_t left = page.regions; left > 0; --left) {
+    const auto [number, name, shape] = Record<std::string_view>{in.number(), in.text(), in.text()};
+    if (wanted == nullptr || name == *wanted)
+      records.push_back({number, std::string(name), std::string(shape)});
+  }
+  return in.finished() ? Result<>() : malformed_page();
+}
+
+Result<> gather(const std::string& name, Reader in, Features kind, RegionGatherer& gatherer) {
+  const auto form = in.fixed<Form>();
+  if (form == Form::flawed && !in.at_end()) {
+    const std::string flaw(in.rest().substr(0, max_flaw_bytes));
+    return gatherer.add_flawed(name, {Problem::bad_input, valid_text(flaw)});
+  }
+  if (kind == Features::points) return gatherer.add(name, in.fixed<Vertex>());
+  std::vector<Polygon> polygons;
+  TRY(add_wkb(in.rest(), name, polygons));
+  TRY(gatherer.add(name, std::move(polygons)));
+  return form == Form::merged ? gatherer.add(name, std::vector<Polygon>()) : Result<>();
+}
+
+Result<> for_each_object(size_t count, const std::function<Result<>(size_t)>& step) {
+  FirstError error;
+  in_parallel(std::min(count, objects_at_once), count, [&](const auto& next) {
+    for (auto i = next(); i && !error.failed(); i = next()) error.note(step(*i));
+  });
+  return error.result();
+}
+
+// Of all that `count` calls of `find` add.
+Result<RegionLayer> layer_of(const PagedSet& set, size_t count,
+                             const std::function<Result<>(size_t, Records&)>& find) {
+  std::vector<Records> found(count);
+  TRY(for_each_object(count, [&](size_t i) { return find(i, found[i]); }));
+  Records all;
+  for (Records& some : found) std::ranges::move(some, std::back_inserter(all));
+  std::ranges::stable_sort(all, {}, &Record<std::string>::number);
+  RegionGatherer gatherer(Flawed::kept);
+  for (auto& [number, name, shape] : all) {
+    TRY(gather(valid_text(name), Reader(std::exchange(shape, {})), set.kind, gatherer));
+  }
+  return RegionLayer{set.crs, gatherer.finish().value_or(std::vector<Region>())};
+}
+
+// The low half of a name's hash chooses its list. An entry has the high half, and then the page.
+constexpr uint64_t low_half = UINT32_MAX;
+
+std::vector<size_t> pages_listed_for(uint64_t hash, std::string_view list) {
+  const auto entry = [&](size_t i) { return Reader(list.substr(8 * i)).fixed<uint64_t>(); };
+  const size_t count = list.size() / 8;
+  size_t first = 0;
+  for (size_t step = std::bit_floor(count); step > 0; step /= 2) {
+    if (first + step <= count && entry(first + step - 1) < (hash & ~low_half)) first += step;
+  }
+  constexpr size_t most = 8;  // By chance, even three are unheard of.
+  std::vector<size_t> pages;
+  for (; first < count && (entry(first) ^ hash) <= low_half && pages.size() < most; ++first) {
+    pages.push_back(entry(first) & low_half);
+  }
+  return pages;
+}
+
+Result<> put_page(Store& store, const std::string& folder, std::string_view body, SetPage& page) {
+  const std::string sealed = seal(page_tag, body);
+  if (sealed.size() > max_page_bytes) {
+    return fail(Problem::bad_input,
+                "A region of a large set or of a table may have {} vertices; simplify the largest.",
+                max_page_bytes / sizeof(Vertex));
+  }
+  page.checksum = seal_of(sealed);
+  page.size_bytes = sealed.size();
+  return store.put(folder + page.name(), sealed);
+}
+
+Result<> write_names(Store& store, const std::vector<Region>& regions,
+                     const std::vector<std::span<Spot>>& pages, PagedSet& set) {
+  set.names.resize(1 + regions.size() * sizeof(uint64_t) / usual_page_bytes);
+  std::vector<std::vector<uint64_t>> lists(set.names.size());
+  for (size_t page = 0; page < pages.size(); ++page) {
+    for (const Spot& spot : pages[page]) {
+      const uint64_t hash = checksum(regions[spot.region].name);
+      lists[(hash & low_half) % lists.size()].push_back((hash & ~low_half) | page);
+    }
+  }
+  return for_each_object(lists.size(), [&](size_t i) {
+    std::vector<uint64_t>& list = lists[i];
+    std::ranges::sort(list);
+    list.erase(std::unique(list.begin(), list.end()), list.end());
+    Writer out;
+    for (const uint64_t entry : list) out.fixed(entry);
+    return put_page(store, set.folder, out.take(), set.names[i]);
+  });
+}
+
+}  // namespace
+
+std::string SetPage::name() const {
+  return fmt::format("{:016x}{}", checksum, page_ending);
+}
+
+size_t PagedSet::region_count() const {
+  size_t count = 0;
+  for (const SetPage& page : pages) count += page.regions;
+  return count;
+}
+
+std::vector<SetPage> PagedSet::objects() const {
+  std::vector<SetPage> all = pages;
+  all.insert(all.end(), names.begin(), names.end());
+  return all;
+}
+
+std::string encode(const PagedSet& set) {
+  Writer out;
+  for (const std::string& text : {set.folder, set.crs, set.field, set.refusal}) out.text(text);
+  out.number(set.kind == Features::points ? 1 : 0);
+  for (const auto* list : {&set.pages, &set.names}) {
+    out.number(list->size());
+    for (const SetPage& page : *list) {
+      out.fixed(page.checksum);
+      out.number(page.size_bytes);
+      out.number(page.regions);
+      out.fixed(page.middle);
+    }
+  }
+  return seal(directory_tag, out.take());
+}
+
+Result<PagedSet> decode_paged_set(std::string_view sealed) {
+  constexpr size_t most_text_bytes = 1 << 16;
+  TRY_ASSIGN(const std::string_view body, unseal(directory_tag, sealed));
+  Reader in(body);
+  PagedSet set;
+  for (std::string* text : {&set.folder, &set.crs, &set.field, &set.refusal}) {
+    *text = valid_text(std::string(in.raw(in.number_up_to(most_text_bytes))));
+  }
+  set.kind = in.number_up_to(1) == 1 ? Features::points : Features::polygons;
+  for (auto* list : {&set.pages, &set.names}) {
+    for (size_t left = in.number_up_to(max_pages); left > 0 && in.ok(); --left) {
+      list->push_back({in.fixed<uint64_t>(), in.number_up_to(max_page_bytes),
+                       in.number_up_to(max_regions_on_a_page), in.fixed<Vertex>()});
+    }
+  }
+  if (in.finished() && set.region_count() <= max_regions_in_a_set) return set;
+  return fail(Problem::damaged, "is not a well-formed directory of regions");
+}
+
+Result<PagedSet> write_pages(Store& store, const std::string& folder, const RegionLayer& layer,
+                             const std::string& field, Features kind) {
+  PagedSet set{folder, layer.crs, field, kind};
+  std::vector<SkippedRegion> flawed;
+  for (const Region& region : layer.regions) {
+    if (!region.flaw.empty()) flawed.push_back({region.name, region.flaw});
+  }
+  if (!flawed.empty()) {
+    set.refusal = refusal_of(flawed).value().message;
+  }
+  std::vector<Spot> spots = spots_of(layer.regions);
+  std::vector<std::span<Spot>> pages;
+  cut_into_pages(spots, std::min(spots.size() / least_pages + 1, max_regions_on_a_page), pages);
+  set.pages.resize(pages.size());
+  TRY(for_each_object(pages.size(), [&](size_t i) {
+    Writer out;
+    for (const Spot& spot : pages[i]) {
+      out.number(spot.region);
+      out.text(layer.regions[spot.region].name);
+      out.text(shape_of(layer.regions[spot.region]));
+    }
+    set.pages[i] = {.regions = pages[i].size(), .middle = pages[i][pages[i].size() / 2].place};
+    return put_page(store, folder, out.take(), set.pages[i]);
+  }));
+  if (!field.empty()) TRY(write_names(store, layer.regions, pages, set));
+  return set;
+}
+
+Result<> check_if_a_page(std::string_view name, std::string_view bytes) {
+  if (!name.ends_with(page_ending)) return {};
+  if (unseal(page_tag, bytes) && name == SetPage{seal_of(bytes)}.name()) return {};
+  return fail(Problem::bad_input, "The page {} does not match its checksum; send it again.", name);
+}
+
+Result<> check_pages_are_present(Store& store, const PagedSet& set) {
+  TRY_ASSIGN(const auto listed, store.list(set.folder));
+  for (const SetPage& page : set.objects()) {
+    const std::string key = set.folder + page.name();
+    const ObjectInfo* found = find_promised(listed, key);
+    if (found != nullptr && found->size_bytes == page.size_bytes) continue;
+    return damaged_object(key, found ? "has the wrong length" : "is missing", upload_again);
+  }
+  return {};
+}
+
+Result<std::string> read_page(Store& store, const std::string& folder, const SetPage& page) {
+  const auto decode = [&](std::string_view sealed) -> Result<std::string> {
+    TRY_ASSIGN(const std::string_view body, unseal(page_tag, sealed));
+    if (seal_of(sealed) == page.checksum) return std::string(body);
+    return fail(Problem::damaged, "holds other regions");
+  };
+  return read_promised(store, folder + page.name(), upload_again, decode);
+}
+
+Result<RegionLayer> read_pages(Store& store, const PagedSet& set, std::span<const SetPage> pages) {
+  return layer_of(set, pages.size(), [&](size_t i, Records& records) -> Result<> {
+    TRY_ASSIGN(const std::string body, read_page(store, set.folder, pages[i]));
+    return add_records(body, pages[i], nullptr, records);
+  });
+}
+
+Result<RegionLayer> pick_from_pages(Store& store, Memo& memo, const PagedSet& set,
+                                    std::span<const std::string> names, const Reserve& reserve) {
+  constexpr uint64_t copies = 3;  // Of a page as it is read, and of a shape as it is decoded.
+  std::atomic<uint64_t> held_bytes = 0;
+  const auto body_of = [&](const SetPage& page) {
+    return memo.get<std::string>(set.folder + page.name(), [&]() -> Result<std::string> {
+      if (page.size_bytes > 2 * usual_page_bytes)
+        TRY(reserve(held_bytes += copies * page.size_bytes));
+      return read_page(store, set.folder, page);
+    });
+  };
+  return layer_of(set, names.size(), [&](size_t i, Records& records) -> Result<> {
+    const uint64_t hash = checksum(names[i]);
+    TRY_ASSIGN(const auto list, body_of(set.names[(hash & low_half) % set.names.size()]));
+    for (const size_t page : pages_listed_for(hash, *list)) {
+      if (page >= set.pages.size()) return malformed_page();
+      TRY_ASSIGN(const auto body, body_of(set.pages[page]));
+      TRY(add_records(*body, set.pages[page], &names[i], records));
+    }
+    for (const auto& record : records) TRY(reserve(held_bytes += copies * record.shape.size()));
+    return {};
+  });
+}
+
+}  // namespace patchcensus

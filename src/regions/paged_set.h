@@ -1,0 +1,76 @@
+// A set of regions that is too large to read at once, such as a register of ten million farms.
+//
+//     directory --> names 0, 1, ...   for each name's hash, the page that has that region
+//               \-> pages 0, 1, ...   each with some hundred regions that lie close together
+//
+// So one region takes two small reads, and a worker reads only the pages of its part of the map.
+// The polygons stay as they were drawn. A client writes all of it, so it is read as a stranger's
+// bytes. docs/internals/formats.md gives the layout.
+#pragma once
+
+#include <span>
+
+#include "base/memo.h"
+#include "base/reserve.h"
+#include "regions/layer.h"
+#include "store/store.h"
+
+namespace patchcensus {
+
+inline constexpr size_t max_regions_on_a_page = 1024;
+
+// An object of either kind.
+struct SetPage {
+  uint64_t checksum = 0;
+  uint64_t size_bytes = 0;
+  size_t regions = 0;
+  Vertex middle;  // Where one of its regions lies.
+
+  [[nodiscard]] std::string name() const;
+};
+
+// The directory.
+struct PagedSet {
+  std::string folder;  // Of its pages. A client leaves it empty.
+  std::string crs;
+  std::string field;
+  Features kind = Features::polygons;
+  std::string refusal;  // If any of its regions has a flaw, the sentence that names them.
+  std::vector<SetPage> pages;
+  std::vector<SetPage> names;
+
+  [[nodiscard]] size_t region_count() const;
+  [[nodiscard]] std::vector<SetPage> objects() const;
+};
+
+[[nodiscard]] std::string encode(const PagedSet& set);
+
+// An error's message is a phrase that can follow the object's name.
+[[nodiscard]] Result<PagedSet> decode_paged_set(std::string_view sealed);
+
+// Without a `field`, nothing can be picked from the set.
+[[nodiscard]] Result<PagedSet> write_pages(Store& store, const std::string& folder,
+                                           const RegionLayer& layer, const std::string& field,
+                                           Features kind);
+
+// Refuses a file of an upload that is named like a page, but is not the page of that name.
+[[nodiscard]] Result<> check_if_a_page(std::string_view name, std::string_view bytes);
+
+// Sees by one listing that all are there.
+[[nodiscard]] Result<> check_pages_are_present(Store& store, const PagedSet& set);
+
+// Its bytes, whose checksum has been compared.
+[[nodiscard]] Result<std::string> read_page(Store& store, const std::string& folder,
+                                            const SetPage& page);
+
+// The regions of those pages, in the order of the set's file.
+[[nodiscard]] Result<RegionLayer> read_pages(Store& store, const PagedSet& set,
+                                             std::span<const SetPage> pages);
+
+// The same for the regions with those names. Names that the set lacks are passed over. It needs no
+// store while `memo` has their pages.
+[[nodiscard]] Result<RegionLayer> pick_from_pages(Store& store, Memo& memo, const PagedSet& set,
+                                                  std::span<const std::string> names,
+                                                  const Reserve& reserve);
+
+}  // namespace patchcensus
