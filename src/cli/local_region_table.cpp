@@ -4,6 +4,7 @@
 #include "census/region_rows.h"
 #include "cli/output_files.h"
 #include "cli/progress_bar.h"
+#include "cli/table.h"
 #include "raster/vector/region_geometry.h"
 #include "store/memory_store.h"
 

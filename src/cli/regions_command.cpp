@@ -4,6 +4,7 @@
 #include "cli/remote.h"
 #include "edits/shape_text.h"
 #include "net/url.h"
+#include "raster/vector/check_polygons.h"
 #include "raster/vector/read_regions.h"
 #include "raster/vector/read_shapes.h"
 #include "raster/vector/region_geometry.h"

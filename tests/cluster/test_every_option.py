@@ -75,6 +75,7 @@ KINDS_AND_OPTIONS = [
     ("census", f"connectivity reclass legend window {MEASURED}"),
     ("census", "group bbox"),
     ("census", "grid window"),
+    ("census", "regions region_field region_table"),
     ("census", "edits mask barriers barrier_width"),
     ("change", "edits mask"),
     ("density", "forest side edits mask density"),
@@ -105,7 +106,7 @@ KINDS_AND_OPTIONS = [
     ("morphology", "forest group window no_reuse morphology"),
 ]
 ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
-NOT_IN_QGIS = defaultdict(set, census={"grid", "invalid", "radii", "geoparquet", "region"}, change={"grid", "invalid", "radii", "regions", "region", "region_field"},
+NOT_IN_QGIS = defaultdict(set, census={"grid", "region_table", "invalid", "radii", "geoparquet", "region"}, change={"grid", "invalid", "radii", "regions", "region", "region_field"},
                           density={"grid", "invalid", "radii", "regions", "region", "region_field"})
 
 IN_QGIS = """
