@@ -118,6 +118,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Mosaics](mosaics.md) | Either we place the tiles or GDAL does, and no cell size is guessed. |
 | [Files as people save them](files-as-people-save-them.md) | Legends and sites by their columns' titles, rings that touch, and features without names. |
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |
+| [Placing a polygon](placing.md) | Each by itself, and without a sandbox if it is in the map's CRS. |
+| [Registers](registers.md) | Ten million polygons in pages, picked by name or counted into one table. |
 | [A million vertices](many-polygons.md) | Reading polygons quickly, and sending each task only its own. |
 | [Regions in a second](regions-in-a-second.md) | The wait was bytes on one link: compressed results, shared vertices and early merges. |
 | [Chips](chips.md) | Small graphs for the inside of a region, and why districts still miss their target. |

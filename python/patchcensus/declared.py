@@ -52,6 +52,9 @@ class DeclaredOptions(TypedDict, total=False):
     """Counts only the regions with these names, out of a file or a set of regions."""
     invalid: Literal["refuse", "skip"] | None
     """What becomes of regions that are not valid; by default the job is refused."""
+    region_table: bool | None
+    """A table with a row for each map, region and class, in place of the result's regions. It takes
+    millions of them."""
     radii: str | Iterable[str] | None
     """Takes points in place of polygons, and makes a region of the cells within each of these
     distances of each point: 500m,1km."""
@@ -146,6 +149,7 @@ OPTION_TYPES = {
     "region_field": "text",
     "region": "region_names",
     "invalid": "choice",
+    "region_table": "flag",
     "radii": "names",
     "grid": "distance",
     "metrics": "names",
@@ -183,6 +187,7 @@ OPTION_TYPES = {
 }
 
 OUTPUTS = {
+    "region_table": "table",
     "patches": "table",
     "polygons": "table",
     "links": "table",

@@ -15,6 +15,7 @@ from .result import (
     KeptFiles,
     Result,
     class_table,
+    kind_of,
     landscape_table,
     tidy_table,
     warn_of,
@@ -34,7 +35,7 @@ class Layers(Result):
         self.document = document
         self._files = files
         self._regions = regions
-        self._kind = document["run"].get("job", {}).get("kind")
+        self._kind = kind_of(document)
         self.has_regions = "regions" in document["layers"][0]
         self._keys = ["layer", "region"] if self.has_regions else ["layer"]
         self.warnings = _warnings_of(document["layers"])
@@ -148,6 +149,8 @@ class Layers(Result):
         return [{"layer": name} | row for name, each in self.layers.items() for row in rows_of(each)]
 
     def _repr_html_(self) -> str | None:
+        if self._kind == "region_table":
+            return None
         return str(self.landscape.to_html(max_rows=display.MOST_ROWS, max_cols=display.MOST_COLUMNS))
 
     def __repr__(self) -> str:

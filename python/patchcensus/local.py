@@ -160,14 +160,16 @@ def _run_layers(
     """Files go to the program together. Arrays go one by one, so that only one is ever copied to the disk."""
     if options.get("kind") == "change":
         raise BadInput("Compare two maps with patchcensus.change(before, after).")
-    if outputs := [name for name in OUTPUTS if options.get(name)]:
+    outputs = [name for name in OUTPUTS if options.get(name)]
+    are_files = not is_named and all(is_path(each.raster) for each in members)
+    if outputs and not (are_files and outputs == ["region_table"]):
         raise BadInput(f"An output is made for one map at a time; leave out {outputs[0]}, or give one map.")
     maps = [_Map(each.raster, each.band, nodata, fill) for each in members]
     takes_all_bands = members[0].band == "all"
     if takes_all_bands and len(maps) > 1:
         raise BadInput('band="all" takes the bands of one stack; give one.')
     if (len(maps) > 1 or takes_all_bands) and all(is_path(each.raster) for each in maps):
-        document, kept, regions = _run(maps, place, threads, progress, options, has_outputs=False)
+        document, kept, regions = _run(maps, place, threads, progress, options, has_outputs=bool(outputs))
         if is_named and not takes_all_bands:
             for member, layer, facts in zip(members, document["layers"], document["run"]["maps"], strict=True):
                 layer["layer"] = facts["name"] = member.name
@@ -175,7 +177,7 @@ def _run_layers(
     results = {}
     for member, each in zip(members, maps, strict=True):
         try:
-            results[member.name], kept, regions = _run([each], place, threads, progress, options, has_outputs=False)
+            results[member.name], kept, regions = _run([each], place, threads, progress, options, has_outputs=bool(outputs))
         except BadInput as error:
             raise BadInput(f"The map {member.name}: {error}") from None
     return Layers(document_of_layers(results), kept, regions)

@@ -33,6 +33,12 @@ class KeptFiles(Protocol):
         """All of an output, such as "patches.csv" or "labels.tif", or else an exception."""
 
 
+def kind_of(document: dict[str, Any]) -> str | None:
+    """None for a census whose metrics are in its document."""
+    job = document.get("run", {}).get("job", {})
+    return "region_table" if job.get("region_table") else job.get("kind")
+
+
 class Result:
     """With regions or a grid, each table also says which region. An undefined metric is NaN."""
 
@@ -42,7 +48,7 @@ class Result:
         self.document = document
         """Everything, as JSON has it: also histograms, the largest patches and timings."""
         self._files = files
-        self._kind = document.get("run", {}).get("job", {}).get("kind")  # None for a census.
+        self._kind = kind_of(document)
         self.has_regions = "regions" in document
         self._landscapes: list[dict[str, Any]] = document.get("regions", [document])
         self._regions = regions

@@ -10,5 +10,6 @@ shape_options <- c(
 )
 
 output_options <- c(
-  "patches", "polygons", "links", "labels", "fates", "density", "focal", "morphology"
+  "region_table", "patches", "polygons", "links", "labels", "fates", "density", "focal",
+  "morphology"
 )

@@ -52,7 +52,7 @@ import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fil
 flags_of <- function(values) {
   values <- Filter(Negate(is.null), as.list(values))
   as_text <- function(value) paste(vapply(value, format, "", scientific = FALSE), collapse = ",")
-  sprintf("--%s=%s", names(values), vapply(values, as_text, ""))
+  sprintf("--%s=%s", gsub("_", "-", names(values)), vapply(values, as_text, ""))
 }
 
 # Returns the program's output. An interrupt ends the program.

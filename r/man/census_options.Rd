@@ -22,6 +22,7 @@
   \item{\code{region_field}}{The field that names a region; by default "name".}
   \item{\code{region}}{Counts only the regions with these names, out of a file or a set of regions.}
   \item{\code{invalid}}{What becomes of regions that are not valid; by default the job is refused.}
+  \item{\code{region_table}}{A table with a row for each map, region and class, in place of the result's regions. It takes millions of them.}
   \item{\code{radii}}{Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km.}
   \item{\code{grid}}{Square regions with this side, in cells or with a unit: 500, 300m, 5km.}
   \item{\code{metrics}}{Names, or the groups default, cores, measures and medians. The group all is the default ones with their medians, and everything is every metric. `patchcensus metrics` explains them.}

@@ -21,7 +21,7 @@ Result<ResultDocument> write_region_table(LocalRegionTable table, const JobOptio
     if (map.crs_wkt.empty()) given.layer.crs.clear();
     TRY(check_layer(given.layer, flawed_regions_of(first.job)));
     TRY_ASSIGN(PagedSet set, write_pages(*first.store, "pages/", given.layer, /*field=*/"",
-                                         first.job.features()));
+                                         first.job.features(), /*threads=*/1));
     TRY_ASSIGN(table.job.pages, pages_on_the_map(std::move(set), first.job, map));
   }
   OutputFiles files(publication);

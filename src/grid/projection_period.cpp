@@ -180,23 +180,34 @@ bool is_derived_geographic(std::string_view wkt) {
   return first_crs_has(all, "GEOGCRS") && first_crs_has(all, "DERIVINGCONVERSION");
 }
 
+// In WKT 1 or 2.
 bool is_wgs84_in_degrees(std::string_view wkt) {
-  if (!wkt.starts_with("GEOGCRS[")) return false;
+  if (!wkt.starts_with("GEOGCRS[") && !wkt.starts_with("GEOGCS[")) return false;
+  for (const char* twist :
+       {"CONVERSION[", "TOWGS84[", "EXTENSION[", "REMARK[", "south", "west", "SOUTH", "WEST"}) {
+    if (wkt.find(twist) != wkt.npos) return false;
+  }
+  constexpr std::array names{"WGS_1984", "World Geodetic System 1984",
+                             "World Geodetic System 1984 ensemble"};
   const std::vector<Element> all = elements_of(wkt);
-  const auto has = [&](std::string_view keyword, std::string_view name) {
-    return !from(all, keyword).empty() && from(all, keyword)[0].name == name;
+  const auto all_are = [&](std::string_view keyword, std::string_view synonym, auto is_right) {
+    const auto is_meant = [&](const Element& e) {
+      return e.keyword == keyword || e.keyword == synonym;
+    };
+    return std::ranges::any_of(all, is_meant) && std::ranges::all_of(all, [&](const Element& e) {
+             return !is_meant(e) || is_right(Elements(&e, 1));
+           });
   };
-  const auto is_another_unit = [](const Element& each) {
-    return each.keyword == "ANGLEUNIT" &&
-           !(std::abs(number_of({&each, 1}) / radians_per_degree - 1) < 1e-12);
-  };
-  return (has("DATUM", "World Geodetic System 1984") ||
-          has("ENSEMBLE", "World Geodetic System 1984 ensemble")) &&
-         amount_of(from(all, "ELLIPSOID"), 0) == 6378137 &&
-         number_of(from(all, "ELLIPSOID"), 1) == 298.257223563 &&
-         number_of(from(all, "PRIMEM")) == 0 && from(all, "DERIVINGCONVERSION").empty() &&
-         !from(all, "ANGLEUNIT").empty() && std::ranges::none_of(all, is_another_unit) &&
-         wkt.find(",north") != wkt.npos && wkt.find(",east") != wkt.npos;
+  return all_are("DATUM", "ENSEMBLE",
+                 [&](Elements e) { return std::ranges::count(names, e[0].name) > 0; }) &&
+         all_are("ELLIPSOID", "SPHEROID",
+                 [](Elements e) {
+                   return number_of(e) == 6378137 && number_of(e, 1) == 298.257223563;
+                 }) &&
+         all_are("PRIMEM", "PRIMEMERIDIAN", [](Elements e) { return number_of(e) == 0; }) &&
+         all_are("ANGLEUNIT", "UNIT", [](Elements e) {
+           return std::abs(number_of(e) / radians_per_degree - 1) < 1e-12;
+         });
 }
 
 }  // namespace patchcensus

@@ -22,7 +22,6 @@ constexpr std::string_view upload_again = "upload the regions again";
 constexpr uint64_t usual_page_bytes = 256 << 10;
 constexpr uint64_t max_page_bytes = 64 << 20;
 constexpr size_t max_pages = 200'000;
-constexpr size_t objects_at_once = 12;
 
 // A page is the least that a thread counts, so even a small set is cut into so many.
 constexpr size_t least_pages = 64;
@@ -117,9 +116,10 @@ Result<> gather(const std::string& name, Reader in, Features kind, RegionGathere
   return form == Form::merged ? gatherer.add(name, std::vector<Polygon>()) : Result<>();
 }
 
-Result<> for_each_object(size_t count, const std::function<Result<>(size_t)>& step) {
+Result<> for_each_object(size_t threads, size_t count,
+                         const std::function<Result<>(size_t)>& step) {
   FirstError error;
-  in_parallel(std::min(count, objects_at_once), count, [&](const auto& next) {
+  in_parallel(threads, count, [&](const auto& next) {
     for (auto i = next(); i && !error.failed(); i = next()) error.note(step(*i));
   });
   return error.result();
@@ -129,7 +129,7 @@ Result<> for_each_object(size_t count, const std::function<Result<>(size_t)>& st
 Result<RegionLayer> layer_of(const PagedSet& set, size_t count,
                              const std::function<Result<>(size_t, Records&)>& find) {
   std::vector<Records> found(count);
-  TRY(for_each_object(count, [&](size_t i) { return find(i, found[i]); }));
+  TRY(for_each_object(pages_at_once, count, [&](size_t i) { return find(i, found[i]); }));
   Records all;
   for (Records& some : found) std::ranges::move(some, std::back_inserter(all));
   std::ranges::stable_sort(all, {}, &Record<std::string>::number);
@@ -171,7 +171,7 @@ Result<> put_page(Store& store, const std::string& folder, std::string_view body
 }
 
 Result<> write_names(Store& store, const std::vector<Region>& regions,
-                     const std::vector<std::span<Spot>>& pages, PagedSet& set) {
+                     const std::vector<std::span<Spot>>& pages, size_t threads, PagedSet& set) {
   set.names.resize(1 + regions.size() * sizeof(uint64_t) / usual_page_bytes);
   std::vector<std::vector<uint64_t>> lists(set.names.size());
   for (size_t page = 0; page < pages.size(); ++page) {
@@ -180,7 +180,7 @@ Result<> write_names(Store& store, const std::vector<Region>& regions,
       lists[(hash & low_half) % lists.size()].push_back((hash & ~low_half) | page);
     }
   }
-  return for_each_object(lists.size(), [&](size_t i) {
+  return for_each_object(threads, lists.size(), [&](size_t i) {
     std::vector<uint64_t>& list = lists[i];
     std::ranges::sort(list);
     list.erase(std::unique(list.begin(), list.end()), list.end());
@@ -244,7 +244,7 @@ Result<PagedSet> decode_paged_set(std::string_view sealed) {
 }
 
 Result<PagedSet> write_pages(Store& store, const std::string& folder, const RegionLayer& layer,
-                             const std::string& field, Features kind) {
+                             const std::string& field, Features kind, size_t threads) {
   PagedSet set{folder, layer.crs, field, kind};
   std::vector<SkippedRegion> flawed;
   for (const Region& region : layer.regions) {
@@ -257,7 +257,7 @@ Result<PagedSet> write_pages(Store& store, const std::string& folder, const Regi
   std::vector<std::span<Spot>> pages;
   cut_into_pages(spots, std::min(spots.size() / least_pages + 1, max_regions_on_a_page), pages);
   set.pages.resize(pages.size());
-  TRY(for_each_object(pages.size(), [&](size_t i) {
+  TRY(for_each_object(threads, pages.size(), [&](size_t i) {
     Writer out;
     for (const Spot& spot : pages[i]) {
       out.number(spot.region);
@@ -267,7 +267,7 @@ Result<PagedSet> write_pages(Store& store, const std::string& folder, const Regi
     set.pages[i] = {.regions = pages[i].size(), .middle = pages[i][pages[i].size() / 2].place};
     return put_page(store, folder, out.take(), set.pages[i]);
   }));
-  if (!field.empty()) TRY(write_names(store, layer.regions, pages, set));
+  if (!field.empty()) TRY(write_names(store, layer.regions, pages, threads, set));
   return set;
 }
 

@@ -18,6 +18,7 @@
 namespace patchcensus {
 
 inline constexpr size_t max_regions_on_a_page = 1024;
+inline constexpr size_t pages_at_once = 12;  // On their way to or from a store.
 
 // An object of either kind.
 struct SetPage {
@@ -51,7 +52,7 @@ struct PagedSet {
 // Without a `field`, nothing can be picked from the set.
 [[nodiscard]] Result<PagedSet> write_pages(Store& store, const std::string& folder,
                                            const RegionLayer& layer, const std::string& field,
-                                           Features kind);
+                                           Features kind, size_t threads = pages_at_once);
 
 // Refuses a file of an upload that is named like a page, but is not the page of that name.
 [[nodiscard]] Result<> check_if_a_page(std::string_view name, std::string_view bytes);

@@ -28,7 +28,7 @@ def maps(cli):
     "--regions regions.gpkg --metrics default",
     "--regions regions.gpkg --metrics shdi,area_md,enn_mn,tca --edge-depth 1 --window 30,20,300,300",
     "--points points.gpkg --radii 50m,300m --metrics np,pland",
-    "--grid 13 --window 7,9,480,333 --metrics np,ed --reclass 10=1,20=1",
+    "--grid 13 --window 7,9,380,303 --metrics np,ed --reclass 10=1,20=1",
     "--grid 450 --metrics np",
 ])
 def test_the_table_has_the_rows_of_the_result(cli, maps, job):

@@ -199,7 +199,7 @@ def flags_of(job):
 def expected(patchcensus_path, folder):
     def run(job):
         words = [*(f"{name}.tif" for name in job.maps), f"--kind={job.kind}", *flags_of(job),
-                 *(f"--{name}=expected/{file}" for name, file in job.files.items())]
+                 *(f"--{name.replace('_', '-')}=expected/{file}" for name, file in job.files.items())]
         return figures(json.loads(output_of(patchcensus_path, "run", "--format=json", *words, cwd=folder)))
 
     return [run(job) for job in JOBS]
@@ -231,7 +231,7 @@ def test_no_option_is_left_out():
 
 def test_submit(expected, cluster):
     for job, answer in zip(JOBS, expected):
-        words = [*job.maps, f"--kind={job.kind}", *flags_of(job), *(f"--keep-{name}" for name in job.files)]
+        words = [*job.maps, f"--kind={job.kind}", *flags_of(job), *(f"--keep-{name.replace('_', '-')}" for name in job.files)]
         job_id = cluster.run("submit", *words).stdout.strip()
         assert figures(json.loads(cluster.run("result", job_id, "--wait", "--format=json").stdout)) == answer
         for name, file in job.files.items():

@@ -116,6 +116,7 @@ test("the requests above leave no option out", () => {
   const file = new URL("../../qgis/patchcensus_qgis/declared.json", import.meta.url);
   const declared: { name: string }[] = JSON.parse(readFileSync(file, "utf8")).census;
   const used = new Set(Object.values(REQUESTS).flatMap((each) => Object.keys(each)));
+  used.add("region_table"); // The page does not offer to run such a job again.
   expect(declared.map(({ name }) => name).filter((name) => !used.has(name))).toEqual([]);
 });
 

@@ -31,6 +31,8 @@ export interface CensusRequest {
   region?: string | string[];
   /** What becomes of regions that are not valid; by default the job is refused. */
   invalid?: "refuse" | "skip";
+  /** A table with a row for each map, region and class, in place of the result's regions. It takes millions of them. */
+  region_table?: boolean;
   /** Takes points in place of polygons, and makes a region of the cells within each of these distances of each point: 500m,1km. */
   radii?: string[];
   /** Square regions with this side, in cells or with a unit: 500, 300m, 5km. */

@@ -97,6 +97,7 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
     <Section title="Downloads">
       <p class="actions">
         {["census", "density"].includes(job.kind) &&
+          !job.request.region_table &&
           button("Metrics (CSV)", ".csv", async () =>
             tidyTable(result, job.layers ? job.raster : "1"),
           )}
@@ -116,6 +117,10 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
           button("Outlines (GeoParquet)", "-polygons.parquet", () =>
             largeFile(job.id, "polygons", "parquet"),
           )}
+        {job.request.region_table &&
+          button("Every region (Parquet)", "-regions.parquet", () =>
+            largeFile(job.id, "region_table", "parquet"),
+          )}
         {job.request.links &&
           button("Links (Parquet)", "-links.parquet", () => largeFile(job.id, "links", "parquet"))}
         {job.request.labels &&
@@ -126,7 +131,7 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
           button("Map (GeoTIFF)", ".tif", () => largeFile(job.id, job.kind, "tif"))}
         {raster && button("Its style for QGIS", ".qml", () => largeFile(job.id, raster, "qml"))}
       </p>
-      {job.kind === "census" && !job.request.patches && (
+      {job.kind === "census" && !job.request.patches && !job.request.region_table && (
         <p class="meaning">
           For a row for each patch, run the census with “Keep a table of every patch”.
         </p>

@@ -18,6 +18,9 @@ import { href, param, useParams } from "../route";
 import { CopyLink, Menu } from "../ui/controls";
 import { Awaiting, Problem } from "../ui/notice";
 
+/** A table of regions holds the metrics in place of the result. */
+const hasFindings = (job?: Job) => job?.kind === "census" && !job.request.region_table;
+
 function Title({ job, result }: { job: Job; result?: Result }) {
   return (
     <div class="job-title">
@@ -27,7 +30,7 @@ function Title({ job, result }: { job: Job; result?: Result }) {
         </h1>
         <span class="actions">
           <CopyLink />
-          {job.kind === "census" && !job.layers && (
+          {hasFindings(job) && !job.layers && (
             <a class="button" href={linkToFormOf(job)}>
               Change and run again
             </a>
@@ -97,7 +100,7 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
   useParams({ layer });
   const { job, result, map, error } = useJob(id, layer);
   const { plane, error: mapError } = usePlaneOf(job && { ...job, ...map });
-  const reading = useReading(catalogue, plane, job, job?.kind === "census" ? result : undefined);
+  const reading = useReading(catalogue, plane, job, hasFindings(job) ? result : undefined);
   if (!job) return <Awaiting error={error} />;
   return (
     <div class="split">
@@ -116,7 +119,7 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
         {job.reason && <Problem error={new Error(job.reason)} title="This job has no result" />}
         {result && job.kind !== "import" && (
           <>
-            {job.kind === "census" ? (
+            {hasFindings(job) ? (
               <Findings reading={reading} />
             ) : job.kind === "density" ? (
               <DensityResult result={result} />
