@@ -115,6 +115,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Regions](regions.md) | Polygons as landscapes of their own. |
 | [Sets of tiles](tile-sets.md) | Thousands of GeoTIFFs as one map, with each header read once. |
 | [Trying to break fill, true metres and legends](breaking-the-maps.md) | Clouds that have the padding's value were counted as land. |
+| [The wrong answers that were left](last-wrong-answers.md) | More fill is asked about, and what stays a limit looks just like a sound map. |
 | [Mosaics](mosaics.md) | Either we place the tiles or GDAL does, and no cell size is guessed. |
 | [Files as people save them](files-as-people-save-them.md) | Legends and sites by their columns' titles, rings that touch, and features without names. |
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |
@@ -128,6 +129,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Isolation](isolation.md) | Nearest neighbours at any distance, from the outermost cells alone. |
 | [Outlines and links](outlines.md) | Corners add up, so polygons need no stitching and no second pass. |
 | [Buffers and borders](buffers-and-borders.md) | 300,000 discs without polygons, and mesh size from whole patches. |
+| [Edits, barriers and masks](edits.md) | Whole numbers make lines watertight, and placed shapes ride on the request. |
+| [The patch tree](patch-tree.md) | One stored tree for rankings, the patch at a point, whole areas and largest neighbours. |
 | [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |
 | [Change between two dates](change.md) | Fates from the least and the greatest link, and a second map in the caches. |

@@ -38,6 +38,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [K15: a side file that the server refused with 403 counted as absent](bug-k15-withheld-side-file.md)
 - [K19: a map without a CRS got no warning in ENVI and GeoPackage](bug-k19-placeholder-crs.md)
 - [K20: the warning about zeros round a clipped map was missing in most jobs](bug-k20-zeros-round-a-clip.md)
+- [G90: one group alone is the whole landscape](bug-g90-lone-group.md)
 - [E31: a key with a question mark lost its side files](bug-e31-question-mark-in-a-key.md)
 - [E32: the CRS in ArcGIS's metadata counted in only one build](bug-e32-arcgis-metadata.md)
 - [E33: Debian's build overlooked the CRS of a Zarr array](bug-e33-zarr-crs.md)
@@ -87,6 +88,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [I81, I82: a finer VRT showed the slivers that resampled tiles leave of a cell](bug-i81-slivers-beneath-a-finer-vrt.md)
 - [I83: a warped VRT is refused for invalid cells that it does not show](bug-i83-cropped-warp-of-a-valid-range.md)
 - [J80: a source beside the grid of a pixel function gains a row and a column](bug-j80-tile-beside-the-grid-of-a-pixel-function.md)
+- [M90: a result does not say that GDAL computed its cells](bug-m90-computed-cells.md)
 - [J81: tiles with a coarsely rounded size in metres lose a column or get a seam](bug-j81-rounded-size-in-metres.md)
 - [L31: the wheel counts one page of STAC items under a name without quotes](bug-l31-stac-name-without-quotes.md)
 - [L34: pages of STAC items that need a POST or headers are left out](bug-l34-stac-pages-by-post.md)

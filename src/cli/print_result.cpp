@@ -9,6 +9,7 @@
 #include "census/class_rows.h"
 #include "census/layers.h"
 #include "cli/change_tables.h"
+#include "cli/ranking_table.h"
 #include "cli/result_tables.h"
 #include "metrics/wording.h"
 
@@ -127,11 +128,12 @@ std::string how_cells_were_read(const Json& run) {
   };
   const std::vector<double> values = map.at("nodata");
   return fmt::format(
-      "Cells of {} x {} {}; no-data value {}; {}", side(0), side(1),
+      "Cells of {} x {} {}{}; no-data value {}; {}", side(0), side(1),
       map.at("unit").is_null()
           ? "in an unknown unit"
           : map.at("unit").get<std::string>() +
                 (map.contains("measured_by_row") ? "s on the map, measured on the ground" : "s"),
+      map.contains("computed") ? ", as GDAL computed them" : "",
       values.empty() ? "none" : fmt::format("{}", fmt::join(values, " and ")),
       map.at("mask") ? "with a mask" : "no mask");
 }
@@ -218,6 +220,7 @@ Result<> print_regions(const ResultDocument& result, const std::string& format) 
     return print_to_stdout(transitions_by_region(result, format == "csv"));
   }
   if (format == "table") {
+    if (result.json.contains("baseline")) return print_to_stdout(ranking_table(result, value_text));
     return print_to_stdout(is_of_a_census(result.json) ? as_table_of_regions(result)
                                                        : as_table_of_landscapes(result));
   }

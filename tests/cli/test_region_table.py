@@ -30,6 +30,7 @@ def maps(cli):
     "--points points.gpkg --radii 50m,300m --metrics np,pland",
     "--grid 13 --window 7,9,380,303 --metrics np,ed --reclass 10=1,20=1",
     "--grid 450 --metrics np",
+    "--grid 333m --grid-origin 17,-40 --mmu 0.2ha --metrics np",
 ])
 def test_the_table_has_the_rows_of_the_result(cli, maps, job):
     expected = table_of(cli.census(*maps, *job.split()))

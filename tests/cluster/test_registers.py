@@ -42,6 +42,8 @@ def test_picking_from_pages_gives_what_picking_from_the_file_does(shared):
     picks = [word for name in ("farm 10200", "farm 0", "bow tie", "farm 777", "farm 0") for word in ("--region", name)]
     expected = census(shared, "run", *shared.files, "--regions", shared.farms, *picks, "--invalid", "skip")
     assert census(shared, "query", "a", "b", "--region-set", "farms", *picks, "--invalid", "skip") == expected
+    assert "skipped" not in pick(shared, "farm 3", invalid="skip").json()
+    assert "skipped" in pick(shared, ["farm 3", "road"], invalid="skip").json()  # It is not the remembered answer.
     assert "No region has 'farm x'" in problem(pick(shared, "farm x"), 400)
     assert "Self-intersection" in problem(pick(shared, "bow tie"), 400)
     assert "among: name" in problem(pick(shared, "farm 1", region_field="id"), 400)

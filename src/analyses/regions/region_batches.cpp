@@ -7,10 +7,8 @@
 namespace patchcensus {
 namespace {
 
-Shape squares_of(const Inputs& inputs) {
-  const Rect window = inputs.frame().bounds;
-  const int64_t side = inputs.job.grid.value().cells;
-  return {divide_up(window.cols, side), divide_up(window.rows, side)};
+SquareGrid lines_of(const Inputs& inputs) {
+  return square_grid(inputs.job, inputs.map->info()).value();
 }
 
 // What has no place goes to the first cell.
@@ -69,7 +67,8 @@ std::vector<Rect> pieces_of_grid(const Rect& rect, std::span<const Inputs> layer
   const Rect whole = layers.front().frame().bounds;
   Shape piece{whole.cols, whole.rows};
   for (const Inputs& layer : layers) {
-    const Shape squares = squares_of(layer);
+    const SquareGrid lines = lines_of(layer);
+ const Shape squares{std::ssize(lines.cols) - 1, std::ssize(lines.rows) - 1};
     piece = {std::min(piece.cols, divide_up(whole.cols * squares_along_a_batch, squares.cols)),
              std::min(piece.rows, divide_up(whole.rows * squares_along_a_batch, squares.rows))};
   }
@@ -78,17 +77,12 @@ std::vector<Rect> pieces_of_grid(const Rect& rect, std::span<const Inputs> layer
 
 RegionBatch batch_of_squares(const Rect& piece, const Rect& whole, const Inputs& inputs,
                              bool with_polygons) {
-  const Rect window = inputs.frame().bounds;
-  const int64_t side = inputs.job.grid.value().cells;
-  const Shape all = squares_of(inputs);
-  const auto col = [&](int64_t at) { return (at - whole.col) * all.cols / whole.cols * side; };
-  const auto row = [&](int64_t at) { return (at - whole.row) * all.rows / whole.rows * side; };
-  const Rect part =
-      intersect({window.col + col(piece.col), window.row + row(piece.row),
-                 col(piece.end_col()) - col(piece.col), row(piece.end_row()) - row(piece.row)},
-                window);
+  const SquareGrid lines = lines_of(inputs);
+  const auto col = [&](int64_t at) { return lines.cols[(at - whole.col) * (std::ssize(lines.cols) - 1) / whole.cols]; };
+  const auto row = [&](int64_t at) { return lines.rows[(at - whole.row) * (std::ssize(lines.rows) - 1) / whole.rows]; };
+  const Rect part{col(piece.col), row(piece.row), col(piece.end_col()) - col(piece.col), row(piece.end_row()) - row(piece.row)};
   if (part.empty()) return {};
-  const RegionSet squares = RegionSet::grid(side, window, part);
+  const RegionSet squares = RegionSet::grid(lines.cols, lines.rows, part);
   RegionSet::Contents own{
       .size = squares.regions().size(), .bounds = part, .regions = squares.regions()};
   RegionBatch batch;

@@ -4,6 +4,7 @@
 
 #include "analyses/layer_orders.h"
 #include "census/edit_options.h"
+#include "census/measured_map.h"
 #include "census/region_job.h"
 #include "census/region_rows.h"
 #include "census/table_filters.h"
@@ -199,7 +200,9 @@ Result<Extent> fit_and_measure(Job& job, std::span<const MapInfo> maps,
   TRY_ASSIGN(extent.cost, fit_job(job, maps));
   const Rect bounds = job.frame(maps.front()).bounds;
   extent.cells = polygons ? polygons->covered_cells : bounds.cell_count();
-  extent.regions = job.grid ? count_squares(job, maps.front()) : polygons ? polygons->regions : 0;
+  extent.regions = job.grid ? square_grid(job, as_measured_by(job, maps.front())).value().squares()
+                   : polygons ? polygons->regions
+                              : 0;
   extent.tiles = tiles_asked_for(job, bounds, extent.cells);
   if ((has_region_table(job) ? extent.tiles : tiles_of_work(extent)) <= max_tiles) return extent;
   return fail(Problem::bad_input, "That makes {} tiles, and a job may have {}; use larger ones.",
