@@ -6,8 +6,8 @@
 #include "census/absent_classes.h"
 #include "census/edit_options.h"
 #include "census/measured_map.h"
-#include "edits/plain_sieve.h"
 #include "census/region_rows.h"
+#include "edits/plain_sieve.h"
 #include "raster/vector/plain_edits.h"
 
 namespace patchcensus {

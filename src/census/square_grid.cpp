@@ -66,15 +66,19 @@ Result<SquareGrid> square_grid(const Job& job, const MapInfo& map) {
   const double across = x.square_of(window.end_col() - 1) - x.square_of(window.col) + 1;
   const double down = y.square_of(window.end_row() - 1) - y.square_of(window.row) + 1;
   const double squares = across * down;
-  if (has_region_table(job) && (squares > max_squares_in_a_table || std::max(across, down) > max_regions)) {
+  if (has_region_table(job) &&
+      (squares > max_squares_in_a_table || std::max(across, down) > max_regions)) {
     return fail(Problem::bad_input,
-                "That grid has {:.0f} x {:.0f} squares, and a table may have {}, with {} along a side; make them larger.",
+                "That grid has {:.0f} x {:.0f} squares, and a table may have {}, with {} along a "
+                "side; make them larger.",
                 across, down, max_squares_in_a_table, max_regions);
   }
-  if (squares <= max_regions || has_region_table(job)) return grid_along(x, y, window, map.transform);
+  if (squares <= max_regions || has_region_table(job))
+    return grid_along(x, y, window, map.transform);
   // A window is no remedy, since it would cut the whole patches that mesh_cbc measures.
   return fail(Problem::bad_input,
-              "That grid has {:.0f} squares, and a job may have {} regions; make them larger, write a --region-table, or "
+              "That grid has {:.0f} squares, and a job may have {} regions; make them larger, "
+              "write a --region-table, or "
               "give them as polygons to several jobs, with --regions.",
               squares, max_regions);
 }

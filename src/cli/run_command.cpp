@@ -175,7 +175,8 @@ Result<ResultDocument> count_into_table(const RunOptions& options, const LocalLa
     Job job = asked;
     TRY_ASSIGN(const Maps maps, open_maps(options, {&raster, 1}, job));
     table.maps.push_back(maps.front());
-    TRY_ASSIGN(table.job.layers.emplace_back(), open_inputs(std::move(job), maps, {}, changes_for, options.reference));
+    TRY_ASSIGN(table.job.layers.emplace_back(),
+               open_inputs(std::move(job), maps, {}, changes_for, options.reference));
   }
   Publication publication(options.overwrite);
   TRY_ASSIGN(auto result,

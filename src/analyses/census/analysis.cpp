@@ -7,8 +7,8 @@
 #include "analyses/whole/chosen_rows.h"
 #include "analyses/whole/whole_patches.h"
 #include "census/edit_options.h"
-#include "census/run_reference.h"
 #include "census/region_rows.h"
+#include "census/run_reference.h"
 #include "paint/plain_painter.h"
 
 namespace patchcensus {

@@ -68,7 +68,7 @@ std::vector<Rect> pieces_of_grid(const Rect& rect, std::span<const Inputs> layer
   Shape piece{whole.cols, whole.rows};
   for (const Inputs& layer : layers) {
     const SquareGrid lines = lines_of(layer);
- const Shape squares{std::ssize(lines.cols) - 1, std::ssize(lines.rows) - 1};
+    const Shape squares{std::ssize(lines.cols) - 1, std::ssize(lines.rows) - 1};
     piece = {std::min(piece.cols, divide_up(whole.cols * squares_along_a_batch, squares.cols)),
              std::min(piece.rows, divide_up(whole.rows * squares_along_a_batch, squares.rows))};
   }
@@ -78,9 +78,14 @@ std::vector<Rect> pieces_of_grid(const Rect& rect, std::span<const Inputs> layer
 RegionBatch batch_of_squares(const Rect& piece, const Rect& whole, const Inputs& inputs,
                              bool with_polygons) {
   const SquareGrid lines = lines_of(inputs);
-  const auto col = [&](int64_t at) { return lines.cols[(at - whole.col) * (std::ssize(lines.cols) - 1) / whole.cols]; };
-  const auto row = [&](int64_t at) { return lines.rows[(at - whole.row) * (std::ssize(lines.rows) - 1) / whole.rows]; };
-  const Rect part{col(piece.col), row(piece.row), col(piece.end_col()) - col(piece.col), row(piece.end_row()) - row(piece.row)};
+  const auto col = [&](int64_t at) {
+    return lines.cols[(at - whole.col) * (std::ssize(lines.cols) - 1) / whole.cols];
+  };
+  const auto row = [&](int64_t at) {
+    return lines.rows[(at - whole.row) * (std::ssize(lines.rows) - 1) / whole.rows];
+  };
+  const Rect part{col(piece.col), row(piece.row), col(piece.end_col()) - col(piece.col),
+                  row(piece.end_row()) - row(piece.row)};
   if (part.empty()) return {};
   const RegionSet squares = RegionSet::grid(lines.cols, lines.rows, part);
   RegionSet::Contents own{

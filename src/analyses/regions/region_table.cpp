@@ -190,7 +190,8 @@ class TablePass final : public Pass<TileAnswer<Counts>> {
     uint64_t valid = 0;
     for (const char* status : {"ok", "partly_off", "empty"})
       valid += counts.at(status).get<uint64_t>();
-    if (inputs.job.grid) return valid == square_grid(inputs.job, inputs.map->info()).value().squares();
+    if (inputs.job.grid)
+      return valid == square_grid(inputs.job, inputs.map->info()).value().squares();
     return valid == (job_.pages.region_count() - counts.at("invalid").get<uint64_t>()) *
                         std::max<size_t>(inputs.job.radii.size(), 1);
   }
