@@ -43,9 +43,11 @@ Result<> check_region_table(const Job& job) {
     return fail(Problem::bad_input,
                 "A job with a table of regions has no other output; make a job for each.");
   }
-  if (job.crosses_borders()) {
+  // Each batch of regions would repeat a pass over the whole map.
+  if (job.crosses_borders() || job.request.value("mmu_fill", Json()) == "neighbour") {
     return fail(Problem::bad_input,
-                "A table of regions cannot have mesh_cbc; ask for that without the table.");
+                "A table of regions cannot have mesh_cbc or --mmu-fill neighbour; ask for those "
+                "without the table.");
   }
   return {};
 }

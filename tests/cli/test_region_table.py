@@ -61,6 +61,7 @@ def test_a_table_takes_more_squares_than_a_result(cli):
 
 
 @pytest.mark.parametrize(("more", "words"), [("", "needs --regions"), ("--grid 9 --patches p.csv", "no other output"),
+                                             ("--grid 9 --mmu 1ha --mmu-fill neighbour", "--mmu-fill"),
                                              ("--grid 9 --metrics mesh_cbc", "mesh_cbc"), ("--grid 9 --regions-out r.gpkg", "leave one out")])
 def test_what_a_table_cannot_have_is_refused(cli, more, words):
     assert words in cli.refusal("run", Sheet("EPSG:5070", (0, 0, 2400, 1600)).save("map.tif"), "--region-table", "t.parquet", *more.split())

@@ -99,7 +99,7 @@ def test_a_warm_pick_needs_no_store_and_a_lost_page_is_reported(new_cluster):
 
 
 def test_pages_outlast_their_purged_set_until_its_job_has_ended(new_cluster):
-    cluster = fill(new_cluster("--control-nodes", 1, workers=1))
+    cluster = fill(new_cluster("--control-nodes", 1, "--set", "collect_every_seconds=0", workers=1))
     stop_workers(cluster)
     job = cluster.submit({"raster": "a", "regions": "farms", "invalid": "skip", "region_table": True})
     cluster.run("regions", "delete", "farms")
