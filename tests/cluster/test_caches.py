@@ -14,12 +14,12 @@ SIZE, PACKS = (12288, 8192), 6
 KINDS = [{}, {"window": [100, 200, 11000, 7000]}, {"grid": 1000}, {"edge_depth": 10}, {"labels": True}]
 
 
-def cluster_on_s3(new_cluster, s3_server, workers, cache_bytes=1 << 30, pools=0):
+def cluster_on_s3(new_cluster, s3_server, workers, cache_bytes=1 << 30, pools=0, more=()):
     store = s3_server.store_settings(uuid.uuid4().hex)
     return new_cluster("--store", store["location"], "--s3-endpoint", store["endpoint"],
                        "--s3-access-key", store["access_key"],
                        "--s3-secret-key", store["secret_key"], "--set", f"cache_bytes={cache_bytes}",
-                       "--set", f"pools={pools}", workers=workers)
+                       "--set", f"pools={pools}", *more, workers=workers)
 
 
 @pytest.fixture
@@ -157,14 +157,14 @@ def test_a_job_needs_no_cache_and_brings_lost_ones_back(cluster):
 
 
 def test_many_years_are_all_indexed_and_each_place_has_one_home(new_cluster, s3_server):
-    cluster = cluster_on_s3(new_cluster, s3_server, workers=2, pools=2)
+    cluster = cluster_on_s3(new_cluster, s3_server, workers=2, pools=2, more=["--set", "worker_cores=1"])
     years = [f"land_{year}" for year in range(20)]
-    for job in [cluster.submit_synth(name, size=(16384, 30), seed=seed) for seed, name in enumerate(years)]:
+    for job in [cluster.submit_synth(name, size=(16384, 400), seed=seed) for seed, name in enumerate(years)]:
         assert cluster.wait(job)["state"] == "done"
     eventually(lambda: [each["warm"] for each in cluster.request("GET", "/v1/maps").json()["maps"]] == [1] * 20)
     for worker in cluster.names("worker"):
         packs = Counter(name.split("+")[-1].split("-")[0] for name in indexes_of(cluster, worker))
-        assert list(packs.values()) == [20, 20]
+        assert list(packs.values()) == [20, 20], packs
 
 
 @pytest.mark.parametrize("fault", ["lost", "damaged", "too small"])
@@ -188,7 +188,7 @@ def test_a_query_on_several_years_is_the_same_whatever_befalls_the_cache(new_clu
         window = [dice.randrange(700), dice.randrange(700), 300, 300]
         answer = cluster.request("POST", "/v1/query", json={"raster": years, "window": window})
         assert answer.status_code == 200, answer.text
-        truths = [cluster.run("verify", file, "--window", ",".join(map(str, window)), "--json") for file in files]
+        truths = [cluster.run("verify", file, "--window", ",".join(map(str, window)), "--format", "json") for file in files]
         assert [layer["digest"] for layer in answer.json()["layers"]] == [json.loads(each.stdout)["digest"] for each in truths]
 
 

@@ -170,7 +170,8 @@ Result<Needs> files_of_upload(Store& store, const For& upload, const JobRecord& 
 void add_inputs(const JobRecord& job, Needs& needs) {
   const std::string name = fmt::format("the input of the job {}", job.id);
   for (const BoundMap& bound : job.maps) needs.push_back(map(purpose(name, bound.folder)));
-  for (const BoundMap& bound : job.masks) needs.push_back(map(purpose(name, bound.folder)));
+  for (const BoundMap& bound : job.further_inputs)
+    needs.push_back(map(purpose(name, bound.folder)));
   if (const std::string& key = job.regions_key; !key.empty()) {
     const auto read = [key](Store& store) { return fetch_directory(store, key); };
     needs.push_back(job.outputs.contains(region_table_output)
