@@ -7,6 +7,7 @@
 #include "analyses/whole/chosen_rows.h"
 #include "analyses/whole/whole_patches.h"
 #include "census/edit_options.h"
+#include "census/region_rows.h"
 #include "census/run_reference.h"
 #include "paint/plain_painter.h"
 
@@ -28,6 +29,7 @@ OutputForms outputs(const Inputs& inputs) {
   return {{patches_output, schema_of_table(inputs, patches_output)},
           {polygons_output, schema_of_table(inputs, polygons_output)},
           {links_output, link_schema(job.table_form(map))},
+          {region_table_output, region_table_schema(job)},
           {labels_output, label_layout(job, map, inputs.block_side())}};
 }
 
