@@ -19,12 +19,6 @@ std::string text_of(const std::optional<LogPosition>& mark) {
   return mark ? fmt::format("{}.{}", mark->term, mark->index) : "x";
 }
 
-std::string name_of(const Marks& marks) {
-  std::string name = "held";
-  for (const auto& mark : marks) name += '_' + text_of(mark);
-  return name;
-}
-
 // Nothing if name_of did not make `name`. A cluster may be restored with another number of nodes.
 // The marks of the one then say nothing about a node of the other, except which ledger is newer.
 std::optional<Marks> marks_in(const std::string& name, size_t nodes) {
@@ -88,15 +82,27 @@ Witness::Witness(std::shared_ptr<Store> store, const std::string& cluster_id, si
       claims_(nodes) {}
 
 Result<> Witness::refresh() {
+  TRY(read_marks());
+  return {};
+}
+
+Result<bool> Witness::lists(const std::string& name) {
+  TRY_ASSIGN(const Marks listed, read_marks());
+  const auto wanted = marks_in(name, listed.size());
+  return wanted && higher(listed, *wanted) == listed;
+}
+
+Result<Marks> Witness::read_marks() {
   std::unique_lock lock(mutex_);
   const uint64_t listing = ++listings_begun_;
   lock.unlock();
   TRY_ASSIGN(const auto objects, store_->list(folder_));
   lock.lock();
   std::vector<std::string> names;
+  Marks listed(marks_.size());
   for (const ObjectInfo& object : objects) {
     names.push_back(object.key.substr(folder_.size()));
-    if (const auto marks = marks_in(names.back(), marks_.size())) marks_ = higher(marks_, *marks);
+    if (const auto marks = marks_in(names.back(), marks_.size())) listed = higher(listed, *marks);
     note_claim_in(names.back(), claims_);
     highest_skip_ = std::max(highest_skip_, skip_in(names.back()));
   }
@@ -104,8 +110,9 @@ Result<> Witness::refresh() {
     listing_of_names_ = listing;
     names_ = std::move(names);
   }
+  marks_ = higher(marks_, listed);
   refreshed_ = true;
-  return {};
+  return listed;
 }
 
 Marks Witness::marks() const {
@@ -269,9 +276,12 @@ Marks Witness::markable(Marks positions) const {
 
 Result<> Witness::tidy(Duration budget) {
   TRY(refresh());
+  std::unique_lock lock(mutex_);
+  std::erase_if(to_remove_, [&](const std::string& name) { return !contains(names_, name); });
+  lock.unlock();
   TRY(remove_outdated(budget));
   std::ignore = note_release();
-  const std::lock_guard lock(mutex_);
+  lock.lock();
   to_remove_ = outdated_names();
   return {};
 }
@@ -328,6 +338,12 @@ std::vector<std::string> Witness::outdated_names() const {
     return false;
   });
   return outdated;
+}
+
+std::string name_of(const Marks& marks) {
+  std::string name = "held";
+  for (const auto& mark : marks) name += '_' + text_of(mark);
+  return name;
 }
 
 LogPosition highest(const Marks& marks) {

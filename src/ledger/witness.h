@@ -45,6 +45,9 @@ class Witness {
 
   [[nodiscard]] Result<> refresh();
 
+  // Refreshes, and says whether that very listing had marks as high as those of the name.
+  [[nodiscard]] Result<bool> lists(const std::string& name);
+
   [[nodiscard]] bool has_been_read() const { return !marks().empty(); }
 
   // The highest that we have read or recorded. Empty until a refresh has succeeded.
@@ -106,6 +109,7 @@ class Witness {
   [[nodiscard]] Result<> tidy(Duration budget = std::chrono::hours(1));
 
  private:
+  Result<Marks> read_marks();
   Result<> put(const std::string& name);
   Result<> remove_outdated(Duration budget);
   [[nodiscard]] std::string aside_name(size_t node) const;
@@ -131,5 +135,6 @@ class Witness {
 };
 
 [[nodiscard]] LogPosition highest(const Marks& marks);
+[[nodiscard]] std::string name_of(const Marks& marks);
 
 }  // namespace patchcensus

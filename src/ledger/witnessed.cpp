@@ -49,14 +49,20 @@ Revision Witnessed::marked_revision(uint64_t generation) const {
   return generation == generation_ ? reached_by(majority(), &Progress::confirmed) : absent;
 }
 
-// Each answer that was given had been seen on a majority. A store that is only slow is waited for.
-Result<> Witnessed::wait_until_marked() {
-  std::unique_lock lock(mutex_);
+// Each answer that was given had been seen on a majority.
+Revision Witnessed::begin_marking() {
+  const std::lock_guard lock(mutex_);
   const Revision revision = reached_by(majority(), &Progress::seen);
-  const auto is_marked = [&] { return reached_by(majority(), &Progress::confirmed) >= revision; };
   to_see_ = std::max(to_see_, revision);
   to_mark_ = std::max(to_mark_, revision);
   changed_.notify_all();
+  return revision;
+}
+
+// A store that is only slow is waited for.
+Result<> Witnessed::wait_until_marked(Revision revision) {
+  std::unique_lock lock(mutex_);
+  const auto is_marked = [&] { return reached_by(majority(), &Progress::confirmed) >= revision; };
   const uint64_t generation = generation_;
   while (!changed_.wait_for(lock, wait_for_members, is_marked)) {
     if (!store_trouble_.empty()) return fail(Error{Problem::unavailable, store_trouble_});
@@ -68,8 +74,30 @@ Result<> Witnessed::wait_until_marked() {
   return {};
 }
 
+std::string Witnessed::written_marks() const {
+  const std::lock_guard lock(mutex_);
+  Marks marks;
+  for (const Progress& progress : progress_) marks.push_back(progress.mark);
+  return name_of(marks);
+}
+
+// A listing that takes long can miss both an object and its successor.
+Result<> Witnessed::check_marks(uint64_t generation, const std::string& marks) {
+  for (int tries = 0; tries < 2; ++tries) {
+    TRY_ASSIGN(const bool are_listed, witness_.lists(marks));
+    TRY(check_last_seen_owner(generation));
+    if (are_listed) return {};
+  }
+  return fail(Problem::unavailable,
+              "The store lacks the ledger's latest marks; check that it is not an old copy.");
+}
+
 Result<> Witnessed::check_ownership(uint64_t generation) {
   TRY(witness_.refresh());
+  return check_last_seen_owner(generation);
+}
+
+Result<> Witnessed::check_last_seen_owner(uint64_t generation) const {
   if (witness_.generation() == generation) return check_nobody_goes_alone();
   if (witness_.generation() < generation) {
     return fail(Problem::unavailable,
@@ -222,7 +250,9 @@ void Witnessed::keep_marking() {
     store_trouble_ = recorded ? "" : recorded.error().message;
     const Revision marked_before = reached_by(majority(), &Progress::marked);
     for (size_t node = 0; recorded && node < marks.size(); ++node) {
-      if ((*recorded)[node]) progress_[node].marked = sighted[node].seen;
+      if (!(*recorded)[node]) continue;
+      progress_[node].marked = sighted[node].seen;
+      progress_[node].mark = (*recorded)[node];
     }
     if (recorded) changed_.notify_all();
     const bool is_stuck =

@@ -34,7 +34,10 @@ class Witnessed final : public OwningLedger {
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
   [[nodiscard]] uint64_t generation() const override { return generation_; }
   [[nodiscard]] Revision marked_revision(uint64_t generation) const override;
-  [[nodiscard]] Result<> wait_until_marked() override;
+  [[nodiscard]] Revision begin_marking() override;
+  [[nodiscard]] Result<> wait_until_marked(Revision revision) override;
+  [[nodiscard]] std::string written_marks() const override;
+  [[nodiscard]] Result<> check_marks(uint64_t generation, const std::string& marks) override;
   [[nodiscard]] Result<> check_ownership(uint64_t generation) override;
   [[nodiscard]] uint64_t own_claim() const override { return witness_.own_claim(); }
   [[nodiscard]] bool is_superseded(size_t node, uint64_t claim) const override {
@@ -50,6 +53,7 @@ class Witnessed final : public OwningLedger {
     std::optional<LogPosition> position;  // On its disk, and no earlier than `seen`.
     Revision seen = absent;
     Revision marked = absent;
+    std::optional<LogPosition> mark;  // That was written for it.
 
     // Seen again after it was marked. Without this, the member might have restarted on an old
     // disk while the mark was on its way, and found nothing against it.
@@ -60,6 +64,7 @@ class Witnessed final : public OwningLedger {
   [[nodiscard]] Revision reached_by(size_t members, Revision Progress::* stage) const;
   [[nodiscard]] size_t majority() const { return members_.size() / 2 + 1; }
 
+  [[nodiscard]] Result<> check_last_seen_owner(uint64_t generation) const;
   [[nodiscard]] Result<> check_nobody_goes_alone() const;
 
   void follow(size_t node);

@@ -26,7 +26,14 @@ class ControlServers final : public OwningLedger {
   [[nodiscard]] Revision marked_revision(uint64_t generation) const override {
     return witnessed_.marked_revision(generation);
   }
-  [[nodiscard]] Result<> wait_until_marked() override { return witnessed_.wait_until_marked(); }
+  [[nodiscard]] Revision begin_marking() override { return witnessed_.begin_marking(); }
+  [[nodiscard]] Result<> wait_until_marked(Revision revision) override {
+    return witnessed_.wait_until_marked(revision);
+  }
+  [[nodiscard]] std::string written_marks() const override { return witnessed_.written_marks(); }
+  [[nodiscard]] Result<> check_marks(uint64_t generation, const std::string& marks) override {
+    return witnessed_.check_marks(generation, marks);
+  }
   [[nodiscard]] Result<> check_ownership(uint64_t generation) override {
     return witnessed_.check_ownership(generation);
   }

@@ -277,7 +277,9 @@ void Judge::on_told(const JobRecord& told, uint64_t asked) {
   }
   world_.require(is_same_end(told, job.record), "a job ends once",
                  "the end that was told of job {} is not the ledger's", told.id);
-  world_.require(told.passed_deadline || job.ended_at <= marked_, "no state moves back",
+  const auto marks = objects_.contents.lower_bound(marks_key(job.ended_at));
+  const bool is_marked = marks != objects_.contents.end() && marks->first.starts_with(marks_folder);
+  world_.require(told.passed_deadline || is_marked, "no state moves back",
                  "old disks could still undo the end that was told of job {}", told.id);
 }
 

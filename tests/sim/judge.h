@@ -32,7 +32,6 @@ class Judge {
 
   // What the system does.
   void on_commit(const Transaction& transaction);
-  void on_marked(Revision revision) { marked_ = std::max(marked_, revision); }
   void on_put_refused(const std::string& key);
   void on_remove(const std::string& key);
   void on_acknowledged(const Request& request, const std::string& job_id);
@@ -96,7 +95,6 @@ class Judge {
   std::set<std::string> gone_from_trash_;
   uint64_t ends_ = 0;
   uint64_t commits_ = 0;
-  Revision marked_ = absent;
   uint64_t last_named_ = 0;  // The commit that last gave the map its name.
   uint64_t named_by_ = 0;  // The commit that accepted the request which last gave the map its name.
   std::set<std::string> receipts_;

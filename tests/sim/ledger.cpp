@@ -85,13 +85,21 @@ Result<Answer> LedgerLink::transact(const Transaction& transaction) {
   return answer;
 }
 
-Result<> LedgerLink::wait_until_marked() {
-  const Revision revision = answered_;
-  if (revision == marked_) return {};
-  TRY(store_.put("ledger/marks", ""));
-  marked_ = std::max(marked_, revision);
-  ledger_.on_marked(revision);
+Result<> LedgerLink::wait_until_marked(Revision revision) {
+  if (revision <= marked_ && !may_lack_marks_) return {};
+  revision = std::max(revision, marked_);
+  TRY(store_.put(marks_key(revision), ""));
+  marked_ = revision;
+  may_lack_marks_ = false;
   return {};
+}
+
+Result<> LedgerLink::check_marks(uint64_t generation, const std::string& marks) {
+  if (marks == marks_key(absent)) return check_ownership(generation);
+  const auto found = store_.get(marks);
+  may_lack_marks_ |= !found;
+  if (!found) return fail(Error{Problem::unavailable, found.error().message});
+  return check_ownership(generation);
 }
 
 Result<> LedgerLink::check_ownership(uint64_t /*generation*/) {

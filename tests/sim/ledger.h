@@ -12,7 +12,6 @@ class Ledger final : public KeyValue {
   Result<Answer> transact(const Transaction& transaction) override;
 
   std::function<void(const Transaction&)> on_commit;
-  std::function<void(Revision)> on_marked;
 
  private:
   void write(const Transaction& transaction);
@@ -33,6 +32,12 @@ struct LedgerDamage {
   void apply_to(Answer& answer) const;
 };
 
+inline const std::string marks_folder = "ledger/marks/";
+
+[[nodiscard]] inline std::string marks_key(Revision revision) {
+  return fmt::format("{}{:010}", marks_folder, revision);
+}
+
 // Stands for the marks of a newer ledger that has taken over the store.
 inline const std::string successors_folder = "ledger/successor/";
 
@@ -47,7 +52,10 @@ class LedgerLink final : public OwningLedger {
   // This ledger has no disks that could go back. Its marks are there for the judge.
   [[nodiscard]] uint64_t generation() const override { return 0; }
   [[nodiscard]] Revision marked_revision(uint64_t /*generation*/) const override { return marked_; }
-  Result<> wait_until_marked() override;
+  [[nodiscard]] Revision begin_marking() override { return answered_; }
+  Result<> wait_until_marked(Revision revision) override;
+  [[nodiscard]] std::string written_marks() const override { return marks_key(marked_); }
+  Result<> check_marks(uint64_t generation, const std::string& marks) override;
   Result<> check_ownership(uint64_t generation) override;
   [[nodiscard]] uint64_t own_claim() const override { return 0; }
   [[nodiscard]] bool is_superseded(size_t /*node*/, uint64_t /*claim*/) const override {
@@ -63,6 +71,7 @@ class LedgerLink final : public OwningLedger {
   Process& process_;
   Revision answered_ = absent;
   Revision marked_ = absent;
+  bool may_lack_marks_ = true;
 };
 
 }  // namespace patchcensus::sim

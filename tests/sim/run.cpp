@@ -20,7 +20,6 @@ class Run {
  public:
   explicit Run(uint64_t seed) : world_(seed), scenario_(draw_scenario(seed, world_.dice)) {
     fleet_.ledger.on_commit = std::bind_front(&Judge::on_commit, &judge_);
-    fleet_.ledger.on_marked = std::bind_front(&Judge::on_marked, &judge_);
     fleet_.objects.on_remove = std::bind_front(&Judge::on_remove, &judge_);
     fleet_.before_worker_puts = std::bind_front(&Judge::before_worker_puts, &judge_);
     fleet_.before_driver_puts = std::bind_front(&Judge::before_driver_puts, &judge_);

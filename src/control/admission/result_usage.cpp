@@ -9,12 +9,6 @@ namespace {
 
 constexpr Duration pause_between_folders = std::chrono::milliseconds(5);
 
-// Any other result is too small to be worth a request to the store at once.
-bool may_be_large(const JobRecord& record) {
-  const Json request = Json::parse(record.request, nullptr, false);
-  return !record.outputs.empty() || request.contains("region_field") || request.contains("grid");
-}
-
 struct Charge {
   std::string user;
   std::string folder;  // Empty if nothing is charged.
@@ -51,6 +45,12 @@ Result<Charge> charge_for(const Entry& entry) {
 
 }  // namespace
 
+bool may_have_parts(const JobRecord& job) {
+  const Json request = Json::parse(job.request, nullptr, false);
+  return !job.outputs.empty() || request.contains("region_field") || request.contains("grid") ||
+         !job.regions_key.empty();
+}
+
 void ResultUsage::on_inventory(const Inventory& inventory) {
   std::set<std::string> present;
   inventoried_.clear();
@@ -80,7 +80,8 @@ void ResultUsage::on_commit(const Transaction& transaction) {
     if (!job) continue;
     if (job->record.is_purged()) {
       record(job->record.id, {job->record.user, 0});
-    } else if (job->record.state == JobState::done && may_be_large(job->record)) {
+    } else if (job->record.state == JobState::done && may_have_parts(job->record)) {
+      // Any other result is too small to be worth a request to the store at once.
       just_ended_.push_back({results_area, job->record.id});
     } else if (job->record.state == JobState::failed && job->record.kind == JobKind::import) {
       pending_imports_.insert(job->record.id);  // No poll may have seen it.

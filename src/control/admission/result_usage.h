@@ -21,6 +21,9 @@
 
 namespace patchcensus {
 
+// Whether its result may be more than the head, which its control node writes.
+[[nodiscard]] bool may_have_parts(const JobRecord& job);
+
 class ResultUsage {
  public:
   ResultUsage(Loop& loop, KeyValue& ledger, Store& store)

@@ -10,6 +10,18 @@ namespace {
 
 constexpr Duration publish_every = std::chrono::seconds(1);
 
+// The node that has made a change marks it anyway, and will say so.
+constexpr Duration leave_to_others_for = 2 * publish_every;
+
+// Whether a write between these revisions may have to be shown. The nodes' routine ones never do,
+// and each of those has a revision to itself.
+bool has_news(const LiveRecords& live, Revision from, Revision to) {
+  const auto count = [&](Revision revision) { return from < revision && revision <= to ? 1 : 0; };
+  Revision routine = count(live.clock.revision) + count(live.marked.revision);
+  for (const auto& [node, heartbeat] : live.heartbeats) routine += count(heartbeat.revision);
+  return to - from != routine;
+}
+
 }  // namespace
 
 // The ledger's record goes back together with the ledger, so it holds in any generation.
@@ -29,10 +41,10 @@ void MarkedChanges::wait_for(Revision revision, Reply<> reply) {
 
 void MarkedChanges::mark() {
   if (std::exchange(is_marking_, true)) return;
-  context_.proof().mark([this, last_ticket = tickets_](const Result<>& outcome) {
+  context_.proof().prove([this, last_ticket = tickets_](const Result<std::string>& outcome) {
     is_marking_ = false;
     trouble_ = outcome ? "" : outcome.error().message;
-    if (outcome) given_up_ = absent;
+    if (outcome || marked() >= given_up_) given_up_ = absent;
     answer_covered();
     if (waiters_.upper_bound(last_ticket) != waiters_.end()) mark();
   });
@@ -73,14 +85,16 @@ void MarkedChanges::publish() {
   const Stored<MarkedRecord>& published = context_.live().marked;
   const Instant now = context_.loop.now();
   if (std::exchange(published_at_, published.revision) != published.revision) published_seen_ = now;
-  if (now - published_seen_ < publish_every) return;
-
-  // The record need not cover its own write.
   const Revision polled = context_.ledger.polled_revision();
-  if (published.record.revision >= (polled == published.revision ? polled - 1 : polled)) return;
+  if (published.record.revision >= last_news_) all_was_published_ = now;
+  if (has_news(context_.live(), std::exchange(polled_, polled), polled)) last_news_ = polled;
+  if (published.record.revision >= last_news_ || now - published_seen_ < publish_every) return;
+
   const MarkedRecord newer{std::min(marked(), polled)};
-  if (newer.revision < polled) mark();
-  if (newer.revision <= published.record.revision) return;
+  if (newer.revision <= published.record.revision) {
+    if (now - std::max(all_was_published_, published_seen_) >= leave_to_others_for) mark();
+    return;
+  }
   published_seen_ = now;
   context_.ledger.transact({.conditions = {{keys::marked, published.revision}},
                             .puts = {{keys::marked, encode_record(newer)}}},

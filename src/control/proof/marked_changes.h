@@ -46,6 +46,9 @@ class MarkedChanges {
 
   Revision published_at_ = absent;  // The revision of the ledger's record.
   Instant published_seen_;
+  Revision polled_ = absent;
+  Revision last_news_ = absent;  // No later change need be published.
+  Instant all_was_published_;
 };
 
 }  // namespace patchcensus

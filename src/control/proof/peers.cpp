@@ -5,7 +5,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag question_tag = "PCask002";
+constexpr FormatTag question_tag = "PCask003";
 constexpr FormatTag answer_tag = "PCsaw003";
 
 // A question can pass the one before it on another lane. Ids start at random in each process, so
@@ -38,10 +38,19 @@ Result<StoreAnswer> answer_to(ClusterStore& store, const StoreQuestion& question
 
 }  // namespace
 
-Peers::Peers(Loop& loop, Engine& engine, ClusterStore& store, PeerSettings settings, Hooks hooks)
+Result<> check_claim(const OwningLedger& ledger, uint32_t node, uint64_t claim) {
+  if (!ledger.is_superseded(node, claim)) return {};
+  return fail(Problem::unavailable,
+              "Control node {} has been started again; if it runs on two machines, stop one.",
+              node);
+}
+
+Peers::Peers(Loop& loop, Engine& engine, ClusterStore& store, OwningLedger& ledger,
+             PeerSettings settings, Hooks hooks)
     : looks_(loop),
       engine_(engine),
       store_(store),
+      ledger_(ledger),
       settings_(std::move(settings)),
       hooks_(std::move(hooks)) {}
 
@@ -50,6 +59,9 @@ void Peers::ask(const StoreQuestion& question) {
   out.text(question.stamp ? question.stamp->key() : "");
   out.number(question.stamps_so_far);
   out.number(question.wants_place ? 1 : 0);
+  out.text(question.marks);
+  out.number(question.generation);
+  out.number(question.claim);
   send_on_all_lanes(seal(question_tag, out.take()));
 }
 
@@ -62,8 +74,13 @@ bool Peers::take(Lane lane, std::string_view message) {
   in.require(sender != settings_.node);
   const uint64_t id = in.number();
   if (is_question) {
-    const StoreQuestion question{id, Stamp::from_key(std::string(in.text())), in.number(),
-                                 in.number() == 1};
+    const StoreQuestion question{id,
+                                 Stamp::from_key(std::string(in.text())),
+                                 in.number(),
+                                 in.number() == 1,
+                                 std::string(in.text()),
+                                 in.number(),
+                                 in.number()};
     if (in.finished()) on_question(lane, sender, question);
   } else {
     const uint64_t asker = in.number();
@@ -85,16 +102,39 @@ void Peers::on_question(Lane lane, uint32_t asker, const StoreQuestion& question
 void Peers::look(uint32_t asker) {
   const StoreQuestion question = asked_.at(asker).question;
   asked_.at(asker).is_looking = true;
+  const auto looks = std::make_shared<Looks>();
   looks_.offload_or_give_up([&store = store_, question] { return answer_to(store, question); },
-                            [this, asker, question](const Result<StoreAnswer>& answer) {
-                              Asked& asked = asked_.at(asker);
-                              asked.is_looking = false;
-                              if (asked.question.id != question.id) return look(asker);
-                              if (!answer) return;
-                              asked.answer = *answer;
-                              send_on_all_lanes(answer_for(asker));
-                              if (!answer->agrees && question.stamp) hooks_.on_missing_stamp();
+                            [=, this](const Result<StoreAnswer>& answer) {
+                              looks->at_stamp = answer;
+                              on_looks(asker, question, *looks);
                             });
+  if (question.marks.empty()) {
+    looks->at_marks.emplace();
+    return;
+  }
+  looks_.offload_or_give_up([=, this] { return check_marks(asker, question); },
+                            [=, this](const Result<>& checked) {
+                              looks->at_marks = checked;
+                              on_looks(asker, question, *looks);
+                            });
+}
+
+Result<> Peers::check_marks(uint32_t asker, const StoreQuestion& question) const {
+  TRY(ledger_.check_marks(question.generation, question.marks));
+  TRY(check_claim(ledger_, asker, question.claim));
+  return check_claim(ledger_, settings_.node, ledger_.own_claim());
+}
+
+void Peers::on_looks(uint32_t asker, const StoreQuestion& question, const Looks& looks) {
+  if (!looks.at_stamp || !looks.at_marks) return;
+  Asked& asked = asked_.at(asker);
+  asked.is_looking = false;
+  if (asked.question.id != question.id) return look(asker);
+  const Result<StoreAnswer>& answer = *looks.at_stamp;
+  if (!answer || (answer->agrees && !*looks.at_marks)) return;
+  asked.answer = *answer;
+  send_on_all_lanes(answer_for(asker));
+  if (!answer->agrees && question.stamp) hooks_.on_missing_stamp();
 }
 
 std::string Peers::answer_for(uint32_t asker) const {
@@ -102,7 +142,7 @@ std::string Peers::answer_for(uint32_t asker) const {
   Writer out = message_from(settings_, asked.question.id);
   out.number(asker);
   out.number(asked.answer->agrees ? 1 : 0);
-  out.number(hooks_.own_claim());
+  out.number(ledger_.own_claim());
   out.text(asked.answer->place);
   return seal(answer_tag, out.take());
 }

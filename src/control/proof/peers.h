@@ -10,6 +10,7 @@
 #include "base/hang_watch.h"
 #include "control/reply.h"
 #include "engine/engine.h"
+#include "ledger/owning_ledger.h"
 #include "store/cluster_store.h"
 
 namespace patchcensus {
@@ -27,6 +28,12 @@ struct StoreQuestion {
   std::optional<Stamp> stamp;
   uint64_t stamps_so_far = 0;
   bool wants_place = false;
+
+  // Unless `marks` is empty: "And are these there, with nobody who has taken the store from my
+  // ledger, or my node from me?"
+  std::string marks;
+  uint64_t generation = 0;
+  uint64_t claim = 0;
 };
 
 struct StoreAnswer {
@@ -35,16 +42,20 @@ struct StoreAnswer {
   std::string place;   // Where it found the stamp, if that was wanted. See store_place.h.
 };
 
-// Used from the loop's thread. A node whose store does not answer says nothing.
+// Fails if a later process has claimed that node.
+[[nodiscard]] Result<> check_claim(const OwningLedger& ledger, uint32_t node, uint64_t claim);
+
+// Used from the loop's thread. A node says nothing if its store does not answer, or has the stamp
+// but does not bear out the marks.
 class Peers {
  public:
   struct Hooks {
     std::function<void(uint32_t node, uint64_t id, const StoreAnswer& answer)> on_answer;
-    std::function<uint64_t()> own_claim;
     std::function<void()> on_missing_stamp;  // Then either the asker or this node has a copy.
   };
 
-  Peers(Loop& loop, Engine& engine, ClusterStore& store, PeerSettings settings, Hooks hooks);
+  Peers(Loop& loop, Engine& engine, ClusterStore& store, OwningLedger& ledger,
+        PeerSettings settings, Hooks hooks);
 
   // It may be lost, so ask again until the answers have come.
   void ask(const StoreQuestion& question);
@@ -60,14 +71,23 @@ class Peers {
     bool is_looking = false;
   };
 
+  // Two looks, side by side.
+  struct Looks {
+    std::optional<Result<StoreAnswer>> at_stamp;
+    std::optional<Result<>> at_marks;
+  };
+
   void on_question(Lane lane, uint32_t asker, const StoreQuestion& question);
   void look(uint32_t asker);
+  [[nodiscard]] Result<> check_marks(uint32_t asker, const StoreQuestion& question) const;
+  void on_looks(uint32_t asker, const StoreQuestion& question, const Looks& looks);
   [[nodiscard]] std::string answer_for(uint32_t asker) const;
   void send_on_all_lanes(const std::string& message);
 
   HangWatch looks_;
   Engine& engine_;
   ClusterStore& store_;
+  OwningLedger& ledger_;
   const PeerSettings settings_;
   const Hooks hooks_;
   std::map<uint32_t, Asked> asked_;

@@ -8,6 +8,10 @@ namespace {
 class NoProofNeeded final : public Proof {
  public:
   void prove(Reply<std::string> reply) override { reply(std::string()); }
+  void prove_written(std::function<void()> on_stamped, Reply<std::string> reply) override {
+    on_stamped();
+    reply(std::string());
+  }
   [[nodiscard]] bool is_current() const override { return true; }
   [[nodiscard]] Duration usual_time() const override { return {}; }
   [[nodiscard]] std::string doubt() const override { return ""; }
@@ -16,7 +20,6 @@ class NoProofNeeded final : public Proof {
   [[nodiscard]] Revision marked_revision(uint64_t /*generation*/) const override {
     return std::numeric_limits<Revision>::max();
   }
-  void mark(Reply<> reply) override { reply({}); }
   [[nodiscard]] Result<> check_ownership(uint64_t /*generation*/) override { return {}; }
 };
 

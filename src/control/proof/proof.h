@@ -25,6 +25,13 @@ class Proof {
   // Every error is Problem::unavailable. A silent store can hold the reply up for long.
   virtual void prove(Reply<std::string> reply) = 0;
 
+  // Only the first of those, which is enough to name what was written in the ledger. That must also
+  // be seen to be there, once `on_stamped` has been called, as it always is before a success.
+  virtual void prove_written(std::function<void()> on_stamped, Reply<std::string> reply) = 0;
+
+  // The value of the last proof, or an empty string.
+  [[nodiscard]] virtual std::string newest_stamp() const { return ""; }
+
   // Whether the last try at a proof succeeded, and the present one is not overdue.
   [[nodiscard]] virtual bool is_current() const = 0;
 
@@ -46,12 +53,9 @@ class Proof {
   [[nodiscard]] virtual uint64_t generation() const = 0;
 
   // The store's marks cover every change up to this one, in the ledger of that generation. And
-  // after they were written, a look at the store showed that the ledger still owned it.
+  // after they were written, a look at the store showed that the ledger still owned it. Each try at
+  // a proof raises it, even on a store that is only full.
   [[nodiscard]] virtual Revision marked_revision(uint64_t generation) const = 0;
-
-  // Replies once that covers every answer that the ledger has given this node. It takes a round
-  // of a proof, but succeeds on a store that is only full.
-  virtual void mark(Reply<> reply) = 0;
 
   // Reads from the store that the ledger of that generation still owns it. It blocks, and may be
   // called from any thread.

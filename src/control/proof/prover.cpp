@@ -7,6 +7,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// So that a job's start and its acknowledgement share a round.
+constexpr Duration gathering = 300us;
+
 constexpr Duration ask_again_after = 100ms;
 constexpr Duration overdue_after = 5s;
 
@@ -28,9 +31,8 @@ Prover::Prover(Parts parts, const PeerSettings& settings)
     : parts_(std::move(parts)),
       node_(settings.node),
       nodes_(settings.nodes),
-      peers_(parts_.loop, parts_.engine, parts_.store, settings,
+      peers_(parts_.loop, parts_.engine, parts_.store, parts_.ledger, settings,
              {.on_answer = std::bind_front(&Prover::on_answer, this),
-              .own_claim = [this] { return parts_.ledger.own_claim(); },
               .on_missing_stamp = [this] { want_round(); }}),
       question_id_(parts_.random()),
       patience_(least_patience) {
@@ -40,8 +42,13 @@ Prover::Prover(Parts parts, const PeerSettings& settings)
 }
 
 void Prover::prove(Reply<std::string> reply) {
-  waiting_.push_back(std::move(reply));
+  waiting_.replies.push_back(std::move(reply));
   want_round();
+}
+
+void Prover::prove_written(std::function<void()> on_stamped, Reply<std::string> reply) {
+  waiting_.on_stamped.push_back(std::move(on_stamped));
+  prove(std::move(reply));
 }
 
 void Prover::once_proven(std::function<void()> then) {
@@ -66,16 +73,18 @@ void Prover::on_message(Lane lane, std::string message) {
 void Prover::want_round() {
   is_round_wanted_ = true;
   if (round_ || std::exchange(is_round_planned_, true)) return;
-  parts_.loop.after(pause_, [this] { begin_round(); });
+  parts_.loop.after(std::max(pause_, gathering), [this] { begin_round(); });
 }
 
 void Prover::begin_round() {
   is_round_wanted_ = is_round_planned_ = false;
-  round_ = Round{
-      .began = parts_.loop.now(), .replies = std::exchange(waiting_, {}), .marked = looked_at_};
+  const bool needs_marks = !has_proof_ || waiting_.on_stamped.empty() ||
+                           waiting_.on_stamped.size() < waiting_.replies.size();
+  round_ = Round{parts_.loop.now(), std::exchange(waiting_, {})};
   calls_.offload_or_give_up(
       [this, id = ++question_id_, nonce = (life_ << 32) | (parts_.random() >> 32),
-       is_in_doubt = !doubt_.empty()] { return prepare(id, nonce, is_in_doubt); },
+       is_in_doubt = !doubt_.empty(),
+       needs_marks] { return prepare(id, nonce, is_in_doubt, needs_marks); },
       [this](const Result<Prepared>& prepared) {
         prepared ? on_prepared(*prepared) : end_round(fail(prepared.error()));
       });
@@ -83,35 +92,55 @@ void Prover::begin_round() {
 
 // A stamp that no majority found is removed, and its number is used again. Otherwise a node on a
 // copy would make that copy look ever newer to the nodes that share it. For the same reason, none
-// is written to a store that lacks our last one.
-Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in_doubt) {
+// may count in a store that lacks our last one. In a folder we look for that first. In a bucket
+// that would be a third step, so the new stamp names it.
+Result<Stamp> Prover::next_stamp(uint64_t nonce, bool is_in_doubt) {
   Store& store = parts_.store;
   if (const auto unproven = exchange_last_written(std::nullopt))
     std::ignore = store.remove(unproven->key());
-  if (!stamped_.newest()) TRY(stamped_.note_earlier_processes(node_));
-  if (is_in_doubt || !stamped_.newest()) {
+  const std::optional<Stamp> newest = stamped_.newest();
+  if (!newest) TRY(stamped_.note_earlier_processes(node_));
+  if (is_in_doubt || !newest) {
     TRY(stamped_.check_recorded_stamps());
     TRY(place_.check_if_elsewhere());
   }
-  TRY(stamped_.check_own_stamp());
-  Prepared prepared{.question = {.id = id, .wants_place = place_.has_moved()},
-                    .generation = generation()};
-  Stamp stamp{node_, 0, nonce};
-  if (const auto newest = stamped_.newest()) {
-    stamp.number = newest->number + 1;
-  } else {
+  if (!newest) {
     TRY_ASSIGN(const auto stamps, list_stamps(store));
-    stamp.number = highest_number(stamps, node_) + 1;
+    return Stamp{node_, highest_number(stamps, node_) + 1, nonce};
   }
+  if (store.is_remote())
+    return Stamp{node_, newest->number + 1, nonce, static_cast<uint32_t>(newest->nonce)};
+  TRY(stamped_.check_own_stamp());
+  return Stamp{node_, newest->number + 1, nonce};
+}
+
+Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in_doubt,
+                                         bool needs_marks) {
+  OwningLedger& ledger = parts_.ledger;
+  TRY_ASSIGN(const Stamp stamp, next_stamp(nonce, is_in_doubt));
+  Prepared prepared{{.id = id,
+                     .wants_place = place_.has_moved(),
+                     .generation = generation(),
+                     .claim = ledger.own_claim()}};
+  StoreQuestion& question = prepared.question;
+  const Revision to_mark = needs_marks ? ledger.begin_marking() : absent;
   std::ignore = exchange_last_written(stamp);
-  if (const auto written = store.put(stamp.key(), ""); written) {
-    prepared.question.stamp = stamp;
+  if (const auto written = parts_.store.put(stamp.key(), "")) {
+    question.stamp = stamp;
+    if (!needs_marks) return prepared;
+    // The round goes on without them, as it may find the better reason.
+    if (const auto marked = ledger.wait_until_marked(to_mark); !marked) {
+      prepared.marked = fail(marked.error());
+      return prepared;
+    }
   } else {
     prepared.refusal = written.error();
-    const auto so_far = stamps_so_far(store);
+    const auto so_far = stamps_so_far(parts_.store);
     if (!so_far) return fail(written.error());
-    prepared.question.stamps_so_far = *so_far;
+    question.stamps_so_far = *so_far;
   }
+  prepared.marked = ledger.marked_revision(question.generation);
+  question.marks = ledger.written_marks();
   return prepared;
 }
 
@@ -120,53 +149,31 @@ std::optional<Stamp> Prover::exchange_last_written(const std::optional<Stamp>& s
   return std::exchange(last_written_, stamp);
 }
 
-// Write first, look second. Whoever takes over the store, goes on alone or claims a node does the
-// same, so one of us sees the other. Marks that are written during the look do not count yet.
-Result<Prover::Marked> Prover::check_marks(uint64_t generation, bool writes_them) {
-  if (writes_them) TRY(parts_.ledger.wait_until_marked());
-  const Marked marked{generation, parts_.ledger.marked_revision(generation)};
-  TRY(parts_.ledger.check_ownership(generation));
-  return marked;
-}
-
-// The look comes before the stamp. So if it was at a copy, the stamp goes there too and is missed.
-void Prover::mark(Reply<> reply) {
-  calls_.offload_or_give_up(
-      [this, generation = generation()] { return check_marks(generation, /*writes_them=*/true); },
-      [this, reply = std::move(reply)](const Result<Marked>& marked) {
-        if (!marked) return reply(fail(marked.error()));
-        looked_at_ = std::max(looked_at_, *marked);
-        prove([this, reply](const Result<std::string>& proven) {
-          doubt_.empty() ? reply({}) : reply(fail(proven.error()));
-        });
-      });
-}
-
 void Prover::on_prepared(const Prepared& prepared) {
+  const StoreQuestion& question = prepared.question;
   round_->prepared = prepared;
   round_->asked = parts_.loop.now();
-  const auto on_checked = [this](const Result<>& checked) { on_own_check(checked); };
-  calls_.offload_or_give_up([this] { return stamped_.check_recorded_stamps(); }, on_checked);
-  calls_.offload_or_give_up([this] { return place_.check_if_elsewhere(); }, on_checked);
-  calls_.offload_or_give_up(
-      [this, prepared] {
-        return check_marks(prepared.generation, prepared.question.stamp.has_value());
-      },
-      [this](const Result<Marked>& marked) {
-        // This look came after the stamp, and may have been at a copy. The next stamp will tell.
-        // A store that takes no stamp will never tell more than now.
-        looked_at_ = std::max(looked_at_, marked.value_or(Marked()));
-        if (!round_->prepared->question.stamp) round_->marked = looked_at_;
-        on_own_check(marked ? Result<>() : fail(marked.error()));
-      });
-  keep_asking(prepared.question.id);
+  if (!prepared.marked) round_->own_checks = fail(prepared.marked.error());
+  begin_own_check([this, question] { return stamped_.check_recorded_stamps(question.stamp); });
+  begin_own_check([this] { return place_.check_if_elsewhere(); });
+  if (!question.marks.empty()) {
+    begin_own_check([this, question] {
+      return parts_.ledger.check_marks(question.generation, question.marks);
+    });
+  }
+  keep_asking(question.id);
+  if (!question.stamp) return;
+  for (const auto& tell : std::exchange(round_->askers.on_stamped, {})) tell();
 }
 
-void Prover::on_own_check(const Result<>& checked) {
-  Result<>& so_far = round_->own_checks;
-  if (so_far || (!checked && checked.error().problem == Problem::conflict)) so_far = checked;
-  --round_->own_checks_left;
-  end_round_if_decided();
+void Prover::begin_own_check(std::function<Result<>()> check) {
+  ++round_->own_checks_left;
+  calls_.offload_or_give_up(std::move(check), [this](const Result<>& checked) {
+    Result<>& so_far = round_->own_checks;
+    if (so_far || (!checked && checked.error().problem == Problem::conflict)) so_far = checked;
+    --round_->own_checks_left;
+    end_round_if_decided();
+  });
 }
 
 bool Prover::is_asking(uint64_t id) const {
@@ -178,7 +185,7 @@ void Prover::keep_asking(uint64_t id) {
   // A store that was slow for us will be slow for the others, and each round that is given up too
   // soon makes the next one longer. But once one of them has answered no, our stamp may be lost.
   const Duration own_time = answers_of(false) > 0 ? Duration{} : round_->asked - round_->began;
-  const Duration patience = std::clamp(2 * own_time, patience_, most_patience);
+  const Duration patience = std::clamp(4 * own_time, patience_, most_patience);
   if (parts_.loop.now() - round_->asked >= patience) {
     round_->has_waited_enough = true;
     patience_ = std::min(2 * patience, most_patience);
@@ -222,14 +229,8 @@ std::optional<Result<>> Prover::verdict_of_peers() const {
 }
 
 Result<> Prover::check_claims(const Answers& answers) const {
-  const auto check = [this](uint32_t node, uint64_t claim) -> Result<> {
-    if (!parts_.ledger.is_superseded(node, claim)) return {};
-    return fail(Problem::unavailable,
-                "Control node {} has been started again; if it runs on two machines, stop one.",
-                node);
-  };
-  for (const auto& [node, answer] : answers) TRY(check(node, answer.claim));
-  return check(node_, parts_.ledger.own_claim());
+  for (const auto& [node, answer] : answers) TRY(check_claim(parts_.ledger, node, answer.claim));
+  return check_claim(parts_.ledger, node_, parts_.ledger.own_claim());
 }
 
 void Prover::end_round_if_decided() {
@@ -243,7 +244,8 @@ void Prover::end_round_if_decided() {
 void Prover::end_round(const Result<>& trusted) {
   const Round round = *std::exchange(round_, std::nullopt);
   set_doubt(trusted);
-  if (trusted) marked_ = std::max(marked_, round.marked);
+  if (trusted)
+    marked_ = std::max(marked_, {round.prepared->question.generation, *round.prepared->marked});
   has_proof_ = trusted && round.prepared->question.stamp;
   round_time_ = has_proof_ ? parts_.loop.now() - round.began : Duration{};
   Result<std::string> outcome;
@@ -251,7 +253,7 @@ void Prover::end_round(const Result<>& trusted) {
     for (const auto& [node, answer] : round.answers) place_.on_shared_with(answer.place);
     std::ignore = exchange_last_written(std::nullopt);
     last_proven_ = round.prepared->question.stamp;
-    stamped_.note_proven(*last_proven_, round.prepared->generation);
+    stamped_.note_proven(*last_proven_, round.prepared->question.generation);
     outcome = last_proven_->key();
     plan_removals();
   } else {
@@ -260,7 +262,7 @@ void Prover::end_round(const Result<>& trusted) {
   }
   pause_ = has_proof_ ? 0ms : std::clamp(2 * pause_, shortest_pause, longest_pause);
   if (is_round_wanted_ || !trusted) want_round();
-  for (const auto& reply : round.replies) reply(outcome);
+  for (const auto& reply : round.askers.replies) reply(outcome);
 }
 
 void Prover::set_doubt(const Result<>& trusted) {

@@ -1,12 +1,17 @@
 // Gets a control node its proof (proof.h), in rounds. All who ask meanwhile share the next round.
 //
-//     1. Put a fresh stamp in our store (store/stamps.h).
-//     2. Ask the other control nodes whether it is in theirs (peers.h). The live store is the one
-//        that a majority shares. No clock is involved, so a copy of any age is found out.
-//     3. Meanwhile, see that the store has all that any node has confirmed (stamped_ledger.h),
-//        and that it is whole if it is at a new place (store_place.h).
-//     4. Meanwhile too, wait for its marks, and then read from them that our ledger still owns it.
-//        That also shows whether any of these nodes has been replaced by a clone.
+// A round has two steps, and the calls of each go side by side (journal/two-step-proof.md):
+//
+//     1. Write a fresh stamp (store/stamps.h), and the ledger's marks (ledger/witness.h).
+//     2. A majority of the control nodes each find both in their own store (peers.h), and read
+//     beside
+//        the marks that our ledger still owns it and that no clone has replaced us. The live store
+//        is the one that a majority shares. No clock is involved, so a copy of any age is found
+//        out. This node also sees that the store has all that any node has confirmed
+//        (stamped_ledger.h), and that it is whole if it is at a new place (store_place.h).
+//
+// Whoever takes over the store, goes on alone or claims a node also writes first and looks second,
+// so one of us sees the other. tests/planted/proof_model.py tries every order of these calls.
 //
 // After a round that failed, the store takes no data from this node until one succeeds. A node that
 // is shown to have a copy takes no work at all, and the others take over its jobs.
@@ -28,9 +33,8 @@ namespace patchcensus {
 // It listens to the engine, and passes on whatever is not for it.
 class Prover final : public Proof, public EngineListener {
  public:
-  // Three for a round, one for mark(), one for removing old stamps, and for the questions of up to
-  // six other nodes.
-  static constexpr int offload_threads = 11;
+  // Three for a round, one for removing old stamps, and two for each of up to six other nodes.
+  static constexpr int offload_threads = 16;
 
   struct Parts {
     Loop& loop;
@@ -47,13 +51,14 @@ class Prover final : public Proof, public EngineListener {
   // What the rest of the node must use.
   [[nodiscard]] StampedLedger& ledger() { return stamped_; }
 
-  // The key of the last stamp that was proven, or an empty string.
-  [[nodiscard]] std::string newest_stamp() const { return last_proven_ ? last_proven_->key() : ""; }
-
   // For those who ask again anyway. Without proof, `then` is not called.
   void once_proven(std::function<void()> then);
 
   void prove(Reply<std::string> reply) override;
+  void prove_written(std::function<void()> on_stamped, Reply<std::string> reply) override;
+  [[nodiscard]] std::string newest_stamp() const override {
+    return last_proven_ ? last_proven_->key() : "";
+  }
   [[nodiscard]] bool is_current() const override;
   [[nodiscard]] Duration usual_time() const override { return round_time_; }
   [[nodiscard]] std::string doubt() const override { return doubt_; }
@@ -63,7 +68,6 @@ class Prover final : public Proof, public EngineListener {
   [[nodiscard]] Revision marked_revision(uint64_t generation) const override {
     return generation == marked_.generation ? marked_.revision : absent;
   }
-  void mark(Reply<> reply) override;
   [[nodiscard]] Result<> check_ownership(uint64_t generation) override {
     return parts_.ledger.check_ownership(generation);
   }
@@ -79,7 +83,7 @@ class Prover final : public Proof, public EngineListener {
   struct Prepared {
     StoreQuestion question;
     std::optional<Error> refusal;  // Of the stamp, if the question has none.
-    uint64_t generation = 0;
+    Result<Revision> marked = absent;
   };
 
   struct Marked {
@@ -91,24 +95,29 @@ class Prover final : public Proof, public EngineListener {
 
   using Answers = std::map<uint32_t, StoreAnswer>;  // By node.
 
+  struct Askers {
+    std::vector<Reply<std::string>> replies;
+    std::vector<std::function<void()>> on_stamped;
+  };
+
   struct Round {
     Instant began;
-    std::vector<Reply<std::string>> replies;
+    Askers askers;
     std::optional<Prepared> prepared;
     Instant asked;
     Answers answers;
-    Marked marked;  // What had been looked at before the stamp was put.
-    int own_checks_left = 3;
+    int own_checks_left = 0;
     Result<> own_checks;
     bool has_waited_enough = false;
   };
 
   void want_round();
   void begin_round();
-  [[nodiscard]] Result<Prepared> prepare(uint64_t id, uint64_t nonce, bool is_in_doubt);
+  [[nodiscard]] Result<Prepared> prepare(uint64_t id, uint64_t nonce, bool is_in_doubt,
+                                         bool needs_marks);
+  [[nodiscard]] Result<Stamp> next_stamp(uint64_t nonce, bool is_in_doubt);
   [[nodiscard]] std::optional<Stamp> exchange_last_written(const std::optional<Stamp>& stamp);
-  [[nodiscard]] Result<Marked> check_marks(uint64_t generation, bool writes_them);
-  void on_own_check(const Result<>& checked);
+  void begin_own_check(std::function<Result<>()> check);
   void on_prepared(const Prepared& prepared);
   void keep_asking(uint64_t id);
   void on_answer(uint32_t node, uint64_t id, const StoreAnswer& answer);
@@ -131,7 +140,7 @@ class Prover final : public Proof, public EngineListener {
   Peers peers_;
   HangWatch calls_{parts_.loop};
 
-  std::vector<Reply<std::string>> waiting_;  // For the next round.
+  Askers waiting_;  // For the next round.
   std::optional<Round> round_;
   bool is_round_wanted_ = false;
   bool is_round_planned_ = false;
@@ -143,7 +152,6 @@ class Prover final : public Proof, public EngineListener {
   std::string doubt_;
   bool has_begun_ = false;
   bool has_proof_ = false;  // From the last round.
-  Marked looked_at_;        // It counts once a later round has succeeded.
   Marked marked_;
   std::optional<Stamp> last_proven_;
   std::mutex mutex_;                   // A prepare() that hung may wake beside a later one.

@@ -60,17 +60,29 @@ Result<> StampedLedger::check_own_stamp() const {
   return stamp ? require_found(has_stamp(store_, *stamp), *stamp) : Result<>();
 }
 
-Result<> StampedLedger::check_recorded_stamps() {
+Result<> StampedLedger::check_recorded_stamps(const std::optional<Stamp>& fresh) {
   TRY_ASSIGN(const auto entries, ledger_.list(keys::stamps));
-  auto found = check_store_has(entries);
+  auto found = check_store_has(entries, fresh);
   if (found) return place_.check_if_left(entries);
   if (found.error().problem == Problem::conflict) place_.on_fallen_behind();
   return found;
 }
 
 // One listing nearly always settles it. A slow one can miss a stamp, so it proves no absence.
-Result<> StampedLedger::check_store_has(const std::vector<Entry>& entries) const {
+Result<> StampedLedger::check_store_has(const std::vector<Entry>& entries,
+                                        const std::optional<Stamp>& fresh) const {
   TRY_ASSIGN(auto listed, list_stamps(store_));
+  const auto is_missing = [&](const std::optional<Stamp>& stamp) {
+    return stamp && std::ranges::count(listed, *stamp) == 0;
+  };
+  if (is_missing(newest()) || is_missing(fresh)) {
+    TRY(check_own_stamp());
+    return fail(
+        Problem::unavailable,
+        "This node cannot find what it has just written; check that it has the store itself "
+        "and not a copy of it.");
+  }
+  listed = those_that_vouch(listed);
   for (const Entry& entry : entries) {
     const auto stored = decode_record<StampRecord>(entry);
     const auto stamp = stored ? Stamp::from_key(stored->record.key) : std::nullopt;
@@ -78,7 +90,7 @@ Result<> StampedLedger::check_store_has(const std::vector<Entry>& entries) const
     if (!stamp || std::ranges::any_of(listed, vouches)) continue;
     TRY_ASSIGN(const uint64_t first_generation, first_generation_with_stamps(store_));
     if (stored->record.generation < first_generation) continue;
-    TRY_ASSIGN(listed, list_stamps(store_));
+    TRY_ASSIGN(listed, list_stamps(store_).map(those_that_vouch));
     if (std::ranges::any_of(listed, vouches)) continue;
     TRY(require_found(has_retired_stamp(store_, *stamp), *stamp));
   }

@@ -36,12 +36,14 @@ class StampedLedger final : public KeyValue {
   [[nodiscard]] bool forget_earlier_processes();
 
   // These two block, and give Problem::conflict if the store lacks a stamp: this node's newest, or
-  // any that the ledger holds. The second also calls StorePlace::check_if_left.
+  // any that the ledger holds. The second also calls StorePlace::check_if_left, and
+  // sees that `fresh` lies beside the newest.
   [[nodiscard]] Result<> check_own_stamp() const;
-  [[nodiscard]] Result<> check_recorded_stamps();
+  [[nodiscard]] Result<> check_recorded_stamps(const std::optional<Stamp>& fresh = {});
 
  private:
-  [[nodiscard]] Result<> check_store_has(const std::vector<Entry>& entries) const;
+  [[nodiscard]] Result<> check_store_has(const std::vector<Entry>& entries,
+                                         const std::optional<Stamp>& fresh) const;
 
   OwningLedger& ledger_;
   ClusterStore& store_;

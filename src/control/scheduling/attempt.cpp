@@ -85,12 +85,25 @@ void Attempt::start() {
   context_.meters.on_start(job_.record, context_.surroundings.wall_clock_ms());
 }
 
+// A fresh stamp keeps workers from writing to a copy of the store, and from missing objects there.
+// If they write nothing, the last one will do until they do miss something. This node still learns
+// soon whether it may store the result.
 void Attempt::begin() {
-  proving_since_ = context_.loop.now();
-  context_.proof().prove(while_alive([this](const Result<std::string>& stamp) {
-    if (retries(stamp, &Attempt::begin)) return;
-    stamp_ = *stamp;
+  const auto go_on = [this](const std::string& stamp) {
+    stamp_ = stamp;
     job_.record.request_key.empty() ? compute() : load_request();
+  };
+  Proof& proof = context_.proof();
+  has_old_stamp_ = name_.empty() && !stuck_since_ && proof.is_current() &&
+                   !proof.newest_stamp().empty() && job_.record.kind != JobKind::import &&
+                   !may_have_parts(job_.record);
+  if (has_old_stamp_) {
+    proof.prove([](const Result<std::string>& /*a_doubt_stops_all_writes*/) {});
+    return go_on(proof.newest_stamp());
+  }
+  proving_since_ = context_.loop.now();
+  proof.prove(while_alive([this, go_on](const Result<std::string>& stamp) {
+    if (!retries(stamp, &Attempt::begin)) go_on(*stamp);
   }));
 }
 
@@ -250,19 +263,39 @@ void Attempt::save() {
              });
 }
 
+// The look comes after the stamp, so that it is at the store that is proven. That of an import can
+// take long, and is made only once that has been.
 void Attempt::prove_saved() {
+  struct Outcomes {
+    bool has_begun_look = false;
+    std::optional<Result<std::string>> proven;
+    std::optional<Result<Manifest>> saved;
+  };
+  const auto both = std::make_shared<Outcomes>();
+  const auto join = [this, both] {
+    if (!both->proven || (both->has_begun_look && !both->saved)) return;
+    on_saved(*both->proven ? *both->saved : fail(both->proven->error()));
+  };
+  const auto look = [this, both, join] {
+    both->has_begun_look = true;
+    call_store([&store = context_.store, job = job_.record, name = name_,
+                result = result_] { return check_stored(store, job, name, *result); },
+               [both, join](const Result<Manifest>& saved) {
+                 both->saved = saved;
+                 join();
+               });
+  };
+  const bool is_import = job_.record.kind == JobKind::import;
+  const auto on_stamped = [=] {
+    if (!is_import) look();
+  };
+  const auto on_proven = [=, this](const Result<std::string>& stamp) {
+    proving_since_.reset();
+    both->proven = stamp;
+    stamp&& is_import ? look() : join();
+  };
   proving_since_ = context_.loop.now();
-  context_.proof().prove(while_alive([this](const Result<std::string>& stamp) {
-    if (retries(stamp, &Attempt::prove_saved)) return;
-    check_saved();
-  }));
-}
-
-// This comes after the proof, so that it looks at the store that was proven.
-void Attempt::check_saved() {
-  call_store([&store = context_.store, job = job_.record, name = name_,
-              result = result_] { return check_stored(store, job, name, *result); },
-             [this](const Result<Manifest>& saved) { on_saved(saved); });
+  context_.proof().prove_written(while_alive(on_stamped), while_alive(on_proven));
 }
 
 template <class T>
@@ -331,11 +364,12 @@ MapRecord Attempt::imported_map(const Manifest& manifest) const {
 // so with the leaves that it would get on a quiet cluster.
 void Attempt::on_failure(const Error& error) {
   const bool may_pass =
-      (error.problem == Problem::damaged && !std::exchange(has_met_damage_, true)) ||
+      (error.problem == Problem::damaged &&
+       (has_old_stamp_ || !std::exchange(has_met_damage_, true))) ||
       (error.problem == Problem::overloaded && !std::exchange(needs_usual_leaves_, true));
   if (!may_pass) return end_as_failed(error);
   spdlog::warn("Job {} is computed again: {}", job_.record.id, error.message);
-  doubts_workers_ |= error.problem == Problem::damaged;
+  doubts_workers_ |= error.problem == Problem::damaged && !has_old_stamp_;
   begin();
 }
 

@@ -1,6 +1,6 @@
 // One go at one job on this node: compute, see that all of the output is in the live store, and
-// only then end the job. It needs proof (control/proof/proof.h) before it starts, and before it
-// ends.
+// only then end the job. It needs proof (control/proof/proof.h) before its workers write, and
+// before it ends.
 #pragma once
 
 #include <memory>
@@ -55,7 +55,6 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void on_outcome(Result<Outcome> outcome);
   void save();
   void prove_saved();
-  void check_saved();
   void on_saved(const Result<Manifest>& saved);
   [[nodiscard]] MapRecord imported_map(const Manifest& manifest) const;
   void on_failure(const Error& error);
@@ -81,6 +80,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   Instant started_;
   bool is_loading_request_ = false;
   bool computing_ = false;
+  bool has_old_stamp_ = false;  // From before this computation was due.
   bool has_met_damage_ = false;
   bool doubts_workers_ = false;  // Their writes may not arrive. See cluster/write_check.h.
   bool needs_usual_leaves_ = false;

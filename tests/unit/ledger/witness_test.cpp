@@ -134,6 +134,15 @@ TEST_F(WitnessTest, ANodeStandsAsideUntilItsMarkRisesOrItStepsBackIn) {
   EXPECT_FALSE(bob_sees_it());
 }
 
+TEST_F(WitnessTest, MarksThatAreOnlyRememberedAreNotListed) {
+  const Marks marks{LogPosition{1, 6}, LogPosition{1, 5}, none};
+  ASSERT_TRUE(ann.record(marks));
+  EXPECT_EQ(bob.lists(name_of({LogPosition{1, 4}, none, none})), true);
+  EXPECT_EQ(bob.lists(name_of({none, LogPosition{1, 6}, none})), false);
+  std::filesystem::remove_all(folder.path() / "ledger");
+  EXPECT_EQ(bob.lists(name_of(marks)), false);
+}
+
 // One real member stands for the two that are up.
 TEST_F(WitnessTest, WithAMemberAwayAnAnswerComesOnlyAfterItsMark) {
   EtcdServer server;
@@ -163,14 +172,14 @@ TEST_F(WitnessTest, AChangeIsMarkedBeforeItIsConfirmedThoughEveryMemberHasIt) {
   Etcd etcd = server.patient_client();
   Witnessed whole(etcd, {server.gateway(), server.gateway(), server.gateway()}, ann);
   whole.transact({.puts = {{"job", "pending"}}}).value();
-  ASSERT_TRUE(whole.wait_until_marked());
+  ASSERT_TRUE(whole.wait_until_marked(whole.begin_marking()));
   EXPECT_GE(std::ranges::count(marks_for_a_newcomer(), server.gateway().status()->applied), 2);
 
   const std::filesystem::path away = folder.path() / "ledger";
   std::filesystem::remove_all(away);
   ASSERT_TRUE(store->put("ledger", "A file, so that nothing can be put below it."));
   whole.transact({.puts = {{"job", "done"}}}).value();
-  EXPECT_FALSE(whole.wait_until_marked());
+  EXPECT_FALSE(whole.wait_until_marked(whole.begin_marking()));
 }
 
 TEST_F(WitnessTest, ALedgerSeesAtOnceThatAnotherHasTakenOver) {
