@@ -35,7 +35,7 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
   hooks.on_commit = [this](const Transaction& transaction, Revision revision) {
     jobs.on_commit(transaction, revision);
     context.result_usage.on_commit(transaction);
-    scheduler.on_commit();
+    scheduler.on_commit(transaction);
     context.meters.on_commit(transaction);
   };
   hooks.on_lost = [this](const Error& error) { jobs.on_lost(error); };

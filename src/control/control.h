@@ -23,7 +23,7 @@ namespace patchcensus {
 struct Control {
   // With this many threads for offloads, none of Control's ever waits for a thread.
   static constexpr int offload_threads =
-      26 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
+      46 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
       Admission::offload_threads + RegionAdmission::offload_threads + Queries::offload_threads +
       EarlierRecords::offload_threads + BackgroundCheck::offload_threads;
 

@@ -30,7 +30,11 @@ namespace patchcensus {
 class CrossCheck {
  public:
   explicit CrossCheck(const std::vector<EtcdGateway>& members)
-      : members_(members), failed_last_time_(members.size()) {}
+      : members_(members), failed_last_time_(members.size()), is_slow_(members.size()) {}
+
+  // A slow member is asked only after the others.
+  void set_slow(size_t member, bool is_slow) { is_slow_[member] = is_slow; }
+  [[nodiscard]] bool is_slow(size_t member) const { return is_slow_[member]; }
 
   // The check of one transaction with evidence, which is about to be sent to the member `first`.
   struct Pending {
@@ -51,7 +55,8 @@ class CrossCheck {
   [[nodiscard]] bool is_off() const { return members_.size() < 3; }
 
   const std::vector<EtcdGateway>& members_;
-  std::vector<std::atomic<bool>> failed_last_time_;      // To confirm an answer, for each member.
+  std::vector<std::atomic<bool>> failed_last_time_;  // To confirm an answer, for each member.
+  std::vector<std::atomic<bool>> is_slow_;
   std::atomic<std::chrono::milliseconds> usual_time_{};  // What the last first answer took.
   OffloadPool threads_{32, std::nullopt};
 };

@@ -46,13 +46,18 @@ Result<Answer> Etcd::transact(const Transaction& transaction) {
   }
 }
 
+void Etcd::set_slow(size_t member, bool is_slow) {
+  cross_check_.set_slow(member, is_slow);
+  if (is_slow && choice_ == member) choice_ = first_alive_from(member + 1);
+}
+
 // During an election the next member may be the very one that has died, and a transaction sent
 // there would wait out its whole timeout. Its status needs no quorum, so that can be given far less
 // time.
 size_t Etcd::first_alive_from(size_t member) const {
   for (size_t step = 0; step < members_.size(); ++step) {
     const size_t other = (member + step) % members_.size();
-    if (members_[other].status(status_timeout)) return other;
+    if (!cross_check_.is_slow(other) && members_[other].status(status_timeout)) return other;
   }
   return member % members_.size();
 }

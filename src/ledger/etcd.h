@@ -38,6 +38,9 @@ class Etcd final : public KeyValue {
 
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
 
+  // See node/slow_members.h.
+  void set_slow(size_t member, bool is_slow);
+
   // Whether any member has given a damaged or disputed answer since the last call.
   [[nodiscard]] bool take_damage_seen() { return damage_seen_.exchange(false); }
 

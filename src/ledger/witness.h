@@ -48,6 +48,7 @@ class Witness {
   // Refreshes, and says whether that very listing had marks as high as those of the name.
   [[nodiscard]] Result<bool> lists(const std::string& name);
 
+  [[nodiscard]] bool is_in_a_bucket() const { return store_->is_remote(); }
   [[nodiscard]] bool has_been_read() const { return !marks().empty(); }
 
   // The highest that we have read or recorded. Empty until a refresh has succeeded.

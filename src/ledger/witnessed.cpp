@@ -15,6 +15,12 @@ constexpr auto wait_for_everyone = 3ms;
 constexpr auto wait_for_witness = 5s;
 constexpr auto wait_for_members = 2s;
 constexpr auto idle_period = 1s;
+
+// A bucket charges for each listing, and one a second on three nodes is $39 a month. No
+// confirmation rests on these, so a node that has no clients and sees a sound ledger makes fewer.
+constexpr int periods_between_listings_at_rest = 10;
+constexpr int most_transactions_at_rest = 3;  // In a period. Those are its own polls.
+
 constexpr auto time_to_forget = 5s;
 constexpr auto pause_after_failure = 50ms;
 constexpr auto longest_pause = 20ms;
@@ -37,6 +43,7 @@ Witnessed::~Witnessed() {
 }
 
 Result<Answer> Witnessed::transact(const Transaction& transaction) {
+  ++transactions_;
   TRY_ASSIGN(Answer answer, inner_.transact(transaction));
   show_life();
   TRY(wait_until_safe(answer.revision,
@@ -167,6 +174,8 @@ void Witnessed::follow(size_t node) {
     lock.unlock();
     const auto status = members_[node].status();
     lock.lock();
+    has_had_trouble_ |=
+        !status || !status->has_leader || status->applied.term != earlier.applied.term;
     if (status && is_of_our_generation(*status)) {
       // A member tells of a commit before its own copy is on disk, but applies it only afterwards.
       for (const MemberStatus& claim : {earlier, *status}) {
@@ -263,7 +272,10 @@ void Witnessed::keep_marking() {
 
 void Witnessed::keep_tidy() {
   std::unique_lock lock(mutex_);
+  int periods_to_rest = 0;
   while (!changed_.wait_for(lock, idle_period, [&] { return stopping_; })) {
+    const bool is_busy = transactions_.exchange(0) > most_transactions_at_rest;
+    if (!std::exchange(has_had_trouble_, false) && !is_busy && --periods_to_rest > 0) continue;
     // A node that has reached no member may have a copy of another cluster's configuration.
     // And a former ledger cannot tell which names its successor needs.
     const bool may_write =
@@ -271,7 +283,9 @@ void Witnessed::keep_tidy() {
     lock.unlock();
     // A failure leaves a few more objects for the next round. Rounds must stay short, since they
     // are also how this node learns that the others stand aside.
-    std::ignore = may_write ? witness_.tidy(/*budget=*/idle_period) : witness_.refresh();
+    const auto read = may_write ? witness_.tidy(/*budget=*/idle_period) : witness_.refresh();
+    periods_to_rest =
+        read && may_write && witness_.is_in_a_bucket() ? periods_between_listings_at_rest : 0;
     lock.lock();
   }
 }

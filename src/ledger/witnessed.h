@@ -85,6 +85,8 @@ class Witnessed final : public OwningLedger {
   std::atomic<uint64_t> generation_ = 0;  // The newest that a member has shown.
   std::chrono::steady_clock::time_point last_shown_;
   bool is_marking_ = false;
+  std::atomic<int> transactions_ = 0;  // These two are since keep_tidy() last woke.
+  bool has_had_trouble_ = false;
   std::string store_trouble_;
   bool stopping_ = false;
 

@@ -18,8 +18,8 @@
 #include "node/node_dir.h"
 #include "node/release.h"
 #include "store/cluster_store.h"
+#include "store/deadlines.h"
 #include "store/files.h"
-#include "store/hang_guard.h"
 
 namespace patchcensus {
 namespace {
@@ -173,7 +173,7 @@ fs::path mark_file(const Config& restored) {
 Result<> note_mark(const Config& restored) {
   const auto store = open_cluster_store(restored.store, restored.cluster_id);
   if (!store) return {};
-  Witness witness(guarded_against_hangs(*store), restored.cluster_id, restored.control.size());
+  Witness witness(with_deadlines_if_folder(*store), restored.cluster_id, restored.control.size());
   if (!witness.refresh()) return {};
   const LogPosition mark = highest(witness.marks());
   return write_file(mark_file(restored), fmt::format("{} {}\n", mark.term, mark.index));

@@ -3,7 +3,7 @@
 #include "node/engine_server.h"
 #include "node/etcd_command.h"
 #include "node/release.h"
-#include "store/hang_guard.h"
+#include "store/deadlines.h"
 
 namespace patchcensus {
 namespace {
@@ -24,7 +24,7 @@ void wait_while_wrong(const std::stop_token& stop, const std::shared_ptr<Cluster
 ControlServers::ControlServers(const Config& config, size_t node,
                                const std::shared_ptr<ClusterStore>& store, NodeState& state)
     : state_(state),
-      witness_(guarded_against_hangs(store), config.cluster_id, config.control.size(),
+      witness_(with_deadlines_if_folder(store), config.cluster_id, config.control.size(),
                this_release()),
       etcd_(ledger_members(config), node,
             [this](Revision revision) { witnessed_.look_for(revision); }),
@@ -32,6 +32,8 @@ ControlServers::ControlServers(const Config& config, size_t node,
       audit_(config, node, [this] { return etcd_.take_damage_seen(); }),
       member_(config, node, *store, witness_, audit_, state),
       upkeep_(config, node),
+      slow_members_(config, node, etcd_, witness_, *store),
+      trials_thread_([this](const std::stop_token& stop) { slow_members_.run(stop); }),
       upkeep_thread_([this](const std::stop_token& stop) { upkeep_.run(stop); }),
       audit_thread_([this](const std::stop_token& stop) { audit_.run(stop); }),
       ledger_thread_([this, store](const std::stop_token& stop) {
@@ -43,6 +45,7 @@ ControlServers::ControlServers(const Config& config, size_t node,
       }) {}
 
 ControlServers::~ControlServers() {
+  trials_thread_.request_stop();
   upkeep_thread_.request_stop();
   audit_thread_.request_stop();
   ledger_thread_.request_stop();
@@ -50,7 +53,9 @@ ControlServers::~ControlServers() {
 }
 
 Result<Answer> ControlServers::transact(const Transaction& transaction) {
+  const auto start = std::chrono::steady_clock::now();
   auto answer = witnessed_.transact(transaction);
+  slow_members_.note_wait(std::chrono::steady_clock::now() - start);
   if (answer) return answer;
   const std::string reason = state_.waiting_for();
   return reason.empty() ? answer : fail(Error{Problem::unavailable, reason});

@@ -8,6 +8,7 @@
 #include "ledger/witnessed.h"
 #include "node/ledger_member.h"
 #include "node/ledger_upkeep.h"
+#include "node/slow_members.h"
 #include "store/cluster_store.h"
 
 namespace patchcensus {
@@ -52,6 +53,8 @@ class ControlServers final : public OwningLedger {
   LedgerAudit audit_;
   LedgerMember member_;
   LedgerUpkeep upkeep_;
+  SlowMembers slow_members_;
+  std::jthread trials_thread_;
   std::jthread upkeep_thread_;
   std::jthread audit_thread_;
   std::jthread ledger_thread_;

@@ -15,8 +15,8 @@
 #include "node/node_dir.h"
 #include "node/ports.h"
 #include "store/cluster_store.h"
+#include "store/deadlines.h"
 #include "store/files.h"
-#include "store/hang_guard.h"
 #include "store/read_only_store.h"
 
 namespace patchcensus {
@@ -54,7 +54,7 @@ class Overtaking {
   Overtaking(const Config& config, size_t node, const std::shared_ptr<Store>& store)
       : config_(config),
         node_(node),
-        witness_(guarded_against_hangs(store), config.cluster_id, config.control.size()) {}
+        witness_(with_deadlines_if_folder(store), config.cluster_id, config.control.size()) {}
 
   void look_at_members() {
     // If the real node runs too, this is a rehearsal that was not called one.

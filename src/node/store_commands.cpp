@@ -8,7 +8,7 @@
 #include "node/etcd_command.h"
 #include "node/node_dir.h"
 #include "store/cluster_store.h"
-#include "store/hang_guard.h"
+#include "store/deadlines.h"
 
 namespace patchcensus {
 namespace {

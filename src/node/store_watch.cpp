@@ -4,8 +4,8 @@
 
 #include "node/node_dir.h"
 #include "node/node_state.h"
+#include "store/deadlines.h"
 #include "store/files.h"
-#include "store/hang_guard.h"
 
 namespace patchcensus {
 

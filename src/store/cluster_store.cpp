@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <algorithm>
 
+#include "store/deadlines.h"
 #include "store/files.h"
 #include "store/folder_store.h"
 #include "store/keys.h"
@@ -325,8 +326,9 @@ Result<std::shared_ptr<ClusterStore>> open_cluster_store(const StoreSettings& se
         ClusterStore::Kind::folder, settings.location, cluster_id, now);
   }
   TRY_ASSIGN(auto bucket, open_s3_store(settings));
-  return std::make_shared<ClusterStore>(std::move(bucket), ClusterStore::Kind::bucket,
-                                        settings.location, cluster_id, now, settings.endpoint);
+  return std::make_shared<ClusterStore>(with_deadlines(std::move(bucket)),
+                                        ClusterStore::Kind::bucket, settings.location, cluster_id,
+                                        now, settings.endpoint);
 }
 
 }  // namespace patchcensus

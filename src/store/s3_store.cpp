@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "base/pulse.h"
 #include "net/http_client.h"
 #include "net/url.h"
 #include "store/keys.h"
@@ -193,6 +194,7 @@ class S3Store final : public Store {
       all.objects.insert(all.objects.end(), next.objects.begin(), next.objects.end());
       all.prefixes.insert(all.prefixes.end(), next.prefixes.begin(), next.prefixes.end());
       all.next_token = next.next_token;
+      show_life();
     } while (!all.next_token.empty());
     return all;
   }

@@ -119,7 +119,7 @@ def test_o82_a_round_counts_no_end_that_is_later_than_its_stamp(new_cluster, buc
     def route(method, url, headers, body):
         is_reader = readers and f"Credential={readers[0]}/" in headers["Authorization"]
         outcome = (fork.answer if is_reader and swapped else real_answer)(method, url, headers, body)
-        if is_reader and holds.is_set() and method == "PUT" and "/ledger/stamps/" in url.path and not has_stamped.is_set():
+        if is_reader and holds.is_set() and method == "PUT" and "/ledger/stamps/" in url.path:  # Also its repeat.
             has_stamped.set()
             may_stamp.wait(60)
         return outcome

@@ -22,6 +22,9 @@ using namespace std::chrono_literals;
 constexpr Duration pause_between_suspects = 5ms;
 constexpr Duration least_time_for_visits = 5s;
 constexpr Duration ownership_holds_for = 250ms;  // Well within the time that a take-over waits.
+constexpr Duration at_rest_after = 90s;
+constexpr Duration at_rest_list_every = 1h;
+constexpr size_t settled_ones_per_listing = 8;
 constexpr size_t removals_per_step = 32;
 constexpr size_t most_folders_in_a_report = 10'000;  // Under half of what a transaction may hold.
 
@@ -107,7 +110,8 @@ void Collector::on_poll() {
   const bool has_moved = std::exchange(clock_revision_, revision) != revision;
   if (revision == absent || has_moved) clock_seen_ = now;
   has_clock_moved_ |= has_moved;
-  if ((has_moved || was_cut_short_) && !collecting_) begin_round();
+  is_round_due_ |= has_moved && !collecting_;
+  if (is_round_due_ && !collecting_ && context_.proof().has_begun()) begin_round();
   if (now - clock_seen_ < context_.settings.clock_step()) return;
   clock_seen_ = now;
   advance_clock();
@@ -121,16 +125,26 @@ void Collector::advance_clock() {
   context_.ledger.transact(step, [](const Result<Answer>& /*the_next_poll_tells*/) {});
 }
 
-// A store that is only full gives no proof, but is not in doubt.
 void Collector::begin_round() {
   collecting_ = true;
-  has_clock_moved_ = was_cut_short_ = false;
+  has_clock_moved_ = is_round_due_ = false;
   const uint64_t generation = context_.proof().generation();
-  if (std::exchange(generation_, generation) != generation) unconfirmed_.clear();
-  context_.proof().prove([this](const Result<std::string>& proven) {
+  if (std::exchange(generation_, generation) != generation) {
+    unconfirmed_.clear();
+    inventory_.reset();
+    visits_ = {};
+  }
+  const bool is_at_rest = inventory_ && listed_ - changed_ >= at_rest_after &&
+                          context_.loop.now() - listed_ < at_rest_list_every;
+  is_at_rest ? update_stock() : once_proven(&Collector::take_stock);
+}
+
+// A store that is only full gives no proof, but is not in doubt.
+void Collector::once_proven(void (Collector::*step)()) {
+  context_.proof().prove([this, step](const Result<std::string>& proven) {
     collecting_ = proven || context_.proof().doubt().empty();
     may_be_full_ = !proven && context_.store.is_remote();
-    collecting_ ? take_stock() : warn(proven.error());
+    collecting_ ? (this->*step)() : warn(proven.error());
   });
 }
 
@@ -146,32 +160,54 @@ void Collector::take_stock() {
         collecting_ = found.has_value();
         if (!found) return warn(found.error());
         context_.result_usage.on_inventory(*found);
+        listed_ = began;
+        if (!inventory_ || inventory_->last_change != found->last_change)
+          changed_ = context_.loop.now();
         inventory_ = std::make_shared<const Inventory>(std::move(*found));
         keep_those_present(unconfirmed_, *inventory_);
-        visits_.begin_round(*inventory_);
+        visits_.begin_round(*inventory_, settled_ones_per_listing);
         const Instant now = context_.loop.now();
         visit_until_ = now + std::max(least_time_for_visits, 2 * (now - began));
         next_suspect();
       });
 }
 
+void Collector::update_stock() {
+  offload_for(
+      context_.loop,
+      [this, earlier = inventory_] {
+        return update_inventory(*earlier, context_.key_value, context_.settings);
+      },
+      [this](Result<Inventory> found) {
+        if (!found || found->last_change != inventory_->last_change)
+          return once_proven(&Collector::take_stock);
+        inventory_ = std::make_shared<const Inventory>(std::move(*found));
+        visits_.begin_round(*inventory_);
+        visit_until_ = context_.loop.now() + least_time_for_visits;
+        visits_.are_over() ? report_and_forget() : once_proven(&Collector::next_suspect);
+      });
+}
+
 void Collector::next_suspect() {
-  was_cut_short_ = has_clock_moved_ && context_.loop.now() > visit_until_;
-  const auto suspect = was_cut_short_ ? std::nullopt : visits_.next();
+  is_round_due_ = has_clock_moved_ && context_.loop.now() > visit_until_;
+  const auto suspect = is_round_due_ ? std::nullopt : visits_.next();
   if (!suspect) return report_and_forget();
   const auto [first, last] = below(unconfirmed_, suspect->folder());
   unconfirmed_.erase(first, last);
   calls_.offload_or_give_up(
       [this, inventory = inventory_, suspect] {
-        return dead_folders_of(*suspect, *inventory, context_.key_value, context_.store,
-                               context_.settings);
+        return examine(*suspect, *inventory, context_.key_value, context_.store, context_.settings);
       },
-      [this](Result<std::vector<std::string>> folders) {
-        folders ? remove_if_confirmed(std::move(*folders)) : skip_suspect(folders.error());
+      [this, suspect](Result<Finding> found) {
+        if (!found) return skip_suspect(found.error());
+        visits_.settle(*suspect, found->due_clock_ms);
+        remove_if_confirmed(std::move(found->dead_folders));
       });
 }
 
 void Collector::remove_if_confirmed(std::vector<std::string> dead_folders) {
+  // Whoever removes them, their users' quotas and the other nodes' reports wait for a listing.
+  if (!dead_folders.empty()) changed_ = context_.loop.now();
   std::vector<std::string> confirmed;
   for (std::string& folder : dead_folders) {
     if (context_.settings.control_nodes == 1 || inventory_->reported_by_others.contains(folder)) {
@@ -228,7 +264,7 @@ void Collector::report_and_forget() {
   const Duration expiry = std::max(settings.job_expiry, settings.result_expiry);
   offload_for(
       context_.loop,
-      [&ledger = context_.key_value, inventory = std::move(inventory_), slice = slice_,
+      [&ledger = context_.key_value, inventory = inventory_, slice = slice_,
        report = GarbageRecord{settings.node_name, unconfirmed_},
        expiry = expiry + settings.clock_step()]() -> Result<int> {
         TRY(publish(ledger, *inventory, report));

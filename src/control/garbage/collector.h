@@ -7,6 +7,9 @@
 //
 // What is dead in this ledger may be alive in one that has taken over the store. So each step of
 // removals first reads that we still own the store, after the listing that found those objects.
+//
+// While the ledger is at rest, a round goes by the last listing, and calls the store only if
+// something is due (journal/cost-at-rest.md).
 #pragma once
 
 #include <memory>
@@ -26,7 +29,9 @@ class Collector {
  private:
   void advance_clock();
   void begin_round();
+  void once_proven(void (Collector::*step)());
   void take_stock();
+  void update_stock();
   void next_suspect();
   void remove_if_confirmed(std::vector<std::string> dead_folders);
   void remove(std::vector<std::string> keys);
@@ -42,10 +47,12 @@ class Collector {
   bool may_be_full_ = false;  // The store, in this round.
   uint64_t generation_ = 0;   // Of the ledger, when the round began.
   std::shared_ptr<const Inventory> inventory_;
+  Instant listed_;   // When the store last was.
+  Instant changed_;  // When an inventory last showed a change.
   Visits visits_;
   Instant visit_until_;           // At least, however soon the next round is due.
   bool has_clock_moved_ = false;  // Since the round began.
-  bool was_cut_short_ = false;
+  bool is_round_due_ = false;
   std::set<std::string> unconfirmed_;  // Each stays until its suspect is gone or visited again.
   LedgerSlice slice_;
 };

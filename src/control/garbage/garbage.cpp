@@ -12,10 +12,15 @@ namespace {
 constexpr Duration brief_upload_expiry = std::chrono::minutes(15);
 
 // Not the mirror, which mixes a poll with later writes and so is no one moment's truth.
-Result<LiveRecords> read_live_records(KeyValue& ledger) {
+Result<LiveRecords> read_live_records(KeyValue& ledger, Revision& last_change) {
   TRY_ASSIGN(const auto entries, ledger.list(keys::live));
   LiveRecords live;
-  for (const Entry& entry : entries) live.put(entry);
+  for (const Entry& entry : entries) {
+    live.put(entry);
+    if (entry.key != keys::clock && entry.key != keys::marked &&
+        !entry.key.starts_with(keys::heartbeats))
+      last_change = std::max(last_change, entry.revision);
+  }
   if (!live.undecodable.empty()) return fail(live.undecodable.begin()->second.record);
   return live;
 }
@@ -33,14 +38,16 @@ Result<> close_old_uploads(KeyValue& ledger, const LiveRecords& live,
   return {};
 }
 
+uint64_t expiry_of(const JobRecord& job, const ControlSettings& settings) {
+  return job.ended_clock_ms +
+         (settings.result_expiry + settings.clock_step()) / std::chrono::milliseconds(1);
+}
+
 Result<> expire_if_old(Stored<JobRecord> job, uint64_t clock_ms, KeyValue& ledger,
                        const ControlSettings& settings) {
   JobRecord& record = job.record;
-  const Duration expiry = settings.result_expiry + settings.clock_step();
-  if (record.state != JobState::done || record.expired ||
-      !has_passed(expiry, record.ended_clock_ms, clock_ms)) {
+  if (record.state != JobState::done || record.expired || clock_ms < expiry_of(record, settings))
     return {};
-  }
   // A long round's inventory may be hours old, and the time in the trash counts from now.
   TRY_ASSIGN(const auto now, read_clock(ledger));
   record.expired = true;
@@ -111,21 +118,22 @@ bool is_held(const Suspect& suspect, const Inventory& inventory) {
   return inventory.held_folders.contains(suspect.area + suspect.id);
 }
 
-// A list of none or one.
-Result<std::vector<std::string>> closed_upload(const Suspect& suspect, const Inventory& inventory,
-                                               KeyValue& ledger) {
+Result<Finding> closed_upload(const Suspect& suspect, const Inventory& inventory,
+                              KeyValue& ledger) {
   const std::string& id = suspect.id;
   TRY_ASSIGN(const auto entry, ledger.get(keys::closed + id));
   if (!entry) return {};
   TRY_ASSIGN(const auto closed, decode_record<ClosedUploadRecord>(*entry));
-  if (closed.record.upload_id != id || inventory.clock_ms < closed.record.due_clock_ms) return {};
-  if (is_held(suspect, inventory) && !closed.record.purged) return {};
-  return std::vector{upload_folder(id)};
+  if (closed.record.upload_id != id) return {};
+  Finding found{.due_clock_ms = closed.record.due_clock_ms};
+  if (inventory.clock_ms >= found.due_clock_ms &&
+      (closed.record.purged || !is_held(suspect, inventory)))
+    found.dead_folders.push_back(upload_folder(id));
+  return found;
 }
 
-Result<std::vector<std::string>> dead_attempts(const Suspect& suspect, const Inventory& inventory,
-                                               KeyValue& ledger, Store& store,
-                                               const ControlSettings& settings) {
+Result<Finding> dead_attempts(const Suspect& suspect, const Inventory& inventory, KeyValue& ledger,
+                              Store& store, const ControlSettings& settings) {
   TRY_ASSIGN(const auto entry, ledger.get(keys::ended + suspect.id));
   if (!entry) return {};
   TRY_ASSIGN(const auto stored, decode_record<JobRecord>(*entry));
@@ -133,16 +141,36 @@ Result<std::vector<std::string>> dead_attempts(const Suspect& suspect, const Inv
   if (job.id != suspect.id || job.state == JobState::pending) return {};
   const bool is_result = suspect.area == results_area;
   if (is_result) TRY(expire_if_old(stored, inventory.clock_ms, ledger, settings));
-  if (is_held(suspect, inventory) && !job.is_purged()) return {};
+  if (is_held(suspect, inventory) && !job.is_purged()) return Finding{.due_clock_ms = 0};
   const bool winner_is_dead = is_result && job.expired && inventory.clock_ms >= job.due_clock_ms;
 
   const std::string folder = suspect.folder();
   TRY_ASSIGN(const auto attempts, store.list_folders(folder));
-  std::vector<std::string> dead;
+  Finding found;
   for (const std::string& attempt : attempts) {
-    if (attempt != job.attempt || winner_is_dead) dead.push_back(folder + attempt + "/");
+    if (attempt != job.attempt || winner_is_dead)
+      found.dead_folders.push_back(folder + attempt + "/");
   }
-  return dead;
+  if (is_result && job.state == JobState::done && !winner_is_dead)
+    found.due_clock_ms = job.expired ? job.due_clock_ms : expiry_of(job, settings);
+  return found;
+}
+
+// `found` has what the store holds.
+Result<Inventory> add_the_ledgers_part(Inventory found, KeyValue& ledger,
+                                       const ControlSettings& settings) {
+  TRY(read_reports(ledger, settings.node_name, found));
+  TRY_ASSIGN(const LiveRecords live, read_live_records(ledger, found.last_change));
+  found.clock_ms = live.clock.record.clock_ms;
+  note_uses(live, found);
+  found.purged_ids = {live.purges.record.ids.begin(), live.purges.record.ids.end()};
+  std::erase_if(found.suspects, [&](const Suspect& suspect) {
+    return suspect.area == uploads_area ? found.folders_in_use.contains(upload_folder(suspect.id))
+                                        : live.pending.contains(suspect.id);
+  });
+  TRY(close_old_uploads(ledger, live, settings));
+  TRY(prolong_maps_in_use(ledger, live, settings));
+  return found;
 }
 
 }  // namespace
@@ -160,35 +188,33 @@ Result<Inventory> take_inventory(KeyValue& ledger, Store& store, const ControlSe
   }
   TRY_ASSIGN(found.kept_folders, read_kept_folders(store));
   TRY_ASSIGN(found.held_folders, folders_on_hold(ledger, store, settings));
-  TRY(read_reports(ledger, settings.node_name, found));
-  TRY_ASSIGN(const LiveRecords live, read_live_records(ledger));
-  found.clock_ms = live.clock.record.clock_ms;
-  note_uses(live, found);
-  found.purged_ids = {live.purges.record.ids.begin(), live.purges.record.ids.end()};
-  std::erase_if(found.suspects, [&](const Suspect& suspect) {
-    return suspect.area == uploads_area ? found.folders_in_use.contains(upload_folder(suspect.id))
-                                        : live.pending.contains(suspect.id);
-  });
-  TRY(close_old_uploads(ledger, live, settings));
-  TRY(prolong_maps_in_use(ledger, live, settings));
-  return found;
+  return add_the_ledgers_part(std::move(found), ledger, settings);
 }
 
-Result<std::vector<std::string>> dead_folders_of(const Suspect& suspect, const Inventory& inventory,
-                                                 KeyValue& ledger, Store& store,
-                                                 const ControlSettings& settings) {
-  TRY_ASSIGN(auto dead, suspect.area == uploads_area
-                            ? closed_upload(suspect, inventory, ledger)
-                            : dead_attempts(suspect, inventory, ledger, store, settings));
+Result<Inventory> update_inventory(const Inventory& earlier, KeyValue& ledger,
+                                   const ControlSettings& settings) {
+  return add_the_ledgers_part({.suspects = earlier.suspects,
+                               .kept_folders = earlier.kept_folders,
+                               .held_folders = earlier.held_folders},
+                              ledger, settings);
+}
+
+Result<Finding> examine(const Suspect& suspect, const Inventory& inventory, KeyValue& ledger,
+                        Store& store, const ControlSettings& settings) {
+  TRY_ASSIGN(Finding found, suspect.area == uploads_area
+                                ? closed_upload(suspect, inventory, ledger)
+                                : dead_attempts(suspect, inventory, ledger, store, settings));
+  std::vector<std::string>& dead = found.dead_folders;
   std::erase_if(dead, [&](const auto& folder) { return inventory.kept_folders.contains(folder); });
   const auto* item = find_in(inventory.due_trash, suspect.id);
   if (item && item->record.folder.starts_with(suspect.folder()) &&
       (item->record.purged || !is_held(suspect, inventory))) {
     dead.push_back(item->record.folder);
   }
+  if (!dead.empty()) found.due_clock_ms = 0;
   std::erase_if(dead,
                 [&](const auto& folder) { return inventory.folders_in_use.contains(folder); });
-  return dead;
+  return found;
 }
 
 }  // namespace patchcensus

@@ -41,6 +41,7 @@ struct Inventory {
   std::set<std::string> purged_ids;           // Of the last purges.
   Table<TrashRecord> due_trash;
   uint64_t clock_ms = 0;
+  Revision last_change = absent;  // Of a live record, other than by the nodes' routine writes.
 
   // What the control nodes found dead in their last rounds.
   std::set<std::string> reported_here;
@@ -54,10 +55,21 @@ struct Inventory {
 [[nodiscard]] Result<Inventory> take_inventory(KeyValue& ledger, Store& store,
                                                const ControlSettings& settings);
 
-// The suspect's folders that are dead and not in use. Also marks its result if that has expired.
-[[nodiscard]] Result<std::vector<std::string>> dead_folders_of(const Suspect& suspect,
-                                                               const Inventory& inventory,
-                                                               KeyValue& ledger, Store& store,
-                                                               const ControlSettings& settings);
+// The same, but the store is taken to hold what it did then. That is so if `last_change` is as it
+// was, apart from late writes.
+[[nodiscard]] Result<Inventory> update_inventory(const Inventory& earlier, KeyValue& ledger,
+                                                 const ControlSettings& settings);
+
+struct Finding {
+  std::vector<std::string> dead_folders;  // That are not in use.
+
+  // Before this, only a purge, the trash or a late write can give it more.
+  uint64_t due_clock_ms = UINT64_MAX;
+};
+
+// Also marks the suspect's result if that has expired.
+[[nodiscard]] Result<Finding> examine(const Suspect& suspect, const Inventory& inventory,
+                                      KeyValue& ledger, Store& store,
+                                      const ControlSettings& settings);
 
 }  // namespace patchcensus

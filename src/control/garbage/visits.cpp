@@ -16,34 +16,59 @@ bool is_said_to_be_dead(const Suspect& suspect, const Inventory& inventory) {
           reported->starts_with(suspect.folder()));
 }
 
+// They are taken from the back.
+void go_on_after(const std::string& folder, std::vector<Suspect>& suspects) {
+  std::ranges::sort(suspects, std::greater(),
+                    [](const Suspect& each) { return std::tie(each.area, each.id); });
+  const auto done =
+      std::ranges::find_if(suspects, [&](const Suspect& each) { return each.folder() <= folder; });
+  std::rotate(suspects.begin(), done, suspects.end());
+}
+
 }  // namespace
 
-void Visits::begin_round(const Inventory& inventory) {
+void Visits::begin_round(const Inventory& inventory, size_t settled_ones) {
   pressing_.clear();
   sweep_.clear();
+  // The ledger names only the last purges, so after many we may have missed some.
+  constexpr int many_purges = 100;
+  const auto earlier_purges = std::exchange(purged_ids_, inventory.purged_ids);
+  const bool forgets = std::ranges::count_if(purged_ids_, [&](const auto& id) {
+                         return !earlier_purges.contains(id);
+                       }) >= many_purges;
+  const auto known = std::exchange(due_, {});
   std::vector<Suspect> dead;
-  std::set<std::string> folders;
+  std::vector<Suspect> settled;
   for (const Suspect& suspect : inventory.suspects) {
-    const bool is_new = !known_.empty() && !known_.contains(suspect.folder());
+    const auto before = known.find(suspect.folder());
+    const bool is_new = !known.empty() && before == known.end();
+    const uint64_t due_clock_ms = before == known.end() || forgets ? 0 : before->second;
     // Only a closed upload is a suspect, so a new one is likely to be dead.
     if (is_said_to_be_dead(suspect, inventory) || (is_new && suspect.area == uploads_area)) {
       dead.push_back(suspect);
+      settle(suspect, 0);
     } else {
-      (is_new ? pressing_ : sweep_).push_back(suspect);
+      std::vector<Suspect>& unsettled = is_new ? pressing_ : sweep_;
+      (inventory.clock_ms < due_clock_ms ? settled : unsettled).push_back(suspect);
+      settle(suspect, due_clock_ms);
     }
-    folders.insert(suspect.folder());
   }
-  known_ = std::move(folders);
   // Some may never go, and must not keep the same others waiting in each round.
   const uint64_t first =
       checksum(std::to_string(inventory.clock_ms)) % std::max<size_t>(dead.size(), 1);
   std::rotate(dead.begin(), dead.begin() + static_cast<ptrdiff_t>(first), dead.end());
   pressing_.insert(pressing_.end(), dead.begin(), dead.end());
 
-  std::ranges::sort(sweep_, std::greater(), &Suspect::folder);
-  const auto swept =
-      std::ranges::lower_bound(sweep_, swept_last_, std::greater(), &Suspect::folder);
-  std::rotate(sweep_.begin(), swept, sweep_.end());
+  go_on_after(swept_last_, sweep_);
+  add_some_settled(std::move(settled), settled_ones);
+}
+
+void Visits::add_some_settled(std::vector<Suspect> settled, size_t count) {
+  count = std::min(count, settled.size());
+  if (count == 0) return;
+  go_on_after(settled_last_, settled);
+  pressing_.insert(pressing_.begin(), settled.end() - static_cast<ptrdiff_t>(count), settled.end());
+  settled_last_ = pressing_.front().folder();
 }
 
 std::optional<Suspect> Visits::next() {

@@ -17,6 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t store_calls_at_once = 12;
+constexpr size_t small_jobs_store_calls_at_once =
+    32;  // Each makes two, which take 20 ms in a bucket.
 constexpr size_t spare_store_calls = 4;
 constexpr Duration store_patience = std::chrono::seconds(2);
 constexpr Duration defer_after_being_stuck = std::chrono::minutes(1);
@@ -66,7 +68,7 @@ LiveMaps live_maps(const LiveRecords& live) {
 Scheduler::Scheduler(Context& context)
     : context_(context),
       store_gate_(context.loop, store_calls_at_once, spare_store_calls),
-      small_jobs_store_gate_(context.loop, store_calls_at_once, spare_store_calls),
+      small_jobs_store_gate_(context.loop, small_jobs_store_calls_at_once, spare_store_calls),
       silence_(context.settings.poll_every),
       setbacks_(context.settings, context.surroundings.was_stopped_cleanly),
       uncounted_crash_(context.surroundings.last_crash) {}
@@ -239,7 +241,16 @@ void Scheduler::on_poll() {
   // is.
   if (has_stuck_job() && !lacks_store())
     offer_queue_until_ = context_.loop.now() + defer_after_being_stuck;
-  find_jobs_on_offer();
+  fill_queues();
+  reconcile();
+}
+
+void Scheduler::on_commit(const Transaction& transaction) {
+  for (const Put& put : transaction.puts) {
+    if (!put.key.starts_with(keys::pending)) continue;
+    const auto* job = find_in(context_.live().pending, put.key.substr(keys::pending.size()));
+    if (job && is_mine(job->record)) enqueue(*job);
+  }
   reconcile();
 }
 
@@ -369,20 +380,28 @@ void Scheduler::reconcile() {
 }
 
 void Scheduler::fill_slots(JobKind kind, uint32_t slots) {
-  std::vector<Contender> jobs = candidates(kind);
-  while (const auto id = shares_[kind].take_next(jobs, slots)) {
-    std::ranges::find(jobs, *id, &Contender::job_id)->running = true;
-    take(context_.live().pending.at(*id));
+  while (const auto id = shares_[kind].take_next(candidates(kind), slots)) {
+    const Stored<JobRecord>& job = context_.live().pending.at(*id);
+    queues_[kind][job.record.user].erase({job.created, *id});
+    take(job);
   }
 }
 
-// All that this depends on comes with a poll or with time. So it is not asked again after each
-// commit.
-void Scheduler::find_jobs_on_offer() {
-  on_offer_.clear();
+// All that an offer depends on comes with a poll or with time.
+void Scheduler::fill_queues() {
+  queues_.clear();
   for (const auto& [id, job] : context_.live().pending) {
-    if (!is_mine(job.record) && is_on_offer(job)) on_offer_.insert(on_offer_.end(), id);
+    if (is_mine(job.record) || is_on_offer(job)) enqueue(job);
   }
+}
+
+void Scheduler::enqueue(const Stored<JobRecord>& job) {
+  queues_[job.record.kind][job.record.user].emplace(job.created, job.record.id);
+}
+
+const Stored<JobRecord>* Scheduler::runnable(const std::string& id) const {
+  const auto* job = find_in(context_.live().pending, id);
+  return job && !job->record.cancelled && !setbacks_.is_suspect(id) ? job : nullptr;
 }
 
 bool Scheduler::is_on_offer(const Stored<JobRecord>& job) const {
@@ -391,15 +410,27 @@ bool Scheduler::is_on_offer(const Stored<JobRecord>& job) const {
          is_in_offered_queue(job);
 }
 
-std::vector<Contender> Scheduler::candidates(JobKind kind) const {
+// Each user's oldest job that waits and, if there is any, all that run.
+std::vector<Contender> Scheduler::candidates(JobKind kind) {
   std::vector<Contender> found;
-  for (const auto& [id, job] : context_.live().pending) {
-    if (job.record.kind != kind || job.record.cancelled || setbacks_.is_suspect(id)) continue;
-    if (is_mine(job.record) || (on_offer_.contains(id) && is_on_offer(job))) {
-      found.push_back(
-          {id, job.record.user, job.created, attempts_.contains(id) || claiming_.contains(id)});
+  for (auto& [user, queue] : queues_[kind]) {
+    for (; !queue.empty(); queue.erase(queue.begin())) {
+      const auto& [created, id] = *queue.begin();
+      const auto* job = runnable(id);
+      if (!job || job->created != created || attempts_.contains(id) || claiming_.contains(id))
+        continue;
+      if (!is_mine(job->record) && !is_on_offer(*job)) continue;
+      found.push_back({id, user, created});
+      break;
     }
   }
+  if (found.empty()) return found;
+  const auto add_running = [&](const std::string& id) {
+    if (const auto* job = runnable(id); job && job->record.kind == kind)
+      found.push_back({id, job->record.user, job->created, /*running=*/true});
+  };
+  for (const auto& [id, attempt] : attempts_) add_running(id);
+  std::ranges::for_each(claiming_, add_running);
   return found;
 }
 

@@ -36,7 +36,7 @@ class Scheduler {
 
   [[nodiscard]] std::optional<Put> heartbeat();
   void on_poll();
-  void on_commit() { reconcile(); }
+  void on_commit(const Transaction& transaction);
 
   [[nodiscard]] JobStatus status_of(const Stored<JobRecord>& job) const;
 
@@ -57,9 +57,11 @@ class Scheduler {
   [[nodiscard]] bool isolate_a_suspect();
   void take(const Stored<JobRecord>& job);
   void fill_slots(JobKind kind, uint32_t slots);
-  void find_jobs_on_offer();
+  void fill_queues();
+  void enqueue(const Stored<JobRecord>& job);
+  [[nodiscard]] const Stored<JobRecord>* runnable(const std::string& id) const;
   [[nodiscard]] bool is_on_offer(const Stored<JobRecord>& job) const;
-  [[nodiscard]] std::vector<Contender> candidates(JobKind kind) const;
+  [[nodiscard]] std::vector<Contender> candidates(JobKind kind);
   void start(const Stored<JobRecord>& job);
   void claim(const Stored<JobRecord>& job);
   [[nodiscard]] bool is_mine(const JobRecord& job) const;
@@ -89,7 +91,13 @@ class Scheduler {
   std::map<JobKind, FairShare> shares_;
   std::map<std::string, std::shared_ptr<Attempt>> attempts_;
   std::set<std::string> claiming_;
-  std::set<std::string> on_offer_;  // The other nodes' jobs that may be claimed, at the last poll.
+
+  // Our jobs, and those that were on offer at the last poll: by kind, by user, and the oldest
+  // first. So a commit need not go over all pending jobs. One that no longer waits is dropped at
+  // the front.
+  using Queue = std::set<std::pair<Revision, std::string>>;
+  std::map<JobKind, std::map<std::string, Queue>> queues_;
+
   mutable std::map<std::pair<std::string, JobKind>, QueueOrder> queue_orders_;  // By driver.
   mutable Instant queue_orders_expire_;
   bool has_polled_ = false;

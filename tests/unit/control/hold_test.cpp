@@ -32,7 +32,7 @@ class HoldTest : public ControlTest {
     const Inventory inventory = take_inventory(etcd, *store, settings).value();
     Folders dead;
     for (const Suspect& suspect : inventory.suspects) {
-      const auto found = dead_folders_of(suspect, inventory, etcd, *store, settings).value();
+      const auto found = examine(suspect, inventory, etcd, *store, settings).value().dead_folders;
       dead.insert(found.begin(), found.end());
     }
     return dead;

@@ -1,0 +1,183 @@
+#include "store/deadlines.h"
+
+#include <algorithm>
+
+#include "base/hang_watch.h"
+#include "base/memory_meter.h"
+#include "net/offload_pool.h"
+#include "store/stamps.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration look_every = 500ms;
+
+// A larger object is not worth a copy. A bucket's client gives up by itself once it has stalled.
+constexpr size_t most_bytes_to_repeat = 4 << 20;
+
+// On a mount that hangs for good, a control node loses four a minute for each of a few callers.
+constexpr size_t most_threads = 1024;
+
+OffloadPool& threads() {
+  static auto* const pool = new OffloadPool(most_threads, 1min);  // Its threads may outlive main.
+  return *pool;
+}
+
+// Where the slow tail of some kind of call begins. It settles where 4% of them are late.
+class Tail {
+ public:
+  [[nodiscard]] Duration on_call() {
+    const std::lock_guard lock(mutex_);
+    credit_ = std::min(credit_ + 1, 10 * calls_per_repeat);
+    return std::exchange(start_, std::max<Duration>(50ms, start_ * 99 / 100));
+  }
+
+  // Whether to repeat a call that has been silent for so long. A store that is slow for all calls
+  // must not get twice as many.
+  [[nodiscard]] bool on_late_call(Duration silence) {
+    const std::lock_guard lock(mutex_);
+    start_ = std::clamp<Duration>(silence * 13 / 10, start_, 2s);
+    if (credit_ < calls_per_repeat) return false;
+    credit_ -= calls_per_repeat;
+    return true;
+  }
+
+ private:
+  static constexpr int calls_per_repeat = 20;
+
+  std::mutex mutex_;
+  Duration start_ = 200ms;
+  int credit_ = 0;
+};
+
+// One call, which may be made twice.
+template <class T>
+struct Errand : std::enable_shared_from_this<Errand<T>> {
+  std::function<Result<T>()> call;
+  Pulse pulse;
+  std::mutex mutex;
+  std::condition_variable ended;
+  int under_way = 0;
+  std::optional<Result<T>> outcome;
+
+  // A call that is given up before it has got a thread is not made.
+  void begin() {
+    ++under_way;
+    threads().post([weak = this->weak_from_this()] {
+      const auto wanted = weak.lock();
+      if (!wanted) return;
+      const Pulse::Scope watched(&wanted->pulse);
+      wanted->take(wanted->call());
+    });
+  }
+
+  void take(Result<T> answer) {
+    const std::lock_guard lock(mutex);
+    const bool is_last = --under_way == 0;
+    if (outcome || (!answer && answer.error().problem == Problem::unavailable && !is_last)) return;
+    outcome = std::move(answer);
+    ended.notify_one();
+  }
+
+  Result<T> run(Tail* tail) {
+    std::unique_lock lock(mutex);
+    begin();
+    const Duration period = tail != nullptr ? tail->on_call() : look_every;
+    uint64_t signs_seen = 0;
+    for (Duration silence{}; silence < hang_limit; silence += period) {
+      ended.wait_for(lock, period, [this] { return outcome.has_value(); });
+      const uint64_t signs = pulse.signs();
+      const bool is_alive = std::exchange(signs_seen, signs) != signs;
+      if (is_alive) {
+        show_life();
+        silence = {};
+      }
+      if (outcome) return std::move(*outcome);
+      if (!is_alive && tail != nullptr && std::exchange(tail, nullptr)->on_late_call(period))
+        begin();
+    }
+    return hung_store_call();
+  }
+};
+
+// Blocks pass between the threads both ways. So the caller's meter counts none of them, but only
+// its own copy of the answer.
+template <class T, class MakeCall>
+Result<T> in_time(Tail* tail, MakeCall make_call) {
+  MemoryMeter apart;
+  std::optional<MeteredMemory> uncounted(std::in_place, apart);
+  const auto errand = std::make_shared<Errand<T>>();
+  errand->call = make_call();
+  const Result<T> answer = errand->run(tail);
+  uncounted.reset();
+  Result<T> own = answer;
+  uncounted.emplace(apart);
+  return own;
+}
+
+// Each of these keys has one content for good, and means no harm if it comes back once it has been
+// removed. That is not so for an upload, or for the witness's notes.
+bool may_be_written_late(const std::string& key) {
+  return key.starts_with("maps/") || key.starts_with("results/") || Stamp::from_key(key) ||
+         (key.starts_with("ledger/") && key.find("/held_") != std::string::npos);
+}
+
+class TimelyStore final : public Store {
+ public:
+  explicit TimelyStore(std::shared_ptr<Store> store) : store_(std::move(store)) {}
+
+  Result<> put(const std::string& key, std::string_view bytes) override {
+    if (is_bucket_ && bytes.size() > most_bytes_to_repeat) return store_->put(key, bytes);
+    return in_time<void>(is_bucket_ && may_be_written_late(key) ? &writes_ : nullptr, [&] {
+      return std::bind_front(&Store::put, store_, key, std::string(bytes));
+    });
+  }
+  // A bucket that copies much sends too little for a sign of life.
+  Result<> copy(const std::string& from, const std::string& to) override {
+    return is_bucket_ ? store_->copy(from, to) : Store::copy(from, to);
+  }
+  Result<> remove(const std::string& key) override {
+    return in_time<void>(nullptr, [&] { return std::bind_front(&Store::remove, store_, key); });
+  }
+  Result<std::string> get(const std::string& key) override { return read(&Store::get, key); }
+  Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override {
+    return read(&Store::get_prefix, key, size_bytes);
+  }
+  Result<std::vector<ObjectInfo>> list(const std::string& folder) override {
+    return read(&Store::list, folder);
+  }
+  Result<std::vector<std::string>> list_folders(const std::string& folder) override {
+    return read(&Store::list_folders, folder);
+  }
+  [[nodiscard]] std::optional<std::filesystem::path> file_of(
+      const std::string& key) const override {
+    return store_->file_of(key);
+  }
+  [[nodiscard]] size_t puts_at_once() const override { return store_->puts_at_once(); }
+
+ private:
+  template <class T, class... Parameters, class... Values>
+  Result<T> read(Result<T> (Store::*method)(Parameters...), const Values&... values) {
+    return in_time<T>(is_bucket_ ? &reads_ : nullptr,
+                      [&] { return std::bind_front(method, store_, values...); });
+  }
+
+  const std::shared_ptr<Store> store_;
+  const bool is_bucket_ = store_->is_remote();
+  Tail reads_;
+  Tail writes_;
+};
+
+}  // namespace
+
+Result<> unless_it_hangs(std::function<Result<>()> call) {
+  return in_time<void>(nullptr, [&] { return std::move(call); });
+}
+
+std::shared_ptr<Store> with_deadlines(std::shared_ptr<Store> store) {
+  return std::make_shared<TimelyStore>(std::move(store));
+}
+
+}  // namespace patchcensus

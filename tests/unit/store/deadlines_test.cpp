@@ -1,0 +1,73 @@
+#include "store/deadlines.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <future>
+#include <thread>
+
+#include "base/memory_meter.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A bucket in which the first call after `calls = 0` is slow.
+class SlowOnce final : public Store {
+ public:
+  std::atomic<int> calls = 1;
+  std::function<void()> be_slow;
+
+  Result<> put(const std::string& /*key*/, std::string_view /*bytes*/) override { return call(); }
+  Result<> remove(const std::string& /*key*/) override { return call(); }
+  Result<std::string> get(const std::string& /*key*/) override {
+    return call().map([] { return std::string(1 << 20, 'x'); });
+  }
+  Result<std::vector<ObjectInfo>> list(const std::string& /*folder*/) override { return {}; }
+  Result<std::vector<std::string>> list_folders(const std::string& /*folder*/) override {
+    return {};
+  }
+
+ private:
+  Result<> call() {
+    if (calls++ == 0) be_slow();
+    return {};
+  }
+};
+
+class DeadlinesTest : public testing::Test {
+ protected:
+  std::shared_ptr<SlowOnce> bucket = std::make_shared<SlowOnce>();
+  std::shared_ptr<Store> store = with_deadlines(bucket);
+};
+
+TEST_F(DeadlinesTest, AReadInTheSlowTailIsAnsweredByItsRepeat) {
+  for (int call = 0; call < 200; ++call) ASSERT_TRUE(store->list("maps/"));
+  std::promise<void> over;
+  bucket->be_slow = [ended = over.get_future().share()] { ended.wait(); };
+  bucket->calls = 0;
+  EXPECT_TRUE(store->get("maps/a/b/manifest"));
+  over.set_value();
+}
+
+TEST_F(DeadlinesTest, WhatCouldUndoALaterCallIsNeverRepeated) {
+  bucket->be_slow = [] { std::this_thread::sleep_for(250ms); };
+  for (const std::string key : {"uploads/a/map.tif", "ledger/a/aside_2_3.198", "maps/gone"}) {
+    const auto call = [&] { return key == "maps/gone" ? store->remove(key) : store->put(key, ""); };
+    for (int earlier = 0; earlier < 100; ++earlier) ASSERT_TRUE(call());
+    bucket->calls = 0;
+    ASSERT_TRUE(call());
+    EXPECT_EQ(bucket->calls, 1) << key;
+  }
+}
+
+TEST_F(DeadlinesTest, TheCallersMeterDoesNotDrift) {
+  MemoryMeter meter;
+  const MeteredMemory counting(meter);
+  for (int call = 0; call < 20; ++call) ASSERT_TRUE(store->get("maps/a"));
+  EXPECT_LT(std::abs(meter.held_bytes), 1 << 16);
+}
+
+}  // namespace
+}  // namespace patchcensus
