@@ -65,6 +65,7 @@ Result<MemberStatus> EtcdGateway::status(std::chrono::milliseconds timeout) cons
       .committed_index = number_at(answer, "raftIndex"),
       .applied = {number_at(answer, "raftTerm"), number_at(answer, "raftAppliedIndex")},
       .leads = number_at(answer, "leader") == number_at(header, "member_id"),
+      .leader_id = number_at(answer, "leader"),
       .file_bytes = number_at(answer, "dbSize"),
       .used_bytes = number_at(answer, "dbSizeInUse"),
       .space_alarm = part_at(answer, "errors").dump().find("NOSPACE") != std::string::npos};

@@ -32,6 +32,7 @@ struct MemberStatus {
   uint64_t committed_index = 0;  // No less than the index of the write that made `revision`.
   LogPosition applied;
   bool leads = false;
+  uint64_t leader_id = 0;
 
   // As in LedgerSpace.
   uint64_t file_bytes = 0;

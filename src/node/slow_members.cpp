@@ -17,6 +17,7 @@ constexpr int long_waits_for_a_trial = 3;
 constexpr auto longest_lap = 400ms;
 constexpr auto between_laps = 20ms;
 constexpr auto between_trials = 2s;
+constexpr auto longest_handover = 3s;
 constexpr auto between_handovers = 30s;
 
 }  // namespace
@@ -40,9 +41,13 @@ void SlowMembers::run(const std::stop_token& stop) {
     rest(stop, 250ms);
     if (long_waits_ < long_waits_for_a_trial && !was_any_slow) continue;
     SpeedTrial trial(members_.size());
-    for (; !trial.is_over(); rest(stop, between_laps)) {
+    while (!trial.is_over()) {
+      const auto times = time_a_lap();
+      trial.add_lap(times);
+      // A member that runs in bursts has just begun one, and would pass the next laps in it.
+      const Duration longest = std::ranges::max(times).value_or(Duration{});
+      rest(stop, std::max(between_laps, std::chrono::ceil<std::chrono::milliseconds>(longest / 2)));
       if (stop.stop_requested()) return;
-      trial.add_lap(time_a_lap());
     }
     was_any_slow = false;
     for (size_t member = 0; member < members_.size(); ++member) {
@@ -78,14 +83,19 @@ void SlowMembers::take_the_lead_from(size_t member) {
   const auto own = members_[node_].status(longest_lap);
   if (!own || own->leads || own->learner || own->applied.term != witness_.known_terms().marked)
     return;
-  if (const auto other = members_[member].status(); !other || !other->leads) return;
-  next_handover_ = Clock::now() + between_handovers;
+  const auto is_the_leader = [&](const Member& each) {
+    return each.id == own->leader_id && each.name == config_.control[member].name;
+  };
+  if (std::ranges::none_of(members_[node_].members().value_or(std::vector<Member>()),
+                           is_the_leader))
+    return;
   spdlog::warn(
       "{} leads the ledger, and is far slower than the others. It is asked to hand over to this "
       "node.",
       config_.control[member].name);
-  std::ignore = members_[member].call("maintenance/transfer-leadership", {{"targetID", own->id}},
-                                      EtcdGateway::usual_timeout);
+  if (members_[member].call("maintenance/transfer-leadership", {{"targetID", own->id}},
+                            longest_handover))
+    next_handover_ = Clock::now() + between_handovers;
 }
 
 }  // namespace patchcensus

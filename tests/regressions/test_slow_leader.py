@@ -7,12 +7,14 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from local_cluster import eventually
 
 from .operator_steps import CONTROL
 from .test_forgetful_members import status_of
 
 
+@pytest.mark.quiet
 def test_a_slow_leader_is_asked_to_hand_over(new_cluster):
     """Its pauses are too short for Raft to replace it."""
     cluster = new_cluster("--set", "ledger_election_ms=5000", workers=1)
@@ -24,7 +26,7 @@ def test_a_slow_leader_is_asked_to_hand_over(new_cluster):
 
     def throttle():
         while not over.is_set():
-            for number, seconds in (signal.SIGSTOP, 0.5), (signal.SIGCONT, 0.01):
+            for number, seconds in (signal.SIGSTOP, 0.18), (signal.SIGCONT, 0.02):
                 for pid in pids:
                     with contextlib.suppress(ProcessLookupError):
                         os.kill(pid, number)
