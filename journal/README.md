@@ -16,7 +16,7 @@ got wrong on the way. It opens with a summary of three lines.
 
 ## After 0.2.0
 
-[The bugs that were mended](bugs.md) have a page each. Beside them stand the [first](promise-check-1.md), the [second](promise-check-2.md), the [third](promise-check-3.md), the [fourth](promise-check-4.md), the [fifth](promise-check-5.md), the [sixth](promise-check-6.md) and the [seventh](promise-check-7.md) check of the promises, [the gaps in our own judge](judge-gaps.md),
+The bugs have a page each, and [an index by subject](bugs.md). Beside them stand the [first](promise-check-1.md), the [second](promise-check-2.md), the [third](promise-check-3.md), the [fourth](promise-check-4.md), the [fifth](promise-check-5.md), the [sixth](promise-check-6.md) and the [seventh](promise-check-7.md) check of the promises, [the gaps in our own judge](judge-gaps.md),
 [the suite's rare failures](rare-failures.md), [the check of the changed tests](changed-tests.md), [what the checks of reading cost](cost-of-reading-checks.md) and [why FRAGSTATS counts fewer cores](fragstats-cores.md).
 
 ## The other entries
@@ -115,6 +115,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Regions](regions.md) | Polygons as landscapes of their own. |
 | [Sets of tiles](tile-sets.md) | Thousands of GeoTIFFs as one map, with each header read once. |
 | [Trying to break fill, true metres and legends](breaking-the-maps.md) | Clouds that have the padding's value were counted as land. |
+| [The wrong answers that were left](last-wrong-answers.md) | More fill is asked about, and what stays a limit looks just like a sound map. |
 | [Mosaics](mosaics.md) | Either we place the tiles or GDAL does, and no cell size is guessed. |
 | [Files as people save them](files-as-people-save-them.md) | Legends and sites by their columns' titles, rings that touch, and features without names. |
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |
@@ -126,6 +127,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Isolation](isolation.md) | Nearest neighbours at any distance, from the outermost cells alone. |
 | [Outlines and links](outlines.md) | Corners add up, so polygons need no stitching and no second pass. |
 | [Buffers and borders](buffers-and-borders.md) | 300,000 discs without polygons, and mesh size from whole patches. |
+| [Edits, barriers and masks](edits.md) | Whole numbers make lines watertight, and placed shapes ride on the request. |
+| [The patch tree](patch-tree.md) | One stored tree for rankings, the patch at a point, whole areas and largest neighbours. |
 | [The antimeridian](antimeridian.md) | One last merge, for a map that goes round the Earth. |
 | [The labelled map](labelled-map.md) | The pass back down the tree. |
 | [Change between two dates](change.md) | Fates from the least and the greatest link, and a second map in the caches. |

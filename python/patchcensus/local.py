@@ -20,6 +20,7 @@ from .arrays import ArrayMap, CellSize
 from .changes import Change
 from .dataset_files import file_behind
 from .declared import DEFAULT_OUTPUTS, OUTPUTS
+from .edits import as_file, shapes_in
 from .errors import BadInput
 from .from_rasterio import is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
@@ -124,6 +125,14 @@ def change(
     maps = [_Map(before, bands[0], nodata, fill, "before_"), _Map(after, bands[1], nodata, fill, "after_")]
     options["kind"] = "change"
     return Change(*_run(maps, (cell_size, origin, crs), threads, progress, options))
+
+
+def rank(raster: Any, candidates: Any, *, to_class: int, **more: Any) -> Result:
+    """The census that the map would have if one polygon were given that class, for each polygon.
+
+    The result's regions are the candidates. The map and the other keywords are those of `run`.
+    """
+    return run(raster, kind="rank", regions=candidates, to_class=to_class, **more)
 
 
 def import_to_cluster(
@@ -242,7 +251,9 @@ def _run(
         if regions := Regions.of_job(options):
             own_file = {"regions": regions.path, "region_layer": options.get("region_layer")}
             flags |= own_file if regions.path else _regions_as_file(regions, Path(inputs))
-        behind = [file for each in maps for file in each.files_behind()]
+        shapes = {name: as_file(name, value, Path(inputs)) for name, value in shapes_in(options).items()}
+        flags |= shapes
+        behind = [*shapes.values(), *(file for each in maps for file in each.files_behind())]
         names = [str(each) for each in [*paths, *behind, flags.get("regions")] if each]
         kept.inputs = [path for name in names for path in paths_in(name)]
         # Only the program knows every file of a map, such as the tiles of an index.

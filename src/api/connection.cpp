@@ -22,7 +22,7 @@ using TlsStream = beast::ssl_stream<RationedStream>;
 
 constexpr uint32_t max_head_bytes = 16 * 1024;
 constexpr size_t read_step_bytes = 64 * 1024;
-constexpr size_t first_write_bytes = 16 * 1024;
+constexpr size_t first_read_bytes = 2 * 1024;
 constexpr auto linger = std::chrono::seconds(5);
 
 // Some clients, such as `nc`, close their side as soon as they have sent a request, and still read
@@ -234,7 +234,8 @@ class HttpConnection final : public Connection,
   }
 
   void read_head() {
-    if (buffer_.size() == 0) buffer_.shrink_to_fit();
+    if (buffer_.size() == 0 && buffer_.capacity() > first_read_bytes) buffer_.shrink_to_fit();
+    buffer_.reserve(first_read_bytes);
     parser_.emplace();
     parser_->header_limit(max_head_bytes);
     parser_->body_limit(UINT64_MAX);  // The route sets the limit, in read_body.
@@ -249,9 +250,19 @@ class HttpConnection final : public Connection,
     if (error || !is_open()) return refuse_or_close(error);
     ConnectionTable::note_activity(place_);
     *descriptor_ = tcp().socket().native_handle();
+    auto body = body_in_buffer();
     if (parser_->is_done()) watch_for_hang_up();
-    site_.handler(
-        relayed_exchange(parser_->head, answered_, this->weak_from_this(), site_.mailbox));
+    site_.handler(relayed_exchange(parser_->head, std::move(body), answered_,
+                                   this->weak_from_this(), site_.mailbox));
+  }
+
+  // This spares the request two passages between threads.
+  std::optional<std::string> body_in_buffer() {
+    const uint64_t bytes = parser_->content_length().value_or(0);
+    if (bytes == 0 || bytes > std::min(buffer_.size(), first_read_bytes)) return std::nullopt;
+    beast::error_code never;
+    buffer_.consume(parser_->put(buffer_.data(), never));
+    return std::move(parser_->body);
   }
 
   void read_more_body(uint64_t most_bytes, const std::function<void(std::string)>& then) {
@@ -292,6 +303,9 @@ class HttpConnection final : public Connection,
   // Piece by piece, so that a slow client is cut off only when it stands still.
   void write_from(size_t sent) {
     tcp().expires_after(site_.settings.idle_timeout);
+    // Beast's TLS stream joins buffers up to 16 KiB. Given more, it would write the head alone, and
+    // then never get past an empty buffer.
+    constexpr size_t first_write_bytes = std::is_same_v<Stream, TlsStream> ? 16 << 10 : 64 << 10;
     const size_t most_bytes = sent == 0 ? first_write_bytes : SIZE_MAX;
     stream_.async_write_some(beast::buffers_prefix(most_bytes, outgoing_->buffers_from(sent)),
                              on_success([this, sent](size_t more) { on_written(sent + more); }));

@@ -1,4 +1,6 @@
 // patchcensus query, submit, status, result, cancel and jobs.
+#include "census/region_job.h"
+#include "cli/given_changes.h"
 #include "cli/job_options.h"
 #include "cli/output_files.h"
 #include "cli/print_result.h"
@@ -67,7 +69,7 @@ Json request_of(const Options& options, const Job& job) {
 struct Prepared {
   Job job;
   GivenRegions given;
-  std::string geojson;
+  std::string geojson;  // As body_of_job takes it.
 };
 
 Result<Prepared> prepare(const Options& options) {
@@ -79,28 +81,25 @@ Result<Prepared> prepare(const Options& options) {
   if (names.size() > analysis_of(job).maps.size() || names.front().find('*') != std::string::npos) {
     TRY(options.job.regions.check_no_output());
   }
+  TRY_ASSIGN(geojson, as_bad_input(take_shapes_to_send(job, options.job.output_paths())));
   if (!options.job.regions.has_file()) return prepared;
   TRY_ASSIGN(given, as_bad_input(options.job.regions.load(job, {}, options.job.output_paths())));
   print_warnings(given.layer.warnings);
-  geojson = to_geojson(given.layer, job.region_field, Geometries::wkb);
+  geojson += R"("regions":)";
+  geojson.append(to_geojson(given.layer, job.region_field, Geometries::wkb)).append(",");
   return prepared;
-}
-
-// From the result alone, since the map's name may stand for another map by now.
-Result<GivenRegions> squares_of(const RegionOptions& regions, const Json& run) {
-  TRY_ASSIGN(Job job, read_job(run.at("job")));
-  const Json& window = run.at("grid").at("window");
-  job.window = Rect{window.at(0), window.at(1), window.at(2), window.at(3)};
-  return regions.load(job, {.transform = run.at("map").at("transform")}, {});
 }
 
 // `package` is what RegionOptions::stage gave.
 Result<> deliver(const ResultDocument& result, const Options& options, Prepared& prepared,
                  Publication& publication, const StagedOutput* package) {
   if (package && prepared.job.grid) {
-    TRY_ASSIGN(prepared.given, squares_of(options.job.regions, result.json.at("run")));
+    // From the result alone, since the map's name may stand for another map by now.
+    const Json& run = result.json.at("run");
+    prepared.given.layer.regions =
+        squares_on_the_map(square_grid_in(run), run.at("map").at("transform"));
   }
-  if (package) TRY(RegionOptions::save(*package, std::move(prepared.given), result));
+  if (package) TRY(options.job.regions.save(*package, std::move(prepared.given), result));
   TRY(publication.publish());
   return print_after_outputs(result, options.format, options.job.output_paths());
 }

@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "base/bytes.h"
-#include "cluster/timing.h"
+#include "cluster/map_order.h"
 
 namespace patchcensus {
 namespace {
@@ -16,7 +16,7 @@ namespace {
 constexpr double size_to_split = 6;
 constexpr double size_to_merge = 2.5;
 
-constexpr auto most_warm_maps = static_cast<std::ptrdiff_t>(timing::most_preloaded_maps);
+constexpr auto most_warm_maps = static_cast<std::ptrdiff_t>(MapOrder::most_maps);
 
 // Consecutive workers fill the pools evenly, and keep half of their shards when the pools double,
 // because a seat's pool is some number modulo the number of pools. Each seat shuffles the worker's
@@ -185,6 +185,16 @@ uint32_t Pools::cores() const {
   uint32_t cores = 0;
   for (const auto& [name, member] : members_) cores += member.cores;
   return cores;
+}
+
+LivePools Pools::live(const std::function<bool(const std::string&)>& is_heard) const {
+  LivePools live{count_, empty_pools()};
+  for (const auto& [name, member] : members_) {
+    if (!is_heard(name)) continue;
+    live.workers.push_back({name, member.address, member.cores, member.share.seats, member.warmth});
+    if (member.share.pools != count_) live.workers.back().seats.clear();
+  }
+  return live;
 }
 
 std::vector<std::string> Pools::members_of(uint32_t pool) const {

@@ -11,10 +11,14 @@
 namespace patchcensus {
 namespace {
 
+bool must_be_named(const Metric& metric) {
+  return metric.crosses_borders || metric.name == "eca";
+}
+
 bool stands_for(const std::string& name, const Metric& metric,
                 const std::vector<std::string>& names, bool with_cores) {
   if (name == metric.name || name == "everything") return true;
-  if (metric.crosses_borders) return false;
+  if (must_be_named(metric)) return false;
   if (metric.measure) {
     const auto is_its_group = [&](const std::string& each) {
       return each == "measures" || each == all_measures()[*metric.measure].name;
@@ -48,8 +52,9 @@ const std::vector<Metric>& all_metrics() {
                                          "clumpy",   "iji",    "contag",    "ent",   "joinent",
                                          "condent",  "mutinf", "relmutinf", "shape", "contig"};
     const std::set<std::string> counts{"np", "pr", "ndca"};
-    const std::set<std::string> amounts{"ca", "pland", "np",   "pd",  "lpi",    "mesh", "mesh_cbc",
-                                        "te", "ed",    "cwed", "tca", "cpland", "ndca", "dcad"};
+    const std::set<std::string> amounts{"ca",   "pland",    "np",     "pd",   "lpi",
+                                        "mesh", "mesh_cbc", "eca",    "te",   "ed",
+                                        "cwed", "tca",      "cpland", "ndca", "dcad"};
     std::vector<Metric> all;
     for (const auto& chapter :
          {patch_sum_metrics(), edge_metrics(), diversity_metrics(), patch_statistic_metrics(),
@@ -71,6 +76,10 @@ const std::vector<Metric>& all_metrics() {
 Result<std::vector<const Metric*>> select_metrics(const std::vector<std::string>& names,
                                                   bool with_cores) {
   if (names.empty()) return select_metrics({"default"}, with_cores);
+  // Each layer of a query asks for the same several times, and a search outlasts a farm's census.
+  thread_local std::pair<std::vector<std::string>, bool> last_asked;
+  thread_local std::vector<const Metric*> last_selected;
+  if (last_asked.first == names && last_asked.second == with_cores) return last_selected;
   std::vector<const Metric*> selected;
   for (const std::string& name : names) {
     bool known = false;
@@ -84,6 +93,9 @@ Result<std::vector<const Metric*>> select_metrics(const std::vector<std::string>
                   "There is no metric called '{}'; `patchcensus metrics` lists the names.", name);
     }
   }
+  last_asked.first.clear();  // In case there is no memory for the next line.
+  last_selected = selected;
+  last_asked = {names, with_cores};
   return selected;
 }
 
@@ -99,7 +111,7 @@ Json describe_metrics() {
                     {"unit", m.unit},
                     {"title", m.title},
                     {"definition", m.definition},
-                    {"default", !m.median_of && !m.needs_cores && !m.measure && !m.crosses_borders},
+                    {"default", !m.median_of && !m.needs_cores && !m.measure && !must_be_named(m)},
                     {"sets", sets_with(m)},
                     {"needs_metres", m.needs_metres},
                     {"needs_cores", m.needs_cores},

@@ -156,16 +156,26 @@ Result<RegionSet> RegionSet::place(std::vector<Region> regions, const MapInfo& m
 }
 
 RegionSet RegionSet::grid(int64_t side_cells, const Rect& window) {
-  return grid(side_cells, window, window);
+  const auto lines = [&](int64_t first, int64_t end) {
+    std::vector<int64_t> found{first};
+    while (found.back() < end) found.push_back(std::min(found.back() + side_cells, end));
+    return found;
+  };
+  return grid(lines(window.col, window.end_col()), lines(window.row, window.end_row()), window);
 }
 
-RegionSet RegionSet::grid(int64_t side_cells, const Rect& window, const Rect& part) {
-  const int64_t in_a_row = divide_up(window.cols, side_cells);
-  Contents squares{static_cast<size_t>(in_a_row * divide_up(window.rows, side_cells)), window};
-  const int64_t end_down = divide_up(part.end_row() - window.row, side_cells);
-  const int64_t end_across = divide_up(part.end_col() - window.col, side_cells);
-  const int64_t first_down = (part.row - window.row) / side_cells;
-  const int64_t first_across = (part.col - window.col) / side_cells;
+RegionSet RegionSet::grid(std::span<const int64_t> cols, std::span<const int64_t> rows,
+                          const Rect& part) {
+  const int64_t in_a_row = std::ssize(cols) - 1;
+  Contents squares{in_a_row * (rows.size() - 1),
+                   {cols[0], rows[0], cols.back() - cols[0], rows.back() - rows[0]}};
+  const auto square_at = [](std::span<const int64_t> lines, int64_t cell) {
+    return std::ranges::upper_bound(lines, cell) - lines.begin() - 1;
+  };
+  const int64_t end_down = part.empty() ? 0 : square_at(rows, part.end_row() - 1) + 1;
+  const int64_t end_across = square_at(cols, part.end_col() - 1) + 1;
+  const int64_t first_down = square_at(rows, part.row);
+  const int64_t first_across = square_at(cols, part.col);
   const int64_t count =
       std::max<int64_t>(0, end_down - first_down) * std::max<int64_t>(0, end_across - first_across);
   squares.numbers.reserve(count);
@@ -174,9 +184,8 @@ RegionSet RegionSet::grid(int64_t side_cells, const Rect& window, const Rect& pa
   squares.placed_polygons.reserve(count);
   for (int64_t down = first_down; down < end_down; ++down) {
     for (int64_t across = first_across; across < end_across; ++across) {
-      const Rect square = intersect({window.col + across * side_cells,
-                                     window.row + down * side_cells, side_cells, side_cells},
-                                    window);
+      const Rect square{cols[across], rows[down], cols[across + 1] - cols[across],
+                        rows[down + 1] - rows[down]};
       squares.numbers.push_back(static_cast<uint32_t>(down * in_a_row + across));
       squares.regions.push_back({fmt::format(FMT_COMPILE("r{}c{}"), down, across)});
       squares.boxes.push_back(square);
@@ -220,6 +229,7 @@ size_t RegionSet::memory_bytes() const {
   for (const Region& region : regions()) {
     bytes += region.name.size() + (1 + region.polygons.size()) * bytes_per_part;
   }
+  for (const SkippedRegion& each : skipped()) bytes += each.flaw.size() + bytes_per_part;
   return bytes;
 }
 
@@ -265,6 +275,11 @@ std::string encode(const RegionSet& set) {
   out.reserve(bytes);
   out.raw(set_tag);
   for (std::string& group : encoded) out.raw(std::exchange(group, {}));
+  if (!set.skipped().empty()) out.number(0);  // No group is empty.
+  for (const SkippedRegion& each : set.skipped()) {
+    out.text(each.name);
+    out.text(each.flaw);
+  }
   return seal_in_place(out.take());
 }
 
@@ -279,11 +294,18 @@ Result<RegionSet> decode_region_set(std::string_view sealed, const Rect& window,
     reserved = reserve(held_bytes += bytes);
     return reserved.has_value();
   };
-  while (!in.at_end()) read_group(in, PolygonReader(may_hold), regions);
+  while (!in.at_end() && in.rest().front() != 0) read_group(in, PolygonReader(may_hold), regions);
   TRY(reserved);
+  if (!in.at_end()) in.number();
+  std::vector<SkippedRegion> skipped;
+  while (!in.at_end() && in.require(skipped.size() < max_regions)) {
+    skipped.push_back({std::string(in.text()), std::string(in.text())});
+  }
   in.require(!regions.empty());
   if (!in.finished()) return fail(Problem::damaged, "is not a well-formed set of regions");
-  return RegionSet(std::move(regions), window);
+  RegionSet set(std::move(regions), window);
+  set.set_skipped(std::move(skipped));
+  return set;
 }
 
 }  // namespace patchcensus

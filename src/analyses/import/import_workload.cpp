@@ -13,10 +13,10 @@
 namespace patchcensus {
 namespace {
 
-// Writing a pack takes longer than counting one. Only a map that is too small for even shards is
-// cut finer for that. A larger one must be cut into the very leaves of its census: any member of a
-// pool may write a leaf, and the first job must find all of that leaf's packs in one cache.
-constexpr double writing_over_counting = 2;
+// Writing a pack takes longer than counting one. But a planet is cut into the very leaves of its
+// census: any member of a pool may write a leaf, and the first job must find all of that leaf's
+// packs in one cache.
+constexpr double cost_of_writing_a_cell = 4.0 / (pack_side * pack_side);
 
 // The whole earth at 10 m has 550,000. The list of this many takes about 50 MB of memory.
 constexpr size_t max_packs_on_a_cluster = 600'000;
@@ -88,11 +88,13 @@ class Import final : public Workload {
         question_(std::move(question)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
-    WorkArea area = even_work_area(source_->info().rect(), import_grain(*source_), folder_,
+    WorkArea area = even_work_area(source_->info().rect(), import_grain(*source_),
                                    std::bind_front(is_gap, source_));
-    if (PackGrid(source_->info().shape).count() < least_packs_for_even_shards) {
-      area.cost_of = [even = area.cost_of](const Rect& rect) {
-        return writing_over_counting * even(rect);
+    if (!area.cost_of) {
+      area.cost_of = [source = source_](const Rect& rect) {
+        return is_gap(source, rect)
+                   ? 1e-3
+                   : cost_of_writing_a_cell * static_cast<double>(rect.cell_count());
       };
     }
     return area;
@@ -100,10 +102,7 @@ class Import final : public Workload {
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
     // The leaf with the map's first cell takes the sample, since only workers read cells.
-    if (question_ && rect.col == 0 && rect.row == 0) {
-      TRY_ASSIGN(const auto sample, sample_if_readable(*source_));
-      if (sample) TRY(question_->ask(source_->info(), *sample));
-    }
+    if (rect.col == 0 && rect.row == 0) TRY(ask_about_fill(/*has_met_255=*/false));
     MapDestination to = destination();
     to.abandoned = &watch.abandoned;
     to.before_storing = [&](uint64_t bytes) -> Result<> {
@@ -113,6 +112,7 @@ class Import final : public Workload {
     TRY_ASSIGN(const PackList packs, write_packs(*source_, rect, to, 1, [&](uint64_t cells) {
                  watch.add_progress(cells);
                }));
+    if (std::ranges::count(packs.classes, UINT8_MAX) > 0) TRY(ask_about_fill(/*has_met_255=*/true));
     Product product = product_of(packs);
     product.effort.stored_bytes = watch.stored_bytes;
     return product;
@@ -142,6 +142,18 @@ class Import final : public Workload {
   }
 
  private:
+  // A leaf may meet a stray 255 that the sample misses.
+  [[nodiscard]] Result<> ask_about_fill(bool has_met_255) const {
+    if (!question_) return {};
+    const std::lock_guard lock(sample_mutex_);
+    if (!sample_) {
+      TRY_ASSIGN(sample_, sample_for_fill(*source_));
+    }
+    FillSample sample = *sample_;
+    if (has_met_255 && sample.is_255_stray) sample.seen.insert(UINT8_MAX);
+    return question_->ask(source_->info(), sample);
+  }
+
   [[nodiscard]] MapDestination destination() const {
     return {.store = *store_,
             .folder = folder_,
@@ -155,6 +167,8 @@ class Import final : public Workload {
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
   std::optional<FillQuestion> question_;
+  mutable std::mutex sample_mutex_;
+  mutable std::optional<FillSample> sample_;
 };
 
 }  // namespace
