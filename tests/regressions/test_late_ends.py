@@ -3,11 +3,12 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import unquote
 
 import pytest
 
 from .operator_steps import A, CONTROL, answer, back_up, ledger, successor_of
-from .test_proof import fork, set_store  # noqa: F401
+from .test_proof import away, cluster_with_a_stray, fork, set_store  # noqa: F401
 from .test_unfinished_restores import control
 
 
@@ -148,3 +149,21 @@ def test_o82_a_round_counts_no_end_that_is_later_than_its_stamp(new_cluster, buc
     successor.up("--workers", 1)
     assert answer(successor, "GET", f"/v1/jobs/{job}", A).status_code == 404
     assert shown.get("state") != "done"
+
+
+def test_nothing_is_confirmed_on_marks_that_went_to_a_copy(new_cluster, bucket, fork):  # noqa: F811
+    """As if A's store were swapped just after each stamp. The others could make up for its marks, so theirs are refused."""
+    cluster = cluster_with_a_stray(new_cluster, bucket, A, A)
+    assert answer(cluster, "DELETE", "/v1/maps/none").status_code == 404
+    marks = next(name for name in bucket.objects.copy() if "/held_" in name).partition("held_")[0]
+    real_answer = bucket.answer
+
+    def route(method, url, headers, body):
+        strays = "Credential=stray/" in headers["Authorization"] and marks in unquote(url.geturl())
+        return (fork.answer if strays else real_answer)(method, url, headers, body)
+
+    bucket.fault = lambda method, name, _: method == "PUT" and "/held_" in name and away()
+    fork.objects, bucket.answer = bucket.objects.copy(), route
+    assert cluster.request("POST", "/v1/jobs", json={"raster": "land"}).status_code == 503
+    bucket.fault, bucket.answer = lambda *_: None, real_answer
+    assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"

@@ -23,7 +23,7 @@ constexpr Duration pause_between_suspects = 5ms;
 constexpr Duration least_time_for_visits = 5s;
 constexpr Duration ownership_holds_for = 250ms;  // Well within the time that a take-over waits.
 constexpr Duration at_rest_after = 90s;
-constexpr Duration at_rest_list_every = 1h;
+constexpr int rounds_per_listing_at_rest = 60;
 constexpr size_t settled_ones_per_listing = 8;
 constexpr size_t removals_per_step = 32;
 constexpr size_t most_folders_in_a_report = 10'000;  // Under half of what a transaction may hold.
@@ -134,8 +134,9 @@ void Collector::begin_round() {
     inventory_.reset();
     visits_ = {};
   }
-  const bool is_at_rest = inventory_ && listed_ - changed_ >= at_rest_after &&
-                          context_.loop.now() - listed_ < at_rest_list_every;
+  const Duration list_every = rounds_per_listing_at_rest * context_.settings.clock_step();
+  const bool is_at_rest = inventory_ && listed_ - changed_ >= std::min(at_rest_after, list_every) &&
+                          context_.loop.now() - listed_ < list_every;
   is_at_rest ? update_stock() : once_proven(&Collector::take_stock);
 }
 

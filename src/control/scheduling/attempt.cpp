@@ -93,6 +93,7 @@ void Attempt::begin() {
     stamp_ = stamp;
     job_.record.request_key.empty() ? compute() : load_request();
   };
+  is_ending_ = false;
   Proof& proof = context_.proof();
   has_old_stamp_ = name_.empty() && !stuck_since_ && proof.is_current() &&
                    !proof.newest_stamp().empty() && job_.record.kind != JobKind::import &&
@@ -271,6 +272,7 @@ void Attempt::prove_saved() {
     std::optional<Result<std::string>> proven;
     std::optional<Result<Manifest>> saved;
   };
+  is_ending_ = true;
   const auto both = std::make_shared<Outcomes>();
   const auto join = [this, both] {
     if (!both->proven || (both->has_begun_look && !both->saved)) return;

@@ -34,6 +34,9 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // and a place for its result.
   [[nodiscard]] bool is_reading_own_input() const { return computing_ || is_loading_request_; }
 
+  // Its result has been written, and it waits only for the proof and the ledger.
+  [[nodiscard]] bool is_ending() const { return is_ending_; }
+
  private:
   [[nodiscard]] Duration silence() const;
   [[nodiscard]] bool seems_to_hang() const;
@@ -80,6 +83,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   Instant started_;
   bool is_loading_request_ = false;
   bool computing_ = false;
+  bool is_ending_ = false;
   bool has_old_stamp_ = false;  // From before this computation was due.
   bool has_met_damage_ = false;
   bool doubts_workers_ = false;  // Their writes may not arrive. See cluster/write_check.h.

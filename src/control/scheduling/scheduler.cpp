@@ -23,6 +23,7 @@ constexpr size_t spare_store_calls = 4;
 constexpr Duration store_patience = std::chrono::seconds(2);
 constexpr Duration defer_after_being_stuck = std::chrono::minutes(1);
 constexpr Duration source_patience = std::chrono::seconds(3);
+constexpr size_t most_attempts_to_overlap = 128;
 constexpr uint32_t most_patience = 50;
 
 // Parts take some 2 KB a job in each heartbeat, so a job that is over before anyone looks sends
@@ -430,7 +431,12 @@ std::vector<Contender> Scheduler::candidates(JobKind kind) {
     if (const auto* job = runnable(id); job && job->record.kind == kind)
       found.push_back({id, job->record.user, job->created, /*running=*/true});
   };
-  for (const auto& [id, attempt] : attempts_) add_running(id);
+  // On a bucket, a small job spends most of its time in ending, for which it needs no slot.
+  const bool may_overlap =
+      kind == JobKind::small_census && attempts_.size() < most_attempts_to_overlap;
+  for (const auto& [id, attempt] : attempts_) {
+    if (!may_overlap || !attempt->is_ending()) add_running(id);
+  }
   std::ranges::for_each(claiming_, add_running);
   return found;
 }

@@ -48,5 +48,31 @@ TEST_F(VisitsTest, WhatIsNewOrDeadTakesEverySecondTurn) {
   EXPECT_EQ(round_of(2), "be");
 }
 
+TEST_F(VisitsTest, ASettledFolderWaitsUntilItIsDueOrPurged) {
+  EXPECT_EQ(round_of(99), "abcde");
+  for (const Suspect& suspect : inventory.suspects)
+    visits.settle(suspect, suspect.id == "c" ? 10 : 20);
+  EXPECT_EQ(round_of(99), "");
+  inventory.clock_ms = 10;
+  EXPECT_EQ(round_of(99), "c");
+  inventory.purged_ids = {"a"};
+  EXPECT_EQ(round_of(99), "ac");
+
+  // The ledger no longer names every purge since the last round.
+  for (int id = 0; id < 256; ++id) inventory.purged_ids.insert(std::to_string(id));
+  EXPECT_EQ(round_of(99).size(), 5);
+}
+
+TEST_F(VisitsTest, SettledFoldersTakeTurnsForTheSakeOfLateWrites) {
+  EXPECT_EQ(round_of(99), "abcde");
+  for (const Suspect& suspect : inventory.suspects) visits.settle(suspect, UINT64_MAX);
+  std::string ids;
+  for (int round = 0; round < 3; ++round) {
+    visits.begin_round(inventory, 2);
+    while (const auto suspect = visits.next()) ids += suspect->id;
+  }
+  EXPECT_EQ(ids, "abcdea");
+}
+
 }  // namespace
 }  // namespace patchcensus
