@@ -87,7 +87,7 @@ class Bench:
         for sample in [each for each in samples if each.result][:10]:
             if loads(sample.result)["digest"] != harness.local_result("verify", self.land, sample.job)["digest"]:
                 raise SystemExit(f"WRONG ANSWER for {sample.job}")
-        acknowledged, held = ([1000 * sample[column] for sample in samples] for column in (0, 1))
+        acknowledged, held = [1000 * each.acknowledged for each in samples], [1000 * each.held for each in samples]
         print(f"{what}: {len(samples)} asked; acknowledged in {harness.percentile(acknowledged, 0.5):.0f} ms, "
               f"held in {harness.percentile(held, 0.5):.0f} (p99 {harness.percentile(held, 0.99):.0f})", flush=True)
 

@@ -75,6 +75,10 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Sharing a control node](sharing-a-node.md) | Memory, threads and sockets, counted for each user. |
 | [Group commit](group-commit.md) | What a burst of jobs, and no job at all, cost the control nodes. |
 | [Untrusted text](untrusted-text.md) | Names in spreadsheets and on terminals, and what schemathesis found. |
+| [A ledger in the store](log-in-the-store.md) | Why etcd stays. |
+| [A proof in two steps](two-step-proof.md) | A model of the proof, and a job in seven calls in a row, where it made 17. |
+| [The cost at rest](cost-at-rest.md) | What an idle cluster paid its bucket for. |
+| [A slow leader and a slow tail](slow-ledger-and-store.md) | Handing the ledger's leadership on, and repeating a bucket's slow calls. |
 | [One check of the store](store-check.md) | Reading every object, in place of guessing whether a copy is whole. |
 | [Breaking the store check](breaking-the-store-check.md) | Upgrades, take-overs and moves, tried as an operator would, and what gave way. |
 | [Deleting needs proof](deleting-needs-proof.md) | Tombstones, the trash, and a store that names its cluster. |

@@ -7,7 +7,7 @@ Found by a tester of the fixes.
 **Cause.** The review of the trash runs one step at a time, and never gave one up. So did the collector, the measuring of results, the threads that write and read the marks, the one that looks after etcd,
 and the watch of the store's identity on every node.
 
-**Fix.** All of them give up a call after 15 s without a sign of life. Those on the loop use `HangWatch::offload_or_give_up`, and the threads use `store/hang_guard.h`.
+**Fix.** All of them give up a call after 15 s without a sign of life. Those on the loop use `HangWatch::offload_or_give_up`, and the threads use `store/deadlines.h`.
 
 **Tests.** The three `test_d5_` in `tests/regressions/test_cut_off_repairs.py`.
 

@@ -151,7 +151,7 @@ def test_o82_a_round_counts_no_end_that_is_later_than_its_stamp(new_cluster, buc
     assert shown.get("state") != "done"
 
 
-def test_nothing_is_confirmed_on_marks_that_went_to_a_copy(new_cluster, bucket, fork):  # noqa: F811
+def test_nothing_is_confirmed_on_marks_that_went_to_a_copy(new_cluster, bucket, fork):
     """As if A's store were swapped just after each stamp. The others could make up for its marks, so theirs are refused."""
     cluster = cluster_with_a_stray(new_cluster, bucket, A, A)
     assert answer(cluster, "DELETE", "/v1/maps/none").status_code == 404
