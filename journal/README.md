@@ -80,6 +80,10 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Sharing a control node](sharing-a-node.md) | Memory, threads and sockets, counted for each user. |
 | [Group commit](group-commit.md) | What a burst of jobs, and no job at all, cost the control nodes. |
 | [Untrusted text](untrusted-text.md) | Names in spreadsheets and on terminals, and what schemathesis found. |
+| [A ledger in the store](log-in-the-store.md) | Why etcd stays. |
+| [A proof in two steps](two-step-proof.md) | A model of the proof, and a job in seven calls in a row, where it made 17. |
+| [The cost at rest](cost-at-rest.md) | What an idle cluster paid its bucket for. |
+| [A slow leader and a slow tail](slow-ledger-and-store.md) | Handing the ledger's leadership on, and repeating a bucket's slow calls. |
 | [One check of the store](store-check.md) | Reading every object, in place of guessing whether a copy is whole. |
 | [Breaking the store check](breaking-the-store-check.md) | Upgrades, take-overs and moves, tried as an operator would, and what gave way. |
 | [Deleting needs proof](deleting-needs-proof.md) | Tombstones, the trash, and a store that names its cluster. |
@@ -124,6 +128,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Mosaics](mosaics.md) | Either we place the tiles or GDAL does, and no cell size is guessed. |
 | [Files as people save them](files-as-people-save-them.md) | Legends and sites by their columns' titles, rings that touch, and features without names. |
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |
+| [Placing a polygon](placing.md) | Each by itself, and without a sandbox if it is in the map's CRS. |
+| [Registers](registers.md) | Ten million polygons in pages, picked by name or counted into one table. |
 | [A million vertices](many-polygons.md) | Reading polygons quickly, and sending each task only its own. |
 | [Regions in a second](regions-in-a-second.md) | The wait was bytes on one link: compressed results, shared vertices and early merges. |
 | [Chips](chips.md) | Small graphs for the inside of a region, and why districts still miss their target. |

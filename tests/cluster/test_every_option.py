@@ -81,6 +81,7 @@ KINDS_AND_OPTIONS = [
     ("census", f"connectivity reclass legend window {MEASURED}"),
     ("census", "group bbox"),
     ("census", "grid window"),
+    ("census", "regions region_field invalid region_table"),
     ("census", "edits mask barriers barrier_width mmu mmu_fill"),
     ("census", "at patches"),
     ("census", "largest patches"),
@@ -120,7 +121,7 @@ KINDS_AND_OPTIONS = [
     ("morphology", "forest group window no_reuse morphology"),
 ]
 ENDINGS = {name: "csv" if option["output"] == "table" else "tif" for name, option in OPTIONS.items() if "output" in option}
-NOT_IN_QGIS = defaultdict(set, rank={"region", "invalid"}, census={"grid", "invalid", "grid_origin", "radii", "geoparquet", "region"},
+NOT_IN_QGIS = defaultdict(set, rank={"region", "invalid"}, census={"grid", "region_table", "invalid", "grid_origin", "radii", "geoparquet", "region"},
                           change={"grid", "invalid", "grid_origin", "radii", "regions", "region", "region_field"},
                           density={"grid", "invalid", "grid_origin", "radii", "regions", "region", "region_field"})
 
@@ -217,7 +218,7 @@ def flags_of(job):
 def expected(patchcensus_path, folder):
     def run(job):
         words = [*(f"{name}.tif" for name in job.maps), f"--kind={job.kind}", *flags_of(job),
-                 *(f"--{name}=expected/{file}" for name, file in job.files.items())]
+                 *(f"--{name.replace('_', '-')}=expected/{file}" for name, file in job.files.items())]
         return figures(json.loads(output_of(patchcensus_path, "run", "--format=json", *words, cwd=folder)))
 
     return [run(job) for job in JOBS]
@@ -249,7 +250,7 @@ def test_no_option_is_left_out():
 
 def test_submit(expected, cluster):
     for job, answer in zip(JOBS, expected):
-        words = [*job.maps, f"--kind={job.kind}", *flags_of(job), *(f"--keep-{name}" for name in job.files)]
+        words = [*job.maps, f"--kind={job.kind}", *flags_of(job), *(f"--keep-{name.replace('_', '-')}" for name in job.files)]
         job_id = cluster.run("submit", *words).stdout.strip()
         assert figures(json.loads(cluster.run("result", job_id, "--wait", "--format=json").stdout)) == answer
         for name, file in job.files.items():

@@ -6,6 +6,7 @@
 #include "census/edit_options.h"
 #include "census/measured_map.h"
 #include "census/region_job.h"
+#include "census/region_rows.h"
 #include "census/table_filters.h"
 #include "control/maps.h"
 #include "control/names.h"
@@ -203,7 +204,7 @@ Result<Extent> fit_and_measure(Job& job, std::span<const MapInfo> maps,
                    : polygons ? polygons->regions
                               : 0;
   extent.tiles = tiles_asked_for(job, bounds, extent.cells);
-  if (tiles_of_work(extent) <= max_tiles) return extent;
+  if ((has_region_table(job) ? extent.tiles : tiles_of_work(extent)) <= max_tiles) return extent;
   return fail(Problem::bad_input, "That makes {} tiles, and a job may have {}; use larger ones.",
               tiles_of_work(extent), max_tiles);
 }
