@@ -37,7 +37,7 @@ At the lower rate the old loader found enough idle time, and the share costs wai
 
 ## The first question
 
-On empty caches, a farm read its 40 manifests and 40 packs in turn, after the control node had read the same manifests. Now each step reads all at once, on connections that outlive their threads.
+On empty caches, a farm read its 40 manifests and 40 packs in turn, after the control node had read the same manifests. Now each step reads all at once.
 One manifest goes first, so that 40 sandboxes are not asked the same question about its projection. Threads that want the same pack share one read.
 
 With `bench/caches.py farms`, on a bucket of 60 ms, in seconds. The machine was busy with other work.

@@ -12,9 +12,7 @@
 #include <cctype>
 #include <cstdlib>
 #include <memory>
-#include <mutex>
 #include <set>
-#include <vector>
 
 #include "base/check.h"
 #include "base/pulse.h"
@@ -56,37 +54,11 @@ struct Session {
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle{curl_easy_init(), curl_easy_cleanup};
 };
 
-// A thread that ends leaves its connections to a later one. Those that read side by side are
-// short-lived, and each would otherwise pay for a TLS handshake.
-class BorrowedSession {
- public:
-  BorrowedSession() {
-    const std::lock_guard lock(mutex);
-    session_ = spare_count > 0 ? spares[--spare_count] : new Session;
-  }
-  BorrowedSession(const BorrowedSession&) = delete;
-  BorrowedSession& operator=(const BorrowedSession&) = delete;
-  ~BorrowedSession() {
-    std::unique_ptr<Session> ours(session_);
-    const std::lock_guard lock(mutex);
-    if (spare_count < spares.size()) spares[spare_count++] = ours.release();
-  }
-
-  [[nodiscard]] Session& get() const { return *session_; }
-
- private:
-  // None has a destructor, since threads may outlive main.
-  static inline std::mutex mutex;
-  static inline std::array<Session*, 64> spares{};
-  static inline size_t spare_count = 0;
-  Session* session_;
-};
-
 Session& session_of_this_thread() {
   static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
-  thread_local const BorrowedSession session;
-  CHECK(started == CURLE_OK && session.get().handle, "libcurl did not start");
-  return session.get();
+  thread_local Session session;
+  CHECK(started == CURLE_OK && session.handle, "libcurl did not start");
+  return session;
 }
 
 int status_of(CURL* handle) {
