@@ -8,6 +8,7 @@
 #include "census/edit_options.h"
 #include "census/picked_regions.h"
 #include "census/region_job.h"
+#include "census/region_rows.h"
 #include "grid/known_legends.h"
 #include "label/cores.h"
 #include "metrics/catalogue.h"
@@ -89,6 +90,7 @@ std::vector<Option> place_options() {
        .store = [](const Json& v, Job& job) { job.region_field = v; }},
       region_option(),
       invalid_option(),
+      region_table_option(),
       {.name = "radii",
        .type = lengths(),
        .help = "Takes points in place of polygons, and makes a region of the cells within each of "
@@ -193,7 +195,7 @@ std::vector<Option> method_options() {
        .help = "Labels the cells in tiles of at most this side. It never changes the answer.",
        .store = [](const Json& v, Job& job) { job.tile = v.get<int64_t>(); }},
       // Gains nothing, and is off because a repeated question then costs as much as a new one. Turn
-      // it on to time the computing itself. See journal/queries.md.
+      // it on to time the computing itself. See journal/remembered-answers.md.
       {.name = "no_reuse",
        .type = flag(),
        .help =

@@ -1,5 +1,7 @@
 #include "census/square_grid.h"
 
+#include "census/region_rows.h"
+
 namespace patchcensus {
 namespace {
 
@@ -61,12 +63,22 @@ Result<SquareGrid> square_grid(const Job& job, const MapInfo& map) {
                 "A grid with an origin needs squares of at least a cell, and the origin in the "
                 "map's own coordinates; check both.");
   }
-  const double squares = (x.square_of(window.end_col() - 1) - x.square_of(window.col) + 1) *
-                         (y.square_of(window.end_row() - 1) - y.square_of(window.row) + 1);
-  if (squares <= max_regions) return grid_along(x, y, window, map.transform);
+  const double across = x.square_of(window.end_col() - 1) - x.square_of(window.col) + 1;
+  const double down = y.square_of(window.end_row() - 1) - y.square_of(window.row) + 1;
+  const double squares = across * down;
+  if (has_region_table(job) &&
+      (squares > max_squares_in_a_table || std::max(across, down) > max_regions)) {
+    return fail(Problem::bad_input,
+                "That grid has {:.0f} x {:.0f} squares, and a table may have {}, with {} along a "
+                "side; make them larger.",
+                across, down, max_squares_in_a_table, max_regions);
+  }
+  if (squares <= max_regions || has_region_table(job))
+    return grid_along(x, y, window, map.transform);
   // A window is no remedy, since it would cut the whole patches that mesh_cbc measures.
   return fail(Problem::bad_input,
-              "That grid has {:.0f} squares, and a job may have {} regions; make them larger, or "
+              "That grid has {:.0f} squares, and a job may have {} regions; make them larger, "
+              "write a --region-table, or "
               "give them as polygons to several jobs, with --regions.",
               squares, max_regions);
 }
