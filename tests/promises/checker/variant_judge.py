@@ -122,7 +122,7 @@ def _events(era: Any) -> list[Options]:
     of_jobs = [
         {**acks[got["job"]], "blob": got["blob"], "output": got["output"], "status": 200}
         for got in era.own("got")
-        if got["job"] in acks
+        if got["job"] in acks and got["form"] != "parquet"  # Its client has fetched that table as CSV.
     ]
     return [each for each in (*era.own("variant"), *of_jobs, *era.own("refusal")) if "lands" in each["ask"]]
 
