@@ -5,7 +5,6 @@ import math
 from faults.clients.questions import CHANGES, LARGEST_MEASURED_CELLS
 
 QUERY = "/v1/query"
-AFRESH = {"no_reuse": True}
 # The first makes a large map cost too much for a query. The others are outputs.
 _COSTLY, _OUTPUTS = {"metrics", "edge_depth"}, {"patches", "patch_metrics"}
 
@@ -22,9 +21,10 @@ class Portal:
             return {"raster": names, "kind": "change", **CHANGES[0]}
         barred = _OUTPUTS | (_COSTLY if math.prod(maps[0].size) > LARGEST_MEASURED_CELLS else set())
         question = random.choice([each for each in maps[0].questions if not barred & each.keys()])
-        return {"raster": random.choice([names, names[0]]), **question}
+        # There are few questions, so without this the workers would soon see none.
+        afresh = {"no_reuse": True} if int(1000 * dice) % 4 else {}
+        return {"raster": random.choice([names, names[0]]), **question, **afresh}
 
     def ask(self, client):
-        """Some hang up almost at once. Three in four must reach the workers, whatever their node remembers."""
-        request = self._request(client.random) | (AFRESH if client.random.random() < 0.75 else {})
-        client.call("POST", QUERY, request, timeout=client.random.choice([0.02, *[5] * 19]))
+        """Some hang up almost at once."""
+        client.call("POST", QUERY, self._request(client.random), timeout=client.random.choice([0.02, *[5] * 19]))

@@ -2,7 +2,7 @@
 
 import time
 
-from faults.clients.portal import AFRESH, QUERY
+from faults.clients.portal import QUERY
 from faults.history import now
 from faults.rig.episode import ALONE, PATIENCE_SECONDS, fault
 
@@ -25,7 +25,7 @@ def _ask_each_node(episode, request, when):
 def _register(trouble):
     @fault(f"store-{trouble}-under-warm-queries", needs="queries", group=ALONE, drawn=False)
     def take_the_store_away(episode):
-        request = {"raster": episode.maps[1:3], "metrics": ["np", "ed"], **AFRESH}
+        request = {"raster": episode.maps[1:3], "metrics": ["np", "ed"], "no_reuse": True}
         for _ in range(5):
             _ask_each_node(episode, request, "on a whole cluster")
         proxy = episode.rig.proxy
