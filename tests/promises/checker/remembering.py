@@ -32,7 +32,7 @@ from checker.variants import (
     write_variants,
 )
 
-FIXED = LANDS[0]  # This name never changes, so much is remembered of it.
+FIXED, WIDE = LANDS[0], LANDS[2]  # These names never change, so much is remembered of them.
 
 
 class RememberingTrial(Trial):
@@ -135,7 +135,7 @@ class Corrector(CommandLine):
 
     def _derived(self, name: str) -> None:
         put, sources = ("import", "--name", name, "--overwrite", "--threads=1"), self.trial.sources
-        ways = {LANDS[0]: [sources / f"{LANDS[0]}.tif"], LANDS[2]: [sources / "correction.tif", "--from", name]}
+        ways = {WIDE: [sources / f"{WIDE}.tif"], LANDS[3]: [sources / "correction.tif", "--from", name]}
         steps = [({"contents": [land], "version": None, "legend": None}, [*put, *way]) for land, way in ways.items()]
         places = {}, PLACES["drawn"], {**PLACES["farm"], "regions": "d0"}
         self._replace("map", name, steps, [{"lands": [name], "options": each, "stored": {}} for each in places])
@@ -147,7 +147,7 @@ class Corrector(CommandLine):
 class RememberingLoad(Load):
     """The usual clients stay at home, so that these get the processors."""
 
-    fixed_maps = (*Load.fixed_maps, FIXED)
+    fixed_maps = (*Load.fixed_maps, FIXED, WIDE)
 
     def __init__(self, rig: Rig, random: Random) -> None:
         super().__init__(rig, random)
@@ -171,7 +171,10 @@ class RememberingLoad(Load):
         roads, place = one(self.roads), random.choice(list(PLACES))
         names = {"regions": one(self.districts), "mask": one(self.lands), "edits": roads, "barriers": roads}
         pair, asks = random.sample([FIXED, one(self.lands)], 2), []
-        for detail in ({}, *random.sample(DETAILS[place], count)):
+        details = DETAILS[place]
+        if place in ("whole", "farm") and random.random() < 0.4:
+            pair[0], details = WIDE, [each for each in details if "mask" not in each]  # `verify` would take long.
+        for detail in ({}, *random.sample(details, count)):
             options = {**PLACES[place], **detail, **({"no_reuse": True} if random.random() < 0.1 else {})}
             if "group" in options:
                 options.pop("reclass", None)

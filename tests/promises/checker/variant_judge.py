@@ -147,7 +147,7 @@ def variants_are_right(era: Any, answers: Any) -> list[tuple[str, float, str]]:
             None if is_right else f"{event['blob']} is not what `verify` gives for {variant.maps} and {variant.stored}"
         )
 
-    with ThreadPoolExecutor(8) as pool:
+    with ThreadPoolExecutor(24) as pool:
         return [
             ("3" if "job" in event else "R1", event["sent"], f"{event.get('job', 'query')} {event['ask']}: {what}")
             for event, what in zip(events, pool.map(complaint, events), strict=True)

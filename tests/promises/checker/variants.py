@@ -6,12 +6,12 @@ from typing import Any
 
 import numpy as np
 
-from checker.truth import CELL, EPSG, NORTH, WEST, _land, write_tiff
+from checker.truth import CELL, EPSG, NO_DATA, NORTH, WEST, _land, write_tiff
 
 Options = dict[str, Any]
 
 ROWS, COLS = 1100, 5200
-LANDS = ("w0", "w1", "w2")  # The last is the first with one corrected tile.
+LANDS = ("w0", "w1", "wide", "corrected")  # The last differs from the one before it in one tile.
 DISTRICTS = ("d0", "d1")  # These differ in one vertex, as each pair below does.
 REGISTERS = ("r0", "r1")  # The districts, a bow tie, and enough farms for a set in pages.
 ROADS = ("s0", "s1")
@@ -36,7 +36,8 @@ _ANYWHERE: list[Options] = [
     {"tile": 300},
     {"metrics": ["np", "eca", "te"]},
     {"metrics": ["np", "area_md"]},
-    *({"metrics": ["tca"], "edge_depth": depth} for depth in (1, 2)),
+    {"metrics": ["tca"]},
+    {"metrics": ["tca"], "edge_depth": 2},
     *({"metrics": ["cwed"], "contrast": {"10:20": weight}} for weight in (0.3, 0.4)),
     *({"window": [256, 0, cols, 1024]} for cols in (4352, 4801)),
     *({option: shapes} for option in ("edits", "barriers") for shapes in (*ROADS, STORED, STORED)),
@@ -116,9 +117,12 @@ def write_variants(folder: Path, seed: int) -> None:
     lands = [_land(random, ROWS // 4, COLS // 4).repeat(4, 0).repeat(4, 1) for _ in range(2)]
     for cells in lands:  # Some patches are too small for a mapping unit, and some meet only at a corner.
         cells[random.random(cells.shape, np.float32) < 0.001] = 30
-    corrected = lands[0].copy()
+    # Queries on so large a map are cut into parts, and use landmarks. No-data costs `verify` little.
+    wide = np.pad(lands[0], ((0, 4200 - ROWS), (0, 8400 - COLS)), constant_values=NO_DATA)
+    wide[400:404, 4000:8300] = wide[400:4150, 8290:8300] = wide[400:520, 4120:4124] = 20
+    corrected = wide.copy()
     corrected[510:530, 4080:4110], corrected[515:520, 4090:4100] = 10, 20
-    for name, cells in zip(LANDS, (*lands, corrected), strict=True):
+    for name, cells in zip(LANDS, (*lands, wide, corrected), strict=True):
         write_tiff(folder / f"{name}.tif", cells)
     write_tiff(folder / "correction.tif", corrected[:600, 4000:4200], 4000)
     for name, drawing in DRAWINGS.items():
