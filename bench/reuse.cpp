@@ -15,7 +15,7 @@
 #include "base/memo.h"
 #include "census/imported_map.h"
 #include "cli/keep_freed_memory.h"
-#include "store/folder_store.h"
+#include "store/open_store.h"
 
 namespace patchcensus {
 namespace {
@@ -93,7 +93,7 @@ int run(const std::vector<std::string>& words) {
   if (words.size() < 4) return fmt::print(stderr, "See the head of bench/reuse.cpp.\n"), 2;
   keep_freed_memory();
   const std::shared_ptr<const PackedMap> map =
-      open_imported_map(std::make_shared<FolderStore>(words[0]), "", cache_of_folder(words[0]),
+      open_imported_map(open_store({.location = words[0]}).value(), "", cache_of_folder(words[0]),
                         MissingIndex::build)
           .value();
   Dice dice(1);

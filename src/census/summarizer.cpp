@@ -1,6 +1,6 @@
 #include "census/summarizer.h"
 
-#include "base/memory_meter.h"
+#include "base/memo.h"
 #include "census/halve.h"
 #include "grid/margin.h"
 #include "index/chips/label_chips.h"
@@ -8,6 +8,8 @@
 #include "label/label_tile.h"
 #include "label/regroup.h"
 #include "merge/merge.h"
+#include "merge/summary_bytes.h"
+#include "metrics/totals_bytes.h"
 #include "packed/block.h"
 
 namespace patchcensus {
@@ -15,6 +17,9 @@ namespace {
 
 // A tile of this side, its runs and its labels fit in a core's own cache.
 constexpr int64_t default_tile_side = 1024;
+
+constexpr Shape one_pack{pack_side, pack_side};
+constexpr Shape one_block{block_side, block_side};
 
 // A wider tile has fewer rows. The cores of 4096 x 4096 cells of noise took 3.9 GB to label at
 // once.
@@ -79,37 +84,97 @@ Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hoo
       tile_(tile_shape(job)),
       tally_(job.size_metrics(source.info()), search != nullptr || !job.median_variables().empty(),
              search),
-      measures_(job.measure_set(source.info())) {}
-
-Result<Summary> Summarizer::summarize(const Rect& rect) {
-  return summarize(rect, /*may_have_index=*/index_ != nullptr);
+      measures_(job.measure_set(source.info())) {
+  const bool needs_each_patch = hooks_.patches || hooks_.outlines || !measures_.empty() ||
+                                search != nullptr || !job.median_variables().empty();
+  if (index_ != nullptr && !needs_each_patch && !job.request.contains("no_reuse")) {
+    pyramid_.emplace(*index_, job, source.info());
+  }
 }
 
-Result<Summary> Summarizer::summarize(const Rect& rect, bool may_have_index) {
+Totals Summarizer::take_totals() {
+  if (!recalled_) return tally_.take();
+  *recalled_ += tally_.take();
+  return *std::exchange(recalled_, std::nullopt);
+}
+
+Result<Summary> Summarizer::summarize(const Rect& rect) {
+  return summarize(rect, index_ != nullptr ? Pieces::packs : Pieces::cells, /*is_top=*/true);
+}
+
+Result<Summary> Summarizer::summarize(const Rect& rect, Pieces pieces, bool is_top) {
   if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
   if (const auto code = uniform_code(rect)) {
     if (hooks_.progress) hooks_.progress(rect.cell_count());
     return settled(label_uniform(reclassed(job_.reclass, *code), rect, frame_, findings_));
   }
-  if (may_have_index && !halve(rect, {pack_side, pack_side})) {
+  const bool may_come_again =
+      pyramid_ && pieces != Pieces::cells &&
+      (is_top || is_square_of_pyramid(rect) || (pieces == Pieces::packs && !halve(rect, one_pack)));
+  const std::string key = may_come_again ? pyramid_->key_of(rect, pieces == Pieces::packs) : "";
+  return key.empty() ? put_together(rect, pieces) : recall(key, rect, pieces);
+}
+
+// What folds give so cheaply is remembered only when it comes again. Most reclasses never do.
+Result<Summary> Summarizer::recall(const std::string& key, const Rect& rect, Pieces pieces) {
+  auto bytes = process_memo().find<std::string>(key);
+  std::optional<Summary> summary;
+  Totals totals;
+  if (!bytes) {
+    const Rect pack = intersect(tile_at(rect.col, rect.row, one_pack), source_.info().rect());
+    if ((rect == pack || !pack.contains(rect)) && process_memo().count_asking(key) == 0) {
+      return put_together(rect, pieces);
+    }
+    const auto make = [&]() -> Result<std::string> {
+      Totals earlier = take_totals();
+      TRY_ASSIGN(summary, put_together(rect, pieces));
+      totals = take_totals();
+      recalled_ = std::move(earlier);
+      Writer out;
+      write(out, *summary);
+      write(out, totals, rect);
+      return out.take();
+    };
+    TRY_ASSIGN(bytes, process_memo().get<std::string>(key, make, /*patience=*/{}));
+  }
+  if (!summary) {
+    Reader in(*bytes);
+    summary = read_summary(in, frame_);
+    totals = read_totals(in, rect);
+    CHECK(in.finished(), "the remembered summary of {} cannot be read", to_string(rect));
+    ++tiles_labeled_;
+    if (hooks_.progress) hooks_.progress(rect.cell_count());
+  }
+  if (!recalled_) recalled_.emplace();
+  *recalled_ += totals;
+  return std::move(*summary);
+}
+
+Result<Summary> Summarizer::put_together(const Rect& rect, Pieces pieces) {
+  if (pieces == Pieces::packs && !halve(rect, one_pack)) {
     thread_local LoadedFold fold;
     if (index_->load_fold_of(rect, fold_query(), fold)) {
       return from_index(rect, label_fold(fold, rect, frame_, findings_, batch_sink(),
                                          std::bind_front(&Tally::absorb_sums, &tally_)));
     }
-    if (const PackChips* chips = suits_chips(rect, frame_) ? index_->chips_of(rect) : nullptr) {
+    pieces = pyramid_ && pyramid_->is_popular(rect) ? Pieces::squares : Pieces::cells;
+    const bool may_use_chips = pieces == Pieces::cells && suits_chips(rect, frame_);
+    if (const PackChips* chips = may_use_chips ? index_->chips_of(rect) : nullptr) {
       return from_index(rect, label_chips(*chips, index_->spans_of(rect), rect, frame_,
                                           job_.reclass, findings_, batch_sink()));
     }
-    may_have_index = false;
   }
-  if (const auto halves = index_ != nullptr ? halve_into_strips(*index_, rect)
-                                            : halve(rect, reading_shape(source_, frame_))) {
-    TRY_ASSIGN(const Summary first, summarize(halves->first, may_have_index));
-    TRY_ASSIGN(const Summary second, summarize(halves->second, may_have_index));
-    return join(first, second);
+  if (pieces == Pieces::squares &&
+      (std::min(rect.cols, rect.rows) < block_side || !halve(rect, one_block))) {
+    pieces = Pieces::cells;
   }
-  return label_cells(rect);
+  const auto halves = pieces == Pieces::squares ? halve(rect, one_block)
+                      : index_ != nullptr       ? halve_into_strips(*index_, rect)
+                                                : halve(rect, reading_shape(source_, frame_));
+  if (!halves) return label_cells(rect);
+  TRY_ASSIGN(const Summary first, summarize(halves->first, pieces));
+  TRY_ASSIGN(const Summary second, summarize(halves->second, pieces));
+  return join(first, second);
 }
 
 std::optional<Code> Summarizer::uniform_code(const Rect& rect) const {

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "census/job.h"
+#include "census/pyramid.h"
 #include "grid/source.h"
 #include "index/map_index.h"
 #include "measuring/measurer.h"
@@ -61,18 +62,23 @@ class Summarizer {
   [[nodiscard]] Result<> settle(MeasuredRows& rows);
 
   // Of all that was closed since the last call.
-  [[nodiscard]] Totals take_totals() { return tally_.take(); }
+  [[nodiscard]] Totals take_totals();
   [[nodiscard]] uint64_t tiles_labeled() const { return tiles_labeled_; }
 
  private:
   class SecondPass;
+
+  // What a rectangle is put together from.
+  enum class Pieces { packs, squares, cells };
 
   // The one code that fills the rectangle and its margin, if that is known
   // unread.
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const;
 
   [[nodiscard]] FoldQuery fold_query() const;
-  Result<Summary> summarize(const Rect& rect, bool may_have_index);
+  Result<Summary> summarize(const Rect& rect, Pieces pieces, bool is_top = false);
+  Result<Summary> recall(const std::string& key, const Rect& rect, Pieces pieces);
+  Result<Summary> put_together(const Rect& rect, Pieces pieces);
   Result<Summary> from_index(const Rect& rect, std::optional<Summary> summary);
   BatchSink batch_sink();
   Result<> keep(PatchBatch batch);
@@ -89,6 +95,8 @@ class Summarizer {
   Frame frame_;
   Shape tile_;
   Tally tally_;
+  std::optional<Pyramid> pyramid_;  // Unless the job needs more than summaries and totals.
+  std::optional<Totals> recalled_;  // These count besides the tally's.
   Findings findings_;
   MeasureSet measures_;
   std::vector<Patch> enclosed_;  // Patches from batches, which wait to be measured.

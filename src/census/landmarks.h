@@ -1,0 +1,46 @@
+// The whole sizes of a small region's patches, without the rest of the map (journal/landmarks.md).
+//
+//     +---FF--------+     One census of the whole landscape notes where its large patches meet the
+//     | : F  :      |     rims of the packs, and how large they are. Those are its *landmarks*.
+//     | :(F g):     |     A rectangle round the region then grows, until each of the region's
+//     | :....:      |     patches has closed, as g has, or has met a landmark, as F has.
+//
+// Landmarks only end the growing early. With fewer of them, or none, the sums are the same.
+#pragma once
+
+#include "census/whole_sizes.h"
+
+namespace patchcensus {
+
+// To whole squares of a grid with that step.
+[[nodiscard]] inline Rect rounded_out(const Rect& rect, int64_t step) {
+  return box_around(tile_at(rect.col, rect.row, {step, step}),
+                    tile_at(rect.end_col() - 1, rect.end_row() - 1, {step, step}));
+}
+
+// Every run of a patch on the rim of its pack, which the landscape's bounds may cut short.
+// Requires: `part` lies within one pack.
+[[nodiscard]] std::vector<Mark> marks_on_rim_of_pack(const Rect& bounds, const Summary& part);
+
+struct Landmark {
+  uint64_t at = 0;  // As in Mark.
+  uint32_t length_cells = 0;
+  Uint128 whole_size = 0;
+};
+
+// A small patch is soon followed to its end, unless the antimeridian is in the way.
+[[nodiscard]] bool is_worth_a_landmark(const Mark& mark, const Patch& whole, const Frame& frame);
+
+// The bytes also say of which map and job they are, and serve no other.
+[[nodiscard]] std::string encode_landmarks(std::vector<Landmark> landmarks,
+                                           const CellSource& source, const Job& job);
+
+// The same bytes, with only what a region within `place` needs: about 2 kB for each pack.
+[[nodiscard]] std::string landmarks_for(const Rect& place, std::string_view landmarks);
+
+[[nodiscard]] Result<SumsByRegion> sum_by_landmarks(const CellSource& source, const Job& job,
+                                                    const RegionSet& set,
+                                                    std::string_view landmarks,
+                                                    std::function<bool()> abandoned = {});
+
+}  // namespace patchcensus

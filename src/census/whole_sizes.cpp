@@ -1,0 +1,238 @@
+#include "census/whole_sizes.h"
+
+#include "base/memory_meter.h"
+#include "census/descent.h"
+#include "census/halve.h"
+#include "grid/grid_bytes.h"
+#include "regions/mask.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr Shape tile_shape{1024, 1024};
+
+std::vector<std::span<const PlacedPolygon>> by_region(std::span<const PlacedPolygon> polygons) {
+  std::vector<std::span<const PlacedPolygon>> groups;
+  for (auto begin = polygons.begin(); begin != polygons.end();) {
+    const auto end =
+        std::ranges::upper_bound(begin, polygons.end(), begin->region, {}, &PlacedPolygon::region);
+    groups.emplace_back(std::exchange(begin, end), end);
+  }
+  return groups;
+}
+
+// Tells `visit` the patch and the size of each run's part of the span.
+void for_runs_in(const RowSpan& span, const Labeler& labeler, const Rect& tile, const Frame& frame,
+                 const auto& visit) {
+  const Scan& scan = labeler.scan();
+  const uint64_t cell_size = frame.ground != nullptr ? frame.ground->area(span.row) : 1;
+  const uint16_t* const cols = scan.run_col.data();
+  const uint32_t end = scan.first_run[span.row - tile.row + 1];
+  size_t run = std::upper_bound(cols + scan.first_run[span.row - tile.row], cols + end,
+                                span.col - tile.col) -
+               cols - 1;
+  for (int64_t col = span.col; col < span.end_col; ++run) {
+    const int64_t next =
+        std::min<int64_t>(span.end_col, tile.col + (run + 1 < end ? cols[run + 1] : tile.cols));
+    if (const uint32_t patch = labeler.patch_of_run(run); patch != no_patch) {
+      visit(patch, cell_size * (next - col));
+    }
+    col = next;
+  }
+}
+
+void add_up_alike(std::vector<Share>& shares) {
+  const auto owner = [](const Share& share) { return std::pair(share.patch, share.region); };
+  std::ranges::sort(shares, {}, owner);
+  size_t count = 0;
+  for (const Share share : shares) {
+    if (count > 0 && owner(shares[count - 1]) == owner(share)) {
+      shares[count - 1].size += share.size;
+    } else {
+      shares[count++] = share;
+    }
+  }
+  shares.resize(count);
+}
+
+}  // namespace
+
+Weigher::Weigher(const CellSource& source, const Job& job, const RegionSet* set, Hooks hooks)
+    : source_(source),
+      job_(bare(job)),
+      frame_(job_.frame(source.info())),
+      set_(set),
+      hooks_(std::move(hooks)),
+      ruler_(source.info(), source.info().cell),
+      summarizer_(source, job_, {.abandoned = hooks_.abandoned}) {}
+
+Result<WeighedSummary> Weigher::weigh(const Rect& rect, std::span<const PlacedPolygon> polygons) {
+  return weigh(rect, polygons, /*is_within_pack=*/false);
+}
+
+Result<WeighedSummary> Weigher::weigh(const Rect& rect, std::span<const PlacedPolygon> polygons,
+                                      bool is_within_pack) {
+  if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
+  TRY(check_memory_limit());
+  const auto code = source_.uniform_code(rect);
+  if (code && reclassed(job_.reclass, *code) == no_data) return weigh_uncut(rect, {});
+
+  const bool lacks_marks = hooks_.marks_of && !is_within_pack;
+  auto halves = lacks_marks ? halve(rect, {pack_side, pack_side}) : std::nullopt;
+  if (lacks_marks && !halves) {
+    TRY_ASSIGN(WeighedSummary part, weigh(rect, polygons, /*is_within_pack=*/true));
+    part.marks = hooks_.marks_of(part);
+    return part;
+  }
+  std::vector<PlacedPolygon> near;
+  if (!polygons.empty()) near = set_->placed_polygons_for(rect, rect, polygons);
+  if (!halves) {
+    if (const auto regions = regions_that_fill(rect, near)) return weigh_uncut(rect, *regions);
+    halves = halve(rect, source_.chunk_shape());
+  }
+  if (halves) {
+    TRY_ASSIGN(WeighedSummary first, weigh(halves->first, near, is_within_pack));
+    TRY_ASSIGN(const WeighedSummary second, weigh(halves->second, near, is_within_pack));
+    return join(std::move(first), second);
+  }
+  thread_local Cells cells;
+  TRY(source_.read(rect, cells));
+  regroup(cells, job_.reclass);
+  return weigh_cells(cells, rect, near);
+}
+
+// Nothing if a border may cut the rectangle.
+std::optional<std::vector<uint32_t>> Weigher::regions_that_fill(
+    const Rect& rect, std::span<const PlacedPolygon> near) const {
+  const auto holds_it = [&](const PlacedPolygon& each) { return each.box.contains(rect); };
+  if (!std::ranges::all_of(near, holds_it)) return std::nullopt;
+  if (!near.empty() && rect.cell_count() > pack_side * pack_side) return std::nullopt;
+  std::vector<uint32_t> regions;
+  for (const auto own : by_region(near)) {
+    const Coverage coverage = Mask(*set_, own, rect, &ruler_).coverage_of(rect);
+    if (coverage == Coverage::some) return std::nullopt;
+    if (coverage == Coverage::all) regions.push_back(own.front().region);
+  }
+  return regions;
+}
+
+// Each patch's share is all of it, so the totals have the sum already, and any index will do.
+Result<WeighedSummary> Weigher::weigh_uncut(const Rect& rect,
+                                            const std::vector<uint32_t>& regions) {
+  TRY_ASSIGN(Summary summary, summarizer_.summarize(rect));
+  const Totals totals = summarizer_.take_totals();
+  WeighedSummary weighed{std::move(summary)};
+  for (const uint32_t region : regions) {
+    for (const auto& [code, closed] : totals.classes) {
+      sums[region][code] += closed.spreads[area].squares;
+    }
+    for (uint32_t patch = 0; patch < weighed.open.size(); ++patch) {
+      weighed.shares.push_back({patch, region, weighed.open[patch].size()});
+    }
+  }
+  return weighed;
+}
+
+Result<WeighedSummary> Weigher::weigh_cells(const Cells& cells, const Rect& rect,
+                                            std::span<const PlacedPolygon> polygons) {
+  const std::vector<PlacedPolygon> near = set_->placed_polygons_for(rect, rect, polygons);
+  if (const auto halves = halve(rect, tile_shape)) {
+    TRY_ASSIGN(WeighedSummary first, weigh_cells(cells, halves->first, near));
+    TRY_ASSIGN(const WeighedSummary second, weigh_cells(cells, halves->second, near));
+    return join(std::move(first), second);
+  }
+  thread_local Labeler labeler;
+  Findings unused;
+  WeighedSummary tile{labeler.find_patches(cells, rect, frame_, unused)};
+  const std::vector<uint32_t> open = open_patches_of(tile, frame_);
+  std::vector<uint32_t> number(tile.open.size(), no_patch);
+  for (uint32_t i = 0; i < open.size(); ++i) number[open[i]] = i;
+
+  std::vector<uint64_t> inside(tile.open.size());
+  std::vector<uint32_t> met;
+  for (const auto own : by_region(near)) {
+    if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
+    const uint32_t region = own.front().region;
+    const Mask mask(*set_, own, intersect(rect, set_->box_of(region)), &ruler_);
+    for (const RowSpan& span : mask.spans_of_rows(rect.row, rect.end_row())) {
+      for_runs_in(span, labeler, rect, frame_, [&](uint32_t patch, uint64_t size) {
+        if (inside[patch] == 0) met.push_back(patch);
+        inside[patch] += size;
+      });
+    }
+    for (const uint32_t patch : met) {
+      const Share share{number[patch], region, std::exchange(inside[patch], 0)};
+      share.patch == no_patch ? settle(share, tile.open[patch].code, tile.open[patch].size())
+                              : tile.shares.push_back(share);
+    }
+    met.clear();
+  }
+  drop_outer_rims(tile, frame_, unused);
+  close_enclosed_patches(tile, unused);
+  return tile;
+}
+
+WeighedSummary Weigher::join(WeighedSummary first, const WeighedSummary& second) {
+  const auto append = [offset = static_cast<uint32_t>(first.open.size())](auto& to, auto& from) {
+    for (const auto& each : from) to.emplace_back(each).patch += offset;
+  };
+  append(first.shares, second.shares);
+  append(first.marks, second.marks);
+  Findings findings;
+  Joined joined = join_pieces(first, second, frame_, findings);
+  return carry(std::move(first), std::move(joined), findings.closed);
+}
+
+void Weigher::finish(WeighedSummary whole) {
+  if (!frame_.wraps) return;
+  Findings findings;
+  Joined joined = join_antimeridian(whole, frame_, findings);
+  carry(std::move(whole), std::move(joined), findings.closed);
+}
+
+WeighedSummary Weigher::carry(WeighedSummary pieces, Joined joined,
+                              const std::vector<Patch>& closed) {
+  WeighedSummary both{std::move(joined.summary), std::move(pieces.shares), std::move(pieces.marks)};
+  const size_t open = both.open.size();
+  const auto renumber = [&](auto& list, const auto& on_closed) {
+    for (auto& each : list) {
+      each.patch = joined.patch_of_piece[each.patch];
+      if (each.patch >= open) on_closed(each, closed[each.patch - open]);
+    }
+    std::erase_if(list, [&](const auto& each) { return each.patch >= open; });
+  };
+  renumber(both.shares,
+           [&](const Share& share, const Patch& whole) { settle(share, whole.code, whole.size()); });
+  renumber(both.marks, [&](const Mark& mark, const Patch& whole) {
+    if (hooks_.on_closed_mark) hooks_.on_closed_mark(mark, whole);
+  });
+  add_up_alike(both.shares);
+  return both;
+}
+
+void write(Writer& out, const SumsByRegion& sums) {
+  out.number(sums.size());
+  for (const auto& [region, of_region] : sums) {
+    out.number(region);
+    out.number(of_region.size());
+    for (const auto& [code, sum] : of_region) {
+      write_code(out, code);
+      out.fixed(sum.low);
+      out.fixed(sum.high);
+    }
+  }
+}
+
+SumsByRegion read_sums_by_region(Reader& in) {
+  SumsByRegion sums;
+  for (size_t regions = in.count(); regions > 0 && in.ok(); --regions) {
+    SumsAcrossBorders& of_region = sums[in.number_up_to(UINT32_MAX)];
+    for (size_t left = in.count(); left > 0 && in.ok(); --left) {
+      WideSum& sum = of_region[read_code(in)];
+      sum = {in.fixed<uint64_t>(), in.fixed<Uint128>()};
+    }
+  }
+  return sums;
+}
+
+}  // namespace patchcensus
