@@ -10,12 +10,12 @@
 #include <numeric>
 #include <random>
 
+#include "analyses/analysis.h"
 #include "analyses/open_inputs.h"
 #include "analyses/run_locally.h"
 #include "base/memo.h"
 #include "census/imported_map.h"
 #include "cli/keep_freed_memory.h"
-#include "store/open_store.h"
 
 namespace patchcensus {
 namespace {

@@ -43,11 +43,12 @@ struct Inputs {
   bool is_local = false;            // If so, answers are never sent anywhere.
   bool is_query = false;            // If so, there is no store, and all travels with the tasks.
   bool has_listed_patches = false;  // In an earlier pass, so this one does not.
+  std::string landmarks;            // Of a whole query (census/landmarks.h), if it has any.
 
   [[nodiscard]] Frame frame() const { return job.frame(map->info()); }
   // The part of the map that its passes cover.
   [[nodiscard]] Rect bounds() const {
-    return regions && !job.crosses_borders() ? regions->bounds() : frame().bounds;
+    return regions && (is_query || !job.crosses_borders()) ? regions->bounds() : frame().bounds;
   }
   [[nodiscard]] MeasureSet measure_set() const { return job.measure_set(map->info()); }
 

@@ -1,9 +1,6 @@
 #include "census/landmarks.h"
 
-#include "census/pyramid.h"
-#include "grid/grid_bytes.h"
 #include "packed/block.h"
-#include "packed/packed_map.h"
 
 namespace patchcensus {
 namespace {
@@ -38,18 +35,6 @@ Rect strip_beyond(Side side, const Rect& rect, int64_t cells) {
                           : Rect{rect.col, from, rect.cols, cells};
 }
 
-// Empty unless the source vouches for all of the landscape.
-std::string name_of_landscape(const CellSource& source, const Job& job) {
-  const Rect bounds = job.frame(source.info()).bounds;
-  const Origin origin = source.index() != nullptr ? source.index()->origin_of(bounds) : Origin();
-  if (origin.map == nullptr || origin.is_cut) return {};
-  Writer out;
-  out.fixed(origin.map->manifest().checksum);
-  write(out, bounds);
-  out.raw(key_of_patches(job, *origin.map));
-  return out.take();
-}
-
 // One patch has many runs on a rim, so its size is written at the first of them.
 std::string encode_pack(std::span<const Landmark> landmarks) {
   Writer out;
@@ -63,26 +48,6 @@ std::string encode_pack(std::span<const Landmark> landmarks) {
     if (is_new) out.wide_number(each.whole_size);
   }
   return out.take();
-}
-
-std::vector<Landmark> decode_landmarks(std::string_view bytes, const std::string& name) {
-  Reader packs(bytes);
-  packs.require(packs.text() == name && !name.empty());
-  std::vector<Landmark> landmarks;
-  while (!packs.at_end()) {
-    uint64_t at = packs.number() * rim_cells;
-    Reader in(packs.text());
-    for (std::vector<Uint128> sizes; !in.at_end();) {
-      at += in.number_up_to(rim_cells);
-      const auto length_cells = static_cast<uint32_t>(in.number_up_to(pack_side));
-      const size_t number = in.number_up_to(sizes.size());
-      if (number == sizes.size()) sizes.push_back(in.wide_number());
-      landmarks.push_back({std::exchange(at, at + length_cells), length_cells, sizes[number]});
-    }
-    packs.require(in.ok());
-  }
-  if (!packs.ok()) landmarks.clear();
-  return landmarks;
 }
 
 const Landmark* landmark_at(uint64_t at, const std::vector<Landmark>& landmarks) {
@@ -145,11 +110,9 @@ bool is_worth_a_landmark(const Mark& mark, const Patch& whole, const Frame& fram
   return frame.wraps && line_of(side, pack) == line_of(side, frame.bounds);
 }
 
-std::string encode_landmarks(std::vector<Landmark> landmarks, const CellSource& source,
-                             const Job& job) {
+std::string encode_landmarks(std::vector<Landmark> landmarks) {
   std::ranges::sort(landmarks, {}, &Landmark::at);
   Writer out;
-  out.text(name_of_landscape(source, job));
   for (auto begin = landmarks.begin(); begin != landmarks.end();) {
     const uint64_t pack = begin->at / rim_cells;
     const auto end = std::find_if(begin, landmarks.end(), [&](const Landmark& each) {
@@ -161,11 +124,29 @@ std::string encode_landmarks(std::vector<Landmark> landmarks, const CellSource& 
   return out.take();
 }
 
+Result<std::vector<Landmark>> decode_landmarks(std::string_view bytes) {
+  Reader packs(bytes);
+  std::vector<Landmark> landmarks;
+  while (!packs.at_end()) {
+    uint64_t at = packs.number() * rim_cells;
+    Reader in(packs.text());
+    for (std::vector<Uint128> sizes; !in.at_end();) {
+      at += in.number_up_to(rim_cells);
+      const auto length_cells = static_cast<uint32_t>(in.number_up_to(pack_side));
+      const size_t number = in.number_up_to(sizes.size());
+      if (number == sizes.size()) sizes.push_back(in.wide_number());
+      landmarks.push_back({std::exchange(at, at + length_cells), length_cells, sizes[number]});
+    }
+    packs.require(in.ok());
+  }
+  if (packs.ok()) return landmarks;
+  return fail(Problem::failed, "The landmarks cannot be read; please report this as a bug.");
+}
+
 // A patch cannot leave the packs that the region lies in without meeting their rims.
 std::string landmarks_for(const Rect& place, std::string_view landmarks) {
   Reader in(landmarks);
   Writer out;
-  out.text(in.text());
   while (!in.at_end()) {
     const uint64_t pack = in.number_up_to(most_packs_across * most_packs_across);
     const std::string_view of_pack = in.text();
@@ -176,13 +157,13 @@ std::string landmarks_for(const Rect& place, std::string_view landmarks) {
   return out.take();
 }
 
-Result<SumsByRegion> sum_by_landmarks(const CellSource& source, const Job& job,
+Result<WholeSums> sum_by_landmarks(const CellSource& source, const Job& job,
                                       const RegionSet& set, std::string_view landmarks,
                                       std::function<bool()> abandoned) {
-  const auto decoded = decode_landmarks(landmarks, name_of_landscape(source, job));
+  TRY_ASSIGN(const auto decoded, decode_landmarks(landmarks));
   const Rect bounds = job.frame(source.info()).bounds;
   Weigher weigher(source, job, &set,
-                  {std::move(abandoned), std::bind_front(marks_on_rim_of_pack, bounds)});
+                  {std::move(abandoned), bounds, std::bind_front(marks_on_rim_of_pack, bounds)});
   const Rect start = intersect(rounded_out(set.bounds(), block_side), bounds);
   TRY_ASSIGN(WeighedSummary known, weigher.weigh(start, set.placed_polygons()));
   settle_marked(known, decoded, weigher);

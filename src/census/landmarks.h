@@ -31,14 +31,14 @@ struct Landmark {
 // A small patch is soon followed to its end, unless the antimeridian is in the way.
 [[nodiscard]] bool is_worth_a_landmark(const Mark& mark, const Patch& whole, const Frame& frame);
 
-// The bytes also say of which map and job they are, and serve no other.
-[[nodiscard]] std::string encode_landmarks(std::vector<Landmark> landmarks,
-                                           const CellSource& source, const Job& job);
+[[nodiscard]] std::string encode_landmarks(std::vector<Landmark> landmarks);
+[[nodiscard]] Result<std::vector<Landmark>> decode_landmarks(std::string_view bytes);
 
 // The same bytes, with only what a region within `place` needs: about 2 kB for each pack.
 [[nodiscard]] std::string landmarks_for(const Rect& place, std::string_view landmarks);
 
-[[nodiscard]] Result<SumsByRegion> sum_by_landmarks(const CellSource& source, const Job& job,
+// Requires: the landmarks are of this source, under this job's window and classes.
+[[nodiscard]] Result<WholeSums> sum_by_landmarks(const CellSource& source, const Job& job,
                                                     const RegionSet& set,
                                                     std::string_view landmarks,
                                                     std::function<bool()> abandoned = {});

@@ -151,6 +151,9 @@ Result<> RegionSummarizer::file(OpenRegion part, RegionSummary& into) {
                 "The cells or faces of the region '{}' do not add up; please report this as a bug.",
                 name);
   }
+  if (whole_sums_ != nullptr && whole_sums_->contains(part.region)) {
+    part.totals.across_borders = whole_sums_->at(part.region);
+  }
   return report(std::move(part));
 }
 

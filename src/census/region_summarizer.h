@@ -75,6 +75,9 @@ class RegionSummarizer {
   // For the next call of summarize() to add to its regions' totals.
   void credit(std::map<uint32_t, SumsAcrossBorders> sums) { credits_ = std::move(sums); }
 
+  // To be added to each region's totals once, when it is finished. Requires: they outlive this.
+  void credit_when_whole(const std::map<uint32_t, SumsAcrossBorders>& sums) { whole_sums_ = &sums; }
+
   // Requires: `first` lies directly west or north of `second`.
   [[nodiscard]] Result<RegionSummary> join(RegionSummary first, RegionSummary second);
 
@@ -117,6 +120,7 @@ class RegionSummarizer {
   const CellSource& source_;  // An imported map itself, or else the chunks of a file.
   Ruler ruler_;
   std::map<uint32_t, SumsAcrossBorders> credits_;
+  const std::map<uint32_t, SumsAcrossBorders>* whole_sums_ = nullptr;
   Shape step_;
   uint64_t tiles_labeled_ = 0;
 };

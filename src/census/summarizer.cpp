@@ -1,7 +1,9 @@
 #include "census/summarizer.h"
 
+#include "base/check.h"
 #include "base/memo.h"
 #include "census/halve.h"
+#include "census/reuse.h"
 #include "grid/margin.h"
 #include "index/chips/label_chips.h"
 #include "index/label_fold.h"
@@ -87,7 +89,7 @@ Summarizer::Summarizer(const CellSource& source, const Job& job, CensusHooks hoo
       measures_(job.measure_set(source.info())) {
   const bool needs_each_patch = hooks_.patches || hooks_.outlines || !measures_.empty() ||
                                 search != nullptr || !job.median_variables().empty();
-  if (index_ != nullptr && !needs_each_patch && !job.request.contains("no_reuse")) {
+  if (index_ != nullptr && !needs_each_patch && may_reuse(job)) {
     pyramid_.emplace(*index_, job, source.info());
   }
 }
@@ -142,7 +144,7 @@ Result<Summary> Summarizer::recall(const std::string& key, const Rect& rect, Pie
     summary = read_summary(in, frame_);
     totals = read_totals(in, rect);
     CHECK(in.finished(), "the remembered summary of {} cannot be read", to_string(rect));
-    ++tiles_labeled_;
+    count_reused_cells(rect.cell_count());
     if (hooks_.progress) hooks_.progress(rect.cell_count());
   }
   if (!recalled_) recalled_.emplace();

@@ -77,7 +77,7 @@ Result<WeighedSummary> Weigher::weigh(const Rect& rect, std::span<const PlacedPo
   const auto code = source_.uniform_code(rect);
   if (code && reclassed(job_.reclass, *code) == no_data) return weigh_uncut(rect, {});
 
-  const bool lacks_marks = hooks_.marks_of && !is_within_pack;
+  const bool lacks_marks = !is_within_pack && !intersect(rect, hooks_.marked).empty();
   auto halves = lacks_marks ? halve(rect, {pack_side, pack_side}) : std::nullopt;
   if (lacks_marks && !halves) {
     TRY_ASSIGN(WeighedSummary part, weigh(rect, polygons, /*is_within_pack=*/true));
@@ -210,7 +210,7 @@ WeighedSummary Weigher::carry(WeighedSummary pieces, Joined joined,
   return both;
 }
 
-void write(Writer& out, const SumsByRegion& sums) {
+void write(Writer& out, const WholeSums& sums) {
   out.number(sums.size());
   for (const auto& [region, of_region] : sums) {
     out.number(region);
@@ -223,8 +223,8 @@ void write(Writer& out, const SumsByRegion& sums) {
   }
 }
 
-SumsByRegion read_sums_by_region(Reader& in) {
-  SumsByRegion sums;
+WholeSums read_whole_sums(Reader& in) {
+  WholeSums sums;
   for (size_t regions = in.count(); regions > 0 && in.ok(); --regions) {
     SumsAcrossBorders& of_region = sums[in.number_up_to(UINT32_MAX)];
     for (size_t left = in.count(); left > 0 && in.ok(); --left) {

@@ -11,7 +11,7 @@
 
 namespace patchcensus {
 
-using SumsByRegion = std::map<uint32_t, SumsAcrossBorders>;
+using WholeSums = std::map<uint32_t, SumsAcrossBorders>;
 
 struct Share {
   uint32_t patch = 0;  // An index into Summary::open.
@@ -36,7 +36,7 @@ class Weigher {
  public:
   struct Hooks {
     std::function<bool()> abandoned;  // If set.
-    // If set, gives the marks of a summary that lies within one pack.
+    Rect marked;  // The next is asked about each part of a pack that meets this.
     std::function<std::vector<Mark>(const Summary&)> marks_of;
     std::function<void(const Mark&, const Patch&)> on_closed_mark;  // If set.
   };
@@ -59,7 +59,7 @@ class Weigher {
                                          static_cast<Int128>(whole_size));
   }
 
-  SumsByRegion sums;  // Of all that is settled.
+  WholeSums sums;  // Of all that is settled.
 
  private:
   Result<WeighedSummary> weigh(const Rect& rect, std::span<const PlacedPolygon> polygons,
@@ -80,7 +80,7 @@ class Weigher {
   Summarizer summarizer_;
 };
 
-void write(Writer& out, const SumsByRegion& sums);
-[[nodiscard]] SumsByRegion read_sums_by_region(Reader& in);
+void write(Writer& out, const WholeSums& sums);
+[[nodiscard]] WholeSums read_whole_sums(Reader& in);
 
 }  // namespace patchcensus

@@ -29,7 +29,12 @@ OutputForms outputs(const Inputs& inputs) {
 }
 
 Result<PassPointer> open_pass(Inputs inputs, std::string_view carried) {
-  if (inputs.job.crosses_borders() && carried.empty()) return whole_areas_pass(inputs);
+  if (inputs.job.crosses_borders()) {
+    if (!inputs.is_query && carried.empty()) return whole_areas_pass(inputs);
+    if (inputs.is_query && !inputs.is_local) {
+      return pass_of_query_across_borders(std::move(inputs), carried);
+    }
+  }
   if (inputs.job.measures.needs.whole_patches &&
       (carried.empty() || carried == after_whole_areas)) {
     inputs.job = inputs.job.for_scouting();

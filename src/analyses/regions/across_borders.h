@@ -3,6 +3,9 @@
 //
 // So a census of the whole landscape goes first, cut just as the census of the regions is. Its
 // areas go down the tree, and each leaf adds them up under each region's mask.
+//
+// A query has no store in which to keep that tree. For large regions, their shares climb to the
+// root instead (census/whole_sizes.h). Small ones need only landmarks (census/landmarks.h).
 #pragma once
 
 #include "analyses/regions/region_workload.h"
@@ -16,8 +19,16 @@ inline constexpr std::string_view after_whole_areas = "areas";
 
 // A lead's step, and then a leaf's, in the census of the regions.
 [[nodiscard]] Result<> hand_down_whole_areas(const Inputs& inputs, const std::vector<Part>& parts);
-[[nodiscard]] Result<std::map<uint32_t, SumsAcrossBorders>> sum_across_borders(
+[[nodiscard]] Result<WholeSums> sum_across_borders(
     const Inputs& inputs, const Rect& leaf, std::span<const PlacedPolygon> near_the_leaf,
     const std::function<bool()>& abandoned);
+
+// For a query in parts.
+[[nodiscard]] Result<std::shared_ptr<const LocalWorkload>> pass_of_query_across_borders(
+    Inputs inputs, std::string_view carried);
+
+// If such a query has no layers and carries this, its one layer's `document` is the encoded
+// landmarks of the packs that meet `focus`.
+[[nodiscard]] std::string asking_for_landmarks(const Rect& focus);
 
 }  // namespace patchcensus

@@ -6,6 +6,7 @@
 #include "analyses/regions/region_attachments.h"
 #include "base/memory_meter.h"
 #include "census/absent_classes.h"
+#include "census/landmarks.h"
 #include "census/measured_map.h"
 #include "census/region_job.h"
 #include "grid/margin.h"
@@ -53,10 +54,7 @@ class RegionReducer final : public Reducer<RegionAnswer> {
       in_block_ = summarizer_.placed_polygons_near(block_, set_.placed_polygons());
     }
     const auto near = summarizer_.placed_polygons_near(rect, in_block_);
-    if (sums_across_borders(inputs_)) {
-      TRY_ASSIGN(auto sums, sum_across_borders(inputs_, rect, near, output_.hooks().abandoned));
-      summarizer_.credit(std::move(sums));
-    }
+    if (sums_across_borders(inputs_)) TRY(credit_sums(rect, near));
     TRY_ASSIGN(auto rims, scouted_facts(inputs_, rect));
     return summarizer_.summarize(rect, near, std::move(rims));
   }
@@ -89,8 +87,22 @@ class RegionReducer final : public Reducer<RegionAnswer> {
   Result<> report_the_rest(const std::vector<Unsettled>& settled) {
     return summarizer_.report_the_rest(settled);
   }
+  void credit_when_whole(const WholeSums& sums) { summarizer_.credit_when_whole(sums); }
 
  private:
+  // A query in parts has been given its sums, and a whole one finds them all at its first leaf.
+  Result<> credit_sums(const Rect& rect, std::span<const PlacedPolygon> near) {
+    const auto& abandoned = output_.hooks().abandoned;
+    if (!inputs_.is_query) {
+      TRY_ASSIGN(auto sums, sum_across_borders(inputs_, rect, near, abandoned));
+      summarizer_.credit(std::move(sums));
+    } else if (inputs_.is_local && !sums_) {
+      TRY_ASSIGN(sums_, sum_by_landmarks(*inputs_.map, inputs_.job, set_, inputs_.landmarks, abandoned));
+      credit_when_whole(*sums_);
+    }
+    return {};
+  }
+
   const Inputs& inputs_;
   const std::optional<MedianPass>& medians_;
   const RegionSet& set_;
@@ -98,16 +110,17 @@ class RegionReducer final : public Reducer<RegionAnswer> {
   EntryWriter entries_;
   RegionSummarizer summarizer_;
   std::vector<Unsettled> unsettled_;  // Of other reducers.
+  std::optional<WholeSums> sums_;
   Rect block_;
   std::vector<PlacedPolygon> in_block_;
 };
 
 class RegionCensus final : public Pass<RegionAnswer> {
  public:
-  RegionCensus(Inputs inputs, std::optional<MedianPass> medians)
+  RegionCensus(Inputs inputs, std::optional<MedianPass> medians, WholeSums sums)
       : inputs_(medians ? medians->needed() : std::move(inputs)),
         set_(*inputs_.regions),
-        medians_(std::move(medians)) {}
+        medians_(std::move(medians)), sums_(std::move(sums)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
     WorkArea work_area = census_work_area(inputs_.map, bounds(), plan);
@@ -123,7 +136,9 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
   Result<> prepare(const std::vector<Part>& parts) const override {
     if (is_repeated()) return {};  // It finds the facts that the first pass has left.
-    if (sums_across_borders(inputs_)) TRY(hand_down_whole_areas(inputs_, parts));
+    if (sums_across_borders(inputs_) && !inputs_.is_query) {
+TRY(hand_down_whole_areas(inputs_, parts));
+}
     return hand_down_scouted_facts(inputs_, parts);
   }
 
@@ -176,7 +191,9 @@ class RegionCensus final : public Pass<RegionAnswer> {
   }
 
   std::unique_ptr<Reducer<RegionAnswer>> make_reducer(LeafWatch& watch) const override {
-    return std::make_unique<RegionReducer>(inputs_, medians_, watch);
+    auto reducer = std::make_unique<RegionReducer>(inputs_, medians_, watch);
+    reducer->credit_when_whole(sums_);
+    return reducer;
   }
 
   [[nodiscard]] std::string encode(const RegionAnswer& answer) const override {
@@ -217,6 +234,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
   Inputs inputs_;
   const RegionSet& set_;
   std::optional<MedianPass> medians_;
+  WholeSums sums_;
   mutable std::optional<Json> document_;  // A root makes it while the parts run.
 };
 
@@ -341,8 +359,8 @@ Result<Json> document_without_regions(const Inputs& inputs) {
 }
 
 std::shared_ptr<const LocalWorkload> regions_pass(Inputs inputs,
-                                                  std::optional<MedianPass> medians) {
-  return std::make_shared<RegionCensus>(std::move(inputs), std::move(medians));
+                                                  std::optional<MedianPass> medians, WholeSums sums) {
+  return std::make_shared<RegionCensus>(std::move(inputs), std::move(medians), std::move(sums));
 }
 
 }  // namespace patchcensus

@@ -5,6 +5,7 @@
 
 #include "analyses/census/median_pass.h"
 #include "analyses/inputs.h"
+#include "census/whole_sizes.h"
 #include "exec/pass.h"
 #include "packed/packed_map.h"
 
@@ -43,7 +44,8 @@ void add_warnings_and_run_of_regions(const Inputs& inputs, Json& result);
 // The result, less its "regions". Requires: the map has been read.
 [[nodiscard]] Result<Json> document_without_regions(const Inputs& inputs);
 
+// `sums` are those across borders, if an earlier pass has found them.
 [[nodiscard]] std::shared_ptr<const LocalWorkload> regions_pass(
-    Inputs inputs, std::optional<MedianPass> medians = {});
+    Inputs inputs, std::optional<MedianPass> medians = {}, WholeSums sums = {});
 
 }  // namespace patchcensus
