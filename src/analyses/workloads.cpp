@@ -1,10 +1,12 @@
 #include "analyses/workloads.h"
 
+#include "analyses/fetch_ahead.h"
 #include "analyses/import/import_workload.h"
 #include "analyses/import/survey_workload.h"
 #include "analyses/layer_orders.h"
 #include "analyses/open_inputs.h"
 #include "analyses/regions/region_workload.h"
+#include "analyses/request_tail.h"
 #include "analyses/whole_query.h"
 #include "census/imported_map.h"
 #include "exec/within_memory.h"
@@ -76,7 +78,7 @@ void Workloads::close_idle_imports(int rounds) {
 
 Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) {
   const bool is_query = order.form != OrderForm::job;
-  TRY_ASSIGN(Job job, read_job(Json::parse(order.request, nullptr, false)));
+  TRY_ASSIGN(Job job, read_job(Json::parse(json_of_request(order.request), nullptr, false)));
   Maps maps;
   for (const std::string& folder : order.map_folders) {
     TRY_ASSIGN(maps.emplace_back(), open_map(folder));
@@ -86,7 +88,10 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
         is_query || scope != nullptr ? order.regions : kept_regions_.take(order.regions_key);
     return load_regions(order, scope, std::move(kept), fitted, *map.imported(), *store_);
   };
-  TRY_ASSIGN(Inputs inputs, open_inputs(std::move(job), std::move(maps), regions_for));
+  const auto changes_for = [&](const Job& fitted, const MapInfo& map) {
+    return changes_in(order, fitted, map, *store_, std::bind_front(&Workloads::open_map, this));
+  };
+  TRY_ASSIGN(Inputs inputs, open_inputs(std::move(job), std::move(maps), regions_for, changes_for));
   inputs.store = is_query ? nullptr : store_;
   inputs.folder = order.output_folder;
   inputs.scratch = order.output_folder + order.scratch_prefix;
@@ -101,11 +106,24 @@ void Workloads::keep_regions(const std::string& key, std::shared_ptr<const Regio
 }
 
 Result<std::shared_ptr<const PackedMap>> Workloads::open_map(const std::string& folder) {
-  TRY_ASSIGN(const auto map,
-             sources_.get(folder, [&]() -> Result<std::shared_ptr<const CellSource>> {
-               return open_imported_map(store_, folder, cache_.files);
-             }));
-  return std::static_pointer_cast<const PackedMap>(map);
+  const auto open = [&]() -> Result<std::shared_ptr<const PackedMap>> {
+    TRY_ASSIGN(const std::shared_ptr map, open_imported_map(store_, folder, cache_.files));
+    map->join_worker(cache_);
+    const std::lock_guard lock(mutex_);
+    if (auto earlier = open_maps_[folder].lock()) return earlier;
+    std::erase_if(open_maps_, [](const auto& each) { return each.second.expired(); });
+    open_maps_[folder] = map;
+    return map;
+  };
+  if (auto map = find_map(folder)) return map;
+  return maps_.open<PackedMap>(folder, open);
+}
+
+std::shared_ptr<const PackedMap> Workloads::find_map(const std::string& folder) {
+  if (auto map = maps_.find<PackedMap>(folder)) return map;
+  const std::lock_guard lock(mutex_);
+  const auto found = open_maps_.find(folder);
+  return found == open_maps_.end() ? nullptr : found->second.lock();
 }
 
 Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan,
@@ -114,6 +132,7 @@ Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan
     const NoMemoryCeiling for_gdal(order.map_folders.empty());
     watch.cells_done = 0;
     watch.stored_bytes = 0;
+    fetch_ahead(*this, order, leaf.rect);
     TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
     const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
     if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");

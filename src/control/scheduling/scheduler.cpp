@@ -37,7 +37,7 @@ constexpr size_t most_jobs_for_exact_places = 200;
 constexpr Duration keep_queue_order_for = 250ms;
 
 // An older map is loaded into the caches once a job uses it.
-constexpr size_t most_maps_expected = 12;
+constexpr size_t most_maps_expected = 128;
 
 LiveMaps live_maps(const LiveRecords& live) {
   std::set<uint64_t> folders;
@@ -48,6 +48,7 @@ LiveMaps live_maps(const LiveRecords& live) {
   }
   for (const auto& [id, job] : live.pending) {
     for (const BoundMap& map : job.record.maps) folders.insert(checksum(map.folder));
+    for (const BoundMap& map : job.record.masks) folders.insert(checksum(map.folder));
     if (job.record.kind == JobKind::import) folders.insert(checksum(maps_area + id + "/"));
   }
   const size_t count = std::min(maps.size(), most_maps_expected);
