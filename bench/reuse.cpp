@@ -12,7 +12,10 @@
 
 #include "analyses/analysis.h"
 #include "analyses/open_inputs.h"
+#include "analyses/regions/across_borders.h"
 #include "analyses/run_locally.h"
+#include "census/landmarks.h"
+#include "packed/chores.h"
 #include "base/memo.h"
 #include "census/imported_map.h"
 #include "cli/keep_freed_memory.h"
@@ -73,6 +76,22 @@ RegionSet regions_for(const std::string& shapes, const MapInfo& map, Dice& dice)
   return {{star(radius, map.shape, dice)}, map.rect()};
 }
 
+double ms_since(std::clock_t began) {
+  return 1000.0 * static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
+}
+
+// As a control node remembers them.
+const std::string& landmarks_of(const Inputs& inputs) {
+  static std::map<std::string, std::string> known;
+  std::string& all = known[inputs.job.request.dump()];
+  if (!all.empty()) return all;
+  LeafWatch watch;
+  const auto pass = pass_of_query_across_borders(inputs, asking_for_landmarks(inputs.frame().bounds));
+  all = pass.value()->run_locally(/*threads=*/1, watch).value().layers.front().document;
+  fmt::print("({} kB of landmarks) ", all.size() / 1000);
+  return all;
+}
+
 double ms_of_job(const std::shared_ptr<const PackedMap>& map, const std::string& shapes,
                  Json request, Dice& dice) {
   const auto [cols, rows] = map->info().shape;
@@ -85,17 +104,22 @@ double ms_of_job(const std::shared_ptr<const PackedMap>& map, const std::string&
   const std::clock_t began = std::clock();
   Inputs inputs =
       open_inputs(read_job(request).value(), {map}, [&](auto&, auto&) { return set; }).value();
+  inputs.is_query = true;
+  if (inputs.job.crosses_borders()) inputs.landmarks = landmarks_for(set->bounds(), landmarks_of(inputs));
   run_locally(std::move(inputs), /*threads=*/1).value();
-  return 1000.0 * static_cast<double>(std::clock() - began) / CLOCKS_PER_SEC;
+  return ms_since(began);
 }
 
 int run(const std::vector<std::string>& words) {
   if (words.size() < 4) return fmt::print(stderr, "See the head of bench/reuse.cpp.\n"), 2;
   keep_freed_memory();
-  const std::shared_ptr<const PackedMap> map =
+  const std::shared_ptr<PackedMap> map =
       open_imported_map(open_store({.location = words[0]}).value(), "", cache_of_folder(words[0]),
                         MissingIndex::build)
           .value();
+  Memo blocks(256 << 20);
+  const auto chores = std::make_shared<Chores>();
+  map->join_worker({.memory = &blocks, .chores = chores});
   Dice dice(1);
   const int jobs = std::stoi(words[3]);
   double later_ms = 0;
@@ -104,6 +128,10 @@ int run(const std::vector<std::string>& words) {
     request["reclass"] = reclass_for(words[2], map->manifest().classes, dice);
     const double ms = ms_of_job(map, words[1], std::move(request), dice);
     fmt::print("{:.1f} ", ms);
+    const std::clock_t began = std::clock();
+    size_t done = 0;
+    for (; const auto chore = chores->take(); ++done) chore->work();
+    if (done > 0) fmt::print("(+{:.0f} for {} folds) ", ms_since(began), done);
     later_ms += job >= jobs / 2 ? ms : 0;
   }
   const int later_jobs = jobs - jobs / 2;

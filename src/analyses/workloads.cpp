@@ -53,15 +53,23 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
   return as_pass_of_layers(order, std::move(pass));
 }
 
-// The first layer's regions serve them all.
+// The first layer's regions serve them all. The order may carry the landmarks of each.
 Result<std::shared_ptr<const Workload>> Workloads::open_whole_query(Order order,
                                                                     const TaskScope* scope) {
+  std::vector<std::string> landmarks(std::max<size_t>(order.layers.size(), 1));
+  Reader carried(order.carried);
+  for (std::string& each : landmarks) each = carried.text();
+  order.carried.clear();
   TRY_ASSIGN(Inputs first,
              order.layers.empty() ? inputs_of(order, scope) : inputs_of_layer(order, 0, scope));
   order.regions = first.regions;
-  return whole_query(
-      std::move(first), std::max<size_t>(order.layers.size(), 1),
-      [this, order](size_t layer) { return inputs_of_layer(order, layer, nullptr); });
+  first.landmarks = landmarks.front();
+  return whole_query(std::move(first), landmarks.size(),
+      [this, order, landmarks](size_t layer) {
+        auto inputs = inputs_of_layer(order, layer, nullptr);
+        if (inputs) inputs->landmarks = landmarks[layer];
+        return inputs;
+      });
 }
 
 Result<Inputs> Workloads::inputs_of_layer(const Order& order, size_t layer,

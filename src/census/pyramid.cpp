@@ -79,7 +79,7 @@ std::string Pyramid::key_of(const Rect& rect, bool may_be_cut) {
 bool Pyramid::is_popular(const Rect& part) {
   constexpr uint32_t least_askings_before = 2;
   const Origin of_part = index_.origin_of(part);
-  const bool is_pack = part == intersect(tile_at(part.col, part.row, {pack_side, pack_side}), map_.rect());
+  const bool is_pack = part == pack_at(part, map_);
   if (is_pack && of_part.map != nullptr && !of_part.is_cut) return false;  // It is one square.
   const int64_t step = part.cell_count() > 32 * block_side * block_side ? 2 * block_side : block_side;
   int votes = 0;

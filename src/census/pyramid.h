@@ -42,6 +42,11 @@ class Pyramid {
   std::pair<const PackedMap*, std::string> key_of_job_;
 };
 
+// The pack that holds the first cell of `rect`.
+[[nodiscard]] inline Rect pack_at(const Rect& rect, const MapInfo& map) {
+  return intersect(tile_at(rect.col, rect.row, {pack_side, pack_side}), map.rect());
+}
+
 // Whether `rect` is a square of the quadtree.
 [[nodiscard]] bool is_square_of_pyramid(const Rect& rect);
 

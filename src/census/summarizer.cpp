@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/memo.h"
 #include "census/halve.h"
+#include "census/part_folds.h"
 #include "census/reuse.h"
 #include "grid/margin.h"
 #include "index/chips/label_chips.h"
@@ -123,7 +124,7 @@ Result<Summary> Summarizer::recall(const std::string& key, const Rect& rect, Pie
   std::optional<Summary> summary;
   Totals totals;
   if (!bytes) {
-    const Rect pack = intersect(tile_at(rect.col, rect.row, one_pack), source_.info().rect());
+    const Rect pack = pack_at(rect, source_.info());
     if ((rect == pack || !pack.contains(rect)) && process_memo().count_asking(key) == 0) {
       return put_together(rect, pieces);
     }
@@ -153,22 +154,24 @@ Result<Summary> Summarizer::recall(const std::string& key, const Rect& rect, Pie
 }
 
 Result<Summary> Summarizer::put_together(const Rect& rect, Pieces pieces) {
+  const bool had_index = pieces != Pieces::cells;
   if (pieces == Pieces::packs && !halve(rect, one_pack)) {
     thread_local LoadedFold fold;
-    if (index_->load_fold_of(rect, fold_query(), fold)) {
+    if (index_->load_fold_of(rect, fold_query(), fold) ||
+        (may_reuse(job_) && load_fold_of_part(*index_, rect, fold_query(), fold))) {
       return from_index(rect, label_fold(fold, rect, frame_, findings_, batch_sink(),
                                          std::bind_front(&Tally::absorb_sums, &tally_)));
     }
     pieces = pyramid_ && pyramid_->is_popular(rect) ? Pieces::squares : Pieces::cells;
-    const bool may_use_chips = pieces == Pieces::cells && suits_chips(rect, frame_);
-    if (const PackChips* chips = may_use_chips ? index_->chips_of(rect) : nullptr) {
-      return from_index(rect, label_chips(*chips, index_->spans_of(rect), rect, frame_,
-                                          job_.reclass, findings_, batch_sink()));
-    }
   }
   if (pieces == Pieces::squares &&
       (std::min(rect.cols, rect.rows) < block_side || !halve(rect, one_block))) {
     pieces = Pieces::cells;
+  }
+  const bool may_use_chips = had_index && pieces == Pieces::cells && suits_chips(rect, frame_);
+  if (const PackChips* chips = may_use_chips ? index_->chips_of(rect) : nullptr) {
+    return from_index(rect, label_chips(*chips, index_->spans_of(rect), rect, frame_, job_.reclass,
+                                        findings_, batch_sink()));
   }
   const auto halves = pieces == Pieces::squares ? halve(rect, one_block)
                       : index_ != nullptr       ? halve_into_strips(*index_, rect)

@@ -62,6 +62,8 @@ class PackedMap final : public CellSource,
   // to any wanted file (cluster/wanted_files.h), and leave with the map.
   [[nodiscard]] DiskCache* cache() const { return cache_.get(); }
 
+  [[nodiscard]] bool is_on_worker() const { return chores_ != nullptr; }
+
   // Leaves a chore (chores.h), which should hold little memory. False if this is no worker.
   bool run_later(const std::string& name, std::function<void(const PackedMap&)> work) const;
 

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "analyses/whole_query.h"
+#include "census/landmarks.h"
 
 namespace patchcensus {
 namespace {
@@ -56,12 +57,37 @@ void add_effort(Json& run, const Json& of_piece) {
   }
 }
 
+void expect(Answers::Gathering& gathering, size_t layers) {
+  gathering.layers.resize(gathering.plan->layers.size());
+  gathering.layers_left = layers;
+  gathering.run = {{"seconds", 0.0}, {"core_seconds", 0.0}, {"reused_layers", uint64_t{0}}};
+  for (const char* key : counts_of_effort) gathering.run[key] = uint64_t{0};
+}
+
 void take_layer(Answers::Gathering& gathering, size_t number,
                 std::shared_ptr<const WholeLayer> layer, bool is_reused) {
+  if (gathering.served) {
+const Rect& place = gathering.served->layers[number].order->place;
+    layer = std::make_shared<WholeLayer>(WholeLayer{{landmarks_for(place, layer->result.document)}});
+  }
   gathering.text_bytes += layer->text_bytes();
   gathering.layers[number] = std::move(layer);
   --gathering.layers_left;
   if (is_reused) ++gathering.run["reused_layers"].get_ref<uint64_t&>();
+}
+
+std::string landmarks_of(const QueryPiece& piece, const Answers::Gathering* found) {
+  if (found == nullptr) return {};
+  Writer out;
+  for (const size_t layer : piece.layers) {
+    out.text(found->layers[layer] ? found->layers[layer]->result.document : "");
+  }
+  return out.take();
+}
+
+const Answers::Gathering& present_step_of(const Answers::Gathering& gathering) {
+  const auto& first = gathering.landmarks;
+  return first && first->layers_left > 0 ? *first : gathering;
 }
 
 void reply_to(Answers::Gathering& gathering, const Result<>& result) {
@@ -108,6 +134,7 @@ struct Answers::Piece : QueryPiece, std::enable_shared_from_this<Piece> {
   std::shared_ptr<const QueryPlan> plan;
   std::vector<Waiter> waiters;  // The first has ordered it.
   QueryQueue::Ticket ticket;
+  std::string landmarks;  // Of each layer, for its order to carry.
   std::string id;  // Empty until its turn.
   bool is_over = false;
 };
@@ -122,11 +149,33 @@ Answers::Answers(Context& context)
 void Answers::gather(const std::shared_ptr<Gathering>& gathering) {
   std::vector<size_t> all(gathering->plan->layers.size());
   std::iota(all.begin(), all.end(), 0);
-  gathering->layers.resize(all.size());
-  gathering->layers_left = all.size();
-  gathering->run = {{"seconds", 0.0}, {"core_seconds", 0.0}, {"reused_layers", uint64_t{0}}};
-  for (const char* key : counts_of_effort) gathering->run[key] = uint64_t{0};
-  find_or_order(gathering, all);
+  expect(*gathering, all.size());
+  if (!waits_for_landmarks(gathering, all)) find_or_order(gathering, all);
+}
+
+bool Answers::waits_for_landmarks(const std::shared_ptr<Gathering>& gathering,
+                                  std::span<const size_t> layers) {
+  const QueryPlan& plan = *gathering->plan;
+  std::vector<size_t> needy;
+  std::ranges::copy_if(layers, std::back_inserter(needy), [&](size_t layer) { return !plan.layers[layer].landscape.empty(); });
+  if (needy.empty()) return false;
+  const auto is_popular = [&](const std::string& key) { return remembered_.count_asking(key) > 0; };
+  const auto go_on = [this, weak = std::weak_ptr(gathering),
+                      all = std::vector(layers.begin(), layers.end())](const Result<>& found) {
+    const auto same = weak.lock();
+    if (!same) return;
+    add_effort(same->run, same->landmarks->run);
+    found ? find_or_order(same, all) : reply_to(*same, found);
+  };
+  const auto first = gathering->landmarks = std::make_shared<Gathering>(
+      Gathering{.plan = std::make_shared<const QueryPlan>(plan.for_landmarks(needy, is_popular)),
+                .asker = gathering->asker,
+                .reserve = gathering->reserve,
+                .reply = go_on,
+                .served = gathering->plan});
+  expect(*first, needy.size());
+  find_or_order(first, needy);
+  return true;
 }
 
 void Answers::find_or_order(const std::shared_ptr<Gathering>& gathering,
@@ -175,6 +224,7 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
       const std::string& key = piece->layer(number).key;
       if (!key.empty()) in_flight_[key] = {piece.get(), number};
     }
+    piece->landmarks = landmarks_of(*piece, gathering->landmarks.get());
     piece->ticket = queue.enter(gathering->asker, piece->cost, [this, weak = std::weak_ptr(piece)] {
       if (const auto wanted = weak.lock()) start(wanted);
     });
@@ -185,6 +235,7 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
 
 void Answers::start(const std::shared_ptr<Piece>& piece) {
   Order order = piece->plan->order_of(*piece);
+  order.carried += piece->landmarks;
   order.job_id = piece->id = "query-" + context_.surroundings.random_id();
   order.submitted_ms = context_.surroundings.wall_clock_ms();
   order.urgent = piece->plan->is_small;
@@ -246,14 +297,15 @@ void Answers::on_failure(const Piece& piece, const Error& error) {
   }
 }
 
-bool Answers::is_queued(const Gathering& gathering) {
+bool Answers::is_queued(const Gathering& whole) {
+  const Gathering& gathering = present_step_of(whole);
   return gathering.layers_left > 0 &&
          std::ranges::all_of(gathering.pieces, &std::string::empty, &Piece::id);
 }
 
 std::string Answers::set_aside_if_stuck(const Gathering& gathering) {
   std::string reason;
-  for (const auto& piece : gathering.pieces) {
+  for (const auto& piece : present_step_of(gathering).pieces) {
     if (piece->is_over || piece->id.empty()) continue;
     if (std::string own = context_.runner.waiting_for(piece->id); !own.empty()) {
       piece->ticket.reset();

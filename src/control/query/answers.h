@@ -4,7 +4,7 @@
 // A piece belongs to no query. It goes on while any still wants one of its layers. Its failure is
 // that of the queries which want all of it, and the others ask again for their own layers.
 //
-// Keys hold the account, so neither a result nor its speed tells what another has asked.
+// Keys hold the account, so no account is given a layer that another has asked for.
 #pragma once
 
 #include <unordered_map>
@@ -33,6 +33,9 @@ class Answers {
     uint64_t text_bytes = 0;
     Json run;  // What was computed for this query, and how many layers were not.
     std::vector<std::shared_ptr<Piece>> pieces;
+
+    std::shared_ptr<Gathering> landmarks;  // If its layers need any, this comes first.
+    std::shared_ptr<const QueryPlan> served;  // In that one: the plan that needs them.
   };
 
   explicit Answers(Context& context);
@@ -66,6 +69,8 @@ class Answers {
   [[nodiscard]] bool join(const std::shared_ptr<Gathering>& gathering, size_t layer);
   [[nodiscard]] Result<> order(const std::shared_ptr<Gathering>& gathering,
                                std::span<const size_t> layers);
+  [[nodiscard]] bool waits_for_landmarks(const std::shared_ptr<Gathering>& gathering,
+                                         std::span<const size_t> layers);
   void start(const std::shared_ptr<Piece>& piece);
   void withdraw(Piece& piece);
   void on_outcome(const Piece& piece, Outcome outcome);

@@ -1,7 +1,9 @@
 #include "control/query/query_plan.h"
 
 #include "analyses/layer_orders.h"
+#include "analyses/regions/across_borders.h"
 #include "analyses/request_tail.h"
+#include "census/landmarks.h"
 #include "census/reuse.h"
 #include "cluster/messages.h"
 #include "net/sha256.h"
@@ -18,6 +20,7 @@ constexpr uint64_t cells_over_index = 16;
 // wider lies in several workers' caches.
 constexpr uint64_t most_cost_of_whole_layer = 32;
 constexpr uint64_t most_bounds_of_whole_layer = 256;
+constexpr uint64_t most_cells_without_landmarks = 16;
 
 // A query is small if it is about a place up to a town, or costs little wherever it is.
 constexpr uint64_t most_cells_of_small_layer = uint64_t{1} << 26;
@@ -28,6 +31,16 @@ constexpr uint64_t little_cost = uint64_t{1} << 26;
 constexpr uint64_t max_cost_on_one_worker = uint64_t{1} << 31;
 constexpr uint64_t max_cost = uint64_t{1} << 38;
 
+// The sums of so many regions across their borders can travel with every task.
+constexpr uint64_t most_regions_weighed_in_parts = 500;
+
+// A small region's patches are usually followed for about this many cells.
+constexpr int64_t reach_of_patches = 2 * 256;
+
+// Landmarks are found for squares of so many packs across. The larger hold a country, at 30 m.
+constexpr int64_t packs_of_first_focus = 12;
+constexpr int64_t packs_of_popular_focus = 48;
+
 tl::unexpected<Error> too_costly(uint64_t cost, uint64_t most, std::string_view which) {
   return fail(Problem::bad_input,
               "This costs as much as a census of {} million cells, and {} may cost {} million; "
@@ -35,9 +48,19 @@ tl::unexpected<Error> too_costly(uint64_t cost, uint64_t most, std::string_view 
               cost / 1'000'000, which, most / 1'000'000);
 }
 
+bool keeps_most_folds(const Job& job) {
+  return !job.request.contains("barriers") && !job.request.contains("mask");
+}
+
+uint64_t cost_of_whole(const Rect& landscape, const Job& job) {
+  return std::min(landscape.cell_count() / (keeps_most_folds(job) ? cells_over_index : 1), 2 * max_cost);
+}
+
 Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolved,
                              std::span<const PlacedMap> placed, uint64_t tiny_cells) {
   Job job = resolved.job;
+  const bool crosses_borders = job.crosses_borders();
+  job.names_mesh_cbc = false;  // A query has its own ways to that, which are counted last.
   std::vector<MapInfo> maps;
   for (const PlacedMap& each : placed) maps.push_back(each.facts->info);
   const RegionSet* const regions = placed.front().regions.get();
@@ -45,12 +68,10 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   if (regions) polygons = {regions->size(), static_cast<uint64_t>(regions->covered_cells())};
   TRY_ASSIGN(const Extent extent, fit_and_measure(job, maps, polygons));
 
-  // The patches that cross a region's border are followed through the whole landscape.
-  const Rect bounds =
-      regions && !job.crosses_borders() ? regions->bounds() : job.frame(maps.front()).bounds;
+  const Rect landscape = job.frame(maps.front()).bounds;
+  const Rect bounds = regions ? regions->bounds() : landscape;
   const uint64_t cells = std::min(extent.cells, max_cost * cells_over_index);
-  const uint64_t of_cells =
-      cells * extent.cost.per_cell + (job.crosses_borders() ? bounds.cell_count() : 0);
+  const uint64_t of_cells = cells * extent.cost.per_cell;
   const uint64_t fixed = cost_of_a_layer + cost_of_a_tile * tiles_of_work(extent);
 
   Order order{.kind = analysis_of(job).name,
@@ -65,17 +86,35 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   const bool is_worth_cutting = cost - cost_of_a_layer > most_cost_of_whole_layer * tiny_cells ||
                                 bounds.cell_count() > most_bounds_of_whole_layer * tiny_cells;
   const auto& has_one_pass = analysis_of(job).has_one_pass;
-  if (is_worth_cutting && has_one_pass && has_one_pass(job)) {
+  if (is_worth_cutting && has_one_pass && has_one_pass(job) &&
+(!crosses_borders || extent.regions <= most_regions_weighed_in_parts)) {
     order.form = OrderForm::query_in_parts;
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
-    const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid &&
-                            !job.request.contains("barriers") && !job.request.contains("mask");
+    const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid && keeps_most_folds(job);
     if (is_indexed) cost = fixed + std::max(at_borders, of_cells / cells_over_index);
-  } else if (cost > max_cost_on_one_worker) {
-    return too_costly(cost, max_cost_on_one_worker, "a query that takes several passes");
+    if (crosses_borders) cost = 2 * cost + cost_of_whole(landscape, job);
+  } else {
+    if (crosses_borders) cost += intersect(grown(bounds, reach_of_patches), landscape).cell_count();
+    if (cost > max_cost_on_one_worker) {
+      return too_costly(cost, max_cost_on_one_worker, "a query that takes several passes");
+    }
   }
-  return LayerPlan{cost, cells > most_cells_of_small_layer || cost > most_cost_of_small_layer,
-                   std::make_shared<const Order>(std::move(order))};
+  const bool needs_landmarks = crosses_borders && order.form == OrderForm::whole_query &&
+                               landscape.cell_count() > most_cells_without_landmarks * tiny_cells;
+  return LayerPlan{.cost = cost,
+                   .is_large = cells > most_cells_of_small_layer || cost > most_cost_of_small_layer,
+                   .order = std::make_shared<const Order>(std::move(order)),
+                   .landscape = needs_landmarks ? landscape : Rect()};
+}
+
+// All of the request but what chooses the regions and the metrics.
+std::string key_of_landscape(const std::string& request) {
+  const std::string_view text = json_of_request(request);
+  Json options = Json::parse(text);
+  for (const char* name : {"regions", "region", "region_field", "radii", "grid", "metrics"}) {
+    options.erase(name);
+  }
+  return "landmarks " + sha256_of(options.dump().append(request, text.size()));
 }
 
 // A worker computes a layer from its order, its polygons and the folders of its maps, which never
@@ -115,6 +154,7 @@ Result<QueryPlan> plan_query(const std::string& account,
   const Resolved& resolved = placing->resolved;
   QueryPlan plan{placing};
   uint64_t cost = 0;
+  uint64_t of_landmarks = 0;
   for (size_t layer = 0; layer < resolved.layer_count(); ++layer) {
     if (layer > 0 && placed[layer].facts->grid_key == placed[layer - 1].facts->grid_key) {
       plan.layers.push_back(plan.layers.back());
@@ -125,8 +165,9 @@ Result<QueryPlan> plan_query(const std::string& account,
       plan.layers.push_back(std::move(*own));
     }
     cost += std::min(plan.layers.back().cost, 64 * max_cost);
+    of_landmarks += cost_of_whole(plan.layers.back().landscape, resolved.job);
   }
-  if (cost > max_cost) return too_costly(cost, max_cost, "a query");
+  if (cost + of_landmarks > max_cost) return too_costly(cost + of_landmarks, max_cost, "a query");
   plan.is_small =
       cost <= (std::ranges::any_of(plan.layers, &LayerPlan::is_large) ? little_cost
                                                                       : most_cost_of_small_query);
@@ -159,7 +200,42 @@ Order QueryPlan::order_of(const QueryPiece& piece) const {
       if (resolved.maps_per_layer() == 1) order.layers.push_back({map.record.name});
     }
   }
-  return order;
+  if (order.carried.empty()) return order;
+  Order plain = order_of_layer(order, 0);  // One that asks for landmarks has no layers.
+  plain.carried = order.carried;
+  return plain;
+}
+
+// All accounts share landmarks, as they share the indexes that those come from.
+QueryPlan QueryPlan::for_landmarks(std::span<const size_t> some_layers,
+      const std::function<bool(const std::string& key)>& is_popular) const {
+  const Resolved& resolved = placing->resolved;
+  QueryPlan plan{placing, std::vector<LayerPlan>(layers.size())};
+  uint64_t cost = 0;
+  std::optional<size_t> last;
+  LayerPlan like;
+  for (const size_t number : some_layers) {
+    const LayerPlan& layer = layers[number];
+    if (!last || layers[*last].order != layer.order ||
+        resolved.maps[*last].record.legend != resolved.maps[number].record.legend) {
+      const std::string key = key_of_landscape(order_of_layer(order_of({.layers = {number}}), 0).request);
+      const int64_t packs = is_popular(key) ? packs_of_popular_focus : packs_of_first_focus;
+      Order order = *layer.order;
+      const Rect focus = intersect(rounded_out(order.place, packs * pack_side), layer.landscape);
+      order.form = OrderForm::query_in_parts;
+      order.carried = asking_for_landmarks(focus);
+      order.place = layer.landscape;
+      like = {.cost = cost_of_whole(layer.landscape, resolved.job),
+              .order = std::make_shared<const Order>(std::move(order)),
+              .key = fmt::format("{} {} ", key, to_string(focus))};
+    }
+    last = number;
+    plan.layers[number] = like;
+    plan.layers[number].key = layer.key.empty() ? "" : like.key + resolved.maps[number].record.folder;
+    cost += like.cost;
+  }
+  plan.is_small = is_small && cost <= little_cost;
+  return plan;
 }
 
 }  // namespace patchcensus

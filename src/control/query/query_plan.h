@@ -26,6 +26,9 @@ struct LayerPlan {
 
   // Layers with equal keys have equal results. Empty if the job forbids reuse.
   std::string key;
+
+  // Empty, or the landscape whose landmarks (census/landmarks.h) its order must carry.
+  Rect landscape;
 };
 
 struct QueryPiece {
@@ -42,6 +45,11 @@ struct QueryPlan {
   [[nodiscard]] std::vector<QueryPiece> pieces_of(std::span<const size_t> some_layers,
                                                   uint64_t most_cost) const;
   [[nodiscard]] Order order_of(const QueryPiece& piece) const;
+
+  // A query of its own, which finds the landmarks that these layers need. `is_popular` is
+  // asked about a key that stands for the reclass.
+  [[nodiscard]] QueryPlan for_landmarks(std::span<const size_t> some_layers,
+      const std::function<bool(const std::string& key)>& is_popular) const;
 };
 
 // Refuses a job that only the store could answer, because it has outputs.

@@ -1,10 +1,12 @@
 // Whatever a process remembers, each answer must be the plain labeler's.
 #include <gmock/gmock.h>
+#include <fstream>
 
 #include "analyses/regions/across_borders.h"
 #include "base/memo.h"
 #include "census/landmarks.h"
 #include "census/reuse.h"
+#include "packed/chores.h"
 #include "packed/write_map.h"
 #include "store/memory_store.h"
 #include "support/full_census.h"
@@ -106,7 +108,7 @@ class Remembered : public testing::Test {
   ScratchFolder scratch;
   std::shared_ptr<DiskCache> cache = cache_of_folder(scratch.path());
   std::optional<DrawnMap> land;
-  std::unique_ptr<PackedMap> map;
+  std::shared_ptr<PackedMap> map;
 };
 
 void forget_all() {
@@ -139,6 +141,7 @@ std::vector<Job> like_jobs() {
 TEST_F(Remembered, JobsThatDifferInOneDetailAndMapsThatReplaceEachOtherShareNothingWrong) {
   for (const Grid grid : {Grid::square, Grid::square, Grid::oblong, Grid::degrees}) {
     import({1030, 1030}, grid);
+    EXPECT_TRUE(grid == Grid::square || map->add_to_cache(0, PackFile::chips).value());
     const std::vector regions{region_in({0, 0, 1030, 1030}, 100, dice)};
     for (Job job : like_jobs()) {
       SCOPED_TRACE(job.request.dump());
@@ -178,6 +181,40 @@ TEST_F(Remembered, AnOptionThatTheKeyDoesNotKnowSharesNothing) {
   EXPECT_GT(expect_right({}, {}, 3), 0);
   EXPECT_EQ(expect_right({.request = {{"to_come", 1}}}), 0);
   EXPECT_EQ(expect_right({.request = {{"no_reuse", true}}}, {}, 3), 0);
+}
+
+TEST_F(Remembered, AShapeThatKeepsComingGetsFoldsForAnyReclassAndDamagedOnesAreDropped) {
+  const std::vector regions{region_in({0, 0, 1000, 1000}, 200, dice)};
+  for (const Grid grid : {Grid::square, Grid::square, Grid::oblong, Grid::degrees}) {
+    import({1030, 1030}, grid);
+    const auto chores = std::make_shared<Chores>();
+    map->join_worker({.chores = chores});
+    Code fresh = 10;
+    const auto reused = [&](const std::vector<Region>& some) {
+      Job job = like_jobs()[dice() % 9];
+      job.reclass.singles[4] = ++fresh;
+      const uint64_t cells = expect_right(job, some);
+      while (const auto chore = chores->take()) {
+        chore->work();
+        chores->on_done(chore->name);
+      }
+      return cells;
+    };
+    for (int i = 0; i < 4; ++i) EXPECT_EQ(reused(regions), 0);
+    for (int i = 0; i < 6; ++i) EXPECT_GT(reused(regions), 0);
+    std::vector pierced = regions;
+    pierced[0].polygons[0].push_back(region_in({500, 500, 1, 1}, 1, dice).polygons[0][0]);
+    EXPECT_EQ(reused(pierced), 0);
+
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(scratch.path())) {
+      if (!entry.path().filename().string().starts_with("part-")) continue;
+      std::fstream file(entry.path());
+      const int byte = file.seekg(20).peek();
+      file.seekp(20).put(static_cast<char>(byte ^ 1));
+    }
+    for (int i = 0; i < 4; ++i) EXPECT_EQ(reused(regions), 0);
+    EXPECT_GT(reused(regions), 0);
+  }
 }
 
 TEST_F(Remembered, WholeSizesAreTheSameByEveryWay) {
