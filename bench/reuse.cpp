@@ -14,11 +14,11 @@
 #include "analyses/open_inputs.h"
 #include "analyses/regions/across_borders.h"
 #include "analyses/run_locally.h"
-#include "census/landmarks.h"
-#include "packed/chores.h"
 #include "base/memo.h"
 #include "census/imported_map.h"
+#include "census/landmarks.h"
 #include "cli/keep_freed_memory.h"
+#include "packed/chores.h"
 
 namespace patchcensus {
 namespace {
@@ -86,7 +86,8 @@ const std::string& landmarks_of(const Inputs& inputs) {
   std::string& all = known[inputs.job.request.dump()];
   if (!all.empty()) return all;
   LeafWatch watch;
-  const auto pass = pass_of_query_across_borders(inputs, asking_for_landmarks(inputs.frame().bounds));
+  const auto pass =
+      pass_of_query_across_borders(inputs, asking_for_landmarks(inputs.frame().bounds));
   all = pass.value()->run_locally(/*threads=*/1, watch).value().layers.front().document;
   fmt::print("({} kB of landmarks) ", all.size() / 1000);
   return all;
@@ -105,7 +106,8 @@ double ms_of_job(const std::shared_ptr<const PackedMap>& map, const std::string&
   Inputs inputs =
       open_inputs(read_job(request).value(), {map}, [&](auto&, auto&) { return set; }).value();
   inputs.is_query = true;
-  if (inputs.job.crosses_borders()) inputs.landmarks = landmarks_for(set->bounds(), landmarks_of(inputs));
+  if (inputs.job.crosses_borders())
+    inputs.landmarks = landmarks_for(set->bounds(), landmarks_of(inputs));
   run_locally(std::move(inputs), /*threads=*/1).value();
   return ms_since(began);
 }

@@ -64,12 +64,11 @@ Result<std::shared_ptr<const Workload>> Workloads::open_whole_query(Order order,
              order.layers.empty() ? inputs_of(order, scope) : inputs_of_layer(order, 0, scope));
   order.regions = first.regions;
   first.landmarks = landmarks.front();
-  return whole_query(std::move(first), landmarks.size(),
-      [this, order, landmarks](size_t layer) {
-        auto inputs = inputs_of_layer(order, layer, nullptr);
-        if (inputs) inputs->landmarks = landmarks[layer];
-        return inputs;
-      });
+  return whole_query(std::move(first), landmarks.size(), [this, order, landmarks](size_t layer) {
+    auto inputs = inputs_of_layer(order, layer, nullptr);
+    if (inputs) inputs->landmarks = landmarks[layer];
+    return inputs;
+  });
 }
 
 Result<Inputs> Workloads::inputs_of_layer(const Order& order, size_t layer,

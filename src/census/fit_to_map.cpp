@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "census/measured_map.h"
+#include "census/square_grid.h"
 #include "grid/projection_period.h"
 #include "label/cores.h"
 #include "metrics/ruler.h"
@@ -176,6 +177,12 @@ Result<> fit_to_map(Job& job, MapInfo& map) {
     TRY_ASSIGN(job.window, window_of(job.get<std::array<double, 4>>(bbox), map));
   }
   TRY(check_window(job, map));
+  if (map.cell.spoiled.any() && !map.distortion && !job.map_units) {
+    return fail(Problem::failed,
+                "An earlier version imported this map, and judging how its projection distorts "
+                "sizes needs GDAL; install it, on every node of a cluster, or for sizes on the "
+                "map, give --map-units.");
+  }
   if (map.cell.spoiled.any() && job.window && !job.map_units && map.scales.empty() &&
       !map.crs_wkt.empty()) {
     return fail(Problem::failed,
@@ -193,7 +200,9 @@ Result<> fit_to_map(Job& job, MapInfo& map) {
                 map.ground ? ", or a --bbox that keeps further from the poles" : "");
   }
   if (job.grid) {
+    const size_t warnings = job.warnings.size();
     TRY_ASSIGN(const int64_t side, cells_along(*job.grid, "grid", job, map));
+    if (has_exact_side(job, map)) job.warnings.resize(warnings);  // It is not rounded.
     job.grid = Distance{.cells = side};
   }
   return {};

@@ -52,10 +52,12 @@ std::string encode_pack(std::span<const Landmark> landmarks) {
 
 const Landmark* landmark_at(uint64_t at, const std::vector<Landmark>& landmarks) {
   const auto next = std::ranges::upper_bound(landmarks, at, {}, &Landmark::at);
-  return next != landmarks.begin() && at < next[-1].at + next[-1].length_cells ? &next[-1] : nullptr;
+  return next != landmarks.begin() && at < next[-1].at + next[-1].length_cells ? &next[-1]
+                                                                               : nullptr;
 }
 
-void settle_marked(WeighedSummary& known, const std::vector<Landmark>& landmarks, Weigher& weigher) {
+void settle_marked(WeighedSummary& known, const std::vector<Landmark>& landmarks,
+                   Weigher& weigher) {
   std::vector<const Landmark*> of_patch(known.open.size());
   for (const Mark& mark : known.marks) {
     if (of_patch[mark.patch] == nullptr) of_patch[mark.patch] = landmark_at(mark.at, landmarks);
@@ -115,9 +117,8 @@ std::string encode_landmarks(std::vector<Landmark> landmarks) {
   Writer out;
   for (auto begin = landmarks.begin(); begin != landmarks.end();) {
     const uint64_t pack = begin->at / rim_cells;
-    const auto end = std::find_if(begin, landmarks.end(), [&](const Landmark& each) {
-      return each.at / rim_cells != pack;
-    });
+    const auto end = std::find_if(
+        begin, landmarks.end(), [&](const Landmark& each) { return each.at / rim_cells != pack; });
     out.number(pack);
     out.text(encode_pack({std::exchange(begin, end), end}));
   }
@@ -157,9 +158,8 @@ std::string landmarks_for(const Rect& place, std::string_view landmarks) {
   return out.take();
 }
 
-Result<WholeSums> sum_by_landmarks(const CellSource& source, const Job& job,
-                                      const RegionSet& set, std::string_view landmarks,
-                                      std::function<bool()> abandoned) {
+Result<WholeSums> sum_by_landmarks(const CellSource& source, const Job& job, const RegionSet& set,
+                                   std::string_view landmarks, std::function<bool()> abandoned) {
   TRY_ASSIGN(const auto decoded, decode_landmarks(landmarks));
   const Rect bounds = job.frame(source.info()).bounds;
   Weigher weigher(source, job, &set,

@@ -39,8 +39,7 @@ struct Landmark {
 
 // Requires: the landmarks are of this source, under this job's window and classes.
 [[nodiscard]] Result<WholeSums> sum_by_landmarks(const CellSource& source, const Job& job,
-                                                    const RegionSet& set,
-                                                    std::string_view landmarks,
-                                                    std::function<bool()> abandoned = {});
+                                                 const RegionSet& set, std::string_view landmarks,
+                                                 std::function<bool()> abandoned = {});
 
 }  // namespace patchcensus

@@ -7,6 +7,7 @@
 #include "net/sha256.h"
 #include "packed/build_index.h"
 #include "packed/packed_map.h"
+#include "regions/masked_source.h"
 
 namespace patchcensus {
 namespace {
@@ -35,7 +36,8 @@ Result<> build(const PackedMap& map, const Rect& part, const std::vector<RowSpan
   TRY(map.read(part, cells));
   TRY_ASSIGN(const uint8_t blank, byte_for_no_data(cells, {}));
   blank_all_but(spans, blank, cells);
-  TRY_ASSIGN(const std::string bytes, fold_within_limit(std::move(cells), map.info(), checksum(name)));
+  TRY_ASSIGN(const std::string bytes,
+             fold_within_limit(std::move(cells), map.info(), checksum(name)));
   map.cache()->put(name, bytes);
   return {};
 }
@@ -60,10 +62,12 @@ bool load_fold_of_part(const MapIndex& index, const Rect& part, const FoldQuery&
 
   // A full cache keeps none of these, so each further try waits twice as long.
   const uint32_t before = process_memo().count_asking(map->memo_key() + name);
-  if (before < least_askings_before || !std::has_single_bit(before + 1) || before > 127) return false;
+  if (before < least_askings_before || !std::has_single_bit(before + 1) || before > 127)
+    return false;
   if (auto spans = index.spans_of(part); spans.size() <= most_spans) {
     map->run_later(name, [part, spans = std::move(spans), name](const PackedMap& same) {
-      std::ignore = build(same, part, spans, name);  // A census reports what is wrong with the cells.
+      std::ignore =
+          build(same, part, spans, name);  // A census reports what is wrong with the cells.
     });
   }
   return false;

@@ -41,7 +41,8 @@ std::string key_of_shape(const MapIndex& index, const Rect& rect) {
   write(out, rect);
   if (index.origin_of(rect).is_cut) {
     const std::vector<RowSpan> spans = index.spans_of(rect);
-    out.raw(sha256_of({reinterpret_cast<const char*>(spans.data()), std::span(spans).size_bytes()}));
+    out.raw(
+        sha256_of({reinterpret_cast<const char*>(spans.data()), std::span(spans).size_bytes()}));
   }
   return out.take();
 }
@@ -81,14 +82,16 @@ bool Pyramid::is_popular(const Rect& part) {
   const Origin of_part = index_.origin_of(part);
   const bool is_pack = part == pack_at(part, map_);
   if (is_pack && of_part.map != nullptr && !of_part.is_cut) return false;  // It is one square.
-  const int64_t step = part.cell_count() > 32 * block_side * block_side ? 2 * block_side : block_side;
+  const int64_t step =
+      part.cell_count() > 32 * block_side * block_side ? 2 * block_side : block_side;
   int votes = 0;
   for (int64_t row = divide_up(part.row, step) * step; row < part.end_row(); row += step) {
     for (int64_t col = divide_up(part.col, step) * step; col < part.end_col(); col += step) {
       const Rect block{col, row, block_side, block_side};
       const Origin origin = part.contains(block) ? index_.origin_of(block) : Origin();
       if (origin.map == nullptr || origin.is_cut) continue;
-      const uint32_t before = process_memo().count_asking(key_of_job(*origin.map) + to_string(block));
+      const uint32_t before =
+          process_memo().count_asking(key_of_job(*origin.map) + to_string(block));
       votes += before >= least_askings_before ? 1 : -1;
     }
   }

@@ -201,8 +201,9 @@ WeighedSummary Weigher::carry(WeighedSummary pieces, Joined joined,
     }
     std::erase_if(list, [&](const auto& each) { return each.patch >= open; });
   };
-  renumber(both.shares,
-           [&](const Share& share, const Patch& whole) { settle(share, whole.code, whole.size()); });
+  renumber(both.shares, [&](const Share& share, const Patch& whole) {
+    settle(share, whole.code, whole.size());
+  });
   renumber(both.marks, [&](const Mark& mark, const Patch& whole) {
     if (hooks_.on_closed_mark) hooks_.on_closed_mark(mark, whole);
   });

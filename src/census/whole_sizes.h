@@ -1,7 +1,8 @@
 // Weighs each cell of a region by the size of its whole patch, which may reach far outside it.
 //
-//     +-------+       A patch that closes within the rectangle is settled at once. One that is still
-//     | g (F)F|F F    open keeps its *share*: the size of what lies in the region. Shares climb the
+//     +-------+       A patch that closes within the rectangle is settled at once. One that is
+//     still | g (F)F|F F    open keeps its *share*: the size of what lies in the region. Shares
+//     climb the
 //     +-------+       tree with the summary, until the patch closes or its whole size is learnt.
 #pragma once
 

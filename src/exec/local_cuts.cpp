@@ -42,6 +42,7 @@ std::vector<Part> cut_for_threads(const LocalCuts& cuts, int threads) {
   };
   const Rect whole{bounds.col - corner.col, bounds.row - corner.row, bounds.cols, bounds.rows};
   cut(whole);
+  if (threads == 1) return parts;  // Smaller leaves at the end only keep other threads busy.
   parts.clear();
   work_left = work;
   cut(whole);

@@ -49,4 +49,7 @@ class MaskedSource final : public CellSource, public MapIndex {
   mutable std::pair<Rect, Coverage> last_coverage_;  // A census asks about each rectangle twice.
 };
 
+// Makes `blank` the byte of no-data, and of all other cells. The spans are in row-major order.
+void blank_all_but(std::span<const RowSpan> spans, uint8_t blank, Cells& cells);
+
 }  // namespace patchcensus

@@ -68,9 +68,9 @@ Result<> hand_down_whole_areas(const Inputs& inputs, const std::vector<Part>& pa
   });
 }
 
-Result<WholeSums> sum_across_borders(
-    const Inputs& inputs, const Rect& leaf, std::span<const PlacedPolygon> near_the_leaf,
-    const std::function<bool()>& abandoned) {
+Result<WholeSums> sum_across_borders(const Inputs& inputs, const Rect& leaf,
+                                     std::span<const PlacedPolygon> near_the_leaf,
+                                     const std::function<bool()>& abandoned) {
   if (near_the_leaf.empty()) return {};
   TRY_ASSIGN(auto rim, whole_tree(inputs).rim<Uint128>(leaf));
   const std::vector<Uint128>& sizes = rim[0];

@@ -19,9 +19,9 @@ inline constexpr std::string_view after_whole_areas = "areas";
 
 // A lead's step, and then a leaf's, in the census of the regions.
 [[nodiscard]] Result<> hand_down_whole_areas(const Inputs& inputs, const std::vector<Part>& parts);
-[[nodiscard]] Result<WholeSums> sum_across_borders(
-    const Inputs& inputs, const Rect& leaf, std::span<const PlacedPolygon> near_the_leaf,
-    const std::function<bool()>& abandoned);
+[[nodiscard]] Result<WholeSums> sum_across_borders(const Inputs& inputs, const Rect& leaf,
+                                                   std::span<const PlacedPolygon> near_the_leaf,
+                                                   const std::function<bool()>& abandoned);
 
 // For a query in parts.
 [[nodiscard]] Result<std::shared_ptr<const LocalWorkload>> pass_of_query_across_borders(

@@ -75,6 +75,7 @@ class RegionReducer final : public Reducer<RegionAnswer> {
     std::ranges::move(summarizer_.take_unsettled(), std::back_inserter(answer.unsettled));
     for (OpenRegion& part : answer.summary.open) {
       if (medians_) medians_->thin_answer(part.totals);
+      output_.note_open(part.summary.open);
     }
     summarizer_.drop_unreported(answer.summary);
     TRY_ASSIGN(answer.entries,
@@ -97,7 +98,8 @@ class RegionReducer final : public Reducer<RegionAnswer> {
       TRY_ASSIGN(auto sums, sum_across_borders(inputs_, rect, near, abandoned));
       summarizer_.credit(std::move(sums));
     } else if (inputs_.is_local && !sums_) {
-      TRY_ASSIGN(sums_, sum_by_landmarks(*inputs_.map, inputs_.job, set_, inputs_.landmarks, abandoned));
+      TRY_ASSIGN(sums_,
+                 sum_by_landmarks(*inputs_.map, inputs_.job, set_, inputs_.landmarks, abandoned));
       credit_when_whole(*sums_);
     }
     return {};
@@ -120,7 +122,8 @@ class RegionCensus final : public Pass<RegionAnswer> {
   RegionCensus(Inputs inputs, std::optional<MedianPass> medians, WholeSums sums)
       : inputs_(medians ? medians->needed() : std::move(inputs)),
         set_(*inputs_.regions),
-        medians_(std::move(medians)), sums_(std::move(sums)) {}
+        medians_(std::move(medians)),
+        sums_(std::move(sums)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
     WorkArea work_area = census_work_area(inputs_.map, bounds(), plan);
@@ -137,8 +140,8 @@ class RegionCensus final : public Pass<RegionAnswer> {
   Result<> prepare(const std::vector<Part>& parts) const override {
     if (is_repeated()) return {};  // It finds the facts that the first pass has left.
     if (sums_across_borders(inputs_) && !inputs_.is_query) {
-TRY(hand_down_whole_areas(inputs_, parts));
-}
+      TRY(hand_down_whole_areas(inputs_, parts));
+    }
     return hand_down_scouted_facts(inputs_, parts);
   }
 
@@ -244,9 +247,8 @@ Result<RegionSet> regions_for(const TaskScope* scope, const Order& order, const 
   const MapInfo& map = packed.info();
   const Rect window = job.frame(map).bounds;
   if (job.grid) {
-    TRY_ASSIGN(const int64_t side, grid_side_cells(job, map));
     const bool is_part = scope != nullptr && order.form != OrderForm::whole_query;
-    return RegionSet::grid(side, window, is_part ? intersect(scope->rect, window) : window);
+    return grid_of(job, as_measured_by(job, map), is_part ? scope->rect : window);
   }
   if (scope != nullptr)
     return attached_regions(scope->attachment, window, store, order.output_folder);
@@ -346,6 +348,7 @@ Result<> store_outlines(const Inputs& inputs) {
 void add_warnings_and_run_of_regions(const Inputs& inputs, Json& result) {
   const MapInfo& map = inputs.map->info();
   if (!inputs.job.grid) add_warnings(warnings_about(*inputs.regions, map), result);
+  add_skipped_regions(*inputs.regions, result);
   add_warnings_and_run(result, inputs.job, map);
   if (inputs.job.grid) result["run"]["grid"] = describe_grid(inputs.job, map);
 }
@@ -353,13 +356,14 @@ void add_warnings_and_run_of_regions(const Inputs& inputs, Json& result) {
 Result<Json> document_without_regions(const Inputs& inputs) {
   Json document = RegionReporter(inputs.job, inputs.map->info(), inputs.regions->size()).rest();
   if (!inputs.job.grid) add_warnings(warnings_about(*inputs.regions, inputs.map->info()), document);
+  add_skipped_regions(*inputs.regions, document);
   TRY_ASSIGN(const auto absent, inputs.absent_classes());
   add_warnings(warnings_about_classes(inputs.job, inputs.map->info(), absent, nullptr), document);
   return document;
 }
 
-std::shared_ptr<const LocalWorkload> regions_pass(Inputs inputs,
-                                                  std::optional<MedianPass> medians, WholeSums sums) {
+std::shared_ptr<const LocalWorkload> regions_pass(Inputs inputs, std::optional<MedianPass> medians,
+                                                  WholeSums sums) {
   return std::make_shared<RegionCensus>(std::move(inputs), std::move(medians), std::move(sums));
 }
 

@@ -119,7 +119,7 @@ class WeighingPass final : public Pass<WeighedAnswer> {
       share = {below(summary.open.size()), below(inputs_.regions->size()), in.wide_number()};
     }
     summary.marks.resize(in.count());
-    for (uint64_t at = 0; Mark& mark : summary.marks) {
+    for (uint64_t at = 0; Mark & mark : summary.marks) {
       at += in.signed_number();
       mark = {at, below(pack_side + 1), below(summary.open.size())};
     }
@@ -158,8 +158,8 @@ std::string asking_for_landmarks(const Rect& focus) {
   return out.take();
 }
 
-Result<std::shared_ptr<const LocalWorkload>> pass_of_query_across_borders(Inputs inputs,
-                                                                          std::string_view carried) {
+Result<std::shared_ptr<const LocalWorkload>> pass_of_query_across_borders(
+    Inputs inputs, std::string_view carried) {
   if (carried.empty()) return std::make_shared<WeighingPass>(std::move(inputs), std::nullopt);
   Reader in(carried);
   std::shared_ptr<const LocalWorkload> pass;

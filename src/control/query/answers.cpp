@@ -67,8 +67,9 @@ void expect(Answers::Gathering& gathering, size_t layers) {
 void take_layer(Answers::Gathering& gathering, size_t number,
                 std::shared_ptr<const WholeLayer> layer, bool is_reused) {
   if (gathering.served) {
-const Rect& place = gathering.served->layers[number].order->place;
-    layer = std::make_shared<WholeLayer>(WholeLayer{{landmarks_for(place, layer->result.document)}});
+    const Rect& place = gathering.served->layers[number].order->place;
+    layer =
+        std::make_shared<WholeLayer>(WholeLayer{{landmarks_for(place, layer->result.document)}});
   }
   gathering.text_bytes += layer->text_bytes();
   gathering.layers[number] = std::move(layer);
@@ -135,7 +136,7 @@ struct Answers::Piece : QueryPiece, std::enable_shared_from_this<Piece> {
   std::vector<Waiter> waiters;  // The first has ordered it.
   QueryQueue::Ticket ticket;
   std::string landmarks;  // Of each layer, for its order to carry.
-  std::string id;  // Empty until its turn.
+  std::string id;         // Empty until its turn.
   bool is_over = false;
 };
 
@@ -157,7 +158,8 @@ bool Answers::waits_for_landmarks(const std::shared_ptr<Gathering>& gathering,
                                   std::span<const size_t> layers) {
   const QueryPlan& plan = *gathering->plan;
   std::vector<size_t> needy;
-  std::ranges::copy_if(layers, std::back_inserter(needy), [&](size_t layer) { return !plan.layers[layer].landscape.empty(); });
+  std::ranges::copy_if(layers, std::back_inserter(needy),
+                       [&](size_t layer) { return !plan.layers[layer].landscape.empty(); });
   if (needy.empty()) return false;
   const auto is_popular = [&](const std::string& key) { return remembered_.count_asking(key) > 0; };
   const auto go_on = [this, weak = std::weak_ptr(gathering),
@@ -262,7 +264,8 @@ void Answers::withdraw(Piece& piece) {
 void Answers::on_outcome(const Piece& piece, Outcome outcome) {
   const Json& effort = outcome.document["run"];
   context_.meters.on_computed(effort);
-  const bool is_short = outcome.text_bytes() <= most_remembered_bytes_of_piece;
+  const bool is_landmarks = !piece.layer(0).order->carried.empty();
+  const bool is_short = outcome.text_bytes() <= most_remembered_bytes_of_piece || is_landmarks;
   const std::chrono::duration<double> took(effort.value("core_seconds", 0.0));
   WholeLayers layers;
   auto entry = std::make_move_iterator(outcome.entry_texts.begin());

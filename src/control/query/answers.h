@@ -34,7 +34,7 @@ class Answers {
     Json run;  // What was computed for this query, and how many layers were not.
     std::vector<std::shared_ptr<Piece>> pieces;
 
-    std::shared_ptr<Gathering> landmarks;  // If its layers need any, this comes first.
+    std::shared_ptr<Gathering> landmarks;     // If its layers need any, this comes first.
     std::shared_ptr<const QueryPlan> served;  // In that one: the plan that needs them.
   };
 

@@ -53,7 +53,8 @@ bool keeps_most_folds(const Job& job) {
 }
 
 uint64_t cost_of_whole(const Rect& landscape, const Job& job) {
-  return std::min(landscape.cell_count() / (keeps_most_folds(job) ? cells_over_index : 1), 2 * max_cost);
+  return std::min(landscape.cell_count() / (keeps_most_folds(job) ? cells_over_index : 1),
+                  2 * max_cost);
 }
 
 Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolved,
@@ -87,10 +88,11 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
                                 bounds.cell_count() > most_bounds_of_whole_layer * tiny_cells;
   const auto& has_one_pass = analysis_of(job).has_one_pass;
   if (is_worth_cutting && has_one_pass && has_one_pass(job) &&
-(!crosses_borders || extent.regions <= most_regions_weighed_in_parts)) {
+      (!crosses_borders || extent.regions <= most_regions_weighed_in_parts)) {
     order.form = OrderForm::query_in_parts;
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
-    const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid && keeps_most_folds(job);
+    const bool is_indexed =
+        extent.cost.per_cell == 1 && job.uses_index() && !job.grid && keeps_most_folds(job);
     if (is_indexed) cost = fixed + std::max(at_borders, of_cells / cells_over_index);
     if (crosses_borders) cost = 2 * cost + cost_of_whole(landscape, job);
   } else {
@@ -207,8 +209,9 @@ Order QueryPlan::order_of(const QueryPiece& piece) const {
 }
 
 // All accounts share landmarks, as they share the indexes that those come from.
-QueryPlan QueryPlan::for_landmarks(std::span<const size_t> some_layers,
-      const std::function<bool(const std::string& key)>& is_popular) const {
+QueryPlan QueryPlan::for_landmarks(
+    std::span<const size_t> some_layers,
+    const std::function<bool(const std::string& key)>& is_popular) const {
   const Resolved& resolved = placing->resolved;
   QueryPlan plan{placing, std::vector<LayerPlan>(layers.size())};
   uint64_t cost = 0;
@@ -218,7 +221,8 @@ QueryPlan QueryPlan::for_landmarks(std::span<const size_t> some_layers,
     const LayerPlan& layer = layers[number];
     if (!last || layers[*last].order != layer.order ||
         resolved.maps[*last].record.legend != resolved.maps[number].record.legend) {
-      const std::string key = key_of_landscape(order_of_layer(order_of({.layers = {number}}), 0).request);
+      const std::string key =
+          key_of_landscape(order_of_layer(order_of({.layers = {number}}), 0).request);
       const int64_t packs = is_popular(key) ? packs_of_popular_focus : packs_of_first_focus;
       Order order = *layer.order;
       const Rect focus = intersect(rounded_out(order.place, packs * pack_side), layer.landscape);
@@ -231,7 +235,8 @@ QueryPlan QueryPlan::for_landmarks(std::span<const size_t> some_layers,
     }
     last = number;
     plan.layers[number] = like;
-    plan.layers[number].key = layer.key.empty() ? "" : like.key + resolved.maps[number].record.folder;
+    plan.layers[number].key =
+        layer.key.empty() ? "" : like.key + resolved.maps[number].record.folder;
     cost += like.cost;
   }
   plan.is_small = is_small && cost <= little_cost;

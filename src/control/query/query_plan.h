@@ -48,7 +48,8 @@ struct QueryPlan {
 
   // A query of its own, which finds the landmarks that these layers need. `is_popular` is
   // asked about a key that stands for the reclass.
-  [[nodiscard]] QueryPlan for_landmarks(std::span<const size_t> some_layers,
+  [[nodiscard]] QueryPlan for_landmarks(
+      std::span<const size_t> some_layers,
       const std::function<bool(const std::string& key)>& is_popular) const;
 };
 

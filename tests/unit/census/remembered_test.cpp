@@ -148,7 +148,8 @@ TEST_F(Remembered, JobsThatDifferInOneDetailAndMapsThatReplaceEachOtherShareNoth
       const bool may_reuse = job.uses_index();
       EXPECT_EQ(expect_right(job, {}, 3) > 0, may_reuse);
       EXPECT_EQ(expect_right(job, regions, 2) > 0, may_reuse);
-      for (const Rect& window : {Rect{3, 5, 800, 790}, {256, 256, 512, 512}, {250, 200, 600, 640}}) {
+      for (const Rect& window :
+           {Rect{3, 5, 800, 790}, {256, 256, 512, 512}, {250, 200, 600, 640}}) {
         job.window = window;
         expect_right(job);
       }
@@ -222,7 +223,9 @@ TEST_F(Remembered, WholeSizesAreTheSameByEveryWay) {
     SCOPED_TRACE(seed);
     dice.seed(seed);
     const bool is_tall = seed / 4 == 1;
-    const auto turned = [&](const Rect& r) { return is_tall ? Rect{r.row, r.col, r.rows, r.cols} : r; };
+    const auto turned = [&](const Rect& r) {
+      return is_tall ? Rect{r.row, r.col, r.rows, r.cols} : r;
+    };
     const Rect all = turned({0, 0, pack_side + 700, 300});
     import({all.cols, all.rows}, static_cast<Grid>(seed % 4));
     for (const int64_t col : {0, 2000, 4070, 4740}) {
@@ -243,7 +246,8 @@ TEST_F(Remembered, WholeSizesAreTheSameByEveryWay) {
       EXPECT_THAT(in_two_tasks(inputs, sums).entries.inline_texts().value(),
                   testing::UnorderedElementsAreArray(right));
       EXPECT_EQ(run_locally(inputs, 1).value().regions, right);
-      const Outcome found = in_two_tasks(inputs, asking_for_landmarks(col == 0 ? all : set.bounds()));
+      const Outcome found =
+          in_two_tasks(inputs, asking_for_landmarks(col == 0 ? all : set.bounds()));
       inputs.landmarks = landmarks_for(set.bounds(), found.layers.front().document);
       EXPECT_EQ(run_locally(inputs, 1).value().regions, right);
     }
@@ -253,7 +257,8 @@ TEST_F(Remembered, WholeSizesAreTheSameByEveryWay) {
 TEST_F(Remembered, WithLandmarksASmallRegionNeedsNoOtherPack) {
   import({pack_side + 700, 300}, Grid::square);
   const Job job = job_from_json(Json::parse(R"({"metrics": ["mesh_cbc"], "region_field": "name",
-                                                "reclass": {"2..4": 1}})")).value();
+                                                "reclass": {"2..4": 1}})"))
+                      .value();
   const std::vector regions{region_in({3000, 100, 90, 90}, 9, dice)};
   const RegionSet set(regions, map->info().rect());
   const Outcome found = in_two_tasks(query(job, set), asking_for_landmarks(set.bounds()));
