@@ -3,6 +3,7 @@
 #include "analyses/layer_orders.h"
 #include "analyses/regions/across_borders.h"
 #include "analyses/request_tail.h"
+#include "census/edit_options.h"
 #include "census/landmarks.h"
 #include "census/reuse.h"
 #include "cluster/messages.h"
@@ -101,7 +102,8 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
       return too_costly(cost, max_cost_on_one_worker, "a query that takes several passes");
     }
   }
-  const bool needs_landmarks = crosses_borders && order.form == OrderForm::whole_query &&
+  // Those two take a pass of their own over the landscape first, which only one worker can do.
+  const bool needs_landmarks = crosses_borders && !sieve_of(job) && !wants_whole_areas(job) && order.form == OrderForm::whole_query &&
                                landscape.cell_count() > most_cells_without_landmarks * tiny_cells;
   return LayerPlan{.cost = cost,
                    .is_large = cells > most_cells_of_small_layer || cost > most_cost_of_small_layer,

@@ -1,0 +1,66 @@
+"""What workers and control nodes remember of a map's patches: the answers stay those of the plain labeler."""
+
+import json
+from pathlib import Path
+
+import pytest
+from api_checks import census, stored_files
+from local_cluster import eventually
+from sample_shapes import box, save_shapes
+
+YEARS = ["land_1", "land_2"]
+MESH = "--metrics", "np,mesh,mesh_cbc"
+
+
+def make(cluster, name, seed):
+    file = cluster.dir.parent / f"{name}.tif"
+    cluster.run("synth", file, "--size", "8500x400", "--preset", "typical", "--seed", seed, "--overwrite")
+    cluster.run("import", file, "--name", name, "--overwrite")
+    return file
+
+
+@pytest.fixture(scope="module")
+def cluster(new_module_cluster):
+    """Its maps count as too large for one worker."""
+    cluster = new_module_cluster("--set", "tiny_job_cells=10000", "--set", "pools=2", workers=2)
+    cluster.files = [make(cluster, name, seed) for seed, name in enumerate(YEARS, 1)]
+    return cluster
+
+
+def place(cluster, *boxes):
+    shapes = [box(*each, name=f"place{number}") for number, each in enumerate(boxes)]
+    return "--regions", save_shapes(cluster.dir.parent / "place.geojson", str(cluster.files[0]), shapes)
+
+
+@pytest.mark.parametrize("boxes", [[(4080, 150, 40, 30)], [(100, 20, 5000, 300), (8000, 9, 70, 50)]], ids=["farm", "states"])
+def test_mesh_across_borders_is_right_as_a_query_and_stores_nothing(cluster, boxes):
+    stored = stored_files(cluster, "jobs")
+    for detail in [], ["--connectivity", 4], ["--reclass", "20=10,30=10"], ["--window", "50,10,8200,380"]:
+        job = *MESH, *place(cluster, *boxes), *detail
+        assert census(cluster, "query", *YEARS, *job) == census(cluster, "verify", *cluster.files, *job)
+    assert set(stored_files(cluster, "jobs")) <= set(stored)
+
+
+def test_only_the_first_small_region_takes_a_census_of_the_map_until_it_is_replaced(cluster):
+    for seed in 3, 4:
+        file = make(cluster, "replaced", seed)
+        for col in 300, 5000:
+            _, path = regions = place(cluster, (col, 100, 60, 60))
+            body = {"raster": "replaced", "metrics": MESH[1].split(","), "regions": json.loads(Path(path).read_text())}
+            result = cluster.request("POST", "/v1/query", json=body).json()
+            assert result["regions"] == census(cluster, "verify", file, *MESH, *regions)["regions"]
+            assert (result["run"]["tasks"] > 1) == (col == 300)
+
+
+def test_districts_that_keep_coming_get_an_index_for_any_reclass(cluster):
+    regions = place(cluster, (100, 20, 3000, 370), (4200, 5, 3500, 300))
+    codes = iter(range(1000, 30000))
+
+    def is_reused():
+        job = *regions, "--reclass", f"20=10,30={next(codes)}"
+        result = json.loads(cluster.run("query", YEARS[0], *job, "--format=json").stdout)
+        assert result["regions"] == census(cluster, "verify", cluster.files[0], *job)["regions"]
+        return result["run"]["reused_cells"] > 0
+
+    assert not is_reused()
+    eventually(is_reused)
