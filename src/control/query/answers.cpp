@@ -95,19 +95,7 @@ void reply_to(Answers::Gathering& gathering, const Result<>& result) {
   if (const auto reply = std::exchange(gathering.reply, nullptr)) reply(result);
 }
 
-void reply_if_over(Answers::Gathering& gathering) {
-  const Result<> fits = check_query_result_bytes(gathering.text_bytes).and_then([&] {
-    return gathering.reserve(copies_of_result * gathering.text_bytes);
-  });
-  if (!fits || gathering.layers_left == 0) reply_to(gathering, fits);
-}
-
-Result<> check_has_layers(Outcome& outcome, size_t layers) {
-  if (outcome.layers.empty())
-    outcome.layers = {as_layer(outcome.document, outcome.entries.count())};
-  if (outcome.entries.count() > 0) {
-    TRY_ASSIGN(outcome.entry_texts, std::exchange(outcome.entries, {}).inline_texts());
-  }
+Result<> check_has_layers(const Outcome& outcome, size_t layers) {
   size_t entries = 0;
   for (const LayerResult& layer : outcome.layers) entries += layer.regions;
   if (outcome.layers.size() == layers && outcome.entry_texts.size() == entries) return {};
@@ -195,6 +183,18 @@ void Answers::find_or_order(const std::shared_ptr<Gathering>& gathering,
   ordered ? reply_if_over(*gathering) : reply_to(*gathering, ordered);
 }
 
+void Answers::reply_if_over(Gathering& gathering) {
+  const Result<> fits = check_query_result_bytes(gathering.text_bytes).and_then([&] {
+    return gathering.reserve(copies_of_result * gathering.text_bytes);
+  });
+  if (!fits || gathering.layers_left == 0) reply_to(gathering, fits);
+}
+
+bool Answers::Gathering::can_stand_in_for(const Gathering& other) const {
+  return (reply || layers_left == 0) && !plan->layers.front().key.empty() &&
+         std::ranges::equal(plan->layers, other.plan->layers, {}, &LayerPlan::key, &LayerPlan::key);
+}
+
 // A small query must not wait in the queue of the large ones.
 bool Answers::join(const std::shared_ptr<Gathering>& gathering, size_t layer) {
   const auto found = in_flight_.find(gathering->plan->layers[layer].key);
@@ -261,6 +261,13 @@ void Answers::withdraw(Piece& piece) {
   }
 }
 
+// Most tiny places are asked about once, and would fill the memory within seconds.
+bool Answers::is_worth_remembering(const LayerPlan& layer) {
+  if (layer.key.empty()) return false;
+  return layer.cost > cost_of(2ms) || remembered_.held_bytes() < remembered_.budget_bytes() / 8 ||
+         remembered_.count_asking(layer.key) > 0;
+}
+
 void Answers::on_outcome(const Piece& piece, Outcome outcome) {
   const Json& effort = outcome.document["run"];
   context_.meters.on_computed(effort);
@@ -271,10 +278,10 @@ void Answers::on_outcome(const Piece& piece, Outcome outcome) {
   auto entry = std::make_move_iterator(outcome.entry_texts.begin());
   for (LayerResult& result : outcome.layers) {
     const auto first = std::exchange(entry, entry + static_cast<ptrdiff_t>(result.regions));
-    const std::string& key = piece.layer(layers.size()).key;
+    const LayerPlan& plan = piece.layer(layers.size());
     layers.push_back(std::make_shared<WholeLayer>(WholeLayer{std::move(result), {first, entry}}));
-    if (key.empty() || !is_short) continue;
-    remembered_.put(key, *layers.back(), ceil<Duration>(took / piece.layers.size()));
+    if (!is_short || !is_worth_remembering(plan)) continue;
+    remembered_.put(plan.key, *layers.back(), ceil<Duration>(took / piece.layers.size()));
   }
   for (const Waiter& waiter : piece.waiters) {
     const auto gathering = waiter.gathering.lock();

@@ -36,6 +36,9 @@ class Answers {
 
     std::shared_ptr<Gathering> landmarks;     // If its layers need any, this comes first.
     std::shared_ptr<const QueryPlan> served;  // In that one: the plan that needs them.
+
+    // Whether it is for the same layers, and has not failed.
+    [[nodiscard]] bool can_stand_in_for(const Gathering& other) const;
   };
 
   explicit Answers(Context& context);
@@ -48,6 +51,8 @@ class Answers {
   }
 
   void gather(const std::shared_ptr<Gathering>& gathering);
+
+  static void reply_if_over(Gathering& gathering);
 
   // Whether none of its pieces has had its turn.
   [[nodiscard]] static bool is_queued(const Gathering& gathering);
@@ -73,6 +78,7 @@ class Answers {
                                          std::span<const size_t> layers);
   void start(const std::shared_ptr<Piece>& piece);
   void withdraw(Piece& piece);
+  [[nodiscard]] bool is_worth_remembering(const LayerPlan& layer);
   void on_outcome(const Piece& piece, Outcome outcome);
   void on_failure(const Piece& piece, const Error& error);
 

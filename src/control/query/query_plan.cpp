@@ -61,8 +61,9 @@ uint64_t cost_of_whole(const Rect& landscape, const Job& job) {
 Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolved,
                              std::span<const PlacedMap> placed, uint64_t tiny_cells) {
   Job job = resolved.job;
-  const bool crosses_borders = job.crosses_borders();
-  job.names_mesh_cbc = false;  // A query has its own ways to that, which are counted last.
+  // A query has its own ways to the whole sizes of patches, whose cost is added last.
+  const bool crosses_borders = job.crosses_borders() && analysis_of(job).name == census_kind;
+  if (crosses_borders) job.names_mesh_cbc = false;
   std::vector<MapInfo> maps;
   for (const PlacedMap& each : placed) maps.push_back(each.facts->info);
   const RegionSet* const regions = placed.front().regions.get();
@@ -88,7 +89,7 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   const bool is_worth_cutting = cost - cost_of_a_layer > most_cost_of_whole_layer * tiny_cells ||
                                 bounds.cell_count() > most_bounds_of_whole_layer * tiny_cells;
   const auto& has_one_pass = analysis_of(job).has_one_pass;
-  if (is_worth_cutting && has_one_pass && has_one_pass(job) &&
+  if (is_worth_cutting && !job.patches && has_one_pass && has_one_pass(job) &&
       (!crosses_borders || extent.regions <= most_regions_weighed_in_parts)) {
     order.form = OrderForm::query_in_parts;
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
@@ -99,11 +100,13 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   } else {
     if (crosses_borders) cost += intersect(grown(bounds, reach_of_patches), landscape).cell_count();
     if (cost > max_cost_on_one_worker) {
-      return too_costly(cost, max_cost_on_one_worker, "a query that takes several passes");
+      return too_costly(cost, max_cost_on_one_worker,
+                        "a query that lists patches or takes several passes");
     }
   }
   // Those two take a pass of their own over the landscape first, which only one worker can do.
-  const bool needs_landmarks = crosses_borders && !sieve_of(job) && !wants_whole_areas(job) && order.form == OrderForm::whole_query &&
+  const bool needs_landmarks = crosses_borders && !sieve_of(job) && !wants_whole_areas(job) &&
+                               order.form == OrderForm::whole_query &&
                                landscape.cell_count() > most_cells_without_landmarks * tiny_cells;
   return LayerPlan{.cost = cost,
                    .is_large = cells > most_cells_of_small_layer || cost > most_cost_of_small_layer,
@@ -144,7 +147,8 @@ void add_keys(QueryPlan& plan) {
 }  // namespace
 
 Result<> check_is_a_query(const Job& job) {
-  const auto outputs = outputs_asked_for(job);
+  auto outputs = outputs_asked_for(job);
+  outputs.erase(patches_output);  // See analyses/inline_patches.h.
   if (outputs.empty()) return {};
   return fail(Problem::bad_input,
               "A query stores nothing, so it cannot have the output '{}'; submit it as a job, with "
