@@ -31,6 +31,9 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [One folded index](folds.md) | What can become of each small patch, worked out once. It replaced graphs and chips. |
 | [Cheaper folds](cheap-folds.md) | Flat lists, one heap for an import, and jobs that touch fewer pages. Legends of 26 and 44 classes. |
 | [Packs that a border cuts](cut-packs.md) | Quicker cells, small folds and chips, raced. Chips came back, for the maps that get small regions. |
+| [A pyramid of summaries](pyramid.md) | What is remembered for a reclass, when, and under which key. Chips were raced again, and stay. |
+| [Folds for parts of packs](part-folds.md) | An index for districts that keep coming, named by a hash of their cells. |
+| [Landmarks](landmarks.md) | `mesh_cbc` for a farm from a few blocks, on workers that hold only some shards. |
 | [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
 | [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |
 | [Core areas, a bit for each cell](cores-by-bits.md) | Erosion on words of bits. |

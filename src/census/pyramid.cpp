@@ -65,7 +65,7 @@ std::string Pyramid::key_of(const Rect& rect, bool may_be_cut) {
   const bool is_large = rect.cell_count() >= least_cells_of_a_part;
   if (!is_large && !is_square_of_pyramid(rect)) return {};
   const Origin origin = index_.origin_of(rect);
-  if (origin.map == nullptr) return {};
+  if (origin.map == nullptr || (origin.is_cut && !origin.map->is_on_worker())) return {};
   if (origin.is_cut && (!may_be_cut || !is_large || halve(rect, {pack_side, pack_side}))) return {};
   Writer out;
   out.raw(key_of_job(*origin.map));

@@ -14,6 +14,7 @@
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
 #include "packed/block.h"
+#include "packed/packed_map.h"
 
 namespace patchcensus {
 namespace {
@@ -118,14 +119,18 @@ Result<Summary> Summarizer::summarize(const Rect& rect, Pieces pieces, bool is_t
   return key.empty() ? put_together(rect, pieces) : recall(key, rect, pieces);
 }
 
-// What folds give so cheaply is remembered only when it comes again. Most reclasses never do.
+// What folds give so cheaply is remembered only when it comes again. Most reclasses never do,
+// and in `run` hardly anything does.
 Result<Summary> Summarizer::recall(const std::string& key, const Rect& rect, Pieces pieces) {
   auto bytes = process_memo().find<std::string>(key);
   std::optional<Summary> summary;
   Totals totals;
   if (!bytes) {
     const Rect pack = pack_at(rect, source_.info());
-    if ((rect == pack || !pack.contains(rect)) && process_memo().count_asking(key) == 0) {
+    const bool is_wanted_at_once =
+        rect != pack && pack.contains(rect) &&
+        (pieces == Pieces::squares || index_->origin_of(rect).map->is_on_worker());
+    if (!is_wanted_at_once && process_memo().count_asking(key) == 0) {
       return put_together(rect, pieces);
     }
     const auto make = [&]() -> Result<std::string> {

@@ -30,7 +30,7 @@ def cluster(new_module_cluster):
 
 def place(cluster, *boxes):
     shapes = [box(*each, name=f"place{number}") for number, each in enumerate(boxes)]
-    return "--regions", save_shapes(cluster.dir.parent / "place.geojson", str(cluster.files[0]), shapes)
+    return "--regions", save_shapes(cluster.dir.parent / "place.geojson", str(cluster.files[0]), shapes, 4326)
 
 
 @pytest.mark.parametrize("boxes", [[(4080, 150, 40, 30)], STATES], ids=["farm", "states"])

@@ -62,6 +62,7 @@ class Remembered : public testing::Test {
     store->contents.clear();
     ASSERT_TRUE(write_packed_map(*land, {.store = *store, .cache = cache.get()}, 1));
     map = PackedMap::open(store, "", cache, MissingIndex::build).value();
+    map->join_worker({.chores = chores});
   }
 
   // Returns how many cells were reused.
@@ -107,6 +108,7 @@ class Remembered : public testing::Test {
   std::shared_ptr<MemoryStore> store = std::make_shared<MemoryStore>();
   ScratchFolder scratch;
   std::shared_ptr<DiskCache> cache = cache_of_folder(scratch.path());
+  std::shared_ptr<Chores> chores = std::make_shared<Chores>();
   std::optional<DrawnMap> land;
   std::shared_ptr<PackedMap> map;
 };
@@ -188,8 +190,6 @@ TEST_F(Remembered, AShapeThatKeepsComingGetsFoldsForAnyReclassAndDamagedOnesAreD
   const std::vector regions{region_in({0, 0, 1000, 1000}, 200, dice)};
   for (const Grid grid : {Grid::square, Grid::square, Grid::oblong, Grid::degrees}) {
     import({1030, 1030}, grid);
-    const auto chores = std::make_shared<Chores>();
-    map->join_worker({.chores = chores});
     Code fresh = 10;
     const auto reused = [&](const std::vector<Region>& some) {
       Job job = like_jobs()[dice() % 9];
