@@ -48,7 +48,7 @@ std::string key_of_shape(const MapIndex& index, const Rect& rect) {
 }
 
 // On oblong cells, the unit of a perimeter depends on the size of the window.
-const std::string& Pyramid::key_of_job(const PackedMap& map) {
+const std::string& SummaryPyramid::key_of_job(const PackedMap& map) {
   if (key_of_job_.first != &map) {
     Writer out;
     out.raw(map.memo_key());
@@ -60,7 +60,7 @@ const std::string& Pyramid::key_of_job(const PackedMap& map) {
   return key_of_job_.second;
 }
 
-std::string Pyramid::key_of(const Rect& rect, bool may_be_cut) {
+std::string SummaryPyramid::key_of(const Rect& rect, bool may_be_cut) {
   constexpr uint64_t least_cells_of_a_part = 1 << 19;
   const bool is_large = rect.cell_count() >= least_cells_of_a_part;
   if (!is_large && !is_square_of_pyramid(rect)) return {};
@@ -77,7 +77,7 @@ std::string Pyramid::key_of(const Rect& rect, bool may_be_cut) {
 
 // Building the squares costs more than labeling their cells once, so it waits for the third shape.
 // In a large part, one block in four stands for the others.
-bool Pyramid::is_popular(const Rect& part) {
+bool SummaryPyramid::is_popular(const Rect& part) {
   constexpr uint32_t least_askings_before = 2;
   const Origin of_part = index_.origin_of(part);
   const bool is_pack = part == pack_at(part, map_);

@@ -21,10 +21,10 @@ namespace patchcensus {
 [[nodiscard]] std::string key_of_shape(const MapIndex& index, const Rect& rect);
 
 // For one thread. Its keys are for process_memo().
-class Pyramid {
+class SummaryPyramid {
  public:
   // Requires: the job needs only totals and no single patch, and all three outlive this.
-  Pyramid(const MapIndex& index, const Job& job, const MapInfo& map)
+  SummaryPyramid(const MapIndex& index, const Job& job, const MapInfo& map)
       : index_(index), job_(job), map_(map) {}
 
   // Empty unless the source vouches for the cells, and they are enough to be worth remembering.

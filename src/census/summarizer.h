@@ -95,8 +95,8 @@ class Summarizer {
   Frame frame_;
   Shape tile_;
   Tally tally_;
-  std::optional<Pyramid> pyramid_;  // Unless the job needs more than summaries and totals.
-  std::optional<Totals> recalled_;  // These count besides the tally's.
+  std::optional<SummaryPyramid> pyramid_;  // Unless the job needs more than summaries and totals.
+  std::optional<Totals> recalled_;         // These count besides the tally's.
   Findings findings_;
   MeasureSet measures_;
   std::vector<Patch> enclosed_;  // Patches from batches, which wait to be measured.
