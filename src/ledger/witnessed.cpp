@@ -15,6 +15,12 @@ constexpr auto wait_for_everyone = 3ms;
 constexpr auto wait_for_witness = 5s;
 constexpr auto wait_for_members = 2s;
 constexpr auto idle_period = 1s;
+
+// A bucket charges for each listing, and one a second on three nodes is $39 a month. No
+// confirmation rests on these, so a node that has no clients and sees a sound ledger makes fewer.
+constexpr int periods_between_listings_at_rest = 10;
+constexpr int most_transactions_at_rest = 3;  // In a period. Those are its own polls.
+
 constexpr auto time_to_forget = 5s;
 constexpr auto pause_after_failure = 50ms;
 constexpr auto longest_pause = 20ms;
@@ -37,6 +43,7 @@ Witnessed::~Witnessed() {
 }
 
 Result<Answer> Witnessed::transact(const Transaction& transaction) {
+  ++transactions_;
   TRY_ASSIGN(Answer answer, inner_.transact(transaction));
   show_life();
   TRY(wait_until_safe(answer.revision,
@@ -49,14 +56,20 @@ Revision Witnessed::marked_revision(uint64_t generation) const {
   return generation == generation_ ? reached_by(majority(), &Progress::confirmed) : absent;
 }
 
-// Each answer that was given had been seen on a majority. A store that is only slow is waited for.
-Result<> Witnessed::wait_until_marked() {
-  std::unique_lock lock(mutex_);
+// Each answer that was given had been seen on a majority.
+Revision Witnessed::begin_marking() {
+  const std::lock_guard lock(mutex_);
   const Revision revision = reached_by(majority(), &Progress::seen);
-  const auto is_marked = [&] { return reached_by(majority(), &Progress::confirmed) >= revision; };
   to_see_ = std::max(to_see_, revision);
   to_mark_ = std::max(to_mark_, revision);
   changed_.notify_all();
+  return revision;
+}
+
+// A store that is only slow is waited for.
+Result<> Witnessed::wait_until_marked(Revision revision) {
+  std::unique_lock lock(mutex_);
+  const auto is_marked = [&] { return reached_by(majority(), &Progress::confirmed) >= revision; };
   const uint64_t generation = generation_;
   while (!changed_.wait_for(lock, wait_for_members, is_marked)) {
     if (!store_trouble_.empty()) return fail(Error{Problem::unavailable, store_trouble_});
@@ -68,8 +81,30 @@ Result<> Witnessed::wait_until_marked() {
   return {};
 }
 
+std::string Witnessed::written_marks() const {
+  const std::lock_guard lock(mutex_);
+  Marks marks;
+  for (const Progress& progress : progress_) marks.push_back(progress.mark);
+  return name_of(marks);
+}
+
+// A listing that takes long can miss both an object and its successor.
+Result<> Witnessed::check_marks(uint64_t generation, const std::string& marks) {
+  for (int tries = 0; tries < 2; ++tries) {
+    TRY_ASSIGN(const bool are_listed, witness_.lists(marks));
+    TRY(check_last_seen_owner(generation));
+    if (are_listed) return {};
+  }
+  return fail(Problem::unavailable,
+              "The store lacks the ledger's latest marks; check that it is not an old copy.");
+}
+
 Result<> Witnessed::check_ownership(uint64_t generation) {
   TRY(witness_.refresh());
+  return check_last_seen_owner(generation);
+}
+
+Result<> Witnessed::check_last_seen_owner(uint64_t generation) const {
   if (witness_.generation() == generation) return check_nobody_goes_alone();
   if (witness_.generation() < generation) {
     return fail(Problem::unavailable,
@@ -139,6 +174,8 @@ void Witnessed::follow(size_t node) {
     lock.unlock();
     const auto status = members_[node].status();
     lock.lock();
+    has_had_trouble_ |=
+        !status || !status->has_leader || status->applied.term != earlier.applied.term;
     if (status && is_of_our_generation(*status)) {
       // A member tells of a commit before its own copy is on disk, but applies it only afterwards.
       for (const MemberStatus& claim : {earlier, *status}) {
@@ -222,7 +259,9 @@ void Witnessed::keep_marking() {
     store_trouble_ = recorded ? "" : recorded.error().message;
     const Revision marked_before = reached_by(majority(), &Progress::marked);
     for (size_t node = 0; recorded && node < marks.size(); ++node) {
-      if ((*recorded)[node]) progress_[node].marked = sighted[node].seen;
+      if (!(*recorded)[node]) continue;
+      progress_[node].marked = sighted[node].seen;
+      progress_[node].mark = (*recorded)[node];
     }
     if (recorded) changed_.notify_all();
     const bool is_stuck =
@@ -233,7 +272,10 @@ void Witnessed::keep_marking() {
 
 void Witnessed::keep_tidy() {
   std::unique_lock lock(mutex_);
+  int periods_to_rest = 0;
   while (!changed_.wait_for(lock, idle_period, [&] { return stopping_; })) {
+    const bool is_busy = transactions_.exchange(0) > most_transactions_at_rest;
+    if (!std::exchange(has_had_trouble_, false) && !is_busy && --periods_to_rest > 0) continue;
     // A node that has reached no member may have a copy of another cluster's configuration.
     // And a former ledger cannot tell which names its successor needs.
     const bool may_write =
@@ -241,7 +283,9 @@ void Witnessed::keep_tidy() {
     lock.unlock();
     // A failure leaves a few more objects for the next round. Rounds must stay short, since they
     // are also how this node learns that the others stand aside.
-    std::ignore = may_write ? witness_.tidy(/*budget=*/idle_period) : witness_.refresh();
+    const auto read = may_write ? witness_.tidy(/*budget=*/idle_period) : witness_.refresh();
+    periods_to_rest =
+        read && may_write && witness_.is_in_a_bucket() ? periods_between_listings_at_rest : 0;
     lock.lock();
   }
 }
