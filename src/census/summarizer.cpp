@@ -159,7 +159,6 @@ Result<Summary> Summarizer::recall(const std::string& key, const Rect& rect, Pie
 }
 
 Result<Summary> Summarizer::put_together(const Rect& rect, Pieces pieces) {
-  const bool had_index = pieces != Pieces::cells;
   if (pieces == Pieces::packs && !halve(rect, one_pack)) {
     thread_local LoadedFold fold;
     if (index_->load_fold_of(rect, fold_query(), fold) ||
@@ -168,15 +167,15 @@ Result<Summary> Summarizer::put_together(const Rect& rect, Pieces pieces) {
                                          std::bind_front(&Tally::absorb_sums, &tally_)));
     }
     pieces = pyramid_ && pyramid_->is_popular(rect) ? Pieces::squares : Pieces::cells;
+    const bool may_use_chips = pieces == Pieces::cells && suits_chips(rect, frame_);
+    if (const PackChips* chips = may_use_chips ? index_->chips_of(rect) : nullptr) {
+      return from_index(rect, label_chips(*chips, index_->spans_of(rect), rect, frame_,
+                                          job_.reclass, findings_, batch_sink()));
+    }
   }
   if (pieces == Pieces::squares &&
       (std::min(rect.cols, rect.rows) < block_side || !halve(rect, one_block))) {
     pieces = Pieces::cells;
-  }
-  const bool may_use_chips = had_index && pieces == Pieces::cells && suits_chips(rect, frame_);
-  if (const PackChips* chips = may_use_chips ? index_->chips_of(rect) : nullptr) {
-    return from_index(rect, label_chips(*chips, index_->spans_of(rect), rect, frame_, job_.reclass,
-                                        findings_, batch_sink()));
   }
   const auto halves = pieces == Pieces::squares ? halve(rect, one_block)
                       : index_ != nullptr       ? halve_into_strips(*index_, rect)
