@@ -59,8 +59,9 @@ Result<Job> read_job(Json request) {
       return has_no_regions(*analysis);
     }
   }
-  if (request.contains("barriers") &&
-      std::ranges::count(analysis->options, "barriers", &Option::name) == 0) {
+  const bool knows_background =
+      std::ranges::count(analysis->options, "barriers", &Option::name) > 0;
+  if (request.contains("barriers") && !knows_background) {
     return fail(Problem::bad_input,
                 "A {} job takes no barriers, since only a census knows background; give them a "
                 "class, and name them with --edits.",
@@ -68,7 +69,7 @@ Result<Job> read_job(Json request) {
   }
   TRY_ASSIGN(Job job, job_from_json(request, analysis->options));
   if (analysis->name == census_kind) return job;
-  TRY(check_no_background(job, fmt::format("A {} job", analysis->name)));
+  if (!knows_background) TRY(check_no_background(job, fmt::format("A {} job", analysis->name)));
   if (sieve_of(job).value_or(Sieve()).fill.value_or(background_code) == background_code) {
     return fail(Problem::bad_input, "In a {} job, --mmu-fill must be nodata or a class.",
                 analysis->name);

@@ -58,6 +58,29 @@ Result<PlacedChanges> load(const Tail& tail, const std::string& folder, Store& s
   return read_promised(store, std::string(tail.key), submit_again, decode);
 }
 
+using SharedChanges = std::shared_ptr<const IndexedChanges>;
+using MakeChanges = std::function<Result<SharedChanges>()>;
+
+// Every task of a job needs them, so the latest are kept whatever their size, unlike in a Memo.
+Recent<IndexedChanges>& recent_changes() {
+  static auto& recent = *new Recent<IndexedChanges>(64, 128 << 20);
+  return recent;
+}
+
+// Tasks that come together wait for the first, unless its read hangs. A copy that any task still
+// holds serves too, even if other jobs have pushed it out of the recent ones.
+Result<SharedChanges> only_copy(const std::string& key, const MakeChanges& make) {
+  static std::timed_mutex mutex;
+  static auto& held = *new std::map<std::string, std::weak_ptr<const IndexedChanges>>();
+  const std::unique_lock turn(mutex, std::chrono::system_clock::now() + longest_wait_for_indexing);
+  if (!turn) return make();
+  std::erase_if(held, [](const auto& each) { return each.second.expired(); });
+  if (SharedChanges known = held[key].lock()) return known;
+  TRY_ASSIGN(const SharedChanges made, make());
+  held[key] = made;
+  return made;
+}
+
 }  // namespace
 
 std::string tail_with(const ChangesOnMaps& changes) {
@@ -85,27 +108,25 @@ std::string with_tail_left_in_store(std::string request, const std::string& key)
   return std::string(json_of_request(request)) + tail.text();
 }
 
-// Every task of a job needs them, so the latest are kept whatever their size, unlike in a Memo.
+void drop_idle_changes(int rounds) {
+  recent_changes().drop_idle("", rounds);
+}
+
 Result<OpenChanges> changes_in(const Order& order, const Job& job, const MapInfo& map, Store& store,
-                               const OpenMap& open_map) {
-  static auto& recent = *new Recent<IndexedChanges>(64, 128 << 20);
-  static std::timed_mutex indexing;
+                               const OpenMap& open_map, bool is_root) {
   const Tail tail(order.request);
   const std::string& folder = order.map_folders.front();
   const std::string key = fmt::format("{} {} {}", tail.hash, job.map_units, folder);
-  const auto index = [&]() -> Result<std::shared_ptr<const IndexedChanges>> {
+  const MakeChanges index = [&]() -> Result<SharedChanges> {
     TRY_ASSIGN(PlacedChanges placed, load(tail, folder, store));
     TRY_ASSIGN(IndexedChanges ready, indexed(std::move(placed), map));
     return std::make_shared<const IndexedChanges>(std::move(ready));
   };
+  const bool is_small = tail.key.empty() && tail.body.size() <= most_bytes_sent;
   OpenChanges changes;
-  TRY_ASSIGN(changes.indexed, recent.get(key, [&] {
-    if (tail.key.empty() && tail.body.size() <= most_bytes_sent) return index();
-    // Tasks that come together wait for the first, unless its read hangs.
-    const std::unique_lock turn(indexing,
-                                std::chrono::system_clock::now() + longest_wait_for_indexing);
-    return recent.get(key, index);
-  }));
+  TRY_ASSIGN(changes.indexed,
+             recent_changes().get(key, [&] { return is_small ? index() : only_copy(key, index); }));
+  if (is_root && !is_small) std::ignore = recent_changes().take(key);
   if (auto mask = mask_of(job)) {
     TRY_ASSIGN(changes.mask, open_map(std::string(tail.mask_folder)));
     changes.mask_rule = std::move(mask->rule);

@@ -14,6 +14,9 @@ namespace patchcensus {
 // Of a request that the store holds (control/admission/long_requests.h).
 inline constexpr FormatTag request_tag = "PCreq001";
 
+// A query has no store, so each of its tasks carries the whole tail.
+inline constexpr size_t max_tail_of_query_bytes = 8 << 20;
+
 [[nodiscard]] inline std::string_view json_of_request(std::string_view request) {
   return request.substr(0, request.find('\n'));
 }
@@ -38,8 +41,12 @@ struct ChangesOnMaps {
 
 using OpenMap = std::function<Result<std::shared_ptr<const PackedMap>>(const std::string& folder)>;
 
-// Those on the order's first map, which the job measures as `map`. Its tasks share them.
+// Those on the order's first map, which the job measures as `map`. Its tasks share them. The
+// root needs them only once in a pass, so it does not keep them.
 [[nodiscard]] Result<OpenChanges> changes_in(const Order& order, const Job& job, const MapInfo& map,
-                                             Store& store, const OpenMap& open_map);
+                                             Store& store, const OpenMap& open_map, bool is_root);
+
+// Frees those that no task has used during the last `rounds` calls.
+void drop_idle_changes(int rounds);
 
 }  // namespace patchcensus

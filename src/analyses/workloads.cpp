@@ -89,7 +89,8 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
     return load_regions(order, scope, std::move(kept), fitted, *map.imported(), *store_);
   };
   const auto changes_for = [&](const Job& fitted, const MapInfo& map) {
-    return changes_in(order, fitted, map, *store_, std::bind_front(&Workloads::open_map, this));
+    return changes_in(order, fitted, map, *store_, std::bind_front(&Workloads::open_map, this),
+                      scope == nullptr && !is_query);
   };
   TRY_ASSIGN(Inputs inputs, open_inputs(std::move(job), std::move(maps), regions_for, changes_for));
   inputs.store = is_query ? nullptr : store_;

@@ -211,14 +211,18 @@ std::string style_of_labels(const Job& job, const MapInfo& map) {
                       static_cast<double>(window.end_row() * map.shape.cols));
 }
 
+std::vector<std::string> names_of_columns() {
+  std::vector<std::string> all;
+  for (const MeasureKind& kind : all_measures()) all.push_back(kind.name);
+  all.emplace_back(whole_area_metric);
+  return all;
+}
+
 std::vector<Option> output_options() {
-  std::vector<std::string> measure_names;
   std::vector<Json> labels{"id", "area", "cells"};
   for (const MeasureKind& kind : all_measures()) {
-    measure_names.push_back(kind.name);
     if (kind.is_one_number()) labels.emplace_back(kind.name);
   }
-  measure_names.emplace_back(whole_area_metric);
   labels.insert(labels.end(), {true, false});
   return {
       // Gives a row for each patch. Off because the table takes time and about 4 bytes a patch;
@@ -244,7 +248,7 @@ std::vector<Option> output_options() {
       {.name = "patch_metrics",
        .type = names(),
        .help = "More columns for the patch table and the polygons: names, or all.",
-       .examples = measure_names},
+       .examples = names_of_columns()},
       {.name = "min_area",
        .type = real_number(0, "HECTARES"),
        .help = "Leaves patches of fewer hectares out of the tables. Metrics still count them.",

@@ -160,6 +160,18 @@ bool wants_whole_areas(const Job& job) {
          std::count(names->begin(), names->end(), whole_area_metric) > 0;
 }
 
+uint64_t further_cells_of(const Job& job, const MapInfo& map, uint64_t cells, uint64_t regions) {
+  constexpr uint64_t cells_per_candidate = 1 << 18;
+  const auto sieve = sieve_of(job);
+  const bool ranks = job.request.contains("to_class");
+  const bool keeps_a_tree =
+      ranks || job.request.contains("at") || (wants_whole_areas(job) && job.has_regions());
+  const uint64_t of_tree = keeps_a_tree ? job.frame(map).bounds.cell_count() + cells : 0;
+  if (!sieve) return of_tree + (ranks ? regions * cells_per_candidate : 0);
+  return of_tree +
+         (sieve->fill ? cells + of_tree : map.rect().cell_count() + 16 * (cells + of_tree));
+}
+
 Result<> check_areas_asked_for(const Job& job, const MapInfo& map) {
   const Sieve sieve = sieve_of(job).value_or(Sieve());
   if (sieve.unit_ha > 0 || wants_whole_areas(job)) {

@@ -31,6 +31,11 @@ struct MaskChoice {
 inline constexpr const char* whole_area_metric = "whole_area";
 [[nodiscard]] bool wants_whole_areas(const Job& job);
 
+// Roughly, the cells that these options have labeled beside the `cells` of the job's window or
+// regions.
+[[nodiscard]] uint64_t further_cells_of(const Job& job, const MapInfo& map, uint64_t cells,
+                                        uint64_t regions);
+
 // Refuses an area that makes no sense on this map.
 [[nodiscard]] Result<> check_areas_asked_for(const Job& job, const MapInfo& map);
 

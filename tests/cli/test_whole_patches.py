@@ -135,7 +135,7 @@ def test_the_outlines_of_the_largest_patches(cli):
 
 
 @pytest.mark.parametrize("place", PLACES)
-@pytest.mark.parametrize("job", ["--reclass 1=2,3=1", "--barriers road.geojson --edge-depth 2 --metrics default,contig"])
+@pytest.mark.parametrize("job", ["--reclass 1=2,3=1,9=background", "--barriers road.geojson --edge-depth 2 --metrics default,contig"])
 def test_each_candidate_holds_what_its_edit_alone_would_give(cli, place, job):
     save("map.tif", some_land(), nodata=200, **PLACES[place])
     save_shapes("road.geojson", "map.tif", [line((0, 0), (700, 290))])

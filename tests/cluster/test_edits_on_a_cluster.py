@@ -172,3 +172,10 @@ def test_a_new_map_is_an_old_one_with_corrected_tiles_and_edits(cluster, cli, fo
     assert cluster.request("PUT", "/v1/maps/old/legend", json={"legend": "corine"}).ok
     cluster.run(*corrections, "--name", "old", "--overwrite")
     assert both_ways(cluster, "old") == cli.census("corrected.tif", "--legend", "corine")
+
+
+def test_a_query_gives_the_patches_at_points(cluster, cli):
+    job = "--at", save_shapes("points.geojson", "land.tif", [point(col + 0.5, 9.5) for col in range(4090, 4100)])
+    cli("run", "land.tif", *job, "--patches", "here.csv", "--overwrite")
+    cluster.run("query", "land", *job, "--patches", "there.csv", "--overwrite")
+    assert Path("there.csv").read_text() == Path("here.csv").read_text()

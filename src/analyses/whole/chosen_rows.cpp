@@ -127,7 +127,7 @@ Result<> ChosenRows::settle_waiting() {
   return {};
 }
 
-Result<> ChosenRows::keep(Row row) {
+Result<> ChosenRows::keep(Row&& row) {
   Ranking& ranking = kept_[row.region][row.patch.code];
   const auto rank = rank_of(row.patch);
   const size_t bytes = bytes_per_row + row.outline.size();

@@ -55,7 +55,7 @@ class ChosenRows {
   [[nodiscard]] bool may_stay(const std::string& region, const Patch& patch);
   Result<> find_whole_areas(std::vector<Place> places);
   Result<> settle_waiting();
-  Result<> keep(Row row);
+  Result<> keep(Row&& row);
   Result<> write(const Row& row);
   Result<> write_points(const TableBatch& batch);
 

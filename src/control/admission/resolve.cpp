@@ -203,6 +203,7 @@ Result<Extent> fit_and_measure(Job& job, std::span<const MapInfo> maps,
                    : polygons ? polygons->regions
                               : 0;
   extent.tiles = tiles_asked_for(job, bounds, extent.cells);
+  extent.cells += further_cells_of(job, maps.front(), extent.cells, extent.regions);
   if (tiles_of_work(extent) <= max_tiles) return extent;
   return fail(Problem::bad_input, "That makes {} tiles, and a job may have {}; use larger ones.",
               tiles_of_work(extent), max_tiles);

@@ -69,7 +69,8 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
     order.form = OrderForm::query_in_parts;
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
     const bool is_indexed = extent.cost.per_cell == 1 && job.uses_index() && !job.grid &&
-                            !job.request.contains("barriers") && !job.request.contains("mask");
+                            !job.request.contains("barriers") && !job.request.contains("mask") &&
+                            !job.request.contains("mmu");
     if (is_indexed) cost = fixed + std::max(at_borders, of_cells / cells_over_index);
   } else if (cost > max_cost_on_one_worker) {
     return too_costly(cost, max_cost_on_one_worker,
@@ -115,6 +116,13 @@ Result<QueryPlan> plan_query(const std::string& account,
                              const std::shared_ptr<const Placing>& placing,
                              std::span<const PlacedMap> placed, uint64_t tiny_cells) {
   const Resolved& resolved = placing->resolved;
+  if (const auto& tail = placed.front().request_tail;
+      tail && tail->size() > max_tail_of_query_bytes) {
+    return fail(Problem::bad_input,
+                "A query's edits, barriers and points may take {} MiB, or about 400,000 vertices; "
+                "submit it as a job.",
+                max_tail_of_query_bytes >> 20);
+  }
   QueryPlan plan{placing};
   uint64_t cost = 0;
   for (size_t layer = 0; layer < resolved.layer_count(); ++layer) {
