@@ -82,7 +82,7 @@ OptionType fill_of_unit() {
   type.name = "class_or_word";
   type.schema = {{"type", {"integer", "string"}}};
   type.check = [](const Json& value) {
-    return must_be(fill_named(value) || value == "neighbour" || value == "neighbor",
+    return must_be(fill_named(value) || value == "neighbour",
                    "nodata, background, a class or neighbour");
   };
   return type;

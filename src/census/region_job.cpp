@@ -4,6 +4,7 @@
 #include "census/option_types.h"
 #include "census/picked_regions.h"
 #include "census/region_entries.h"
+#include "census/region_rows.h"
 #include "grid/grid_bytes.h"
 #include "metrics/catalogue.h"
 #include "raster/sandboxed/placing.h"
@@ -25,6 +26,7 @@ constexpr uint64_t bytes_per_metric = 25;
 constexpr uint64_t max_estimate_bytes = 8 * max_result_bytes;
 
 Result<> check_result_size(const Job& job, size_t regions) {
+  if (has_region_table(job)) return {};
   TRY_ASSIGN(const auto metrics,
              select_metrics(metrics_for_regions(job, regions), job.edge_depth > 0));
   if (regions * metrics.size() <= max_regions_times_metrics) return {};
@@ -135,6 +137,7 @@ Result<> check_region_options(const Job& job, const MapInfo& map) {
     return fail(Problem::bad_input,
                 "Regions may overlap, so they have no labelled map; make one with a --window.");
   }
+  TRY(check_region_table(job));
   if (!job.grid) return {};
   TRY_ASSIGN(const SquareGrid grid, square_grid(job, map));
   return check_result_size(job, grid.squares());

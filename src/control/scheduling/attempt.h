@@ -1,6 +1,6 @@
 // One go at one job on this node: compute, see that all of the output is in the live store, and
-// only then end the job. It needs proof (control/proof/proof.h) before it starts, and before it
-// ends.
+// only then end the job. It needs proof (control/proof/proof.h) before its workers write, and
+// before it ends.
 #pragma once
 
 #include <memory>
@@ -34,6 +34,9 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // and a place for its result.
   [[nodiscard]] bool is_reading_own_input() const { return computing_ || is_loading_request_; }
 
+  // Its result has been written, and it waits only for the proof and the ledger.
+  [[nodiscard]] bool is_ending() const { return is_ending_; }
+
  private:
   [[nodiscard]] Duration silence() const;
   [[nodiscard]] bool seems_to_hang() const;
@@ -55,7 +58,6 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void on_outcome(Result<Outcome> outcome);
   void save();
   void prove_saved();
-  void check_saved();
   void on_saved(const Result<Manifest>& saved);
   [[nodiscard]] MapRecord imported_map(const Manifest& manifest) const;
   void on_failure(const Error& error);
@@ -81,6 +83,8 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   Instant started_;
   bool is_loading_request_ = false;
   bool computing_ = false;
+  bool is_ending_ = false;
+  bool has_old_stamp_ = false;  // From before this computation was due.
   bool has_met_damage_ = false;
   bool doubts_workers_ = false;  // Their writes may not arrive. See cluster/write_check.h.
   bool needs_usual_leaves_ = false;
