@@ -50,7 +50,8 @@ tl::unexpected<Error> too_costly(uint64_t cost, uint64_t most, std::string_view 
 }
 
 bool keeps_most_folds(const Job& job) {
-  return !job.request.contains("barriers") && !job.request.contains("mask");
+  return !job.request.contains("barriers") && !job.request.contains("mask") &&
+         !job.request.contains("mmu");
 }
 
 uint64_t cost_of_whole(const Rect& landscape, const Job& job) {
@@ -160,6 +161,13 @@ Result<QueryPlan> plan_query(const std::string& account,
                              const std::shared_ptr<const Placing>& placing,
                              std::span<const PlacedMap> placed, uint64_t tiny_cells) {
   const Resolved& resolved = placing->resolved;
+  if (const auto& tail = placed.front().request_tail;
+      tail && tail->size() > max_tail_of_query_bytes) {
+    return fail(Problem::bad_input,
+                "A query's edits, barriers and points may take {} MiB, or about 400,000 vertices; "
+                "submit it as a job.",
+                max_tail_of_query_bytes >> 20);
+  }
   QueryPlan plan{placing};
   uint64_t cost = 0;
   uint64_t of_landmarks = 0;
