@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 import pandas as pd
+import patchcensus
 import pytest
 from ground_truth import Sheet
 from osgeo import gdal
@@ -65,3 +66,10 @@ def test_a_table_takes_more_squares_than_a_result(cli):
                                              ("--grid 9 --metrics mesh_cbc", "mesh_cbc"), ("--grid 9 --regions-out r.gpkg", "leave one out")])
 def test_what_a_table_cannot_have_is_refused(cli, more, words):
     assert words in cli.refusal("run", Sheet("EPSG:5070", (0, 0, 2400, 1600)).save("map.tif"), "--region-table", "t.parquet", *more.split())
+
+
+def test_python_reads_the_table_of_several_files(cli, maps, monkeypatch):
+    monkeypatch.setenv("PATCHCENSUS", str(cli.path))
+    result = patchcensus.run(maps, grid=100, metrics=["np"], region_table=True)
+    assert_same_rows(result.table("region_table"), table_of(cli.census(*maps, "--grid", "100", "--metrics", "np")))
+    assert "region_table" in repr(result.layers["m1"])
