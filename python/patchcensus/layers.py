@@ -36,6 +36,7 @@ class Layers(Result):
         self.document = document
         self._files = files
         self._regions = regions
+        self._name_type = regions.name_type() if regions else str
         self._kind = kind_of(document)
         self.has_regions = bool(entries_in(document["layers"][0]))
         self._keys = ["layer", "region"] if self.has_regions else ["layer"]

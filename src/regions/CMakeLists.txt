@@ -1,1 +1,1 @@
-add_layer(regions index net)
+add_layer(regions index net store)
