@@ -7,12 +7,12 @@ from the GeoTIFF, which uses no index and remembers nothing.
 """
 
 import argparse
-import contextlib
 import json
 import math
 import random
 import sys
 import time
+import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -98,12 +98,16 @@ def run_on(raster: Path) -> Way:
 def in_python(raster: Path) -> Way:
     sys.path.append(str(Path(__file__).resolve().parents[1] / "python"))
     library = __import__("patchcensus")
-    return lambda job: library.run(raster, **job).document
+    return lambda job: library.run(raster, progress=False, **job).document
 
 
 def on_cluster(cluster: LocalCluster, folder: Path) -> Way:
     for name in "map", "mask":
         patchcensus("import", folder / name, "--name", name, "--overwrite", env=cluster.env)
+    for _ in range(60):  # Until the workers have built the map's indexes.
+        if json.loads(patchcensus("maps", "--format=json", env=cluster.env))["maps"][0]["warm"] == 1:
+            break
+        time.sleep(1)
 
     def ask(job: Job) -> Any:
         verb = ["query"] if job.keys() <= {"edits", "max_classes"} else ["submit", "--wait"]
@@ -151,8 +155,8 @@ def main() -> None:
 
     measure_all("run", run_on(folder / "map"))
     if options.python:
-        with contextlib.redirect_stderr(None):  # Some shapes lie partly off the map.
-            measure_all("python", in_python(folder / "map"))
+        warnings.simplefilter("ignore")  # Some shapes lie partly off the map.
+        measure_all("python", in_python(folder / "map"))
     if options.workers:
         with LocalCluster(folder / "cluster", options.workers) as cluster:
             measure_all("cluster", on_cluster(cluster, folder))

@@ -85,6 +85,8 @@ def test_nothing_that_is_remembered_stands_in_for_other_changes(cluster, cli, fo
         save("mask.tif", np.ones((ROWS, col - 89), np.uint8))
         cluster.run("import", folder / "mask.tif", "--name", "mask", "--overwrite")
         check(["--mask", "mask"], ["--mask", "mask.tif"])
+    for sieve in ["--mmu", "1ha"], ["--mmu", "1ha", "--mmu-fill", 1, "--reclass", "3=2"]:
+        check(sieve, sieve)
     check([], [])
 
 
