@@ -23,12 +23,30 @@ Json queue_of(const Control& control) {
           {"max_pending_per_user", control.context.settings.max_pending_jobs_per_user}};
 }
 
+Json control_nodes_of(const Runner& runner) {
+  Json nodes = Json::array();
+  for (const std::string& name : runner.control_nodes()) {
+    nodes.push_back({{"name", name}, {"reachable", !runner.has_lost_lane_of(name)}});
+  }
+  return nodes;
+}
+
+Json queries_of(const QueryMeters& meters) {
+  return {{"answered", meters.answered},
+          {"refused", meters.refused},
+          {"failed", meters.failed},
+          {"wait_seconds", WaitHistogram::bounds_seconds},
+          {"answered_within", meters.until_answered.at_most}};
+}
+
 }  // namespace
 
 void get_cluster(const Call& call) {
   call.exchange->respond(json_response({{"node", call.context().settings.node_name},
                                         {"workers", call.context().runner.live_workers()},
-                                        {"queue", queue_of(call.control())}}));
+                                        {"queue", queue_of(call.control())},
+                                        {"control_nodes", control_nodes_of(call.context().runner)},
+                                        {"queries", queries_of(call.context().meters.queries)}}));
 }
 
 void get_health(const Call& call) {

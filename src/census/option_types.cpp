@@ -44,14 +44,16 @@ Json list_of(const char* type) {
 }
 
 std::optional<Distance> read_distance(const Json& value) {
-  const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+  std::string text = value.is_string() ? value.get<std::string>() : value.dump();
   if (text.size() > max_length_bytes) return std::nullopt;
+  std::ranges::replace(text, 'K', 'k');
+  std::ranges::replace(text, 'M', 'm');
   if (const auto cells = parse_number<int32_t>(text); cells > 0) return Distance{.cells = *cells};
   if (!text.ends_with('m')) return std::nullopt;
   const bool in_km = text.ends_with("km");
-  const double metres =
-      parse_number<double>(text.substr(0, text.size() - (in_km ? 2 : 1))).value_or(0) *
-      (in_km ? 1000 : 1);
+  text.resize(text.size() - (in_km ? 2 : 1));
+  if (text.ends_with(' ')) text.pop_back();
+  const double metres = parse_number<double>(text).value_or(0) * (in_km ? 1000 : 1);
   if (metres > 0 && std::isfinite(metres)) return Distance{.metres = metres};
   return std::nullopt;
 }

@@ -1,5 +1,7 @@
 #include "cluster/driver.h"
 
+#include <ranges>
+
 #include <spdlog/spdlog.h>
 #include <bit>
 #include <cmath>
@@ -431,6 +433,11 @@ std::string Driver::waiting_for(const std::string& job_id) const {
 bool Driver::has_lost_lane_of(const std::string& node) const {
   const auto lane = settings_.lane_of_node.find(node);
   return lane != settings_.lane_of_node.end() && !workers_.contains(lane->second);
+}
+
+std::vector<std::string> Driver::control_nodes() const {
+  const auto names = std::views::keys(settings_.lane_of_node);
+  return {names.begin(), names.end()};
 }
 
 Duration Driver::stuck_for(const std::string& job_id) const {

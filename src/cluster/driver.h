@@ -26,6 +26,7 @@ class Driver final : public Runner, public EngineListener {
   [[nodiscard]] std::vector<PartRecord> parts(const std::string& job_id) const override;
   [[nodiscard]] std::string waiting_for(const std::string& job_id) const override;
   [[nodiscard]] bool has_lost_lane_of(const std::string& node) const override;
+  [[nodiscard]] std::vector<std::string> control_nodes() const override;
   [[nodiscard]] Duration stuck_for(const std::string& job_id) const override;
   [[nodiscard]] Duration silent_for(const std::string& job_id) const override;
   void expect_jobs_on(const LiveMaps& maps) override;

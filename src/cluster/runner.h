@@ -111,6 +111,7 @@ class Runner {
   // Whether the lane that this control node runs is out of reach, which hints that the node is
   // dead.
   [[nodiscard]] virtual bool has_lost_lane_of(const std::string& /*node*/) const { return false; }
+  [[nodiscard]] virtual std::vector<std::string> control_nodes() const { return {}; }
 
   virtual void expect_jobs_on(const LiveMaps& /*maps*/) {}
 

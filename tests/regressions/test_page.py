@@ -28,11 +28,17 @@ def on_the_page(shared_cluster):
             await page.goto(process.env.ADDRESS);
             const link = page.locator(".findings:not(.outdated)").getByTitle("This job's own address");
             const alert = page.getByRole("alert");
-            // The job that answers the form, or null if the page complains.
+            // Keeps what the page shows as a job. Null if the page complains.
             const shownJob = async () => {
               await page.waitForTimeout(1000);
-              await link.or(alert).first().waitFor();
-              return (await alert.count()) ? null : (await link.getAttribute("href")).split("/").pop();
+              await page.locator(".findings:not(.outdated)").or(alert).first().waitFor();
+              if (await alert.count()) return null;
+              const numbers = async () => (await page.locator(".metrics").allInnerTexts()).join();
+              const shown = await numbers();
+              if (!(await link.count())) await page.getByRole("button", { name: "Keep as a job" }).click();
+              const address = await link.getAttribute("href");
+              if ((await numbers()) !== shown) throw new Error("The job has other numbers than the page showed.");
+              return address.split("/").pop();
             };
             const drop = async (file) => {
               await shownJob();
@@ -193,7 +199,7 @@ const { chromium } = require("playwright-core");
     const again = page.getByRole("link", { name: "Change and run again" });
     if ((await again.count()) === 0) return console.log("{}");
     await again.click();
-    await page.locator(".workbench .form").waitFor();
+    await page.getByRole("button", { name: "Keep as a job" }).click();
     const shown = page.locator(".findings:not(.outdated)").getByTitle("This job's own address");
     await shown.or(page.getByRole("alert")).first().waitFor({ timeout: 60000 });
     console.log(JSON.stringify((await shown.count())

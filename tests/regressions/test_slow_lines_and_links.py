@@ -72,12 +72,16 @@ def test_p54_r_sends_polygons_through_a_slow_tunnel(shared_cluster, in_r):  # no
     {"links": True, "radius": 2},
     {"kind": "morphology", "forest": [1], "morphology": True},
 ], ids=["patches", "polygons", "links", "morphology"])
-def test_p53_a_link_starts_no_job_that_keeps_files(on_the_page, request_in_link):  # noqa: F811
+def test_p53_a_link_starts_no_job_that_keeps_files(shared_cluster, on_the_page, request_in_link):  # noqa: F811
+    def jobs():
+        return [job["id"] for job in shared_cluster.request("GET", "/v1/jobs").json()["jobs"]]
+
+    before = jobs()
     assert on_the_page("maps/land?census=" + quote(json.dumps(request_in_link)), """
-        const button = page.getByRole("button", { name: "Run the census" });
-        await button.or(page.locator('.results[aria-busy="true"]')).or(link).or(alert).first().waitFor();
-        return (await button.count()) === 1 && (await alert.count()) === 0;
+        await page.locator('.results[aria-busy="false"]').waitFor();
+        return (await page.getByRole("button", { name: "Keep as a job" }).isEnabled()) && (await alert.count()) === 0;
     """)
+    assert jobs() == before
 
 
 @pytest.mark.parametrize("held, in_link, then", [

@@ -36,6 +36,11 @@ export function setParams(changes: Record<string, string | undefined>) {
   history.replaceState(null, "", withParams(location.hash || "#", changes));
 }
 
+/** The same for the part before the "?". */
+export function setPlace(...parts: string[]) {
+  history.replaceState(null, "", location.hash.replace(/^[^?]*/, href(...parts)));
+}
+
 export function useParams(values: Record<string, string | undefined>) {
   useEffect(() => setParams(values), [JSON.stringify(values)]);
 }

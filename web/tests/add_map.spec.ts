@@ -58,6 +58,10 @@ test("a map whose name has no Latin letters finds its world file", async ({ page
   execFileSync("gdal_translate", [...options, sample("clc.tif"), `${stem}.tif`]);
   await cluster.signIn(page);
   await page.getByLabel("choose one").setInputFiles([`${stem}.tif`, `${stem}.tfw`]);
+  await page.getByLabel("Name").fill("karta");
+  await page.getByLabel("Name").blur();
+  await page.getByRole("button", { name: "Add it" }).click();
+  await expect(page.getByRole("heading", { name: "karta", level: 1 })).toBeVisible();
   // The list of maps, which shows until the import is done, may have others of that size.
   await expect(page.getByText("2,000 × 2,000 cells, 2,500 km²", { exact: true })).toBeVisible();
 });

@@ -1,6 +1,6 @@
 import { expect } from "@playwright/test";
 import { readFileSync } from "node:fs";
-import { download, OCEAN, shareOf, shownJob, SHRUBS, test, tidy, TREES } from "./cluster";
+import { download, OCEAN, shareOf, keptJob, SHRUBS, test, tidy, TREES } from "./cluster";
 
 test("a census set up on the map is the one that the command line gives", async ({
   page,
@@ -18,7 +18,7 @@ test("a census set up on the map is the one that the command line gives", async 
     .toBe(0);
   await expect.poll(() => shareOf(TREES, page)).toBeGreaterThan(0.02);
 
-  await page.getByRole("button", { name: "Draw a window" }).click();
+  await page.getByRole("button", { name: "Window", exact: true }).click();
   await expect(page.locator(".drawing")).toBeVisible();
   const { x, y, width, height } = (await page.getByRole("application").boundingBox())!;
   await page.mouse.move(x + width / 3, y + height / 2.5);
@@ -36,7 +36,6 @@ test("a census set up on the map is the one that the command line gives", async 
   await page.getByRole("button", { name: /4-way/ }).click();
   await page.getByLabel("Keep a table of every patch").check();
   await page.getByLabel("Keep a map with").check();
-  await page.getByRole("button", { name: "Run the census" }).click();
   const expected = cluster.census(
     "land",
     "--connectivity",
@@ -51,7 +50,7 @@ test("a census set up on the map is the one that the command line gives", async 
     expected.classes[0].patches.toLocaleString("en"),
   );
 
-  const id = await shownJob(page);
+  const id = await keptJob(page);
   cluster.run("patches", id, `${cluster.dir}/patches.csv`);
   expect(await download(page, "Every patch (CSV)")).toBe(
     readFileSync(`${cluster.dir}/patches.csv`, "utf8"),
@@ -126,7 +125,7 @@ test("a job is changed, run again and set beside the first", async ({ page, clus
   await page.getByLabel("Core areas").fill("2");
   await page.getByLabel("Core areas").blur();
   await page.getByLabel(/ cpland$/).check();
-  const second = await shownJob(page);
+  const second = await keptJob(page);
   await expect(page.getByRole("button", { name: "Median patch area" })).toBeVisible();
   await expect(page.getByText("edge depth 2")).toBeVisible();
   await expect(page.locator(".metrics thead th")).toHaveCount(5);

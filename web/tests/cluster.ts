@@ -128,10 +128,17 @@ export function shareOf(colour: string, place: Page | Locator): Promise<number> 
     );
 }
 
-/** The job that answers the form as it now stands, once the page shows its result. */
-export async function shownJob(page: Page): Promise<string> {
+/** Keeps the form as it now stands as a job, and waits until the page shows that job's result. */
+export async function keptJob(page: Page): Promise<string> {
+  await page.getByRole("button", { name: "Keep as a job" }).click();
   const link = page.locator(".findings:not(.outdated)").getByTitle("This job's own address");
   return (await link.getAttribute("href"))!.split("/").pop()!;
+}
+
+/** The answer to the form as it now stands. */
+export async function shownResult(page: Page) {
+  await page.locator(".findings:not([inert])").waitFor();
+  return JSON.parse(await download(page, "Everything"));
 }
 
 /** A real map that tools/fetch_samples.sh has fetched. */

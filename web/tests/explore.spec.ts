@@ -1,6 +1,6 @@
 import { expect, type Page } from "@playwright/test";
 import { readFileSync } from "node:fs";
-import { sample, shownJob, test, tidy } from "./cluster";
+import { sample, test, tidy } from "./cluster";
 
 const card = (page: Page) => page.getByRole("complementary", { name: "The patch" });
 const cardRow = (page: Page, name: string) =>
@@ -14,14 +14,15 @@ test("results follow each change, and a link restores all that was chosen", asyn
   const { servers, token } = cluster.roster;
   await page.goto(`${servers[0]}/#/maps/hanover?token=${token}`);
   await expect(page.getByText(cluster.census("hanover").digest)).toBeVisible();
-  const first = await shownJob(page);
+  const jobs = () => JSON.parse(cluster.run("jobs", "--format=json"));
   await page.getByRole("button", { name: /4-way/ }).click();
   const { digest } = cluster.census("hanover", "--connectivity", "4");
   await expect(page.getByText(digest)).toBeVisible();
+  const earlier = jobs();
   await page.getByRole("button", { name: /8-way/ }).click();
   await page.getByRole("button", { name: /4-way/ }).click();
   await expect(page.getByText(digest)).toBeVisible();
-  expect(await shownJob(page)).not.toBe(first);
+  expect(jobs()).toEqual(earlier);
 
   const whole = await page.locator(".ol-scale-line").innerText();
   await page.locator(".metrics tbody tr").nth(1).click();

@@ -86,6 +86,7 @@ test("a new cluster, a job without workers and a node that is gone are explained
     await expect(page.getByText("No workers are alive")).toBeVisible();
     await page.goBack();
     await page.getByRole("link", { name: /^plot/ }).click();
+    await page.getByRole("button", { name: "Keep as a job" }).click();
     await expect(page.getByText(/the job goes on when/)).toBeVisible();
 
     bare.run("cluster", "down", "--dir", `${bare.dir}/cluster`);

@@ -2,7 +2,7 @@ import { expect, type Page } from "@playwright/test";
 import { zipSync } from "fflate";
 import { execFileSync } from "node:child_process";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
-import { download, shownJob, test, type Cluster } from "./cluster";
+import { keptJob, shownResult, test, type Cluster } from "./cluster";
 
 const square = (x: number, y: number, reach: number) =>
   [-1, 1, 1, -1, -1].map((east, i) => [x + east * reach, y + [-1, -1, 1, 1, -1][i] * reach]);
@@ -31,8 +31,7 @@ function convert(cluster: Cluster, features: object[], out: string, ...options: 
 }
 
 async function regionsShown(page: Page) {
-  await shownJob(page);
-  return JSON.parse(await download(page, "Everything")).regions;
+  return (await shownResult(page)).regions;
 }
 
 async function chooser(page: Page, cluster: Cluster) {
@@ -69,9 +68,9 @@ test("a GeoPackage and a zipped shapefile give what the command line gives", asy
   await expect(page.locator(".metrics tbody th")).toHaveText(["Süntel", "Deister"]);
   expect(await regionsShown(page)).toEqual(regions);
 
-  const first = await shownJob(page);
+  await keptJob(page);
   await choose(`${folder}.zip`);
-  await expect.poll(() => shownJob(page)).not.toBe(first);
+  await expect(page.getByRole("button", { name: "Keep as a job" })).toBeEnabled();
   expect(await regionsShown(page)).toEqual(regions);
 
   writeFileSync(`${cluster.dir}/cut.zip`, zip.slice(0, 300));

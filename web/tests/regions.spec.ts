@@ -1,6 +1,6 @@
 import { expect, type Page } from "@playwright/test";
 import { writeFileSync } from "node:fs";
-import { download, shareOf, shownJob, test, tidy, TREES } from "./cluster";
+import { download, shareOf, keptJob, test, tidy, TREES } from "./cluster";
 
 function box(district: string, west: number, south: number, east: number, north: number) {
   const ring = [
@@ -56,7 +56,7 @@ test("dropped regions are counted as the command line counts them, and can be pi
   await expect(page.getByText("3 features")).toBeVisible();
 
   await expect(page.getByLabel("Scale of the regions' colours").locator("span")).toHaveCount(3);
-  const id = await shownJob(page);
+  const id = await keptJob(page);
   expect(JSON.parse(await download(page, "Everything")).regions).toEqual(expected.regions);
   expect(tidy(await download(page, "Metrics (CSV)"))).toEqual(
     tidy(cluster.run("result", id, "--format", "csv")),
@@ -70,33 +70,41 @@ test("dropped regions are counted as the command line counts them, and can be pi
   await page.reload();
   await expect(page.getByRole("heading", { name: 'Region The "Middle", proper' })).toBeVisible();
 
-  await page.getByTitle("This job's own address").click();
+  await page.goto(`${cluster.roster.servers[0]}/#/jobs/${id}`);
   await page.getByRole("link", { name: "Change and run again" }).click();
   await expect(page.getByRole("row", { name: /^East/ })).toBeVisible();
   expect(JSON.parse(await download(page, "Everything")).regions).toEqual(expected.regions);
 
-  await page.goto(`${cluster.roster.servers[0]}/#/jobs/${await shownJob(page)}/${id}`);
+  await page.goto(`${cluster.roster.servers[0]}/#/jobs/${await keptJob(page)}/${id}`);
   await page.getByLabel("Region of A").selectOption("East");
   await expect(page.getByRole("row", { name: /^Patches/ })).toContainText(
     `${expected.regions[2].landscape.patches.toLocaleString("en")}same`,
   );
+  await page.getByLabel("Region of B").selectOption({ index: 0 });
+  await page.getByLabel("Region of B").selectOption({ index: 1 });
+  await expect(page).toHaveURL(/b=The/);
+  await page.reload();
+  await expect(page.getByRole("row", { name: /^Patches/ }).getByRole("cell")).toHaveText([
+    ...[2, 1].map((i) => expected.regions[i].landscape.patches.toLocaleString("en")),
+    /%/,
+  ]);
 });
 
 test("a grid is coloured by any metric of any class", async ({ page, cluster }) => {
   await cluster.signIn(page, "maps/land");
   await page.getByRole("button", { name: "Grid" }).click();
-  await page.getByLabel("A square's side").fill("10km");
+  await page.getByLabel("A square's side").fill("10 KM");
   await page.keyboard.press("Enter");
-  await expect(page.getByText("grid of 10km")).toBeVisible();
+  await expect(page.getByText("grid of 10 KM")).toBeVisible();
   await expect(page.locator(".metrics tbody tr")).toHaveCount(12 * 9);
   // Squares of ocean have a row of zeros for each class of the land.
   expect(tidy(await download(page, "Metrics (CSV)"))).toEqual(
-    tidy(cluster.run("result", await shownJob(page), "--format", "csv")),
+    tidy(cluster.run("result", await keptJob(page), "--format", "csv")),
   );
   await page.getByLabel("Class", { exact: true }).selectOption("of Tree cover");
   await page.getByLabel("Colour the regions by").selectOption("Share of landscape (pland)");
   await expect(page.getByLabel("Scale of the regions' colours")).toContainText(
-    "Share of landscape, %",
+    "Tree cover: Share of landscape, %",
   );
   await page.getByRole("application").click({ position: { x: 40, y: 235 } });
   await expect(page.getByRole("heading", { name: "Region r0c0" })).toBeVisible();

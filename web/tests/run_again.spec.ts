@@ -1,6 +1,6 @@
 import { expect, type Page } from "@playwright/test";
 import { readdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
-import { download, sample, shownJob, test, type Cluster } from "./cluster";
+import { download, sample, keptJob, shownResult, test, type Cluster } from "./cluster";
 
 const feature = (name: string, geometry: object) => ({
   type: "Feature",
@@ -143,8 +143,13 @@ for (const [title, request] of Object.entries(REQUESTS)) {
     const failed = await failedJob(page, cluster, request);
     for (const id of [done, failed, await cancelledJob(page, cluster, request)]) {
       await openForm(page, cluster, id);
-      if ("patches" in request) await page.getByRole("button", { name: "Run the census" }).click();
-      expect(findings(cluster, await shownJob(page))).toEqual(expected);
+      const { landscape, classes, regions } = await shownResult(page);
+      expect([landscape, classes, regions]).toEqual([
+        expected.landscape,
+        expected.classes,
+        expected.regions,
+      ]);
+      expect(findings(cluster, await keptJob(page))).toEqual(expected);
     }
   });
 }
@@ -158,7 +163,7 @@ test("every option that is in force shows, and can be removed", async ({ page, c
   await whole.click();
   await page.getByLabel("Remove max_classes").click();
   await expect(page.getByText("Other options")).toBeHidden();
-  expect(findings(cluster, await shownJob(page))).toEqual(
+  expect(findings(cluster, await keptJob(page))).toEqual(
     findings(cluster, await submit(page, cluster, {})),
   );
 });
@@ -172,19 +177,28 @@ test("a link keeps its polygons through a change, or says that they are lost", a
   await page.getByRole("button", { name: "Polygons or points" }).click();
   await page.getByLabel("choose one").setInputFiles(`${cluster.dir}/plot.geojson`);
   await expect(page.locator(".metrics tbody th")).toHaveText(["B"]);
-  await page.getByLabel("Keep a table of every patch").check(); // This waits for the button.
+  await page.getByLabel("Keep a table of every patch").check();
   await expect(page).toHaveURL(/patches/);
   await page.reload();
-  await page.getByRole("button", { name: "Run the census" }).click();
   await expect(page.locator(".metrics tbody th")).toHaveText(["B"]);
 
-  await page.getByLabel("Keep a table of every patch").waitFor();
+  const tooLong = structuredClone(POLYGONS);
+  Object.assign(tooLong.features[0], { properties: { name: "Long", remark: "x".repeat(5000) } });
+  writeFileSync(`${cluster.dir}/plot.geojson`, JSON.stringify(tooLong));
+  await page.getByLabel("choose one").setInputFiles(`${cluster.dir}/plot.geojson`);
+  await expect(page.locator(".metrics tbody th")).toHaveText(["Long"]);
+  await keptJob(page);
+  await page.getByRole("button", { name: /4-way/ }).click();
+  await expect(page).toHaveURL(/connectivity/);
+  await page.reload();
+  await expect(page.locator(".metrics tbody th")).toHaveText(["Long"]);
+
   await page.getByLabel("choose one").setInputFiles(`${cluster.dir}/plot.geojson`);
   await expect(page).not.toHaveURL(/job%3A/);
   await page.reload();
   await expect(page.getByRole("alert")).toContainText("could not be restored: regions");
   await page.getByRole("button", { name: "Go on without them" }).click();
-  await expect(page.getByRole("button", { name: "Run the census" })).toBeEnabled();
+  await expect(page.getByRole("button", { name: "Keep as a job" })).toBeEnabled();
 });
 
 test("groups that are named by numbers keep their order", async ({ page, cluster }) => {
@@ -228,7 +242,7 @@ test("a submission whose answers are lost makes one job", async ({ page, cluster
     return keys.length <= 4 ? route.abort() : route.continue();
   });
   await cluster.signIn(page, "maps/hanover");
-  await shownJob(page);
+  await keptJob(page);
   expect(new Set(keys).size).toBe(1);
 });
 

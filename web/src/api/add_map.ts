@@ -18,7 +18,12 @@ export type OnProgress = (activity: string, share: number) => void;
 
 /** As far as the cluster allows a name. */
 export function plainName(text: string): string {
-  return text.replace(/[^\w.-]/g, "_").replace(/^[_.-]+/, "") || "map";
+  return (
+    text
+      .replace(/[^\w.-]+$/, "")
+      .replace(/[^\w.-]+/g, "_")
+      .replace(/^[_.-]+/, "") || "map"
+  );
 }
 
 /** Side files are found by their endings, so those must survive a name without Latin letters. */

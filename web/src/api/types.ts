@@ -112,6 +112,11 @@ export interface Job {
   cause?: string;
 }
 
+/** What a job and a query have in common. Only a job has an id. */
+export type Asked = Pick<Job, "kind" | "raster" | "request" | "request_omits" | "layers"> & {
+  id?: string;
+};
+
 export interface Patch {
   class: number;
   row: number;
@@ -158,7 +163,7 @@ export interface RegionResult extends Census {
   region: string;
 }
 
-export type Result = { warnings: string[]; run: Run } & (
+export type Result = { warnings: string[]; run: Run; patches_csv?: string } & (
   (Census & { regions?: undefined }) | { regions: RegionResult[]; digest?: undefined }
 );
 
@@ -171,5 +176,14 @@ export interface Layers {
 export interface Cluster {
   node: string;
   workers: string[];
+  control_nodes: { name: string; reachable: boolean }[];
+  /** Since the node started. */
+  queries: {
+    answered: number;
+    refused: number;
+    failed: number;
+    wait_seconds: number[];
+    answered_within: number[];
+  };
   queue: { pending: number; running: number; by_user: Record<string, number>; max_pending: number };
 }

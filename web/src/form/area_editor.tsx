@@ -1,7 +1,9 @@
-import type { Rect } from "../api/types";
+import type { CensusRequest, Rect } from "../api/types";
+import type { Form } from "../map/drawing";
 import type { Plane } from "../map/plane";
 import { Entry, Section, Segments } from "../ui/controls";
 import { number } from "../ui/format";
+import { drawnIn } from "./drawn_place";
 
 const FIELDS = ["Column", "Row", "Columns", "Rows"];
 
@@ -34,26 +36,34 @@ function WindowFields({ rect, onChange }: { rect: Rect; onChange: (rect: Rect) =
 
 interface AreaEditorProps {
   plane: Plane;
+  request: CensusRequest;
+  /** The window, also if it was given as a bbox. */
   rect?: Rect;
-  /** A job from another client may have this in place of a window. */
-  bbox?: number[];
-  drawing: boolean;
-  onDraw: () => void;
+  drawing?: Form;
+  onDraw: (form: Form) => void;
   onChange: (rect?: Rect) => void;
 }
 
-export function AreaEditor({ plane, rect, bbox, drawing, onDraw, onChange }: AreaEditorProps) {
-  const size = bbox && !rect ? "" : sizeText(plane, rect ?? plane.whole);
+export function AreaEditor({ plane, request, rect, drawing, onDraw, onChange }: AreaEditorProps) {
+  const { bbox, radii } = request;
+  const drawn = drawnIn(request) && (radii ? "circle" : "polygon");
+  const size = drawn
+    ? radii && `Radius ${radii}`
+    : bbox && !rect
+      ? ""
+      : sizeText(plane, rect ?? plane.whole);
   return (
     <Section title="Area" tools={<span class="muted">{size}</span>}>
-      <Segments
+      <Segments<Form | undefined>
         label="Area"
-        value={drawing || !!rect || !!bbox}
+        value={drawing ?? drawn ?? (rect || bbox ? "window" : undefined)}
         options={[
-          [false, "Whole map"],
-          [true, "Draw a window"],
+          [undefined, "Whole map"],
+          ["window", "Window"],
+          ["circle", "Circle"],
+          ["polygon", "Outline"],
         ]}
-        onChange={(draw) => (draw ? onDraw() : onChange(undefined))}
+        onChange={(form) => (form ? onDraw(form) : onChange(undefined))}
       />
       {bbox && <p class="muted">In the map's coordinates: {bbox.join(", ")}</p>}
       {rect && <WindowFields rect={rect} onChange={onChange} />}

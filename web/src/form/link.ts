@@ -1,5 +1,5 @@
 // The form of a census as a link. Whatever a link cannot restore, it names.
-import type { CensusRequest, Job } from "../api/types";
+import type { CensusRequest, Job, RegionFile } from "../api/types";
 import { parseJson } from "../json";
 import { href, param, withParams } from "../route";
 
@@ -15,12 +15,25 @@ function withRegionsOf(job: string, request: CensusRequest): CensusRequest {
   return { ...request, regions: `job:${job}`, radii: undefined };
 }
 
-/** Polygons do not fit in a link, so it names a job that has them. */
+const MOST_LETTERS_OF_SHAPES = 4000;
+
+/** Many polygons do not fit in a link, so it then names a job that has them. */
 export function paramsOf(request: CensusRequest, lost: OptionName[], jobWithPolygons?: string) {
   const linked = jobWithPolygons ? withRegionsOf(jobWithPolygons, request) : { ...request };
-  if (typeof linked.regions === "object") linked.regions = undefined;
+  const leftOut = (["regions", "edits", "barriers"] as const).filter(
+    (name) => !fitsInLink(linked[name]),
+  );
+  for (const name of leftOut) linked[name] = undefined;
   const text = JSON.stringify(linked);
-  return { census: text === "{}" ? undefined : text, lost: lost.join() || undefined };
+  const allLost = [...new Set([...lost, ...leftOut])];
+  return { census: text === "{}" ? undefined : text, lost: allLost.join() || undefined };
+}
+
+/** A job's record has only a checksum in place of its edits and barriers. */
+export function fitsInLink(shapes?: string | Partial<RegionFile>): boolean {
+  if (typeof shapes !== "object") return true;
+  const areFew = !!shapes.features && shapes.features.length < 100;
+  return areFew && JSON.stringify(shapes).length <= MOST_LETTERS_OF_SHAPES;
 }
 
 export function linkToFormOf({ id, raster, version, request, request_omits = [] }: Job): string {
@@ -32,8 +45,9 @@ export function linkToFormOf({ id, raster, version, request, request_omits = [] 
 export interface Restored {
   request: CensusRequest;
   lost: OptionName[];
-  /** Of the map on which the link was made. */
+  /** Of the map on which the link was made, and of its series. */
   version?: string;
+  years?: string;
 }
 
 function requestInLink(): CensusRequest {
@@ -49,11 +63,11 @@ function requestInLink(): CensusRequest {
 export async function formInLink(): Promise<Restored> {
   const request = requestInLink();
   const lost = (param("lost")?.split(",") ?? []) as OptionName[];
-  const version = param("version");
-  if (request.regions || !request.region_field) return { request, lost, version };
+  const versions = { version: param("version"), years: param("years") };
+  if (request.regions || !request.region_field) return { request, lost, ...versions };
   return {
     request: { ...request, region_field: undefined, radii: undefined },
-    lost: [...lost, "regions"],
-    version,
+    lost: [...new Set<OptionName>([...lost, "regions"])],
+    ...versions,
   };
 }

@@ -8,24 +8,16 @@ import { Problem } from "../ui/notice";
 const GEOTIFF = /\.tiff?$/i;
 const SIDE_FILE = /\.(xml|aux|tab|tfw|tiff?w|wld|msk)$/i;
 
+function stemOf(path: string): string {
+  return path.split("?")[0].replace(/\/$/, "").split("/").pop()!.replace(GEOTIFF, "");
+}
+
 /** The file's own name, with a number if that is taken. */
 function nameFor(path: string, taken: string[]): string {
-  const file = path.split("?")[0].replace(/\/$/, "").split("/").pop()!;
-  const stem = plainName(file.replace(GEOTIFF, "")).slice(0, 90);
+  const stem = plainName(stemOf(path)).slice(0, 90);
   let name = stem;
   for (let n = 2; taken.includes(name); ++n) name = `${stem}-${n}`;
   return name;
-}
-
-/** The server names the options as the command line does. */
-function inOurWords({ message }: Error): Error {
-  return new Error(
-    message
-      .replace(/--band\b/g, "“Band”")
-      .replace(/--nodata\b/g, "“No-data”")
-      .replace(/--fill\b/g, "“Fill”")
-      .replaceAll("upload://", ""),
-  );
 }
 
 interface Attempt {
@@ -34,12 +26,14 @@ interface Attempt {
   error?: Error;
 }
 
-/** For an import that has failed. */
+/** For an import that has failed, or needs a name. */
 function Remedies({
+  action,
   map,
   onChange,
   onRetry,
 }: {
+  action: string;
   map: NewMap;
   onChange: (map: NewMap) => void;
   onRetry: () => void;
@@ -76,7 +70,7 @@ function Remedies({
           onEnter={(text) => onChange({ ...map, fill: text || undefined })}
         />
       </label>
-      <button onClick={onRetry}>Try again</button>
+      <button onClick={onRetry}>{action}</button>
     </p>
   );
 }
@@ -97,7 +91,7 @@ export function MapAdder({ taken }: { taken: string[] }) {
       await addMap(next, signal, show);
       if (inSight.current) location.hash = href("maps", next.name);
     } catch (failure) {
-      setAttempt(signal.aborted ? {} : { map: next, error: inOurWords(failure as Error) });
+      setAttempt(signal.aborted ? {} : { map: next, error: failure as Error });
       stop.current?.abort();
     }
   };
@@ -110,7 +104,9 @@ export function MapAdder({ taken }: { taken: string[] }) {
       return setAttempt({ error: new Error(sentence) });
     }
     const sides = files.filter(({ name }) => SIDE_FILE.test(name));
-    void add({ name: nameFor(tiff.name, taken), source: [tiff, ...sides] });
+    const next = { name: nameFor(tiff.name, taken), source: [tiff, ...sides] };
+    const losesLetters = /[^ -~]/.test(stemOf(tiff.name));
+    losesLetters ? setAttempt({ map: next }) : void add(next);
   };
   const fetchUrl = (event: SubmitEvent) => {
     event.preventDefault();
@@ -139,8 +135,15 @@ export function MapAdder({ taken }: { taken: string[] }) {
         </form>
       </div>
       <Problem error={error} title={map && `${map.name} was not added`} />
-      {error && map && (
+      {map && !progress && !error && (
+        <p>
+          A map's name has only the letters a to z, digits, dots, hyphens and underscores. Choose
+          one.
+        </p>
+      )}
+      {map && !progress && (
         <Remedies
+          action={error ? "Try again" : "Add it"}
           map={map}
           onChange={(next) => setAttempt({ map: next, error })}
           onRetry={() => add(map)}

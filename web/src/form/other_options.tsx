@@ -2,6 +2,7 @@
 // so the reader must see them and be able to remove them.
 import { Section } from "../ui/controls";
 import type { EditorProps } from "./options";
+import { sketchesIn } from "./what_if";
 
 const WITH_A_FIELD = new Set(
   `kind reclass group legend window bbox regions region_field grid connectivity count_boundary
@@ -11,7 +12,9 @@ const WITH_A_FIELD = new Set(
 export function OtherOptions({ request, change }: EditorProps) {
   // A file of points that was dropped here has a field for its radii.
   const hasField = (name: string) =>
-    WITH_A_FIELD.has(name) || (name === "radii" && typeof request.regions === "object");
+    WITH_A_FIELD.has(name) ||
+    sketchesIn(request, name).length > 0 ||
+    (name === "radii" && typeof request.regions === "object");
   const others = Object.entries(request).filter(
     ([name, value]) => value !== undefined && !hasField(name),
   );

@@ -11,15 +11,9 @@ import { count } from "../ui/format";
 import { Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
 import { useLoad } from "../ui/use_load";
+import { NO_REGIONS } from "./drawn_place";
 import { jobWithRegions } from "./link";
 import { distanceIn, type EditorProps } from "./options";
-
-const NO_REGIONS = {
-  regions: undefined,
-  region_field: undefined,
-  radii: undefined,
-  grid: undefined,
-};
 
 /** A file that the reader has dropped, and what they have chosen in it. */
 interface Dropped {
@@ -119,6 +113,8 @@ interface RegionEditorProps extends EditorProps {
   plane: Plane;
   /** The polygons that the request holds or names. */
   file?: RegionFile;
+  /** Whether a drawn place stands in for the regions. */
+  isReplaced: boolean;
 }
 
 /** A round number that gives some ten squares across. */
@@ -126,9 +122,14 @@ function gridSideFor([, , cols, rows]: Rect): number {
   return Number(Math.ceil(Math.max(cols, rows) / 10).toPrecision(1));
 }
 
-export function RegionEditor({ request, change, plane, file }: RegionEditorProps) {
+export function RegionEditor({ request, change, plane, file, isReplaced }: RegionEditorProps) {
   const [mode, setMode] = useState(request.grid ? "grid" : request.regions ? "file" : "none");
   const [dropped, setDropped] = useState<Dropped>();
+  useEffect(() => {
+    if (!isReplaced) return;
+    setMode("none");
+    setDropped(undefined);
+  }, [isReplaced]);
   const isOfAJob = !!jobWithRegions(request);
   const reading = useAction();
   const apply = async (next: Dropped) => {

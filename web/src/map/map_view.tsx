@@ -119,18 +119,21 @@ interface MapViewProps {
   children?: ComponentChildren;
 }
 
-/** Requires: a new `key` with each new plane. */
+/** Requires: a new `key` whenever the plane's projection gets another code. */
 export function MapView({ plane, groups, focus, start, view, inLink, children }: MapViewProps) {
   const place = useRef<HTMLDivElement>(null);
   const [problem, setProblem] = useState<Error>();
-  const source = useMemo(() => new PictureSource(plane, setProblem), []);
+  const source = useMemo(() => new PictureSource(plane, setProblem), [plane]);
   const linked = useMemo(() => (inLink ? (numbersParam("view", 4) as Rect) : undefined), []);
-  const surface = useMemo(
+  const first = useMemo(
     () => surfaceOf(plane, mapOf(plane, source, view ?? viewOf(plane)), !!linked),
     [],
   );
+  const surface = useMemo(() => ({ ...first, plane }), [plane]);
+  const cells = surface.map.getAllLayers().find((each) => each.getClassName() === "cells")!;
   const palette = paletteOf(groups, focus);
-  useLayoutEffect(() => source.setPalette(palette), [palette.join()]);
+  useLayoutEffect(() => source.setPalette(palette), [source, palette.join()]);
+  useLayoutEffect(() => cells.setSource(source), [source]);
   useLayoutEffect(() => {
     const { map } = surface;
     map.setTarget(place.current!);
@@ -151,7 +154,7 @@ export function MapView({ plane, groups, focus, start, view, inLink, children }:
         aria-label={`Map of ${plane.map.name}`}
       />
       <Surface.Provider value={surface}>
-        <Background cells={surface.map.getLayers().item(0)} />
+        <Background cells={cells} />
         <PlaceUnderPointer />
         {children}
       </Surface.Provider>

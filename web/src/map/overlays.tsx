@@ -2,7 +2,6 @@
 import Feature from "ol/Feature";
 import { Point, Polygon } from "ol/geom";
 import { fromExtent } from "ol/geom/Polygon";
-import Draw, { createBox } from "ol/interaction/Draw";
 import VectorLayer from "ol/layer/Vector";
 import VectorSource from "ol/source/Vector";
 import type { FlatStyleLike } from "ol/style/flat";
@@ -17,6 +16,13 @@ export const OUTLINE = [
   { "stroke-color": INK, "stroke-width": 4.5 },
   { "stroke-color": "white", "stroke-width": 2.5 },
 ];
+
+export const PIN = {
+  "circle-radius": 4,
+  "circle-fill-color": "white",
+  "circle-stroke-color": INK,
+  "circle-stroke-width": 2,
+};
 
 export function useShapes(style: FlatStyleLike, features: Feature[]): VectorLayer {
   const { map } = useSurface();
@@ -51,28 +57,6 @@ export function WindowFrame({ rect }: { rect: Rect }) {
   return null;
 }
 
-/** It keeps its first `onDrawn`, so that a result which arrives does not interrupt the drag. */
-export function WindowPen({ onDrawn }: { onDrawn: (rect?: Rect) => void }) {
-  const { map, plane } = useSurface();
-  useEffect(() => {
-    const pen = new Draw({
-      type: "Circle",
-      geometryFunction: createBox(),
-      freehand: true,
-      style: OUTLINE,
-    });
-    pen.on("drawend", ({ feature }) => onDrawn(plane.rectOf(feature.getGeometry()!.getExtent())));
-    const place = map.getViewport()!;
-    map.addInteraction(pen);
-    place.classList.add("drawing");
-    return () => {
-      map.removeInteraction(pen);
-      place.classList.remove("drawing");
-    };
-  }, []);
-  return <div class="hint">Drag a rectangle on the map</div>;
-}
-
 /** Each part of a running job is a veil, which lifts as the part gets done. */
 export function PartVeils({ parts }: { parts: Pick<Part, "rect" | "done">[] }) {
   const { plane } = useSurface();
@@ -89,14 +73,8 @@ export function PartVeils({ parts }: { parts: Pick<Part, "rect" | "done">[] }) {
 
 export function Pin({ cell: [col, row] }: { cell: number[] }) {
   const { plane } = useSurface();
-  const pin = {
-    "circle-radius": 4,
-    "circle-fill-color": "white",
-    "circle-stroke-color": INK,
-    "circle-stroke-width": 2,
-  };
   const point = new Point(plane.pointAt(col + 0.5, row + 0.5));
-  useShapes(pin, [new Feature(point)]).setZIndex(1);
+  useShapes(PIN, [new Feature(point)]).setZIndex(1);
   return null;
 }
 

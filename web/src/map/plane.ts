@@ -35,7 +35,7 @@ export class Plane {
     this.converter = converterOf("EPSG:4326", layout.proj);
     this.cellMetres = this.cellMetresAt(this.pointAt(map.size[0] / 2, map.size[1] / 2));
     this.projection = new Projection({
-      code: map.version,
+      code: JSON.stringify([map.size, layout.transform, layout.proj]),
       units: "pixels",
       metersPerUnit: this.cellMetres,
       getPointResolution: (resolution, point) =>
@@ -66,7 +66,7 @@ export class Plane {
     return size ? (size[0] * size[1]) / 10_000 : undefined;
   }
 
-  private cellMetresAt([x, y]: Coordinate): number {
+  cellMetresAt([x, y]: Coordinate): number {
     const [here, next] = [this.lonLatAt([x, y]), this.lonLatAt([x + 1, y])];
     return (here && next && getDistance(here, next)) || (this.map.cell_size_m?.[0] ?? 1);
   }
@@ -130,11 +130,16 @@ export class Plane {
       : lon;
   }
 
-  /** Undefined if the browser does not know the map's projection. */
-  lonLatAt(point: Coordinate): Coordinate | undefined {
+  /** In the map's own coordinates. */
+  positionOf(point: Coordinate): Coordinate {
     const [col, row] = this.cellAt(point);
     const [x, a, b, y, c, d] = this.layout.transform;
-    const place = this.converter?.inverse([x + col * a + row * b, y + col * c + row * d]);
+    return [x + col * a + row * b, y + col * c + row * d];
+  }
+
+  /** Undefined if the browser does not know the map's projection. */
+  lonLatAt(point: Coordinate): Coordinate | undefined {
+    const place = this.converter?.inverse(this.positionOf(point));
     return place?.every(Number.isFinite) ? place : undefined;
   }
 }

@@ -2,8 +2,17 @@
 import Feature from "ol/Feature";
 import GeoJSON from "ol/format/GeoJSON";
 import { fromExtent } from "ol/geom/Polygon";
-import type { RegionFile, Run } from "../api/types";
+import type { Rect, RegionFile, Run } from "../api/types";
 import type { Plane } from "./plane";
+
+/** Each feature gets a "name", which is what a result calls its region. */
+export function named(file: RegionFile, field = "name"): RegionFile {
+  const features = file.features.map((feature, i) => {
+    const name = feature.properties?.[field] ?? (field === "id" ? feature.id : i + 1);
+    return { ...feature, id: undefined, properties: { name: String(name) } };
+  });
+  return { ...file, features };
+}
 
 /** Undefined if the browser cannot tell where they lie. The cluster may still know. */
 export function shapesOf(file: RegionFile, plane: Plane): Feature[] | undefined {
@@ -34,8 +43,12 @@ export function squaresOf(grid: NonNullable<Run["grid"]>, plane: Plane): Feature
   };
   return spans(grid.rows, row, rows).flatMap(([top, height], down) =>
     spans(grid.cols, col, cols).map(([left, width], across) => {
-      const extent = plane.extentOf([left, top, width, height]);
-      return new Feature({ geometry: fromExtent(extent), name: `r${down}c${across}` });
+      const rect: Rect = [left, top, width, height];
+      return new Feature({
+        geometry: fromExtent(plane.extentOf(rect)),
+        name: `r${down}c${across}`,
+        rect,
+      });
     }),
   );
 }

@@ -1,17 +1,13 @@
 // A traced patch's metrics come from the cluster, so that the page defines none of its own.
-import { finished, jobPath, send, submit } from "../api/client";
+import { query, withoutFiles } from "../api/query";
 import type { CensusRequest, Rect } from "../api/types";
+import { NO_REGIONS } from "../form/drawn_place";
 import type { Plane } from "../map/plane";
-import type { Trace } from "./trace";
+import { layerOf } from "../regions/layer";
+import type { Cell, Trace } from "./trace";
 
 /** A row of the patch table, by the names of its columns. */
 export type PatchRow = Record<string, number | null>;
-
-const NOT_FOR_ONE_PATCH = Object.fromEntries(
-  "bbox regions region region_field radii grid medians labels polygons links geoparquet min_area"
-    .split(" ")
-    .map((name) => [name, undefined]),
-);
 
 /** The patch's box and the cells that touch it, within the area. */
 function surroundings({ box }: Trace, area: Rect): Rect {
@@ -29,6 +25,54 @@ function rowsOf(csv: string): PatchRow[] {
   return lines.map((line) => Object.fromEntries(names.map((name, i) => [name, value(line[i])])));
 }
 
+async function patchTable(
+  plane: Plane,
+  request: CensusRequest,
+  which: CensusRequest,
+  signal: AbortSignal,
+) {
+  const run = async (patch_metrics: string[]) => {
+    const { answer } = await query(
+      plane.map,
+      {
+        ...withoutFiles(request),
+        ...{ ...NO_REGIONS, bbox: undefined, medians: undefined },
+        ...{ metrics: ["np"], patches: true, patch_metrics },
+        ...which,
+      },
+      signal,
+    );
+    return rowsOf(answer.patches_csv!);
+  };
+  // A metric whose sizes the projection spoils is refused, but the patch still has its others.
+  return run(["shape", "frac", "para", ...(request.edge_depth ? ["cai"] : [])]).catch(
+    (error: Error) => {
+      if (!error.message.includes("projection distorts")) throw error;
+      return run(["shape"]);
+    },
+  );
+}
+
+/** The page has only the map's own cells, so it cannot trace a patch of such a census. */
+export function changesCells({ edits, barriers, mask, mmu }: CensusRequest): boolean {
+  return !!(edits || barriers || mask || mmu);
+}
+
+export async function measureAt(
+  [col, row]: Cell,
+  plane: Plane,
+  request: CensusRequest,
+  signal: AbortSignal,
+) {
+  const coordinates = plane.positionOf(plane.pointAt(col + 0.5, row + 0.5));
+  const { file } = layerOf(
+    "",
+    [{ type: "Feature", properties: { name: "here" }, geometry: { type: "Point", coordinates } }],
+    "map",
+  );
+  return (await patchTable(plane, request, { at: file }, signal)).find(({ cells }) => cells);
+}
+
 /**
  * Takes a census of just enough of the map, and keeps only patches that are as large as the trace.
  * If the trace is not whole and several are, it is unknown which one it belongs to.
@@ -40,29 +84,13 @@ export async function measure(
   signal: AbortSignal,
 ): Promise<PatchRow | undefined> {
   const area = request.window ?? plane.whole;
-  const run = async (patch_metrics: string[]) => {
-    const job = await submit(plane.map.name, {
-      ...request,
-      ...NOT_FOR_ONE_PATCH,
-      window: trace.whole ? surroundings(trace, area) : area,
-      metrics: ["np"],
-      patches: true,
-      patch_metrics,
-      patch_classes: [trace.code],
-      min_cells: trace.cells,
-    });
-    plane.checkVersionOf(job);
-    await finished(job, signal);
-    return job;
-  };
-  // A metric whose sizes the projection spoils is refused, but the patch still has its others.
-  const job = await run(["shape", "frac", "para", ...(request.edge_depth ? ["cai"] : [])]).catch(
-    (error: Error) => {
-      if (!error.message.includes("projection distorts")) throw error;
-      return run(["shape"]);
-    },
+  const window = trace.whole ? surroundings(trace, area) : area;
+  const rows = await patchTable(
+    plane,
+    request,
+    { window, patch_classes: [trace.code], min_cells: trace.cells },
+    signal,
   );
-  const rows = rowsOf(await (await send(`${jobPath(job.id)}/patches`, { signal })).text());
   if (!trace.whole) return rows.length === 1 ? rows[0] : undefined;
   const found = rows.find(({ col, row }) => col === trace.first[0] && row === trace.first[1]);
   if (found?.cells === trace.cells) return found;

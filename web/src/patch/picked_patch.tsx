@@ -1,16 +1,19 @@
 // The patch that the reader has clicked: its outline on the map, and a card with its metrics.
 import type MapBrowserEvent from "ol/MapBrowserEvent";
+import type { ComponentChildren } from "preact";
 import { useEffect } from "preact/hooks";
 import type { CensusRequest, Rect } from "../api/types";
 import type { Groups } from "../map/classes";
 import { useSurface } from "../map/map_view";
 import { Pin } from "../map/overlays";
 import type { Plane } from "../map/plane";
+import { keyOf } from "../result/use_live_census";
 import { ClassLabel } from "../result/report";
 import { count, number } from "../ui/format";
 import { Problem } from "../ui/notice";
+import { useFollowing } from "../ui/use_following";
 import { useLoad } from "../ui/use_load";
-import { measure, type PatchRow } from "./measure";
+import { changesCells, measure, measureAt, type PatchRow } from "./measure";
 import { PatchOutline } from "./outline";
 import { Trace, type Cell } from "./trace";
 
@@ -73,10 +76,71 @@ interface PickedPatchProps {
   onClose: () => void;
 }
 
-export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps) {
+function Card({
+  pick,
+  groups,
+  code,
+  onClose,
+  children,
+}: PickedPatchProps & { code?: number | null; children: ComponentChildren }) {
+  return (
+    <>
+      <Pin cell={pick.cell} />
+      <aside class="patch-card" aria-label="The patch">
+        <div class="heading">
+          <h3>
+            {typeof code === "number" ? (
+              <ClassLabel group={groups.of(code)} />
+            ) : (
+              "Following the patch…"
+            )}
+          </h3>
+          <button class="plain" aria-label="Close" onClick={onClose}>
+            ✕
+          </button>
+        </div>
+        {children}
+      </aside>
+    </>
+  );
+}
+
+export function PickedPatch(props: PickedPatchProps) {
+  return changesCells(props.request) ? <ChangedPatch {...props} /> : <TracedPatch {...props} />;
+}
+
+function ChangedPatch(props: PickedPatchProps) {
+  const { pick, request, onClose } = props;
+  const { plane } = useSurface();
+  const { value, error } = useFollowing(
+    `${plane.map.version} ${pick.cell} ${keyOf(request)}`,
+    async (signal) => ({
+      row: await measureAt(pick.cell, plane, request, signal),
+    }),
+  );
+  useEffect(() => void (value && !value.row && onClose()), [value]);
+  return (
+    <Card {...props} code={value?.row?.class}>
+      {value?.row && <Metrics row={value.row} request={request} />}
+      <p class="muted">
+        This is the patch after the changes{request.window && ", as far as it lies in the window"}.
+        It has no outline.
+      </p>
+      <Problem error={error} />
+    </Card>
+  );
+}
+
+function TracedPatch({ pick, request, groups, onClose }: PickedPatchProps) {
   const { map, plane, flyTo } = useSurface();
   const { window: area = plane.whole, connectivity = 8 } = request;
-  const key = JSON.stringify([pick, area, connectivity, groups.ofClass.map((each) => each?.code)]);
+  const key = JSON.stringify([
+    plane.map.version,
+    pick,
+    area,
+    connectivity,
+    groups.ofClass.map((each) => each?.code),
+  ]);
   const traced = useLoad(key, async (signal) => ({
     trace: await Trace.from(pick.cell, { plane, groups, area, connectivity }, signal),
   }));
@@ -98,14 +162,7 @@ export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps
   return (
     <>
       {trace && <PatchOutline trace={trace} />}
-      <Pin cell={pick.cell} />
-      <aside class="patch-card" aria-label="The patch">
-        <div class="heading">
-          <h3>{trace ? <ClassLabel group={groups.of(trace.code)} /> : "Following the patch…"}</h3>
-          <button class="plain" aria-label="Close" onClick={onClose}>
-            ✕
-          </button>
-        </div>
+      <Card {...{ pick, request, groups, onClose }} code={trace?.code}>
         {isCut && (
           <p>
             <strong>Only the part inside the window.</strong> The patch may go on beyond the
@@ -138,7 +195,7 @@ export function PickedPatch({ pick, request, groups, onClose }: PickedPatchProps
           </p>
         )}
         <Problem error={error} />
-      </aside>
+      </Card>
     </>
   );
 }

@@ -39,7 +39,7 @@ function metresOf(radius: string): number {
 }
 
 export function radiiIn(text: string): string[] {
-  const radii = text.replaceAll(" ", "").split(",");
+  const radii = text.replaceAll(" ", "").toLowerCase().split(",");
   const wrong = radii.find((radius) => metresOf(radius) === 0);
   if (wrong === undefined) return radii;
   throw new Error(`"${wrong}" is not a radius; write them with units, such as 500m, 1km.`);
@@ -58,7 +58,7 @@ export function checkOnTheMap(points: RegionFile, plane: Plane) {
   }
 }
 
-/** Only to show where the buffers will be, until a job has made them. */
+/** Only to show where the buffers lie. Requires: each point has a "name". */
 export function roughCircles(points: RegionFile, radii: string[], plane: Plane) {
   const crs = points.crs?.properties?.name;
   const own = plane.converterFromLonLat(crs);
@@ -69,7 +69,8 @@ export function roughCircles(points: RegionFile, radii: string[], plane: Plane) 
     const [lon, lat] = own.inverse(centre);
     if (!(Math.abs(lat) <= 90)) return [];
     const local = proj4(`+proj=aeqd +lon_0=${lon} +lat_0=${lat} +datum=WGS84`);
-    return radii.map(metresOf).map((metres): Feature => {
+    return radii.map((radius): Feature => {
+      const metres = metresOf(radius);
       const ring = Array.from({ length: CORNERS + 1 }, (_, i) => {
         const angle = (2 * Math.PI * (i % CORNERS)) / CORNERS;
         const [x, y] = own.forward(
@@ -78,7 +79,8 @@ export function roughCircles(points: RegionFile, radii: string[], plane: Plane) 
         // In degrees, a circle must not jump by 360 at the antimeridian.
         return [inDegrees ? x + 360 * Math.round((centre[0] - x) / 360) : x, y];
       });
-      return { ...point, geometry: { type: "Polygon", coordinates: [ring] } };
+      const properties = { name: `${point.properties!.name} ${radius}` };
+      return { ...point, properties, geometry: { type: "Polygon", coordinates: [ring] } };
     });
   });
   return layerOf("", circles, crs).file;

@@ -1,4 +1,4 @@
-import type { Job, Result } from "../api/types";
+import type { Asked, Result } from "../api/types";
 import { Section } from "../ui/controls";
 import { capital, number } from "../ui/format";
 import { Notice } from "../ui/notice";
@@ -9,8 +9,9 @@ const inWords = (name: string) => name.replaceAll("_", " ");
 const textOf = (value: unknown) =>
   typeof value === "string" ? value : number(value as number | null);
 
-function flattened({ metrics, ...rest }: Row): Row {
-  return { ...rest, ...(metrics as Row) };
+/** A row that is a whole census, as a candidate of `rank` is, shows its landscape. */
+function flattened({ metrics, landscape, classes: _, ...rest }: Row): Row {
+  return { ...rest, ...((metrics ?? (landscape as Row)?.metrics) as Row) };
 }
 
 export function Table({ rows }: { rows: Row[] }) {
@@ -55,6 +56,6 @@ export function AnalysisResult({ result }: { result: Result }) {
 }
 
 /** Such an analysis names its map after itself. */
-export function hasOwnMap({ kind, request }: Job): boolean {
+export function hasOwnMap({ kind, request }: Asked): boolean {
   return Boolean((request as Row)[kind]);
 }

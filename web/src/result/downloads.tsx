@@ -1,16 +1,17 @@
 import { jobPath, send } from "../api/client";
-import type { Census, Job, Result } from "../api/types";
+import type { Census, Result } from "../api/types";
 import { Section } from "../ui/controls";
 import { csvField } from "../ui/csv";
 import { Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
 import { hasOwnMap } from "./analysis";
+import type { Shown } from "./use_live_census";
 
 // A download that needs a token passes through the browser's memory.
 const MAX_BYTES = 500e6;
 const BYTES_PER_ROW = 40;
 
-function save(name: string, content: Blob) {
+export function save(name: string, content: Blob) {
   const link = Object.assign(document.createElement("a"), {
     href: URL.createObjectURL(content),
     download: name,
@@ -80,14 +81,15 @@ async function wholeBody(response: Response, instead: string): Promise<Blob> {
   throw new Error(`The file was cut short, so nothing was saved; try again, or ${instead}.`);
 }
 
-export function Downloads({ job, result }: { job: Job; result: Result }) {
+export function Downloads({ asked, result, text }: Shown) {
+  const { id = "" } = asked;
   const action = useAction();
-  const raster = hasOwnMap(job) ? job.kind : job.request.labels && "labels";
+  const raster = hasOwnMap(asked) ? asked.kind : asked.request.labels && "labels";
   const button = (text: string, ending: string, content: () => Promise<Blob>) => (
     <button
       disabled={action.busy}
       onClick={() =>
-        action.run(async () => save(`${job.raster}-${job.id}${ending}`, await content()))
+        action.run(async () => save(`${asked.raster}-${id || "census"}${ending}`, await content()))
       }
     >
       {text}
@@ -96,39 +98,38 @@ export function Downloads({ job, result }: { job: Job; result: Result }) {
   return (
     <Section title="Downloads">
       <p class="actions">
-        {["census", "density"].includes(job.kind) &&
+        {["census", "density"].includes(asked.kind) &&
           button("Metrics (CSV)", ".csv", async () =>
-            tidyTable(result, job.layers ? job.raster : "1"),
+            tidyTable(result, asked.layers ? asked.raster : "1"),
           )}
         {button("Everything (JSON)", ".json", async () =>
-          wholeBody(
-            await send(`${jobPath(job.id)}/result`),
-            `use \`patchcensus result ${job.id}\``,
-          ),
+          text
+            ? new Blob([text])
+            : wholeBody(await send(`${jobPath(id)}/result`), `use \`patchcensus result ${id}\``),
         )}
-        {job.request.patches &&
-          button("Every patch (CSV)", "-patches.csv", () => largeFile(job.id, "patches", "csv"))}
-        {job.request.patches &&
+        {asked.request.patches &&
+          button("Every patch (CSV)", "-patches.csv", () => largeFile(id, "patches", "csv"))}
+        {asked.request.patches &&
           button("Every patch (Parquet)", "-patches.parquet", () =>
-            largeFile(job.id, "patches", "parquet"),
+            largeFile(id, "patches", "parquet"),
           )}
-        {job.request.polygons &&
+        {asked.request.polygons &&
           button("Outlines (GeoParquet)", "-polygons.parquet", () =>
-            largeFile(job.id, "polygons", "parquet"),
+            largeFile(id, "polygons", "parquet"),
           )}
-        {job.request.links &&
-          button("Links (Parquet)", "-links.parquet", () => largeFile(job.id, "links", "parquet"))}
-        {job.request.labels &&
-          button("Labelled map (GeoTIFF)", ".tif", () => largeFile(job.id, "labels", "tif"))}
+        {asked.request.links &&
+          button("Links (Parquet)", "-links.parquet", () => largeFile(id, "links", "parquet"))}
+        {asked.request.labels &&
+          button("Labelled map (GeoTIFF)", ".tif", () => largeFile(id, "labels", "tif"))}
         {"fates" in result &&
-          button("Every patch's fate (CSV)", "-fates.csv", () => largeFile(job.id, "fates", "csv"))}
-        {hasOwnMap(job) &&
-          button("Map (GeoTIFF)", ".tif", () => largeFile(job.id, job.kind, "tif"))}
-        {raster && button("Its style for QGIS", ".qml", () => largeFile(job.id, raster, "qml"))}
+          button("Every patch's fate (CSV)", "-fates.csv", () => largeFile(id, "fates", "csv"))}
+        {hasOwnMap(asked) &&
+          button("Map (GeoTIFF)", ".tif", () => largeFile(id, asked.kind, "tif"))}
+        {raster && button("Its style for QGIS", ".qml", () => largeFile(id, raster, "qml"))}
       </p>
-      {job.kind === "census" && !job.request.patches && (
+      {asked.kind === "census" && !asked.request.patches && (
         <p class="meaning">
-          For a row for each patch, run the census with “Keep a table of every patch”.
+          For a row for each patch, keep a job with “Keep a table of every patch”.
         </p>
       )}
       <Problem error={action.error} />

@@ -1,5 +1,6 @@
 import { cancel } from "../api/client";
-import type { Job, Result } from "../api/types";
+import type { Asked, Job, Result } from "../api/types";
+import { isDrawn } from "../form/drawn_place";
 import { groupsIn, rulesIn } from "../map/rules";
 import { href } from "../route";
 import { count, duration, moment, number } from "../ui/format";
@@ -15,7 +16,7 @@ export function mapNames(job: Job): string {
 }
 
 /** What was asked, in a few words each. */
-export function requestWords({ kind, request, request_omits = [] }: Job): string[] {
+export function requestWords({ kind, request, request_omits = [] }: Asked): string[] {
   if (kind === "import") return ["import"];
   const targets = rulesIn({ reclass: request.reclass }).map(([, to]) => to);
   const leftOut = targets.filter((target) => target === null).length;
@@ -25,9 +26,14 @@ export function requestWords({ kind, request, request_omits = [] }: Job): string
       ? `window of ${number(window[2])} × ${number(window[3])}`
       : request.bbox
         ? "window"
-        : "whole map",
+        : isDrawn(request)
+          ? "a drawn place"
+          : "whole map",
     request.grid && `grid of ${request.grid}${typeof request.grid === "number" ? " cells" : ""}`,
-    request.region_field && `regions by ${request.region_field}`,
+    request.region_field && !isDrawn(request) && `regions by ${request.region_field}`,
+    request.edits && "edited",
+    request.barriers && "with barriers",
+    request.mask && `masked by ${request.mask}`,
     kind === "census" ? `${request.connectivity ?? 8}-way` : kind,
     "metric" in request && request.metric,
     "side" in request && `side of ${request.side}`,
@@ -51,7 +57,7 @@ export function requestWords({ kind, request, request_omits = [] }: Job): string
   ].filter((words) => typeof words === "string");
 }
 
-export function RequestChips({ job }: { job: Job }) {
+export function RequestChips({ job }: { job: Asked }) {
   return (
     <span class="chips">
       {requestWords(job).map((words) => (
@@ -70,16 +76,23 @@ export function StateBadge({ job }: { job: Job }) {
   return <span class={`badge ${job.state}`}>{text}</span>;
 }
 
-export function JobSummary({ job, result }: { job: Job; result?: Result }) {
+export function JobSummary({ job, result }: { job?: Job; result?: Result }) {
+  const took = result && `computed in ${duration(result.run.seconds)}`;
   return (
     <p class="muted">
-      <a href={href("jobs", job.id)} title="This job's own address">
-        {job.user}, {moment(job.submitted)}
-      </a>
-      {" · "}
-      <a href={href("cluster", job.id)} title="See its timeline">
-        {result ? `computed in ${duration(result.run.seconds)}` : "timeline"}
-      </a>
+      {job ? (
+        <>
+          <a href={href("jobs", job.id)} title="This job's own address">
+            {job.user}, {moment(job.submitted)}
+          </a>
+          {" · "}
+          <a href={href("cluster", job.id)} title="See its timeline">
+            {took ?? "timeline"}
+          </a>
+        </>
+      ) : (
+        took
+      )}
       {result?.digest && (
         <>
           {" · digest "}

@@ -20,8 +20,10 @@ function change(a?: number | null, b?: number | null): string {
 export function PairTable({
   title,
   rows,
+  heads = [...LETTERS, "From A to B"],
 }: {
   title: string;
+  heads?: string[];
   rows: { label: ComponentChildren; values: (number | null | undefined)[] }[];
 }) {
   return (
@@ -30,7 +32,7 @@ export function PairTable({
         <thead>
           <tr>
             <th>{title}</th>
-            {[...LETTERS, "From A to B"].map((text) => (
+            {heads.map((text) => (
               <th class="number">{text}</th>
             ))}
           </tr>

@@ -1,9 +1,11 @@
 // A result as the reader explores it. What is picked shows in the report and on the map alike, and
 // is part of the page's address.
+import type Feature from "ol/Feature";
 import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
 import { inConventionOf, type Catalogue } from "../api/client";
-import type { CensusRequest, Job, Result } from "../api/types";
+import type { Asked, CensusRequest, Result } from "../api/types";
+import { isDrawn } from "../form/drawn_place";
 import { Groups } from "../map/classes";
 import type { Plane } from "../map/plane";
 import { Choropleth, InSight, RegionOutlines } from "../map/region_layers";
@@ -19,19 +21,26 @@ function pickInLink(): Pick | undefined {
   return cell && { cell: cell.map(Math.floor) as Cell };
 }
 
-export function useReading(metrics: Catalogue, plane?: Plane, job?: Job, result?: Result) {
+export function useReading(
+  metrics: Catalogue,
+  plane?: Plane,
+  job?: Asked,
+  result?: Result,
+  ownShapes?: Feature[],
+) {
   const catalogue = inConventionOf(job?.request, metrics);
   const groups = new Groups(plane, job?.request);
-  const shapes = useRegionShapes(job, result, plane);
-  const measure = useRegionMeasure(result?.regions, catalogue);
+  const shapes = useRegionShapes(job, result, plane, ownShapes);
+  const measure = useRegionMeasure(result?.regions, catalogue, groups);
   const [code, setCode] = useState(numbersParam("class", 1)?.[0]);
   const [pick, setPick] = useState(pickInLink);
   const [name, setRegion] = useState(param("region"));
   useParams({ class: code?.toString(), patch: pick?.cell.join(), region: name });
-  const region = result?.regions?.find((each) => each.region === name);
+  const isOnePlace = !!job && isDrawn(job.request) && result?.regions?.length === 1;
+  const region = result?.regions?.find((each) => isOnePlace || each.region === name);
   return {
     ...{ catalogue, plane, job, result, groups, shapes, measure },
-    ...{ code, setCode, pick, setPick, region },
+    ...{ code, setCode, pick, setPick, region, isOnePlace },
     pickRegion(next?: string) {
       setRegion(next);
       setPick(undefined);
@@ -41,9 +50,23 @@ export function useReading(metrics: Catalogue, plane?: Plane, job?: Job, result?
 
 export type Reading = ReturnType<typeof useReading>;
 
-export function Findings({ reading }: { reading: Reading }) {
+/** The children come before the report. */
+export function Findings({
+  reading,
+  children,
+}: {
+  reading: Reading;
+  children?: ComponentChildren;
+}) {
   const { result, groups, region, pickRegion } = reading;
   if (!result) return null;
+  if (!result.regions && !result.digest) {
+    return (
+      <Notice kind="empty">
+        Its numbers are in a table of regions, which <code>patchcensus download</code> fetches.
+      </Notice>
+    );
+  }
   const census = result.regions ? region : result;
   return (
     <>
@@ -51,13 +74,17 @@ export function Findings({ reading }: { reading: Reading }) {
         <Notice kind="warning">{warning}</Notice>
       ))}
       <Problem error={reading.shapes.error} />
+      {!census && !reading.job?.id && !reading.shapes.value && (
+        <p class="meaning">Keep this as a job to see its regions on the map.</p>
+      )}
       {!census && <RegionTable measure={reading.measure} groups={groups} onPick={pickRegion} />}
-      {region && (
+      {region && !reading.isOnePlace && (
         <div class="heading region-title">
           <h2>Region {region.region}</h2>
           <button onClick={() => pickRegion(undefined)}>Back to all regions</button>
         </div>
       )}
+      {children}
       {census && (
         <Report
           census={census}
@@ -101,7 +128,7 @@ export function ReadingLayers({ reading, request, groups, children }: ReadingLay
   return (
     <>
       {outlines && <RegionOutlines shapes={outlines} />}
-      {outlines && <InSight key={name} shapes={outlines} />}
+      {outlines && !reading.isOnePlace && <InSight key={name} shapes={outlines} />}
       {children}
       <PatchPicker onPick={setPick} />
       {pick && (

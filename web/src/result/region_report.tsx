@@ -2,7 +2,7 @@
 import type Feature from "ol/Feature";
 import { useMemo, useState } from "preact/hooks";
 import { get, jobPath, type Catalogue } from "../api/client";
-import type { Job, RegionFile, RegionResult, Result } from "../api/types";
+import type { Asked, RegionFile, RegionResult, Result } from "../api/types";
 import type { Groups } from "../map/classes";
 import { shapesOf, squaresOf } from "../map/regions";
 import type { Plane } from "../map/plane";
@@ -12,17 +12,23 @@ import { useLoad } from "../ui/use_load";
 import { axisLabel } from "./charts";
 import { firstColumns, Meaning, metricOptions, metricsIn, MetricTable } from "./metric_table";
 
-export function useRegionShapes(job?: Job, result?: Result, plane?: Plane) {
-  const load = async (): Promise<Feature[] | undefined> => {
-    if (!job || !result?.regions || !plane) return undefined;
-    if (result.run.grid) return squaresOf(result.run.grid, plane);
-    return shapesOf(await get<RegionFile>(`${jobPath(job.id)}/regions`), plane);
-  };
-  return useLoad(`${job?.id} ${!!result} ${!!plane}`, load);
+/** A job keeps its polygons. For a query, `own` are those that the page could place by itself. */
+export function useRegionShapes(job?: Asked, result?: Result, plane?: Plane, own?: Feature[]) {
+  const grid = result?.regions && result.run.grid;
+  const squares = useMemo(() => grid && plane && squaresOf(grid, plane), [grid, plane]);
+  const id = (result?.regions && !grid && plane && job?.id) || "";
+  const kept = useLoad(id, async () =>
+    id ? shapesOf(await get<RegionFile>(`${jobPath(id)}/regions`), plane!) : undefined,
+  );
+  return { ...kept, value: squares ?? kept.value ?? own };
 }
 
 /** Which number stands for each region: a metric, of one class or of all together. */
-export function useRegionMeasure(regions: RegionResult[] | undefined, catalogue: Catalogue) {
+export function useRegionMeasure(
+  regions: RegionResult[] | undefined,
+  catalogue: Catalogue,
+  groups: Groups,
+) {
   const [chosen, setCode] = useState(numbersParam("of", 1)?.[0]);
   // A class that no region has would leave the table blank.
   const isThere = useMemo(
@@ -47,9 +53,11 @@ export function useRegionMeasure(regions: RegionResult[] | undefined, catalogue:
       values: subjects[i]?.metrics ?? {},
     }));
     const values = new Map(rows.map((row) => [row.key, metric && row.values[metric.name]]));
-    return { metrics, metric, rows, values, title: metric ? axisLabel(metric) : "" };
+    return { metrics, metric, rows, values };
   }, [regions, code, wanted]);
-  return { ...measure, code, setCode, setMetric };
+  const ofClass = code === undefined ? "" : `${groups.of(code).name}: `;
+  const title = measure.metric ? ofClass + axisLabel(measure.metric) : "";
+  return { ...measure, title, code, setCode, setMetric };
 }
 
 interface RegionTableProps {

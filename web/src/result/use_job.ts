@@ -40,7 +40,7 @@ function asItRan(job: Job, whole?: CensusRequest, asRun?: CensusRequest): Job {
 }
 
 /** What one of a job's maps would have given alone. */
-function layerOf(whole: Result | Layers, layer: number): Result {
+export function layerOf(whole: Result | Layers, layer: number): Result {
   if (!("layers" in whole)) return withAbsentClasses(whole);
   const { layer: _, ...own } = whole.layers[layer];
   return withAbsentClasses({ ...own, run: { ...whole.run, ...whole.run.maps[layer] } });

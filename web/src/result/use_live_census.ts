@@ -1,21 +1,26 @@
-// Runs the census that the form describes: by itself while that is quick, and else on request.
-import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import { cancel, newKey, pause, submit } from "../api/client";
-import type { CensusRequest, Job, Result } from "../api/types";
+// The census that the form describes. A query follows each change, and a job is made on request.
+import { useMemo, useState } from "preact/hooks";
+import { newKey, submit } from "../api/client";
+import { query, withoutFiles } from "../api/query";
+import type { Asked, CensusRequest, Job, Result } from "../api/types";
 import type { Plane } from "../map/plane";
+import { useFollowing } from "../ui/use_following";
 import { useLoad } from "../ui/use_load";
-import { useJob } from "./use_job";
+import { layerOf, useJob } from "./use_job";
 
-const PAUSE_BEFORE_RUNNING_MS = 200;
-const QUICK_SECONDS = 3;
-// A laptop counts this many in that time. Each finished job corrects the guess.
-const QUICK_CELLS = 4e9;
+export interface Shown {
+  asked: Asked;
+  result: Result;
+  /** One of these two: the job that keeps it, or the answer to a query. */
+  job?: Job;
+  text?: string;
+}
 
 const serials = new WeakMap<object, number>();
 let nextSerial = 0;
 
 /** Polygons are too large to compare, so each file stands for itself by a number. */
-function keyOf({ regions, ...rest }: CensusRequest): string {
+export function keyOf({ regions, ...rest }: CensusRequest): string {
   if (typeof regions === "object" && !serials.has(regions)) serials.set(regions, nextSerial++);
   const options = Object.entries(rest).filter(([, value]) => value !== undefined);
   return JSON.stringify([
@@ -24,64 +29,47 @@ function keyOf({ regions, ...rest }: CensusRequest): string {
   ]);
 }
 
-/** Files take room in the store, and a link may ask for any. So such a job waits for the button. */
-function keepsFiles({ kind = "census", patches, polygons, links, labels }: CensusRequest): boolean {
-  return kind !== "census" || !!(patches || polygons || links || labels);
+/** Nothing is asked while `request` is undefined. */
+export function useQuery({ map }: Plane, request?: CensusRequest) {
+  const sent = request && withoutFiles(request);
+  return useFollowing<Shown>(sent ? map.version + keyOf(sent) : "", async (signal) => {
+    if (!sent) return undefined;
+    const { text, answer } = await query(map, sent, signal);
+    const asRun = { ...sent, window: answer.run.job?.window, bbox: undefined };
+    const asked = { kind: "census", raster: map.name, request: asRun };
+    return { asked, result: layerOf(answer, 0), text };
+  });
+}
+
+function useKeptJob(plane: Plane, request?: CensusRequest) {
+  const key = request ? plane.map.version + keyOf(request) : "";
+  // A saved set may be replaced, so a job holds only until the form changes.
+  const form = useMemo(() => ({}), [key]);
+  const [pressed, setPressed] = useState<{ form: object; once: ReturnType<typeof newKey> }>();
+  const once = pressed?.form === form ? pressed.once : undefined;
+  // While the cluster is out of reach, useLoad tries again, which must not make a second job.
+  const started = useLoad(JSON.stringify([once]), async () => {
+    if (!once) return undefined;
+    const job = await submit(plane.map.name, request!, once);
+    plane.checkVersionOf(job);
+    return job.id;
+  });
+  const { job, result, error } = useJob(started.value);
+  const problem = started.error ?? error ?? (job?.reason ? new Error(job.reason) : undefined);
+  return {
+    ...{ job, problem },
+    shown: job && result && { asked: job, job, result },
+    keeping: !!once && !result && !problem,
+    keep: () => setPressed({ form, once: newKey() }),
+  };
 }
 
 /** `request` is undefined while the form is incomplete. */
 export function useLiveCensus(plane: Plane, request?: CensusRequest) {
-  const key = request ? keyOf(request) : "";
-  const [, , cols, rows] = request?.window ?? plane.whole;
-  const presentKey = useRef(key);
-  presentKey.current = key;
-  const quickCells = useRef(QUICK_CELLS);
-  const doneJobs = useRef(new Map<string, string>());
-  // A saved set may be replaced, so its job holds only until the form changes.
-  const namesASet = typeof request?.regions === "string";
-  useEffect(() => () => void (namesASet && doneJobs.current.delete(key)), [key]);
-  const latest = useRef<{ job: Job; result: Result }>();
-  const [asked, setAsked] = useState({ key: "", times: 0 });
-
-  const quick = cols * rows <= quickCells.current && !!request && !keepsFiles(request);
-  const automatic = asked.key !== key;
-  const wanted = !!request && (quick || !automatic || doneJobs.current.has(key));
-  // While the cluster is out of reach, useLoad tries again, which must not make a second job.
-  const once = useMemo(newKey, [key, asked.times]);
-  const started = useLoad(`${key} ${asked.times}`, async (signal) => {
-    if (!wanted || doneJobs.current.has(key)) return doneJobs.current.get(key);
-    if (automatic) await pause(PAUSE_BEFORE_RUNNING_MS);
-    signal.throwIfAborted();
-    const job = await submit(plane.map.name, request, once);
-    plane.checkVersionOf(job);
-    const { id } = job;
-    // Nobody will read a job that started by itself, once the form has changed again.
-    const drop = () => {
-      if (automatic && presentKey.current !== key && !doneJobs.current.has(key)) {
-        cancel(id).catch(() => {});
-      }
-    };
-    signal.aborted ? drop() : signal.addEventListener("abort", drop);
-    return id;
-  });
-  const { job, result, error } = useJob(started.value);
-
-  if (job && result && latest.current?.result !== result) {
-    latest.current = { job, result };
-    doneJobs.current.set(key, job.id);
-    quickCells.current =
-      result.run.seconds <= QUICK_SECONDS
-        ? Math.max(quickCells.current, cols * rows)
-        : Math.min(quickCells.current, (cols * rows * QUICK_SECONDS) / result.run.seconds);
-  }
-  const problem = started.error ?? error ?? (job?.reason ? new Error(job.reason) : undefined);
-  return {
-    /** The last job that gave a result. It may be for an earlier state of the form. */
-    shown: latest.current,
-    job,
-    current: !!result,
-    running: wanted && !result && !problem,
-    problem,
-    run: () => setAsked(({ times }) => ({ key, times: times + 1 })),
-  };
+  const answered = useQuery(plane, (request?.kind ?? "census") === "census" ? request : undefined);
+  const kept = useKeptJob(plane, request);
+  const shown: Shown | undefined = kept.shown ?? answered.value ?? answered.last;
+  const current = !!(kept.shown ?? answered.value);
+  const problem = kept.problem ?? (kept.shown || kept.keeping ? undefined : answered.error);
+  return { ...kept, shown, current, problem, running: !!request && !current && !problem };
 }

@@ -1,3 +1,4 @@
+import { useMemo, useRef } from "preact/hooks";
 import { get } from "../api/client";
 import type { Cluster, Job } from "../api/types";
 import { RequestChips, StateBadge } from "../result/job_text";
@@ -10,6 +11,59 @@ import { Awaiting, Notice, Problem } from "../ui/notice";
 import { useLoad } from "../ui/use_load";
 
 const byNumber = new Intl.Collator("en", { numeric: true }).compare;
+
+function ControlNodes({ nodes }: { nodes: Cluster["control_nodes"] }) {
+  return (
+    <Section title="Control nodes">
+      {nodes.map(({ name, reachable }) => (
+        <p class="heading">
+          {name}{" "}
+          <span class={reachable ? "badge" : "badge failed"}>
+            {reachable ? "up" : "out of reach"}
+          </span>
+        </p>
+      ))}
+    </Section>
+  );
+}
+
+function Queries({ now }: { now: Cluster["queries"] }) {
+  const seen = useRef<{ at: number; counts: typeof now }[]>([]);
+  useMemo(() => {
+    const at = performance.now() / 1000;
+    // A node that has restarted counts from zero again.
+    const still = seen.current.filter(
+      (each) =>
+        at - each.at < 60 &&
+        each.counts.answered <= now.answered &&
+        each.counts.refused + each.counts.failed <= now.refused + now.failed,
+    );
+    seen.current = [...still, { at, counts: now }];
+  }, [now]);
+  const [{ at: since, counts: then }] = seen.current;
+  const answered = now.answered - then.answered;
+  const wait = (share: number) => {
+    const bound = now.wait_seconds.find(
+      (_, i) => now.answered_within[i] - then.answered_within[i] >= share * answered,
+    );
+    return answered > 0 && bound ? `≤ ${duration(bound)}` : "–";
+  };
+  return (
+    <Section
+      title="Queries"
+      tools={<span class="muted">On this node, for up to a minute back</span>}
+    >
+      <Figures
+        items={[
+          ["Answered a second", number(answered && answered / (seen.current.at(-1)!.at - since))],
+          ["Median wait", wait(0.5)],
+          ["Wait of 99%", wait(0.99)],
+          ["Refused or failed", number(now.refused + now.failed - then.refused - then.failed)],
+        ]}
+      />
+    </Section>
+  );
+}
 
 function Workers({ names }: { names: string[] }) {
   return (
@@ -37,9 +91,7 @@ function Queue({ queue }: { queue: Cluster["queue"] }) {
       title="Queue"
       tools={<span class="muted">Room for {count(queue.max_pending - queue.pending, "job")}</span>}
     >
-      {users.length === 0 && (
-        <p class="meaning">Nothing is pending, so a new job starts at once.</p>
-      )}
+      {users.length === 0 && <p class="meaning">Nothing is pending.</p>}
       {users.map(([user, jobs]) => (
         <div class="share">
           <span>{user}</span>
@@ -110,7 +162,7 @@ export function ClusterView({ jobId }: { jobId?: string }) {
     Promise.all([get<Cluster>("/v1/cluster"), get<{ jobs: Job[] }>("/v1/jobs?limit=8")]);
   const { value, error } = useLoad("", load, () => 1000);
   if (!value) return <Awaiting error={error} />;
-  const [{ node, workers, queue }, { jobs }] = value;
+  const [{ node, workers, queue, control_nodes, queries }, { jobs }] = value;
   const shown = jobId || jobs[0]?.id;
   return (
     <div class="page wide">
@@ -128,7 +180,9 @@ export function ClusterView({ jobId }: { jobId?: string }) {
               ["Waiting jobs", number(queue.pending - queue.running)],
             ]}
           />
+          <ControlNodes nodes={control_nodes} />
           <Workers names={workers} />
+          <Queries now={queries} />
           <Queue queue={queue} />
           <RecentJobs jobs={jobs} shown={shown} />
         </div>

@@ -2,7 +2,7 @@ import type View from "ol/View";
 import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
 import { inConventionOf, type Catalogue } from "../api/client";
-import type { Job, Result } from "../api/types";
+import type { Census, Job, Result } from "../api/types";
 import type { Groups } from "../map/classes";
 import { MapView, viewOf } from "../map/map_view";
 import { WindowFrame } from "../map/overlays";
@@ -13,8 +13,8 @@ import { pairsOf } from "../result/class_pairs";
 import { LETTERS, PairBars, PairTable } from "../result/pairs";
 import { ClassLabel } from "../result/report";
 import { useJob, usePlaneOf } from "../result/use_job";
-import { href } from "../route";
-import { Menu, Section } from "../ui/controls";
+import { href, param, useParams } from "../route";
+import { CopyLink, Menu, Section } from "../ui/controls";
 import { capital } from "../ui/format";
 import { Awaiting, Notice } from "../ui/notice";
 
@@ -60,17 +60,13 @@ function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
   const catalogue = new Map(
     [...ours].filter(([name, { unit }]) => unit === theirs.get(name)!.unit),
   );
-  const [regions, setRegions] = useState(sides.map((side) => side.result.regions?.[0].region));
-  const censuses = sides.map(({ result }, i) =>
-    result.regions ? result.regions.find((each) => each.region === regions[i])! : result,
-  );
-  // The other side follows, if it has a region of that name.
-  const pickRegion = (name: string) =>
-    setRegions(
-      sides.map((side, i) =>
-        side.result.regions?.some((each) => each.region === name) ? name : regions[i],
-      ),
-    );
+  const [picked, setPicked] = useState([param("a"), param("b")]);
+  // A side follows the other, until it is given a region of its own.
+  const regions = sides.map(({ result }, i) => {
+    const name = picked[i] ?? picked[1 - i];
+    return result.regions?.find(({ region }) => region === name) ?? result.regions?.[0];
+  });
+  const censuses = sides.map(({ result }, i) => regions[i] ?? (result as Census));
   const shared = useMemo(
     () => (a.plane && a.job.version === b.job.version ? viewOf(a.plane) : undefined),
     [],
@@ -79,8 +75,9 @@ function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
     censuses.flatMap((census) => census.classes),
     catalogue,
   );
-  const [wanted, setName] = useState("np");
-  const name = metrics.has(wanted) ? wanted : [...metrics.keys()][0];
+  const [wanted, setName] = useState(param("metric"));
+  useParams({ a: picked[0], b: picked[1], metric: wanted });
+  const name = metrics.get(wanted ?? "np")?.name ?? [...metrics.keys()][0];
   const pairs = pairsOf(sides.map((side, i) => ({ ...side, census: censuses[i] })));
   const landscapes = censuses.map((census) => census.landscape);
   return (
@@ -90,6 +87,7 @@ function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
         {censuses[0].digest === censuses[1].digest && (
           <span class="muted">Their digests agree: they found the same patches.</span>
         )}
+        <CopyLink />
       </div>
       {catalogue.size < all.size && (
         <Notice kind="warning">
@@ -102,11 +100,11 @@ function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
             {side.result.regions && (
               <Menu
                 label={`Region of ${LETTERS[i]}`}
-                value={regions[i]!}
+                value={regions[i]!.region}
                 options={side.result.regions
                   .slice(0, MAX_REGIONS_IN_MENU)
                   .map(({ region }) => [region, region])}
-                onChange={pickRegion}
+                onChange={(next) => setPicked(picked.map((old, j) => (j === i ? next : old)))}
               />
             )}
           </SideMap>

@@ -32,6 +32,11 @@ function Title({ job, result }: { job: Job; result?: Result }) {
               Change and run again
             </a>
           )}
+          {job.kind === "census" && !job.layers && result?.regions && (
+            <a class="button" href={href("jobs", job.id, job.id)}>
+              Compare two regions
+            </a>
+          )}
           {job.kind === "import" && job.state === "done" && (
             <a class="button primary" href={href("maps", job.raster)}>
               Take a census
@@ -125,7 +130,7 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
             ) : (
               <AnalysisResult result={result} />
             )}
-            <Downloads job={{ ...job, ...map }} result={result} />
+            <Downloads asked={{ ...job, ...map }} result={result} />
           </>
         )}
       </div>

@@ -1,12 +1,16 @@
-import { get } from "../api/client";
+import { useState } from "preact/hooks";
+import { get, newKey, send } from "../api/client";
 import type { MapEntry } from "../api/types";
 import { MapAdder } from "../form/map_adder";
 import { Groups } from "../map/classes";
 import { fetchPicture, paint, paletteOf } from "../map/pictures";
 import { Plane } from "../map/plane";
 import { href } from "../route";
+import { seriesIn } from "../series";
+import { Menu } from "../ui/controls";
 import { brief, count, moment, number } from "../ui/format";
 import { Awaiting, Notice, Problem } from "../ui/notice";
+import { useAction } from "../ui/use_action";
 import { useLoad } from "../ui/use_load";
 
 async function portraitOf(map: MapEntry) {
@@ -15,7 +19,31 @@ async function portraitOf(map: MapEntry) {
   return { plane, image: paint(picture, paletteOf(new Groups(plane))) };
 }
 
-function MapCard({ map }: { map: MapEntry }) {
+function Remover({ maps, onRemoved }: { maps: MapEntry[]; onRemoved: () => void }) {
+  const action = useAction();
+  const remove = async ({ name, revision }: MapEntry) => {
+    if (!confirm(`Move the map ${name} to the trash?`)) return;
+    await send(`/v1/maps/${name}?if_revision=${revision}`, { method: "DELETE", headers: newKey() });
+    onRemoved();
+  };
+  return (
+    <div>
+      <Menu
+        label="Delete a map"
+        value={undefined}
+        options={[
+          [undefined, "Delete a map…"],
+          ...maps.map((map): [MapEntry, string] => [map, map.name]),
+        ]}
+        onChange={(map) => map && action.run(() => remove(map))}
+      />
+      <Problem error={action.error} />
+    </div>
+  );
+}
+
+/** A series is shown by its last year. */
+function MapCard({ map, title }: { map: MapEntry; title: string }) {
   const { value } = useLoad(map.version, () => portraitOf(map));
   const [width, height] = map.size.map((side) =>
     Math.ceil(side / 2 ** (value?.plane.layout.top_level ?? 0)),
@@ -25,7 +53,7 @@ function MapCard({ map }: { map: MapEntry }) {
   return (
     <a class="map-card" href={href("maps", map.name)}>
       <div class="portrait">{value && <canvas width={width} height={height} ref={draw} />}</div>
-      <h2>{map.name}</h2>
+      <h2>{title}</h2>
       <p>
         {number(map.size[0])} × {number(map.size[1])} cells
         {map.cell_size_m ? ` of ${brief(map.cell_size_m[0])} m` : ""}
@@ -41,16 +69,32 @@ function MapCard({ map }: { map: MapEntry }) {
   );
 }
 
+function cardsOf(maps: MapEntry[]): [MapEntry, string][] {
+  const titles = new Map(maps.map((map) => [map, map.name]));
+  for (const [name, years] of seriesIn(maps)) {
+    const last = years.pop()!;
+    titles.set(last.map, name.replace("*", `${years[0].year}–${last.year}`));
+    for (const { map } of years) titles.delete(map);
+  }
+  return [...titles];
+}
+
 export function MapsView() {
+  const [removals, setRemovals] = useState(0);
   const { value, error } = useLoad(
-    "",
+    String(removals),
     () => get<{ maps: MapEntry[] }>("/v1/maps"),
     () => 3000,
   );
   if (!value) return <Awaiting error={error} />;
   return (
     <div class="page">
-      <h1>Maps</h1>
+      <div class="heading">
+        <h1>Maps</h1>
+        {value.maps.length > 0 && (
+          <Remover maps={value.maps} onRemoved={() => setRemovals(removals + 1)} />
+        )}
+      </div>
       <Problem error={error} />
       <MapAdder taken={value.maps.map(({ name }) => name)} />
       {value.maps.length === 0 && (
@@ -59,8 +103,8 @@ export function MapsView() {
         </Notice>
       )}
       <div class="map-cards">
-        {value.maps.map((map) => (
-          <MapCard key={map.name} map={map} />
+        {cardsOf(value.maps).map(([map, title]) => (
+          <MapCard key={map.name} {...{ map, title }} />
         ))}
       </div>
     </div>

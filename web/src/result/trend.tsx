@@ -1,0 +1,191 @@
+// A metric of the place in sight, over all the years of a series.
+import * as Plot from "@observablehq/plot";
+import { useState } from "preact/hooks";
+import { queryEach, withoutFiles } from "../api/query";
+import type { Census, CensusRequest, Layers, Metric, Subject } from "../api/types";
+import { param, useParams } from "../route";
+import type { Year } from "../series";
+import { Chart } from "../ui/chart";
+import { Menu, Section, Segments } from "../ui/controls";
+import { csvField } from "../ui/csv";
+import { capital, number } from "../ui/format";
+import { Notice, Problem } from "../ui/notice";
+import { useFollowing } from "../ui/use_following";
+import { metricAxis } from "./charts";
+import { save } from "./downloads";
+import { metricOptions, metricsIn } from "./metric_table";
+import type { Reading } from "./reading";
+import { keyOf } from "./use_live_census";
+
+/** A class in one year. Without a code, it is the whole landscape. */
+interface Point extends Year {
+  code?: number;
+  name?: string;
+  subject?: Subject;
+}
+
+/** For the picked region alone. */
+function requestFor(
+  request: CensusRequest,
+  { region, shapes }: Reading,
+): CensusRequest | undefined {
+  if (!request.regions && !request.grid) return request;
+  if (!region) return undefined;
+  if (request.regions) {
+    // A buffer is named by its point and its radius.
+    return {
+      ...request,
+      region: request.radii ? region.region.replace(/ \S+$/, "") : region.region,
+    };
+  }
+  const square = shapes.value?.find((shape) => shape.get("name") === region.region);
+  return square && { ...request, ...WITHOUT_A_GRID, window: square.get("rect") };
+}
+
+const WITHOUT_A_GRID = { grid: undefined, grid_origin: undefined, bbox: undefined };
+
+/** Each class has a point in each year, so that no line passes over a year without it. */
+function pointsOf({ layers, run }: Layers, years: Year[], region?: string): Point[] {
+  const censuses = layers.map((layer): Census => {
+    if (!layer.regions) return layer;
+    return layer.regions.find((each) => each.region === region) ?? layer.regions[0];
+  });
+  const classes = censuses.flatMap((census) => census.classes);
+  const names = new Map(classes.map((each) => [each.class, each.name]));
+  return censuses.flatMap((census, i) => [
+    { ...years[i], subject: census.landscape },
+    ...[...names].map(([code, name]) => {
+      const absent = census.classes.length > 0 ? run.absent_class : undefined;
+      const subject = census.classes.find((each) => each.class === code) ?? absent;
+      return { ...years[i], code, name, subject };
+    }),
+  ]);
+}
+
+function tidyTable(points: Point[]): Blob {
+  const rows = points.flatMap(({ map, year, code, name = "", subject }) => {
+    const which = code === undefined ? "landscape,NA,NA" : `class,${code},${csvField(name)}`;
+    return Object.entries(subject?.metrics ?? {}).map(
+      ([metric, value]) => `${map.name},${year},${which},${metric},${value ?? "NA"}\n`,
+    );
+  });
+  return new Blob(["layer,year,level,class,name,metric,value\n", ...rows]);
+}
+
+function TrendChart({
+  points,
+  metric,
+  reading,
+}: {
+  points: Point[];
+  metric: Metric;
+  reading: Reading;
+}) {
+  const value = (point: Point) => point.subject?.metrics[metric.name] ?? NaN;
+  const colour = ({ code }: Point) =>
+    code === undefined ? "currentColor" : reading.groups.of(code).colour;
+  const title = (point: Point) =>
+    `${point.name ?? "Whole landscape"}, ${point.year}: ${number(value(point))}`;
+  const years = [...new Set(points.map(({ year }) => year))];
+  const shown = points.filter(({ map }) => map.name === reading.plane?.map.name).slice(0, 1);
+  const options: Plot.PlotOptions = {
+    height: 230,
+    marginLeft: 80,
+    x: { label: null, tickFormat: "d", ticks: years.length <= 8 ? years : 8 },
+    y: { ...metricAxis(metric), nice: true, tickFormat: undefined },
+    color: { type: "identity" },
+    marks: [
+      Plot.ruleX(shown, { x: "year", strokeOpacity: 0.3 }),
+      Plot.line(points, { x: "year", y: value, z: "code", stroke: colour, strokeWidth: 2 }),
+      Plot.dot(points, { x: "year", y: value, fill: colour, r: 2.5, title }),
+    ],
+  };
+  return <Chart label={`${capital(metric.title)} over the years`} options={options} />;
+}
+
+function Lines({ points, reading }: { points: Point[]; reading: Reading }) {
+  const [wanted, setMetric] = useState(param("trend"));
+  const [level, setLevel] = useState(param("trend_of"));
+  useParams({ trend: wanted, trend_of: level });
+  const focus = points.some(({ code }) => code === reading.code) ? reading.code : undefined;
+  const drawn = points.filter(({ code }) =>
+    level ? code === undefined : code !== undefined && (focus ?? code) === code,
+  );
+  const metrics = metricsIn(
+    drawn.flatMap(({ subject }) => subject ?? []),
+    reading.catalogue,
+  );
+  const metric = metrics.get(wanted ?? "pland") ?? metrics.get("np") ?? [...metrics.values()].at(0);
+  return (
+    <>
+      <p class="actions">
+        {metric && (
+          <Menu
+            label="Metric of the years"
+            value={metric.name}
+            options={metricOptions(metrics)}
+            onChange={setMetric}
+          />
+        )}
+        <Segments
+          label="Level of the years"
+          value={level}
+          options={[
+            [undefined, "Classes"],
+            ["landscape", "Landscape"],
+          ]}
+          onChange={setLevel}
+        />
+        <button onClick={() => save("years.csv", tidyTable(points))}>Years (CSV)</button>
+      </p>
+      {metric && <TrendChart points={drawn} {...{ metric, reading }} />}
+    </>
+  );
+}
+
+export function Trend({
+  years,
+  request,
+  reading,
+}: {
+  years: Year[];
+  request: CensusRequest;
+  reading: Reading;
+}) {
+  const sent = requestFor(withoutFiles(request), reading);
+  const region = reading.region?.region;
+  const { value, last, error } = useFollowing(sent ? keyOf(sent) + region : "", async (signal) => {
+    if (!sent) return undefined;
+    const all = await queryEach(
+      years.map(({ map }) => map),
+      sent,
+      signal,
+    );
+    const points = pointsOf(all, years, region);
+    // A square was asked for as a window, which knows nothing of what lies beyond it.
+    if (request.grid) for (const { subject } of points) delete subject?.metrics.mesh_cbc;
+    return { points, warnings: new Set(all.layers.flatMap(({ warnings }) => warnings)) };
+  });
+  const named = (point: Point) =>
+    point.code === undefined
+      ? point
+      : { ...point, name: point.name ?? reading.groups.of(point.code).name };
+  const warnings = [...(value?.warnings ?? [])].filter(
+    (each) => !reading.result?.warnings.includes(each),
+  );
+  return (
+    <Section title="Over the years">
+      <Problem error={error} />
+      {!sent && <p class="meaning">Pick a region to see its years.</p>}
+      {warnings.map((warning) => (
+        <Notice kind="warning">In some years: {warning}</Notice>
+      ))}
+      {sent && !last && !error && <p class="loading">Counting…</p>}
+      {sent && last && !error && (
+        <div class={value ? "trend" : "trend outdated"} inert={!value}>
+          <Lines points={last.points.map(named)} reading={reading} />
+        </div>
+      )}
+    </Section>
+  );
+}
