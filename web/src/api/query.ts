@@ -4,7 +4,7 @@ import type { CensusRequest, Layers, MapEntry, Result } from "./types";
 
 /** What asks for a file, or says what goes into one. */
 const ABOUT_FILES = `patches polygons links labels geoparquet patch_metrics patch_classes min_cells
-  min_area largest at`.split(/\s+/);
+  min_area largest at region_table`.split(/\s+/);
 
 export function withoutFiles(request: CensusRequest): CensusRequest {
   const options = Object.entries(request).filter(([name]) => !ABOUT_FILES.includes(name));

@@ -99,6 +99,7 @@ export function Downloads({ asked, result, text }: Shown) {
     <Section title="Downloads">
       <p class="actions">
         {["census", "density"].includes(asked.kind) &&
+          !asked.request.region_table &&
           button("Metrics (CSV)", ".csv", async () =>
             tidyTable(result, asked.layers ? asked.raster : "1"),
           )}
@@ -117,6 +118,10 @@ export function Downloads({ asked, result, text }: Shown) {
           button("Outlines (GeoParquet)", "-polygons.parquet", () =>
             largeFile(id, "polygons", "parquet"),
           )}
+        {asked.request.region_table &&
+          button("Every region (Parquet)", "-regions.parquet", () =>
+            largeFile(id, "region_table", "parquet"),
+          )}
         {asked.request.links &&
           button("Links (Parquet)", "-links.parquet", () => largeFile(id, "links", "parquet"))}
         {asked.request.labels &&
@@ -127,7 +132,7 @@ export function Downloads({ asked, result, text }: Shown) {
           button("Map (GeoTIFF)", ".tif", () => largeFile(id, asked.kind, "tif"))}
         {raster && button("Its style for QGIS", ".qml", () => largeFile(id, raster, "qml"))}
       </p>
-      {asked.kind === "census" && !asked.request.patches && (
+      {asked.kind === "census" && !asked.request.patches && !asked.request.region_table && (
         <p class="meaning">
           For a row for each patch, keep a job with “Keep a table of every patch”.
         </p>

@@ -23,7 +23,8 @@ interface LiveResultsProps {
 export function LiveResults({ live, request, reading, years, missing, isHeld }: LiveResultsProps) {
   const { shown, job, current, running } = live;
   // Files take room in the store, and a link may ask for any. So they wait for the button.
-  const keepsFiles = request.patches || request.polygons || request.links || request.labels;
+  const keepsFiles =
+    request.patches || request.polygons || request.links || request.labels || request.region_table;
   const isFresh = current || (isHeld && running);
   return (
     <div class="panel scrolling results" aria-busy={running}>

@@ -60,13 +60,6 @@ export function Findings({
 }) {
   const { result, groups, region, pickRegion } = reading;
   if (!result) return null;
-  if (!result.regions && !result.digest) {
-    return (
-      <Notice kind="empty">
-        Its numbers are in a table of regions, which <code>patchcensus download</code> fetches.
-      </Notice>
-    );
-  }
   const census = result.regions ? region : result;
   return (
     <>

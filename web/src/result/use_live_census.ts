@@ -66,10 +66,17 @@ function useKeptJob(plane: Plane, request?: CensusRequest) {
 
 /** `request` is undefined while the form is incomplete. */
 export function useLiveCensus(plane: Plane, request?: CensusRequest) {
-  const answered = useQuery(plane, (request?.kind ?? "census") === "census" ? request : undefined);
+  const isAsked = !!request && (request.kind ?? "census") === "census";
+  const answered = useQuery(plane, isAsked ? request : undefined);
   const kept = useKeptJob(plane, request);
   const shown: Shown | undefined = kept.shown ?? answered.value ?? answered.last;
   const current = !!(kept.shown ?? answered.value);
   const problem = kept.problem ?? (kept.shown || kept.keeping ? undefined : answered.error);
-  return { ...kept, shown, current, problem, running: !!request && !current && !problem };
+  return {
+    ...kept,
+    shown,
+    current,
+    problem,
+    running: (isAsked || kept.keeping) && !current && !problem,
+  };
 }
