@@ -77,3 +77,9 @@ It now demands, twice, that every stamp from before a later change is removed, a
 The suite has also shown three real bugs by chance: [W80](bug-w80-heap-in-pieces.md), [H88](bug-h88-first-round-on-a-slow-store.md) and [H89](bug-h89-port-that-browsers-refuse.md).
 
 **Second reader** of the test of stamps. An idle node never had just one in 1,000 looks, and none lasted over 5.4 s. By reading, the new test is as strict about leaks.
+
+## A job that should have failed, on the page
+
+One run of the page's tests in five failed, at a load of about 40. A test imported a map, moved its files away, and expected the next job to fail.
+But workers begin to load a new map at once, and if one had opened the file first, the job succeeded. The test now kills the workers, empties their cache,
+moves the files and starts them again. A failed `./dev test` also ends with the last lines of each failed stage, since only its end had been kept.
