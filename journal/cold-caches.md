@@ -31,7 +31,8 @@ All workers were then restarted with empty caches. Every result was compared wit
 Each ran once, and no result was wrong. The caches now warm while the load lasts, but on two crowded cores the backlog had only begun to shrink after 45 s.
 At the lower rate the old loader found enough idle time, and the share costs waiting while the indexes are built: a median of 2.1 s for 1.2 in the first 15 s.
 
-**Not measured:** caches that are too small for their maps. Misses never stop there, so the loader keeps its share, and fetches what it may soon evict.
+We ran it again with the nine workers on one core, at 4 jobs a second, once each. While tasks went through queues, the median wait from 45 to 60 s was 4.6 s, with 65 jobs unfinished.
+In a rival that sends jobs' tasks straight to their homes it was 0.74 s, with 3. That build also had a change which we kept: while jobs miss the cache, the first 100 ms of a read earn the loader no pause.
 
 **Test.** The script `WhileJobAfterJobMissesTheCache…` in `shard_loader.txt`.
 
@@ -49,6 +50,12 @@ With `bench/caches.py farms`, on a bucket of 60 ms, in seconds. The machine was 
 
 It still fetches whole packs, or their borders. A stored pack has no checksum for one block. With a table of blocks, a question would make two reads in place of one, and a megabyte takes less time than
 a round trip. The question is also at its place's home, which wants the whole pack anyway.
+
+## The first job after an import
+
+With [shards of equal area](shared-shards.md), an import writes each pack in the right pool. That alone hardly helped: the first job read 48% of the map from the store, against 58% before.
+Any member could take a leaf, and the census cuts a shard differently from the import. When both went to the keeper of the shard's first copy, it read 10% (`bench/caches.py import`, once each).
+But [that patch](rivals/import-to-first-copies.patch) applies on top of `rivals/no-queues.patch`, and jobs still use the queues. So this goal is missed.
 
 ## Building an index once
 
