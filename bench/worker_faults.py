@@ -123,7 +123,7 @@ def job_waits(client: Client, raster: str, digest: str, over: threading.Event) -
     waits = []
     while not over.wait(0.2):
         began = time.monotonic()
-        client.wait(job := client.submit(raster, {}))
+        client.wait(job := client.submit(raster, {"no_reuse": True}))
         waits.append(time.monotonic() - began)
         if client.result(job)["digest"] != digest:
             raise SystemExit(f"WRONG ANSWER for the job {job}")

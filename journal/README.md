@@ -60,6 +60,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [A query's path through a control node](query-path.md) | A probe of the ledger beside the work, one offloaded step, and text that is copied once. |
 | [Remembered answers](remembered-answers.md) | Layers keyed by their whole order, for each account, and pieces that queries share. |
 | [Admitting queries](query-admission.md) | A backlog that is bounded by its measured time, and what becomes of a query that crashes nodes. |
+| [Direct dispatch](direct-dispatch.md) | Queries go straight to workers, with credits and hedges. The race against JetStream's queues for jobs. |
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
 | [Caches](caches.md) | The first jobs on a map in release 0.1, and finding the worker that had a leaf. |
 | [Bursts](bursts.md) | A burst waited for one pool that owned a city, and not for the brokers. |

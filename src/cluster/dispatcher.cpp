@@ -31,15 +31,13 @@ Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map
   std::ranges::sort(members);
   Candidates found{.strangers =
                        strangers_to(pools, pool, rank_of("", part.shard) + turn * most_strangers)};
-  bool has_caches = false;
   for (size_t copy = 0; copy < members.size(); ++copy) {
     const LiveWorker* const member = members[copy].second;
     (copy < whole_copies_of(member->warmth, map) ? found.homes : found.partners).push_back(member);
-    has_caches |= std::ranges::count(member->warmth, map, &MapWarmth::map) > 0;
   }
   if (members.empty()) return {.homes = std::move(found.strangers)};
   if (found.homes.empty()) {
-    const auto end = needs_cache && has_caches ? found.partners.begin() + 1 : found.partners.end();
+    const auto end = needs_cache ? found.partners.begin() + 1 : found.partners.end();
     found.homes.assign(found.partners.begin(), end);
     found.partners.erase(found.partners.begin(), end);
   }
@@ -89,13 +87,7 @@ void Dispatcher::Credit::on_busy() {
 }
 
 void Dispatcher::Credit::on_answer() {
-  const Duration took = dispatcher_.loop_.now() - since_;
-  if (since_ + took >= peer_.aside_until) peer_.strikes /= 2;
-  if (!is_leaf_ && !share_.second) return;
-  Duration& usual = dispatcher_.usual_time_[share_.second];
-  usual += (std::min(took, dispatcher_.hedge_after(share_.second)) - usual) / 32;
-  Duration& budget = dispatcher_.hedge_budget_[share_.second];
-  budget = std::min(budget + took / timing::time_per_hedge_time, timing::most_hedge_budget);
+  if (dispatcher_.loop_.now() >= peer_.aside_until) peer_.strikes /= 2;
 }
 
 // All the tasks that a worker holds are let down together, which is one fault.
@@ -122,6 +114,12 @@ std::shared_ptr<Dispatcher::Credit> Dispatcher::choose(const Wish& wish) {
       return credit_for(worker, is_spare);
   }
   return has_fit_worker || wish.is_spare ? nullptr : credit_for(least_bad(wish), false);
+}
+
+void Dispatcher::on_task_done(bool urgent, Duration took) {
+  usual_time_[urgent] += (std::min(took, hedge_after(urgent)) - usual_time_[urgent]) / 32;
+  Duration& budget = hedge_budget_[urgent];
+  budget = std::min(budget + took / timing::time_per_hedge_time, timing::most_hedge_budget);
 }
 
 // A hedge pays a deposit, and at its end what it has taken. So hedges that help soon go on, while

@@ -1,10 +1,10 @@
 // Chooses the worker for each task that the leads of one process send (journal/direct-dispatch.md).
 //
-// A task goes straight to a worker, and a quick one costs two messages: itself and its answer.
+// A query's task goes straight to a worker, and a quick one costs two messages: itself and its
+// answer. A job's tasks go through queues (engine/engine.h), and only their hedges come this way.
 //
 //     Homes       A leaf goes to a member of its pool that has its shard cached. One that has
-//     waited
-//                 long enough for those *spills* to any worker with a free core.
+//                 waited long enough for those *spills* to any worker with a free core.
 //     Credits     A worker gets only a few more of a user's leaves than it has cores. The rest wait
 //                 with their leads, for whichever worker has room first. Workers say how many
 //                 leaves they hold, so those of other processes count too.
@@ -90,11 +90,12 @@ class Dispatcher {
     return timing::hedge_after(urgent, usual_time_[urgent]);
   }
   [[nodiscard]] std::shared_ptr<Credit> choose_for_hedge(Wish wish);
+  void on_task_done(bool urgent, Duration took);
 
   // Whenever a worker has room again, the leads that wait are offered it, the lowest key first.
   // Each says whether it still waits.
   using Offer = std::function<bool(const std::string& worker)>;
-  void wait(uint64_t key, Offer offer) { waiting_.try_emplace(key, std::move(offer)); }
+  void wait(uint64_t key, const Offer& offer) { waiting_.try_emplace(key, offer); }
   [[nodiscard]] bool has_credit(const std::string& worker, const Order& order);
 
  private:

@@ -197,7 +197,7 @@ void Lead::review(uint32_t part) {
   if (slot.hopeless()) return finish(fail(*slot.hopeless()));
   if (where != Slot::Publish::no)
     goes_direct(order_) ? void(candidates_.erase(part)) : publish(part, where);
-  if (goes_direct(order_)) send_if_wanted(part);
+  send_if_wanted(part);
 }
 
 bool Lead::on_heartbeat(const Heartbeat& heartbeat) {
@@ -242,6 +242,8 @@ void Lead::on_answer(PartAnswer& answer) {
       runtime_.engine.send(lane_, other, encode(Decision{runtime_.address, answer.ticket}));
   }
   run_times_.push_back(slot.fill(answer.worker, now));
+  if (order_.urgent || layout_.parts[answer.ticket.part].branch.is_leaf())
+    runtime_.dispatcher.on_task_done(order_.urgent, run_times_.back());
   PartRecord& record = records_[answer.ticket.part];
   record.worker = name_in(answer.worker);
   record.end_seconds = Seconds(now - started_).count();

@@ -33,9 +33,12 @@ void Lead::send_if_wanted(uint32_t part) {
   Slot& slot = slots_[part];
   Dispatcher& dispatcher = runtime_.dispatcher;
   const Instant now = runtime_.loop.now();
-  const bool is_hedge = !slot.is_in_queue();
+  const bool is_hedge = !goes_direct(order_) || !slot.is_in_queue();
+  const bool is_small_query = goes_direct(order_) && order_.urgent;
+  // An import's source may well be silent for seconds, and to every worker alike.
   if (is_hedge &&
-      !slot.is_worth_a_hedge(now - dispatcher.hedge_after(order_.urgent), order_.urgent))
+      (order_.map_folders.empty() ||
+       !slot.is_worth_a_hedge(now - dispatcher.hedge_after(is_small_query), is_small_query)))
     return;
   auto credit =
       is_hedge ? dispatcher.choose_for_hedge(wish_for(part)) : dispatcher.choose(wish_for(part));
@@ -151,7 +154,6 @@ void Lead::set_pools(std::shared_ptr<const LivePools> pools) {
 LivePools Lead::pools_for(uint32_t part) const {
   if (part >= slots_.size() || layout_.parts[part].branch.is_leaf()) return {};
   LivePools pools{pools_->count, pools_->empty};
-  if (!goes_direct(order_)) return pools;
   const std::vector<LiveWorker>& all = pools_->workers;
   const uint64_t map = map_of(order_);
   const uint64_t first = all.size() > most_workers_of_a_branch

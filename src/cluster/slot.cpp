@@ -77,7 +77,8 @@ bool Slot::is_spare_copy_due(const Review& at) const {
 void Slot::on_sent(std::shared_ptr<Dispatcher::Credit> credit, Instant now) {
   Holder& holder = holders_[credit->worker] = {.since = now, .heard = now};
   holder.credit = std::move(credit);
-  holders_wanted_ = std::max(holders_wanted_, holders_.size());
+  hedges_ += holders_.size() > holders_wanted_ ? 1 : 0;
+  if (is_direct_) holders_wanted_ = std::max(holders_wanted_, holders_.size());
 }
 
 std::optional<uint32_t> Slot::setbacks_of(const std::string& worker) const {
@@ -91,11 +92,17 @@ bool Slot::waits_in_a_worker() const {
                              [](const auto& entry) { return entry.second.latest.is_waiting; });
 }
 
-bool Slot::is_worth_a_hedge(Instant not_since, bool urgent) const {
-  if (holders_.empty() || holders_.size() >= timing::most_workers_per_task) return false;
-  return std::ranges::all_of(holders_, [&](const auto& entry) {
-    return urgent ? entry.second.since < not_since : is_leaf_ && entry.second.advanced < not_since;
-  });
+// A leaf that waits may do so behind one that hangs. It takes no thread, so it does not count.
+bool Slot::is_worth_a_hedge(Instant not_since, bool even_if_alive) const {
+  const auto has_begun = [](const auto& entry) { return !entry.second.latest.is_waiting; };
+  const size_t begun = std::ranges::count_if(holders_, has_begun);
+  if (holders_.empty() || begun >= timing::most_workers_per_task ||
+      holders_.size() >= 2 * timing::most_workers_per_task)
+    return false;
+  return (is_leaf_ || even_if_alive) && std::ranges::all_of(holders_, [&](const auto& entry) {
+           return (even_if_alive || !has_begun(entry) ? entry.second.since
+                                                      : entry.second.advanced) < not_since;
+         });
 }
 
 std::vector<std::string> Slot::workers() const {
@@ -249,7 +256,8 @@ bool Slot::drop_if_overtaken(const std::string& worker) {
   const auto holder = holders_.find(worker);
   if (holder == holders_.end() || !holder->second.latest.is_waiting) return false;
   const bool is_overtaken = std::ranges::any_of(holders_, [&](const auto& other) {
-    return other.second.since > holder->second.since && !other.second.latest.is_waiting;
+    return other.second.since > holder->second.since && other.second.has_spoken() &&
+           !other.second.latest.is_waiting;
   });
   if (!is_overtaken) return false;
   holders_.erase(holder);
@@ -334,7 +342,10 @@ Duration Slot::fill(const std::string& worker, Instant now) {
 }
 
 void Slot::excuse_silence(Duration pause, Instant now) {
-  for (auto& [worker, holder] : holders_) holder.heard = std::min(now, holder.heard + pause);
+  for (auto& [worker, holder] : holders_) {
+    holder.heard = std::min(now, holder.heard + pause);
+    holder.advanced = std::min(now, holder.advanced + pause);
+  }
 }
 
 }  // namespace patchcensus

@@ -37,12 +37,14 @@ class Slot {
   [[nodiscard]] Publish review(Instant now, const std::optional<SiblingTimes>& siblings,
                                Duration lag = {});
 
-  // These five are for a task that goes direct. It wants a worker while is_in_queue().
+  // These four are for a task that goes direct. It wants a worker while is_in_queue().
   void on_sent(std::shared_ptr<Dispatcher::Credit> credit, Instant now);
   [[nodiscard]] std::optional<uint32_t> setbacks_of(const std::string& worker) const;
   [[nodiscard]] bool avoids_its_pool() const { return spare_copies_ > 0; }
   [[nodiscard]] bool waits_in_a_worker() const;
-  [[nodiscard]] bool is_worth_a_hedge(Instant not_since, bool urgent) const;
+
+  // Whether none of its workers has shown life since then, or with the flag, got it since then.
+  [[nodiscard]] bool is_worth_a_hedge(Instant not_since, bool even_if_alive) const;
 
   [[nodiscard]] std::vector<std::string> workers() const;
 
@@ -80,7 +82,7 @@ class Slot {
   [[nodiscard]] uint64_t cells_done() const { return cells_done_; }
   [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
   [[nodiscard]] Duration longest_gap() const { return longest_gap_; }
-  [[nodiscard]] uint64_t retries() const { return retries_; }
+  [[nodiscard]] uint64_t retries() const { return retries_ + times_unheard_ + hedges_; }
 
   // What is wrong with the task, if anything. A wait in a queue is not, nor is a fault that is
   // over.
@@ -144,6 +146,7 @@ class Slot {
   size_t holders_wanted_ = 1;
   std::map<std::string, uint32_t> setbacks_;  // Of the workers that we chose.
   uint32_t times_unheard_ = 0;
+  uint32_t hedges_ = 0;
 
   std::optional<Instant> publish_at_;  // When the next attempt is due.
   Instant published_;

@@ -322,8 +322,9 @@ void Worker::send_heartbeat(Held& held) {
   }
   heartbeat.lacks_store =
       settings_.store_silence() >= store_silence_limit && (!held.lead || held.lead->is_computing());
-  heartbeat.is_stalled |=
-      heartbeat.lacks_store && held.task.order.urgent;  // Those are cheap to run twice.
+  // An urgent job is cheap to run twice. Queries are so many that they get only hedges.
+  const Order& order = held.task.order;
+  heartbeat.is_stalled |= heartbeat.lacks_store && order.urgent && order.form == OrderForm::job;
   runtime_.engine.send(held.lane, held.task.reply_to, encode(heartbeat));
 }
 

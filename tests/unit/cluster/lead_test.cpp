@@ -7,6 +7,7 @@
 //     workers COUNT [cores=N] [pools=N] [warm=N]
 //                                             The job is a query, for w0, w1 and so on, who fill
 //                                             the pools in turn. The first N have the map cached.
+//                                             With "start job", it is a job after all.
 //     take PART WORKER [every=MS] [FLAG...]   The worker sends heartbeats until it is turned away.
 //     silence WORKER                          It stops sending them.
 //     die PART COUNT                          So many workers in turn take the part and vanish.
@@ -73,7 +74,7 @@ class LeadStage final : public Stage {
     if (in.has("branch")) branch = Branch{{0, 0, 2 * pack_side, 2}, 0, plan.wanted_leaves};
     Order order = order_for("job", in);
     order.max_stored_bytes = in.option("room", UINT32_MAX);
-    if (pools_) order.form = OrderForm::query_in_parts;
+    if (pools_ && !in.has("job")) order.form = OrderForm::query_in_parts;
     lead_ = leads_.start(
         0, order, plan, branch,
         [this](Result<Product> product) {
