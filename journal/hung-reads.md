@@ -44,7 +44,7 @@ the longest wait was 29 s on seed 1. On seed 2, two whole-map jobs had not ended
 
 ## What is left
 
-- A job that begins with the fault can still wait for about a minute, while its tasks meet sick workers that do not know it yet.
+- A job that begins with the fault can still wait for about a minute, while its tasks meet sick workers that do not know it yet. [Hedges](direct-dispatch.md#jobs-whose-reads-hang) came later.
 - The first hang on each worker still takes 15 s to notice, and the job says nothing meanwhile.
 - Each trial costs a thread, so a worker that stays sick starts anew every few minutes, and needs those 15 s again.
 - If a task meets four sick workers in a row, none of which knows yet, the fifth is asked only a minute later. That limit keeps one bad file from costing every worker a thread.
