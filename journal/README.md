@@ -28,9 +28,13 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | The census | |
 |---|---|
 | [Fill, and background](fill.md) | One rule for undeclared padding, tried on 277 outlines. Land that is in no patch. |
+| [Small landscapes](small-landscapes.md) | A report as text, and true sizes inside the scan. |
 | [One folded index](folds.md) | What can become of each small patch, worked out once. It replaced graphs and chips. |
 | [Cheaper folds](cheap-folds.md) | Flat lists, one heap for an import, and jobs that touch fewer pages. Legends of 26 and 44 classes. |
 | [Packs that a border cuts](cut-packs.md) | Quicker cells, small folds and chips, raced. Chips came back, for the maps that get small regions. |
+| [A pyramid of summaries](pyramid.md) | What is remembered for a reclass, when, and under which key. Chips were raced again, and stay. |
+| [Folds for parts of packs](part-folds.md) | An index for districts that keep coming, named by a hash of their cells. |
+| [Landmarks](landmarks.md) | `mesh_cbc` for a farm from a few blocks, on workers that hold only some shards. |
 | [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
 | [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |
 | [Core areas, a bit for each cell](cores-by-bits.md) | Erosion on words of bits. |
@@ -60,6 +64,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [A query's path through a control node](query-path.md) | A probe of the ledger beside the work, one offloaded step, and text that is copied once. |
 | [Remembered answers](remembered-answers.md) | Layers keyed by their whole order, for each account, and pieces that queries share. |
 | [Admitting queries](query-admission.md) | A backlog that is bounded by its measured time, and what becomes of a query that crashes nodes. |
+| [Direct dispatch](direct-dispatch.md) | Queries go straight to workers, with credits and hedges. The race against JetStream's queues for jobs. |
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
 | [Caches](caches.md) | The first jobs on a map in release 0.1, and finding the worker that had a leaf. |
 | [Bursts](bursts.md) | A burst waited for one pool that owned a city, and not for the brokers. |

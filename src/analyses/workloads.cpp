@@ -68,15 +68,22 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
   return as_pass_of_layers(order, std::move(pass));
 }
 
-// The first layer's regions serve them all.
+// The first layer's regions serve them all. The order may carry the landmarks of each.
 Result<std::shared_ptr<const Workload>> Workloads::open_whole_query(Order order,
                                                                     const TaskScope* scope) {
+  std::vector<std::string> landmarks(std::max<size_t>(order.layers.size(), 1));
+  Reader carried(order.carried);
+  for (std::string& each : landmarks) each = carried.text();
+  order.carried.clear();
   TRY_ASSIGN(Inputs first,
              order.layers.empty() ? inputs_of(order, scope) : inputs_of_layer(order, 0, scope));
   order.regions = first.regions;
-  return whole_query(
-      std::move(first), std::max<size_t>(order.layers.size(), 1),
-      [this, order](size_t layer) { return inputs_of_layer(order, layer, nullptr); });
+  first.landmarks = landmarks.front();
+  return whole_query(std::move(first), landmarks.size(), [this, order, landmarks](size_t layer) {
+    auto inputs = inputs_of_layer(order, layer, nullptr);
+    if (inputs) inputs->landmarks = landmarks[layer];
+    return inputs;
+  });
 }
 
 Result<std::shared_ptr<const Workload>> Workloads::open_region_table(const Order& order,
@@ -122,7 +129,8 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
     return load_regions(order, scope, std::move(kept), fitted, *map.imported(), *store_);
   };
   const auto changes_for = [&](const Job& fitted, const MapInfo& map) {
-    return changes_in(order, fitted, map, *store_, std::bind_front(&Workloads::open_map, this));
+    return changes_in(order, fitted, map, *store_, std::bind_front(&Workloads::open_map, this),
+                      scope == nullptr && !is_query);
   };
   TRY_ASSIGN(Inputs inputs, open_inputs(std::move(job), std::move(maps), regions_for, changes_for));
   inputs.store = is_query ? nullptr : store_;

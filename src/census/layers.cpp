@@ -23,7 +23,8 @@ void open_layer(std::string& text, std::span<const LayerName> names, size_t laye
 
 // In the layout of result_text.h.
 void append_regions(std::string& text, std::span<const std::string> entries) {
-  std::string_view before = "\"regions\":[\n";
+  const bool ranks = entries.front().starts_with(R"({"candidate":)");
+  std::string_view before = ranks ? "\"candidates\":[\n" : "\"regions\":[\n";
   for (const std::string& entry : entries) text.append(std::exchange(before, ",\n")).append(entry);
   text += "\n]";
 }

@@ -50,16 +50,20 @@ Result<> MaskedSource::blank_the_outside(Cells& cells, const Reclass& to_come) c
         to_string(mask_.rect()));
   if (coverage_of(rect) == Coverage::all) return {};
   TRY_ASSIGN(const uint8_t blank, byte_for_no_data(cells, to_come));
+  blank_all_but(spans_of(rect), blank, cells);
+  return {};
+}
+
+void blank_all_but(std::span<const RowSpan> spans, uint8_t blank, Cells& cells) {
   cells.palette[blank] = no_data;
 
   // Rows follow one another in memory, so each gap between two spans is one stretch of bytes.
   uint8_t* gap = cells.data();
-  for (const RowSpan& span : spans_of(rect)) {
+  for (const RowSpan& span : spans) {
     std::fill(gap, cells.at(span.col, span.row), blank);
     gap = cells.at(span.end_col, span.row);
   }
-  std::fill(gap, cells.data() + rect.cell_count(), blank);
-  return {};
+  std::fill(gap, cells.data() + cells.rect().cell_count(), blank);
 }
 
 }  // namespace patchcensus

@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from osgeo import gdal
-from program import Program
+from program import Program, read_csv
 from sample_maps import land, save
 from sample_shapes import box, geojson_on, line, point, random_shapes, save_shapes
 
@@ -85,6 +85,8 @@ def test_nothing_that_is_remembered_stands_in_for_other_changes(cluster, cli, fo
         save("mask.tif", np.ones((ROWS, col - 89), np.uint8))
         cluster.run("import", folder / "mask.tif", "--name", "mask", "--overwrite")
         check(["--mask", "mask"], ["--mask", "mask.tif"])
+    for sieve in ["--mmu", "1ha"], ["--mmu", "1ha", "--mmu-fill", 1, "--reclass", "3=2"]:
+        check(sieve, sieve)
     check([], [])
 
 
@@ -127,6 +129,9 @@ def test_candidates_are_ranked_as_on_one_machine(cluster, cli, folder):
     file = save_shapes(folder / "sites.geojson", "land.tif", shapes, 4326)
     job = "--kind", "rank", "--candidates", file, "--to-class", 1
     assert both_ways(cluster, "land", "coarse", *job) == cli.census("land.tif", "coarse.tif", *job)
+    request = {"kind": "rank", "candidates": json.loads(file.read_text()), "to_class": 1}
+    alone, listed = (cluster.request("POST", "/v1/query", json=request | {"raster": each}).json() for each in ("land", ["land"]))
+    assert alone["candidates"] == listed["layers"][0]["candidates"] == cli.census("land.tif", *job)["candidates"]
 
 
 def test_a_mapping_unit_sees_across_tasks(cluster, cli):
@@ -172,3 +177,22 @@ def test_a_new_map_is_an_old_one_with_corrected_tiles_and_edits(cluster, cli, fo
     assert cluster.request("PUT", "/v1/maps/old/legend", json={"legend": "corine"}).ok
     cluster.run(*corrections, "--name", "old", "--overwrite")
     assert both_ways(cluster, "old") == cli.census("corrected.tif", "--legend", "corine")
+
+
+def test_a_query_gives_the_patches_at_points(cluster, cli):
+    job = "--at", save_shapes("points.geojson", "land.tif", [point(col + 0.5, 9.5) for col in range(4090, 4100)])
+    cli("run", "land.tif", *job, "--patches", "here.csv", "--overwrite")
+    cluster.run("query", "land", *job, "--patches", "there.csv", "--overwrite")
+    assert Path("there.csv").read_text() == Path("here.csv").read_text()
+
+
+def test_a_table_of_regions_sees_the_changed_cells(cluster, cli):
+    plots = save_shapes("plots.geojson", "land.tif", [box(col, 10, 90, 90, name=str(col)) for col in (10, 4050)])
+    road = save_shapes("road.geojson", "land.tif", [line((0, 50), (4400, 60))])
+    job = "--regions", plots, "--barriers", road, "--mask", "coarse:1,2", "--mmu", "1ha", "--metrics", "np"
+    layers = both_ways(cluster, "land", "coarse", *job)["layers"]
+    job_id = cluster.run("submit", "land", "coarse", *job, "--keep-region-table").stdout.strip()
+    cluster.run("status", job_id, "--wait")
+    cluster.run("download", job_id, "region_table", "table.csv", "--overwrite")
+    expected = [each["metrics"]["np"] for layer in layers for region in layer["regions"] for each in region["classes"]]
+    assert sorted(float(row["np"]) for row in read_csv("table.csv") if row["class"]) == sorted(expected)
