@@ -1,1 +1,82 @@
 # The eighth check of the promises: what is remembered, and the two-step proof
+
+Somebody who wrote none of the program added [ten promises](../tests/promises/README.md#added-in-04) to the list, a trial of what is remembered, and trials on a bucket.
+No run gave a wrong number. One answer had a wrong form, and was mended. [Four breaches](#what-broke) are older than this round's changes, and one of those can lose confirmed data.
+The machine's load average was 70 to 250 on 32 cores, so the waits say nothing about speed.
+
+## What was added
+
+- **The trial `remembered`.** Six clients of three accounts ask about five places, each time with one of about 40 details changed: a reclass, a group's name, a window, a vertex, edits, barriers, a mask,
+  a mapping unit, `mesh_cbc`, `rank`, `change`, `--at` or `--largest`. Two more send the same as jobs. Meanwhile six owners replace, delete, restore and purge the maps, masks, legends, regions and roads,
+  and ask every node the same questions after each change. The command line does so with a set in pages, and with a map that is derived from the one that it replaces.
+  The maps have 5.7 and 35 million cells, since landmarks begin at 17 million and queries in parts at 34. Each answer must equal `verify`'s, for versions that had their names meanwhile. Warnings are not compared.
+- **`--bucket`** runs trials on a bucket in memory, where one call in 100 is up to 1.5 s late. Only in a bucket do nodes repeat calls, write stamps without a look, and cache cells.
+  Its trial `copy` flips nodes between the bucket and fresh copies every 3 to 500 ms, and puts the whole cluster on an old copy, with and without a restart.
+- **The older loads reach the workers again.** Their few questions were now answered from memory. Half of `check.py`'s random queries, three quarters of those of `tests/faults`, and both checks of promise 32 say `no_reuse`.
+
+## What broke
+
+| Promise | What happens | Since |
+|---|---|---|
+| 30 | A query of `rank` had `regions` where a job has `candidates`. The command line hid it. | This round. Mended in e28a4b40 |
+| 22, U3 | **A late stamp makes an old copy pass for the store.** See below. | 8e20cdbb has it too |
+| O1 | A control node that is cut off and gets SIGTERM may end by its own alarm after 5 s, with signal 14. Of 9 tries, 2 did at 8e20cdbb and 1 at 4c6b52d1. | 8e20cdbb has it too |
+| 11 | A piece of an upload gets its 204 without a proof. If it went to a fresh copy, its import fails as damaged. A job also fails if its workers' parts go to a copy twice. Both name the missing object. | The first was seen at 8e20cdbb too; the second was not tried there |
+| 14 | A node that has just been shown a copy answers 500 for an object that the copy lacks, and not 503. | 8e20cdbb has it too |
+
+**The late stamp** was found by reading, and then staged. Copy the bucket. Hold the first PUT of each stamp, and let its repeat through. Store a set of regions, and get the 200.
+Kill all nodes, swap the bucket for the copy, and let the held PUTs land there. The copy now has every stamp that the ledger names, but not the set.
+The restarted nodes trust it and confirm changes on it. When the real bucket is back, they refuse that as an old copy. So each bucket lacks something that was confirmed.
+It takes all of these at once, and no drawn fault hit it.
+
+## The runs
+
+Each ran once. "Queries" counts those that were answered. The runs of `check.py` had four workers. Commits with a star are of branches, built while they were being worked on.
+
+| Commit | Run | Seed | Faults | Jobs | Queries | Broken |
+|---|---|--:|--:|--:|--:|---|
+| 5abc9b42 | `queries`, as it was | 80101 | 21 | 1,265 | 1,956 | **O1** |
+| c0f6d2f4 | `remembered` | 80102 | 4 | 37 | 1,138 | **`rank`.** Also 14, CLI1 and R1, falsely: two questions were invalid, one option had not landed, and the judge wanted a merged class to keep its name. A first try did not start, for a wrong setting |
+| 27c695fb* | `copy --bucket` | 80104 | 11 | 184 | | **11.** Also 2 and 16, falsely: the stand-in could not yet copy an object, so jobs with regions never ended. Seeds 80106 and 80108 were stopped for that |
+| 27c695fb* | `copy --bucket` | 80110 | 10 | 482 | | **11** three times, **14** once |
+| 8e20cdbb | `copy --bucket`, only `control-flickers` | 80112 | 7 | 432 | | **11** twice, **14** for one request |
+| d4c9d313 | `remembered --bucket` | 80114 | 8 | 51 | 3,196 | **`rank`.** The judge first stumbled on a Parquet file |
+| a8889810* | `remembered --bucket` | 80116 | 10 | 110 | 2,034 | **`rank`** |
+| 2a460b93 | `restore copy blind put-back` | 80117 | 3 | 383 | | none, in four takeovers |
+| 2a460b93 | `main --bucket`, with a takeover | 80118 | 12 | 329 | | none |
+| a8889810* | `remembered` | 80120 | 6 | 67 | 1,678 | **`rank`** |
+| a8889810* | `trial --shape s3-queries` | 80201 | 6 | 153 | 1,299 | none. A first try did not start, since its folder was under /dev/shm |
+| c4c020db | `queries` | 80121 | 6 | 245 | 362 | none |
+| c4c020db | `hard` | 80122 | 7 | 1,111 | | none |
+| c4c020db | `requests upgrade`, from 0.3.0 | 80123 | 10 | 422 | | none |
+| c4c020db | `trial --shape queries` | 80202 | 10 | 335 | 507 | none |
+MORE_RUNS
+
+Without faults, 10,808 random queries at a8889810 equalled their twins with `no_reuse`, warnings and all (seeds 80301 and 80302). Of those, 6,126 reused cells.
+Their maps were in degrees, round the globe, in Mercator, with oblong cells and with south at the top.
+
+**Not checked here:** `--region-table` under faults, zones, a sweep of `tests/faults`, the hostile user, and the simulator. The rows R3 and Q5 rest on their own tests.
+
+## A second reading of the fault tests that changed
+
+| Where | Change | As strict? |
+|---|---|---|
+| 5136c44b, `trash_test.cpp` | An ending is made again until it holds | Yes. That is the set-up, and both assertions stand |
+| 8e20cdbb, `fuzz/maps.cpp` | A refused census is asked again in map units | Nearly. It takes any refusal for one of distortion, and does not read the message |
+| `sim/`, from 6f1dbab0 to 8e20cdbb | Queries, lists, `free_since`, `min_cells` | Yes, [as read before](promise-check-7.md#a-second-reading-of-the-fault-tests-that-changed-since-030). But a query may always be refused for now, so nothing there demands that one is answered |
+| `sim/ledger.cpp`, `judge.cpp` | Marks are objects, and the judge looks for them in the true store | Stricter: a mark that went to a copy no longer counts |
+| `sim/storm.cpp` | Three more faults | It only adds, but each seed is another history |
+| `faults/clients/portal.py`, `rig/query_faults.py` | `no_reuse` | Yes, with the same dice. A quarter of the random queries now test the memory and not the workers |
+| `test_queries.py`, the crowd | `no_reuse` | Yes. That keeps its load |
+| `test_queries.py`, the map that is purged beneath queries | None | PURGE_VERDICT |
+| `test_o82_` | Every stamp of the reader is held, not just the first | Yes. Otherwise the repeat would get through |
+| `test_v85_` | A restore must succeed, and may no longer get 409 | Stricter |
+| `test_s21_` | Two spare sandboxes stay | Yes. It pins their number, and the same libraries are barred |
+| `witness_test`, `hold_test`, `setbacks_test`, `absent_store_test`, `lead_test`, `worker_test`, `sim/clients.cpp` | New signatures and commands | Yes |
+| `query_queue_test` | Two first pieces start in the other order | Yes. Both still start at once |
+| `test_p53_` | It also compares the list of jobs | Stricter |
+| `test_caches.py`, `test_late_ends.py`, the scripts of the dispatcher, the model of the proof | New tests | They only add |
+MORE_READINGS
+
+The rival without queues was read too. If it is taken up, it needs successors for four tests that it deletes: a task whose body never comes, the ever rarer copies of an untaken task,
+a worker of another format, and the backup of a hung leaf.
