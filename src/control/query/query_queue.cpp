@@ -17,37 +17,63 @@ tl::unexpected<Error> too_much_waiting() {
               "More queries are waiting than the cluster can answer soon; try again later.");
 }
 
+void QueryQueue::Running::add(const Piece& piece) {
+  if (weight == 0) last_move = piece.started;
+  weight += piece.weight;
+  cost += piece.cost;
+}
+
+void QueryQueue::Running::remove(const Piece& piece, Instant now) {
+  weight -= piece.weight;
+  cost -= piece.cost;
+  last_move = now;
+  const auto its_cost = static_cast<double>(piece.cost);
+  ended_cost = fading * ended_cost + its_cost;
+  ended_cost_times_seconds =
+      fading * ended_cost_times_seconds + its_cost * Seconds(now - piece.started).count();
+}
+
 // By Little's law, the workers do what is with them once in the time that a piece stays there.
+// Pieces are about to take up the free weight too.
+double QueryQueue::Running::seconds_for(uint64_t more_cost, uint64_t free_weight,
+                                        Instant now) const {
+  if (cost == 0) return 0;
+  const double stay = std::max(ended_cost > 0 ? ended_cost_times_seconds / ended_cost : 0,
+                               Seconds(now - last_move).count());
+  const double fullness = static_cast<double>(weight) / static_cast<double>(weight + free_weight);
+  return stay * fullness * static_cast<double>(more_cost) / static_cast<double>(cost);
+}
+
 Result<> QueryQueue::check_room(const Asker& asker) {
   if (waiting_cost_ == 0) return {};
-  const Limits limits = limits_();
-  const auto ahead = static_cast<double>(cost_ahead_of(asker, limits));
-  double seconds = ahead / static_cast<double>(limits.per_second);
-  if (running_cost_ > 0) {
-    const double stay = std::max(ended_cost_ > 0 ? ended_cost_times_seconds_ / ended_cost_ : 0,
-                                 Seconds(loop_.now() - last_move_).count());
-    const uint64_t at_once = std::max(running_cost_, running_cost_ * (limits.room / 2 / weight_));
-    seconds = std::max(seconds, stay * ahead / static_cast<double>(at_once));
-  }
-  if (!wait_limit_.refuses(duration_cast<Duration>(Seconds(seconds)), loop_.now())) return {};
-  return too_much_waiting();
+  const auto wait = duration_cast<Duration>(Seconds(seconds_to_wait(asker, limits_())));
+  return wait_limit_.refuses(wait, loop_.now()) ? too_much_waiting() : Result<>();
 }
 
 // All take turns, so no other gets further meanwhile than the asker itself. A busy visitor or
-// account is therefore refused long before it could lock anybody out.
-uint64_t QueryQueue::cost_ahead_of(const Asker& asker, const Limits& limits) const {
+// account is therefore refused long before it could lock anybody out. But accounts that have yet to
+// come will pass a busy one, which only its own pace shows.
+double QueryQueue::seconds_to_wait(const Asker& asker, const Limits& limits) const {
+  const auto free_beside = [&](uint64_t own_weight) {
+    return (limits.room - std::min(limits.room, own_weight + running_.weight)) / 2;
+  };
   uint64_t in_account = 0;
+  double at_own_pace = 0;
   if (const auto own = accounts_.find(asker.account); own != accounts_.end()) {
     const auto& turns = own->second.turns;
     const auto visitor = std::ranges::find(turns, asker.visitor, &Visitor::name);
     const uint64_t most = limits.turn + (visitor == turns.end() ? 0 : visitor->waiting_cost);
     for (const Visitor& each : turns) in_account += std::min(each.waiting_cost, most);
+    const Running& running = own->second.running;
+    at_own_pace = running.seconds_for(in_account, free_beside(running.weight), loop_.now());
   }
   uint64_t in_all = in_account;
   for (const auto& [name, account] : accounts_) {
     if (name != asker.account) in_all += std::min(account.waiting_cost, in_account + limits.turn);
   }
-  return in_all;
+  return std::max({at_own_pace,
+                   running_.seconds_for(in_all, free_beside(running_.weight), loop_.now()),
+                   static_cast<double>(in_all) / static_cast<double>(limits.per_second)});
 }
 
 QueryQueue::Ticket QueryQueue::enter(const Asker& asker, uint64_t cost,
@@ -75,22 +101,12 @@ void QueryQueue::leave(const std::shared_ptr<Piece>& piece) {
     waiting_cost_ -= piece->cost;
     if (visitor->waiting.empty()) account.turns.erase(visitor);
   } else {
-    account.weight -= piece->weight;
-    note_end_of(*piece);
+    account.running.remove(*piece, loop_.now());
+    running_.remove(*piece, loop_.now());
   }
-  if (account.turns.empty() && account.weight == 0) accounts_.erase(piece->asker.account);
+  if (account.turns.empty() && account.running.weight == 0) accounts_.erase(piece->asker.account);
   if (waiting_cost_ > 0) start_pieces_later();
-  if (accounts_.empty()) ended_cost_ = ended_cost_times_seconds_ = 0;
-}
-
-void QueryQueue::note_end_of(const Piece& piece) {
-  weight_ -= piece.weight;
-  running_cost_ -= piece.cost;
-  last_move_ = loop_.now();
-  const auto cost = static_cast<double>(piece.cost);
-  ended_cost_ = fading * ended_cost_ + cost;
-  ended_cost_times_seconds_ =
-      fading * ended_cost_times_seconds_ + cost * Seconds(last_move_ - piece.started).count();
+  if (accounts_.empty()) running_ = {};
 }
 
 // Later, so that nobody's callback runs within its own call.
@@ -103,7 +119,7 @@ void QueryQueue::start_pieces() {
   const Limits limits = limits_();
   std::vector<std::function<void()>> starts;
   while (Account* const next = next_account()) {
-    if (next->weight + weight_ >= limits.room) break;
+    if (next->running.weight + running_.weight >= limits.room) break;
     starts.push_back(give_place(*next, limits));
   }
   for (const auto& start : starts) start();
@@ -113,7 +129,9 @@ void QueryQueue::start_pieces() {
 QueryQueue::Account* QueryQueue::next_account() {
   Account* next = nullptr;
   if (waiting_cost_ == 0) return next;
-  const auto rank_of = [](const Account& each) { return std::pair(each.weight, each.served_at); };
+  const auto rank_of = [](const Account& each) {
+    return std::pair(each.running.weight, each.served_at);
+  };
   for (auto& [name, account] : accounts_) {
     if (!account.turns.empty() && (!next || rank_of(account) < rank_of(*next))) next = &account;
   }
@@ -134,13 +152,11 @@ std::function<void()> QueryQueue::give_place(Account& account, const Limits& lim
   }
   piece->started = loop_.now();
   piece->weight = std::clamp(piece->cost, limits.least_weight, limits.most_weight);
-  if (weight_ == 0) last_move_ = piece->started;
   account.waiting_cost -= piece->cost;
-  account.weight += piece->weight;
+  account.running.add(*piece);
   account.served_at = ++events_;
   waiting_cost_ -= piece->cost;
-  running_cost_ += piece->cost;
-  weight_ += piece->weight;
+  running_.add(*piece);
   return std::exchange(piece->start, nullptr);
 }
 

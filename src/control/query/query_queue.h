@@ -61,16 +61,29 @@ class QueryQueue {
     uint64_t waiting_cost = 0;
     uint64_t cost_in_this_turn = 0;
   };
+  // The pieces that are with the workers, of one account or of all.
+  struct Running {
+    uint64_t cost = 0;
+    uint64_t weight = 0;
+
+    // Fading sums over the pieces that have ended.
+    double ended_cost = 0;
+    double ended_cost_times_seconds = 0;
+    Instant last_move;
+
+    void add(const Piece& piece);
+    void remove(const Piece& piece, Instant now);
+    [[nodiscard]] double seconds_for(uint64_t more_cost, uint64_t free_weight, Instant now) const;
+  };
   struct Account {
     std::list<Visitor> turns;  // The visitors with waiting pieces.
     uint64_t waiting_cost = 0;
-    uint64_t weight = 0;
+    Running running;
     uint64_t served_at = 0;  // By `events_`.
   };
 
-  [[nodiscard]] uint64_t cost_ahead_of(const Asker& asker, const Limits& limits) const;
+  [[nodiscard]] double seconds_to_wait(const Asker& asker, const Limits& limits) const;
   void leave(const std::shared_ptr<Piece>& piece);
-  void note_end_of(const Piece& piece);
   void start_pieces_later();
   void start_pieces();
   [[nodiscard]] Account* next_account();
@@ -81,15 +94,9 @@ class QueryQueue {
   std::function<Limits()> limits_;
   std::map<std::string, Account> accounts_;  // Those with unfinished pieces.
   uint64_t waiting_cost_ = 0;
-  uint64_t running_cost_ = 0;
-  uint64_t weight_ = 0;
+  Running running_;
   uint64_t events_ = 0;
   bool is_start_due_ = false;
-
-  // Fading sums over the pieces that have ended since the queue was last idle.
-  double ended_cost_ = 0;
-  double ended_cost_times_seconds_ = 0;
-  Instant last_move_;
 };
 
 }  // namespace patchcensus
