@@ -6,6 +6,7 @@
 #include "census/absent_classes.h"
 #include "census/edit_options.h"
 #include "census/measured_map.h"
+#include "census/region_rows.h"
 #include "edits/plain_sieve.h"
 #include "raster/vector/plain_edits.h"
 
@@ -89,7 +90,7 @@ Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
     TRY(sieve_all(*sieve, is_for_verify, seen, inputs.job));
   inputs.map = seen.front();
   inputs.further_maps = {seen.begin() + 1, seen.end()};
-  if (inputs.job.has_regions()) {
+  if (inputs.job.has_regions() && !has_region_table(inputs.job)) {
     TRY_ASSIGN(inputs.regions, regions_for(inputs.job, *inputs.map));
   }
   inputs.absent_classes = [watched, regions = inputs.regions] {
