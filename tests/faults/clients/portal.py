@@ -21,7 +21,9 @@ class Portal:
             return {"raster": names, "kind": "change", **CHANGES[0]}
         barred = _OUTPUTS | (_COSTLY if math.prod(maps[0].size) > LARGEST_MEASURED_CELLS else set())
         question = random.choice([each for each in maps[0].questions if not barred & each.keys()])
-        return {"raster": random.choice([names, names[0]]), **question}
+        # There are few questions, so without this the workers would soon see none.
+        afresh = {"no_reuse": True} if int(1000 * dice) % 4 else {}
+        return {"raster": random.choice([names, names[0]]), **question, **afresh}
 
     def ask(self, client):
         """Some hang up almost at once."""

@@ -25,7 +25,7 @@ def _ask_each_node(episode, request, when):
 def _register(trouble):
     @fault(f"store-{trouble}-under-warm-queries", needs="queries", group=ALONE, drawn=False)
     def take_the_store_away(episode):
-        request = {"raster": episode.maps[1:3], "metrics": ["np", "ed"]}
+        request = {"raster": episode.maps[1:3], "metrics": ["np", "ed"], "no_reuse": True}
         for _ in range(5):
             _ask_each_node(episode, request, "on a whole cluster")
         proxy = episode.rig.proxy

@@ -22,6 +22,7 @@ class QueriesTest : public ControlTest {
       const Json request = {{"name", name}, {"synth", {{"size", {2000, 2000}}}}};
       finish(node, submit(node, {admin, "", true, request}).value().job.id);
     }
+    EXPECT_TRUE(identify(node, "secret"));  // Or the first query may see news, and begin again.
   }
 
   // Returns once it waits for the workers, if it needs them.
