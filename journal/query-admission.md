@@ -25,6 +25,29 @@ After one refusal the limit falls from 1 s to 0.15 s. A query that crashes a nod
 A piece that waits for the store gives up its place after a second, so that warm queries go on.
 The wait for a thread that parses and places has two limits of the same kind, 1 s and 40 ms.
 
+## What it gives
+
+`bench/observatory.py mix --no-mesh --overload --rate 700 --seconds 6` ran three times on 01a5a39a, [as for the query's path](query-path.md#what-it-gives).
+The capacity turned out to be about 400 a second, so the flood was nine times that.
+
+| | The three runs |
+|---|--:|
+| Answered in the flood, a second | 165, 231, 214 |
+| The p50 and p99 of those up to a town, in s | 0.43 and 3.9; 0.32 and 2.7; 0.29 and 2.3 |
+| The p99 of refusals, in ms | 20, 39, 30 |
+| Questions of the flood that outlasted a patience of 5 s | 33, 47, 65 |
+| The p99 of answers 5 s later, at 350 a second, with a few still refused | 1.3, 0.35, 0.62 |
+
+**So refusals are quick, but only about 55% of the peak rate goes on,** against a target of 90%. The workers stay busy. We think that the mix changes:
+the portal has one account's share, so its farms are refused while 40 planners' states are all taken. Remembered answers are refused too, as that comes before the lookup.
+
+Two further steps were tried on four cores of a busy machine, once each.
+
+| Step | Before | After |
+|---|--:|--:|
+| An account's own pace counts too. The node's pace had hidden that newcomers keep passing a busy account. The runs above have this. | Refusals' p99 5.1 s | 0.011 s |
+| While small queries are refused, large ones get a quarter of the cores. The runs above lack this, and the machine's load fell between these two. | 58 answered a second | 68 |
+
 ## A query that crashes a node
 
 A client whose connection breaks asks the next node, so a query could crash them all, and go on doing so as they came back.

@@ -28,6 +28,29 @@ A query passed between threads about twenty times. Polls of the ledger followed 
 | Parsing, resolving, placing and planning are one offloaded step, on a shared copy of the names. | All JSON from the loop, and two to four passages. A query needs no turn of the throttle, which gave an account a fifth of the loop. |
 | Members are appended to `run` as text, and entries go straight into the answer. | Two parses and two copies. |
 
+## What it gives
+
+01a5a39a ran three times on an otherwise idle VM with 32 cores, with `bench/observatory_rows.sh` on 40 maps of 240 M cells. Each step took 2 to 4 s.
+The earlier figures are from [the baseline](observatory-baseline.md), and were not taken in turn with these.
+That commit also has direct tasks, cheaper polygons and cheaper reports. **We did not time the changes above one by one.**
+
+| | Before | The three runs |
+|---|--:|--:|
+| A farm in 40 years, p50 in ms: HTTP | 35 | 10.8, 11.0, 10.0 |
+| The same from the command line | 52 | 34, 34, 37 |
+| 10,000 windows a second: unanswered | 62% | none |
+| Their p99, in ms | 588 | 25, 62, 161 |
+| Processor ms for each answered one: control, etcd, NATS | 2.6 in all | 0.52, 0.20, 0.24 |
+| 4,000 polygons a second: p99 in ms | 95% unanswered | 14, 14, 14 |
+| The mix without `mesh_cbc` at 200 a second: p99 in s | 35% unanswered | 1.64 just after the imports, 0.14, 0.12 |
+
+The windows' target of 50 ms is missed in two runs of three. The loop has about 40% of the control process's time, so each node's is 70% busy.
+The floor is about 0.15 ms: HTTP with 26 kB, and a message each way over TLS. Of our 0.52, the allocator has 18%, the driver's lead 12%, the offloaded step 14%,
+calls to etcd 11%, and the lane's and HTTP's threads 10% and 13%. Those overlap, and are from a busy machine.
+
+We guessed that the workers' credits were the limit, and [raised them](rivals/more-urgent-credits.patch) from two for each core to five, in turn with the runs above.
+The windows' p99 was 124, 76 and 71 ms, and the mix's rose to 0.18, 0.32 and 0.25 s. So they stay.
+
 ## What we did not do, and what went wrong
 
 - **A watch on etcd** would need no probe, but it is not strict: nothing says how far behind it is.

@@ -30,6 +30,8 @@ somebody has used a reclass in a part of a map.
 **Sending a question to a node chosen by its key** would give the third row. It needs a hop between control nodes, and a hot town would load one of them.
 A portal can get the same by choosing the node from the place's name.
 
+Once an eighth of the memory is in use, a layer that costs under 2 ms is remembered only when it is computed a second time. Tiny windows would fill it all within seconds.
+
 ## The key
 
 | Option | Against |

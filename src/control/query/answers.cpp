@@ -24,6 +24,11 @@ constexpr uint64_t least_weight_of_piece = cost_of(3ms);
 // Each piece of a large query fills many cores by itself.
 constexpr uint64_t places_for_large = 16;
 
+// While small queries are refused, large ones get a quarter of the cores. Each account has a share
+// of the workers, so a few dozen that ask about states would otherwise take nearly all.
+constexpr int64_t cores_per_core_for_large = 4;
+constexpr Duration longest_pause_of_large = 2s;
+
 // A result is held as its pieces gave it, as one text, and once more while it is sent.
 constexpr uint64_t copies_of_result = 3;
 
@@ -104,8 +109,26 @@ Answers::Answers(Context& context)
     : context_(context),
       small_(context.loop, {1s, 150ms},
              [this] { return limits_of_small(context_.runner.cores()); }),
-      large_(context.loop, {5s, 2s}, [this] { return limits_of_large(context_.runner.cores()); }),
+      large_(context.loop, {5s, 2s}, [this] { return present_limits_of_large(); }),
       remembered_(context.settings.request_memory_bytes / 8) {}
+
+QueryQueue::Limits Answers::present_limits_of_large() const {
+  QueryQueue::Limits limits = limits_of_large(context_.runner.cores());
+  if (!small_.is_overloaded()) return limits;
+  limits.per_second /= cores_per_core_for_large * context_.settings.control_nodes;
+  limits.room = context_.loop.now() < large_ones_pause_until_ ? 0 : 1;
+  return limits;
+}
+
+void Answers::pause_large_ones_after(Duration processor_time) {
+  if (!small_.is_overloaded()) return;
+  const Duration pause = std::min<Duration>(processor_time * cores_per_core_for_large *
+                                                context_.settings.control_nodes /
+                                                std::max(context_.runner.cores(), 1U),
+                                            longest_pause_of_large);
+  large_ones_pause_until_ = context_.loop.now() + pause;
+  context_.loop.after(pause, [this] { large_.start_pieces_later(); });
+}
 
 void Answers::gather(const std::shared_ptr<Gathering>& gathering) {
   std::vector<size_t> all(gathering->plan->layers.size());
@@ -220,6 +243,7 @@ void Answers::on_outcome(const Piece& piece, Outcome outcome) {
   context_.meters.on_computed(effort);
   const bool is_short = outcome.text_bytes() <= most_remembered_bytes_of_piece;
   const std::chrono::duration<double> took(effort.value("core_seconds", 0.0));
+  if (!piece.plan->is_small) pause_large_ones_after(ceil<Duration>(took));
   WholeLayers layers;
   auto entry = std::make_move_iterator(outcome.entry_texts.begin());
   for (LayerResult& result : outcome.layers) {

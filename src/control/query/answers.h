@@ -67,6 +67,8 @@ class Answers {
     size_t number = 0;
   };
 
+  [[nodiscard]] QueryQueue::Limits present_limits_of_large() const;
+  void pause_large_ones_after(Duration processor_time);
   void find_or_order(const std::shared_ptr<Gathering>& gathering, std::span<const size_t> layers);
   [[nodiscard]] bool join(const std::shared_ptr<Gathering>& gathering, size_t layer);
   [[nodiscard]] Result<> order(const std::shared_ptr<Gathering>& gathering,
@@ -83,6 +85,7 @@ class Answers {
   Memo remembered_;
   std::unordered_map<std::string, LayerInFlight> in_flight_;  // By key.
   size_t pieces_ = 0;
+  Instant large_ones_pause_until_ = Instant::min();
 };
 
 }  // namespace patchcensus

@@ -47,6 +47,11 @@ class QueryQueue {
   // Calls `start` later, in the piece's turn, unless the ticket has gone by then.
   [[nodiscard]] Ticket enter(const Asker& asker, uint64_t cost, std::function<void()> start);
 
+  [[nodiscard]] bool is_overloaded() const { return wait_limit_.is_overloaded(loop_.now()); }
+
+  // Call this when the limits have given it more room.
+  void start_pieces_later();
+
  private:
   struct Piece {
     Asker asker;
@@ -84,7 +89,6 @@ class QueryQueue {
 
   [[nodiscard]] double seconds_to_wait(const Asker& asker, const Limits& limits) const;
   void leave(const std::shared_ptr<Piece>& piece);
-  void start_pieces_later();
   void start_pieces();
   [[nodiscard]] Account* next_account();
   [[nodiscard]] std::function<void()> give_place(Account& account, const Limits& limits);

@@ -12,8 +12,10 @@ class WaitLimit {
   WaitLimit(Duration in_a_burst, Duration when_overloaded)
       : in_a_burst_(in_a_burst), when_overloaded_(when_overloaded) {}
 
+  [[nodiscard]] bool is_overloaded(Instant now) const { return now < overloaded_until_; }
+
   [[nodiscard]] bool refuses(Duration wait, Instant now) {
-    if (wait <= (now < overloaded_until_ ? when_overloaded_ : in_a_burst_)) return false;
+    if (wait <= (is_overloaded(now) ? when_overloaded_ : in_a_burst_)) return false;
     overloaded_until_ = now + std::chrono::seconds(2);
     return true;
   }
