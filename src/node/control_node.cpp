@@ -41,6 +41,7 @@ constexpr auto time_to_report_a_crash = 20s;
 
 // One for each user who has lately sent polygons in another CRS, as far as the memory allows.
 constexpr size_t most_idle_sandboxes = 256;
+constexpr size_t most_idle_sandboxes_of_one_user = 12;
 
 constexpr int most_lost_threads = 256;
 constexpr auto time_to_write_the_log = 100ms;
@@ -79,7 +80,7 @@ void report_crashes(const Config& config, Surroundings& surroundings) {
 Result<> run_control_node(const Config& config, const std::filesystem::path& local_dir,
                           bool is_rehearsal) {
   collect_earlier_children();
-  use_sandboxes(most_idle_sandboxes);
+  use_sandboxes(most_idle_sandboxes, most_idle_sandboxes_of_one_user);
   TRY_ASSIGN(const size_t node, control_node_number(config));
   TRY(check_listening(config));
   TRY(check_etcd_version(config.settings));

@@ -63,10 +63,16 @@ class IdleSandboxes {
     has_reviewer_ = true;
     const uint64_t bytes = sandbox->rest();
     idle_.push_front({account_of_this_thread(), subject, std::move(sandbox), Clock::now(), bytes});
+    size_t own = 0;
+    const auto extra = std::ranges::find_if(idle_, [&](const Idle& each) {
+      return each.user == idle_.front().user && ++own > most_of_one_user;
+    });
+    if (extra != idle_.end()) surplus.splice(surplus.end(), idle_, extra);
     if (idle_.size() > most) surplus.splice(surplus.end(), idle_, std::prev(idle_.end()));
   }
 
   size_t most = 0;
+  size_t most_of_one_user = 0;
 
  private:
   struct Idle {
@@ -142,7 +148,8 @@ tl::unexpected<Error> error_for(Fault fault, const SandboxTerms& terms) {
 
 }  // namespace
 
-void use_sandboxes(size_t most_idle) {
+void use_sandboxes(size_t most_idle, size_t most_of_one_user) {
+  IdleSandboxes::all().most_of_one_user = most_of_one_user;
   IdleSandboxes::all().most = most_idle;
   std::ignore = bundle_folder();  // Before any upgrade.
   is_used = true;

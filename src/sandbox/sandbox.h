@@ -21,7 +21,7 @@
 namespace patchcensus {
 
 // For a node, before it starts threads. It keeps so many idle sandboxes for a few seconds.
-void use_sandboxes(size_t most_idle);
+void use_sandboxes(size_t most_idle, size_t most_of_one_user = SIZE_MAX);
 [[nodiscard]] bool uses_sandboxes();
 
 // What a sandbox's own requests earn it in processor time, so that a large file may take longer.
@@ -53,7 +53,7 @@ struct SandboxTerms {
   Reserve reserve_extra;
 
   // For calls that a user waits for. From then on the node keeps new sandboxes ready, which have
-  // been shown nothing. That saves each user's first call 80 ms, for 20 MB each
+  // been shown nothing. That saves each user's first call about 80 ms
   // (journal/placing.md).
   bool wants_spares = false;
 };
