@@ -29,3 +29,19 @@ Starting a sandbox took 110 ms for each user, and only 12 stayed idle. Placing n
 
 Polygons in another CRS go to the user's own sandbox, which keeps its last transformation. Up to 256 stay idle, and two spares are started ahead. That hides the wait of a start, but not its processor time.
 Forking sandboxes from one that has loaded GDAL would remove that too, and was not tried.
+
+## What each gains and costs
+
+All is processor time on three cores of a busy machine. The rows for `run` are medians of three runs in turn with 0.3.0, but the last is one run.
+
+| | Before | Now |
+|---|--:|--:|
+| **Without GDAL:** `run` with one polygon on an imported map in degrees | 105 ms | 27 ms |
+| The same on a projected map, which still loads GDAL for PROJ | 127 ms | 130 ms |
+| **Without a sandbox:** their time for a question of `bench/observatory.py polygons` | 83 ms | none |
+| **Each polygon by itself:** `run`, reading and projecting a million vertices | 311 ms | 403 ms |
+| The same for 100,000 plots | 1.10 s | 1.28 s |
+| The world's countries on a 250 m map in Goode's projection | 5.8 s | 5.7 s |
+
+Those three cores served 500 polygons a second with a p99 of 38 ms, the senders and etcd included.
+A user's warm sandbox takes 0.29 ms for a projected polygon. In one sample each, a first query waited 160 ms without a spare and 75 ms with one.

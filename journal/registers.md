@@ -25,3 +25,19 @@ The price is that a leaf reads some cells beyond its rectangle, that one thread 
 Rows are read from the entries' text, so that a table cannot differ from a result.
 
 `run` first wrote its pages on twelve threads into a store in memory that allows one writer. The comparison with `verify` failed on a missing page, once in three runs.
+
+## Timings
+
+Each is one run on three cores of a busy machine.
+
+| | |
+|---|---|
+| `bench/register.py --side 15500 --years 6`: 75,078 farms | 39 core-microseconds a landscape |
+| `regions add` of 10 million triangles from CSV | 117 s and 4.7 GB in the client; a set of 1.1 GB |
+| Their table, while one of two workers was killed and restarted | 74 s; 174 core-seconds; peaks of 73 MiB on the control node and 192 MiB on a worker |
+| A table of 100 million squares of one cell | 1,249 core-seconds; peaks of 150 and 192 MiB |
+| A warm pick, in the unit test of 40,000 | under 21 microseconds |
+
+At the first row's rate, 300 million landscapes take 3 minutes on 64 cores. That size has not been run.
+No function has more than 4% of the profile, and reading the entries back takes about a tenth.
+A leaf has at least one pack, so a small map with very many regions fills few cores.
