@@ -164,7 +164,7 @@ def cpu_ticks(folder: Path) -> Counter[str]:
     """A node's descendants, living or ended, count as its sandboxes, but for etcd and NATS."""
     stats: dict[int, tuple[str, int, int]] = {}
     children = defaultdict(list)
-    for path in Path("/proc").glob("[0-9]*/stat"):
+    for path in (process / "stat" for process in Path("/proc").glob("[0-9]*")):
         with contextlib.suppress(OSError):
             name, _, rest = path.read_text().partition("(")[2].rpartition(")")
             fields = rest.split()

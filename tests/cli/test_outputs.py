@@ -51,7 +51,7 @@ def test_metrics_are_listed_and_can_be_chosen(cli):
     usual = {name for _, name in metrics_of(cli.census(path, "--metrics", "all", "--edge-depth", 1))}
     assert usual - default == {name for name in usual if name.endswith("_md")}
     measured = {name for _, name in metrics_of(cli.census(path, "--metrics", "measures,medians"))}
-    assert names == usual | measured | {"mesh_cbc"}
+    assert names == usual | measured | {"mesh_cbc", "eca"}
     for name in names:
         alone = metrics_of(cli.census(path, "--metrics", name, *weights))
         assert alone == {key: value for key, value in everything.items() if key[1] == name}
