@@ -31,8 +31,13 @@ All workers were then restarted with empty caches. Every result was compared wit
 Each ran once, and no result was wrong. The caches now warm while the load lasts, but on two crowded cores the backlog had only begun to shrink after 45 s.
 At the lower rate the old loader found enough idle time, and the share costs waiting while the indexes are built: a median of 2.1 s for 1.2 in the first 15 s.
 
-We ran it again with the nine workers on one core, at 4 jobs a second, once each. While tasks went through queues, the median wait from 45 to 60 s was 4.6 s, with 65 jobs unfinished.
-In a rival that sends jobs' tasks straight to their homes it was 0.74 s, with 3. That build also had a change which we kept: while jobs miss the cache, the first 100 ms of a read earn the loader no pause.
+We ran it again with the nine workers on one core, at 4 jobs a second, once each. These are the median waits of each 15 s, in seconds. The builds differ in other work too.
+
+| | |
+|---|---|
+| With [maps ranked by use](one-cache.md) | 10.5, 17.2, 13.0, 4.6 |
+| **Also no pause for the first 100 ms of a read, while jobs miss the cache** | 5.4, 6.8, 2.8, 1.1, 0.60, 0.46 |
+| The same, in a rival that sends jobs' tasks straight to their homes | 1.6, 1.5, 0.80, 0.74, 0.34 |
 
 **Test.** The script `WhileJobAfterJobMissesTheCache…` in `shard_loader.txt`.
 
