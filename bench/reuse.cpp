@@ -101,7 +101,7 @@ double ms_of_job(const std::shared_ptr<const PackedMap>& map, const std::string&
   } else if (shapes != "whole") {
     request["region_field"] = "name";
   }
-  const auto set = std::make_shared<const RegionSet>(regions_for(shapes, map->info(), dice));
+  auto set = std::make_shared<const RegionSet>(regions_for(shapes, map->info(), dice));
   const std::clock_t began = std::clock();
   Inputs inputs =
       open_inputs(read_job(request).value(), {map}, [&](auto&, auto&) { return set; }).value();
