@@ -97,7 +97,10 @@ Three sent a request that was refused. The fourth found a place's cells on more 
 So the queues stay for now. The rival is the better design from some hundreds of workers on. Before it replaces them, an import's leaves should go only to the keeper of
 their first copy, since no referral would find the packs that others wrote.
 
-## What the scripts found
+## What the tests found
+
+At first jobs left a slow lane too. A job's tasks then outlived their driver on another node's lane, and the next driver's tasks stood behind them:
+`test_clean_restarts_of_its_driver` showed no progress for a minute. Now only queries change lanes, since their tasks wait with their lead.
 
 A backup that had only been sent counted as having overtaken a leaf that waited in another worker. That leaf was called off, and then the backup was handed back.
 

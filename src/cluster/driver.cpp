@@ -60,7 +60,17 @@ void Driver::start(const Order& order, std::function<void(Result<Outcome>)> done
   Drive drive{order, std::move(done), found_driver_busy, runtime_.loop.now()};
   if (!goes_direct(order)) drive.order.flow = flow_for(order);
   const auto& started = jobs_[order.job_id] = std::make_shared<Drive>(std::move(drive));
-  if (const auto lane = best_lane()) place(started, *lane);
+  const auto best = best_lane();
+  if (!best) return;
+  // Only a query leaves a slow lane. If this node dies, a job's tasks must go with its own lane, or
+  // the next driver's would stand behind them.
+  Lane lane = *best;
+  for (const auto& [other, heard] : workers_) {
+    if (goes_direct(order) && heard.size() >= workers_on(lane) &&
+        timing::is_far_slower(runtime_.engine.lag(lane), runtime_.engine.lag(other)))
+      lane = other;
+  }
+  place(started, lane);
 }
 
 // A user keeps one flow. A newcomer gets a free one, or else shares the one with the youngest jobs,
@@ -161,16 +171,11 @@ size_t Driver::workers_on(Lane lane) const {
   return heard == workers_.end() ? 0 : heard->second.size();
 }
 
-// This node's own lane, unless another reaches over a tenth more workers, or is far quicker.
+// This node's own lane, unless another reaches over a tenth more workers.
 std::optional<Lane> Driver::best_lane() const {
   Lane best = settings_.own_lane;
   for (const auto& [lane, heard] : workers_) {
     if (10 * workers_on(best) < 9 * heard.size()) best = lane;
-  }
-  for (const auto& [lane, heard] : workers_) {
-    if (heard.size() >= workers_on(best) &&
-        timing::is_far_slower(runtime_.engine.lag(best), runtime_.engine.lag(lane)))
-      best = lane;
   }
   return workers_on(best) > 0 ? std::optional(best) : std::nullopt;
 }

@@ -8,6 +8,7 @@
 //     progress JOB          Records how much of it is done.
 //     maps MAP...           The maps that workers should have ready.
 //     status JOB            Records how many workers are alive, and what the job waits for.
+//     own-lane-is-slow
 //     assigning-takes TIME  Each assignment from now on moves the driver's clock on by so much.
 #include "cluster/driver.h"
 
@@ -43,10 +44,12 @@ class DriverStage final : public Stage {
       record(fmt::format("status {} alive, waiting for \"{}\"", driver_.live_workers().size(),
                          driver_.waiting_for(in[0])));
     };
+    commands["own-lane-is-slow"] = [this](const Arguments&) { own_lag_ = std::chrono::seconds(1); };
     commands["assigning-takes"] = [this](const Arguments& in) { assigning_time_ = in.duration(0); };
   }
 
   [[nodiscard]] Instant now() const override { return Stage::now() + time_spent_; }
+  [[nodiscard]] Duration lag(Lane lane) const override { return lane == 0 ? own_lag_ : Duration{}; }
 
  private:
   struct Attempt {
@@ -100,6 +103,7 @@ class DriverStage final : public Stage {
     record("queue a task on " + name_of(queue));
   }
 
+  Duration own_lag_{};
   Duration assigning_time_{};
   Duration time_spent_{};
   std::map<Lane, uint32_t> counts_;
