@@ -179,7 +179,7 @@ def test_a_map_that_is_replaced_and_purged_beneath_queries_gives_one_version_or_
     def keep_asking(node):
         seen = set()
         while not over.is_set():
-            seen.add(answer(query(cluster, {"raster": "moving"}, via=node))["digest"])
+            seen.add(answer(query(cluster, {"raster": "moving", "no_reuse": node != "control-0"}, via=node))["digest"])
         return seen
 
     with ThreadPoolExecutor(3) as pool:
