@@ -43,3 +43,30 @@ Zones are traced into polygons instead, which cost a hundred lines and works whe
 
 A patch of under K cells lies within K cells of any of its own, so a margin of K would do. But K is 2,500 for CORINE's 25 ha at 10 m, which is more than a tile.
 So a tile has no margin, and only the small pieces on its rim are followed outwards. The largest neighbour needs whole sizes, and so [the patch tree](patch-tree.md).
+
+## Results
+
+`bench/edits.py --workers 4` on 32 quiet cores, with an imported synthetic map of 2.5 billion cells. Each figure is the range of three runs with new shapes, in seconds, from a GeoJSON file to the printed result.
+The first answer of each was the same as from the GeoTIFF. 0.3.0 has none of these options, so nothing was run in turns with it.
+
+| | Target | `run` | Python | A local cluster |
+|---|--:|--:|--:|--:|
+| The unchanged map | | 0.05 to 0.06 | 0.04 to 0.05 | 0.09 to 0.11 |
+| After 200 parcels | 0.1, **missed** | 0.36 to 0.37 | 0.34 to 0.38 | 0.68 to 0.83 |
+| After one road | 0.1, **missed** | 0.19 to 0.24 | 0.17 to 0.21 | 0.20 to 0.26 |
+| `mesh_cbc` of 289 districts, with 100,000 segments | 2 | 1.36 to 1.49 | 1.41 to 1.60 | **4.67 to 5.00** |
+| 2,000 candidates, with three metrics | 2 | 1.20 to 1.47 | 1.58 to 1.75 | **2.96 to 3.13** |
+| The patches at 10,000 points | 0.3, **missed** | 1.79 to 1.87 | 1.67 to 1.82 | 3.06 to 3.25 |
+| A mapping unit of 0.5 ha | 3 | 0.69 to 0.70 | 0.60 to 0.63 | not timed |
+| The same, filled from neighbours | 3, **missed** | 10.9 to 11.1 | 10.4 to 10.6 | not timed |
+| A mask on the same grid | 3 | 0.60 to 0.64 | 0.56 to 0.62 | not timed |
+
+The run reached its time limit before the cluster's last three rows.
+
+- A new process remembers nothing, so `run` labels all of each pack that an edit touches: 5.4 core-seconds for the parcels. Loading GDAL to read the file takes about 0.1 s by itself.
+  The cluster's workers took 2.2 core-seconds, and we have not found where the rest of its wait goes.
+- The points took 31 core-seconds. A fold does not say where its patches lie, so every pack with a point is labeled, and each tile with one a second time.
+- With neighbours, every small patch is walked cell by cell, and each thread rebuilds the tree of the packs around its own. That is 225 core-seconds, against 16 with a fixed fill.
+
+Some 1,100 random jobs, with mixes of these options on thin, rotated and world-wide maps, gave the same from `verify`, a GeoTIFF and an imported folder.
+Saving the files of shapes as people do found one silent loss: in CSV and GeoJSON, GDAL takes a geometry that it cannot parse for none at all. Such a feature is now refused.
