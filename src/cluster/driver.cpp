@@ -1,7 +1,5 @@
 #include "cluster/driver.h"
 
-#include <ranges>
-
 #include <spdlog/spdlog.h>
 #include <bit>
 #include <cmath>
@@ -441,8 +439,10 @@ bool Driver::has_lost_lane_of(const std::string& node) const {
 }
 
 std::vector<std::string> Driver::control_nodes() const {
-  const auto names = std::views::keys(settings_.lane_of_node);
-  return {names.begin(), names.end()};
+  std::vector<std::string> names;
+  names.reserve(settings_.lane_of_node.size());
+  for (const auto& [name, lane] : settings_.lane_of_node) names.push_back(name);
+  return names;
 }
 
 Duration Driver::stuck_for(const std::string& job_id) const {
