@@ -1,7 +1,8 @@
 # The eighth check of the promises: what is remembered, and the two-step proof
 
 Somebody who wrote none of the program added [ten promises](../tests/promises/README.md#added-in-04) to the list, a trial of what is remembered, and trials on a bucket.
-No run gave a wrong number. One answer had a wrong form, and was mended. [Four breaches](#what-broke) are older than this round's changes, and one of those can lose confirmed data.
+No run gave a wrong number. One answer had a wrong form, and was mended. [Four breaches](#what-broke) are older than this round's changes. Two were mended, one of which could lose confirmed data.
+The other two remain, so `copy --bucket` fails in most runs.
 The machine's load average was 70 to 250 on 32 cores, so the waits say nothing about speed.
 
 ## What was added
@@ -19,15 +20,16 @@ The machine's load average was 70 to 250 on 32 cores, so the waits say nothing a
 | Promise | What happens | Since |
 |---|---|---|
 | 30 | A query of `rank` had `regions` where a job has `candidates`. The command line hid it. | This round. Mended in e28a4b40 |
-| 22, U3 | **A late stamp makes an old copy pass for the store.** See below. | 8e20cdbb has it too |
-| O1 | A control node that is cut off and gets SIGTERM may end by its own alarm after 5 s, with signal 14. Of 9 tries, 2 did at 8e20cdbb and 1 at 4c6b52d1. | 8e20cdbb has it too |
-| 11 | A piece of an upload gets its 204 without a proof. If it went to a fresh copy, its import fails as damaged. A job also fails if its workers' parts go to a copy twice. Both name the missing object. | The first was seen at 8e20cdbb too; the second was not tried there |
-| 14 | A node that has just been shown a copy answers 500 for an object that the copy lacks, and not 503. | 8e20cdbb has it too |
+| 22, U3 | **A late stamp makes an old copy pass for the store.** See below. | 8e20cdbb has it too. Mended in 9c6c2efd |
+| O1 | A control node that is cut off and gets SIGTERM may end by its own alarm after 5 s, with signal 14. Of 9 tries, 2 did at 8e20cdbb and 1 at 4c6b52d1. | 8e20cdbb has it too. Mended in 9c6c2efd, where none of 10 did |
+| 11 | A piece of an upload gets its 204 without a proof. If it went to a fresh copy, its import fails. A job also fails if its workers' parts go to a copy twice. Both name the missing object. | 8e20cdbb has both too. **Open** |
+| 14 | A node that has just been shown a copy answers 500 for an object that the copy lacks, and not 503. | 8e20cdbb has it too. **Open** |
 
 **The late stamp** was found by reading, and then staged. Copy the bucket. Hold the first PUT of each stamp, and let its repeat through. Store a set of regions, and get the 200.
 Kill all nodes, swap the bucket for the copy, and let the held PUTs land there. The copy now has every stamp that the ledger names, but not the set.
 The restarted nodes trust it and confirm changes on it. When the real bucket is back, they refuse that as an old copy. So each bucket lacks something that was confirmed.
-It takes all of these at once, and no drawn fault hit it.
+It takes all of these at once, and no drawn fault hit it. With 9c6c2efd a slow stamp is not repeated, and the same staging ends with the copy refused.
+The S3 client still retries after a broken connection, so a gateway that delivers the first PUT late could do the same. That was not tried.
 
 ## The runs
 
@@ -50,7 +52,19 @@ Each ran once. "Queries" counts those that were answered. The runs of `check.py`
 | c4c020db | `hard` | 80122 | 7 | 1,111 | | none |
 | c4c020db | `requests upgrade`, from 0.3.0 | 80123 | 10 | 422 | | none |
 | c4c020db | `trial --shape queries` | 80202 | 10 | 335 | 507 | none |
-MORE_RUNS
+| 1d7dc41a | `remembered --bucket`, seven kinds | 80124 | 10 | 109 | 2,798 | none |
+| 1d7dc41a | `remembered` | 80125 | 6 | 73 | 2,093 | none |
+| 1d7dc41a | `queries`, three kinds | 80126 | 4 | 107 | 508 | none |
+| 1d7dc41a | `copy --bucket` | 80128 | 7 | 326 | | **11** twice |
+| 8e20cdbb | `copy --bucket`, only `workers-flicker` | 80130 | 6 | 332 | | **11** twice |
+| 1d7dc41a | `main`, with a takeover | 80131 | 16 | 709 | | none |
+| 0a058873 | `remembered --bucket` | 80132 | 10 | 100 | 3,499 | none |
+| 0a058873 | `copy --bucket`, without the two flickers | 80134 | 6 | 124 | | none |
+
+In the last three runs of `remembered`, 6,147 answers reached the workers, 3,470 reused cells and 2,995 reused layers.
+
+**The judge can fail.** `--doctor` spoiled the record of seed 80125 in the 25 ways that it had room for, and the judge named the right promise each time. Seven are new:
+a layer of an older map, mask, set of regions, edits or barriers; another legend's name; and reuse despite `no_reuse`. On a first try the doctor itself stumbled on a result with layers.
 
 Without faults, 10,808 random queries at a8889810 equalled their twins with `no_reuse`, warnings and all (seeds 80301 and 80302). Of those, 6,126 reused cells.
 Their maps were in degrees, round the globe, in Mercator, with oblong cells and with south at the top.
@@ -58,6 +72,8 @@ Their maps were in degrees, round the globe, in Mercator, with oblong cells and 
 **Not checked here:** `--region-table` under faults, zones, a sweep of `tests/faults`, the hostile user, and the simulator. The rows R3 and Q5 rest on their own tests.
 
 ## A second reading of the fault tests that changed
+
+It covers all changes up to 75ba42f7.
 
 | Where | Change | As strict? |
 |---|---|---|
@@ -68,15 +84,15 @@ Their maps were in degrees, round the globe, in Mercator, with oblong cells and 
 | `sim/storm.cpp` | Three more faults | It only adds, but each seed is another history |
 | `faults/clients/portal.py`, `rig/query_faults.py` | `no_reuse` | Yes, with the same dice. A quarter of the random queries now test the memory and not the workers |
 | `test_queries.py`, the crowd | `no_reuse` | Yes. That keeps its load |
-| `test_queries.py`, the map that is purged beneath queries | None | PURGE_VERDICT |
+| `test_queries.py`, the map that is purged beneath queries | None at first | It had become **weaker**, since its queries were answered from memory. Now those on two of its three nodes say `no_reuse` |
 | `test_o82_` | Every stamp of the reader is held, not just the first | Yes. Otherwise the repeat would get through |
 | `test_v85_` | A restore must succeed, and may no longer get 409 | Stricter |
 | `test_s21_` | Two spare sandboxes stay | Yes. It pins their number, and the same libraries are barred |
 | `witness_test`, `hold_test`, `setbacks_test`, `absent_store_test`, `lead_test`, `worker_test`, `sim/clients.cpp` | New signatures and commands | Yes |
 | `query_queue_test` | Two first pieces start in the other order | Yes. Both still start at once |
 | `test_p53_` | It also compares the list of jobs | Stricter |
-| `test_caches.py`, `test_late_ends.py`, the scripts of the dispatcher, the model of the proof | New tests | They only add |
-MORE_READINGS
+| `test_caches.py`, `test_late_ends.py`, `deadlines_test`, the scripts of the dispatcher and the driver, the model of the proof | New tests | They only add |
+| `queries_test` | The node catches up before the first query | Yes. That is the set-up of a test that is new in this round |
 
 The rival without queues was read too. If it is taken up, it needs successors for four tests that it deletes: a task whose body never comes, the ever rarer copies of an untaken task,
 a worker of another format, and the backup of a hung leaf.
