@@ -37,7 +37,11 @@ A handover is an election, so none is made before the store has marked the prese
 `store/deadlines.h` runs each call to a bucket on another thread. A call that has moved no bytes for a while is sent again, and the first answer counts.
 That while grows by 30% with each late call and shrinks by 1% with every call, so it settles where about 4% are late. At most one call in 20 is repeated, or an overloaded bucket would get twice the load.
 
-The loser may land at any later time. So only maps, results, stamps and marks are written twice. An upload can be sent again with other bytes, and a note that a node stands aside must not come back once it was withdrawn.
+The loser may land at any later time. So only maps, results and marks are written twice. An upload can be sent again with other bytes, and a note that a node stands aside must not come back once it was withdrawn.
+
+**Stamps were repeated at first, and that was wrong.** A tester held a stamp's first put, let its repeat be proven, and then swapped the bucket for an older copy, in which the first one landed. The nodes trusted that copy.
+The model has each put land once. The bucket's client still tries a put again after an error, so that gap is narrower but not closed, as in 0.3.0.
+The table above was measured with stamps repeated. Three of a job's calls are stamps, so expect a p99 of about 2 s on a store with a tail, against a target of 1.5. A repeat with a new nonce should be safe, and was not built.
 
 Cutting the slow call off would need no thread. It was not built, since it throws away a connection, and makes every call slower on a store that has just slowed down.
 

@@ -20,7 +20,7 @@ The rival stands for a take-over, a node that goes on alone, and a clone. These 
 
 It finds four more planted bugs. We had expected to trade safety for speed, but **the longer rounds were the weaker ones.** Only the asking node looked at the marks, so [O82](bug-o82-look-after-the-stamp.md) had been mended for ends, and not for other changes.
 `test_nothing_is_confirmed_on_marks_that_went_to_a_copy` shows that on the old rounds. Now a majority looks, and the simulator's judge wants the marks in the real store, where any store had done.
-The model leaves out Raft, listings that are not atomic, and full stores. Three swaps within one job's ending still fool both designs.
+The model leaves out Raft, [a put that lands twice](slow-ledger-and-store.md#repeating-a-slow-call), listings that are not atomic, and full stores. Three swaps within one job's ending still fool both designs.
 
 ## The look before the stamp
 
@@ -55,6 +55,7 @@ Seven are left. `bench/durable_jobs.py` ran on a quiet machine, three times in t
 | On 32 cores | 229 to 230 | 498 to 548 | 1,000: missed |
 
 The rates include two more changes, which were not timed apart. The scheduler keeps a queue for each user, where each commit went over all pending jobs three times. And small jobs get 32 calls to the store at once, in place of 12.
+By count, 96 slots held for 0.18 s allow the 530 a second that were seen. So a small job that is ending now needs no slot. That has not been timed.
 
 ## What was left out
 

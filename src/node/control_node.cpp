@@ -3,6 +3,7 @@
 
 #include <malloc.h>
 #include <unistd.h>
+#include <csignal>
 
 #include "api/api_server.h"
 #include "base/memory_meter.h"
@@ -140,6 +141,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
     execute_anew();
   });
   loop.run();
+  std::signal(SIGALRM, [](int /*number*/) { _exit(0); });
   alarm(seconds_to_end);
   end_sandboxes_for_good();
   loop.join_offloads();

@@ -5,7 +5,6 @@
 #include "base/hang_watch.h"
 #include "base/memory_meter.h"
 #include "net/offload_pool.h"
-#include "store/stamps.h"
 
 namespace patchcensus {
 namespace {
@@ -118,9 +117,10 @@ Result<T> in_time(Tail* tail, MakeCall make_call) {
 }
 
 // Each of these keys has one content for good, and means no harm if it comes back once it has been
-// removed. That is not so for an upload, or for the witness's notes.
+// removed. That is not so for an upload, or for the witness's notes. And a stamp that has been
+// proven must not also land in an old copy.
 bool may_be_written_late(const std::string& key) {
-  return key.starts_with("maps/") || key.starts_with("results/") || Stamp::from_key(key) ||
+  return key.starts_with("maps/") || key.starts_with("results/") ||
          (key.starts_with("ledger/") && key.find("/held_") != std::string::npos);
 }
 

@@ -53,7 +53,8 @@ TEST_F(DeadlinesTest, AReadInTheSlowTailIsAnsweredByItsRepeat) {
 
 TEST_F(DeadlinesTest, WhatCouldUndoALaterCallIsNeverRepeated) {
   bucket->be_slow = [] { std::this_thread::sleep_for(250ms); };
-  for (const std::string key : {"uploads/a/map.tif", "ledger/a/aside_2_3.198", "maps/gone"}) {
+  for (const std::string key : {"uploads/a/map.tif", "ledger/a/aside_2_3.198",
+                                "ledger/stamps/2_417_5f3a9c0e12b47d68", "maps/gone"}) {
     const auto call = [&] { return key == "maps/gone" ? store->remove(key) : store->put(key, ""); };
     for (int earlier = 0; earlier < 100; ++earlier) ASSERT_TRUE(call());
     bucket->calls = 0;
