@@ -10,6 +10,7 @@
 #include "net/url.h"
 #include "store/keys.h"
 #include "store/s3_xml.h"
+#include "store/stamps.h"
 
 namespace patchcensus {
 namespace {
@@ -28,6 +29,7 @@ constexpr auto first_pause = 20ms;
 constexpr auto stall_timeout = 10s;
 constexpr auto request_timeout = 10min;
 
+constexpr const char* of_bytes = "Content-Type: application/octet-stream";
 constexpr std::string_view advice_if_full = "free some space in it";
 constexpr std::string_view advice_if_busy = "try again when it is less busy or has recovered";
 
@@ -63,12 +65,15 @@ Result<std::string> body_of(const HttpRequest& request, HttpResponse response) {
   return because(Problem::unavailable, "try again when it has recovered");
 }
 
-// Every request of ours can be repeated without harm.
-Result<std::string> call_with_retries(const HttpRequest& request) {
+// A failed request may still land, unless the store has turned it away. That does no harm, but for
+// a stamp: once its repeat is proven, it would make an old copy pass for the store (stamps.h).
+Result<std::string> call_with_retries(const HttpRequest& request, bool must_land_once) {
   const auto start = std::chrono::steady_clock::now();
   for (int attempt = 1;; ++attempt) {
-    auto body = http_call(request).and_then(
-        [&](HttpResponse response) { return body_of(request, std::move(response)); });
+    auto response = http_call(request);
+    const bool is_turned_away = response && (response->status == 429 || response->status == 503);
+    auto body = std::move(response).and_then(std::bind_front(body_of, std::cref(request)));
+    if (must_land_once && !is_turned_away) return body;
     if (body || body.error().problem != Problem::unavailable || attempt == most_attempts ||
         std::chrono::steady_clock::now() - start >
             (attempt == 1 ? no_new_attempt_after : no_third_attempt_after)) {
@@ -146,7 +151,7 @@ class S3Store final : public Store {
 
  private:
   Result<std::string> call(std::string method, const std::string& target, std::string_view body,
-                           std::string header = "Content-Type: application/octet-stream") {
+                           std::string header = of_bytes, bool must_land_once = false) {
     return call_with_retries({.method = std::move(method),
                               .url = bucket_url_ + target,
                               .headers = {std::move(header)},
@@ -158,13 +163,15 @@ class S3Store final : public Store {
                               .gives_up_on_lost_packets = true,
                               .aws_region = settings_.region,
                               .aws_access_key = settings_.access_key,
-                              .aws_secret_key = settings_.secret_key});
+                              .aws_secret_key = settings_.secret_key},
+                             must_land_once);
   }
 
   Result<std::string> call_on_object(std::string method, const std::string& key,
                                      std::string_view body = {}) {
     TRY(check_key(key));
-    return call(std::move(method), path_of(key), body);
+    const bool puts_a_stamp = method == "PUT" && Stamp::from_key(key);
+    return call(std::move(method), path_of(key), body, of_bytes, puts_a_stamp);
   }
 
   [[nodiscard]] std::string path_of(const std::string& key) const {
