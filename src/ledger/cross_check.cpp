@@ -88,8 +88,8 @@ CrossCheck::Pending CrossCheck::begin(size_t first, const Transaction& transacti
   for (size_t step = 1; step < members_.size(); ++step)
     pending.others.push_back((first + step) % members_.size());
   for (const auto* comes_last : {&failed_last_time_, &is_slow_})
-    std::ranges::stable_partition(pending.others,
-                                  [&](size_t other) { return !(*comes_last)[other]; });
+    std::stable_partition(pending.others.begin(), pending.others.end(),
+                          [&](size_t other) { return !(*comes_last)[other]; });
   if (is_off() || transaction.writes() || !transaction.conditions.empty()) return pending;
   const auto reading = std::make_shared<std::packaged_task<Result<Answer>()>>(
       [&member = members_[pending.others.front()], transaction,
