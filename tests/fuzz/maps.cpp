@@ -188,9 +188,9 @@ const std::vector<ReadyPass>& every_pass() {
           request.replace(at, std::size("RADIUS") - 1, is_in_degrees ? R"("3000km")" : "3");
         }
         const Copy copy(StoredMap(3, shape, is_in_degrees));
-        auto of_job = run_the_rest(
-            copy.store,
-            {.request = request, .map_folders = {copy.folder}, .output_folder = "out/"});
+        auto of_job = run_the_rest(copy.store, {.request = Json::parse(request).dump(),
+                                                .map_folders = {copy.folder},
+                                                .output_folder = "out/"});
         CHECK(of_job.size() >= 2, "{} did not reach its second pass", request);
         std::ranges::move(of_job, std::back_inserter(all));
       }
