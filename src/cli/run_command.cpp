@@ -179,8 +179,8 @@ Result<ResultDocument> count_into_table(const RunOptions& options, const LocalLa
                open_inputs(std::move(job), maps, {}, changes_for, options.reference));
   }
   Publication publication(options.overwrite);
-  TRY_ASSIGN(auto result,
-             write_region_table(std::move(table), options.job, options.threads, publication));
+  const int threads = options.reference ? 1 : options.threads;  // Plain sources serve one thread.
+  TRY_ASSIGN(auto result, write_region_table(std::move(table), options.job, threads, publication));
   TRY(changes.check_unchanged());
   TRY(publication.publish());
   return result;

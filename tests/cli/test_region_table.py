@@ -32,6 +32,7 @@ def maps(cli):
     "--grid 13 --window 7,9,380,303 --metrics np,ed --reclass 10=1,20=1",
     "--grid 450 --metrics np",
     "--grid 333m --grid-origin 17,-40 --mmu 0.2ha --metrics np",
+    "--grid 25 --mask m3.tif:10,30 --metrics np --threads 4",
 ])
 def test_the_table_has_the_rows_of_the_result(cli, maps, job):
     expected = table_of(cli.census(*maps, *job.split()))
