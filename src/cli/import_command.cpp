@@ -58,8 +58,11 @@ Result<> import_corrected(const ImportOptions& options) {
   if (options.target.name.empty()) {
     TRY_ASSIGN(const auto old_map,
                as_bad_input(RasterArgument{options.target.from}.open(job, {options.folder})));
-    TRY_ASSIGN(auto corrections,
-               as_bad_input(open_corrections(tiles, options.edits, old_map->info())));
+    OldMap known{old_map->info()};
+    if (const PackedMap* imported = old_map->imported()) {
+      known.classes = {imported->manifest().classes.begin(), imported->manifest().classes.end()};
+    }
+    TRY_ASSIGN(auto corrections, as_bad_input(open_corrections(tiles, options.edits, known)));
     const auto indexes = old_map->imported() ? cache_of_folder(options.target.from) : nullptr;
     return import_to_folder(*corrected(old_map, std::move(corrections)), options.folder,
                             options.threads, options.for_regions, indexes.get());
@@ -67,7 +70,7 @@ Result<> import_corrected(const ImportOptions& options) {
   TRY(check_name("map", options.target.from));
   TRY_ASSIGN(const auto client, connect_to_cluster());
   TRY_ASSIGN(const Json old_map, client->ask({.path = "/v1/maps/" + options.target.from}));
-  TRY_ASSIGN(const MapInfo grid, grid_of_map(*client, old_map));
+  TRY_ASSIGN(const OldMap grid, grid_of_map(*client, old_map));
   TRY_ASSIGN(const auto corrections, as_bad_input(open_corrections(tiles, options.edits, grid)));
   return import_by_upload(*client, *corrections, options.target, options.threads);
 }

@@ -37,12 +37,12 @@ Result<CorrectedTile> open_tile(const RasterArgument& raster, const MapInfo& map
 
 Result<std::shared_ptr<const CellSource>> open_corrections(std::span<const RasterArgument> tiles,
                                                            const std::string& edits,
-                                                           const MapInfo& old_map) {
+                                                           const OldMap& old_map) {
   std::vector<CorrectedTile> opened;
   for (const RasterArgument& tile : tiles) {
     TRY_ASSIGN(opened.emplace_back(), open_tile(tile, old_map));
   }
-  auto of_tiles = corrections_from(old_map, std::move(opened));
+  auto of_tiles = corrections_from(old_map, old_map.classes, std::move(opened));
   if (edits.empty()) return of_tiles;
   GivenChanges given;
   TRY_ASSIGN(given.edits, shapes_from_file(edits, ShapeUse::edits));
@@ -53,13 +53,14 @@ Result<std::shared_ptr<const CellSource>> open_corrections(std::span<const Raste
   return edited(std::move(of_tiles), std::make_shared<IndexedChanges>(std::move(ready)), {});
 }
 
-Result<MapInfo> grid_of_map(ApiClient& client, const Json& document) {
+Result<OldMap> grid_of_map(ApiClient& client, const Json& document) {
   const std::string path = fmt::format("/v1/maps/{}/{}/layout", document.value("name", ""),
                                        document.value("version", ""));
   TRY_ASSIGN(const Json layout, client.ask({.path = path}));
   const std::string bytes = from_base64(layout.value("grid", ""));
   Reader in(bytes);
-  MapInfo map = read_map_info(in);
+  OldMap map{read_map_info(in)};
+  for (const Json& each : layout.at("classes")) map.classes.insert(each.at("class").get<Code>());
   if (in.finished()) return map;
   return fail(Problem::failed,
               "The cluster describes its map in another way; use its version of patchcensus.");

@@ -1,6 +1,7 @@
 #include "edits/corrected_map.h"
 
 #include "grid/free_byte.h"
+#include "grid/known_legends.h"
 #include "grid/paste.h"
 
 namespace patchcensus {
@@ -8,8 +9,8 @@ namespace {
 
 class Corrections final : public CellSource {
  public:
-  Corrections(MapInfo map, std::vector<CorrectedTile> tiles)
-      : info_(std::move(map)), tiles_(std::move(tiles)) {}
+  Corrections(MapInfo map, std::set<Code> classes, std::vector<CorrectedTile> tiles)
+      : info_(std::move(map)), classes_(std::move(classes)), tiles_(std::move(tiles)) {}
 
   [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return {1024, 1024}; }
@@ -36,8 +37,7 @@ class Corrections final : public CellSource {
       TRY(tile->read({part.col - place.col, part.row - place.row, part.cols, part.rows}, piece));
       piece.move_to(part.col, part.row);
       for (size_t byte = 0; const bool is_used : bytes_in_use(piece, part)) {
-        if (piece.palette[byte++] == unchanged_code && is_used)
-          return corrections_hold_unchanged_code();
+        if (const Code code = piece.palette[byte++]; is_used) TRY(check_class(code));
       }
       TRY(paste.add(piece));
     }
@@ -45,7 +45,29 @@ class Corrections final : public CellSource {
   }
 
  private:
+  // An import's fill, legend and groups are applied once, and a tile may still have the old codes.
+  [[nodiscard]] Result<> check_class(Code code) const {
+    if (code == unchanged_code) return corrections_hold_unchanged_code();
+    if (!is_class(code) || classes_.contains(code)) return {};
+    const auto is_named = [&](Code each) {
+      return info_.legend.contains(each) && !info_.legend.at(each).name.empty();
+    };
+    if (std::ranges::count(info_.nodata.values, code) > 0 ||
+        (is_named(code) && names_no_data(info_.legend.at(code).name))) {
+      return fail(
+          Problem::bad_input,
+          "A tile holds {0}, which is no-data in the old map; leave it out with --fill {0}.", code);
+    }
+    if (is_named(code) || classes_.empty() || !std::ranges::all_of(classes_, is_named)) return {};
+    return fail(Problem::bad_input,
+                "A tile holds the class {}, which neither the old map nor its legend has; import "
+                "the tile to a folder with the old map's --group or --legend and give that, or "
+                "add a new class with --edits.",
+                code);
+  }
+
   MapInfo info_;
+  std::set<Code> classes_;
   std::vector<CorrectedTile> tiles_;
 };
 
@@ -98,8 +120,9 @@ std::shared_ptr<const CellSource> corrected(std::shared_ptr<const CellSource> ol
   return std::make_shared<CorrectedMap>(std::move(old_map), std::move(corrections));
 }
 
-std::shared_ptr<const CellSource> corrections_from(MapInfo map, std::vector<CorrectedTile> tiles) {
-  return std::make_shared<Corrections>(std::move(map), std::move(tiles));
+std::shared_ptr<const CellSource> corrections_from(MapInfo map, std::set<Code> classes,
+                                                   std::vector<CorrectedTile> tiles) {
+  return std::make_shared<Corrections>(std::move(map), std::move(classes), std::move(tiles));
 }
 
 tl::unexpected<Error> corrections_hold_unchanged_code() {

@@ -2,6 +2,8 @@
 // `unchanged_code`. Packs that one code fills take no room, so they are as small as what changed.
 #pragma once
 
+#include <set>
+
 #include "grid/source.h"
 
 namespace patchcensus {
@@ -17,7 +19,9 @@ struct CorrectedTile {
 };
 
 // Each tile replaces all its cells, with its no-data too. A later one covers an earlier one.
+// `classes` are the old map's, if they are known. Reading refuses a tile that is coded otherwise.
 [[nodiscard]] std::shared_ptr<const CellSource> corrections_from(MapInfo map,
+                                                                 std::set<Code> classes,
                                                                  std::vector<CorrectedTile> tiles);
 
 [[nodiscard]] tl::unexpected<Error> corrections_hold_unchanged_code();

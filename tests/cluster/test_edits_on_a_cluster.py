@@ -2,10 +2,12 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
+from local_cluster import eventually
 from osgeo import gdal
 from program import Program, read_csv
 from sample_maps import land, save
@@ -177,6 +179,64 @@ def test_a_new_map_is_an_old_one_with_corrected_tiles_and_edits(cluster, cli, fo
     assert cluster.request("PUT", "/v1/maps/old/legend", json={"legend": "corine"}).ok
     cluster.run(*corrections, "--name", "old", "--overwrite")
     assert both_ways(cluster, "old") == cli.census("corrected.tif", "--legend", "corine")
+
+
+@pytest.mark.parametrize("options, words", [
+    (["--fill", 48], "no-data in the old map"),
+    (["--legend", "legend.csv"], "no-data in the old map"),
+    (["--group", "wood=1,48", "--group", "other=*"], "neither the old map nor its legend"),
+])
+def test_a_tile_in_the_codes_from_before_the_import_is_refused(cluster, cli, tmp_path, options, words):
+    Path("legend.csv").write_text("class,name\n1,Wood\n48,No data\n")
+    cells = land(40, 40, codes=(1, 2, 48))
+    before = save(str(tmp_path / "before.tif"), cells)
+    cells[:9, :9] = 48
+    tile = save(str(tmp_path / "tile.tif"), cells[:20, :20])
+    expected = cli.census(save(str(tmp_path / "after.tif"), cells), *options)["landscape"]
+    cli("import", before, *options, "--to", tmp_path / "old")
+    cluster.run("import", before, *options, "--name", "coded", "--overwrite")
+
+    assert words in cli.refusal("import", tile, "--from", tmp_path / "old", "--to", tmp_path / "new")
+    refused = cluster.run("import", tile, "--from", "coded", "--name", "coded", "--overwrite", check=False)
+    assert refused.returncode == 2 and words in refused.stderr
+
+    cli("import", tile, *options, "--to", tmp_path / "tile")
+    cluster.run("import", tmp_path / "tile", "--from", "coded", "--name", "coded", "--overwrite")
+    assert both_ways(cluster, "coded")["landscape"] == expected
+
+
+def test_a_new_map_outlasts_its_purged_source_but_never_loses_its_legend(cluster, cli):
+    alerts = save_shapes("alert.geojson", "land.tif", [box(0, 0, 30, 30, code=1)])
+    for name in "bare", "styled":
+        cluster.run("import", "coarse.tif", "--name", name)
+    assert cluster.request("PUT", "/v1/maps/styled/legend", json={"legend": {"3": "No data"}}).ok
+
+    def correct(name):
+        return cluster.run("import", "--edits", alerts, "--from", name, "--name", f"{name}-2", check=False)
+
+    with ThreadPoolExecutor() as pool:
+        cluster.freeze(*cluster.names("worker"))
+        try:
+            imports = pool.map(correct, ["bare", "styled"])
+            eventually(lambda: {"bare-2", "styled-2"} <= {job["raster"] for job in cluster.request("GET", "/v1/jobs").json()["jobs"]})
+            for name in "bare", "styled":
+                cluster.run("maps", "delete", name)
+            for item in cluster.request("GET", "/v1/trash").json()["trash"]:
+                cluster.run("trash", "purge", item["id"])
+        finally:
+            cluster.thaw(*cluster.names("worker"))
+        bare, styled = imports
+    assert bare.returncode == 0 and both_ways(cluster, "bare-2")["classes"] == cli.census("coarse.tif", "--edits", alerts)["classes"]
+    assert styled.returncode != 0 and "its legend" in styled.stderr
+    assert cluster.request("GET", "/v1/maps/styled-2").status_code == 404
+
+
+@pytest.mark.parametrize("codes", [(1, 2, 1), range(1000, 11_001)], ids=["merged", "paged"])
+def test_a_set_of_regions_that_lost_its_order_is_refused_as_edits(cluster, cli, codes):
+    file = save_shapes("stack.geojson", "land.tif", [box(i % 90, i // 90, 3, 3, code=code) for i, code in enumerate(codes)])
+    cluster.run("regions", "add", "stack", file, "--region-field", "class", "--overwrite")
+    refused = cluster.run("query", "land", "--edits", "stack", check=False)
+    assert refused.returncode == 2 and "--as edits" in refused.stderr
 
 
 def test_a_query_gives_the_patches_at_points(cluster, cli):

@@ -16,6 +16,17 @@ constexpr size_t max_grids = 8;
 // For each grid: as a sandbox's request and reply, as they were placed, and in the tail.
 constexpr uint64_t copies_of_shapes = 5;
 
+// A set of regions joins the features of one name, and to_geojson marks that with an empty one.
+// Pages are sorted by place.
+Result<> check_keeps_order(const RegionSetRecord& set, std::string_view geojson) {
+  constexpr std::string_view mark_of_merging = R"({"type":"MultiPolygon","coordinates":[]})";
+  if (!set.is_paged && geojson.find(mark_of_merging) == std::string_view::npos) return {};
+  return fail(Problem::bad_input,
+              "The set {} holds regions, which have lost the order that edits need; store its file "
+              "with `patchcensus regions add --as edits`.",
+              set.name);
+}
+
 Result<GivenChanges> changes_given(const Placing& placing, Store& store) {
   GivenChanges given{.barrier_width_m = barrier_width_of(placing.resolved.job)};
   for (const ShapeUse use : all_shape_uses) {
@@ -24,6 +35,7 @@ Result<GivenChanges> changes_given(const Placing& placing, Store& store) {
     const auto& sets = placing.resolved.shape_sets;
     if (const auto set = sets.find(name_of(use)); set != sets.end()) {
       TRY_ASSIGN(stored, read_region_set(store, set->second));
+      if (use == ShapeUse::edits) TRY(check_keeps_order(set->second, stored));
     }
     const auto sent = placing.shapes.find(name_of(use));
     const auto text =

@@ -177,6 +177,7 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
     bind_beside_maps(old_map, proposal);
     source["from"] = {
         {"name", name}, {"version", old_map.record.version}, {"folder", old_map.record.folder}};
+    if (!old_map.record.legend.empty()) source["from"]["has_legend"] = true;
   }
   proposal.job.request = source.dump();
   return proposal;

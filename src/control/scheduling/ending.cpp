@@ -96,7 +96,18 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
   map.generation = live.generation;
   for (const BoundMap& corrected : job.record.further_inputs) {
     const auto* old = find_in(live.maps, corrected.name);
-    if (old && old->record.version == corrected.version) map.legend = old->record.legend;
+    if (old && old->record.version == corrected.version) {
+      map.legend = old->record.legend;
+    } else if (Json::parse(job.record.request, nullptr, false)
+                   .contains(Json::json_pointer("/from/has_legend"))) {
+      // A legend may leave classes out, so without it the new map would give other numbers.
+      return ending_as_failed(
+          context, job,
+          {Problem::conflict,
+           fmt::format("The map {} was deleted or replaced during the import, and its legend "
+                       "with it; import again from a map that stays until the end.",
+                       corrected.name)});
+    }
   }
   const Put naming{keys::maps + map.name, encode_record(map)};
   const Result<> readable = check_reads_back(naming);
