@@ -136,10 +136,8 @@ def prepare(arguments: argparse.Namespace, programs: Programs, cluster: Cluster,
     years = askers.years[-1:] if arguments.mode in ("windows", "polygons", "whole") else askers.years
     cluster.add_maps(programs, country, years, scratch)
     if programs.has_queries() and arguments.mode in ("mix", "farm", "prepare"):
-        cluster.add_places(country)
+        cluster.add_places(country, programs, scratch)
         print(f"The first pick from a stored set took up to {cluster.open_sets(country, years[-1]):.2f} s.")
-        if len(country.farm_sets) > 1:
-            print(f"A miss: the farms do not fit in one stored set, and lie in {len(country.farm_sets)}.")
     warm = cluster.wait_for_indexes([map_name(country, year) for year in years], arguments.settle)
     print(f"Prepared in {time.monotonic() - began:.0f} s. {warm.count(1)} of {len(warm)} maps are indexed.", flush=True)
 

@@ -74,18 +74,19 @@ class Cluster:
         with ThreadPoolExecutor(3) as pool:
             list(pool.map(add, (year for year in years if map_name(country, year) not in known)))
 
-    def add_places(self, country: Country) -> None:
+    def add_places(self, country: Country, programs: Programs, scratch: Path) -> None:
+        def store(name: str, geojson: str) -> None:
+            (path := scratch / "places.geojson").write_text(geojson)
+            run(programs.tested, "regions", "add", name, path, env=self.env())
+
         known = {each["name"] for each in self.client().call("GET", "/v1/regions")["regions"]}
         for kind, places in ("states", country.states), ("towns", [town.place for town in country.towns]):
             if (name := f"{country.name}-{kind}") not in known:
-                self._store(name, country.geojson(places))
+                store(name, country.geojson(places))
         missing = [number for number in country.farm_sets if f"{country.name}-farms{number}" not in known]
         with ProcessPoolExecutor(min(CORES, 8), multiprocessing.get_context("fork")) as pool:
             for number, text in zip(missing, pool.map(farms_as_geojson, [country] * len(missing), missing), strict=True):
-                self._store(f"{country.name}-farms{number}", text)
-
-    def _store(self, name: str, geojson: str) -> None:
-        self.client().fetch("PUT", f"/v1/regions/{name}?overwrite=true", geojson.encode())
+                store(f"{country.name}-farms{number}", text)
 
     def open_sets(self, country: Country, year: int) -> float:
         """Picks one place from each set on each node, as earlier visitors would have. Returns the longest wait."""

@@ -25,7 +25,7 @@ CELLS_PER_TOWN = 24e9 / 5400  # Of the whole map, of which half is land.
 CELLS_PER_STATE = 24e9 / 27
 CELLS_PER_FARM = 24e9 / 7.5e6
 FARM_MEDIAN_CELLS, FARM_MEAN_CELLS, FARM_MOST_CELLS = 130, 1000, 2e6
-FARMS_PER_SET = 180_000  # A stored set may have 64 MiB.
+FARMS_PER_SET = 180_000  # So that 0.3.0 can store them too.
 BORDER_STEP = 16  # Cells between vertices.
 
 

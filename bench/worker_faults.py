@@ -189,7 +189,7 @@ def main() -> None:
         digest = json.loads(run(arguments.program, "run", scratch / "last.tif", "--format", "json"))["digest"]
         with local_cluster(arguments.program, arguments.dir, arguments.workers, ["--set", "shared_cache="]) as cluster:
             cluster.add_maps(programs, country, years, scratch)
-            cluster.add_places(country)
+            cluster.add_places(country, programs, scratch)
             for scenario in arguments.scenarios:
                 measure(arguments, cluster, Checker(programs, country, scratch, dice), digest, scenario)
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 
 #include "census/job.h"
 
@@ -12,6 +13,10 @@ namespace patchcensus {
 [[nodiscard]] inline bool may_reuse(const Job& job) {
   return !job.request.contains("no_reuse");
 }
+
+// If set and false, the task got this far only on buffers that earlier tasks left. It may then add
+// nothing, or its next try would pass on that (exec/within_memory.h).
+inline thread_local const std::function<bool()>* is_task_within_limit = nullptr;
 
 inline thread_local uint64_t cells_reused_by_thread = 0;
 inline std::atomic<uint64_t> cells_reused_by_process = 0;

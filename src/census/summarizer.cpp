@@ -25,6 +25,9 @@ constexpr int64_t default_tile_side = 1024;
 constexpr Shape one_pack{pack_side, pack_side};
 constexpr Shape one_block{block_side, block_side};
 
+// The pieces of a whole pack's chips leave tens of megabytes of buffers in each thread.
+constexpr uint64_t most_cells_of_chips = 2 << 20;
+
 // A wider tile has fewer rows. The cores of 4096 x 4096 cells of noise took 3.9 GB to label at
 // once.
 Shape tile_shape(const Job& job) {
@@ -133,17 +136,19 @@ Result<Summary> Summarizer::recall(const std::string& key, const Rect& rect, Pie
     if (!is_wanted_at_once && process_memo().count_asking(key) == 0) {
       return put_together(rect, pieces);
     }
-    const auto make = [&]() -> Result<std::string> {
-      Totals earlier = take_totals();
-      TRY_ASSIGN(summary, put_together(rect, pieces));
-      totals = take_totals();
-      recalled_ = std::move(earlier);
+    const auto began = std::chrono::steady_clock::now();
+    Totals earlier = take_totals();
+    TRY_ASSIGN(summary, put_together(rect, pieces));
+    totals = take_totals();
+    recalled_ = std::move(earlier);
+    if (is_task_within_limit == nullptr || (*is_task_within_limit)()) {
       Writer out;
       write(out, *summary);
       write(out, totals, rect);
-      return out.take();
-    };
-    TRY_ASSIGN(bytes, process_memo().get<std::string>(key, make, /*patience=*/{}));
+      process_memo().put(
+          key, out.take(),
+          std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began));
+    }
   }
   if (!summary) {
     Reader in(*bytes);
@@ -169,8 +174,20 @@ Result<Summary> Summarizer::put_together(const Rect& rect, Pieces pieces) {
     pieces = pyramid_ && pyramid_->is_popular(rect) ? Pieces::squares : Pieces::cells;
     const bool may_use_chips = pieces == Pieces::cells && suits_chips(rect, frame_);
     if (const PackChips* chips = may_use_chips ? index_->chips_of(rect) : nullptr) {
-      return from_index(rect, label_chips(*chips, index_->spans_of(rect), rect, frame_,
-                                          job_.reclass, findings_, batch_sink()));
+      const std::function<Result<Summary>(const Rect&)> in_bands =
+          [&](const Rect& part) -> Result<Summary> {
+        const auto bands = part.cell_count() > most_cells_of_chips
+                               ? halve(part, {pack_side, block_side})
+                               : std::nullopt;
+        if (!bands) {
+          return from_index(part, label_chips(*chips, index_->spans_of(part), part, frame_,
+                                              job_.reclass, findings_, batch_sink()));
+        }
+        TRY_ASSIGN(const Summary upper, in_bands(bands->first));
+        TRY_ASSIGN(const Summary lower, in_bands(bands->second));
+        return join(upper, lower);
+      };
+      return in_bands(rect);
     }
   }
   if (pieces == Pieces::squares &&

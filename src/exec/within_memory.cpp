@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/memory_meter.h"
+#include "census/reuse.h"
 #include "net/new_thread.h"
 #include "net/offload_pool.h"
 
@@ -42,15 +43,20 @@ struct Leftovers {
 Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<Product>()>& task) {
   thread_local Leftovers leftovers;
   MemoryMeter meter{limit_bytes};
+  const std::function<bool()> is_within_limit = [&] {
+    return std::cmp_less_equal(meter.peak_bytes + leftovers.bytes, limit_bytes);
+  };
+  is_task_within_limit = &is_within_limit;
   Result<Product> product = [&] {
     const MeteredMemory metered_memory(meter);
     return unless_refused_memory(task);
   }();
-  const int64_t most_bytes = meter.peak_bytes + leftovers.bytes;
+  is_task_within_limit = nullptr;
+  const bool has_fitted = is_within_limit();
   const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
   leftovers.add(meter.held_bytes - answer_bytes);
   if (leftovers.are_too_many()) retire_this_thread();
-  if (!product || std::cmp_less_equal(most_bytes, limit_bytes)) return product;
+  if (!product || has_fitted) return product;
 
   product = {};
   malloc_trim(0);  // The new thread has a heap of its own, and cannot reuse what this one freed.

@@ -113,7 +113,7 @@ bool read_groups(const ReadAt& read_at, const StoredRecords& records, LoadedFold
   uint64_t end = 0;
   if (const size_t most = records.size_bytes + 2 * filled; fold.bytes.capacity() < most) {
     fold.bytes.clear();  // Or they would be copied.
-    fold.bytes.reserve(2 * most);
+    fold.bytes.reserve(most + most / 4);
   }
   const auto read_stretch = [&] {
     make_room(fold.bytes, filled + end - begin + LoadedFold::slack_bytes);

@@ -79,8 +79,7 @@ def test_the_limit_does_not_depend_on_earlier_jobs(new_cluster):
     # light one leaves. The limit must lie between the two.
     cluster = new_cluster("--set", f"task_memory_bytes={108 << 20}", "--set", "cache_bytes=0", workers=1)
     cluster.run("synth", "--name", "board", "--size", "4096x4096", "--preset", "checkerboard")
-    # A job that comes again would be counted in the pyramid's squares, which need less than either.
-    heavy = {"raster": "board", "connectivity": 4, "no_reuse": True}
+    heavy = {"raster": "board", "connectivity": 4}
     light = {"raster": "board", "window": [0, 0, 4096, 300], "tile": 64}
     states = [cluster.wait(cluster.submit(job))["state"] for job in [heavy, light] * 3]
     assert states == ["failed", "done"] * 3

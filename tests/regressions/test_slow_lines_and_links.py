@@ -79,6 +79,7 @@ def test_p53_a_link_starts_no_job_that_keeps_files(shared_cluster, on_the_page, 
     before = jobs()
     assert on_the_page("maps/land?census=" + quote(json.dumps(request_in_link)), """
         await page.locator('.results[aria-busy="false"]').waitFor();
+        await page.waitForTimeout(2000);
         return (await page.getByRole("button", { name: "Keep as a job" }).isEnabled()) && (await alert.count()) === 0;
     """)
     assert jobs() == before
