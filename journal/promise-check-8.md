@@ -30,7 +30,6 @@ Kill all nodes, swap the bucket for the copy, and let the held PUTs land there. 
 The restarted nodes trust it and confirm changes on it. When the real bucket is back, they refuse that as an old copy. So each bucket lacks something that was confirmed.
 It takes all of these at once, and no drawn fault hit it. With 9c6c2efd a slow stamp is not repeated, and the same staging ends with the copy refused.
 The S3 client also repeated a stamp after a broken connection or a 504. It now does so only after a 429 or a 503. libcurl may still send one again on a connection that it finds dead.
-The S3 client still retries after a broken connection, so a gateway that delivers the first PUT late could do the same. That was not tried.
 
 ## The runs
 

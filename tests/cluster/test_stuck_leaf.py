@@ -47,6 +47,8 @@ def test_a_leaf_that_is_stuck_in_a_live_worker_runs_elsewhere(new_cluster):
     copy = cluster.dir.with_name("land.tif")
     cluster.run("synth", copy, *spec)
     expected = json.loads(cluster.run("verify", copy, "--format", "json").stdout)
+    # Until then, a busy thread may be the one that builds the index.
+    eventually(lambda: cluster.request("GET", "/v1/maps/land").json()["warm"] == 1)
 
     job = cluster.submit({"raster": "land", "tile": 2})
     (pid,) = cluster.pids("worker-3")  # Alone in its pool, so it is sure to get a leaf.
