@@ -14,8 +14,8 @@ namespace patchcensus {
   return !job.request.contains("no_reuse");
 }
 
-// If set and false, the task got this far only on buffers that earlier tasks left. It may then add
-// nothing, or its next try would pass on that (exec/within_memory.h).
+// If set and false, the task got this far only on buffers that earlier tasks left. It then keeps
+// no summary, or its next try would pass on that (exec/within_memory.h).
 inline thread_local const std::function<bool()>* is_task_within_limit = nullptr;
 
 inline thread_local uint64_t cells_reused_by_thread = 0;

@@ -38,6 +38,15 @@ struct Leftovers {
   int64_t bytes = 0;
 };
 
+struct LimitInSight {
+  explicit LimitInSight(const std::function<bool()>& is_within) {
+    is_task_within_limit = &is_within;
+  }
+  LimitInSight(const LimitInSight&) = delete;
+  LimitInSight& operator=(const LimitInSight&) = delete;
+  ~LimitInSight() { is_task_within_limit = nullptr; }
+};
+
 }  // namespace
 
 Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<Product>()>& task) {
@@ -46,12 +55,11 @@ Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<P
   const std::function<bool()> is_within_limit = [&] {
     return std::cmp_less_equal(meter.peak_bytes + leftovers.bytes, limit_bytes);
   };
-  is_task_within_limit = &is_within_limit;
   Result<Product> product = [&] {
+    const LimitInSight in_sight(is_within_limit);
     const MeteredMemory metered_memory(meter);
     return unless_refused_memory(task);
   }();
-  is_task_within_limit = nullptr;
   const bool has_fitted = is_within_limit();
   const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
   leftovers.add(meter.held_bytes - answer_bytes);
