@@ -113,6 +113,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [`run` against two earlier versions](release-timings.md) | Every kind of job on one machine, with one false alarm and one real regression. |
 | [What the fixes cost](cost-of-the-fixes.md) | 0.3.0 against 0.2.0: a census, an import, polygons and a burst. |
 | [The observatory before any tuning](observatory-baseline.md) | Queries against 0.3.0's jobs, with the targets that they miss, and the plain census. |
+| [The observatory after the first tuning](observatory-tuned.md) | The targets met and missed, the workers' profiles, and a wrong guess at the headline's miss. |
 | [Measuring the peers](peers.md) | scikit-image, GRASS and Dask, run by run. |
 | [Racing landschaft](racing-landschaft.md) | Where the time of every metric went, and what took a third of it away. |
 | [Reading it again](reading-it-again.md) | What a read of the whole tree found, with every test green. |
