@@ -4,7 +4,7 @@
 On 240 M cells it holds at 400 a second, where the target is 1,000. A farm alone and small polygons meet their targets, and tiny windows miss theirs.
 All 150 answers that were compared with `verify` or `run` were right.
 
-These figures are from before f78afba7, which changed the workers' buffers and how the benchmark stores its farms. [The baseline](observatory-baseline.md) has those of 0.3.0.
+These figures are from before f78afba7, which changed the workers' buffers and how the benchmark stores its farms. [After it](#two-causes-at-24-g-cells), 3% are unanswered. [The baseline](observatory-baseline.md) has those of 0.3.0.
 
 ## The method
 
@@ -134,3 +134,38 @@ All digests were equal. The target is a third of 0.3.0's core-seconds, and **thi
 - **A steady state.** No run had two minutes of the mix, and the figures on 2.4 G cells were still improving. Steps of 4 to 12 s can hide a growing queue.
 - **The farm from Python,** since the VM lacked pandas.
 - **Remembered summaries on an idle machine.** The figures of [the pyramid](pyramid.md#measured), [part folds](part-folds.md#measured) and [landmarks](landmarks.md#measured) were not taken again.
+
+## Two causes at 2.4 G cells
+
+These are single runs of the whole mix on 32 cores, at 300 questions a second on 20 years, which is 3,200 map-years a second. Each restarted the nodes, so memory was cold and the disk's cache was not.
+
+| Change, on top of those above it unless it was dropped | Unanswered, up to a town | Worker ms a question | Threads retired by one worker |
+|---|--:|--:|--:|
+| None | 69 to 76% | 88 to 91 | 658 in 10 s |
+| Lists reserve 128 KiB in place of 1 MiB, and a quarter ahead | 59% | 82 | 263 in 17 s |
+| Dropped: threads may keep half of the budget, not a quarter | 47% | 53 | 12 in 32 s |
+| Chips are labeled in bands of 2 M cells, and the farms are stored with `regions add` | none, with a p99 of 0.21 s | 64 | 296 in 32 s |
+
+**Workers retire their threads.** A thread keeps 20 to 70 MB of buffers, and a worker of four cores has up to 24 threads. Together they pass [the limit on such buffers](bugs.md#memory-and-other-limits-of-a-node) (J73),
+so each task ends its thread, and the next faults the same memory in again. A higher limit stops that, but would loosen the bound on a worker's memory.
+Lists went back to doubling, since a quarter ahead lowered what a task needs, and a test of the limits is set by that. So this cause is only halved.
+
+**The control nodes parsed the farms again and again.** The benchmark sent them as five sets of GeoJSON, which do not fit the 256 MB that a node keeps. With half of the cores idle, half of the questions were still refused.
+`regions add` stores a large set in pages, and the benchmark now uses it. Whoever sends such sets as GeoJSON still meets this.
+
+On all 40 years at 200 a second, with 15 s of load and then 30 s, the target is still missed:
+
+| Run | Unanswered, up to a town | Their p50 and p99, s | p99 of those without `mesh_cbc` | Worker ms a question |
+|---|--:|--:|--:|--:|
+| 1, while chips were built | 11% | 0.24, 3.0 | 2.6 | 150 |
+| 2 | 7% | 0.15, 2.4 | 2.2 | 150 |
+| 3 | 3% | 0.11, 1.2 | 0.98 | 139 |
+| 4 | 3% | 0.08, 1.0 | 0.48 | 137 |
+| 5 | 3% | 0.10, 1.2 | 0.87 | 131 |
+| 6, with [fewer trims](rivals/fewer-trims.patch) against ad6b1150 | 2% | 0.04, 2.2 | 0.33 | 143 |
+| 7, with `--no-mesh`, and a linter beside it at first | 6% | 0.29, 2.3 | 2.3 | 151 |
+
+Only run 7 checked answers: all 16 were right. In runs 3 to 5, over half of the questions with `mesh_cbc` went unanswered, since the first for each map and reclass waits with the states and the country.
+In run 4, 30% of all processor time was still the kernel's, and the machine started 218 threads a second. Run 6 is too little evidence to give up a trim for.
+
+What to try next: buffers that belong to a core and not to a thread; a queue of their own for landmarks; and runs long enough to warm the memory.

@@ -83,3 +83,11 @@ The suite has also shown three real bugs by chance: [W80](bug-w80-heap-in-pieces
 One run of the page's tests in five failed, at a load of about 40. A test imported a map, moved its files away, and expected the next job to fail.
 But workers begin to load a new map at once, and if one had opened the file first, the job succeeded. The test now kills the workers, empties their cache,
 moves the files and starts them again. A failed `./dev test` also ends with the last lines of each failed stage, since only its end had been kept.
+
+## Two tests that the new caches broke
+
+**A stuck leaf** stops a worker's busy thread, and expects its leaf to run elsewhere. Under load it failed at least 7 times in 60, with no retry. That worker now seems to build the map's index,
+and the test could stop that thread. It now waits for the index first, and passed 42 times in 42. A second reader found it as strict.
+
+**The limit of memory must not depend on earlier jobs.** A job that had failed passed when it came again. We blamed the pyramid's smaller squares, and gave the test `no_reuse`. The second reader showed that this was wrong:
+the task had passed on its thread's old buffers and remembered its summary, so its repeat on a new thread only recalled it. Such a task now keeps no summary, and the test is unchanged.
