@@ -27,7 +27,7 @@ def test_a_stamp_whose_put_may_still_land_is_not_put_again(new_cluster, bucket):
 
 
 @pytest.mark.parametrize("strays", [control(False), True])
-def test_v86_a_confirmed_piece_of_an_upload_is_in_the_store(new_cluster, bucket, fork, strays):  # noqa: F811
+def test_v86_a_confirmed_piece_of_an_upload_is_in_the_store(new_cluster, bucket, fork, strays):
     cluster = new_cluster(*bucket.options, workers=1)
     upload = answer(cluster, "POST", "/v1/uploads").json()["id"]
     fork.objects = bucket.objects.copy()
