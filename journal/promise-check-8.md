@@ -96,3 +96,24 @@ It covers all changes up to 75ba42f7.
 
 The rival without queues was read too. If it is taken up, it needs successors for four tests that it deletes: a task whose body never comes, the ever rarer copies of an untaken task,
 a worker of another format, and the backup of a hung leaf.
+
+## After the last fixes
+
+These eight ran side by side on the program of d4943280.
+
+| Seed | Trials | Calls | Faults | Broken |
+|--:|---|--:|--:|---|
+| 80401 | `main`, `restore`, `copy` | 12,409 | 24 | none |
+| 80402 | `remembered`, on a bucket | 11,243 | 13 | none |
+| 80403 | `remembered` | 7,174 | 14 | none |
+| 80404 | `queries` | 10,656 | 15 | none |
+| 80405 | `hard` | 8,499 | 7 | none |
+| 80406 | `requests`, `blind`, `put-back`, `upgrade` | 8,310 | 10 | **3**, in `upgrade` |
+| 80408 | `copy`, on a bucket | 2,626 | 6 | **11** |
+| 80409 | `tests/faults`, with queries on S3 | | | none |
+
+**11** is the known issue V86: two jobs failed because their workers' parts went to a copy.
+
+**3** was broken by ten readings of results on one set of polygons, which the judge holds to today's `verify`. Where both versions answered the same question, 0.3.0's result differs only in `left_out`, by one cell in each region.
+Those cells lie within 0.03 cells of an edge, where the judge's maps have no-data. That fits the new placing of polygons, which the changelog lists among the numbers that change.
+The judge is unchanged, so this trial can fail until it holds an earlier release's results to that release's `verify`.
