@@ -91,3 +91,8 @@ and the test could stop that thread. It now waits for the index first, and passe
 
 **The limit of memory must not depend on earlier jobs.** A job that had failed passed when it came again. We blamed the pyramid's smaller squares, and gave the test `no_reuse`. The second reader showed that this was wrong:
 the task had passed on its thread's old buffers and remembered its summary, so its repeat on a new thread only recalled it. Such a task now keeps no summary, and the test is unchanged.
+
+## A former machine that noticed too soon
+
+B71's test failed in two of three whole runs. It wakes a replaced machine and has it revoke a token. If that machine was paused while its collector wanted a proof, it missed its own stamp first, and rightly wrote nothing.
+The test then stages another machine, up to five, and its assertions are the same. A pause before freezing it was dropped, since a second reader saw that the revocation might then carry no stamp.

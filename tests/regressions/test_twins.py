@@ -24,10 +24,11 @@ def test_d50_a_machine_that_wakes_after_many_restarts_of_its_successor_does_not_
 def test_b71_a_store_that_was_rolled_back_is_refused_though_a_former_machine_woke(new_cluster, tmp_path):
     """The snapshot keeps each file's inode and times, so only the stamps tell."""
     def confirm_after_a_snapshot():
+        shutil.rmtree(snapshot, ignore_errors=True)
         snapshot.mkdir()
         for name in os.listdir(store):
             (snapshot / name).touch()
-        assert answer(cluster, "PUT", "/v1/regions/later", C, json=SQUARE).ok
+        assert answer(cluster, "PUT", "/v1/regions/later?overwrite=true", C, json=SQUARE).ok
 
     cluster = new_cluster("--set", "collect_every_seconds=3600", workers=1)
     store, snapshot = cluster.dir / "store/ledger/stamps", tmp_path / "snapshot"
@@ -40,9 +41,17 @@ def test_b71_a_store_that_was_rolled_back_is_refused_though_a_former_machine_wok
 
 
 def wake_a_former_machine(cluster, tmp_path, before_it_wakes=lambda: None):
+    """One that wakes in a proof misses its own stamp at once, and rightly writes nothing. Then another is needed."""
+    assert any(has_written_on_waking(cluster, tmp_path / f"machine-{i}", before_it_wakes) for i in range(5))
+
+
+def has_written_on_waking(cluster, tmp_path, before_it_wakes):
     """Its own name leads to itself, which other ports stand for here."""
     def stamps():
         return {file.name for file in (cluster.dir / "store/ledger/stamps").glob("2_*")}
+
+    def is_revoked():
+        return token not in answer(cluster, "GET", "/v1/tokens").text
 
     def to_former(method, path):
         return requests.request(method, f"http://127.0.0.1:{config['control'][2]['api_port']}{path}", timeout=30,
@@ -50,6 +59,7 @@ def wake_a_former_machine(cluster, tmp_path, before_it_wakes=lambda: None):
 
     config = json.loads(cluster.config_file(C).read_text())
     config["control"][2].update({port: reserved_port() for port in PORTS})
+    tmp_path.mkdir()
     config["dir"] = str(tmp_path / "former")
     cluster.config_file("former").write_text(json.dumps(config))
     token = answer(cluster, "POST", "/v1/tokens", json={"user": "eve"}).json()["id"]
@@ -68,7 +78,8 @@ def wake_a_former_machine(cluster, tmp_path, before_it_wakes=lambda: None):
         before_it_wakes()
         former.send_signal(signal.SIGCONT)
         # A revocation needs no proof, and carries the node's last stamp into the ledger.
-        eventually(lambda: (to_former("DELETE", f"/v1/tokens/{token}"), token not in answer(cluster, "GET", "/v1/tokens").text)[1])
+        eventually(lambda: "old copy" in to_former("DELETE", f"/v1/tokens/{token}").text or is_revoked())
+        return is_revoked()
     finally:
         former.kill()
         former.wait()
