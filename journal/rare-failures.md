@@ -94,5 +94,6 @@ the task had passed on its thread's old buffers and remembered its summary, so i
 
 ## A former machine that noticed too soon
 
-B71's test failed in two of three whole runs. It wakes a replaced machine and has it revoke a token. If that machine was paused while its collector wanted a proof, it missed its own stamp first, and rightly wrote nothing.
-The test then stages another machine, up to five, and its assertions are the same. A pause before freezing it was dropped, since a second reader saw that the revocation might then carry no stamp.
+B71's test failed in three of four whole runs. It pauses a machine just after its first proof, replaces it, wakes it and has it revoke a token. The collector's first round now waits for that proof,
+so it began on waking. The machine then missed its own stamp, and rightly wrote nothing. Staging up to five machines did not help, as under load all five lost the race.
+The test now lets that round pass, and has the machine prove once more before the pause, so that its last stamp is still unrecorded. Its assertions are the same.

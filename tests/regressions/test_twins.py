@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 import requests
@@ -68,6 +69,8 @@ def has_written_on_waking(cluster, tmp_path, before_it_wakes):
     try:
         before = stamps()
         eventually(lambda: to_former("DELETE", "/v1/maps/none").status_code == 404)
+        time.sleep(2)  # Its collector's first round follows its first proof, and must not wait for the waking.
+        eventually(lambda: to_former("DELETE", "/v1/maps/none").status_code == 404)  # A stamp that is not recorded.
         former.send_signal(signal.SIGSTOP)
         own = stamps() - before
         for _ in range(6):
