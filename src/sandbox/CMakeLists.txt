@@ -1,1 +1,1 @@
-add_layer(sandbox base net)
+add_layer(sandbox base net PkgConfig::seccomp)

@@ -1,17 +1,16 @@
 #include "sandbox/confinement.h"
 
 #include <fcntl.h>
-#include <linux/audit.h>
-#include <linux/filter.h>
 #include <linux/landlock.h>
-#include <linux/seccomp.h>
 #include <sched.h>
+#include <seccomp.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 #include <cerrno>
-#include <cstddef>
 #include <filesystem>
+
+#include "base/check.h"
 
 namespace patchcensus {
 namespace {
@@ -50,112 +49,58 @@ bool restrict_files(const std::vector<std::string>& readable) {
   return has_worked;
 }
 
-#if defined(__x86_64__) || defined(__aarch64__)
-
 // clang-format off
-constexpr int harmless_calls[] = {
+constexpr const char* harmless_calls[] = {
     // Open descriptors, and facts about files.
-    SYS_read, SYS_readv, SYS_pread64, SYS_write, SYS_writev, SYS_lseek, SYS_close, SYS_ppoll,
-    SYS_sendto, SYS_recvfrom, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_faccessat, SYS_getdents64,
-    SYS_getcwd, SYS_readlinkat,
-    SYS_pipe2,  // The sanitizers write to a pipe to see whether an address is valid.
+    "read", "readv", "pread64", "write", "writev", "lseek", "close", "ppoll",
+    "sendto", "recvfrom", "fstat", "newfstatat", "statx", "faccessat", "getdents64",
+    "getcwd", "readlinkat",
+    "pipe2",  // The sanitizers write to a pipe to see whether an address is valid.
     // Memory.
-    SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise,
+    "brk", "mmap", "munmap", "mremap", "mprotect", "madvise",
     // Its own threads and signals.
-    SYS_futex, SYS_set_robust_list, SYS_rseq, SYS_sched_yield, SYS_sched_getaffinity, SYS_exit,
-    SYS_exit_group, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_sigaltstack,
-    SYS_restart_syscall,
+    "futex", "set_robust_list", "rseq", "sched_yield", "sched_getaffinity", "exit",
+    "exit_group", "rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sigaltstack",
+    "restart_syscall",
     // Clocks, and facts about itself and the machine.
-    SYS_clock_gettime, SYS_gettimeofday, SYS_clock_nanosleep, SYS_nanosleep, SYS_getpid, SYS_gettid,
-    SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid, SYS_getrusage, SYS_getrandom, SYS_sysinfo,
-    SYS_uname,
-#ifdef __x86_64__
-    SYS_poll, SYS_stat, SYS_lstat, SYS_access, SYS_readlink, SYS_time, SYS_getrlimit,
-#endif
+    "clock_gettime", "gettimeofday", "clock_nanosleep", "nanosleep", "getpid", "gettid",
+    "getuid", "geteuid", "getgid", "getegid", "getrusage", "getrandom", "sysinfo",
+    "uname",
+    // Older calls. libseccomp leaves them out where the processor has none, as on ARM64.
+    "poll", "stat", "lstat", "access", "readlink", "time", "getrlimit",
 };
 // clang-format on
 
-#ifdef __x86_64__
-constexpr uint32_t own_architecture = AUDIT_ARCH_X86_64;
-#else
-constexpr uint32_t own_architecture = AUDIT_ARCH_AARCH64;
-#endif
-
-// A program for seccomp. Each rule either allows the call, or leaves it to the next.
-class CallFilter {
- public:
-  CallFilter() {
-    load(offsetof(seccomp_data, arch));
-    steps_.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ, own_architecture, 1, 0));
-    answer(SECCOMP_RET_KILL_PROCESS);
-  }
-
-  void decide(int call, uint32_t verdict) {
-    skip_unless(call, 1);
-    answer(verdict);
-  }
-
-  // If those bits of that argument have that value. Arguments are counted in halves of 32 bits.
-  void allow_if(int call, size_t half, uint32_t bits, uint32_t value) {
-    skip_unless(call, 4);
-    load(offsetof(seccomp_data, args) + 4 * half);
-    steps_.push_back(BPF_STMT(BPF_ALU | BPF_AND, bits));
-    steps_.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ, value, 0, 1));
-    answer(SECCOMP_RET_ALLOW);
-  }
-
-  // If that argument is a null pointer.
-  void allow_without(int call, size_t argument) {
-    skip_unless(call, 5);
-    load(offsetof(seccomp_data, args) + 8 * argument);
-    steps_.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ, 0, 0, 3));
-    load(offsetof(seccomp_data, args) + 8 * argument + 4);
-    steps_.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ, 0, 0, 1));
-    answer(SECCOMP_RET_ALLOW);
-  }
-
-  [[nodiscard]] bool refuse_the_rest() {
-    answer(SECCOMP_RET_ERRNO | EPERM);
-    const sock_fprog program{static_cast<unsigned short>(steps_.size()), steps_.data()};
-    return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
-  }
-
- private:
-  void load(uint32_t offset) { steps_.push_back(BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset)); }
-  void answer(uint32_t verdict) { steps_.push_back(BPF_STMT(BPF_RET, verdict)); }
-  void skip_unless(int call, uint8_t steps) {
-    load(offsetof(seccomp_data, nr));
-    steps_.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ, static_cast<uint32_t>(call), 0, steps));
-  }
-
-  std::vector<sock_filter> steps_;
-};
+// Those bits of an argument of 32 bits have that value.
+scmp_arg_cmp has_bits(unsigned argument, uint32_t bits, uint32_t value) {
+  return {.arg = argument, .op = SCMP_CMP_MASKED_EQ, .datum_a = bits, .datum_b = value};
+}
 
 bool restrict_calls() {
-  constexpr uint32_t all = UINT32_MAX;
-  CallFilter filter;
-  for (const int call : harmless_calls) filter.decide(call, SECCOMP_RET_ALLOW);
-  constexpr uint32_t changes_a_file = O_ACCMODE | O_CREAT | O_TRUNC;
-  filter.allow_if(SYS_openat, 4, changes_a_file, O_RDONLY);
+  void* const filter = seccomp_init(SCMP_ACT_ERRNO(EPERM));
+  CHECK(filter != nullptr, "libseccomp made no filter");
+  seccomp_attr_set(filter, SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_KILL_PROCESS);
+  const auto decide = [&](uint32_t verdict, const char* call, auto... conditions) {
+    const int error = seccomp_rule_add(filter, verdict, seccomp_syscall_resolve_name(call),
+                                       sizeof...(conditions), conditions...);
+    CHECK(error == 0, "libseccomp refused the rule for {}: {}", call, error);
+  };
+  for (const char* call : harmless_calls) decide(SCMP_ACT_ALLOW, call);
+  decide(SCMP_ACT_ALLOW, "openat", has_bits(2, O_ACCMODE | O_CREAT | O_TRUNC, O_RDONLY));
   // Threads, but no processes. A filter cannot see the flags of clone3, so glibc must fall back.
-  filter.allow_if(SYS_clone, 0, CLONE_THREAD, CLONE_THREAD);
-  filter.decide(SYS_clone3, SECCOMP_RET_ERRNO | ENOSYS);
-  filter.allow_if(SYS_tgkill, 0, all, getpid());  // For abort().
-  filter.allow_without(SYS_prlimit64, 2);
+  decide(SCMP_ACT_ALLOW, "clone", has_bits(0, CLONE_THREAD, CLONE_THREAD));
+  decide(SCMP_ACT_ERRNO(ENOSYS), "clone3");
+  decide(SCMP_ACT_ALLOW, "tgkill", has_bits(0, UINT32_MAX, getpid()));  // For abort().
+  // It may read its limits, but set none.
+  decide(SCMP_ACT_ALLOW, "prlimit64", scmp_arg_cmp{.arg = 2, .op = SCMP_CMP_EQ, .datum_a = 0});
   // SQLite locks PROJ's database. Other commands could have signals sent to the node.
   for (const int command : {F_GETFD, F_SETFD, F_GETFL, F_GETLK, F_SETLK}) {
-    filter.allow_if(SYS_fcntl, 2, all, command);
+    decide(SCMP_ACT_ALLOW, "fcntl", has_bits(1, UINT32_MAX, command));
   }
-  return filter.refuse_the_rest();
+  const bool has_worked = seccomp_load(filter) == 0;
+  seccomp_release(filter);
+  return has_worked;
 }
-
-#else
-
-bool restrict_calls() {
-  return false;
-}
-
-#endif
 
 }  // namespace
 
