@@ -2,7 +2,7 @@
 // A crash is retried; a wrong area is believed.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <string>
 
 namespace patchcensus {

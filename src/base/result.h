@@ -2,7 +2,7 @@
 // For our own mistakes, see check.h.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <string>
 #include <tl/expected.hpp>
 #include <utility>

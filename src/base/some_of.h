@@ -1,7 +1,7 @@
 // A list that is short enough for a sentence.
 #pragma once
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <string>
 #include <vector>
 

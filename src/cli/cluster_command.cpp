@@ -1,5 +1,5 @@
 // patchcensus cluster init|up|start|status|down
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "cli/command.h"
 #include "cli/table.h"

@@ -1,6 +1,6 @@
 // patchcensus completion. The script is made from the commands' own definitions, so it is never
 // out of date.
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "cli/command.h"
 #include "cli/table.h"

@@ -1,5 +1,5 @@
 // patchcensus metrics
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "census/report.h"
 #include "cli/command.h"

@@ -1,6 +1,6 @@
 #include "grid/rect.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace patchcensus {
 

@@ -1,6 +1,6 @@
 #include "ledger/keys.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <algorithm>
 
 namespace patchcensus::keys {

@@ -1,6 +1,6 @@
 #include "net/url.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace patchcensus {
 

@@ -1,6 +1,6 @@
 #include "node/etcd_command.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "node/node_dir.h"
 

@@ -1,6 +1,6 @@
 #include "raster/legend_table.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <algorithm>
 #include <array>
 #include <cctype>

@@ -1,6 +1,6 @@
 #include "regions/layer.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <algorithm>
 #include <cmath>
 

@@ -1,7 +1,7 @@
 // fuzz                                       lists the targets
 // fuzz --target=NAME CORPUS [libFuzzer's options]    adds the seeds to that folder, and fuzzes
 // fuzz --target=NAME FILE                    replays one input
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <filesystem>
 #include <fstream>

@@ -1,6 +1,6 @@
 #include "control/admission/import_source.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cctype>

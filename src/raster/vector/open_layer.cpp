@@ -1,7 +1,7 @@
 #include "raster/vector/open_layer.h"
 
 #include <cpl_string.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <algorithm>
 #include <filesystem>
 

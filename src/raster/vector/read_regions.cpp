@@ -2,7 +2,7 @@
 #include "raster/files/snapshot.h"
 
 #include <cpl_string.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <algorithm>
 #include <chrono>
 #include <filesystem>

@@ -1,6 +1,6 @@
 #include "raster/vector/region_file.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <strings.h>
 #include <filesystem>
 
