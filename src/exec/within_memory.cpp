@@ -15,27 +15,47 @@ namespace {
 constexpr int64_t most_bytes_left_in_a_thread = 96 << 20;
 
 std::atomic<int64_t> left_in_all_threads_bytes = 0;
+std::atomic<int64_t> left_in_idle_threads_bytes = 0;
 
-// The buffers that a thread's earlier tasks have left in it, which no task's meter counts.
-struct Leftovers {
+// The buffers that a thread's earlier tasks have left in it, which no task's own meter counts.
+// During a task they count towards the limit of all tasks. Threads between tasks may together keep
+// a quarter of that limit besides.
+class Leftovers {
+ public:
   Leftovers() = default;
   Leftovers(const Leftovers&) = delete;
   Leftovers& operator=(const Leftovers&) = delete;
-  ~Leftovers() { left_in_all_threads_bytes -= bytes; }
-
-  void add(int64_t more_bytes) {
-    more_bytes = std::max(more_bytes, -bytes);
-    bytes += more_bytes;
-    left_in_all_threads_bytes += more_bytes;
+  ~Leftovers() {
+    left_in_all_threads_bytes -= bytes_;
+    left_in_idle_threads_bytes -= idle_bytes_;
   }
 
-  // A core has several threads, so they also have a limit together.
-  [[nodiscard]] bool are_too_many() const {
-    return bytes > most_bytes_left_in_a_thread ||
-           std::cmp_greater(left_in_all_threads_bytes.load(), limit_of_all_tasks_bytes() / 4);
+  [[nodiscard]] int64_t bytes() const { return bytes_; }
+
+  void begin_task() {
+    left_in_idle_threads_bytes -= std::exchange(idle_bytes_, 0);
+    in_use_.set(bytes_);
   }
 
-  int64_t bytes = 0;
+  // Says whether the thread may keep them. When tasks are short of room, the quarter is for the
+  // buffers of busy threads too.
+  [[nodiscard]] bool end_task(int64_t more_bytes) {
+    more_bytes = std::max(more_bytes, -bytes_);
+    bytes_ += more_bytes;
+    in_use_.set(0);
+    const int64_t of_all = left_in_all_threads_bytes += more_bytes;
+    const int64_t of_idle = left_in_idle_threads_bytes += idle_bytes_ = bytes_;
+    const bool may_keep = bytes_ <= most_bytes_left_in_a_thread &&
+                          std::cmp_less_equal(has_room_for_more_tasks() ? of_idle : of_all,
+                                              limit_of_all_tasks_bytes() / 4);
+    if (!may_keep) left_in_idle_threads_bytes -= std::exchange(idle_bytes_, 0);
+    return may_keep;
+  }
+
+ private:
+  int64_t bytes_ = 0;
+  int64_t idle_bytes_ = 0;
+  MemoryMeter::Part in_use_;
 };
 
 struct LimitInSight {
@@ -51,9 +71,10 @@ struct LimitInSight {
 
 Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<Product>()>& task) {
   thread_local Leftovers leftovers;
+  leftovers.begin_task();
   MemoryMeter meter{limit_bytes};
   const std::function<bool()> is_within_limit = [&] {
-    return std::cmp_less_equal(meter.peak_bytes + leftovers.bytes, limit_bytes);
+    return std::cmp_less_equal(meter.peak_bytes + leftovers.bytes(), limit_bytes);
   };
   Result<Product> product = [&] {
     const LimitInSight in_sight(is_within_limit);
@@ -62,8 +83,7 @@ Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<P
   }();
   const bool has_fitted = is_within_limit();
   const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
-  leftovers.add(meter.held_bytes - answer_bytes);
-  if (leftovers.are_too_many()) retire_this_thread();
+  if (!leftovers.end_task(meter.held_bytes - answer_bytes)) retire_this_thread();
   if (!product || has_fitted) return product;
 
   product = {};

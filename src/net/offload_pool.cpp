@@ -23,9 +23,11 @@ class TrimAtThreadEnd {
     std::call_once(first, malloc_trim, 0);
   }
   ~TrimAtThreadEnd() {
-    malloc_trim(0);
+    if (is_needed) malloc_trim(0);
     has_ended_ = true;  // Only now, so that nobody who joins the thread has to wait for the trim.
   }
+
+  bool is_needed = true;
 
  private:
   std::atomic<bool>& has_ended_;
@@ -114,7 +116,7 @@ void OffloadPool::dismiss(Hand& hand) {
 }
 
 void OffloadPool::serve(Hand& hand) {
-  thread_local const TrimAtThreadEnd trim(hand.has_ended);
+  thread_local TrimAtThreadEnd trim(hand.has_ended);
   const SignalStack signal_stack;
   TimeSampler sampler;
   std::unique_lock lock(mutex_);
@@ -137,6 +139,8 @@ void OffloadPool::serve(Hand& hand) {
     is_retired ? dismiss(hand) : idle_.push_back(&hand);
     hand_out();
   }
+  // A trim empties every thread's heap, so those at work would only fault the same pages in again.
+  trim.is_needed = is_retired || busy_ == 0;
 }
 
 void OffloadPool::abandon() {

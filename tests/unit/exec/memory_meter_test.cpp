@@ -62,6 +62,20 @@ TEST_F(SharedLimit, TheBuffersThatThreadsKeepHaveAQuarterOfItTogether) {
   EXPECT_TRUE(finds_its_buffer(first));
   EXPECT_FALSE(finds_its_buffer(second));
   EXPECT_FALSE(finds_its_buffer(second));
+
+  // The buffers of a thread that is at work count among the tasks' memory instead.
+  std::promise<void> done;
+  first.post([&] {
+    std::ignore = within_memory(400 * mib, [&]() -> Result<Product> {
+      EXPECT_GE(bytes_of_all_tasks(), 70 * mib);
+      EXPECT_FALSE(finds_its_buffer(second));
+      EXPECT_TRUE(finds_its_buffer(second));
+      return Product{};
+    });
+    done.set_value();
+  });
+  done.get_future().wait();
+  first.join();
 }
 
 }  // namespace
