@@ -36,21 +36,29 @@ HWY_INLINE Vector limb(Vector value, size_t index) {
   return index + 1 == Limbs ? value : hn::And(value, hn::Set(d, limb_limit - 1));
 }
 
+// A sum for each lane. SVE allows no arrays of vectors, and the compiler keeps these in registers.
+struct LaneSums {
+  alignas(64) int64_t lanes[most_lanes] = {};
+
+  HWY_INLINE void add(Vector terms) { hn::Store(hn::Add(hn::Load(d, lanes), terms), d, lanes); }
+};
+
 // Worth the sum of sums[i] * 2^(21 i).
-HWY_INLINE Int128 joined(const Vector* sums, size_t count) {
+HWY_INLINE Int128 joined(const LaneSums* sums, size_t count) {
   Int128 total = 0;
-  while (count-- > 0) total = total * limb_limit + hn::GetLane(hn::SumOfLanes(d, sums[count]));
+  while (count-- > 0) {
+    total = total * limb_limit + hn::GetLane(hn::SumOfLanes(d, hn::Load(d, sums[count].lanes)));
+  }
   return total;
 }
 
 template <size_t Limbs>
 Int128 sum_of(const Measured& list, const int64_t* values) {
-  Vector sums[Limbs];
-  for (Vector& sum : sums) sum = hn::Zero(d);
+  LaneSums sums[Limbs];
   for (size_t at = 0; at < list.count; at += hn::Lanes(d)) {
     const Vector value = hn::Load(d, values + at);
     const Vector times = hn::Load(d, list.times + at);
-    for (size_t i = 0; i < Limbs; ++i) sums[i] += product(limb<Limbs>(value, i), times);
+    for (size_t i = 0; i < Limbs; ++i) sums[i].add(product(limb<Limbs>(value, i), times));
   }
   return joined(sums, Limbs);
 }
@@ -58,14 +66,15 @@ Int128 sum_of(const Measured& list, const int64_t* values) {
 template <size_t LimbsOfA, size_t LimbsOfB>
 WideSum sum_of_products(const Measured& list, const int64_t* a, const int64_t* b) {
   constexpr size_t places = LimbsOfA + LimbsOfB - 1;
-  Vector sums[places];
-  for (Vector& sum : sums) sum = hn::Zero(d);
+  LaneSums sums[places];
   for (size_t at = 0; at < list.count; at += hn::Lanes(d)) {
     const Vector x = hn::Load(d, a + at);
     const Vector y = hn::Load(d, b + at);
     for (size_t i = 0; i < LimbsOfA; ++i) {
       const Vector weighted = product(limb<LimbsOfA>(x, i), hn::Load(d, list.times + at));
-      for (size_t j = 0; j < LimbsOfB; ++j) sums[i + j] += product(weighted, limb<LimbsOfB>(y, j));
+      for (size_t j = 0; j < LimbsOfB; ++j) {
+        sums[i + j].add(product(weighted, limb<LimbsOfB>(y, j)));
+      }
     }
   }
   WideSum sum = WideSum::of(joined(sums, std::min(places, all_limbs)));
