@@ -7,6 +7,6 @@ All three worked before that fix, and so did saving as GeoJSON or a shapefile. S
 
 **Cause.** The index gives up its name, so that the table can be saved.
 
-**Fix.** That fix is undone, so [Z74](bug-z74-column-named-region.md) is open again.
+**Fix.** That fix is undone, so [Z74](bug-z74-column-named-region.md) needed another.
 
 **Test.** `test_a72_` in `tests/regressions/test_region_files_in_clients.py`, which fails without the fix.

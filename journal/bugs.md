@@ -570,7 +570,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Y71: Python's patient second try lasted only 5 s with urllib3 1.x](bug-y71-patience-on-a-kept-connection.md)
 - [Y73: Python and R misread or refused some regions that the command line takes](bug-y73-region-files-in-clients.md)
 - [Z72, Z73: Python guessed a file's unit, and R missed its field](bug-z72-regions-in-python-and-r.md)
-- [Z74: `Result.regions` cannot be saved as a GeoPackage if the polygons have a column `region` (open)](bug-z74-column-named-region.md)
+- [Z74: `Result.regions` cannot be saved as a GeoPackage if the polygons have a column `region`](bug-z74-column-named-region.md)
 
 ## R
 

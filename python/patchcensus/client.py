@@ -18,14 +18,14 @@ from .connection import OUTAGE_SECONDS, Connection
 from .edits import as_geojson, for_a_cluster, shapes_in
 from .errors import BadInput, Error, JobFailed, Unavailable
 from .layers import Layers
-from .local import import_to_cluster, whole_if_possible
+from .local import import_corrections, import_to_cluster, whole_if_possible
 from .names import change_name, condition_for, new_key
 from .options import FilePath, JobOptions, flags_of, request_of
 from .program import call_program
 from .progress import progress_bar
 from .ranges import download_by_ranges
-from .regions import Regions, geojson_of, geojson_to_keep
-from .result import KeptFiles, Result
+from .regions import Regions, geojson_to_keep
+from .result import KeptFiles, Result, parse_result, warn_of
 from .shapes import import_geopandas
 from .text import printable
 
@@ -109,7 +109,7 @@ class Client:
         headers = {} if visitor is None else {"Patchcensus-Visitor": str(visitor).encode()}
         answer = self._connection.ask("POST", "/v1/query", LONGEST_QUERY_SECONDS, json=request, headers=headers)
         shapes = Regions.fetched_by(_no_shapes) if region_set else None if "radii" in request else regions
-        document = json.loads(answer.content)
+        document = parse_result(answer.content)
         files = _InlineFiles(document.pop("patches_csv", None))
         return _type_of(document, request.get("kind"))(document, files, shapes)
 
@@ -207,6 +207,22 @@ class Client:
         flags = {"name": name, "overwrite": overwrite or None, "job": json.dumps(classes)}
         import_to_cluster(raster, band, nodata, fill, place, flags, progress, self._environment())
 
+    def update_map(
+        self,
+        old: str,
+        new: str,
+        tiles: Any = (),
+        *,
+        edits: Any = None,
+        reclass: Mapping[Any, int | None] | str | None = None,
+        fill: float | str | list[float] | None = None,
+        overwrite: bool = False,
+        progress: bool | None = None,
+    ) -> None:
+        """As `patchcensus.update_map`, with the names of the cluster's maps. It needs the program."""
+        flags = {"from": old, "name": new, "overwrite": overwrite or None}
+        import_corrections(flags, tiles, edits, reclass, fill, progress, self._environment())
+
     def delete_map(self, name: str) -> None:
         """Moves it to the trash, from which `patchcensus trash restore` brings it back."""
         change_name(self._connection, "DELETE", "maps", name)
@@ -281,7 +297,8 @@ def _request_for(
     if regions := Regions.of_job(options):
         if region_set:
             raise BadInput("Give either regions or a region_set.")
-        request["regions"] = geojson_of(regions)
+        request["regions"] = regions.geojson()
+        warn_of(regions.warnings)
     elif region_set:
         request["regions"] = region_set
     return request, regions
@@ -314,7 +331,7 @@ class Job:
             answer = self._connection.ask("GET", self._path + "/result", takes_seconds, _patience(give_up))
         except Unavailable as error:
             raise Unavailable(f'{error} The job goes on; see Client.job("{self.id}").') from error
-        document = answer.json()
+        document = parse_result(answer.content)
         # The polygons come in the coordinates of the first map.
         crs = document["run"]["map"]["crs"] if "layers" in document else None
         stored = Regions.fetched_by(self._fetch_regions, crs or None)

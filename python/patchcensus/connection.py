@@ -2,7 +2,6 @@
 
 import io
 import itertools
-import json
 import os
 import random
 import threading
@@ -14,6 +13,7 @@ from typing import Any
 import requests
 
 from .errors import BadInput, Denied, Error, NotFound, Unavailable
+from .geojson import encode
 from .retries import RetryBudget, pause_seconds
 
 FIRST_PATIENCE_SECONDS = 0.6
@@ -141,7 +141,7 @@ class Connection:
         if "json" not in more:
             return self._send(method, url + path, timeout, more)
         try:
-            body = json.dumps(more["json"], allow_nan=False).encode()
+            body = encode(more["json"])
         except (TypeError, ValueError) as error:
             raise _cannot_be_made(url + path, error) from error
         headers = {"Content-Type": "application/json", **more.get("headers", {})}

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
@@ -11,17 +11,8 @@ import pandas as pd
 from . import display
 from .errors import BadInput
 from .regions import Regions
-from .result import (
-    KeptFiles,
-    Result,
-    class_table,
-    entries_in,
-    kind_of,
-    landscape_table,
-    tidy_table,
-    warn_of,
-    warnings_in,
-)
+from .result import KeptFiles, Result, entries_in, kind_of, warn_of, warnings_in
+from .tables import Landscapes
 
 if TYPE_CHECKING:
     from geopandas import GeoDataFrame
@@ -72,16 +63,6 @@ class Layers(Result):
             return by_region
         return pd.Series(digests, name="digest").rename_axis("layer")
 
-    @cached_property
-    def classes(self) -> pd.DataFrame:
-        """Indexed by layer, (region) and class."""
-        return class_table(self._rows(Result.class_rows), self._keys)
-
-    @cached_property
-    def landscape(self) -> pd.DataFrame:
-        """Indexed by layer (and region)."""
-        return landscape_table(self._rows(Result.landscape_rows), self._keys)
-
     @property
     def regions(self) -> GeoDataFrame:
         raise _needs_one_layer(self, "regions")
@@ -91,11 +72,6 @@ class Layers(Result):
 
     def plot_sizes(self, ax: Any = None) -> Any:
         raise _needs_one_layer(self, "plot_sizes()")
-
-    def tidy(self) -> pd.DataFrame:
-        """The long table of landscapemetrics, with each layer's name in the column `layer`."""
-        rows = [row for name, each in self.layers.items() for row in each.tidy_rows(name)]
-        return tidy_table(rows, self.has_regions)
 
     def trend(self, metric: str | None = None, of_class: int | None = None) -> pd.DataFrame:
         """One metric, with a row for each layer.
@@ -147,8 +123,8 @@ class Layers(Result):
             raise BadInput("That is a metric of classes, and each region has several; choose one with of_class.")
         raise BadInput(f"Choose a metric that this table has: {', '.join(dict.fromkeys(offered))}.")
 
-    def _rows(self, rows_of: Callable[[Result], list[dict[str, Any]]]) -> list[dict[str, Any]]:
-        return [{"layer": name} | row for name, each in self.layers.items() for row in rows_of(each)]
+    def _by_layer(self) -> dict[Any, Landscapes]:
+        return {name: each._by_layer()[1] for name, each in self.layers.items()}
 
     def _repr_html_(self) -> str | None:
         if self._kind == "region_table":

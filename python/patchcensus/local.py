@@ -25,11 +25,11 @@ from .errors import BadInput
 from .from_rasterio import is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
 from .layers import Layers, document_of_layers
-from .options import JobOptions, flags_of, request_of
+from .options import FilePath, JobOptions, flags_of, request_of
 from .patch_table import has_pyarrow
 from .program import call_program
 from .regions import Regions
-from .result import Result, warn_of
+from .result import Result, add_warnings, parse_result, warn_of
 from .saving import paths_in
 from .series import Member, is_path, members_of
 
@@ -155,6 +155,43 @@ def import_to_cluster(
             raise (_about_the_array(error, path) if path.startswith(inputs) else error) from None
 
 
+def update_map(
+    old: FilePath,
+    new: FilePath,
+    tiles: Any = (),
+    *,
+    edits: Any = None,
+    reclass: Mapping[Any, int | None] | str | None = None,
+    fill: float | str | list[float] | None = None,
+    progress: bool | None = None,
+) -> None:
+    """Imports `old` into the folder `new`, with some cells replaced by `tiles`, and then by `edits`.
+
+    A tile is a path, a rasterio dataset or a DataArray on the old map's grid. `reclass` and `fill` are for the tiles.
+    """
+    import_corrections({"from": old, "to": new}, tiles, edits, reclass, fill, progress, {})
+
+
+def import_corrections(
+    flags: dict[str, Any],
+    tiles: Any,
+    edits: Any,
+    reclass: Mapping[Any, int | None] | str | None,
+    fill: float | str | list[float] | None,
+    progress: bool | None,
+    environment: Mapping[str, str],
+) -> None:
+    with tempfile.TemporaryDirectory(prefix="patchcensus-") as inputs:
+        paths = []
+        for number, tile in enumerate(tiles if isinstance(tiles, (list, tuple)) else [tiles]):
+            path, _, warnings = _Map(tile, None, None, None).as_file(Path(inputs, str(number)), (None, None, None))
+            paths.append(path)
+            warn_of(warnings)
+        more = {"fill": fill, "job": json.dumps(request_of({"reclass": reclass}))}
+        more["edits"] = None if edits is None else as_file("edits", edits, Path(inputs))
+        call_program(["import", *flags_of(flags | more), *(["--", *paths] if paths else [])], progress, environment)
+
+
 def _run_layers(
     members: list[Member],
     is_named: bool,
@@ -251,12 +288,13 @@ def _run(
             flags |= its_flags
             warnings += [sentence for sentence in its_warnings if sentence not in warnings]
         if regions := Regions.of_job(options):
-            own_file = {"regions": regions.path, "region_layer": options.get("region_layer")}
-            flags |= own_file if regions.path else _regions_as_file(regions, Path(inputs))
+            flags["regions"] = Path(inputs, "regions.shapes")
+            flags["regions"].write_bytes(regions.geojson())
+            warnings += regions.warnings
         shapes = {name: as_file(name, value, Path(inputs)) for name, value in shapes_in(options).items()}
         flags |= shapes
         behind = [*shapes.values(), *(file for each in maps for file in each.files_behind())]
-        names = [str(each) for each in [*paths, *behind, flags.get("regions")] if each]
+        names = [str(each) for each in [*paths, *behind, regions and regions.path] if each]
         kept.inputs = [path for name in names for path in paths_in(name)]
         # Only the program knows every file of a map, such as the tiles of an index.
         (listed := Path(inputs, "files")).touch()
@@ -267,9 +305,8 @@ def _run(
             arrays = [path for path in paths if path.startswith(inputs)]
             raise functools.reduce(_about_the_array, arrays, error) from None
         kept.inputs += {os.path.abspath(os.fsdecode(each)) for each in listed.read_bytes().split(b"\0")[:-1]}
-    document = json.loads(output)
-    if warnings:
-        document["warnings"] += warnings
+    document = parse_result(output)
+    add_warnings(document, warnings)
     return document, kept, None if "radii" in request else regions
 
 
@@ -297,16 +334,3 @@ def _about_the_array(error: BadInput, path: str) -> BadInput:
     sentence = re.sub(r"with: gdal_translate -a_nodata (\S+) .*", r"with nodata=\1.", str(error))
     cells = path.removesuffix("vrt") + "tif"
     return BadInput(sentence.replace(path, "The array").replace(cells, "The array"))
-
-
-def _regions_as_file(regions: Regions, folder: Path) -> dict[str, Any]:
-    """The program's flags. The file has a dummy CRS, since geopandas would guess at a datum, or fail."""
-    path = folder / "regions.gpkg"
-    if (polygons := regions.named_polygons()).empty:
-        raise BadInput("The regions have no rows; give at least one polygon.")
-    # A GeoPackage's own columns are "fid" and "geom", which may also be the name of the field.
-    field = polygons.columns[0]
-    crs = None if polygons.crs is None else polygons.crs.to_wkt()
-    written = polygons.set_crs("EPSG:3857", allow_override=True) if crs else polygons
-    written.to_file(path, driver="GPKG", FID=f"{field}_key", GEOMETRY_NAME=f"{field}_shape")
-    return {"regions": path, "region_crs": crs}

@@ -18,11 +18,15 @@ PERCENTAGE = re.compile(rb"\] +(\d+)%")
 BAR = re.compile(r"\r[^\r\n]*\x1b\[K")
 
 
+def find_program() -> str | None:
+    return shutil.which(os.environ.get("PATCHCENSUS") or _own_program() or "patchcensus")
+
+
 def call_program(
     words: Sequence[str], progress: bool | None, environment: Mapping[str, str] | None = None
 ) -> bytes:
     """Returns its output."""
-    program = shutil.which(os.environ.get("PATCHCENSUS") or _own_program() or "patchcensus")
+    program = find_program()
     if not program:
         raise Error("The program patchcensus is not on the PATH; install it, or set PATCHCENSUS.")
     # The program reports its progress only to a terminal.

@@ -1,5 +1,7 @@
 """A result document as pandas tables."""
 
+import gc
+import json
 import warnings
 from collections.abc import Iterator
 from functools import cached_property
@@ -16,12 +18,11 @@ from .patch_table import has_pyarrow, read_csv, read_parquet
 from .regions import Regions
 from .saving import is_part_of, save_output
 from .shapes import squares_of, with_lines, with_outlines, with_points
+from .tables import Landscapes, class_table, landscape_table, tidy_table
 from .text import printable
 
 if TYPE_CHECKING:
     from geopandas import GeoDataFrame
-
-COUNTS = ["patches", "cells", "faces", "largest"]
 
 
 class MapWarning(UserWarning):
@@ -51,9 +52,10 @@ class Result:
         self._kind = kind_of(document)
         self.has_regions = bool(entries_in(document))
         self._landscapes: list[dict[str, Any]] = entries_in(document) or [document]
+        self._keys = ["region"] if self.has_regions else []
         self._regions = regions
         self._name_type = name_type = regions.name_type() if regions else str
-        if self.has_regions:
+        if self.has_regions and name_type is not str:
             self._landscapes = [
                 each | {"region": name_type(each["region"])} for each in self._landscapes
             ]
@@ -80,7 +82,7 @@ class Result:
     def metrics(self) -> list[str]:
         """The names of those that the job reports, for classes or for landscapes."""
         first = self._landscapes[0]
-        subjects = *self._classes_in(first)[:1], first["landscape"]
+        subjects = *first.get("classes", [])[:1], first["landscape"]
         return list(dict.fromkeys(name for each in subjects for name in each["metrics"]))
 
     @property
@@ -95,36 +97,16 @@ class Result:
 
     @cached_property
     def classes(self) -> pd.DataFrame:
-        """A row for each class and a column for each metric, indexed by (region and) class.
+        """A row for each class and a column for each metric, indexed by (layer, region and) class.
 
         A region that has cells has a row for every class that any region has.
         """
-        return class_table(self.class_rows(), ["region"] if self.has_regions else [])
-
-    def class_rows(self) -> list[dict[str, Any]]:
-        return [
-            {
-                "region": each.get("region"),
-                "class": one["class"],
-                "name": printable(one["name"]) if "name" in one else None,
-                **_row(one),
-            }
-            for each in self._landscapes
-            for one in self._classes_in(each)
-        ]
+        return class_table(self._by_layer(), self._keys)
 
     @cached_property
     def landscape(self) -> pd.DataFrame:
-        """One row, or one for each region."""
-        return landscape_table(self.landscape_rows(), ["region"] if self.has_regions else [])
-
-    def landscape_rows(self) -> list[dict[str, Any]]:
-        return [
-            {"region": each.get("region")}
-            | _row(each.get("landscape", {"metrics": {}}))
-            | ({} if self._kind else {"left_out": each["left_out"]})
-            for each in self._landscapes
-        ]
+        """One row, or one for each layer and region."""
+        return landscape_table(self._by_layer(), self._keys, is_census=not self._kind)
 
     @property
     def regions(self) -> "GeoDataFrame":
@@ -153,20 +135,7 @@ class Result:
 
     def tidy(self) -> pd.DataFrame:
         """The long table of landscapemetrics: layer, level, class, id, metric and value."""
-        return tidy_table(self.tidy_rows(1), self.has_regions)
-
-    def tidy_rows(self, layer: int | str) -> list[tuple[Any, ...]]:
-        """The rows of `tidy`, each with its region or None."""
-        return [
-            (layer, level, one.get("class"), None, metric, value, each.get("region"))
-            for each in self._landscapes
-            for level, subjects in (
-                ("class", self._classes_in(each)),
-                ("landscape", [each["landscape"]]),
-            )
-            for one in subjects
-            for metric, value in one["metrics"].items()
-        ]
+        return tidy_table(self._by_layer(), self.has_regions)
 
     def values_of(self, metric: str, codes: list[int] | None) -> dict[Any, float | None]:
         """Of these classes, or else of the landscape. With regions, of one class at most, and by region."""
@@ -260,16 +229,8 @@ class Result:
             raise BadInput("That census had no polygons; run it with regions or a grid.")
         return self._regions.table(run["map"]["crs"], self.landscape.index)
 
-    @cached_property
-    def _absent_classes(self) -> dict[int, dict[str, Any]]:
-        """Each class that any region has, as it is in a region that lacks it."""
-        found = {one["class"]: one for each in self._landscapes for one in each["classes"]}
-        absent = self.document["run"].get("absent_class", {})
-        return {code: found[code] | absent for code in sorted(found)}
-
-    def _classes_in(self, landscape: dict[str, Any]) -> list[dict[str, Any]]:
-        own = {one["class"]: one for one in landscape.get("classes", [])}
-        return list((self._absent_classes | own).values()) if own else []
+    def _by_layer(self) -> dict[Any, Landscapes]:
+        return {1: Landscapes(self._landscapes, self.document["run"].get("absent_class", {}))}
 
     def _repr_html_(self) -> str | None:
         return None if self._kind else display.html_of(self)
@@ -283,23 +244,20 @@ class Result:
         return f"<Result: {patches:,} patches of {len(self.classes)} classes, {self.digest}>"
 
 
-def class_table(rows: list[dict[str, Any]], keys: list[str]) -> pd.DataFrame:
-    columns = None if rows else list(dict.fromkeys([*keys, "region", "class", "name", *COUNTS]))
-    table = pd.DataFrame(rows, columns=columns).set_index([*keys, "class"])
-    return table.drop(columns="region", errors="ignore")
+def parse_result(text: bytes) -> dict[str, Any]:
+    """JSON has no cycles, and looking for them would take half of the time."""
+    was_collecting = gc.isenabled()
+    gc.disable()
+    try:
+        return dict(json.loads(text))
+    finally:
+        if was_collecting:
+            gc.enable()
 
 
-def landscape_table(rows: list[dict[str, Any]], keys: list[str]) -> pd.DataFrame:
-    table = pd.DataFrame(rows)
-    if "left_out" in table:
-        table["left_out"] = table.pop("left_out").astype(float)
-    return (table.set_index(keys) if keys else table).drop(columns="region", errors="ignore")
-
-
-def tidy_table(rows: list[tuple[Any, ...]], has_regions: bool) -> pd.DataFrame:
-    table = pd.DataFrame(rows, columns=["layer", "level", "class", "id", "metric", "value", "region"])
-    table = table.astype({"class": "Int64", "id": "Int64", "value": float})
-    return table if has_regions else table.drop(columns="region")
+def add_warnings(document: dict[str, Any], sentences: list[str]) -> None:
+    for each in document.get("layers", [document]) if sentences else []:
+        each["warnings"] += sentences
 
 
 def entries_in(document: dict[str, Any]) -> list[dict[str, Any]]:

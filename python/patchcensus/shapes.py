@@ -1,5 +1,6 @@
 """Gives a result's regions, patches and links their geometry. Only this needs geopandas."""
 
+import itertools
 from typing import Any
 
 import numpy as np
@@ -19,6 +20,11 @@ def import_geopandas() -> Any:
 def one_row_each(features: Any, names: "pd.Series[Any]") -> Any:
     """Merges the features that share a name. Of their attributes, those stay on which they agree."""
     table = features.set_index(pd.Index(names, name="region"))
+    # A file cannot have both the index and a column of its name, in any case.
+    while taken := [name for name in table.columns if str(name).lower() == "region"]:
+        free = next(name for count in itertools.count(1) if (name := taken[0] + "_" * count) not in table.columns)
+        is_shape = taken[0] == table.geometry.name
+        table = table.rename_geometry(free) if is_shape else table.rename(columns={taken[0]: free})
     if table.index.is_unique:
         return table
     shape = table.geometry.name

@@ -11,6 +11,7 @@ from qgis.core import (
     QgsProcessingAlgorithm,
     QgsProcessingException,
     QgsProcessingParameterBand,
+    QgsProcessingParameterFile,
     QgsProcessingParameterRasterLayer,
     QgsProcessingUtils,
 )
@@ -68,7 +69,9 @@ class Algorithm(QgsProcessingAlgorithm):
         return True
 
     def add_raster(self):
-        self.addParameter(QgsProcessingParameterRasterLayer("INPUT", "Land-cover map"))
+        self.addParameter(QgsProcessingParameterRasterLayer("INPUT", "Land-cover map", optional=True))
+        folder = QgsProcessingParameterFile.Folder
+        self.addParameter(QgsProcessingParameterFile("IMPORTED", "Or an imported map", folder, optional=True))
         self.addParameter(QgsProcessingParameterBand("BAND", "Band", None, "INPUT", optional=True))
         self.add_fill()
 
@@ -93,6 +96,10 @@ class Algorithm(QgsProcessingAlgorithm):
 
     def raster_words(self, parameters, context):
         """The program's last words."""
+        if self.parameterDefinition("IMPORTED") and (folder := self.parameterAsFile(parameters, "IMPORTED", context)):
+            if self.parameterAsRasterLayer(parameters, "INPUT", context) is not None:
+                raise QgsProcessingException("Give either a layer or an imported map.")
+            return ["--", folder]
         flags, source = self.read_layer("INPUT", "BAND", "--", parameters, context)
         return [*flags, "--", source]
 

@@ -47,7 +47,7 @@ def run_program(words, feedback, as_shown):
             in_our_words = re.sub(r"--fill (?=\S+ to |\S+, or )", "FILL=", sentence[2].strip())
             raise QgsProcessingException(as_shown(in_our_words) if sentence[1] else ended)
         output.seek(0)
-        return json.load(output)
+        return json.loads(output.read()) if "--format=json" in words else None
 
 
 def _follow(process, terminal, feedback):

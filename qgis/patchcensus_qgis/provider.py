@@ -7,6 +7,7 @@ from .metrics_by_polygon import MetricsByPolygon
 from .patch_map import PatchMap
 from .program import PROGRAM_SETTING
 from .rank import Rank
+from .update_map import UpdateMap
 from .window_maps import Density, Focal, Morphology
 
 
@@ -29,7 +30,7 @@ class Provider(QgsProcessingProvider):
         ProcessingConfig.removeSetting(PROGRAM_SETTING)
 
     def loadAlgorithms(self):
-        for algorithm in (Census, MetricsByPolygon, PatchMap, Density, Focal, Morphology, Change, Rank):
+        for algorithm in (Census, MetricsByPolygon, PatchMap, Density, Focal, Morphology, Change, Rank, UpdateMap):
             self.addAlgorithm(algorithm())
 
     def supportedOutputRasterLayerExtensions(self):

@@ -102,14 +102,15 @@ run_job <- function(map, options, files = character(), overwrite = FALSE,
                             are_points = !is.null(options[["radii"]]))
   if (!is.null(regions)) {
     if (!is.null(options[["region_set"]])) refuse("Give either regions or a region_set.")
-    options[c("regions", "region_field")] <- NULL
+    options$regions <- NULL
+    options$region_field <- regions$field
   }
-  result <- with_candidates_as_regions(run(map, options, regions$polygons, files, overwrite))
+  result <- with_candidates_as_regions(run(map, options, regions$geojson, files, overwrite))
   results <- results_in(result)
   for (crs in unique(lapply(results, function(each) each$run$map$crs))) check_crs_of_bbox(options[["bbox"]], crs)
   for (sentence in unique(unlist(lapply(results, warnings_in)))) caution(sentence)
   # A buffer is named by its point and its radius, as in "A 500m".
-  list(result = result, region_values = if (is.null(options[["radii"]])) regions$values)
+  list(result = result, region_values = if (is.null(options[["radii"]])) regions[c("names", "values")])
 }
 
 by_layer <- function(x, table_of) {

@@ -19,18 +19,26 @@ print.cluster_map <- function(x, ...) {
 
 longest_query_seconds <- 61
 
-query <- function(x, ..., visitor = NULL) {
+query <- function(x, ..., patches = FALSE, visitor = NULL) {
   map <- on_one_cluster(x)
   if (length(visitor) > 1 || any(grepl("[[:cntrl:]]", visitor))) refuse("A visitor's name is one line of text.")
   options <- list(...)
   job <- run_job(map, options, run = function(map, options, polygons, ...) {
-    body <- body_of_job(as.list(map$name), options, polygons)
+    if (patches) options$patches <- TRUE
+    body <- body_of_job(if (patches) map$name else as.list(map$name), options, polygons)
     # A node gets all the time that a query may take, so it must first show that it is not frozen.
     if (length(map$cluster$servers) > 1) ask(map$cluster, "/healthz")
     ask(map$cluster, "/v1/query", body = body, takes_seconds = longest_query_seconds, visitor = visitor)
   })
   if (identical(options[["kind"]], "change")) return(change_tables(job$result))
-  metrics_by_layer(list(job), keeps_names = TRUE)
+  if (patches) inline_patches(job) else metrics_by_layer(list(job), keeps_names = TRUE)
+}
+
+inline_patches <- function(job) {
+  file <- tempfile(fileext = ".csv")
+  on.exit(unlink(file))
+  writeBin(as_bytes(job$result$patches_csv), file)
+  tibble::add_column(with_region_values(read_rows(file), job$region_values), layer = 1L, .before = 1)
 }
 
 on_one_cluster <- function(x) {
@@ -48,9 +56,11 @@ on_one_cluster <- function(x) {
 
 body_of_job <- function(raster, options, polygons) {
   names(options)[names(options) == "region_set"] <- "regions"
-  request <- c(list(raster = raster), request_of(with_shapes_to_send(options)))
-  if (!is.null(polygons)) request$regions <- geojson_of(polygons)
-  to_json(request)
+  options <- c(with_shapes_to_send(options), list(regions = polygons))
+  # Shapes are JSON already.
+  shapes <- Filter(is.raw, options)
+  request <- to_json(c(list(raster = raster), request_of(Filter(Negate(is.raw), options))))
+  do.call(as_bytes, c(sub("}$", "", request), rbind(as.list(sprintf(',"%s":', names(shapes))), unname(shapes)), "}"))
 }
 
 run_on_cluster <- function(map, options, polygons, files, overwrite) {

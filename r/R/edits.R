@@ -6,8 +6,8 @@ with_changes_as_files <- function(options, folder) {
     value <- options[[name]]
     if (!is.character(value)) {
       if (name == "mask") refuse("Give the mask as the name of a file, as in \"dem.tif:..<500\".")
-      text <- to_json(shapes_as_geojson(name, value))
-      writeLines(text, value <- file.path(folder, paste0(name, ".shapes")), useBytes = TRUE)
+      bytes <- shapes_as_geojson(name, value)
+      writeBin(bytes, value <- file.path(folder, paste0(name, ".shapes")))
     }
     options[[name]] <- path.expand(value)
   }
@@ -25,26 +25,18 @@ with_shapes_to_send <- function(options) {
 }
 
 shapes_as_geojson <- function(option, shapes) {
-  if (is.character(shapes)) {
-    text <- call_program(c("shapes", paste0("--as=", option), "--", path.expand(shapes)))
-    return(structure(paste(text, collapse = "\n"), class = "json"))
-  }
+  if (is.character(shapes)) return(bytes_from_program(c("shapes", paste0("--as=", option), "--", path.expand(shapes))))
   need_package("sf")
   shapes <- sf::st_as_sf(if (inherits(shapes, "sfg")) sf::st_sfc(shapes) else shapes)
   fields <- sf::st_drop_geometry(shapes)
   fields <- lapply(fields[tolower(names(fields)) %in% c("class", "width", "name")], function(column) {
     if (inherits(column, "units")) as.numeric(`units<-`(column, "m")) else column
   })
-  geometry <- sf::st_zm(sf::st_geometry(shapes))
-  if (any(sf::st_is(geometry, "GEOMETRYCOLLECTION"))) {
+  geometry <- sf::st_geometry(shapes)
+  if (inherits(geometry, c("sfc_GEOMETRY", "sfc_GEOMETRYCOLLECTION")) && any(sf::st_is(geometry, "GEOMETRYCOLLECTION"))) {
     refuse("The ", option, " hold a GEOMETRYCOLLECTION; take it apart with sf::st_cast().")
   }
-  features <- Map(function(row, shape, wkb) {
-    list(type = "Feature", properties = lapply(fields, `[`, row), geometry = geometry_json(shape, wkb))
-  }, seq_along(geometry), geometry, sf::st_as_binary(geometry, endian = "little"))
-  crs <- sf::st_crs(shapes)
-  list(type = "FeatureCollection", features = unname(features),
-       crs = list(type = "name", properties = list(name = if (is.na(crs)) "map" else crs$wkt)))
+  collection_of(geometry, fields, c(polygon_types, line_types))
 }
 
 # The candidates of a ranking then make the same tables as regions do.

@@ -64,11 +64,12 @@ fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = usual_
 # We cannot see how much of a body has arrived, as the kernel or a tunnel may hold megabytes. So if
 # a large one fails on a node that answers a small request, the line is given its time.
 ask_first_node <- function(cluster, path, file, silent_seconds, body = NULL, key = NULL, visitor = NULL) {
+  if (is.character(body)) body <- as_bytes(body)
   send <- function(path, seconds, ...) {
     try_node(paste0(cluster$servers[1], path), new_request(cluster, seconds, ..., visitor = visitor), file)
   }
   trouble <- send(path, silent_seconds, body, key)
-  bytes <- sum(nchar(body, "bytes"))
+  bytes <- length(body)
   if (is.null(trouble) || !is.null(trouble$is_refusal) || bytes <= quickly_sent_bytes) return(trouble)
   if (!is.null(send("/v1/me", 5))) return(trouble)
   send(path, silent_seconds + ceiling(min(bytes, most_buffered_bytes) / slowest_bytes_per_second), body, key)
@@ -81,7 +82,7 @@ new_request <- function(cluster, silent_seconds, body = NULL, key = NULL, visito
                              low_speed_limit = 1, followlocation = FALSE,
                              fresh_connect = TRUE, forbid_reuse = TRUE)
   if (nzchar(cluster$ca_file)) curl::handle_setopt(handle, cainfo = cluster$ca_file)
-  if (!is.null(body)) curl::handle_setopt(handle, copypostfields = charToRaw(enc2utf8(body)))
+  if (!is.null(body)) curl::handle_setopt(handle, copypostfields = body)
   headers <- c(Authorization = paste("Bearer", cluster$token), "Idempotency-Key" = key,
                "Patchcensus-Visitor" = unname(visitor), "Content-Type" = "application/json")
   curl::handle_setheaders(handle, .list = as.list(headers))

@@ -14,11 +14,7 @@ run_here <- function(map, options, polygons, files, overwrite) {
   on.exit(unlink(folder, recursive = TRUE))
   options <- with_changes_as_files(options, folder)
   of_program <- names(options) %in% c("band", "nodata", "fill", "threads")
-  if (!is.null(polygons)) {
-    files["regions"] <- write_polygons(polygons, folder)
-    # The file's driver may have guessed at another.
-    if (!is.na(sf::st_crs(polygons))) files["region-crs"] <- sf::st_crs(polygons)$wkt
-  }
+  if (!is.null(polygons)) writeBin(polygons, files[["regions"]] <- file.path(folder, "regions.shapes"))
   maps <- if (inherits(map, "map_pair")) unclass(map) else list(map)
   if (!is.null(options[["window"]]) && all(vapply(maps, is_written_turned_over, NA))) {
     options[["window"]] <- mirrored_window(options[["window"]], terra::nrow(maps[[1]]))
@@ -41,12 +37,28 @@ import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fil
   on.exit(unlink(folder, recursive = TRUE))
   flags <- flags_of(list(name = to$name, band = band, nodata = nodata, fill = fill))
   flags <- c(flags, "--job", to_json(request_of(list(...))))
-  call_program(
-    c("import", flags, if (overwrite) "--overwrite", raster_words(layers[[1]], folder, nodata)),
-    c(PATCHCENSUS_SERVER = paste(to$cluster$servers, collapse = ","),
-      PATCHCENSUS_TOKEN = to$cluster$token, PATCHCENSUS_CA_FILE = to$cluster$ca_file)
-  )
+  words <- c("import", flags, if (overwrite) "--overwrite", raster_words(layers[[1]], folder, nodata))
+  call_program(words, environment_for(to$cluster))
   invisible(to)
+}
+
+update_map <- function(x, to, tiles = NULL, edits = NULL, reclass = NULL, fill = NULL, overwrite = FALSE) {
+  folder <- tempfile("patchcensus-")
+  dir.create(folder)
+  on.exit(unlink(folder, recursive = TRUE))
+  is_remote <- inherits(x, "cluster_map")
+  if (inherits(to, "cluster_map")) to <- to$name
+  places <- if (is_remote) list(from = x$name, name = to) else list(from = path.expand(x), to = path.expand(to))
+  words <- c("import", flags_of(c(places, with_changes_as_files(list(edits = edits, fill = fill), folder))),
+             "--job", to_json(request_of(list(reclass = reclass))), if (overwrite) "--overwrite",
+             if (!is.null(tiles)) series_words(layers_of(tiles), folder, NULL))
+  call_program(words, if (is_remote) environment_for(x$cluster))
+  invisible(if (is_remote) replace(x, "name", to) else to)
+}
+
+environment_for <- function(cluster) {
+  c(PATCHCENSUS_SERVER = paste(cluster$servers, collapse = ","), PATCHCENSUS_TOKEN = cluster$token,
+    PATCHCENSUS_CA_FILE = cluster$ca_file)
 }
 
 flags_of <- function(values) {
@@ -56,7 +68,11 @@ flags_of <- function(values) {
 }
 
 # Returns the program's output. An interrupt ends the program.
-call_program <- function(words, environment = NULL) {
+call_program <- function(...) as_text(bytes_from_program(...))
+
+as_text <- function(bytes) `Encoding<-`(rawToChar(bytes), "UTF-8")
+
+bytes_from_program <- function(words, environment = NULL) {
   program <- find_program()
   if (!nzchar(program)) {
     refuse("The program patchcensus was not found; install its wheel, or set PATCHCENSUS.")
@@ -71,5 +87,5 @@ call_program <- function(words, environment = NULL) {
     sentence <- sub("^patchcensus: ", "", said[length(said)])
     refuse(gsub("--fill (\\S*\\w)( to |, or )", 'fill = "\\1"\\2', sentence, perl = TRUE))
   }
-  paste(readLines(output, encoding = "UTF-8"), collapse = "\n")
+  readBin(output, "raw", file.size(output))
 }

@@ -178,6 +178,11 @@ raster_words <- function(map, folder, nodata = NULL) {
 has_lost_its_kilometres <- function(map, file) {
   if (any(abs(as.vector(terra::ext(map))) > 2e4) || !isFALSE(terra::is.lonlat(map, warn = FALSE))) return(FALSE)
   said <- tryCatch(ask_about_file(file, window = "0,0,1,1"), patchcensus_error = conditionMessage)
+  if (is.character(said) && grepl("kilometres have lost their unit", said, fixed = TRUE)) {
+    refuse("This map lies within 20 km of its projection's origin, as any map does whose kilometres have lost their ",
+           "unit; with x as a SpatRaster, if they are metres, set terra::crs(x) <- \"\" ; if they are kilometres, ",
+           "set terra::ext(x) <- 1000 * as.vector(terra::ext(x))")
+  }
   is.character(said) && grepl("if its coordinates were kilometres", said, fixed = TRUE)
 }
 

@@ -2,34 +2,40 @@
 
 # A list, since making a tibble for each of many layers takes longer than a query.
 metric_columns <- function(result) {
-  landscapes <- if (is.null(result[["regions"]])) list(result) else with_absent_classes(result)
-  # Each class is a subject, and so is each landscape, which has no class.
-  subjects_of <- lapply(landscapes, function(each) c(each[["classes"]], each["landscape"]))
-  subjects <- unname(do.call(c, subjects_of))
-  metrics <- lapply(subjects, `[[`, "metrics")
-  rows <- lengths(metrics)
-  classes <- rep(numbers(lapply(subjects, `[[`, "class")), rows)
-  values <- do.call(c, metrics)
+  landscapes <- members_of(if (is.null(result[["regions"]])) list(result) else result[["regions"]])
+  count <- length(landscapes("landscape"))
+  own <- members_of(unlist(landscapes("classes"), recursive = FALSE))
+  own_codes <- as.integer(own("class"))
+  own_owners <- rep(seq_along(landscapes("classes")), lengths(landscapes("classes")))
+  codes <- sort(unique(own_codes))
+  # Each class is a subject, and so is each landscape, which has no class. As in the program's CSV, each
+  # region that has cells gets every class that any region has.
+  absent <- list(result[["run"]][["absent_class"]][["metrics"]])
+  metrics <- c(own("metrics"), members_of(landscapes("landscape"))("metrics"), absent)
+  picks <- matrix(NA_integer_, length(codes) + 1, count)
+  picks[, unique(own_owners)] <- length(metrics)
+  picks[cbind(match(own_codes, codes), own_owners)] <- seq_along(own_codes)
+  picks[length(codes) + 1, ] <- length(own_codes) + seq_len(count)
+  shown <- which(!is.na(picks))
+  sizes <- lengths(metrics)
+  rows <- sizes[picks[shown]]
+  places <- sequence(rows, (cumsum(sizes) - sizes + 1L)[picks[shown]])
+  values <- unlist(metrics, recursive = FALSE)
+  classes <- rep(c(codes, NA)[row(picks)[shown]], rows)
   table <- list(
-    level = c("class", "landscape")[1 + is.na(classes)], class = as.integer(classes),
-    id = rep(NA_integer_, length(classes)), metric = as.character(names(values)), value = numbers(values)
+    level = c("class", "landscape")[1L + is.na(classes)], class = classes, id = rep(NA_integer_, length(classes)),
+    metric = as.character(names(values))[places], value = numbers(values)[places]
   )
-  if (!is.null(result[["regions"]])) {
-    table$region <- rep(rep(vapply(landscapes, `[[`, "", "region"), lengths(subjects_of)), rows)
-  }
+  if (!is.null(result[["regions"]])) table$region <- rep(as.character(landscapes("region"))[col(picks)[shown]], rows)
   table
 }
 
-# As in the program's CSV, each region that has cells gets every class that any region has.
-with_absent_classes <- function(result) {
-  codes_in <- function(region) vapply(region[["classes"]], `[[`, 0L, "class")
-  codes <- sort(unique(unlist(lapply(result[["regions"]], codes_in))))
-  absent <- lapply(codes, function(code) c(class = code, result[["run"]][["absent_class"]]))
-  lapply(result[["regions"]], function(region) {
-    if (length(region[["classes"]]) == 0) return(region)
-    region$classes <- replace(absent, match(codes_in(region), codes), region[["classes"]])
-    region
-  })
+# A function that gives one member of each object, without a call for each.
+members_of <- function(objects) {
+  all <- unlist(unname(objects), recursive = FALSE)
+  keys <- names(all)
+  names(all) <- NULL
+  function(name) all[keys == name]
 }
 
 numbers <- function(values) {
@@ -61,15 +67,15 @@ with_outlines <- function(table, crs) {
 }
 
 # Names come back as text. Turning them into the user's own values lets the table join to theirs.
-with_region_values <- function(table, values) {
-  if (is.null(values)) return(table)
-  rows <- match(table$region, names_of(values))
-  rows[is.na(rows)] <- match(table$region[is.na(rows)], if (anyNA(rows)) printable(names_of(values)))
+with_region_values <- function(table, regions) {
+  if (is.null(regions)) return(table)
+  rows <- match(table$region, regions$names)
+  if (anyNA(rows)) rows[is.na(rows)] <- match(table$region[is.na(rows)], printable(regions$names))
   if (anyNA(rows)) {
     refuse("The result's region '", table$region[is.na(rows)][1], "' is none of yours; ",
            "name the regions by plain text or by numbers.")
   }
-  table$region <- values[rows]
+  table$region <- regions$values[rows]
   table
 }
 

@@ -6,7 +6,7 @@
   \code{\link{census}} in one request, and the cluster keeps nothing. \code{plot_trend} draws one metric
   through the layers of such a table.}
 \usage{
-query(x, ..., visitor = NULL)
+query(x, ..., patches = FALSE, visitor = NULL)
 plot_trend(table, metric = NULL, of_class = NULL, ...)
 }
 \arguments{
@@ -14,6 +14,7 @@ plot_trend(table, metric = NULL, of_class = NULL, ...)
     of maps on one cluster.}
   \item{...}{For \code{query}, named options as in \code{\link{census}}. For \code{plot_trend}, arguments of
     \code{\link[graphics]{matplot}}.}
+  \item{patches}{Whether to give the rows of \code{\link{patch_table}} in place of the metrics. That takes one map.}
   \item{visitor}{Who asks, in a portal. Its visitors then take turns within its share of the cluster.}
   \item{table}{From \code{query} or \code{\link{census}}.}
   \item{metric}{By default \code{pland}, or else \code{ed}, or else the table's first.}

@@ -5,6 +5,7 @@
 #include "analyses/analysis.h"
 #include "census/absent_classes.h"
 #include "census/edit_options.h"
+#include "census/legend_rules.h"
 #include "census/measured_map.h"
 #include "census/region_rows.h"
 #include "edits/plain_sieve.h"
@@ -70,6 +71,7 @@ Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
   std::vector<MapInfo> infos;
   for (const auto& map : maps) infos.push_back(map->info());
   TRY(fit_job(job, infos));
+  for (const auto& map : maps) TRY(compare_legend(job, *map));
   for (auto& map : maps) map = as_measured_by(job, map);
 
   const auto watched = std::make_shared<Watched>(Watched{job, std::move(maps)});

@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/some_of.h"
+#include "census/legend_rules.h"
 #include "packed/packed_map.h"
 
 namespace patchcensus {
@@ -50,26 +51,6 @@ std::vector<Rect> chunks_to_search(const CellSource& source, const RegionSet* re
   }
   sample.insert(sample.end(), others.begin(), others.end());
   return sample;
-}
-
-// A file may name only the classes that matter to the user, but a product's legend is complete.
-std::vector<std::string> warnings_about_legend(const Job& job, const Totals& totals) {
-  const Json product = job.request.value("legend", Json());
-  if (job.legend.empty() || job.request.contains("reclass") || !job.group_names.empty()) return {};
-  std::vector<Code> lacking;
-  for (const auto& [code, of_class] : totals.classes) {
-    if (is_class(code) && !job.legend.contains(code)) lacking.push_back(code);
-  }
-  if (lacking.empty()) return {};
-  if (!product.is_string()) {
-    if (lacking.size() < totals.classes.size()) return {};
-    return {
-        fmt::format("The legend has none of the classes here: {}; check that it is the map's own.",
-                    some_of(lacking))};
-  }
-  return {fmt::format(
-      "The legend {} lacks some of the map's classes: {}; check that it is the map's own.",
-      product.get<std::string>(), some_of(lacking))};
 }
 
 // A table of patches is the usual reason to keep one group alone, and is not changed by that.
@@ -136,8 +117,10 @@ std::vector<std::string> warnings_about_classes(const Job& job, const MapInfo& m
         "edges; for its share of the land, add a group with the classes *.",
         job.group_names.front()));
   }
-  if (totals != nullptr)
-    std::ranges::move(warnings_about_legend(job, *totals), std::back_inserter(warnings));
+  if (totals == nullptr || job.legend.empty() || !shows_own_classes(job)) return warnings;
+  std::vector<Code> classes;
+  for (const auto& [code, of_class] : totals->classes) classes.push_back(code);
+  std::ranges::move(warnings_about_legend(job, classes), std::back_inserter(warnings));
   return warnings;
 }
 

@@ -1,6 +1,7 @@
 #include "census/edit_options.h"
 
 #include "base/text.h"
+#include "census/legend_rules.h"
 #include "census/measured_map.h"
 
 namespace patchcensus {
@@ -217,14 +218,12 @@ Result<> check_edit_options(const Job& job) {
 
 Result<> check_changes(const GivenChanges& given, const MapInfo& map) {
   bool has_widths = given.barrier_width_m > 0;
+  std::set<Code> codes;
   for (const Pen& pen : given.edits.pens) {
     has_widths |= pen.width_m > 0;
-    if (!is_class(pen.code) || std::ranges::count(map.nodata.values, pen.code) == 0) continue;
-    return fail(Problem::bad_input,
-                "The map cannot hold the class {}, which is its no-data value; choose another "
-                "class, or write nodata.",
-                pen.code);
+    codes.insert(pen.code);
   }
+  TRY(check_may_hold(codes, map));
   if (!has_widths) return {};
   if (map.cell.gives_metres()) return check_unspoiled({.lengths = true}, "a line's width", map);
   return fail(Problem::bad_input,

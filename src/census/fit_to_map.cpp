@@ -95,6 +95,12 @@ Result<> fit_edge_depth(const Distance& depth, Job& job, const MapInfo& map) {
     return {};
   }
   job.edge_depth_m = depth.metres;
+  if (const double off = map.distortion.value_or(Distortion()).length / 1000.0;
+      off > negligible_distortion && !job.map_units) {
+    job.warnings.push_back(fmt::format(
+        "The edge depth of {} m is measured on the map, and is up to {:.1f}% off on the ground.",
+        depth.metres, 100 * off));
+  }
   TRY_ASSIGN(job.edge_depth, reach_of_circle(depth.metres, max_edge_depth, what, job, map));
   return {};
 }

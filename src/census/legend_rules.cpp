@@ -1,8 +1,38 @@
 #include "census/legend_rules.h"
 
+#include "base/some_of.h"
 #include "grid/known_legends.h"
+#include "packed/packed_map.h"
 
 namespace patchcensus {
+namespace {
+
+// Empty for a legend from a file.
+std::string product_of(const Job& job) {
+  const auto legend = job.request.find("legend");
+  return legend != job.request.end() && legend->is_string() ? legend->get<std::string>() : "";
+}
+
+bool is_left_out(Code code, const std::map<Code, Code>& rules) {
+  return !is_class(code) || (rules.contains(code) && !is_class(rules.at(code)));
+}
+
+struct Match {
+  std::vector<Code> named;
+  std::vector<Code> lacking;
+};
+
+Match match_of(const Job& job, std::span<const Code> classes) {
+  const Reclass& reclass = job.asked_reclass();
+  Match match;
+  for (const Code code : classes) {
+    if (is_left_out(code, reclass.singles) || is_left_out(code, reclass.of_legend)) continue;
+    (job.legend.contains(code) ? match.named : match.lacking).push_back(code);
+  }
+  return match;
+}
+
+}  // namespace
 
 Result<> check_legend(const Job& job, const MapInfo& map) {
   if (map.nodata.is_stated) return {};
@@ -17,6 +47,73 @@ Result<> check_legend(const Job& job, const MapInfo& map) {
         "The map declares {0} as no-data, but in the legend {0} is the class '{1}'; read "
         "or import the file with --nodata none to count it, or with --fill {0} to leave it out.",
         code, style.name);
+  }
+  return {};
+}
+
+Result<> compare_legend(Job& job, const CellSource& map) {
+  if (job.legend.empty()) return {};
+  const PackedMap* const packed = map.imported();
+  const auto& classes = packed != nullptr ? packed->manifest().classes : map.info().sampled_classes;
+  const auto [named, lacking] = match_of(job, classes);
+  const Reclass& reclass = job.asked_reclass();
+  const auto dropped = std::ranges::find_if(classes, [&](Code code) {
+    return reclass.of_legend.contains(code) && !reclass.singles.contains(code);
+  });
+  if (dropped != classes.end() && lacking.size() > named.size() && !product_of(job).empty()) {
+    return fail(Problem::bad_input,
+                "The legend {0} would leave out {1} as no-data, but it lacks most of the map's "
+                "classes: {2}; choose the map's own legend, or confirm with --reclass {1}=nodata.",
+                product_of(job), *dropped, some_of(lacking));
+  }
+  if (shows_own_classes(job)) return {};
+  for (std::string& warning : warnings_about_legend(job, classes)) {
+    if (std::ranges::count(job.warnings, warning) == 0) job.warnings.push_back(std::move(warning));
+  }
+  return {};
+}
+
+bool shows_own_classes(const Job& job) {
+  return job.request.value("kind", "census") == "census" && !job.has_regions() &&
+         !job.request.contains("reclass") && job.group_names.empty();
+}
+
+// A file may name only the classes that matter to the user, but a product's legend is complete.
+std::vector<std::string> warnings_about_legend(const Job& job, std::span<const Code> classes) {
+  const auto [named, lacking] = match_of(job, classes);
+  if (job.legend.empty() || lacking.empty()) return {};
+  if (const std::string product = product_of(job); !product.empty()) {
+    return {fmt::format(
+        "The legend {} lacks some of the map's classes: {}; check that it is the map's own.",
+        product, some_of(lacking))};
+  }
+  if (!named.empty()) return {};
+  return {
+      fmt::format("The legend has none of the classes here: {}; check that it is the map's own.",
+                  some_of(lacking))};
+}
+
+Result<> check_may_hold(const std::set<Code>& codes, const MapInfo& map) {
+  // Rules with an open end would leave no code for a new class.
+  Reclass replaced = parse_reclass(map.recoding.rules).value_or(Reclass());
+  const std::set<Code> made = replaced.merged_into();
+  replaced.others.reset();
+  std::erase_if(replaced.ranges, [](const auto& rule) { return std::isinf(rule.high - rule.low); });
+  for (const Code code : map.recoding.left_out) replaced.of_legend[code] = no_data;
+  for (const Code code : codes) {
+    if (!is_class(code) || made.contains(code)) continue;
+    const Code now = reclassed(replaced, code);
+    if (now == no_data || std::ranges::count(map.nodata.values, code) > 0) {
+      return fail(Problem::bad_input,
+                  "The map cannot hold the class {}, which is its no-data value; choose another "
+                  "class, or write nodata.",
+                  code);
+    }
+    if (now == code) continue;
+    return fail(Problem::bad_input,
+                "The map's import turned the class {0} into {1}; write {1}, or choose another code "
+                "for a new class.",
+                code, now);
   }
   return {};
 }

@@ -114,6 +114,7 @@ std::string grid_key(MapInfo map) {
   map.legend.clear();
   map.warnings.clear();
   map.nodata = {};
+  map.recoding = {};
   Writer out;
   write_map_info(out, map);
   return out.take();

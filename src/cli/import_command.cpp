@@ -1,6 +1,7 @@
 // patchcensus import
 
 #include "base/text.h"
+#include "census/legend_rules.h"
 #include "cli/import_corrections.h"
 #include "cli/import_to_cluster.h"
 #include "cli/import_to_folder.h"
@@ -50,11 +51,13 @@ Result<> import_corrected(const ImportOptions& options) {
   for (const std::string& path : options.further_tiles)
     tiles.emplace_back(options.raster).path = path;
   TRY_ASSIGN(Job job, options.classes.shared_options());
-  if (!job.request.empty()) {
+  if (job.request.contains("group") || job.request.contains("legend")) {
     return fail(Problem::bad_input,
-                "With --from, a map keeps its classes and their names; leave out the reclass, "
-                "groups and legend.");
+                "With --from, a map keeps its classes and their names; leave out the groups and "
+                "the legend, and bring the tiles to its codes with --reclass.");
   }
+  TRY(check_no_background(job, "An imported map"));
+  const Reclass reclass = std::exchange(job.reclass, {});
   if (options.target.name.empty()) {
     TRY_ASSIGN(const auto old_map,
                as_bad_input(RasterArgument{options.target.from}.open(job, {options.folder})));
@@ -62,7 +65,8 @@ Result<> import_corrected(const ImportOptions& options) {
     if (const PackedMap* imported = old_map->imported()) {
       known.classes = {imported->manifest().classes.begin(), imported->manifest().classes.end()};
     }
-    TRY_ASSIGN(auto corrections, as_bad_input(open_corrections(tiles, options.edits, known)));
+    TRY_ASSIGN(auto corrections,
+               as_bad_input(open_corrections(tiles, reclass, options.edits, known)));
     const auto indexes = old_map->imported() ? cache_of_folder(options.target.from) : nullptr;
     return import_to_folder(*corrected(old_map, std::move(corrections)), options.folder,
                             options.threads, options.for_regions, indexes.get());
@@ -71,7 +75,8 @@ Result<> import_corrected(const ImportOptions& options) {
   TRY_ASSIGN(const auto client, connect_to_cluster());
   TRY_ASSIGN(const Json old_map, client->ask({.path = "/v1/maps/" + options.target.from}));
   TRY_ASSIGN(const OldMap grid, grid_of_map(*client, old_map));
-  TRY_ASSIGN(const auto corrections, as_bad_input(open_corrections(tiles, options.edits, grid)));
+  TRY_ASSIGN(const auto corrections,
+             as_bad_input(open_corrections(tiles, reclass, options.edits, grid)));
   return import_by_upload(*client, *corrections, options.target, options.threads);
 }
 

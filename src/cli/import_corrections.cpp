@@ -2,6 +2,7 @@
 
 #include "analyses/analysis.h"
 #include "census/edit_options.h"
+#include "cli/reclassed_source.h"
 #include "edits/corrected_map.h"
 #include "edits/edited_source.h"
 #include "grid/grid_bytes.h"
@@ -12,9 +13,18 @@
 namespace patchcensus {
 namespace {
 
-Result<CorrectedTile> open_tile(const RasterArgument& raster, const MapInfo& map) {
-  Job plain;
-  TRY_ASSIGN(const auto cells, raster.open(plain));
+std::set<Code> classes_made_by(const Recoding& recoding) {
+  const Reclass reclass = parse_reclass(recoding.rules).value_or(Reclass());
+  std::set<Code> made = reclass.merged_into();
+  for (const auto& [from, to] : reclass.singles) made.insert(to);
+  return made;
+}
+
+Result<CorrectedTile> open_tile(const RasterArgument& raster, const Reclass& reclass,
+                                const MapInfo& map) {
+  Job job{.reclass = reclass};
+  TRY_ASSIGN(auto cells, raster.open(job));
+  if (!reclass.empty()) cells = reclassed_source(cells, reclass, {});
   const MapInfo& tile = cells->info();
   const auto [col, row] =
       transformed(inverse_of(map.transform), tile.transform[0], tile.transform[3]);
@@ -25,7 +35,9 @@ Result<CorrectedTile> open_tile(const RasterArgument& raster, const MapInfo& map
   const auto [x, y] = transformed(map.transform, std::rint(col), std::rint(row));
   part.transform[0] = x;
   part.transform[3] = y;
-  if (map.rect().contains(place) && check_same_grid(part, tile)) return CorrectedTile{cells, place};
+  if (map.rect().contains(place) && check_same_grid(part, tile)) {
+    return CorrectedTile{cells, place, classes_made_by(tile.recoding)};
+  }
   return fail(
       Problem::bad_input,
       "The tile {} does not lie within the old map and on its grid of cells; cut or warp it "
@@ -36,11 +48,12 @@ Result<CorrectedTile> open_tile(const RasterArgument& raster, const MapInfo& map
 }  // namespace
 
 Result<std::shared_ptr<const CellSource>> open_corrections(std::span<const RasterArgument> tiles,
+                                                           const Reclass& reclass,
                                                            const std::string& edits,
                                                            const OldMap& old_map) {
   std::vector<CorrectedTile> opened;
   for (const RasterArgument& tile : tiles) {
-    TRY_ASSIGN(opened.emplace_back(), open_tile(tile, old_map));
+    TRY_ASSIGN(opened.emplace_back(), open_tile(tile, reclass, old_map));
   }
   auto of_tiles = corrections_from(old_map, old_map.classes, std::move(opened));
   if (edits.empty()) return of_tiles;

@@ -43,16 +43,20 @@ Result<std::shared_ptr<const CellSource>> open_and_ask_about_fill(const std::str
     changed.reclass = reclass;
     return open_files(path, changed);
   };
-  if (options.settles_fill()) return open_with(options.reclass);
+  // The sample also serves to compare the legend with the map.
+  if (options.settles_fill() && chosen.empty()) return open_with(options.reclass);
   TRY_ASSIGN(auto stored,
              open_with(options.reclass.covers_fractions() ? Reclass() : options.reclass));
   const bool is_reclassed = was_read_with(options.reclass, *stored);
-  TRY_ASSIGN(FillSample sample, sample_for_fill(*stored));
+  TRY_ASSIGN(FillSample sample,
+             sample_for_fill(*stored, options.settles_fill() ? Legend() : chosen));
   if (is_reclassed && sample.is_partial) {
     TRY_ASSIGN(stored, open_with(ranges_for_sampling()));
     TRY_ASSIGN(sample, sample_for_fill(*stored));
   }
-  const FillQuestion question(options.fill, options.reclass, chosen);
+  Fill fill = options.fill;
+  fill.is_complete = options.settles_fill();
+  const FillQuestion question(fill, options.reclass, chosen);
   TRY(question.ask(stored->info(), sample));
   if (is_reclassed) return question.watch_reclassed(stored->info(), sample, open_with);
   return question.watch(stored, sample);

@@ -16,6 +16,10 @@ Result<std::shared_ptr<const CellSource>> RasterToImport::open() const {
   TRY(check_no_background(job, "An imported map"));
   TRY_ASSIGN(std::shared_ptr<const CellSource> source, as_bad_input(raster.open(job)));
   TRY(check_legend(job, source->info()));
+  TRY(compare_legend(job, *source));
+  if (to_string(job.reclass).size() > max_recoding_bytes) {
+    return fail(Problem::bad_input, "An import's reclass may have 2 MiB of rules; join some.");
+  }
   if (job.request.empty()) return source;
   return reclassed_source(source, job.reclass, styles_of(job, source->info()));
 }

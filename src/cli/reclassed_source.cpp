@@ -40,6 +40,12 @@ std::shared_ptr<const CellSource> reclassed_source(std::shared_ptr<const CellSou
   Reclass remaining = was_read_with(reclass, *source) ? Reclass() : reclass;
   MapInfo info = source->info();
   info.legend = std::move(legend);
+  if (std::string rules = to_string(reclass); !rules.empty()) info.recoding = {std::move(rules)};
+  const std::set<Code> made = reclass.merged_into();
+  for (const auto& [code, to] : reclass.of_legend) {
+    if (reclassed(reclass, code) == no_data && !made.contains(code))
+      info.recoding.left_out.push_back(code);
+  }
   return std::make_shared<ReclassedSource>(std::move(source), std::move(remaining),
                                            std::move(info));
 }

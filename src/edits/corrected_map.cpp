@@ -10,7 +10,10 @@ namespace {
 class Corrections final : public CellSource {
  public:
   Corrections(MapInfo map, std::set<Code> classes, std::vector<CorrectedTile> tiles)
-      : info_(std::move(map)), classes_(std::move(classes)), tiles_(std::move(tiles)) {}
+      : info_(std::move(map)),
+        classes_(std::move(classes)),
+        tiles_(std::move(tiles)),
+        recoding_(parse_reclass(info_.recoding.rules).value_or(Reclass())) {}
 
   [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return {1024, 1024}; }
@@ -31,13 +34,13 @@ class Corrections final : public CellSource {
     piece.reset(rect);
     piece.palette.fill(unchanged_code);
     TRY(paste.add(piece));
-    for (const auto& [tile, place] : tiles_) {
+    for (const auto& [tile, place, confirmed] : tiles_) {
       const Rect part = intersect(place, rect);
       if (part.empty()) continue;
       TRY(tile->read({part.col - place.col, part.row - place.row, part.cols, part.rows}, piece));
       piece.move_to(part.col, part.row);
       for (size_t byte = 0; const bool is_used : bytes_in_use(piece, part)) {
-        if (const Code code = piece.palette[byte++]; is_used) TRY(check_class(code));
+        if (const Code code = piece.palette[byte++]; is_used) TRY(check_class(code, confirmed));
       }
       TRY(paste.add(piece));
     }
@@ -46,29 +49,47 @@ class Corrections final : public CellSource {
 
  private:
   // An import's fill, legend and groups are applied once, and a tile may still have the old codes.
-  [[nodiscard]] Result<> check_class(Code code) const {
+  [[nodiscard]] Result<> check_class(Code code, const std::set<Code>& confirmed) const {
     if (code == unchanged_code) return corrections_hold_unchanged_code();
-    if (!is_class(code) || classes_.contains(code)) return {};
+    if (!is_class(code) || confirmed.contains(code)) return {};
+    if (reclassed(recoding_, code) != code) {
+      return fail(Problem::bad_input,
+                  "A tile holds {0}, which the old map's import reclassed; if the tile has the "
+                  "original codes, give --reclass '{1}', and if it has the new ones, --reclass "
+                  "'{2}'.",
+                  code, info_.recoding.rules, rules_that_keep(code));
+    }
+    if (classes_.contains(code)) return {};
     const auto is_named = [&](Code each) {
       return info_.legend.contains(each) && !info_.legend.at(each).name.empty();
     };
     if (std::ranges::count(info_.nodata.values, code) > 0 ||
+        std::ranges::count(info_.recoding.left_out, code) > 0 ||
         (is_named(code) && names_no_data(info_.legend.at(code).name))) {
       return fail(
           Problem::bad_input,
           "A tile holds {0}, which is no-data in the old map; leave it out with --fill {0}.", code);
     }
-    if (is_named(code) || classes_.empty() || !std::ranges::all_of(classes_, is_named)) return {};
+    // Earlier versions left the names of the classes that a reclass had joined to others.
+    const bool was_joined =
+        info_.recoding.rules.empty() && !std::ranges::all_of(classes_, is_named);
+    if (classes_.empty() || (is_named(code) && !was_joined)) return {};
     return fail(Problem::bad_input,
-                "A tile holds the class {}, which neither the old map nor its legend has; import "
-                "the tile to a folder with the old map's --group or --legend and give that, or "
-                "add a new class with --edits.",
+                "A tile holds the class {0}, which the old map does not have; give the --reclass "
+                "that leads to the old map's codes, or to add the class, a rule {0}={0} in it.",
                 code);
+  }
+
+  [[nodiscard]] std::string rules_that_keep(Code code) const {
+    Reclass rules{{code, code}};
+    for (const Code each : classes_) rules.singles[each] = each;
+    return to_string(rules);
   }
 
   MapInfo info_;
   std::set<Code> classes_;
   std::vector<CorrectedTile> tiles_;
+  Reclass recoding_;
 };
 
 class CorrectedMap final : public CellSource {

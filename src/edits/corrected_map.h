@@ -15,11 +15,13 @@ inline constexpr Code unchanged_code = min_code;
 
 struct CorrectedTile {
   std::shared_ptr<const CellSource> cells;
-  Rect place;  // Within the map.
+  Rect place;                // Within the map.
+  std::set<Code> confirmed;  // The classes that the user's rules for this tile make.
 };
 
 // Each tile replaces all its cells, with its no-data too. A later one covers an earlier one.
-// `classes` are the old map's, if they are known. Reading refuses a tile that is coded otherwise.
+// `classes` are the old map's, if they are known. Reading refuses a tile that may be coded
+// otherwise: one with a class that is new to the map, or that the map's import has replaced.
 [[nodiscard]] std::shared_ptr<const CellSource> corrections_from(MapInfo map,
                                                                  std::set<Code> classes,
                                                                  std::vector<CorrectedTile> tiles);

@@ -11,10 +11,13 @@ namespace {
 
 class WatchedSource final : public CellSource {
  public:
-  WatchedSource(std::shared_ptr<const CellSource> map, std::map<Code, Error> refused)
-      : map_(std::move(map)), refused_(std::move(refused)) {}
+  WatchedSource(std::shared_ptr<const CellSource> map, std::map<Code, Error> refused,
+                const FillSample& sample)
+      : map_(std::move(map)), info_(map_->info()), refused_(std::move(refused)) {
+    info_.sampled_classes.assign(sample.seen.begin(), sample.seen.end());
+  }
 
-  [[nodiscard]] const MapInfo& info() const override { return map_->info(); }
+  [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return map_->chunk_shape(); }
   [[nodiscard]] bool is_gap(const Rect& rect) const override { return map_->is_gap(rect); }
   [[nodiscard]] Result<> check_unchanged() const override { return map_->check_unchanged(); }
@@ -40,6 +43,7 @@ class WatchedSource final : public CellSource {
 
  private:
   std::shared_ptr<const CellSource> map_;
+  MapInfo info_;
   std::map<Code, Error> refused_;
 };
 
@@ -67,21 +71,49 @@ std::vector<Code> fill_beside(const Legend& legend, const FillSample& sample) {
   // A legend's file may well leave out a true class with a small code.
   const auto looks_like_fill = [&](Code code) {
     return is_usual_fill(code) &&
-           (code >= INT8_MAX || code <= -99 || sample.surrounding.contains(code));
+           (code == 0 || code >= INT8_MAX || code <= -99 || sample.surrounding.contains(code));
   };
   const bool is_fill =
       lacking.size() + 2 <= sample.seen.size() && std::ranges::all_of(lacking, looks_like_fill);
   return is_fill ? lacking : std::vector<Code>();
 }
 
+bool has_all(const Legend& legend, const std::set<Code>& classes) {
+  return std::ranges::all_of(classes, [&](Code code) { return legend.contains(code); });
+}
+
+// Between them, the products have all the codes up to 44. Only codes that are spread over the whole
+// byte, as shades of grey are, go on to 255.
+bool is_255_beyond_the_classes(std::set<Code> classes) {
+  classes.erase(UINT8_MAX);
+  if (classes.size() < 2) return false;
+  classes.erase(0);
+  return std::ranges::any_of(
+      known_legends(), [&](const KnownLegend& known) { return has_all(known.legend, classes); });
+}
+
+// Numberings that begin with a class 0, as those of MODIS do, go on with 1 or 2, and end by 20.
+const KnownLegend* product_without_0(std::set<Code> classes) {
+  classes.erase(0);
+  for (const KnownLegend* known : legends_that_fit(classes)) {
+    const bool has_gaps = *classes.rbegin() > std::max<int64_t>(20, std::ssize(classes) * 5 / 4);
+    const bool begins_late = *classes.begin() > 2;
+    if ((has_gaps || begins_late) && known->no_data_codes.contains(0)) return known;
+  }
+  return nullptr;
+}
+
 }  // namespace
+
+bool FillQuestion::is_answered(Code code) const {
+  return fill_.is_complete || fill_.covers(code) || !is_class(reclassed(reclass_, code));
+}
 
 bool FillQuestion::is_settled(Code code, const MapInfo& map) const {
   const auto is_named_in = [&](const Legend& legend) {
     return legend.contains(code) && names_a_class(legend.at(code).name);
   };
-  return fill_.is_complete || fill_.covers(code) || !is_class(reclassed(reclass_, code)) ||
-         is_named_in(chosen_) || is_named_in(map.legend);
+  return is_answered(code) || is_named_in(chosen_) || is_named_in(map.legend);
 }
 
 Error FillQuestion::question(std::string_view finding, std::string_view answer) const {
@@ -126,6 +158,13 @@ std::map<Code, Error> FillQuestion::never_classes(const MapInfo& map,
   if (sample.is_255_stray && !sample.round_the_rim.contains(UINT8_MAX)) {
     add(UINT8_MAX, "is often no-data, and is not mixed with the other values as a class would be");
   }
+  if (is_255_beyond_the_classes(sample.seen) && !sample.round_the_rim.contains(UINT8_MAX)) {
+    add(UINT8_MAX, "is often no-data, and lies far beyond the codes of its classes");
+  }
+  const KnownLegend* const product = product_without_0(sample.seen);
+  if (product != nullptr && !sample.round_the_rim.contains(0)) {
+    add(0, fmt::format("is no-data in {}, whose codes its other values are", product->title));
+  }
   return questions;
 }
 
@@ -142,6 +181,18 @@ Result<> FillQuestion::ask(const MapInfo& map, const FillSample& sample) const {
     if (sample.seen.contains(code)) return fail(error);
   }
   const auto padding = std::ranges::find_if(sample.round_the_rim, is_open);
+  const bool is_0_a_class_too =
+      (sample.is_0_round_a_crop && !is_answered(0)) ||
+      (padding != sample.round_the_rim.end() && *padding == 0 && sample.holds_percentages());
+  if (is_0_a_class_too) {
+    Error error = question(
+        "The map's value 0 lies round its rim, like the fill around a clipped "
+        "map, but may be a class too",
+        "0");
+    error.message.insert(error.message.size() - 1,
+                         ", and if it is both, add the clip's outline as regions");
+    return fail(std::move(error));
+  }
   if (padding == sample.round_the_rim.end()) return {};
   return fail(question(fmt::format("The map's value {} lies round its rim, like the fill "
                                    "around a clipped map, but is not declared as no-data",
@@ -152,8 +203,7 @@ Result<> FillQuestion::ask(const MapInfo& map, const FillSample& sample) const {
 std::shared_ptr<const CellSource> FillQuestion::watch(std::shared_ptr<const CellSource> map,
                                                       const FillSample& sample) const {
   auto refused = never_classes(map->info(), sample);
-  if (refused.empty()) return map;
-  return std::make_shared<WatchedSource>(std::move(map), std::move(refused));
+  return std::make_shared<WatchedSource>(std::move(map), std::move(refused), sample);
 }
 
 Result<std::shared_ptr<const CellSource>> FillQuestion::watch_reclassed(
@@ -169,7 +219,7 @@ Result<std::shared_ptr<const CellSource>> FillQuestion::watch_reclassed(
     refused[mark--] = error;
   }
   TRY_ASSIGN(auto marked, open_with(marking));
-  return std::make_shared<WatchedSource>(std::move(marked), std::move(refused));
+  return std::make_shared<WatchedSource>(std::move(marked), std::move(refused), sample);
 }
 
 Reclass ranges_for_sampling() {

@@ -1,9 +1,9 @@
 // Refuses a map that seems to hold fill, until the user has said what that value is.
 //
 // A value is asked about if it lies only round the rim (fill_sample.h), or if no map of this kind
-// has such a class: -9999, a stray 255, a 255 among percentages, a value that the map itself
-// names "No data", usual fill that alone is missing from the legend, or what a no-data value that
-// the cells' type cannot hold became when it was stored.
+// has such a class: -9999, a stray 255, a 0 or 255 among a product's codes, a 255 among
+// percentages, a value that the map itself names "No data", usual fill that alone is missing from
+// the legend, or what a no-data value that the cells' type cannot hold became when it was stored.
 #pragma once
 
 #include <functional>
@@ -35,6 +35,7 @@ class FillQuestion {
       const MapInfo& map, const FillSample& sample, const OpenWith& open_with) const;
 
  private:
+  [[nodiscard]] bool is_answered(Code code) const;
   [[nodiscard]] bool is_settled(Code code, const MapInfo& map) const;
   [[nodiscard]] std::map<Code, Error> never_classes(const MapInfo& map,
                                                     const FillSample& sample) const;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "grid/disjoint_sets.h"
+#include "grid/known_legends.h"
 
 namespace patchcensus {
 namespace {
@@ -134,6 +135,8 @@ class Evidence {
            (own.enclosed < enough_patches || has_only_holes(own));
   }
 
+  [[nodiscard]] bool holds_most_corners(Code code) const { return of_value_.at(code).corners >= 3; }
+
   // A 0 that leaves a corner to other values is often a sea.
   [[nodiscard]] bool surrounds(Code code) const {
     const Traces& own = of_value_.at(code);
@@ -240,7 +243,7 @@ class Sampler {
  public:
   explicit Sampler(const CellSource& map) : map_(map), whole_(map.info().rect()) {}
 
-  [[nodiscard]] Result<FillSample> run() {
+  [[nodiscard]] Result<FillSample> run(bool is_0_named) {
     const bool is_small = whole_.cell_count() <= small_map_cells;
     if (is_small) TRY(read(whole_));
     const bool needs_squares = !is_small || failed_reads_ > 0;
@@ -249,10 +252,65 @@ class Sampler {
       weigh();
       if (needs_squares) TRY(read_inland());
     }
-    return verdict();
+    FillSample sample = verdict();
+    if (!seen_.contains(0) || !each_.holds_most_corners(0)) return sample;
+    if (!sample.round_the_rim.contains(0) && seen_.size() > 2) {
+      TRY_ASSIGN(const bool is_padded, are_corners_blank_by_design());
+      if (is_padded) sample.round_the_rim.insert(0);
+    }
+    if (is_0_named && sample.round_the_rim.contains(0)) {
+      TRY_ASSIGN(sample.is_0_round_a_crop, does_land_reach_every_side());
+    }
+    return sample;
   }
 
  private:
+  // Whether it holds nothing but 0 and no-data. This is no part of the evidence.
+  Result<bool> is_blank(const Rect& rect) const {
+    Sampler apart(map_);
+    TRY(apart.read(rect));
+    return apart.failed_reads_ == 0 && apart.seen_.size() == apart.seen_.count(0);
+  }
+
+  // Where 0 is a class too, as in tree cover, it has patches inland. But a square of nothing else
+  // is then as likely in the middle of a sound map as in a corner.
+  Result<bool> are_corners_blank_by_design() const {
+    constexpr int across = 5;
+    const int64_t side = std::min({square_side, whole_.cols / 10, whole_.rows / 10});
+    if (side < 4) return false;
+    const auto count_blank = [&](int count, double first, double step) -> Result<int> {
+      int blank = 0;
+      for (int i = 0; i < count * count; ++i) {
+        const auto place = [&](int n, int64_t cells) {
+          return std::llrint((first + n * step) * static_cast<double>(cells - side));
+        };
+        TRY_ASSIGN(const bool is_so, is_blank({place(i % count, whole_.cols),
+                                               place(i / count, whole_.rows), side, side}));
+        blank += is_so ? 1 : 0;
+      }
+      return blank;
+    };
+    TRY_ASSIGN(const int corners, count_blank(2, 0, 1));
+    if (corners < 3) return false;
+    TRY_ASSIGN(const int inland, count_blank(across, 0.25, 0.125));
+    return std::pow((inland + 1.0) / (across * across + 2), corners) < 0.01;
+  }
+
+  Result<bool> does_land_reach_every_side() const {
+    constexpr int64_t depth = 2;  // A box is often rounded outwards by a cell.
+    const auto [col, row, cols, rows] = whole_;
+    for (const Rect& side : {Rect{col, row, cols, depth}, Rect{col, rows - depth, cols, depth},
+                             Rect{col, row, depth, rows}, Rect{cols - depth, row, depth, rows}}) {
+      bool is_all_blank = true;
+      for (const Rect& part : tiles_of(intersect(side, whole_), {4096, 4096})) {
+        TRY_ASSIGN(is_all_blank, is_blank(part));
+        if (!is_all_blank) break;
+      }
+      if (is_all_blank) return false;
+    }
+    return true;
+  }
+
   // Returns how many values the rectangle holds, or 1 if it cannot be read.
   Result<size_t> read(const Rect& rect) {
     if (map_.is_gap(rect)) {
@@ -381,8 +439,11 @@ bool FillSample::holds_percentages() const {
          });
 }
 
-Result<FillSample> sample_for_fill(const CellSource& map) {
-  return Sampler(map).run();
+Result<FillSample> sample_for_fill(const CellSource& map, const Legend& chosen) {
+  const auto names_0 = [](const Legend& legend) {
+    return legend.contains(0) && names_a_class(legend.at(0).name);
+  };
+  return Sampler(map).run(names_0(chosen) || names_0(map.info().legend));
 }
 
 }  // namespace patchcensus

@@ -27,6 +27,10 @@ struct FillSample {
   // holds too if it is so rare that the sample has none.
   bool is_255_stray = false;
 
+  // Whether a 0 lies round land that reaches all four sides, as when a clip is cropped to its
+  // outline. An island has sea beyond it. This is only tried if a legend names 0 as a class.
+  bool is_0_round_a_crop = false;
+
   bool is_partial = false;  // Some of its cells could not be read.
 
   // Whether it has seen many values from 0 to 100, and no others but usual fill.
@@ -34,6 +38,6 @@ struct FillSample {
 };
 
 // Cells that cannot be read are left to the job that needs them, so only an outage is an error.
-[[nodiscard]] Result<FillSample> sample_for_fill(const CellSource& map);
+[[nodiscard]] Result<FillSample> sample_for_fill(const CellSource& map, const Legend& chosen = {});
 
 }  // namespace patchcensus

@@ -1,5 +1,6 @@
 #include "grid/grid_bytes.h"
 
+#include "grid/reclass.h"
 #include "grid/way_round.h"
 
 namespace patchcensus {
@@ -8,6 +9,7 @@ namespace {
 constexpr uint64_t has_ground = 1;
 constexpr uint64_t has_wrapping = 2;
 constexpr uint64_t has_turn = 4;
+constexpr uint64_t has_recoding = 8;
 
 // One number says how the cells are measured. Versions up to 0.3.0 wrote the first two of these,
 // and read any other as the second. From the last on, the excess is a Distortion's three numbers.
@@ -87,11 +89,16 @@ void write_map_info(Writer& out, const MapInfo& info) {
   write(out, info.nodata);
   out.number(info.warnings.size());
   for (const std::string& warning : info.warnings) out.text(warning);
+  const bool is_recoded = info.recoding != Recoding();
   const bool is_in_degrees = info.ground && !info.is_cylindrical;
   out.number((is_in_degrees ? has_ground : 0) | (info.wraps ? has_wrapping : 0) |
-             (info.turn_cols > 0 ? has_turn : 0));
+             (info.turn_cols > 0 ? has_turn : 0) | (is_recoded ? has_recoding : 0));
   if (is_in_degrees) out.fixed(info.ground->grid());
   if (info.turn_cols > 0) out.fixed(info.turn_cols);
+  if (!is_recoded) return;
+  out.text(info.recoding.rules);
+  out.number(info.recoding.left_out.size());
+  for (const Code code : info.recoding.left_out) write_code(out, code);
 }
 
 MapInfo read_map_info(Reader& in) {
@@ -108,7 +115,7 @@ MapInfo read_map_info(Reader& in) {
   info.nodata = read_no_data_rule(in);
   info.warnings.resize(in.number_up_to(100));
   for (std::string& warning : info.warnings) warning = in.text();
-  const uint64_t flags = in.number_up_to(has_ground | has_wrapping | has_turn);
+  const uint64_t flags = in.number_up_to(has_ground | has_wrapping | has_turn | has_recoding);
   if ((flags & has_ground) != 0) in.require(info.lay_on(in.fixed<LonLatGrid>()));
   info.wraps |= (flags & has_wrapping) != 0;
   if ((flags & has_turn) != 0) {
@@ -116,6 +123,13 @@ MapInfo read_map_info(Reader& in) {
     const double turns = static_cast<double>(info.shape.cols) / info.turn_cols;
     in.require(!info.ground && turns > 0.5 && turns <= max_projected_turns &&
                info.turn_cols >= 0.5);
+  }
+  if ((flags & has_recoding) != 0) {
+    auto& [rules, left_out] = info.recoding;
+    rules = in.text();
+    in.require(rules.size() <= max_recoding_bytes && (rules.empty() || parse_reclass(rules)));
+    left_out.resize(std::min<size_t>(in.count(), max_code - min_code));
+    for (Code& code : left_out) code = read_code(in);
   }
   if (measuring == on_cylinder) in.require(in.ok() && measure_on_cylinder(info));
   if (measuring >= flat_judged && info.cell.known) info.set_distortion(distortion_in(measuring));

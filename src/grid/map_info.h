@@ -31,6 +31,16 @@ struct NoDataRule {
   bool operator==(const NoDataRule&) const = default;
 };
 
+// What an import did to the codes of its source. Versions up to 0.3.0 kept no such record.
+struct Recoding {
+  std::string rules;           // Of its reclass or groups, as parse_reclass reads them.
+  std::vector<Code> left_out;  // Its legend's codes for no-data.
+
+  bool operator==(const Recoding&) const = default;
+};
+
+inline constexpr size_t max_recoding_bytes = 2 << 20;  // Enough for a rule for every code.
+
 // A projected map that seems to go round the Earth more often than this is in the wrong units.
 inline constexpr double max_projected_turns = 8;
 
@@ -45,6 +55,8 @@ struct MapInfo {
   bool wraps = false;  // Whether it spans 360 degrees, so that its last column touches its first.
   NoDataRule nodata;
   bool has_wide_values = false;  // Whether it is read from files with more than a byte for a cell.
+  Recoding recoding;
+  std::vector<Code> sampled_classes;  // Of a file, before any reclass. They are never stored.
 
   // The columns of one turn round the Earth, on a map in a cylindrical projection that is over half
   // a turn wide, but not exactly one. Zero on any other map.

@@ -139,6 +139,22 @@ Result<Reclass> parse_reclass(std::string_view text) {
   return reclass;
 }
 
+std::string to_string(const Reclass& reclass) {
+  std::string text;
+  const auto add = [&](const auto& from, Code to) {
+    const char* const word = to == no_data ? "nodata" : "background";
+    text += fmt::format("{}{}={}", text.empty() ? "" : ",", from,
+                        is_class(to) ? std::to_string(to) : word);
+  };
+  const auto end = [](double value) { return std::isinf(value) ? "" : fmt::format("{}", value); };
+  for (const auto& [from, to] : reclass.singles) add(from, to);
+  for (const auto& [low, high, excludes_high, to] : reclass.ranges) {
+    add(end(low) + (excludes_high ? "..<" : "..") + end(high), to);
+  }
+  if (reclass.others) add("*", *reclass.others);
+  return text;
+}
+
 Result<uint8_t> claim_byte(Code code, Cells& cells, const Reclass& reclass) {
   const auto* const known = std::ranges::find(cells.palette, code);
   if (known != cells.palette.end()) return known - cells.palette.begin();

@@ -70,6 +70,9 @@ class Reclass {
 // Reads "10=1,20..40=2,80=nodata". An error's message is as that of Reclass::add.
 [[nodiscard]] Result<Reclass> parse_reclass(std::string_view text);
 
+// As parse_reclass reads it, so without the rules of a legend.
+[[nodiscard]] std::string to_string(const Reclass& reclass);
+
 // The right side of a rule: a class, "nodata" or "background".
 [[nodiscard]] std::optional<Code> parse_new_code(std::string_view text);
 

@@ -168,7 +168,7 @@ Result<> add_features(std::span<const JsonView> features, size_t first_number,
         : region->disc ? gatherer.add(region->name, region->disc->centre)
                        : gatherer.add(region->name, std::move(region->polygons)));
   }
-  return check_region_count(gatherer.size());
+  return {};
 }
 
 void append_polygon(const Polygon& polygon, std::string& text) {
@@ -230,7 +230,7 @@ bool is_stand_in_for_no_crs(std::string_view wkt) {
 }
 
 Result<RegionLayer> regions_from_geojson(JsonView geojson, std::string field, Features kind,
-                                         Nameless nameless, Flawed flawed) {
+                                         Nameless nameless, Flawed flawed, size_t most) {
   const auto [type_value, listed, crs] = geojson.members<3>({"type", "features", "crs"});
   const std::string type = type_value.string();
   const JsonView features = type == "FeatureCollection" ? listed : JsonView();
@@ -253,6 +253,7 @@ Result<RegionLayer> regions_from_geojson(JsonView geojson, std::string field, Fe
     for (; next != features.end() && batch.size() < features_at_once; ++next)
       batch.push_back(*next);
     TRY(add_features(batch, number, field, kind, gatherer));
+    if (gatherer.size() > most) TRY(check_region_count(gatherer.size()));
   }
   TRY_ASSIGN(layer.regions, gatherer.finish());
   return layer;

@@ -20,7 +20,8 @@ enum class Nameless { refused, numbered };
 [[nodiscard]] Result<RegionLayer> regions_from_geojson(JsonView geojson, std::string field,
                                                        Features kind = Features::polygons,
                                                        Nameless nameless = Nameless::refused,
-                                                       Flawed flawed = Flawed::refused);
+                                                       Flawed flawed = Flawed::refused,
+                                                       size_t most = max_regions);
 
 // As the standard writes them, or as {"type": "WKB", "base64": "..."}. Only this program reads the
 // second form, which is half the size and needs no decimal conversions.

@@ -153,11 +153,41 @@ def test_a_255_that_alone_is_missing_from_the_legend_is_asked_about(cli):
     assert cells_by_class(cli, "map.tif", *legend, "--fill", 255).keys() == {10, 20, 30}
 
 
-def test_a_0_that_is_missing_from_the_legend_is_asked_about_if_it_holds_the_rim(cli):
+def test_a_0_that_alone_is_missing_from_the_legend_is_asked_about(cli):
     Path("legend.csv").write_text("value,name\n1,Wood\n2,Scrub\n3,Grass\n")
     cells = squares([0, 1, 1, 2, 2, 3, 3])
-    assert cells_by_class(cli, save("whole.tif", cells), "--legend", "legend.csv") == counts(cells)
-    check_is_asked(cli, cells * disc(), 0, "--legend", "legend.csv")
+    for each in cells, cells * disc():
+        check_is_asked(cli, each, 0, "--legend", "legend.csv")
+
+
+@pytest.mark.parametrize("size", [100, 1500])
+@pytest.mark.parametrize("value, classes", [
+    (255, [1, 2, 3]), (255, [0, 1]), (255, [11, 41, 82]), (0, [10, 30, 40, 80]), (0, [11, 21, 41, 82]),
+])
+def test_fill_that_is_mixed_in_like_a_class_is_told_by_the_other_codes(cli, value, classes, size):
+    check_is_asked(cli, squares([value, *classes], size), value)
+
+
+@pytest.mark.parametrize("classes", [range(9), range(17), range(24), [0, 85, 170, 255], [0, 255], [0, 1]])
+def test_codes_that_begin_at_0_or_span_the_byte_are_not_asked_about(cli, classes):
+    cells = squares(classes)
+    assert cells_by_class(cli, save("map.tif", cells)) == counts(cells)
+
+
+@pytest.mark.parametrize("size", [200, 1500])
+def test_zeros_round_clipped_tree_cover_are_asked_about_and_the_outline_settles_them(cli, size):
+    cover = squares([0] * 100 + [*range(101)], size)
+    assert cells_by_class(cli, save("whole.tif", cover)) == counts(cover)
+    check_is_asked(cli, cover * disc(size), 0, "--group", "forest=30..", "--group", "other=*")
+    assert "outline as regions" in cli.refusal("run", "map.tif")
+    outline = save("outline.tif", np.uint8(disc(size)), nodata=0)
+    (clip,) = cli.census("map.tif", "--fill", "none", "--regions", outline)["regions"]
+    assert {each["class"]: each["cells"] for each in clip["classes"]} == counts(cover[disc(size)])
+
+
+@pytest.mark.parametrize("size", [100, 1500])
+def test_a_cropped_clip_is_asked_about_though_the_legend_calls_0_water(cli, size):
+    check_is_asked(cli, squares([0, 1, 1, 2, 2, 4, 4], size) * disc(size), 0, "--legend", "dynamicworld")
 
 
 @pytest.mark.parametrize("value, dtype", [(-2147483647, "int32"), (1e20, "float32"), (-999999, "int32")])
@@ -225,7 +255,7 @@ def test_a_job_that_leaves_the_value_out_is_not_asked(cli, words):
 
 @pytest.mark.parametrize("words", [("--nodata", "none"), ("--legend", "dynamicworld")])
 def test_a_job_that_calls_the_value_a_class_is_not_asked(cli, words):
-    cells = squares([1, 2, 4]) * disc()
+    cells = np.pad(squares([1, 2, 4]) * disc(), 5)  # An island.
     assert cells_by_class(cli, save("map.tif", cells), *words) == counts(cells)
 
 
@@ -294,6 +324,23 @@ def test_a_no_data_value_that_hides_a_class_of_the_legend_is_refused(cli):
 def test_a_product_that_lacks_some_of_the_classes_is_named(cli):
     (warning,) = cli.census(save("map.tif", squares([1, 2, 10])), "--legend", "worldcover")["warnings"]
     assert "The legend worldcover lacks some of the map's classes: 1, 2;" in warning
+
+
+@pytest.mark.parametrize("job", [("--grid", 50), ("--reclass", "2=1"), FOREST, ("--kind", "density", "--job", '{"forest": [1], "side": 3}')])
+@pytest.mark.parametrize("dtype", ["uint8", "int16"])
+def test_every_job_compares_the_legend_with_the_map(cli, job, dtype):
+    cli("import", save("map.tif", squares([1, 2, 3, 4, 10], dtype=dtype)), "--to", "imported")
+    for raster in ["map.tif"], ["map.tif", "--fill", "none"], ["imported"]:
+        warnings = cli.census(*raster, "--legend", "worldcover", *job)["warnings"]
+        assert sum("lacks some of the map's classes: 1, 2, 3, 4;" in each for each in warnings) == 1
+
+
+def test_another_products_legend_drops_no_class(cli):
+    cells = squares([0, 1, 2, 4])
+    cli("import", save("map.tif", cells), "--to", "imported")
+    for words in ("run", "map.tif"), ("run", "imported", "--grid", 50), ("import", "map.tif", "--to", "other"):
+        assert "would leave out 0 as no-data" in cli.refusal(*words, "--legend", "worldcover")
+    assert cells_by_class(cli, "imported", "--legend", "worldcover", "--reclass", "0=nodata") == counts(cells[cells > 0])
 
 
 def test_a_legend_that_has_none_of_the_classes_is_named(cli):

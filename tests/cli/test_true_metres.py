@@ -193,3 +193,21 @@ def test_coordinates_in_kilometres_are_noticed_without_their_unit(cli, crs, at):
     assert "kilometres" in refusal
     for remedy, cell_ha in enumerate([1e-4, 100]):
         assert metrics_of(cli.census(follow(refusal, remedy)))[None, "ta"] == pytest.approx(CELLS.size * cell_ha)
+
+
+@pytest.mark.parametrize("crs", ["ESRI:54009", "EPSG:8857", "EPSG:6933", "+proj=laea +lat_0=45 +lon_0=-100 +datum=WGS84"])
+def test_a_map_beside_the_origin_of_a_world_projection_may_be_in_kilometres(cli, crs):
+    def place(at):
+        subprocess.run(["gdal_translate", "-q", "-a_srs", crs, save("bare.tif", CELLS, 0, (1, 1), None, at), "map.tif"], check=True)
+
+    place((900, 1200))
+    refusal = cli.refusal("run", "map.tif")
+    for remedy, cell_ha in enumerate([1e-4, 100]):
+        assert metrics_of(cli.census(follow(refusal, remedy)))[None, "ta"] == pytest.approx(CELLS.size * cell_ha, rel=1e-4)
+    place((0, 1200))
+    assert metrics_of(cli.census("map.tif"))[None, "ta"] == pytest.approx(CELLS.size * 1e-4, rel=1e-4)
+
+
+def test_a_depth_says_how_far_a_small_distortion_puts_it_off(cli):
+    Placed(CELLS, "EPSG:3413", -45, 60, 100)
+    assert "is up to 4.0% off on the ground" in str(cli.census("map.tif", "--edge-depth", "300m")["warnings"])

@@ -14,7 +14,7 @@ from api_checks import accepted, census, new_user, problem
 from ground_truth import Sheet, cells_by_class, misplaced_cells
 from local_cluster import eventually
 from osgeo import gdal, ogr
-from patchcensus.regions import geojson_of as from_python
+from patchcensus.regions import Regions
 from sample_regions import awkward_polygons, box, polygon, save_regions
 
 
@@ -226,7 +226,7 @@ def test_every_way_in_places_polygons_as_run_does(cluster, tmp_path, bounds):
     assert all(words in str(expected["warnings"]) for words in ("share a name", "absent"))
     for way in ("--regions", path), ("--region-set", "round"):
         assert census(cluster, "submit", "round", "--wait", *way, "--reclass", "99=1") == expected
-    job = post(cluster, raster="round", regions=from_python(table, "name"), reclass={"99": 1})
+    job = post(cluster, raster="round", regions=json.loads(Regions(table).geojson()), reclass={"99": 1})
     assert result_of(cluster, accepted(job)) == expected
     cluster.run("regions", "delete", "round")
 

@@ -167,7 +167,7 @@ def test_a_new_map_is_an_old_one_with_corrected_tiles_and_edits(cluster, cli, fo
     cells[:30, :30], cells[5:9, 8300:8310] = 200, 7
     alerts = save_shapes("alerts.geojson", "land.tif", [box(0, 0, 30, 30, code="nodata"), box(8300, 5, 10, 4, code=7)])
     expected = cli.census(save("corrected.tif", cells, nodata=200))
-    corrections = "import", "west.tif", "east.tif", "--edits", alerts, "--from", "old"
+    corrections = "import", "west.tif", "east.tif", "--reclass", "5=5,6=6", "--edits", alerts, "--from", "old"
 
     cli("import", "land.tif", "--to", "old")
     cli(*corrections, "--to", "new")
@@ -184,7 +184,7 @@ def test_a_new_map_is_an_old_one_with_corrected_tiles_and_edits(cluster, cli, fo
 @pytest.mark.parametrize("options, words", [
     (["--fill", 48], "no-data in the old map"),
     (["--legend", "legend.csv"], "no-data in the old map"),
-    (["--group", "wood=1,48", "--group", "other=*"], "neither the old map nor its legend"),
+    (["--group", "wood=1,48", "--group", "other=*"], "which the old map's import reclassed"),
 ])
 def test_a_tile_in_the_codes_from_before_the_import_is_refused(cluster, cli, tmp_path, options, words):
     Path("legend.csv").write_text("class,name\n1,Wood\n48,No data\n")

@@ -150,8 +150,13 @@ def test_a_window_fetches_only_its_blocks_and_neighbours_together(patchcensus_pa
 
     places.ranges_served.clear()
     assert digest(places.url("http") + name) == digest(places.folder / name)
-    assert len([size for size in places.ranges_served if size != 16 << 10]) <= 4 + 9  # The sample for fill.
-    assert max(places.ranges_served) <= 128 << 10
+    # The same four reads, and one for each square of the sample for fill. A square lies on 1, 2 or 4 blocks.
+    of_sample = [size for size in places.ranges_served if size != 16 << 10]
+    for size in besides_headers:
+        of_sample.remove(size)
+    print(besides_headers, sorted(places.ranges_served))
+    assert len(of_sample) <= 9
+    assert sum(of_sample) < 16 * 64 * 64
 
 
 @pytest.fixture(scope="module")

@@ -372,12 +372,11 @@ void run_upload(std::string_view input) {
   const auto import = Workloads(upload.store, {}).open(order);
   const Rect all = manifest->info.rect();
   if (!import || !conclude(**import, run_leaf(**import, all))) return;
-  // A manifest may state a distortion, for which named metrics are rightly refused.
+  // Named metrics are rightly refused if the manifest says that the projection spoils sizes.
   Json job = Json::parse(jobs[input.size() % jobs.size()]);
-  auto census = map.census_of(job.dump().c_str());
-  job["map_units"] = true;
-  if (!census) census = map.census_of(job.dump().c_str());
-  CHECK(census, "an imported map is refused even in its own units");
+  if (manifest->info.cell.spoiled.any() && job.contains("metrics")) job["map_units"] = true;
+  const auto census = map.census_of(job.dump().c_str());
+  CHECK(census, "an imported map is refused");
   const auto outcome = conclude(*census, run_leaf(*census, all));
   CHECK(outcome, "an imported map cannot be counted: {}", outcome.error().message);
 }

@@ -74,8 +74,8 @@ def test_q8_a_sequence_in_an_archive_keeps_its_names(in_python):
     result = census_or_none(write_map("land.tif"), "--regions=/vsizip/plots.zip/plots.geojsonl")
     assert [each["region"] for each in result["regions"]] == NAMES
     assert in_python("""
-        from patchcensus.regions import geojson_of
-        answer = [each["properties"]["name"] for each in geojson_of("plots.zip")["features"]]
+        from patchcensus.regions import Regions, json
+        answer = [each["properties"]["name"] for each in json.loads(Regions("plots.zip").geojson())["features"]]
     """) == NAMES
 
 

@@ -34,7 +34,7 @@ def names_sent(request, venv_bin):
         import json, sys, patchcensus.regions
         def names(file):
             try:
-                return [each["properties"]["name"] for each in patchcensus.regions.geojson_of(file)["features"]]
+                return [each["properties"]["name"] for each in json.loads(patchcensus.regions.Regions(file).geojson())["features"]]
             except patchcensus.BadInput:
                 return None
         print(json.dumps([names(file) for file in sys.argv[1:]]))
@@ -61,12 +61,12 @@ def names_of_a_sequence(text, url):
 @pytest.mark.parametrize("cut_bytes", [pytest.param(0, marks=control), 4, 90])
 def test_t26_a_cut_shapefile_is_refused_under_any_name(names_sent, cut_bytes):
     os.mkdir("plots")
-    gdal.VectorTranslate("plots/plots.shp", json.dumps(collection([("a", plot(i)) for i in range(4)])))
+    gdal.VectorTranslate("plots/plots.shp", json.dumps(collection([(name, plot(i)) for i, name in enumerate("abcd")])))
     os.truncate("plots/plots.shp", os.path.getsize("plots/plots.shp") - cut_bytes)
     archive, tar = (here(shutil.make_archive("plots", kind, "plots")) for kind in ("zip", "tar"))
     files = [archive, f"zip://{archive}", f"zip://{archive}!plots.shp", f"/vsizip/{archive}/plots.shp",
              f"/vsitar/{tar}/plots.shp", "plots"]
-    assert names_sent(files) == [None if cut_bytes else ["a"] * 4] * len(files)
+    assert names_sent(files) == [None if cut_bytes else list("abcd")] * len(files)
 
 
 @pytest.mark.parametrize("text, names", [(SEQUENCES["marked.geojsonl"], NAMES), (f"{A},\n{B}", None), (f"{A}\n{B[:-9]}", None)],

@@ -73,7 +73,7 @@ def test_z74_regions_with_a_column_named_region_can_be_saved(in_python, column, 
         answer = []
         for table in result.regions, result.for_class(1):
             table.to_file("out.gpkg")
-            answer += [*table.index, *geopandas.read_file("out.gpkg")[{column!r}]]
+            answer += [*table.index, *geopandas.read_file("out.gpkg")["{column}_"]]
     """) == ["north"] * 4
 
 

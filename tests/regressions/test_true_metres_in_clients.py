@@ -93,6 +93,20 @@ def test_kilometres_that_terra_or_stars_lost_are_converted(in_r):
     assert 'crs(x) <- ""' in warning[0] and in_metres == {"1": [0.005]}
 
 
+def test_r_asks_about_kilometres_in_a_world_projection(in_r):
+    write_in_kilometres(8857, 900.5, 1199.5)
+    refusal, in_metres, in_kilometres = in_r(AREAS + """
+    read <- function() terra::rast("land.nc") + 0
+    answer <- list(areas(read()))
+    for (remedy in sub(".*, set ", "", strsplit(answer[[1]], " ; ")[[1]])) {
+      x <- read()
+      eval(parse(text = remedy))
+      answer <- c(answer, list(areas(x)))
+    }
+    """)
+    assert "kilometres" in refusal[0] and in_metres["1"] == [0.005] and in_kilometres["1"] == [5000]
+
+
 @pytest.mark.parametrize("part", ["", "[, 1:5, 1:10]"])
 def test_a_proxy_has_the_kilometres_of_its_file(in_r, part):
     write_in_kilometres(6931, -500.5, -1000.5)

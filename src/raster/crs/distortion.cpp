@@ -193,6 +193,25 @@ bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
          (!has_area || std::ranges::all_of(corners_times(1000, map), is_near));
 }
 
+bool may_be_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
+  constexpr double largest_cell_km = 120;  // One degree.
+  if (!is_beside_the_origin(map) || GDAL(OSRGetLinearUnits)(crs, nullptr) != 1 ||
+      std::hypot(map.transform[1], map.transform[4]) > largest_cell_km) {
+    return false;
+  }
+  double west = 0;
+  double east = 0;
+  const bool has_area = GDAL(OSRGetAreaOfUse)(crs, &west, nullptr, &east, nullptr, nullptr) != 0 &&
+                        std::abs(west) <= 180;
+  if (has_area) return east - west > 359;
+  // A projection that was made for one site has its origin on the map, and on land.
+  const auto origin = Globe(crs).degrees_at(0, 0);
+  const auto [col, row] = transformed(inverse_of(map.transform), 0, 0);
+  const bool is_on_the_map = col > 0 && col < static_cast<double>(map.shape.cols) && row > 0 &&
+                             row < static_cast<double>(map.shape.rows);
+  return origin && (!is_on_the_map || std::abs(origin->y) < 1e-6);
+}
+
 bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs) {
   const Globe globe(crs);
   const auto distance_m = [](const Vector& a, const Vector& b) {

@@ -9,6 +9,7 @@
 #include "raster/crs/coordinate_arrays.h"
 #include "raster/crs/crs_pair.h"
 #include "raster/crs/crs_text.h"
+#include "raster/crs/distortion.h"
 #include "raster/crs/evidence.h"
 #include "raster/crs/measure_cells.h"
 #include "raster/sandboxed/crs_questions.h"
@@ -151,6 +152,12 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
   // The files beneath a VRT may state their unit, and are refused with better advice if they do.
   if (auto doubt = doubt_about_kilometres(map, reference, shell_word(path));
       !doubt.empty() && !is_vrt) {
+    if (!looks_like_kilometres(map, reference.crs)) {
+      return fail(Problem::bad_input,
+                  "The map lies within 20 km of its projection's origin, as any map does whose "
+                  "kilometres have lost their unit; {}",
+                  doubt);
+    }
     return fail(Problem::bad_input,
                 "The map lies off the land of its CRS, and would lie on it if its coordinates "
                 "were kilometres; {}",

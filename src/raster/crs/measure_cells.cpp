@@ -183,7 +183,7 @@ std::string advice_to_reproject(const MapInfo& map, const Reference& reference) 
 std::string doubt_about_kilometres(const MapInfo& map, const Reference& reference,
                                    std::string_view input) {
   if (reference.unit.metres || !is_projected(reference.crs) || looks_like_degrees(map) ||
-      !looks_like_kilometres(map, reference.crs)) {
+      !(looks_like_kilometres(map, reference.crs) || may_be_kilometres(map, reference.crs))) {
     return "";
   }
   Geotransform in_metres = map.transform;

@@ -245,17 +245,30 @@ Result<RegionLayer> read_layer(const std::string& path, const std::string& field
   return found;
 }
 
+// Empty if it is longer, or no file on this machine.
+std::string local_text(const std::string& path, uintmax_t most_bytes) {
+  std::error_code error;
+  const uintmax_t bytes = std::filesystem::file_size(path, error);
+  std::string text(error || bytes > most_bytes ? 0 : bytes, '\0');
+  if (!std::ifstream(path).read(text.data(), std::ssize(text))) return "";
+  return text;
+}
+
+// Python and R write such a file, in the form in which they would send it to a cluster.
+Result<RegionLayer> read_clients_shapes(const std::string& path, const std::string& field,
+                                        Features kind, Flawed flawed) {
+  const std::string text = local_text(path, UINTMAX_MAX);
+  TRY_ASSIGN(const JsonView all, JsonView::of_object(text));
+  return regions_from_geojson(all, field, kind, Nameless::refused, flawed, max_regions_in_a_set);
+}
+
 // Loading GDAL takes several times as long as the census of a few plots. So a short file that keeps
 // to the letter of GeoJSON, with a text for each name or no attributes, is read as the API reads
 // it.
 std::optional<RegionLayer> read_plain_geojson(const std::string& path, const std::string& field,
                                               Features kind) {
-  constexpr uintmax_t most_bytes = 16 << 20;
-  std::error_code error;
-  const uintmax_t bytes = std::filesystem::file_size(path, error);
-  if (!path.ends_with("json") || bytes > most_bytes) return std::nullopt;
-  std::string text(bytes, '\0');
-  if (!std::ifstream(path).read(text.data(), std::ssize(text))) return std::nullopt;
+  if (!path.ends_with("json")) return std::nullopt;
+  const std::string text = local_text(path, 16 << 20);
   const auto all = JsonView::of_object(text);
   if (!all || text.find("\\u0000") != text.npos) return std::nullopt;
   const JsonView crs = (*all)["crs"];
@@ -283,6 +296,7 @@ Result<RegionLayer> read_regions(const std::string& path, const std::string& fie
                                  const std::string& layer_name, Features kind,
                                  const std::vector<std::string>& outputs,
                                  RegionAttributes* attributes, Flawed flawed) {
+  if (path.ends_with(".shapes")) return read_clients_shapes(path, field, kind, flawed);
   if (outputs.empty() && attributes == nullptr && layer_name.empty()) {
     if (auto layer = read_plain_geojson(path, field, kind)) return std::move(*layer);
   }

@@ -1,0 +1,37 @@
+from typing import Any
+
+from qgis.core import (
+    QgsProcessing,
+    QgsProcessingException,
+    QgsProcessingParameterFolderDestination,
+    QgsProcessingParameterMultipleLayers,
+)
+
+from .algorithm import FILL, Algorithm
+from .options import OPTIONS, flags_for, parameter_for
+from .program import run_program
+
+
+class UpdateMap(Algorithm):
+    """Imports a map into a new folder, with some cells replaced by corrected tiles, and then by edits. Each tile is
+    read from its file. Fill and Reclass are for the tiles. The other algorithms take the folder as an imported map."""
+
+    NAME, TITLE = "updatemap", "New map from an old one"
+
+    def initAlgorithm(self, _config: Any = None) -> None:
+        self.add_raster()
+        self.addParameter(QgsProcessingParameterMultipleLayers("TILES", "Tiles", QgsProcessing.TypeRaster, optional=True))
+        self.options = [OPTIONS["edits"], OPTIONS["reclass"]]
+        for option in self.options:
+            self.addParameter(parameter_for(option, is_common=True))
+        self.addParameter(QgsProcessingParameterFolderDestination("OUTPUT", "New map"))
+
+    def processAlgorithm(self, parameters: Any, context: Any, feedback: Any) -> dict[str, str]:
+        *own_flags, _, old = self.raster_words(parameters, context)
+        if set(own_flags) - {"--band=1"}:
+            raise QgsProcessingException("The old map is read as its file has it; export that band as a GeoTIFF first.")
+        flags = [flag for each in [*self.options, FILL] for flag in flags_for(each, self, parameters, context)]
+        tiles = [layer.source() for layer in self.parameterAsLayerList(parameters, "TILES", context)]
+        folder = self.parameterAsFileOutput(parameters, "OUTPUT", context)
+        run_program(["import", f"--from={old}", f"--to={folder}", *flags, *(["--", *tiles] if tiles else [])], feedback, str)
+        return {"OUTPUT": folder}
