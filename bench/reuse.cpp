@@ -17,6 +17,7 @@
 #include "base/memo.h"
 #include "census/imported_map.h"
 #include "census/landmarks.h"
+#include "census/reuse.h"
 #include "cli/keep_freed_memory.h"
 #include "packed/chores.h"
 
@@ -86,8 +87,8 @@ const std::string& landmarks_of(const Inputs& inputs) {
   std::string& all = known[inputs.job.request.dump()];
   if (!all.empty()) return all;
   LeafWatch watch;
-  const auto pass =
-      pass_of_query_across_borders(inputs, asking_for_landmarks(inputs.frame().bounds));
+  const auto pass = pass_of_query_across_borders(
+      inputs, asking_for_landmarks(inputs.frame().bounds, inputs.frame().bounds));
   all = pass.value()->run_locally(/*threads=*/1, watch).value().layers.front().document;
   fmt::print("({} kB of landmarks) ", all.size() / 1000);
   return all;
@@ -106,6 +107,14 @@ double ms_of_job(const std::shared_ptr<const PackedMap>& map, const std::string&
   Inputs inputs =
       open_inputs(read_job(request).value(), {map}, [&](auto&, auto&) { return set; }).value();
   inputs.is_query = true;
+  if (inputs.job.crosses_borders() && !may_reuse(inputs.job)) {
+    LeafWatch watch;
+    for (Outcome outcome{.next_pass = ""}; outcome.next_pass;) {
+      const auto pass = pass_of_query_across_borders(inputs, *outcome.next_pass).value();
+      outcome = pass->run_locally(/*threads=*/1, watch).value();
+    }
+    return ms_since(began);
+  }
   if (inputs.job.crosses_borders())
     inputs.landmarks = landmarks_for(set->bounds(), landmarks_of(inputs));
   run_locally(std::move(inputs), /*threads=*/1).value();

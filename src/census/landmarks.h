@@ -12,16 +12,6 @@
 
 namespace patchcensus {
 
-// To whole squares of a grid with that step.
-[[nodiscard]] inline Rect rounded_out(const Rect& rect, int64_t step) {
-  return box_around(tile_at(rect.col, rect.row, {step, step}),
-                    tile_at(rect.end_col() - 1, rect.end_row() - 1, {step, step}));
-}
-
-// Every run of a patch on the rim of its pack, which the landscape's bounds may cut short.
-// Requires: `part` lies within one pack.
-[[nodiscard]] std::vector<Mark> marks_on_rim_of_pack(const Rect& bounds, const Summary& part);
-
 struct Landmark {
   uint64_t at = 0;  // As in Mark.
   uint32_t length_cells = 0;

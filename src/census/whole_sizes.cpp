@@ -4,12 +4,15 @@
 #include "census/descent.h"
 #include "census/halve.h"
 #include "grid/grid_bytes.h"
+#include "index/label_fold.h"
+#include "packed/block.h"
 #include "regions/mask.h"
 
 namespace patchcensus {
 namespace {
 
 constexpr Shape tile_shape{1024, 1024};
+constexpr Shape one_pack{pack_side, pack_side};
 
 std::vector<std::span<const PlacedPolygon>> by_region(std::span<const PlacedPolygon> polygons) {
   std::vector<std::span<const PlacedPolygon>> groups;
@@ -41,6 +44,10 @@ void for_runs_in(const RowSpan& span, const Labeler& labeler, const Rect& tile, 
   }
 }
 
+void extend_over(Rect& box, const Rect& more) {
+  if (!more.empty()) box = box.empty() ? more : box_around(box, more);
+}
+
 void add_up_alike(std::vector<Share>& shares) {
   const auto owner = [](const Share& share) { return std::pair(share.patch, share.region); };
   std::ranges::sort(shares, {}, owner);
@@ -64,7 +71,12 @@ Weigher::Weigher(const CellSource& source, const Job& job, const RegionSet* set,
       set_(set),
       hooks_(std::move(hooks)),
       ruler_(source.info(), source.info().cell),
-      summarizer_(source, job_, {.abandoned = hooks_.abandoned}) {}
+      summarizer_(source, job_, {.abandoned = hooks_.abandoned}) {
+  for (const Anchor& anchor : hooks_.anchors) {
+    extend_over(anchored_, pack_of_place(anchor.at));
+    if (std::ranges::count(sought_, anchor.code) == 0) sought_.push_back(anchor.code);
+  }
+}
 
 Result<WeighedSummary> Weigher::weigh(const Rect& rect, std::span<const PlacedPolygon> polygons) {
   return weigh(rect, polygons, /*is_within_pack=*/false);
@@ -77,16 +89,27 @@ Result<WeighedSummary> Weigher::weigh(const Rect& rect, std::span<const PlacedPo
   const auto code = source_.uniform_code(rect);
   if (code && reclassed(job_.reclass, *code) == no_data) return weigh_uncut(rect, {});
 
-  const bool lacks_marks = !is_within_pack && !intersect(rect, hooks_.marked).empty();
-  auto halves = lacks_marks ? halve(rect, {pack_side, pack_side}) : std::nullopt;
-  if (lacks_marks && !halves) {
+  const bool is_marked = !intersect(rect, hooks_.marked).empty();
+  const bool needs_rims = !is_within_pack && (is_marked || !intersect(rect, anchored_).empty());
+  auto halves = halve(rect, one_pack);
+  if (needs_rims && !halves) {
     TRY_ASSIGN(WeighedSummary part, weigh(rect, polygons, /*is_within_pack=*/true));
-    part.marks = hooks_.marks_of(part);
+    if (is_marked) part.marks = marks_on_rim_of_pack(frame_.bounds, part);
+    add_anchors(hooks_.anchors, frame_.bounds, part);
     return part;
   }
   std::vector<PlacedPolygon> near;
   if (!polygons.empty()) near = set_->placed_polygons_for(rect, rect, polygons);
   if (!halves) {
+    Rect box;
+    for (const PlacedPolygon& each : near) {
+      extend_over(box, intersect(rounded_out(each.box, block_side), rect));
+    }
+    auto rim = 2 * box.cell_count() < rect.cell_count() ? rim_from_fold(rect) : std::nullopt;
+    if (rim) return weigh_by_fold(std::move(*rim), box, near);
+  }
+  const bool has_only_folds = near.empty() && !code && source_.index() != nullptr;
+  if (!halves || (!needs_rims && !has_only_folds)) {
     if (const auto regions = regions_that_fill(rect, near)) return weigh_uncut(rect, *regions);
     halves = halve(rect, source_.chunk_shape());
   }
@@ -99,6 +122,43 @@ Result<WeighedSummary> Weigher::weigh(const Rect& rect, std::span<const PlacedPo
   TRY(source_.read(rect, cells));
   regroup(cells, job_.reclass);
   return weigh_cells(cells, rect, near);
+}
+
+std::optional<Summary> Weigher::rim_from_fold(const Rect& pack) const {
+  thread_local LoadedFold fold;
+  const FoldQuery query{
+      .reclass = job_.reclass, .rule = frame_.rule, .is_for_rim = true, .only = sought_};
+  const MapIndex* const index = source_.index();
+  if (index == nullptr || !index->load_fold_of(pack, query, fold)) return std::nullopt;
+  Findings unused;
+  return label_fold(fold, pack, frame_, unused, nullptr, nullptr);
+}
+
+// The cells are labeled only until each of the regions' patches has closed or has reached the rim.
+Result<WeighedSummary> Weigher::weigh_by_fold(Summary rim, const Rect& box,
+                                              std::span<const PlacedPolygon> polygons) {
+  WeighedSummary pack{std::move(rim)};
+  if (box.empty()) return pack;
+  TRY(follow(box, polygons, pack.rect, [&](WeighedSummary& part) {
+    add_anchors(take_anchors(frame_.bounds, part), frame_.bounds, pack);
+  }));
+  return pack;
+}
+
+Result<WeighedSummary> Weigher::follow(const Rect& box, std::span<const PlacedPolygon> polygons,
+                                       const Rect& within,
+                                       const std::function<void(WeighedSummary&)>& take_shares) {
+  const Rect start = intersect(rounded_out(box, block_side), within);
+  TRY_ASSIGN(WeighedSummary known, weigh(start, polygons));
+  take_shares(known);
+  while (!known.shares.empty() && known.rect != within) {
+    TRY_ASSIGN(WeighedSummary strip, weigh(next_strip(known, start, within), {}));
+    const bool is_first = strip.rect.col < known.rect.col || strip.rect.row < known.rect.row;
+    if (is_first) std::swap(known, strip);
+    known = join(std::move(known), strip);
+    take_shares(known);
+  }
+  return known;
 }
 
 // Nothing if a border may cut the rectangle.

@@ -1,11 +1,14 @@
 // Weighs each cell of a region by the size of its whole patch, which may reach far outside it.
 //
 //     +-------+       A patch that closes within the rectangle is settled at once. One that is
-//     still | g (F)F|F F    open keeps its *share*: the size of what lies in the region. Shares
-//     climb the
-//     +-------+       tree with the summary, until the patch closes or its whole size is learnt.
+//     | g (F)F|F F    still open keeps its *share*: the size of what lies in the region. Shares
+//     +-------+       climb the tree, until the patch closes or its whole size is learnt.
+//
+// Where no region lies, only the patches on a pack's rim matter, which are a small part of its
+// fold.
 #pragma once
 
+#include "census/pack_rims.h"
 #include "census/summarizer.h"
 #include "metrics/ruler.h"
 #include "regions/region_set.h"
@@ -14,32 +17,16 @@ namespace patchcensus {
 
 using WholeSums = std::map<uint32_t, SumsAcrossBorders>;
 
-struct Share {
-  uint32_t patch = 0;  // An index into Summary::open.
-  uint32_t region = 0;
-  Uint128 size = 0;
-};
-
-// A run of one patch on the rim of a pack (census/landmarks.h).
-struct Mark {
-  uint64_t at = 0;
-  uint32_t length_cells = 0;
-  uint32_t patch = 0;
-};
-
-struct WeighedSummary : Summary {
-  std::vector<Share> shares;
-  std::vector<Mark> marks;
-};
-
 // For one thread.
 class Weigher {
  public:
   struct Hooks {
     std::function<bool()> abandoned;  // If set.
-    Rect marked;  // The next is asked about each part of a pack that meets this.
-    std::function<std::vector<Mark>(const Summary&)> marks_of;
+    Rect marked;                      // The packs that meet this get marks.
     std::function<void(const Mark&, const Patch&)> on_closed_mark;  // If set.
+
+    // If there are any, they become shares, and patches of other classes may be left out.
+    std::span<const Anchor> anchors;
   };
 
   // Requires: `source` and `set` outlive it. Without polygons, the set may be null.
@@ -48,6 +35,12 @@ class Weigher {
   // `polygons` have all that meet `rect`.
   [[nodiscard]] Result<WeighedSummary> weigh(const Rect& rect,
                                              std::span<const PlacedPolygon> polygons);
+
+  // Weighs `box`, and then strip after strip round it, until no share is left or it has all of
+  // `within`. `take_shares` is called after each step.
+  [[nodiscard]] Result<WeighedSummary> follow(
+      const Rect& box, std::span<const PlacedPolygon> polygons, const Rect& within,
+      const std::function<void(WeighedSummary&)>& take_shares);
 
   // Requires: `first` lies directly west or north of `second`.
   [[nodiscard]] WeighedSummary join(WeighedSummary first, const WeighedSummary& second);
@@ -67,6 +60,9 @@ class Weigher {
                                bool is_within_pack);
   [[nodiscard]] std::optional<std::vector<uint32_t>> regions_that_fill(
       const Rect& rect, std::span<const PlacedPolygon> near) const;
+  [[nodiscard]] std::optional<Summary> rim_from_fold(const Rect& pack) const;
+  Result<WeighedSummary> weigh_by_fold(Summary rim, const Rect& box,
+                                       std::span<const PlacedPolygon> polygons);
   Result<WeighedSummary> weigh_uncut(const Rect& rect, const std::vector<uint32_t>& regions);
   Result<WeighedSummary> weigh_cells(const Cells& cells, const Rect& rect,
                                      std::span<const PlacedPolygon> polygons);
@@ -77,6 +73,8 @@ class Weigher {
   Frame frame_;
   const RegionSet* set_;
   Hooks hooks_;
+  Rect anchored_;             // Holds the packs of the anchors,
+  std::vector<Code> sought_;  // and these are their classes.
   Ruler ruler_;
   Summarizer summarizer_;
 };

@@ -18,15 +18,21 @@ bool HeldLeaves::has_room_for(Lane lane, uint32_t flow, bool urgent) const {
 }
 
 // One user runs at most one ordinary and one urgent leaf on each core. No user holds more places
-// than are left free, so the next user finds one. Urgent leaves take the cores of their user's
-// other leaves as those end, all but a quarter, since on a shared core each would take twice as
-// long.
+// than are left free, so the next user finds one. Urgent leaves take the cores of other leaves as
+// those end, all but a quarter and one for each user, since on a shared core each would take twice
+// as long. The leaves of large queries are short, so they do not crowd the cores even without
+// those.
 bool has_turn(const Order& order, const std::list<Order>& running, uint32_t cores) {
   const size_t own = std::ranges::count(running, order.user, &Order::user);
   const size_t alike = std::ranges::count_if(running, [&](const Order& other) {
     return other.user == order.user && other.urgent == order.urgent;
   });
   if (!order.urgent && own >= cores && 4 * alike >= cores) return false;
+  const size_t ordinary = std::ranges::count(running, false, &Order::urgent);
+  const bool yields = ordinary < running.size() || order.form != OrderForm::job;
+  if (!order.urgent && yields && running.size() >= cores && 4 * ordinary >= cores && alike > 0) {
+    return false;
+  }
   return alike < cores && own + running.size() < size_t{most_leaves_per_core} * cores;
 }
 

@@ -106,6 +106,12 @@ class RowColumns {
     size += count;
   }
 
+  void add_gaps(size_t count, bool with_ground) {
+    make_room_for(count, with_ground);
+    std::fill_n(&cells[size], count, 0);
+    size += count;
+  }
+
   // Makes true sizes of what the rows from `begin` on have stored.
   template <class FirstCellOf = std::identity>
   HWY_INLINE void add_estimates(const fold::SizeEstimate estimate, size_t begin,

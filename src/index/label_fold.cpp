@@ -27,8 +27,7 @@ class Hubs {
  public:
   // Leaves each patch's sums at its lowest hub, and makes gaps of the other hubs.
   [[nodiscard]] bool unite(const LoadedFold& fold, const std::optional<SizeEstimate>& estimate) {
-    if (!unpack_hubs(fold)) return false;
-    if (estimate) hubs_.add_estimates(*estimate, 0);
+    if (!unpack_hubs(fold, estimate)) return false;
     patches_.reset(hubs_.size);
     if (!in_batches(fold, Kind::links, links_, [&] { return follow_links(); }) ||
         !in_batches(fold, Kind::terms, terms_, [&] { return add_terms(estimate); }) ||
@@ -71,13 +70,18 @@ class Hubs {
   [[nodiscard]] const RowColumns& rows() const { return hubs_; }
 
  private:
-  bool unpack_hubs(const LoadedFold& fold) {
+  bool unpack_hubs(const LoadedFold& fold, const std::optional<SizeEstimate>& estimate) {
     hubs_.size = rim_.size = 0;
     code_of_hub_.clear();
     for (const auto& [group, offset] : fold.groups) {
       if (group.kind == Kind::rim) rim_.add(group, &fold.bytes[offset]);
       if (group.kind != Kind::hubs) continue;
-      hubs_.add(group, &fold.bytes[offset], fold.on_ground);
+      if (fold.leaves_out(group)) {
+        hubs_.add_gaps(group.count, fold.on_ground);
+      } else {
+        hubs_.add(group, &fold.bytes[offset], fold.on_ground);
+        if (estimate) hubs_.add_estimates(*estimate, code_of_hub_.size());
+      }
       code_of_hub_.resize(hubs_.size, fold.code_of_class[first_class_of(group.in)]);
     }
     return are_below(rim_.b, rim_.size, hubs_.size + 1) &&
@@ -230,7 +234,7 @@ bool hand_over(const LoadedFold& fold, const std::optional<SizeEstimate>& estima
     const Code own = fold.code_of_class[first_class_of(group.in)];
     if ((own != code || closed.size + summed.size > batch_size) && !flush()) return false;
     code = own;
-    const char* const in = &fold.bytes[offset];
+    const char* const in = &fold.bytes[fold.leaves_out(group) ? 0 : offset];
     if (group.kind == Kind::hubs) {
       if (code != no_data) closed.add_from(hubs, hub, group.count, fold.on_ground);
       roots = closed.size;
@@ -257,7 +261,7 @@ bool label_fold_on_target(const LoadedFold& fold, const Ground* ground, const Ba
   thread_local Hubs hubs;
   const Place origin = place_of(summary.rect.col, summary.rect.row);
   return hubs.unite(fold, estimate) && hubs.open_rim_patches(fold, summary) &&
-         hand_over(fold, estimate, hubs.rows(), origin, enclosed, summed);
+         (!enclosed || hand_over(fold, estimate, hubs.rows(), origin, enclosed, summed));
 }
 
 }  // namespace patchcensus::HWY_NAMESPACE

@@ -14,7 +14,7 @@ namespace patchcensus {
 using SumsSink = std::function<void(Code code, const ClassTotals& totals, uint64_t digest)>;
 
 // The very summary that labeling the cells would give, or nothing if the fold is malformed. A patch
-// that it closes goes to one of `enclosed`, `summed` and the findings.
+// that it closes goes to one of `enclosed`, `summed` and the findings. The first two may be null.
 [[nodiscard]] std::optional<Summary> label_fold(const LoadedFold& fold, const Rect& rect,
                                                 const Frame& frame, Findings& findings,
                                                 const BatchSink& enclosed, const SumsSink& summed);

@@ -18,6 +18,8 @@ void read_classes(Reader& in, const FoldQuery& query, LoadedFold& fold) {
     const uint64_t cells = in.number();
     in.require(code >= min_code && code <= max_code);
     code_of[i] = in.ok() ? reclassed(query.reclass, static_cast<Code>(code)) : no_data;
+    if (!query.only.empty() && std::ranges::count(query.only, code_of[i]) == 0)
+      code_of[i] = no_data;
     if (code_of[i] == no_data) fold.no_data_cells += cells;
   }
   fold.merged_with = {};
@@ -58,7 +60,7 @@ bool is_well_formed(const Group& group, bool on_ground) {
 
 // Lists the groups that the job takes, with their offsets among the records. Returns the size of
 // all records. Which groups are taken is hard to predict, so 64 are judged without a branch.
-uint64_t choose_groups(Reader& in, Connectivity rule, LoadedFold& fold) {
+uint64_t choose_groups(Reader& in, const FoldQuery& query, LoadedFold& fold) {
   const std::string_view bytes = in.raw(in.count() * sizeof(Group));
   const auto group_at = [&](size_t i) {
     Group group;
@@ -72,7 +74,7 @@ uint64_t choose_groups(Reader& in, Connectivity rule, LoadedFold& fold) {
     uint64_t taken = 0;
     for (size_t i = 0, end = std::min<size_t>(64, count - at); i < end; ++i) {
       const Group group = group_at(at + i);
-      const bool holds = condition_holds(group, fold, rule);
+      const bool holds = condition_holds(group, fold, query.rule);
       taken |= (uint64_t{holds} | uint64_t{group.kind <= Kind::hubs}) << i;
       offsets[i] = static_cast<uint32_t>(offset);
       offset += group.size_bytes();
@@ -80,6 +82,7 @@ uint64_t choose_groups(Reader& in, Connectivity rule, LoadedFold& fold) {
     for (; taken != 0; taken &= taken - 1) {
       const size_t i = std::countr_zero(taken);
       const Group group = group_at(at + i);
+      if (query.is_for_rim && (group.kind == Kind::firsts || group.kind > Kind::links)) continue;
       in.require(is_well_formed(group, fold.on_ground));
       if (group.kind != Kind::sums || fold.takes_sums) fold.groups.push_back({group, offsets[i]});
     }
@@ -120,6 +123,7 @@ bool read_groups(const ReadAt& read_at, const StoredRecords& records, LoadedFold
     return read_pages(read_at, records, begin, end, &fold.bytes[filled]);
   };
   for (auto& [group, offset] : fold.groups) {
+    if (fold.leaves_out(group)) continue;
     if (const uint64_t page = offset / page_bytes * page_bytes; page > end) {
       if (!read_stretch()) return false;
       filled += end - begin;
@@ -165,7 +169,7 @@ FoldState load_fold(const ReadAt& read_at, uint64_t identity, const FoldQuery& q
   for (uint32_t& runs : fold.rim_runs) runs = in.number_up_to(pack_side);
   read_classes(in, query, fold);
   read_edges(in, fold);
-  StoredRecords records{header_bytes + directory.size(), choose_groups(in, query.rule, fold)};
+  StoredRecords records{header_bytes + directory.size(), choose_groups(in, query, fold)};
   records.checksums = in.raw(divide_up(records.size_bytes, page_bytes) * sizeof(uint64_t));
   const bool is_sound =
       in.finished() && records.size_bytes <= most_bytes && read_groups(read_at, records, fold);

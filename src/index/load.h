@@ -16,6 +16,10 @@ struct FoldQuery {
 
   // If set, sums that were prepared for cells of this size will do in place of their patches.
   const CellSize* sums_for = nullptr;
+
+  // If so, only the sizes of the open patches will be right, and a tenth as much is read.
+  bool is_for_rim = false;
+  std::span<const Code> only;  // If there are any, all other codes count as no-data.
 };
 
 // Keeps its memory from pack to pack.
@@ -34,6 +38,12 @@ struct LoadedFold {
   std::array<fold::Mask, fold::rare_bit + 1> merged_with{};  // By class, with `corners` if 8-way.
   std::vector<Edge> edges;
   uint64_t no_data_cells = 0;
+
+  // Such hubs keep their numbers, but are not read.
+  [[nodiscard]] bool leaves_out(const fold::Group& group) const {
+    return group.kind == fold::Kind::hubs &&
+           code_of_class[fold::first_class_of(group.in)] == no_data;
+  }
 
   std::vector<TakenGroup> groups;
   std::vector<char> bytes;  // They can be read for `slack_bytes` before and after any group.

@@ -42,15 +42,17 @@ def test_mesh_across_borders_is_right_as_a_query_and_stores_nothing(cluster, box
     assert set(stored_files(cluster, "results")) <= set(stored)
 
 
-def test_only_the_first_small_region_takes_a_census_of_the_map_until_it_is_replaced(cluster):
+def test_a_legend_that_keeps_coming_gets_landmarks_until_the_map_is_replaced(cluster):
     for seed in 3, 4:
         file = make(cluster, "replaced", seed)
-        for col in 300, 5000:
+        for col in range(300, 8300, 200):
             _, path = regions = place(cluster, (col, 100, 60, 60))
             body = {"raster": "replaced", "metrics": MESH[1].split(","), "regions": json.loads(Path(path).read_text())}
             result = cluster.request("POST", "/v1/query", json=body).json()
             assert result["regions"] == census(cluster, "run", file, *MESH, *regions)["regions"]
-            assert (result["run"]["tasks"] > 1) == (col == 300)
+            if result["run"]["tasks"] == 1:
+                break
+        assert 900 < col < 8100
 
 
 def test_districts_that_keep_coming_get_an_index_for_any_reclass(cluster):

@@ -4,8 +4,9 @@
 // So a census of the whole landscape goes first, cut just as the census of the regions is. Its
 // areas go down the tree, and each leaf adds them up under each region's mask.
 //
-// A query has no store in which to keep that tree. For large regions, their shares climb to the
-// root instead (census/whole_sizes.h). Small ones need only landmarks (census/landmarks.h).
+// A query has no store in which to keep that tree. Its regions' shares climb a tree of the land
+// round them instead (weighing_pass.cpp). Landmarks spare small regions even that
+// (census/landmarks.h).
 #pragma once
 
 #include "analyses/regions/region_workload.h"
@@ -29,6 +30,6 @@ inline constexpr std::string_view after_whole_areas = "areas";
 
 // If such a query has no layers and carries this, its one layer's `document` is the encoded
 // landmarks of the packs that meet `focus`.
-[[nodiscard]] std::string asking_for_landmarks(const Rect& focus);
+[[nodiscard]] std::string asking_for_landmarks(const Rect& landscape, const Rect& focus);
 
 }  // namespace patchcensus

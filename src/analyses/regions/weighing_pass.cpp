@@ -1,14 +1,27 @@
-// A query's census of the whole landscape, for mesh_cbc. It leaves nothing in the store.
+// A query's passes for mesh_cbc. They leave nothing in the store (journal/whole-sizes.md).
+//
+// The first weighs the packs that the regions lie in. While any of their patches is still open,
+// another follows it through a wider rectangle, and reads only the rims of that patch's class.
 #include "analyses/census/census_workload.h"
 #include "analyses/regions/across_borders.h"
 #include "census/landmarks.h"
+#include "grid/grid_bytes.h"
 #include "merge/summary_bytes.h"
 
 namespace patchcensus {
 namespace {
 
-// Begins what an order carries. A focus follows, or the sums.
-enum class Step : uint8_t { landmarks, regions };
+// Begins what an order carries. A Weighing follows, or the sums.
+enum class Step : uint8_t { weighing, regions };
+
+// Each pass reaches so many packs further than the last. After these, it takes the whole landscape.
+constexpr std::array<int64_t, 2> packs_of_growth{2, 4};
+
+// They travel with every task. With more, it begins again on the whole landscape.
+constexpr size_t most_anchors = 10'000;
+
+// Times a plain census.
+constexpr double weight_of_rims = 1.0 / 16;
 
 struct WeighedAnswer {
   WeighedSummary summary;
@@ -16,15 +29,49 @@ struct WeighedAnswer {
   std::vector<Landmark> landmarks;
 };
 
-// With a focus, it finds the landmarks there. Without one, it finds the sums of the regions.
-using Focus = std::optional<Rect>;
+// What one pass does.
+struct Weighing {
+  Rect rect;
+  Rect focus;  // If there is one, it finds the landmarks there, and no sums.
+  size_t passes_before = 0;
+  WholeSums sums;               // That those have found.
+  std::vector<Anchor> anchors;  // What they have left open. These stand in for the polygons.
+};
+
+std::string carrying(const Weighing& weighing) {
+  Writer out;
+  out.fixed(Step::weighing);
+  write(out, weighing.rect);
+  write(out, weighing.focus);
+  out.number(weighing.passes_before);
+  write(out, weighing.sums);
+  out.number(weighing.anchors.size());
+  for (const Anchor& anchor : weighing.anchors) {
+    out.number(anchor.at);
+    write_code(out, anchor.code);
+    out.number(anchor.region);
+    out.wide_number(anchor.size);
+  }
+  return out.take();
+}
+
+Weighing read_weighing(Reader& in) {
+  Weighing weighing{read_rect(in), read_rect(in), in.number(), read_whole_sums(in)};
+  weighing.anchors.resize(in.count());
+  for (Anchor& anchor : weighing.anchors) {
+    anchor = {in.number(), read_code(in), static_cast<uint32_t>(in.number()), in.wide_number()};
+  }
+  return weighing;
+}
 
 class WeighingReducer final : public Reducer<WeighedAnswer> {
  public:
-  WeighingReducer(const Inputs& inputs, const Focus& focus, LeafWatch& watch)
+  WeighingReducer(const Inputs& inputs, const Weighing& weighing, LeafWatch& watch)
       : frame_(inputs.frame()),
-        weigher_(*inputs.map, inputs.job, inputs.regions.get(), hooks_for(focus, watch)) {
-    if (!focus) polygons_ = inputs.regions->placed_polygons();
+        weigher_(*inputs.map, inputs.job, inputs.regions.get(), hooks_for(weighing, watch)) {
+    if (weighing.focus.empty() && weighing.anchors.empty()) {
+      polygons_ = inputs.regions->placed_polygons();
+    }
   }
 
   Result<WeighedSummary> leaf(const Rect& rect) override { return weigher_.weigh(rect, polygons_); }
@@ -46,15 +93,15 @@ class WeighingReducer final : public Reducer<WeighedAnswer> {
   }
 
  private:
-  Weigher::Hooks hooks_for(const Focus& focus, LeafWatch& watch) {
+  Weigher::Hooks hooks_for(const Weighing& weighing, LeafWatch& watch) {
     return {.abandoned = [&watch] { return watch.should_stop(); },
-            .marked = focus.value_or(Rect()),
-            .marks_of = std::bind_front(marks_on_rim_of_pack, frame_.bounds),
+            .marked = weighing.focus,
             .on_closed_mark =
                 [this](const Mark& mark, const Patch& whole) {
                   if (!is_worth_a_landmark(mark, whole, frame_)) return;
                   landmarks_.push_back({mark.at, mark.length_cells, whole.size()});
-                }};
+                },
+            .anchors = weighing.anchors};
   }
 
   Frame frame_;
@@ -65,26 +112,30 @@ class WeighingReducer final : public Reducer<WeighedAnswer> {
 
 class WeighingPass final : public Pass<WeighedAnswer> {
  public:
-  WeighingPass(Inputs inputs, Focus focus) : inputs_(std::move(inputs)), focus_(focus) {}
+  WeighingPass(Inputs inputs, Weighing weighing)
+      : inputs_(std::move(inputs)), weighing_(std::move(weighing)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& plan) const override {
     WorkArea area = census_work_area(inputs_.map, bounds(), plan);
-    if (!focus_) area.weight = regions_over_fold;
+    const bool has_polygons = weighing_.focus.empty() && weighing_.anchors.empty();
+    area.weight = has_polygons ? regions_over_fold : weight_of_rims;
     return area;
   }
   [[nodiscard]] LocalCuts local_cuts(int threads) const override {
-    return CensusPass(inputs_, std::nullopt).local_cuts(threads);
+    LocalCuts cuts = CensusPass(inputs_, std::nullopt).local_cuts(threads);
+    cuts.bounds = bounds();
+    return cuts;
   }
   Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {
     return polygons_for_parts(inputs_, parts);
   }
 
  private:
-  [[nodiscard]] Rect bounds() const override { return inputs_.frame().bounds; }
+  [[nodiscard]] Rect bounds() const override { return weighing_.rect; }
   [[nodiscard]] bool stores_while_merging() const override { return false; }
 
   std::unique_ptr<Reducer<WeighedAnswer>> make_reducer(LeafWatch& watch) const override {
-    return std::make_unique<WeighingReducer>(inputs_, focus_, watch);
+    return std::make_unique<WeighingReducer>(inputs_, weighing_, watch);
   }
 
   [[nodiscard]] std::string encode(const WeighedAnswer& answer) const override {
@@ -133,38 +184,56 @@ class WeighingPass final : public Pass<WeighedAnswer> {
   }
 
   Result<Outcome> finish(WeighedAnswer whole) const override {
+    const Rect landscape = inputs_.frame().bounds;
     LeafWatch unwatched;
-    WeighingReducer reducer(inputs_, focus_, unwatched);
-    reducer.finish(std::exchange(whole.summary, {}));
+    WeighingReducer reducer(inputs_, weighing_, unwatched);
+    Weighing next{.rect = landscape, .passes_before = weighing_.passes_before + 1};
+    if (bounds() == landscape) {
+      reducer.finish(std::exchange(whole.summary, {}));
+    } else {
+      next.anchors = take_anchors(landscape, whole.summary);
+    }
     TRY(reducer.add(std::move(whole)));
+    TRY(reducer.add({.sums = weighing_.sums}));
     TRY_ASSIGN(WeighedAnswer all, reducer.take({}));
-    if (focus_) return Outcome{.layers = {{encode_landmarks(std::move(all.landmarks))}}};
-    Writer out;
-    out.fixed(Step::regions);
-    write(out, all.sums);
-    return Outcome{.next_pass = out.take()};
+    if (!weighing_.focus.empty()) {
+      return Outcome{.layers = {{encode_landmarks(std::move(all.landmarks))}}};
+    }
+    if (next.anchors.size() > most_anchors) return Outcome{.next_pass = carrying({landscape})};
+    if (next.anchors.empty()) {
+      Writer out;
+      out.fixed(Step::regions);
+      write(out, all.sums);
+      return Outcome{.next_pass = out.take()};
+    }
+    next.sums = std::move(all.sums);
+    if (const size_t step = weighing_.passes_before; step < packs_of_growth.size()) {
+      next.rect = intersect(
+          rounded_out(grown(bounds(), packs_of_growth[step] * pack_side), pack_side), landscape);
+    }
+    if (2 * next.rect.cell_count() > landscape.cell_count()) next.rect = landscape;
+    return Outcome{.next_pass = carrying(next)};
   }
 
   Inputs inputs_;
-  Focus focus_;
+  Weighing weighing_;
 };
 
 }  // namespace
 
-std::string asking_for_landmarks(const Rect& focus) {
-  Writer out;
-  out.fixed(Step::landmarks);
-  write(out, focus);
-  return out.take();
+std::string asking_for_landmarks(const Rect& landscape, const Rect& focus) {
+  return carrying({landscape, focus});
 }
 
 Result<std::shared_ptr<const LocalWorkload>> pass_of_query_across_borders(
     Inputs inputs, std::string_view carried) {
-  if (carried.empty()) return std::make_shared<WeighingPass>(std::move(inputs), std::nullopt);
   Reader in(carried);
   std::shared_ptr<const LocalWorkload> pass;
-  if (in.fixed<Step>() == Step::landmarks) {
-    pass = std::make_shared<WeighingPass>(std::move(inputs), read_rect(in));
+  if (carried.empty()) {
+    const Rect packs = intersect(rounded_out(inputs.bounds(), pack_side), inputs.frame().bounds);
+    pass = std::make_shared<WeighingPass>(std::move(inputs), Weighing{packs});
+  } else if (in.fixed<Step>() == Step::weighing) {
+    pass = std::make_shared<WeighingPass>(std::move(inputs), read_weighing(in));
   } else {
     pass = regions_pass(std::move(inputs), std::nullopt, read_whole_sums(in));
   }

@@ -36,6 +36,9 @@ constexpr uint64_t copies_of_result = 3;
 // Remembering takes a copy, on the loop's thread.
 constexpr uint64_t most_remembered_bytes_of_piece = 4 << 20;
 
+constexpr uint32_t misses_before_landmarks = 3;
+constexpr Duration longest_unawaited_work = 60s;
+
 constexpr std::array counts_of_effort{"cache_misses", "reused_cells",     "tasks",
                                       "retries",      "store_bytes_read", "cache_bytes_read"};
 
@@ -172,7 +175,9 @@ bool Answers::waits_for_landmarks(const std::shared_ptr<Gathering>& gathering,
   std::ranges::copy_if(layers, std::back_inserter(needy),
                        [&](size_t layer) { return !plan.layers[layer].landscape.empty(); });
   if (needy.empty()) return false;
-  const auto is_popular = [&](const std::string& key) { return remembered_.count_asking(key) > 0; };
+  const auto of_landmarks = std::make_shared<const QueryPlan>(plan.for_landmarks(needy));
+  do_without_missing_landmarks(*gathering, of_landmarks, needy);
+  if (needy.empty()) return false;
   const auto go_on = [this, weak = std::weak_ptr(gathering),
                       all = std::vector(layers.begin(), layers.end())](const Result<>& found) {
     const auto same = weak.lock();
@@ -180,15 +185,50 @@ bool Answers::waits_for_landmarks(const std::shared_ptr<Gathering>& gathering,
     add_effort(same->run, same->landmarks->run);
     found ? find_or_order(same, all) : reply_to(*same, found);
   };
-  const auto first = gathering->landmarks = std::make_shared<Gathering>(
-      Gathering{.plan = std::make_shared<const QueryPlan>(plan.for_landmarks(needy, is_popular)),
-                .asker = gathering->asker,
-                .reserve = gathering->reserve,
-                .reply = go_on,
-                .served = gathering->plan});
+  const auto first = gathering->landmarks =
+      std::make_shared<Gathering>(Gathering{.plan = of_landmarks,
+                                            .asker = gathering->asker,
+                                            .reserve = gathering->reserve,
+                                            .reply = go_on,
+                                            .served = gathering->plan});
   expect(*first, needy.size());
   find_or_order(first, needy);
   return true;
+}
+
+// Following a small place's patches takes a small part of what finding landmarks does. So nobody
+// waits for those who need not, and they are found meanwhile only for a legend that keeps coming.
+void Answers::do_without_missing_landmarks(Gathering& gathering,
+                                           const std::shared_ptr<const QueryPlan>& of_landmarks,
+                                           std::vector<size_t>& needy) {
+  std::vector<size_t> missing;
+  std::vector<size_t> popular;
+  std::erase_if(needy, [&](size_t number) {
+    const LayerPlan& layer = gathering.plan->layers[number];
+    const std::string& key = of_landmarks->layers[number].key;
+    if (!layer.can_be_cut || remembered_.find<WholeLayer>(key)) return false;
+    missing.push_back(number);
+    if (!key.empty() && !in_flight_.contains(key) && !remembered_.find<WholeLayer>(layer.key) &&
+        remembered_.count_asking(key) >= misses_before_landmarks) {
+      popular.push_back(number);
+    }
+    return true;
+  });
+  if (missing.empty()) return;
+  gathering.plan = std::make_shared<const QueryPlan>(gathering.plan->without_landmarks(missing));
+  if (popular.empty()) return;
+  const auto ahead =
+      std::make_shared<Gathering>(Gathering{.plan = of_landmarks,
+                                            .asker = {gathering.asker.account, "landmarks"},
+                                            .reserve = reserve_nothing,
+                                            .served = gathering.plan});
+  expect(*ahead, popular.size());
+  ahead->reply = [this, own = ahead.get()](const Result<>& /*found*/) { unawaited_.erase(own); };
+  unawaited_[ahead.get()] = ahead;
+  context_.loop.after(longest_unawaited_work, [weak = std::weak_ptr(ahead)] {
+    if (const auto late = weak.lock()) reply_to(*late, {});
+  });
+  find_or_order(ahead, popular);
 }
 
 void Answers::find_or_order(const std::shared_ptr<Gathering>& gathering,

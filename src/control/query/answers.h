@@ -78,6 +78,9 @@ class Answers {
                                std::span<const size_t> layers);
   [[nodiscard]] bool waits_for_landmarks(const std::shared_ptr<Gathering>& gathering,
                                          std::span<const size_t> layers);
+  void do_without_missing_landmarks(Gathering& gathering,
+                                    const std::shared_ptr<const QueryPlan>& of_landmarks,
+                                    std::vector<size_t>& needy);
   void start(const std::shared_ptr<Piece>& piece);
   void withdraw(Piece& piece);
   [[nodiscard]] bool is_worth_remembering(const LayerPlan& layer);
@@ -91,6 +94,7 @@ class Answers {
   std::unordered_map<std::string, LayerInFlight> in_flight_;  // By key.
   size_t pieces_ = 0;
   Instant large_ones_pause_until_ = Instant::min();
+  std::unordered_map<Gathering*, std::shared_ptr<Gathering>> unawaited_;  // Those of landmarks.
 };
 
 }  // namespace patchcensus

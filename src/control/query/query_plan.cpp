@@ -16,6 +16,7 @@ constexpr uint64_t cost_of_a_tile = 1'500;
 
 // Within a large place most packs have an index, which is read this many times faster than cells.
 constexpr uint64_t cells_over_index = 16;
+constexpr uint64_t cells_over_rims = 128;  // Where only the patches on their rims matter.
 
 // In units of tiny jobs. A layer that costs more is worth cutting by place. One that is spread
 // wider lies in several workers' caches.
@@ -38,9 +39,8 @@ constexpr uint64_t most_regions_weighed_in_parts = 500;
 // A small region's patches are usually followed for about this many cells.
 constexpr int64_t reach_of_patches = 2 * 256;
 
-// Landmarks are found for squares of so many packs across. The larger hold a country, at 30 m.
-constexpr int64_t packs_of_first_focus = 12;
-constexpr int64_t packs_of_popular_focus = 48;
+// Landmarks are found for squares of so many packs across. One holds a country, at 30 m.
+constexpr int64_t packs_of_focus = 48;
 
 tl::unexpected<Error> too_costly(uint64_t cost, uint64_t most, std::string_view which) {
   return fail(Problem::bad_input,
@@ -54,8 +54,8 @@ bool keeps_most_folds(const Job& job) {
          !job.request.contains("mmu");
 }
 
-uint64_t cost_of_whole(const Rect& landscape, const Job& job) {
-  return std::min(landscape.cell_count() / (keeps_most_folds(job) ? cells_over_index : 1),
+uint64_t cost_of_rims(const Rect& landscape, const Job& job) {
+  return std::min(landscape.cell_count() / (keeps_most_folds(job) ? cells_over_rims : 1),
                   2 * max_cost);
 }
 
@@ -90,14 +90,15 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   const bool is_worth_cutting = cost - cost_of_a_layer > most_cost_of_whole_layer * tiny_cells ||
                                 bounds.cell_count() > most_bounds_of_whole_layer * tiny_cells;
   const auto& has_one_pass = analysis_of(job).has_one_pass;
-  if (is_worth_cutting && !job.patches && has_one_pass && has_one_pass(job) &&
-      (!crosses_borders || extent.regions <= most_regions_weighed_in_parts)) {
+  const bool can_be_cut = !job.patches && has_one_pass && has_one_pass(job) &&
+                          (!crosses_borders || extent.regions <= most_regions_weighed_in_parts);
+  if (is_worth_cutting && can_be_cut) {
     order.form = OrderForm::query_in_parts;
     const uint64_t at_borders = std::min(of_cells, most_cost_of_whole_layer * tiny_cells);
     const bool is_indexed =
         extent.cost.per_cell == 1 && job.uses_index() && !job.grid && keeps_most_folds(job);
     if (is_indexed) cost = fixed + std::max(at_borders, of_cells / cells_over_index);
-    if (crosses_borders) cost = 2 * cost + cost_of_whole(landscape, job);
+    if (crosses_borders) cost = 2 * cost + cost_of_rims(landscape, job);
   } else {
     if (crosses_borders) cost += intersect(grown(bounds, reach_of_patches), landscape).cell_count();
     if (cost > max_cost_on_one_worker) {
@@ -112,7 +113,8 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   return LayerPlan{.cost = cost,
                    .is_large = cells > most_cells_of_small_layer || cost > most_cost_of_small_layer,
                    .order = std::make_shared<const Order>(std::move(order)),
-                   .landscape = needs_landmarks ? landscape : Rect()};
+                   .landscape = needs_landmarks ? landscape : Rect(),
+                   .can_be_cut = can_be_cut};
 }
 
 // All of the request but what chooses the regions and the metrics.
@@ -181,7 +183,7 @@ Result<QueryPlan> plan_query(const std::string& account,
       plan.layers.push_back(std::move(*own));
     }
     cost += std::min(plan.layers.back().cost, 64 * max_cost);
-    of_landmarks += cost_of_whole(plan.layers.back().landscape, resolved.job);
+    of_landmarks += cost_of_rims(plan.layers.back().landscape, resolved.job);
   }
   if (cost + of_landmarks > max_cost) return too_costly(cost + of_landmarks, max_cost, "a query");
   plan.is_small =
@@ -222,10 +224,19 @@ Order QueryPlan::order_of(const QueryPiece& piece) const {
   return plain;
 }
 
+QueryPlan QueryPlan::without_landmarks(std::span<const size_t> some_layers) const {
+  QueryPlan plan = *this;
+  for (const size_t number : some_layers) {
+    Order order = *layers[number].order;
+    order.form = OrderForm::query_in_parts;
+    plan.layers[number].order = std::make_shared<const Order>(std::move(order));
+    plan.layers[number].landscape = {};
+  }
+  return plan;
+}
+
 // All accounts share landmarks, as they share the indexes that those come from.
-QueryPlan QueryPlan::for_landmarks(
-    std::span<const size_t> some_layers,
-    const std::function<bool(const std::string& key)>& is_popular) const {
+QueryPlan QueryPlan::for_landmarks(std::span<const size_t> some_layers) const {
   const Resolved& resolved = placing->resolved;
   QueryPlan plan{placing, std::vector<LayerPlan>(layers.size())};
   uint64_t cost = 0;
@@ -237,13 +248,13 @@ QueryPlan QueryPlan::for_landmarks(
         resolved.maps[*last].record.legend != resolved.maps[number].record.legend) {
       const std::string key =
           key_of_landscape(order_of_layer(order_of({.layers = {number}}), 0).request);
-      const int64_t packs = is_popular(key) ? packs_of_popular_focus : packs_of_first_focus;
       Order order = *layer.order;
-      const Rect focus = intersect(rounded_out(order.place, packs * pack_side), layer.landscape);
+      const Rect focus =
+          intersect(rounded_out(order.place, packs_of_focus * pack_side), layer.landscape);
       order.form = OrderForm::query_in_parts;
-      order.carried = asking_for_landmarks(focus);
+      order.carried = asking_for_landmarks(layer.landscape, focus);
       order.place = layer.landscape;
-      like = {.cost = cost_of_whole(layer.landscape, resolved.job),
+      like = {.cost = cost_of_rims(layer.landscape, resolved.job),
               .order = std::make_shared<const Order>(std::move(order)),
               .key = fmt::format("{} {} ", key, to_string(focus))};
     }

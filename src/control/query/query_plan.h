@@ -29,6 +29,7 @@ struct LayerPlan {
 
   // Empty, or the landscape whose landmarks (census/landmarks.h) its order must carry.
   Rect landscape;
+  bool can_be_cut = false;  // By place. It then needs no landmarks.
 };
 
 struct QueryPiece {
@@ -46,11 +47,11 @@ struct QueryPlan {
                                                   uint64_t most_cost) const;
   [[nodiscard]] Order order_of(const QueryPiece& piece) const;
 
-  // A query of its own, which finds the landmarks that these layers need. `is_popular` is
-  // asked about a key that stands for the reclass.
-  [[nodiscard]] QueryPlan for_landmarks(
-      std::span<const size_t> some_layers,
-      const std::function<bool(const std::string& key)>& is_popular) const;
+  // A query of its own, which finds the landmarks that these layers need.
+  [[nodiscard]] QueryPlan for_landmarks(std::span<const size_t> some_layers) const;
+
+  // The same query, with these layers cut by place. Requires: they can be.
+  [[nodiscard]] QueryPlan without_landmarks(std::span<const size_t> some_layers) const;
 };
 
 // Refuses a job that only the store could answer, because it has outputs.

@@ -86,6 +86,12 @@ class Remembered : public testing::Test {
     return inputs;
   }
 
+  static Outcome in_parts(const Inputs& inputs) {
+    Outcome outcome{.next_pass = ""};
+    while (outcome.next_pass) outcome = in_two_tasks(inputs, *outcome.next_pass);
+    return outcome;
+  }
+
   // As workers would do it, so that the answers are written and read.
   static Outcome in_two_tasks(const Inputs& inputs, const std::string& carried) {
     const auto pass = pass_of_query_across_borders(inputs, carried).value();
@@ -242,16 +248,42 @@ TEST_F(Remembered, WholeSizesAreTheSameByEveryWay) {
       EXPECT_EQ(run_regions(*map, job, set, 2).value().regions, right);
 
       Inputs inputs = query(job, set);
-      const std::string sums = in_two_tasks(inputs, "").next_pass.value();
-      EXPECT_THAT(in_two_tasks(inputs, sums).entries.inline_texts().value(),
+      EXPECT_THAT(in_parts(inputs).entries.inline_texts().value(),
                   testing::UnorderedElementsAreArray(right));
       EXPECT_EQ(run_locally(inputs, 1).value().regions, right);
-      const Outcome found =
-          in_two_tasks(inputs, asking_for_landmarks(col == 0 ? all : set.bounds()));
+      const Outcome found = in_two_tasks(
+          inputs, asking_for_landmarks(inputs.frame().bounds, col == 0 ? all : set.bounds()));
       inputs.landmarks = landmarks_for(set.bounds(), found.layers.front().document);
       EXPECT_EQ(run_locally(inputs, 1).value().regions, right);
     }
   }
+}
+
+TEST_F(Remembered, WithoutLandmarksPatchesAreFollowedOnlyAsFarAsTheyReach) {
+  import({30 * pack_side, 130}, Grid::degrees);
+  const auto job_with = [](const char* reclass) {
+    return job_from_json({{"metrics", {"mesh_cbc"}},
+                          {"region_field", "name"},
+                          {"reclass", Json::parse(reclass)}})
+        .value();
+  };
+  const std::vector regions{region_in({9 * pack_side + 2, 5, 90, 120}, 2, dice)};
+  const RegionSet set(regions, map->info().rect());
+  const auto widths_of_passes = [&](const Job& job) {
+    const Inputs inputs = query(job, set);
+    std::vector<int64_t> packs;
+    Outcome outcome{.next_pass = ""};
+    while (const auto carried = outcome.next_pass) {
+      const auto pass = pass_of_query_across_borders(inputs, *carried).value();
+      packs.push_back(pass->work_area({}).bounds.cols / pack_side);
+      outcome = in_two_tasks(inputs, *carried);
+    }
+    EXPECT_EQ(outcome.entries.inline_texts().value(),
+              run_regions_by_reference(*land, job, regions, {}).value().regions);
+    return packs;
+  };
+  EXPECT_THAT(widths_of_passes(job_with(R"({"1": null})")), testing::ElementsAre(1, 5, 0));
+  EXPECT_THAT(widths_of_passes(job_with(R"({"2..4": 1})")), testing::ElementsAre(1, 5, 13, 30, 0));
 }
 
 TEST_F(Remembered, WithLandmarksASmallRegionNeedsNoOtherPack) {
@@ -261,7 +293,8 @@ TEST_F(Remembered, WithLandmarksASmallRegionNeedsNoOtherPack) {
                       .value();
   const std::vector regions{region_in({3000, 100, 90, 90}, 9, dice)};
   const RegionSet set(regions, map->info().rect());
-  const Outcome found = in_two_tasks(query(job, set), asking_for_landmarks(set.bounds()));
+  const Outcome found =
+      in_two_tasks(query(job, set), asking_for_landmarks(map->info().rect(), set.bounds()));
   store->contents.erase(map->key_of(1));
   map = PackedMap::open(store, "").value();
   Inputs inputs = query(job, set);
