@@ -1,4 +1,4 @@
-// A query's passes for mesh_cbc. They leave nothing in the store (journal/whole-sizes.md).
+// A query's passes for mesh_cbc. They leave nothing in the store (journal/landmarks.md).
 //
 // The first weighs the packs that the regions lie in. While any of their patches is still open,
 // another follows it through a wider rectangle, and reads only the rims of that patch's class.
@@ -122,9 +122,7 @@ class WeighingPass final : public Pass<WeighedAnswer> {
     return area;
   }
   [[nodiscard]] LocalCuts local_cuts(int threads) const override {
-    LocalCuts cuts = CensusPass(inputs_, std::nullopt).local_cuts(threads);
-    cuts.bounds = bounds();
-    return cuts;
+    return {bounds(), inputs_.map->chunk_shape(), false, 16 * pack_side * pack_side};
   }
   Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {
     return polygons_for_parts(inputs_, parts);
