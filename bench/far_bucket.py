@@ -68,7 +68,8 @@ class FarBucket:
             del self._objects[key], self._keys[bisect.bisect_left(self._keys, key)]
             return 200, b""
         if "range" in headers:
-            return 206, self._objects[key][: int(headers["range"].split("-")[1]) + 1]
+            first, last = map(int, headers["range"].removeprefix("bytes=").split("-"))
+            return 206, self._objects[key][first : last + 1]
         return 200, self._objects[key]
 
     def _page(self, query: dict[str, str]) -> str:

@@ -285,11 +285,12 @@ Result<std::string> ClusterStore::get(const std::string& key) {
 }
 
 // Whether the object is really absent is for get() to decide.
-Result<std::string> ClusterStore::get_prefix(const std::string& key, uint64_t size_bytes) {
-  auto bytes =
-      unless_unreadable(key, breaker_.guard([&] { return store_->get_prefix(key, size_bytes); }));
+Result<std::string> ClusterStore::get_range(const std::string& key, uint64_t offset,
+                                            uint64_t size_bytes) {
+  auto bytes = unless_unreadable(
+      key, breaker_.guard([&] { return store_->get_range(key, offset, size_bytes); }));
   if (bytes || bytes.error().problem != Problem::not_found) return bytes;
-  return Store::get_prefix(key, size_bytes);
+  return Store::get_range(key, offset, size_bytes);
 }
 
 Result<> ClusterStore::copy(const std::string& from, const std::string& to) {

@@ -75,7 +75,8 @@ class ClusterStore final : public Store {
 
   Result<> put(const std::string& key, std::string_view bytes) override;
   Result<std::string> get(const std::string& key) override;
-  Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override;
+  Result<std::string> get_range(const std::string& key, uint64_t offset,
+                                uint64_t size_bytes) override;
   Result<> copy(const std::string& from, const std::string& to) override;
   Result<> remove(const std::string& key) override;
   Result<std::vector<ObjectInfo>> list(const std::string& folder) override;

@@ -142,8 +142,9 @@ class TimelyStore final : public Store {
     return in_time<void>(nullptr, [&] { return std::bind_front(&Store::remove, store_, key); });
   }
   Result<std::string> get(const std::string& key) override { return read(&Store::get, key); }
-  Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override {
-    return read(&Store::get_prefix, key, size_bytes);
+  Result<std::string> get_range(const std::string& key, uint64_t offset,
+                                uint64_t size_bytes) override {
+    return read(&Store::get_range, key, offset, size_bytes);
   }
   Result<std::vector<ObjectInfo>> list(const std::string& folder) override {
     return read(&Store::list, folder);

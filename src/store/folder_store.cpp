@@ -81,7 +81,9 @@ class FolderStore final : public Store {
 
   Result<std::string> get(const std::string& key) override { return get_prefix(key, SIZE_MAX); }
 
-  Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override {
+  Result<std::string> get_range(const std::string& key, uint64_t offset,
+                                uint64_t size_bytes) override {
+    if (offset > 0) return Store::get_range(key, offset, size_bytes);  // Readers use file_of.
     TRY(check_key(key));
     auto bytes = read_file(root_ / key, size_bytes);
     if (!is_not_found(bytes)) return naming(known_as_, root_, std::move(bytes));

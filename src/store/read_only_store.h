@@ -16,8 +16,9 @@ class ReadOnlyStore final : public Store {
   Result<> remove(const std::string& /*key*/) override { return fail(refusal_); }
 
   Result<std::string> get(const std::string& key) override { return store_->get(key); }
-  Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override {
-    return store_->get_prefix(key, size_bytes);
+  Result<std::string> get_range(const std::string& key, uint64_t offset,
+                                uint64_t size_bytes) override {
+    return store_->get_range(key, offset, size_bytes);
   }
   Result<std::vector<ObjectInfo>> list(const std::string& folder) override {
     return store_->list(folder);

@@ -102,10 +102,14 @@ class S3Store final : public Store {
 
   Result<std::string> get(const std::string& key) override { return call_on_object("GET", key); }
 
-  Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override {
+  Result<std::string> get_range(const std::string& key, uint64_t offset,
+                                uint64_t size_bytes) override {
     TRY(check_key(key));
-    auto bytes = call("GET", path_of(key), {}, fmt::format("Range: bytes=0-{}", size_bytes - 1));
-    if (bytes && bytes->size() > size_bytes) bytes->resize(size_bytes);  // It ignored the range.
+    auto bytes = call("GET", path_of(key), {},
+                      fmt::format("Range: bytes={}-{}", offset, offset + size_bytes - 1));
+    if (bytes && bytes->size() > size_bytes) {  // It ignored the range.
+      return bytes->substr(std::min<size_t>(offset, bytes->size()), size_bytes);
+    }
     return bytes;
   }
 

@@ -31,10 +31,16 @@ class Store {
   [[nodiscard]] virtual Result<> put(const std::string& key, std::string_view bytes) = 0;
   [[nodiscard]] virtual Result<std::string> get(const std::string& key) = 0;
 
-  // The object's first bytes, or all of them if it has no more than that.
-  [[nodiscard]] virtual Result<std::string> get_prefix(const std::string& key,
-                                                       uint64_t size_bytes) {
-    return get(key).map([&](const std::string& bytes) { return bytes.substr(0, size_bytes); });
+  // So many bytes from `offset` on, or as many as the object has. An offset at its end or beyond
+  // may be an error.
+  [[nodiscard]] virtual Result<std::string> get_range(const std::string& key, uint64_t offset,
+                                                      uint64_t size_bytes) {
+    return get(key).map([&](const std::string& bytes) {
+      return bytes.substr(std::min<size_t>(offset, bytes.size()), size_bytes);
+    });
+  }
+  [[nodiscard]] Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) {
+    return get_range(key, 0, size_bytes);
   }
 
   // As get() and then put(). On S3 the bytes do not pass through this machine.

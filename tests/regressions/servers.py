@@ -211,7 +211,8 @@ class Bucket:
             self.objects[name] = found
             return 200, b"<CopyObjectResult></CopyObjectResult>"
         if headers["Range"]:
-            return (206, found[: int(headers["Range"].split("-")[1]) + 1]) if found else error(416, "InvalidRange")
+            first, last = map(int, headers["Range"].removeprefix("bytes=").split("-"))
+            return (206, found[first : last + 1]) if first < len(found) else error(416, "InvalidRange")
         return 200, found
 
     def listing(self, query):

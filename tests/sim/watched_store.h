@@ -18,8 +18,9 @@ class WatchedStore final : public Store {
     return outcome;
   }
   Result<std::string> get(const std::string& key) override { return store_.get(key); }
-  Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override {
-    return store_.get_prefix(key, size_bytes);
+  Result<std::string> get_range(const std::string& key, uint64_t offset,
+                                uint64_t size_bytes) override {
+    return store_.get_range(key, offset, size_bytes);
   }
   Result<> copy(const std::string& from, const std::string& to) override {
     return store_.copy(from, to);

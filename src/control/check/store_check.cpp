@@ -15,8 +15,9 @@ class ObservedStore final : public Store {
   explicit ObservedStore(Store& store) : store_(store) {}
 
   Result<std::string> get(const std::string& key) override { return note(key, store_.get(key)); }
-  Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override {
-    return note(key, store_.get_prefix(key, size_bytes));
+  Result<std::string> get_range(const std::string& key, uint64_t offset,
+                                uint64_t size_bytes) override {
+    return note(key, store_.get_range(key, offset, size_bytes));
   }
   Result<std::vector<ObjectInfo>> list(const std::string& folder) override {
     return store_.list(folder);

@@ -22,6 +22,9 @@ void bytes_come_back_as_they_were_put(Store& store) {
     ASSERT_TRUE(store.put("maps/1/cells", bytes));
     EXPECT_TRUE(store.get("maps/1/cells").value() == bytes);
     EXPECT_EQ(store.get_prefix("maps/1/cells", 8).value(), bytes.substr(0, 8));
+    if (bytes.size() > 2) {
+      EXPECT_EQ(store.get_range("maps/1/cells", 2, 8).value(), bytes.substr(2, 8));
+    }
     ASSERT_TRUE(store.copy("maps/1/cells", "results/a+b/cells"));
     EXPECT_TRUE(store.get("results/a+b/cells").value() == bytes);
   }
