@@ -18,6 +18,7 @@ class FarBucket:
         self.delay_seconds = delay_seconds
         self.has_tail = multiprocessing.RawValue("b")  # Then a call takes 20 to 100 ms, and one in 100 takes 1 to 2 s.
         self._counts = multiprocessing.RawArray("q", len(KINDS))
+        self.bytes_sent = multiprocessing.RawValue("q")
         self._objects: dict[str, bytes] = {}
         self._keys: list[str] = []
         listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
@@ -42,6 +43,7 @@ class FarBucket:
                 await asyncio.sleep(self._delay())
                 method, target, _ = first.split()
                 status, answer = self._answer(method, target, headers, body)
+                self.bytes_sent.value += len(answer)
                 writer.write(f"HTTP/1.1 {status} -\r\nContent-Length: {len(answer)}\r\n\r\n".encode() + answer)
         except (EOFError, OSError):
             writer.close()
@@ -58,10 +60,13 @@ class FarBucket:
         if not key:
             return 200, self._page(dict(parse_qsl(url.query))).encode()
         if method == "PUT":
+            source = unquote(headers.get("x-amz-copy-source", "")).removeprefix("/bucket/")
+            if source and source not in self._objects:
+                return 404, b"<Error><Code>NoSuchKey</Code></Error>"
             if key not in self._objects:
                 bisect.insort(self._keys, key)
-            self._objects[key] = body
-            return 200, b""
+            self._objects[key] = self._objects[source] if source else body
+            return 200, b"<CopyObjectResult></CopyObjectResult>" if source else b""
         if key not in self._objects:
             return 404, b"<Error><Code>NoSuchKey</Code></Error>"
         if method == "DELETE":

@@ -5,8 +5,10 @@
 namespace patchcensus {
 namespace {
 
-// Under a larger rectangle, a few scattered plots may need hardly any of the packs.
-constexpr size_t most_packs_of_a_map = 4;
+// A leaf that reads more does so pack by pack, and may well find summaries instead.
+constexpr uint64_t most_cells = 4 * pack_side * pack_side;
+constexpr size_t most_packs = 512;
+constexpr size_t most_places = 1024;
 
 // Cities take less. Packs of noise would fill the memory.
 constexpr uint64_t most_bytes_of_a_pack = 4 << 20;
@@ -14,51 +16,74 @@ constexpr uint64_t most_bytes_of_a_pack = 4 << 20;
 struct Missing {
   std::shared_ptr<const PackedMap> map;
   size_t pack = 0;
-  BytesRead read;
+  std::vector<Rect> parts;
 };
 
-void add_missing(const std::shared_ptr<const PackedMap>& map, const Rect& rect,
+bool may_fetch_ahead(const Store& store, const Order& order) {
+  return order.form != OrderForm::job && store.puts_at_once() > 1 && store.is_remote();
+}
+
+void add_missing(const std::shared_ptr<const PackedMap>& map, std::span<const Rect> places,
                  std::vector<Missing>& missing) {
-  const Rect within = intersect(rect, map->info().rect());
-  if (within.empty() || within.cell_count() > most_packs_of_a_map * pack_side * pack_side) return;
-  const std::vector<size_t> packs = map->manifest().grid().touching(within);
-  if (packs.size() > most_packs_of_a_map) return;
-  for (const size_t pack : packs) {
+  const PackGrid grid = map->manifest().grid();
+  std::map<size_t, std::vector<Rect>> parts_of;
+  for (const Rect& place : places) {
+    const Rect within = intersect(place, map->info().rect());
+    if (within.empty()) continue;
+    for (const size_t pack : grid.touching(within)) {
+      parts_of[pack].push_back(intersect(within, grid.rect_of(pack)));
+    }
+  }
+  for (auto& [pack, parts] : parts_of) {
+    const auto is_cached = [&](const Rect& part) {
+      return map->has_cached(pack, map->file_for(pack, part));
+    };
     const bool is_small = map->manifest().packs[pack].size_bytes <= most_bytes_of_a_pack;
-    if (is_small && !map->has_cached(pack, map->file_for(pack, within))) {
-      missing.push_back({map, pack});
+    if (is_small && !map->has_cached(pack, PackFile::cells) &&
+        !std::ranges::all_of(parts, is_cached)) {
+      missing.push_back({map, pack, std::move(parts)});
     }
   }
 }
 
 }  // namespace
 
-void fetch_ahead(Workloads& workloads, const Order& order, const Rect& rect) {
-  const Store& store = workloads.store();
-  if (order.form == OrderForm::job || store.puts_at_once() == 1 || !store.is_remote()) return;
-  const std::vector<std::string> folders = folders_of_pass(order);
-  std::vector<std::string> closed;
-  std::ranges::copy_if(folders, std::back_inserter(closed),
-                       [&](const std::string& folder) { return !workloads.find_map(folder); });
+void open_maps_ahead(Workloads& workloads, const Order& order) {
+  if (!may_fetch_ahead(workloads.store(), order)) return;
+  std::vector<std::string> closed = folders_of_pass(order);
+  std::erase_if(closed, [&](const std::string& folder) { return workloads.find_map(folder); });
   // One goes first, since the others may then reuse what PROJ has said of it.
-  if (!closed.empty() && !workloads.open_map(closed.front())) return;
+  if (closed.empty() || !workloads.open_map(closed.front())) return;
   side_by_side(closed.size(), [&](size_t i) { std::ignore = workloads.open_map(closed[i]); });
-  if (!workloads.cache().files) return;
+}
 
+std::vector<Rect> places_of(const Inputs& inputs, const Rect& leaf) {
+  std::vector<Rect> places;
+  const auto add = [&, margin = inputs.frame().margin()](const Rect& box) {
+    if (const Rect part = intersect(box, leaf); !part.empty())
+      places.push_back(grown(part, margin));
+  };
+  if (inputs.regions && inputs.regions->placed_polygons().size() <= most_places) {
+    for (const PlacedPolygon& polygon : inputs.regions->placed_polygons()) add(polygon.box);
+  } else {
+    add(inputs.bounds());
+  }
+  return places;
+}
+
+void fetch_ahead(Workloads& workloads, const Order& order, std::span<const Rect> places) {
+  if (!may_fetch_ahead(workloads.store(), order) || !workloads.cache().files) return;
+  for (uint64_t cells = 0; const Rect& place : places) {
+    if ((cells += place.cell_count()) > most_cells) return;
+  }
   std::vector<Missing> missing;
-  for (const std::string& folder : folders) {
-    if (const auto map = workloads.find_map(folder)) add_missing(map, rect, missing);
+  for (const std::string& folder : folders_of_pass(order)) {
+    if (const auto map = workloads.find_map(folder)) add_missing(map, places, missing);
   }
-  side_by_side(missing.size(), [&](size_t i) {
-    auto& [map, pack, read] = missing[i];
-    std::swap(read, bytes_read_by_thread());
-    std::ignore = map->fetch(pack, map->file_for(pack, rect), /*is_for_a_task=*/true);
-    std::swap(read, bytes_read_by_thread());
+  if (missing.empty()) return;
+  read_side_by_side(std::min(missing.size(), most_packs), [&](size_t i) {
+    std::ignore = missing[i].map->fetch_parts(missing[i].pack, missing[i].parts);
   });
-  for (const Missing& each : missing) {
-    bytes_read_by_thread().from_store += each.read.from_store;
-    bytes_read_by_thread().cache_misses += each.read.cache_misses;
-  }
 }
 
 }  // namespace patchcensus

@@ -46,20 +46,21 @@ std::vector<std::string> folders_of_pass(const Order& order) {
 
 Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
                                                         const PlanSettings& plan,
-                                                        const TaskScope* scope) {
+                                                        const TaskScope* scope, bool is_leaf) {
   if (order.kind == import_kind) {
     if (auto survey = survey_workload(order, store_, s3_, task_memory_bytes_)) return survey;
     TRY_ASSIGN(auto source, sources_.get(import_prefix + order.output_folder + order.carried, [&] {
-      return open_import_source(order, store_, s3_, task_memory_bytes_);
+      return open_import_source(order, store_, s3_, task_memory_bytes_, cache_);
     }));
     return import_workload(order, std::move(source), store_, cache_);
   }
-  if (order.form == OrderForm::whole_query) return open_whole_query(order, scope);
+  if (order.form == OrderForm::whole_query) return open_whole_query(order, scope, is_leaf);
   if (is_for_a_region_table(order)) return open_region_table(order, scope);
   const bool has_layers = !order.layers.empty();
   TRY_ASSIGN(Inputs inputs, has_layers ? inputs_of_layer(order, layer_of_pass(order), scope)
                                        : inputs_of(order, scope));
   inputs.grain_side = plan.grain_side;
+  if (is_leaf) fetch_ahead(*this, order, places_of(inputs, scope->rect));
   inputs.outputs =
       destinations_in(*store_, inputs.folder, output_forms(inputs), inputs.map->info());
   const Analysis& analysis = analysis_of(inputs.job);
@@ -70,13 +71,15 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
 
 // The first layer's regions serve them all. The order may carry the landmarks of each.
 Result<std::shared_ptr<const Workload>> Workloads::open_whole_query(Order order,
-                                                                    const TaskScope* scope) {
+                                                                    const TaskScope* scope,
+                                                                    bool is_leaf) {
   std::vector<std::string> landmarks(std::max<size_t>(order.layers.size(), 1));
   Reader carried(order.carried);
   for (std::string& each : landmarks) each = carried.text();
   order.carried.clear();
   TRY_ASSIGN(Inputs first,
              order.layers.empty() ? inputs_of(order, scope) : inputs_of_layer(order, 0, scope));
+  if (is_leaf) fetch_ahead(*this, order, places_of(first, scope->rect));
   order.regions = first.regions;
   first.landmarks = landmarks.front();
   return whole_query(std::move(first), landmarks.size(), [this, order, landmarks](size_t layer) {
@@ -173,8 +176,8 @@ Result<Product> Workloads::run_leaf(const Order& order, const PlanSettings& plan
     const NoMemoryCeiling for_gdal(order.map_folders.empty());
     watch.cells_done = 0;
     watch.stored_bytes = 0;
-    fetch_ahead(*this, order, leaf.rect);
-    TRY_ASSIGN(const auto workload, open(order, plan, &leaf));
+    open_maps_ahead(*this, order);
+    TRY_ASSIGN(const auto workload, open(order, plan, &leaf, /*is_leaf=*/true));
     const Rect rect = intersect(leaf.rect, workload->work_area(plan).bounds);
     if (rect.empty()) return fail(Problem::failed, "A task lies outside its job's window.");
     return workload->run_leaf(rect, watch);

@@ -32,7 +32,8 @@ class Workloads {
 
   [[nodiscard]] Result<std::shared_ptr<const Workload>> open(const Order& order,
                                                              const PlanSettings& plan = {},
-                                                             const TaskScope* scope = nullptr);
+                                                             const TaskScope* scope = nullptr,
+                                                             bool is_leaf = false);
 
   [[nodiscard]] Store& store() const { return *store_; }
 
@@ -54,7 +55,8 @@ class Workloads {
   [[nodiscard]] const WorkerCache& cache() const { return cache_; }
 
  private:
-  Result<std::shared_ptr<const Workload>> open_whole_query(Order order, const TaskScope* scope);
+  Result<std::shared_ptr<const Workload>> open_whole_query(Order order, const TaskScope* scope,
+                                                           bool is_leaf);
   [[nodiscard]] Result<std::shared_ptr<const Workload>> open_region_table(const Order& order,
                                                                           const TaskScope* scope);
   [[nodiscard]] Result<Inputs> inputs_of_layer(const Order& order, size_t layer,

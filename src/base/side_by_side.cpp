@@ -14,7 +14,7 @@
 namespace patchcensus {
 
 void side_by_side(size_t count, const std::function<void(size_t)>& work) {
-  static std::counting_semaphore<> spare_threads(128);
+  static std::counting_semaphore<> spare_threads(384);
   std::atomic<size_t> taken = 0;
   const auto take_turns = [&] {
     try {

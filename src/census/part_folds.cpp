@@ -31,7 +31,7 @@ std::string name_of_fold(const PackedMap& map, const MapIndex& index, const Rect
 
 Result<> build(const PackedMap& map, const Rect& part, const std::vector<RowSpan>& spans,
                const std::string& name) {
-  if (map.cache()->size_of(name)) return {};
+  if (map.cache()->has(name) || !map.cache()->would_keep(name, part.cell_count() / 8)) return {};
   Cells cells;
   TRY(map.read(part, cells));
   TRY_ASSIGN(const uint8_t blank, byte_for_no_data(cells, {}));

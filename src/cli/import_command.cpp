@@ -63,9 +63,8 @@ Result<> import_corrected(const ImportOptions& options) {
       known.classes = {imported->manifest().classes.begin(), imported->manifest().classes.end()};
     }
     TRY_ASSIGN(auto corrections, as_bad_input(open_corrections(tiles, options.edits, known)));
-    const auto indexes = old_map->imported() ? cache_of_folder(options.target.from) : nullptr;
     return import_to_folder(*corrected(old_map, std::move(corrections)), options.folder,
-                            options.threads, options.for_regions, indexes.get());
+                            options.threads, options.for_regions);
   }
   TRY(check_name("map", options.target.from));
   TRY_ASSIGN(const auto client, connect_to_cluster());

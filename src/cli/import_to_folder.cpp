@@ -38,25 +38,21 @@ bool has_all(const PackedMap& map, PackFile file) {
   return true;
 }
 
-Result<Manifest> write_into(const CellSource& source, const std::string& folder, int threads,
-                            const DiskCache* earlier_indexes) {
+Result<Manifest> write_into(const CellSource& source, const std::string& folder, int threads) {
   TRY_ASSIGN(const auto store, open_store({.location = folder}));
   ProgressBar bar("Importing", source.info().rect().cell_count());
   const auto cache = cache_of_folder(folder);
-  return write_packed_map(
-      source, {.store = *store, .cache = cache.get(), .earlier_indexes = earlier_indexes}, threads,
-      bar.sink());
+  return write_packed_map(source, {.store = *store, .cache = cache.get()}, threads, bar.sink());
 }
 
 }  // namespace
 
 Result<> import_to_folder(const CellSource& source, const std::string& folder, int threads,
-                          bool for_regions, const DiskCache* earlier_indexes) {
+                          bool for_regions) {
   share_freed_memory(1792 << 20);
   ImportFolder place(folder);
   TRY(as_bad_input(place.claim()));
-  TRY_ASSIGN(const Manifest manifest,
-             as_bad_input(write_into(source, folder, threads, earlier_indexes)));
+  TRY_ASSIGN(const Manifest manifest, as_bad_input(write_into(source, folder, threads)));
   TRY_ASSIGN(auto store, open_store({.location = folder}));
   TRY_ASSIGN(const auto map, PackedMap::open(std::move(store), "", cache_of_folder(folder)));
   if (for_regions) TRY(add_chips(*map, threads));

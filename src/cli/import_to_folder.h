@@ -3,15 +3,13 @@
 #include <string>
 
 #include "grid/source.h"
-#include "store/disk_cache.h"
 
 namespace patchcensus {
 
 // What `import --to` and `synth --to` do. The folder must be new, empty, or left by an import
 // that was killed. An error or an interrupt leaves nothing behind.
 [[nodiscard]] Result<> import_to_folder(const CellSource& source, const std::string& folder,
-                                        int threads, bool for_regions,
-                                        const DiskCache* earlier_indexes = nullptr);
+                                        int threads, bool for_regions);
 
 // The help of the option `--for-regions`.
 inline constexpr const char* for_regions_help =

@@ -1,5 +1,7 @@
 #include "cluster/dispatcher.h"
 
+#include "index/map_index.h"
+
 namespace patchcensus {
 namespace {
 
@@ -15,10 +17,23 @@ Candidates::Workers strangers_to(const LivePools& pools, std::optional<uint32_t>
   return strangers;
 }
 
+enum class Holding { nothing, cells, all };
+
+// Less than a pack has no use for an index.
+Holding holding_of(const LiveWorker& worker, const Part& part, uint64_t map) {
+  const auto warmth = std::ranges::find(worker.warmth, map, &MapWarmth::map);
+  const uint64_t bit = MapWarmth::bit_of(part.shard);
+  if (warmth == worker.warmth.end() || (warmth->shards_with_cells & bit) == 0)
+    return Holding::nothing;
+  const bool needs_index = part.branch.rect.cell_count() >= pack_side * pack_side;
+  return needs_index && (warmth->shards_with_indexes & bit) == 0 ? Holding::cells : Holding::all;
+}
+
 }  // namespace
 
-// While no member has a shard, only the keeper of its first copy is a home. So a cold map is read
-// from the store once, into the caches where it belongs.
+// The homes are the members that have most of the shard. While the pool warms, they may be former
+// members. While nobody has the shard, only the keeper of its first copy is a home. So a cold map
+// is read from the store once, into the caches where it belongs.
 Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map, bool needs_cache,
                           uint64_t turn) {
   if (!part.branch.is_leaf()) return {.homes = strangers_to(pools, std::nullopt, turn)};
@@ -31,15 +46,24 @@ Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map
   std::ranges::sort(members);
   Candidates found{.strangers =
                        strangers_to(pools, pool, rank_of("", part.shard) + turn * most_strangers)};
-  for (size_t copy = 0; copy < members.size(); ++copy) {
-    const LiveWorker* const member = members[copy].second;
-    (copy < whole_copies_of(member->warmth, map) ? found.homes : found.partners).push_back(member);
-  }
   if (members.empty()) return {.homes = std::move(found.strangers)};
-  if (found.homes.empty()) {
-    const auto end = needs_cache ? found.partners.begin() + 1 : found.partners.end();
-    found.homes.assign(found.partners.begin(), end);
-    found.partners.erase(found.partners.begin(), end);
+  Holding most = Holding::nothing;
+  const auto consider = [&](const LiveWorker& worker, Holding holding) {
+    if (holding > most) found.homes.clear();
+    most = std::max(most, holding);
+    if (holding == most && (found.homes.empty() || holding > Holding::nothing || !needs_cache))
+      found.homes.push_back(&worker);
+  };
+  for (size_t copy = 0; const auto& [rank, member] : members) {
+    const bool is_warm = copy++ < whole_copies_of(member->warmth, map);
+    consider(*member, is_warm ? Holding::all : holding_of(*member, part, map));
+  }
+  for (size_t i = 0; needs_cache && most < Holding::all && i < pools.workers.size(); ++i) {
+    const Holding holding = holding_of(pools.workers[i], part, map);
+    if (holding > most) consider(pools.workers[i], holding);
+  }
+  for (const auto& [rank, member] : members) {
+    if (std::ranges::count(found.homes, member) == 0) found.partners.push_back(member);
   }
   return found;
 }

@@ -35,7 +35,7 @@ void MapOrder::add(const std::string& folder, Instant now) {
 
 bool MapOrder::use(const std::string& folder, bool is_small, Instant now) {
   auto map = find_or_append(folder, now);
-  bool has_changed = is_idle(*map);
+  bool has_changed = is_idle(*map) || map->heat == 0;
   map->heat = map->heat_at(now) + 1;
   map->used_at = last_use_ = now;
   if (!map->is_wanted) {
@@ -61,9 +61,10 @@ bool MapOrder::is_idle(const Entry& map) const {
 std::vector<RankedMap> MapOrder::ranked() const {
   std::vector<RankedMap> ranked;
   for (const Entry& map : maps_) {
-    if (map.is_wanted) ranked.push_back({map.folder, is_idle(map)});
+    if (map.is_wanted) ranked.push_back({map.folder, is_idle(map), map.heat > 0 && !is_idle(map)});
   }
-  std::ranges::stable_sort(ranked, {}, &RankedMap::is_idle);
+  std::ranges::stable_sort(
+      ranked, {}, [](const RankedMap& map) { return std::pair(map.is_idle, !map.is_used); });
   return ranked;
 }
 

@@ -16,6 +16,7 @@ namespace patchcensus {
 struct RankedMap {
   std::string folder;
   bool is_idle = false;  // Others have been used for an hour since it was. It gets only one copy.
+  bool is_used = false;  // It has had a task, and is not idle.
 };
 
 class MapOrder {
@@ -31,7 +32,7 @@ class MapOrder {
 
   void remove_if(const std::function<bool(const std::string& folder)>& condition);
 
-  // The idle ones come last.
+  // Those that are used come first, and the idle ones last.
   [[nodiscard]] std::vector<RankedMap> ranked() const;
 
  private:

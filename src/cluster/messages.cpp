@@ -67,7 +67,8 @@ auto fields_of(T& v) {
                     v.warmth);
   }
   if constexpr (is_same_v<Plain, MapWarmth>)
-    return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.whole_copies);
+    return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.whole_copies,
+                    v.shards_with_cells, v.shards_with_indexes);
   if constexpr (is_same_v<Plain, NewestStamp>) return std::tie(v.key);
   if constexpr (is_same_v<Plain, Probe>) return std::tie(v.worker, v.folder);
   if constexpr (is_same_v<Plain, ProbeFound>) return std::tie(v.folder);

@@ -35,6 +35,11 @@ struct MapWarmth {
   uint64_t further_indexes = 0;
   // It has the cells and indexes of every shard of which it keeps one of the first so many copies.
   uint32_t whole_copies = all_copies;
+  // The shards that it has, whoever owns them now. Zero if the map has too many for a bit each.
+  uint64_t shards_with_cells = 0;
+  uint64_t shards_with_indexes = 0;  // And cells.
+
+  [[nodiscard]] static uint64_t bit_of(uint32_t shard) { return uint64_t{1} << shard % 64; }
 
   static constexpr uint32_t all_copies = UINT32_MAX;
   static constexpr uint64_t any_map = 0;  // A worker without a cache is as warm as it will get.

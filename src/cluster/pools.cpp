@@ -12,9 +12,10 @@ namespace patchcensus {
 namespace {
 
 // The pools double at this average size, and halve below that one. The gap keeps a cluster whose
-// size hovers near a limit from moving its data back and forth.
+// size hovers near a limit from moving its data back and forth. Pools of four that lose half of
+// their workers stay as they are, since halving them would move a third of what the others hold.
 constexpr double size_to_split = 6;
-constexpr double size_to_merge = 2.5;
+constexpr double size_to_merge = 2;
 
 constexpr auto most_warm_maps = static_cast<std::ptrdiff_t>(MapOrder::most_maps);
 

@@ -37,13 +37,19 @@ void Referrals::on_task(Lane lane, Queue queue, Task task) {
   // Each worker begins with another owner, so that one of them does not get all the urgent leaves.
   std::vector<std::string> partners = std::exchange(task.owners, {});
   std::erase(partners, runtime_.address);
+  const WorkerCache& cache = runtime_.workloads.cache();
+  const bool has_own_cache = cache.files && !cache.is_shared;
+  if (task.order.kind == import_kind && !partners.empty() && has_own_cache &&
+      runtime_.workloads.store().is_remote()) {
+    return send(lane, partners.front(), {std::move(task), queue, {}, partners.front()},
+                /*is_from_queue=*/true);
+  }
   std::ranges::sort(partners, {},
                     [&](const std::string& owner) { return checksum(runtime_.address + owner); });
   for (const Partner& partner : partners_) {
     if (queue == queue_of_pool(partner.pool, task.order.flow)) partners.push_back(partner.address);
   }
-  const WorkerCache& cache = runtime_.workloads.cache();
-  if (partners.empty() || task.order.map_folders.empty() || !cache.files || cache.is_shared) {
+  if (partners.empty() || task.order.map_folders.empty() || !has_own_cache) {
     return worker_.take(lane, queue, std::move(task));
   }
   on_referral(lane, {.task = std::move(task), .queue = queue, .to_ask = std::move(partners)});
@@ -97,7 +103,12 @@ void Referrals::pass_on(Lane lane, Referral referral, uint64_t shortfall) {
     referral.to_ask.pop_back();
   }
   if (next == runtime_.address) return worker_.take(lane, referral.queue, std::move(referral.task));
-  runtime_.engine.send(lane, next, encode(referral));
+  send(lane, next, referral, is_from_queue);
+}
+
+void Referrals::send(Lane lane, const std::string& to, const Referral& referral,
+                     bool is_from_queue) {
+  runtime_.engine.send(lane, to, encode(referral));
   // An urgent leaf has waited so little that its lead's next copy is near anyway.
   if (const Task& task = referral.task; is_from_queue && !task.order.urgent) {
     runtime_.engine.send(lane, task.reply_to, encode(Referred{runtime_.address, task.ticket}));

@@ -9,7 +9,8 @@
 // reads each shard into the cache where it belongs.
 //
 // A worker also refers the backup of a task that it holds itself, and an urgent leaf of any pool.
-// One whose reads hang counts as lacking everything.
+// One whose reads hang counts as lacking everything. An import's leaf goes straight to the keeper
+// of its first copy, so that the cells stay where they are written.
 //
 // A pass that reads two maps is cut along the first one's shards. The second map's cells are then
 // fetched in the same way, once, and the next such job finds them.
@@ -54,6 +55,7 @@ class Referrals {
  private:
   [[nodiscard]] uint64_t busyness_for(const Referral& referral) const;
   void pass_on(Lane lane, Referral referral, uint64_t shortfall);
+  void send(Lane lane, const std::string& to, const Referral& referral, bool is_from_queue);
 
   Runtime& runtime_;
   ShardLoader& loader_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/failure_policy.h"
-#include "packed/chores.h"
 
 namespace patchcensus {
 namespace {
@@ -26,9 +25,11 @@ uint64_t bytes_in_memory(const Manifest& manifest) {
   return bytes + manifest.info.nodata.values.size() * sizeof(double);
 }
 
-// Looking for a file takes some 10 microseconds, and should get only a tenth of the time.
+constexpr std::chrono::duration<double> queries_count_for = std::chrono::seconds(2);
+
+// A file on the list takes a few microseconds, and should get only a tenth of the time.
 Duration pause_for(const std::shared_ptr<const WantedFiles>& wanted) {
-  return std::chrono::milliseconds(wanted ? wanted->files().size() / 1000 * 100 : 0);
+  return std::chrono::milliseconds(wanted ? wanted->files().size() / 1000 * 20 : 0);
 }
 
 }  // namespace
@@ -44,7 +45,7 @@ void ShardLoader::on_assignment(const Assignment& assignment) {
   }
   maps_.remove_if([&](const std::string& map) { return assignment.maps.is_dead(map); });
   if (old.share.pools > 0 && checksum_of(old.partners) != checksum_of(assignment.partners)) {
-    settled_at_ = runtime_.loop.now() + timing::pools_have_settled_after;
+    settled_at_ = std::max(settled_at_, runtime_.loop.now() + timing::pools_have_settled_after);
   }
   if (assignment.maps != old.maps) remove_dead_maps_later();
   survey_after({});
@@ -82,6 +83,12 @@ void ShardLoader::on_large_job(bool holds_a_task) {
 
 // A survey under way will find what the task missed. In a full cache, misses are to be expected.
 void ShardLoader::on_use(const Order& order, bool has_missed_cache) {
+  // The longer imports have gone on, the likelier it is that more maps will need the room.
+  if (const Instant now = runtime_.loop.now(); order.kind == import_kind) {
+    if (now > settled_at_ + timing::longest_gap_between_imports) imports_began_ = now;
+    const Duration wait = std::min((now - imports_began_) / 4, timing::longest_gap_between_imports);
+    settled_at_ = std::max(settled_at_, now + wait);
+  }
   if (assignment_.share.pools == 0 || order.map_folders.empty()) return;
   if (has_missed_cache) note_miss(order.job_id);
   const std::vector<std::string> folders = folders_of_pass(order);
@@ -95,6 +102,25 @@ void ShardLoader::on_use(const Order& order, bool has_missed_cache) {
   } else if (is_order_new_ || (has_missed_cache && wanted_ && !wanted_->files().empty())) {
     survey_after(timing::survey_again_after);
   }
+}
+
+void ShardLoader::on_query_leaf(Duration took) {
+  cores_of_queries_ = cores_of_queries() + took / queries_count_for;
+  last_query_ = runtime_.loop.now();
+}
+
+double ShardLoader::cores_of_queries() const {
+  return cores_of_queries_ * std::exp((last_query_ - runtime_.loop.now()) / queries_count_for);
+}
+
+size_t ShardLoader::cores_beside_queries() const {
+  return cores_ - std::min(static_cast<size_t>(std::round(2 * cores_of_queries())), cores_ * 3 / 4);
+}
+
+bool ShardLoader::holds_back(const Order& leaf, const std::list<Order>& running) const {
+  if (leaf.kind != import_kind || cores_beside_queries() == cores_) return false;
+  const size_t imports = std::ranges::count(running, leaf.kind, &Order::kind);
+  return imports >= cores_beside_queries();
 }
 
 void ShardLoader::note_miss(const std::string& job_id) {
@@ -153,33 +179,33 @@ ShardLoader::Survey ShardLoader::look(const std::vector<RankedMap>& maps,
                                       const Assignment& assignment, const std::string& worker,
                                       Workloads& workloads, std::atomic<size_t>& opened) {
   Survey found;
-  std::vector<std::shared_ptr<const PackedMap>> readable;
-  size_t in_use = 0;
+  std::vector<WantedFiles::Map> readable;
   for (uint64_t bytes = 0; const RankedMap& each : maps) {
     if (bytes > most_bytes_of_manifests) break;
     const auto map = unless_out_of_memory([&] { return workloads.open_map(each.folder); });
     ++opened;
-    if (map) readable.push_back(*map);
+    if (map) readable.push_back({*map, each});
     if (map) bytes += bytes_in_memory((*map)->manifest());
-    if (!each.is_idle) in_use = readable.size();
     found.lacked_store |= !map && is_outage(map.error());
   }
   opened = maps.size();
   const WorkerCache& cache = workloads.cache();
-  found.wanted = std::make_shared<WantedFiles>(std::move(readable), in_use, assignment, worker,
-                                               cache.is_shared);
+  found.wanted =
+      std::make_shared<WantedFiles>(std::move(readable), assignment, worker, cache.is_shared);
   cache.files->want(found.wanted->keys(), found.wanted->first_spare());
-  found.work = missing_of(*found.wanted);
-  found.warmth = found.wanted->count();
+  const auto cached = cache.files->contents();
+  found.work = missing_of(*found.wanted, cached);
+  found.warmth = found.wanted->count(cached);
   return found;
 }
 
-ShardLoader::Work ShardLoader::missing_of(const WantedFiles& wanted) {
+ShardLoader::Work ShardLoader::missing_of(const WantedFiles& wanted,
+                                          const WantedFiles::Contents& cached) {
   Work work;
   std::map<std::pair<uint32_t, uint32_t>, size_t> fetch_of_pack;
   for (size_t place = 0; place < wanted.files().size(); ++place) {
     const WantedFile& file = wanted.files()[place];
-    if (!file.is_ours || wanted.map_of(file).has_cached(file.pack, file.kind)) continue;
+    if (!file.is_ours || wanted.is_among(cached, file)) continue;
     const std::pair pack(file.map, file.pack);
     if (!is_built(file.kind)) {
       work.fetches.insert(place);
@@ -195,6 +221,7 @@ ShardLoader::Work ShardLoader::missing_of(const WantedFiles& wanted) {
 
 // A fetch mostly waits, so each free core has one of those beside its build.
 void ShardLoader::carry_on() {
+  do_chores(Chores::fetch, fetches_running_, [this] { return fetches_running_ < 2 * cores_; });
   if (is_surveying_) return;
   if (runtime_.loop.now() >= survey_due_) return survey();
   while (may_load_first_of(work_.fetches, fetches_running_)) {
@@ -203,38 +230,48 @@ void ShardLoader::carry_on() {
   while (may_load_first_of(work_.builds, builds_running_)) {
     load_first_of(work_.builds, builds_running_);
   }
-  do_chores();
+  do_chores(Chores::build, chores_running_, [this] {
+    const size_t running = builds_running_ + chores_running_;
+    return has_free_core(running) || 4 * running < cores_;
+  });
 }
 
-void ShardLoader::do_chores() {
+bool ShardLoader::has_free_core(size_t running) const {
+  return leaves_running_ + running < (running == 0 ? cores_ : cores_beside_queries());
+}
+
+void ShardLoader::do_chores(Chores::Kind kind, size_t& running,
+                            const std::function<bool()>& has_room) {
   const std::shared_ptr<Chores>& chores = runtime_.workloads.cache().chores;
-  while (chores && (leaves_running_ + builds_running_ + chores_running_ < cores_ ||
-                    4 * (builds_running_ + chores_running_) < cores_)) {
-    const auto chore = chores->take();
+  while (chores && has_room()) {
+    const auto chore = chores->take(kind);
     if (!chore) return;
-    ++chores_running_;
+    ++running;
     const auto work = [work = chore->work] {
       return unless_out_of_memory([&] {
         work();
         return Result<>();
       });
     };
-    runtime_.steps.offload_or(loader_account, work, Result<>(hung()),
-                              [this, chores, name = chore->name](const Result<>& /*outcome*/) {
-                                chores->on_done(name);
-                                --chores_running_;
-                                carry_on();
-                              });
+    runtime_.steps.offload_or(
+        kind == Chores::fetch ? "" : loader_account, work, Result<>(hung()),
+        [this, chores, &running, name = chore->name](const Result<>& /*outcome*/) {
+          chores->on_done(name);
+          --running;
+          carry_on();
+        });
   }
 }
 
 bool ShardLoader::is_in_demand(size_t place) const {
-  return runtime_.loop.now() < in_demand_until_ && wanted_->files()[place].copy == 0;
+  return runtime_.loop.now() < in_demand_until_ && place < wanted_->first_spare();
 }
 
 bool ShardLoader::may_load_first_of(const std::set<size_t>& places, size_t running) {
   if (places.empty()) return false;
-  if ((is_in_demand(*places.begin()) ? 0 : leaves_running_) + running >= cores_) return false;
+  const size_t beside_leaves = &places == &work_.builds ? (cores_ + 1) / 2 : 2 * cores_;
+  if (!has_free_core(running) && !(is_in_demand(*places.begin()) && running < beside_leaves))
+    return false;
   const Instant resume_at = std::max(settled_at_, std::min(jobs_until_, patience_ends_));
   if (wanted_->files()[*places.begin()].copy == 0 || runtime_.loop.now() >= resume_at) return true;
   if (std::exchange(is_waiting_for_jobs_, true)) return false;
@@ -253,7 +290,8 @@ void ShardLoader::load_first_of(std::set<size_t>& places, size_t& running) {
   const auto load = [wanted = wanted_, file] {
     return unless_out_of_memory([&]() -> Result<bool> {
       const PackedMap& map = wanted->map_of(file);
-      if (map.cache()->is_surplus(map.key_of(file.pack, file.kind))) return false;
+      if (!map.has_cached(file.pack, file.kind) && !map.would_keep(file.pack, file.kind))
+        return false;
       return map.add_to_cache(file.pack, file.kind);
     });
   };
@@ -298,7 +336,10 @@ void ShardLoader::recount_later() {
   runtime_.loop.after(timing::presence_every + pause_for(wanted_), [this] {
     is_recount_due_ = false;
     offload_for(
-        runtime_.loop, [wanted = wanted_] { return wanted->count(); },
+        runtime_.loop,
+        [wanted = wanted_, cache = runtime_.workloads.cache().files] {
+          return wanted->count(cache->contents());
+        },
         [this, wanted = wanted_](std::vector<MapWarmth> warmth) {
           if (wanted == wanted_) warmth_ = std::move(warmth);
         });

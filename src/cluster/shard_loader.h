@@ -6,10 +6,12 @@
 // in the order of the list, until the cache has no more room. Meanwhile, indexes are built from
 // the cells that are there, so neither the store nor the processors wait for the other.
 //
-// It uses the cores that no leaf needs. But while job after job misses the cache, there may never
-// be any, so first copies are then loaded beside the leaves, and at their priority.
+// It uses the cores that no leaf needs, and leaves queries twice what they have lately taken. But
+// while job after job misses the cache, no core may ever be free. The first copies of the maps in
+// use are then fetched beside the leaves, and half of the cores build their indexes.
 //
-// Chores (packed/chores.h) get the cores that builds leave free, and always a quarter of all.
+// Chores (packed/chores.h) that fetch go before the list. The others get the cores that builds
+// leave free, and always a quarter of all.
 //
 // A further copy makes no job cheaper, so none is begun while a large job passes. A core that looks
 // free then is only waiting for its next leaf, or shares its processor with one that has a leaf.
@@ -21,6 +23,7 @@
 #include "cluster/lead.h"
 #include "cluster/map_order.h"
 #include "cluster/wanted_files.h"
+#include "packed/chores.h"
 
 namespace patchcensus {
 
@@ -49,6 +52,12 @@ class ShardLoader {
   // For each task, large or small.
   void on_use(const Order& order, bool has_missed_cache);
 
+  // For each leaf of a query, with its processor time.
+  void on_query_leaf(Duration took);
+
+  // An import yields to queries too, but keeps a quarter of the cores.
+  [[nodiscard]] bool holds_back(const Order& leaf, const std::list<Order>& running) const;
+
   // Null until the first survey.
   [[nodiscard]] std::shared_ptr<const WantedFiles> wanted() const { return wanted_; }
 
@@ -75,14 +84,17 @@ class ShardLoader {
   void survey_after(Duration delay);
   static Survey look(const std::vector<RankedMap>& maps, const Assignment& assignment,
                      const std::string& worker, Workloads& workloads, std::atomic<size_t>& opened);
-  static Work missing_of(const WantedFiles& wanted);
+  static Work missing_of(const WantedFiles& wanted, const WantedFiles::Contents& cached);
   void note_miss(const std::string& job_id);
   void carry_on();
   [[nodiscard]] bool is_in_demand(size_t place) const;
+  [[nodiscard]] double cores_of_queries() const;
+  [[nodiscard]] size_t cores_beside_queries() const;
+  [[nodiscard]] bool has_free_core(size_t running) const;
   [[nodiscard]] bool may_load_first_of(const std::set<size_t>& places, size_t running);
   void load_first_of(std::set<size_t>& places, size_t& running);
   void on_loaded(size_t place, const Result<bool>& had_room);
-  void do_chores();
+  void do_chores(Chores::Kind kind, size_t& running, const std::function<bool()>& has_room);
   void recount_later();
 
   Runtime& runtime_;
@@ -100,6 +112,8 @@ class ShardLoader {
   bool is_full_ = false;
 
   size_t leaves_running_ = 0;
+  double cores_of_queries_ = 0;  // A moving average, as of the last query.
+  Instant last_query_;
   std::string last_job_to_miss_;
   Instant last_miss_;
   Instant in_demand_until_;
@@ -109,7 +123,8 @@ class ShardLoader {
   size_t fetches_running_ = 0;  // With those that pause.
   size_t builds_running_ = 0;
   size_t chores_running_ = 0;
-  Instant settled_at_;  // Of its pools.
+  Instant settled_at_;  // Of its pools and its maps.
+  Instant imports_began_;
   bool is_surveying_ = false;
   Instant survey_due_ = Instant::max();
   bool is_recount_due_ = false;

@@ -303,6 +303,9 @@ inline constexpr Duration load_beside_leaves_for = 3s;
 // While workers come and go, a further copy may be another's by the time that it is loaded.
 inline constexpr Duration pools_have_settled_after = 3s;
 
+// While a collection is imported, a further copy would soon have to give way to a first one.
+inline constexpr Duration longest_gap_between_imports = 20s;
+
 // After the store did not answer, or a task missed a cache that is full or still being filled.
 inline constexpr Duration survey_again_after = 10s;
 

@@ -19,6 +19,13 @@ uint32_t copy_kept_by(const std::string& worker, const std::vector<Partner>& par
   });
 }
 
+bool has_all(const WantedFiles::Contents& cached, const PackedMap& map, const Rect& rect,
+             PackFile kind) {
+  return std::ranges::all_of(map.manifest().grid().touching(rect), [&](size_t pack) {
+    return !map.needs_cached(pack, kind) || cached.contains(checksum(map.key_of(pack, kind)));
+  });
+}
+
 }  // namespace
 
 std::vector<std::string> new_maps_to_load(const Assignment& assignment, bool is_cache_shared) {
@@ -36,82 +43,113 @@ std::vector<std::string> new_maps_to_load(const Assignment& assignment, bool is_
   return folders;
 }
 
-WantedFiles::WantedFiles(std::vector<std::shared_ptr<const PackedMap>> maps, size_t maps_in_use,
-                         const Assignment& assignment, const std::string& worker,
-                         bool is_cache_shared)
-    : maps_(std::move(maps)), maps_in_use_(is_cache_shared ? maps_.size() : maps_in_use) {
+// A shared cache needs only one copy, but of every pool's shards.
+WantedFiles::WantedFiles(std::vector<Map> maps, const Assignment& assignment,
+                         const std::string& worker, bool is_cache_shared)
+    : maps_(std::move(maps)), is_cache_shared_(is_cache_shared) {
+  cut_into_shards(assignment);
+  const std::set<uint32_t> own_pools = assignment.share.own_pools();
   for (uint32_t map = 0; map < maps_.size(); ++map) {
-    find_shards(map, assignment, worker, is_cache_shared);
-  }
-  std::erase_if(shards_,
-                [&](const Shard& each) { return each.map >= maps_in_use_ && each.copy > 0; });
-  std::ranges::stable_sort(shards_, {}, &Shard::copy);
-  std::set<std::pair<uint32_t, size_t>> own_packs;
-  for (const Shard& shard : shards_) {
-    for (const size_t pack : maps_[shard.map]->manifest().grid().touching(shard.rect)) {
-      own_packs.emplace(shard.map, pack);
+    for (const Part& shard : all_shards_[map]) {
+      const bool is_member = own_pools.contains(shard.pool);
+      const uint32_t copy = is_member ? copy_kept_by(worker, assignment.partners, shard) : 0;
+      if (is_cache_shared) {
+        shards_.push_back({map, shard.branch.rect, 0, is_member && copy == 0});
+      } else if (is_member && (copy == 0 || !maps_[map].rank.is_idle)) {
+        shards_.push_back({map, shard.branch.rect, copy, true});
+      }
     }
   }
+  std::ranges::stable_sort(shards_, {}, &Shard::copy);
 
-  const auto later = std::ranges::lower_bound(shards_, 1U, {}, &Shard::copy);
-  const std::span<const Shard> first_copies(shards_.begin(), later);
-  for (const Shard& shard : first_copies) add(shard, shard.rect, PackFile::cells);
-  for (const Shard& shard : first_copies) add(shard, shard.rect, PackFile::index);
-  for (const Shard& shard : first_copies) add_margin(shard, own_packs);
-  for (const Shard& shard : first_copies) {
-    if (maps_[shard.map]->wants_chips()) add(shard, shard.rect, PackFile::chips);
-  }
-  for (const Shard& shard : std::span(later, shards_.end())) {
-    add(shard, shard.rect, PackFile::cells);
-    add(shard, shard.rect, PackFile::index);
-    add_margin(shard, own_packs);
-  }
-  for (const Shard& shard : shards_) {
-    if (maps_[shard.map]->wants_chips()) add(shard, shard.rect, PackFile::chips);
-  }
-
+  // While no map is in use, all are alike.
+  const auto tier_of = [&](const Shard& shard) {
+    return std::pair(shard.copy,
+                     shard.copy == 0 && maps_[shard.map].rank.is_used != maps_[0].rank.is_used);
+  };
+  Packs own_packs;
+  std::set<std::pair<uint64_t, bool>> listed;
   // Neighbouring shards share margins, and shards that are cut finely share packs.
-  std::set<std::tuple<uint32_t, uint32_t, PackFile, bool>> listed;
-  std::erase_if(files_, [&](const WantedFile& file) {
-    return !listed.emplace(file.map, file.pack, file.kind, file.is_ours).second;
-  });
+  const auto drop_repeats = [&] {
+    const auto is_repeat = [&](const WantedFile& file) {
+      return !listed.emplace(file.key, file.is_ours).second;
+    };
+    files_.erase(std::remove_if(files_.begin() + std::ssize(listed), files_.end(), is_repeat),
+                 files_.end());
+  };
+  for (auto first = shards_.begin(); first != shards_.end();) {
+    const std::span tier(first, std::ranges::upper_bound(shards_, tier_of(*first), {}, tier_of));
+    for (const Shard& shard : tier) {
+      for (const size_t pack : maps_[shard.map].packed->manifest().grid().touching(shard.rect)) {
+        own_packs.emplace(shard.map, pack);
+      }
+    }
+    if (first->copy > 1) add_chips(std::ranges::equal_range(shards_, 0U, {}, &Shard::copy));
+    add_all_of(tier, own_packs);
+    drop_repeats();
+    if (tier_of(*first) == std::pair(0U, false)) first_spare_ = files_.size();
+    first += std::ssize(tier);
+  }
+  add_chips(shards_);
+  drop_repeats();
 }
 
-// A shared cache needs only one copy, but of every pool's shards.
-void WantedFiles::find_shards(uint32_t map, const Assignment& assignment, const std::string& worker,
-                              bool is_cache_shared) {
-  const PlanSettings settings{
-      .pools = assignment.share.pools,
-      .grain_side = assignment.grain_side,
-      .cuts_by_cost = assignment.maps.is_cut_by_cost(maps_[map]->folder(), assignment.share.pools)};
-  const WorkArea work_area = census_work_area(maps_[map], maps_[map]->info().rect(), settings);
-  const Plan plan(work_area, settings);
-  const std::set<uint32_t> own_pools = assignment.share.own_pools();
-  for (uint32_t pool = 0; pool < settings.pools; ++pool) {
-    const bool is_member = own_pools.contains(pool);
-    if (!is_member && !is_cache_shared) continue;
-    for (const Rect& rect : plan.shards_of(pool)) {
-      const uint32_t copy = copy_kept_by(worker, assignment.partners, plan.leaf_for(rect));
-      shards_.push_back(is_cache_shared ? Shard{map, rect, 0, is_member && copy == 0}
-                                        : Shard{map, rect, copy, true});
+// Most maps have the same shards as the one before them.
+void WantedFiles::cut_into_shards(const Assignment& assignment) {
+  std::optional<Rect> last_even_map;
+  for (const auto& [map, rank] : maps_) {
+    const PlanSettings settings{
+        .pools = assignment.share.pools,
+        .grain_side = assignment.grain_side,
+        .cuts_by_cost = assignment.maps.is_cut_by_cost(map->folder(), assignment.share.pools)};
+    const WorkArea work_area = census_work_area(map, map->info().rect(), settings);
+    const auto even_map =
+        work_area.even_cost_of_a_cell > 0 ? std::optional(work_area.map) : std::nullopt;
+    if (std::exchange(last_even_map, even_map) == even_map && even_map) {
+      all_shards_.push_back(all_shards_.back());
+      continue;
     }
+    const Plan plan(work_area, settings);
+    std::vector<Part>& shards = all_shards_.emplace_back();
+    for (uint32_t pool = 0; pool < settings.pools; ++pool) {
+      // Nobody asks who else has a shard of so large a map.
+      const bool is_planet = map->manifest().packs.size() >= least_packs_of_a_planet;
+      if (is_planet && !is_cache_shared_ && std::ranges::count(assignment.share.seats, pool) == 0)
+        continue;
+      for (const Rect& rect : plan.shards_of(pool)) shards.push_back(plan.leaf_for(rect));
+    }
+  }
+}
+
+// The margins of a further copy can wait until somebody uses the map.
+void WantedFiles::add_all_of(std::span<const Shard> shards, const Packs& own_packs) {
+  for (const Shard& shard : shards) add(shard, shard.rect, PackFile::cells);
+  for (const Shard& shard : shards) add(shard, shard.rect, PackFile::index);
+  for (const Shard& shard : shards) {
+    if (shard.copy == 0 || maps_[shard.map].rank.is_used) add_margin(shard, own_packs);
+  }
+}
+
+void WantedFiles::add_chips(std::span<const Shard> shards) {
+  for (const Shard& shard : shards) {
+    if (maps_[shard.map].packed->wants_chips()) add(shard, shard.rect, PackFile::chips);
   }
 }
 
 void WantedFiles::add(const Shard& shard, const Rect& rect, PackFile kind) {
-  const PackedMap& map = *maps_[shard.map];
+  const PackedMap& map = *maps_[shard.map].packed;
   for (const size_t pack : map.manifest().grid().touching(rect)) {
     if (!map.needs_cached(pack, kind)) continue;
     // Shards that are cut finely share a pack. None of them can use its fold, so one is enough.
     const Rect whole = map.manifest().grid().rect_of(pack);
     if (kind == PackFile::index && !rect.contains({whole.col, whole.row, 1, 1})) continue;
-    files_.push_back({shard.map, static_cast<uint32_t>(pack), kind, shard.copy, shard.is_ours});
+    files_.push_back({shard.map, static_cast<uint32_t>(pack), kind, shard.copy, shard.is_ours,
+                      checksum(map.key_of(pack, kind))});
   }
 }
 
-void WantedFiles::add_margin(const Shard& shard,
-                             const std::set<std::pair<uint32_t, size_t>>& own_packs) {
-  const PackedMap& map = *maps_[shard.map];
+void WantedFiles::add_margin(const Shard& shard, const Packs& own_packs) {
+  const PackedMap& map = *maps_[shard.map].packed;
   const PackGrid grid = map.manifest().grid();
   const Frame frame{
       .bounds = map.info().rect(), .edge_depth = max_edge_depth, .wraps = map.info().wraps};
@@ -125,13 +163,6 @@ void WantedFiles::add_margin(const Shard& shard,
   }
 }
 
-size_t WantedFiles::first_spare() const {
-  const auto is_spare = [](const WantedFile& file) {
-    return file.copy > 0 || file.kind == PackFile::chips;
-  };
-  return std::ranges::find_if(files_, is_spare) - files_.begin();
-}
-
 std::vector<std::string> WantedFiles::keys() const {
   std::vector<std::string> keys;
   keys.reserve(files_.size());
@@ -143,22 +174,36 @@ std::optional<uint32_t> WantedFiles::copy_at(const std::string& map_folder,
                                              const Rect& rect) const {
   const auto shard = std::ranges::find_if(shards_, [&](const Shard& each) {
     return each.rect.contains({rect.col, rect.row, 1, 1}) &&
-           maps_[each.map]->folder() == map_folder;
+           maps_[each.map].rank.folder == map_folder;
   });
   return shard == shards_.end() ? std::nullopt : std::optional(shard->copy);
 }
 
-std::vector<MapWarmth> WantedFiles::count() const {
+bool WantedFiles::is_among(const Contents& cached, const WantedFile& file) const {
+  return cached.contains(file.key) || (file.kind == PackFile::border &&
+                                       cached.contains(checksum(map_of(file).key_of(file.pack))));
+}
+
+std::vector<MapWarmth> WantedFiles::count(const Contents& cached) const {
   std::vector<MapWarmth> counts;
   counts.reserve(maps_.size());
-  for (const auto& map : maps_) {
-    counts.push_back({.map = checksum(map->folder()), .packs_of_map = map->stored_packs()});
-    if (counts.size() > maps_in_use_) counts.back().whole_copies = 1;
+  for (const auto& [map, rank] : maps_) {
+    const std::vector<Part>& shards = all_shards_[counts.size()];
+    MapWarmth& warmth =
+        counts.emplace_back(MapWarmth{checksum(map->folder()), map->stored_packs()});
+    if (rank.is_idle && !is_cache_shared_) warmth.whole_copies = 1;
+    if (shards.size() > 64 || map->manifest().packs.size() >= least_packs_of_a_planet) continue;
+    for (const Part& shard : shards) {
+      if (!has_all(cached, *map, shard.branch.rect, PackFile::cells)) continue;
+      warmth.shards_with_cells |= MapWarmth::bit_of(shard.shard);
+      if (!has_all(cached, *map, shard.branch.rect, PackFile::index)) continue;
+      warmth.shards_with_indexes |= MapWarmth::bit_of(shard.shard);
+    }
   }
   for (const WantedFile& file : files_) {
     if (!file.is_ours || file.kind == PackFile::border || file.kind == PackFile::chips) continue;
     MapWarmth& warmth = counts[file.map];
-    if (!map_of(file).has_cached(file.pack, file.kind)) {
+    if (!is_among(cached, file)) {
       warmth.whole_copies = std::min(warmth.whole_copies, file.copy);
     } else if (file.kind == PackFile::index) {
       ++(file.copy == 0 ? warmth.first_indexes : warmth.further_indexes);

@@ -4,19 +4,22 @@
 // The members of a pool rank each other for each shard, by a hash of their names. The first keeps
 // the shard's *first copy*, the next its second copy, and so on. Every worker lists:
 //
-//     1. the cells of its first copies, of all the maps; from then on no job waits for the store
+//     1. the cells of its first copies, of the maps in use; from then on no job waits for the store
 //     2. their indexes; from then on jobs run at full speed
-//     3. the margins round them, which only core areas read
-//     4. their chips, for those maps on which it has run small regions
-//     5. its second copies, shard by shard; then its third, and so on; and at last their chips
+//     3. the margins round them, which core areas read
+//     4. the same three of the other maps, such as those that were just imported
+//     5. the same three of its second copies, of all the maps
+//     6. the chips of its first copies, for those maps on which it has run small regions
+//     7. its third copies, and so on; and at last the other chips
 //
-// The last two are spare (store/disk_cache.h).
+// From 4 on they are spare (store/disk_cache.h). journal/small-caches.md gives the reasons.
 //
 // A cache holds as much of the list as fits. So a map that is too large for three copies gets two,
 // or one, and referral.h takes each task to a worker that has its shard.
 #pragma once
 
 #include "analyses/workloads.h"
+#include "cluster/map_order.h"
 #include "cluster/messages.h"
 
 namespace patchcensus {
@@ -27,6 +30,7 @@ struct WantedFile {
   PackFile kind = PackFile::cells;
   uint32_t copy = 0;     // From zero.
   bool is_ours = false;  // If not, another worker loads it into the cache that we share.
+  uint64_t key = 0;      // The checksum of its key.
 };
 
 // The folders of those new maps that may have files on the list, newest first. Most pools own
@@ -36,22 +40,31 @@ struct WantedFile {
 
 class WantedFiles {
  public:
-  // `worker` is our name. The maps that matter most come first. Those after the first `maps_in_use`
-  // get no further copies.
-  WantedFiles(std::vector<std::shared_ptr<const PackedMap>> maps, size_t maps_in_use,
-              const Assignment& assignment, const std::string& worker, bool is_cache_shared);
+  struct Map {
+    std::shared_ptr<const PackedMap> packed;
+    RankedMap rank;
+  };
+  using Contents = std::unordered_set<uint64_t>;  // As DiskCache gives them.
+
+  // `worker` is our name. The maps are in the order of MapOrder::ranked.
+  WantedFiles(std::vector<Map> maps, const Assignment& assignment, const std::string& worker,
+              bool is_cache_shared);
 
   [[nodiscard]] const std::vector<WantedFile>& files() const { return files_; }
-  [[nodiscard]] size_t first_spare() const;
-  [[nodiscard]] const PackedMap& map_of(const WantedFile& file) const { return *maps_[file.map]; }
+  [[nodiscard]] size_t first_spare() const { return first_spare_; }
+  [[nodiscard]] const PackedMap& map_of(const WantedFile& file) const {
+    return *maps_[file.map].packed;
+  }
   [[nodiscard]] std::vector<std::string> keys() const;
 
   // Which copy we keep of the shard that holds the first cell of `rect`. Nothing if we keep none.
   [[nodiscard]] std::optional<uint32_t> copy_at(const std::string& map_folder,
                                                 const Rect& rect) const;
 
-  // How much of each map is in the cache now. This looks for every file that is ours.
-  [[nodiscard]] std::vector<MapWarmth> count() const;
+  [[nodiscard]] bool is_among(const Contents& cached, const WantedFile& file) const;
+
+  // How much of each map is cached.
+  [[nodiscard]] std::vector<MapWarmth> count(const Contents& cached) const;
 
  private:
   struct Shard {
@@ -60,16 +73,20 @@ class WantedFiles {
     uint32_t copy = 0;
     bool is_ours = false;
   };
+  using Packs = std::set<std::pair<uint32_t, size_t>>;  // With the numbers of their maps.
 
-  void find_shards(uint32_t map, const Assignment& assignment, const std::string& worker,
-                   bool is_cache_shared);
+  void cut_into_shards(const Assignment& assignment);
+  void add_all_of(std::span<const Shard> shards, const Packs& own_packs);
+  void add_chips(std::span<const Shard> shards);
   void add(const Shard& shard, const Rect& rect, PackFile kind);
-  void add_margin(const Shard& shard, const std::set<std::pair<uint32_t, size_t>>& own_packs);
+  void add_margin(const Shard& shard, const Packs& own_packs);
 
-  std::vector<std::shared_ptr<const PackedMap>> maps_;
-  size_t maps_in_use_;
-  std::vector<Shard> shards_;  // By copy, and then by map.
+  std::vector<Map> maps_;
+  bool is_cache_shared_;
+  std::vector<std::vector<Part>> all_shards_;  // By map.
+  std::vector<Shard> shards_;                  // Those of the list: by copy, and then by map.
   std::vector<WantedFile> files_;
+  size_t first_spare_ = 0;
 };
 
 }  // namespace patchcensus

@@ -380,6 +380,7 @@ void Worker::carry_on() {
     if (held.task.branch.is_leaf()) {
       if (awaits_memory(held.task.order)) continue;
       if (settings_.is_behind_with_sending()) continue;  // We look again at its next heartbeat.
+      if (loader_.holds_back(held.task.order, running_leaves_)) continue;
       if (has_turn(held.task.order, running_leaves_, settings_.cores)) run_leaf(held);
       continue;
     }
@@ -597,6 +598,8 @@ void Worker::run_leaf(Held& held) {
       outcome =
           on_leaf_stopped(task.order.job_id, has_run_alone(), refusals_by_data_limit() > refusals);
     }
+    if (outcome && task.order.form != OrderForm::job)
+      loader_.on_query_leaf(Duration(outcome->effort.cpu_microseconds));
     loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
     const auto still_held = std::ranges::find(held_, watch, &Held::watch);
     if (still_held != held_.end()) report(*still_held, std::move(outcome));

@@ -3,6 +3,7 @@
 #include "grid/free_byte.h"
 #include "grid/known_legends.h"
 #include "grid/paste.h"
+#include "packed/revision.h"
 
 namespace patchcensus {
 namespace {
@@ -71,12 +72,18 @@ class Corrections final : public CellSource {
   std::vector<CorrectedTile> tiles_;
 };
 
-class CorrectedMap final : public CellSource {
+class CorrectedMap final : public Revision {
  public:
   CorrectedMap(std::shared_ptr<const CellSource> old_map,
                std::shared_ptr<const CellSource> corrections)
       : old_(std::move(old_map)), corrections_(std::move(corrections)) {}
 
+  [[nodiscard]] const PackedMap* earlier() const override {
+    return dynamic_cast<const PackedMap*>(old_.get());
+  }
+  [[nodiscard]] bool is_unchanged(const Rect& rect) const override {
+    return corrections_->uniform_code(rect) == unchanged_code;
+  }
   [[nodiscard]] const MapInfo& info() const override { return old_->info(); }
   [[nodiscard]] Shape chunk_shape() const override { return old_->chunk_shape(); }
   [[nodiscard]] bool is_gap(const Rect& rect) const override {
@@ -95,7 +102,7 @@ class CorrectedMap final : public CellSource {
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
     TRY(old_->read(rect, cells));
-    if (corrections_->uniform_code(rect) == unchanged_code) return {};
+    if (is_unchanged(rect)) return {};
     Cells changes;
     TRY(corrections_->read(rect, changes));
     const auto in_use = bytes_in_use(changes, rect);

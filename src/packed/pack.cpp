@@ -4,6 +4,7 @@ namespace patchcensus {
 namespace {
 
 constexpr FormatTag pack_tag = "PCcel002";
+constexpr FormatTag table_tag = "PCblk001";
 
 tl::unexpected<Error> altered() {
   return fail(Problem::damaged, "does not match its checksum");
@@ -60,6 +61,31 @@ Result<> Pack::open(const Rect& rect, const PackEntry& entry) {
   if (border.fixed<uint64_t>() != checksum(interior) && has_interior_) return altered();
   if (!border.finished() || (has_interior_ && !inner.finished())) return malformed();
   return {};
+}
+
+std::string encode_table(const PackTable& table, const PackEntry& pack) {
+  Writer out;
+  out.fixed(pack.checksum);
+  for (const BlockPlace& place : table) {
+    out.number(place.offset);
+    out.number(place.size_bytes);
+    out.fixed(place.checksum);
+  }
+  return seal(table_tag, out.take());
+}
+
+Result<PackTable> decode_table(std::string_view bytes, const Rect& rect, const PackEntry& pack) {
+  TRY_ASSIGN(const std::string_view body, unseal(table_tag, bytes));
+  Reader in(body);
+  in.require(in.fixed<uint64_t>() == pack.checksum);
+  PackTable table(blocks_of(rect).size());
+  for (BlockPlace& place : table) {
+    place.offset = in.number_up_to(pack.size_bytes);
+    place.size_bytes = in.number_up_to(pack.size_bytes - place.offset);
+    place.checksum = in.fixed<uint64_t>();
+  }
+  if (!in.finished()) return fail(Problem::damaged, "is not the table of its pack");
+  return table;
 }
 
 PackTable Pack::table() const {

@@ -29,6 +29,16 @@ struct BlockPlace {
 };
 using PackTable = std::vector<BlockPlace>;  // By number_of_block.
 
+// A bucket has each pack's table beside it, unless the pack is so small that it is read whole.
+[[nodiscard]] inline bool gets_a_table(const PackEntry& pack) {
+  return pack.size_bytes >= 128 << 10;
+}
+inline constexpr const char* table_ending = ".table";  // After the pack's own name.
+
+[[nodiscard]] std::string encode_table(const PackTable& table, const PackEntry& pack);
+[[nodiscard]] Result<PackTable> decode_table(std::string_view bytes, const Rect& rect,
+                                             const PackEntry& pack);
+
 // A pack in memory, or only its border. It keeps its memory from pack to pack.
 class Pack {
  public:

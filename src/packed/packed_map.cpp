@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/side_by_side.h"
 #include "grid/transpose.h"
 #include "index/chips/pack_chips.h"
 #include "index/load.h"
@@ -169,13 +170,21 @@ bool PackedMap::needs_cached(size_t pack, PackFile file) const {
 }
 
 bool PackedMap::has_cached(size_t pack, PackFile file) const {
-  return !needs_cached(pack, file) || cache_->size_of(key_of(pack, file)) ||
-         (file == PackFile::border && cache_->size_of(key_of(pack)));
+  return !needs_cached(pack, file) || cache_->has(key_of(pack, file)) ||
+         (file == PackFile::border && cache_->has(key_of(pack)));
+}
+
+bool PackedMap::would_keep(size_t pack, PackFile file) const {
+  const PackEntry& entry = manifest_.packs[pack];
+  const uint64_t bytes = is_built(file) ? std::min<uint64_t>(2 * entry.size_bytes, 8 << 20)
+                         : file == PackFile::border ? entry.border_bytes
+                                                    : entry.size_bytes;
+  return cache_->would_keep(key_of(pack, file), bytes);
 }
 
 Result<bool> PackedMap::add_to_cache(size_t pack, PackFile file) const {
   if (has_cached(pack, file)) return true;
-  TRY(is_built(file) ? build_file(pack, file) : fetch(pack, file, /*is_for_a_task=*/false));
+  TRY(is_built(file) ? build_file(pack, file) : fetch(pack, file));
   return has_cached(pack, file);
 }
 
@@ -208,6 +217,19 @@ std::shared_ptr<DiskCache> cache_of_folder(const std::filesystem::path& folder) 
 BytesRead& bytes_read_by_thread() {
   thread_local BytesRead bytes_read;
   return bytes_read;
+}
+
+void read_side_by_side(size_t count, const std::function<void(size_t)>& read) {
+  std::vector<BytesRead> counts(count);
+  side_by_side(count, [&](size_t i) {
+    std::swap(counts[i], bytes_read_by_thread());
+    read(i);
+    std::swap(counts[i], bytes_read_by_thread());
+  });
+  for (const BytesRead& each : counts) {
+    bytes_read_by_thread().from_store += each.from_store;
+    bytes_read_by_thread().cache_misses += each.cache_misses;
+  }
 }
 
 ReadAt counted_reader(const FileReader& file) {

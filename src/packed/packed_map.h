@@ -68,6 +68,7 @@ class PackedMap final : public CellSource,
   bool run_later(const std::string& name, std::function<void(const PackedMap&)> work) const;
 
   [[nodiscard]] const std::string& folder() const { return folder_; }
+  [[nodiscard]] Store& store() const { return *store_; }
   [[nodiscard]] bool is_remote() const { return is_remote_; }
   [[nodiscard]] const Manifest& manifest() const { return manifest_; }
 
@@ -120,9 +121,12 @@ class PackedMap final : public CellSource,
   [[nodiscard]] bool has_cached(size_t pack, PackFile file) const;
   [[nodiscard]] Result<bool> add_to_cache(size_t pack, PackFile file) const;
 
-  // Reads a file that is not built, and keeps it where there is room. The memory keeps only those
-  // that tasks need.
-  [[nodiscard]] Result<> fetch(size_t pack, PackFile file, bool is_for_a_task) const;
+  // Whether the cache would keep that file, by a guess at its size. Requires: there is a cache.
+  [[nodiscard]] bool would_keep(size_t pack, PackFile file) const;
+
+  // Reads what these rectangles need of a pack from the store, so that a task finds it on this
+  // machine. Requires: they lie within the pack.
+  [[nodiscard]] Result<> fetch_parts(size_t pack, std::span<const Rect> parts) const;
 
  private:
   class PackReader;
@@ -135,6 +139,7 @@ class PackedMap final : public CellSource,
   [[nodiscard]] uint64_t identity_of_index(size_t pack) const;
 
   [[nodiscard]] Result<> build_file(size_t pack, PackFile file) const;
+  [[nodiscard]] Result<> fetch(size_t pack, PackFile file) const;
 
   std::shared_ptr<Store> store_;
   std::shared_ptr<DiskCache> cache_;  // May be null.
@@ -147,6 +152,7 @@ class PackedMap final : public CellSource,
   size_t stored_packs_;
   mutable std::atomic<MissingIndex> missing_index_;
   mutable std::atomic<int64_t> cut_less_whole_cells_ = 0;  // Of the packs under regions.
+  mutable std::atomic<bool> lacks_tables_ = false;         // As a map from before release 0.4 does.
   uint64_t serial_;  // Unique in this process, for what threads hold of the map.
 };
 
@@ -161,6 +167,9 @@ struct BytesRead {
 
 // What this thread has read of any map so far.
 [[nodiscard]] BytesRead& bytes_read_by_thread();
+
+// As side_by_side (base/side_by_side.h), but all that is read counts as this thread's.
+void read_side_by_side(size_t count, const std::function<void(size_t)>& read);
 
 // A ReadAt for a file of the cache, which adds to that. Requires: `file` outlives it.
 [[nodiscard]] std::function<bool(uint64_t, std::span<char>)> counted_reader(const FileReader& file);

@@ -4,15 +4,18 @@
 //     2. the process's memory, which holds the busiest blocks, decompressed
 //     3. the packs that this thread has just read
 //     4. that block alone from a file on this machine, if the memory has the pack's table
-//     5. the whole pack, from such a file or else from the store
+//     5. the process's memory again, which holds the blocks that a query has fetched ahead
+//     6. the whole pack, from such a file or else from the store
 //
-// A stored pack has no checksum for each block. Its *table* has, and is made whenever the whole
-// pack has been read and checked. Without a memory, as in `run`, 2 and 4 are left out.
+// A stored pack has no checksum for each block. Its *table* has. That is made whenever the whole
+// pack has been read and checked, and a bucket has it too (journal/cold-caches.md). Without a
+// memory, as in `run`, 2, 4 and 5 are left out.
 #include <algorithm>
 #include <list>
 
 #include "base/memo.h"
 #include "grid/transpose.h"
+#include "packed/chores.h"
 #include "packed/pack.h"
 #include "packed/packed_map.h"
 #include "store/promised.h"
@@ -28,6 +31,12 @@ constexpr uint64_t most_bytes_held = 32 << 20;
 
 // Building the index reads every block once, and so does a lone job.
 constexpr uint32_t reads_before_a_block_is_hot = 2;
+
+// Reading this much in vain is quicker than another request.
+constexpr uint32_t widest_gap_bytes = 96 << 10;
+
+// A whole pack costs about as much as a few reads of its blocks.
+constexpr uint32_t misses_before_a_pack_is_fetched = 2;
 
 // A block of an open map, or one of these two parts of a pack.
 struct BlockId {
@@ -67,6 +76,10 @@ struct RecentBlock {
 struct HotBlock {
   BlockRuns runs;
   uint64_t stored_bytes = 0;
+};
+
+struct FetchedBlock {
+  std::string bytes;
 };
 
 // Its bytes are empty if the disk had room for them.
@@ -109,6 +122,7 @@ class PackedMap::PackReader {
 
   Result<> read(const Rect& part, BlockDecoder& into);
   Result<> read_whole(Pack& into, bool may_share) const;
+  Result<bool> fetch_blocks(std::vector<size_t> blocks) const;
 
  private:
   [[nodiscard]] BlockId id_of(const Rect& block) const {
@@ -121,6 +135,10 @@ class PackedMap::PackReader {
   void count_bytes_of_file(uint64_t bytes) const;
   bool read_whole_file(Pack& into) const;
   Result<bool> fetch(Pack& into) const;
+  void add_fetched(std::span<const Rect>& blocks, BlockDecoder& into);
+  [[nodiscard]] Result<PackTable> fetch_table() const;
+  void fetch_range(const PackTable& table, std::span<const size_t> blocks) const;
+  void fetch_later_if_busy() const;
 
   const PackedMap& map_;
   Memo* memory_;
@@ -144,7 +162,10 @@ Result<> PackedMap::PackReader::read(const Rect& part, BlockDecoder& into) {
   auto held = std::ranges::find_if(held_packs, [&](const HeldPack& each) {
     return each.id == id_ || each.id == id_.part(/*with_interior=*/true);
   });
-  if (!left.empty() && held == held_packs.end() && memory_ != nullptr) add_by_table(left, into);
+  if (!left.empty() && held == held_packs.end() && memory_ != nullptr) {
+    add_by_table(left, into);
+    if (map_.is_remote()) add_fetched(left, into);
+  }
   if (!left.empty() && held == held_packs.end()) {
     held = place_for_pack(rect_, with_interior_);
     held->id = {};
@@ -211,6 +232,82 @@ void PackedMap::PackReader::add_by_table(std::span<const Rect>& blocks, BlockDec
     }
     return true;
   });
+}
+
+void PackedMap::PackReader::add_fetched(std::span<const Rect>& blocks, BlockDecoder& into) {
+  for (; !blocks.empty(); blocks = blocks.subspan(1)) {
+    if (add_if_in_memory(blocks.front(), into)) continue;
+    const auto fetched = memory_->find<FetchedBlock>(id_of(blocks.front()).key());
+    if (!fetched) return;
+    add(blocks.front(), fetched->bytes, into);
+  }
+}
+
+// Puts them in the memory. False if the whole pack should be read instead. A block that does not
+// arrive is left for the task to miss, which then reads the whole pack and meets any error.
+Result<bool> PackedMap::PackReader::fetch_blocks(std::vector<size_t> blocks) const {
+  if (memory_ == nullptr || map_.lacks_tables_ || !gets_a_table(entry_) ||
+      2 * blocks.size() > blocks_of_a_pack)
+    return false;
+  std::erase_if(blocks, [&](size_t block) {
+    const BlockId id{id_.map, id_.pack, block};
+    return memory_->find<HotBlock>(id.key()) || memory_->find<FetchedBlock>(id.key());
+  });
+  if (blocks.empty()) return true;
+  const auto found = memory_->get<PackTable>(id_.part(/*with_interior=*/true).key(),
+                                             [&] { return fetch_table(); });
+  if (!found && found.error().problem == Problem::unavailable) return fail(found.error());
+  if (!found) return false;
+
+  const PackTable& table = **found;
+  std::ranges::sort(blocks, {}, [&](size_t block) { return table[block].offset; });
+  std::vector<std::span<const size_t>> ranges;
+  for (auto first = blocks.begin(); first != blocks.end(); first += std::ssize(ranges.back())) {
+    const auto last = std::adjacent_find(first, blocks.end(), [&](size_t a, size_t b) {
+      return table[b].offset > table[a].offset + table[a].size_bytes + widest_gap_bytes;
+    });
+    ranges.emplace_back(first, last == blocks.end() ? last : last + 1);
+  }
+  read_side_by_side(ranges.size(), [&](size_t i) { fetch_range(table, ranges[i]); });
+  ++bytes_read_by_thread().cache_misses;
+  fetch_later_if_busy();
+  return true;
+}
+
+Result<PackTable> PackedMap::PackReader::fetch_table() const {
+  const auto bytes = map_.store_->get(map_.key_of(id_.pack) + table_ending);
+  if (!bytes && bytes.error().problem == Problem::not_found) map_.lacks_tables_ = true;
+  if (!bytes) return fail(bytes.error());
+  bytes_read_by_thread().from_store += bytes->size();
+  return decode_table(*bytes, rect_, entry_);
+}
+
+// Requires: the blocks are in the order of their offsets.
+void PackedMap::PackReader::fetch_range(const PackTable& table,
+                                        std::span<const size_t> blocks) const {
+  // What a read takes the processor. By its wait, these would push all else out of the memory.
+  constexpr Duration time_to_fetch(500);
+  const uint64_t begin = table[blocks.front()].offset;
+  const uint64_t size_bytes = table[blocks.back()].offset + table[blocks.back()].size_bytes - begin;
+  const auto range = map_.store_->get_range(map_.key_of(id_.pack), begin, size_bytes);
+  if (!range || range->size() != size_bytes) return;
+  bytes_read_by_thread().from_store += size_bytes;
+  for (const size_t block : blocks) {
+    const FetchedBlock fetched{range->substr(table[block].offset - begin, table[block].size_bytes)};
+    if (checksum(fetched.bytes) != table[block].checksum) continue;
+    memory_->put(BlockId{id_.map, id_.pack, block}.key(), fetched, time_to_fetch);
+  }
+}
+
+void PackedMap::PackReader::fetch_later_if_busy() const {
+  const BlockId whole = id_.part(/*with_interior=*/true);
+  if (!map_.chores_ || memory_->count_asking(whole.key()) < misses_before_a_pack_is_fetched) return;
+  const auto work = [weak = map_.weak_from_this(), pack = id_.pack] {
+    const auto map = weak.lock();
+    if (map && map->would_keep(pack, PackFile::cells))
+      std::ignore = map->add_to_cache(pack, PackFile::cells);
+  };
+  map_.chores_->add({map_.key_of(id_.pack), work}, Chores::fetch);
 }
 
 // Tries the files on this machine.
@@ -307,9 +404,24 @@ PackFile PackedMap::file_for(size_t pack, const Rect& rect) const {
   return needs_interior(stored_rect(pack), as_stored(rect)) ? PackFile::cells : PackFile::border;
 }
 
-Result<> PackedMap::fetch(size_t pack, PackFile file, bool is_for_a_task) const {
+Result<> PackedMap::fetch(size_t pack, PackFile file) const {
   Pack fetched;
-  return PackReader(*this, pack, file == PackFile::cells).read_whole(fetched, is_for_a_task);
+  return PackReader(*this, pack, file == PackFile::cells).read_whole(fetched, /*may_share=*/false);
+}
+
+Result<> PackedMap::fetch_parts(size_t pack, std::span<const Rect> parts) const {
+  std::set<size_t> blocks;
+  bool with_interior = false;
+  for (const Rect& part : parts) {
+    with_interior |= file_for(pack, part) == PackFile::cells;
+    for (const Rect& block : blocks_of(as_stored(part))) {
+      blocks.insert(number_of_block(stored_rect(pack), block));
+    }
+  }
+  const PackReader reader(*this, pack, with_interior);
+  TRY_ASSIGN(const bool is_fetched, reader.fetch_blocks({blocks.begin(), blocks.end()}));
+  Pack whole;
+  return is_fetched ? Result<>() : reader.read_whole(whole, /*may_share=*/true);
 }
 
 }  // namespace patchcensus

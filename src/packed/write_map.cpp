@@ -10,12 +10,13 @@
 #include "base/first_error.h"
 #include "base/memory_meter.h"
 #include "base/pulse.h"
+#include "base/side_by_side.h"
 #include "grid/paste.h"
 #include "packed/build_index.h"
 #include "packed/overview.h"
 #include "packed/pack.h"
+#include "packed/revision.h"
 #include "packed/shrink.h"
-#include "store/file_reader.h"
 
 namespace patchcensus {
 namespace {
@@ -86,39 +87,53 @@ Result<std::string> fold_within_budget(const MapInfo& map, const PackBlocks& blo
   return fold_within_limit(std::move(cells), map, identity);
 }
 
-// Empty if there is none. Whoever loads an index checks it, so a damaged one does no harm here.
-std::string earlier_index(const MapDestination& to, const std::string& name) {
-  if (to.earlier_indexes == nullptr) return "";
-  std::string bytes(to.earlier_indexes->size_of(name).value_or(0), '\0');
-  return FileReader(to.earlier_indexes->path_of(name)).read_at(0, bytes) ? bytes : "";
+// A bucket takes far longer to answer than to take the bytes.
+Result<> put_all(Store& store,
+                 const std::vector<std::pair<std::string, std::string_view>>& objects) {
+  std::vector<std::optional<Result<>>> outcomes(objects.size());
+  const auto put = [&](size_t i) { outcomes[i] = store.put(objects[i].first, objects[i].second); };
+  if (store.is_remote() && store.puts_at_once() > 1) side_by_side(objects.size(), put);
+  for (size_t i = 0; i < objects.size(); ++i) {
+    if (!outcomes[i]) put(i);
+    TRY(*outcomes[i]);
+  }
+  return {};
 }
 
 Result<PackList> store_pack(const MapInfo& map, size_t index, const PackBlocks& blocks,
                             const MapDestination& to) {
   const std::set<Code> codes = blocks.codes();
   if (codes.size() == 1) return list_of(index, {.uniform = *codes.begin()}, codes);
-  const auto [bytes, entry] = blocks.encode();
+  auto [bytes, entry] = blocks.encode();
   TRY_ASSIGN(PackList list, list_of(index, entry, codes));
-  const std::string key = to.folder + pack_name(index, entry.checksum);
   if (to.before_storing) TRY(to.before_storing(bytes.size()));
-  TRY(to.store.put(key, bytes));
-  if (to.copies != nullptr) to.copies->put(key, bytes);
-  if (to.cache != nullptr) {
-    MemoryMeter apart;  // The build has a limit of its own, and frees on another thread.
-    const MeteredMemory not_the_imports(apart);
-    // If there is no room now, it is built later, like an index that was lost.
-    if (const std::string same = earlier_index(to, index_name(index, entry)); !same.empty()) {
-      to.cache->put(to.folder + index_name(index, entry), same);
-    } else if (const auto fold = fold_within_budget(map, blocks, entry)) {
-      to.cache->put(to.folder + index_name(index, entry), *fold);
-    }
+  Pack pack;
+  pack.bytes = std::move(bytes);
+  const std::string key = to.folder + pack_name(index, entry.checksum);
+  std::vector<std::pair<std::string, std::string_view>> objects{{key, pack.bytes}};
+  std::string table;
+  if (to.with_tables && gets_a_table(entry)) {
+    TRY(pack.open(PackGrid(map.shape).rect_of(index), entry));
+    objects.emplace_back(key + table_ending, table = encode_table(pack.table(), entry));
   }
+  std::string view_bytes;
   if (to.with_overviews) {
     thread_local Cells cells;
     blocks.decode(cells);
     const Cells view = shrink(cells, view_level);
     list.thumbnails[index] = thumbnail_of(view, map.shape);
-    TRY(to.store.put(to.folder + view_name(index, entry), encode_view(view, entry)));
+    objects.emplace_back(to.folder + view_name(index, entry),
+                         view_bytes = encode_view(view, entry));
+  }
+  TRY(put_all(to.store, objects));
+  if (to.copies != nullptr) to.copies->put(key, pack.bytes);
+  if (to.cache != nullptr) {
+    MemoryMeter apart;  // The build has a limit of its own, and frees on another thread.
+    const MeteredMemory not_the_imports(apart);
+    // If there is no room now, it is built later, like an index that was lost.
+    if (const auto fold = fold_within_budget(map, blocks, entry)) {
+      to.cache->put(to.folder + index_name(index, entry), *fold);
+    }
   }
   return list;
 }
@@ -145,7 +160,9 @@ class Import {
       : source_(source), to_(to), progress_(progress) {}
 
   Result<PackList> run(const Rect& rect) {
-    if (const Shape grain = import_grain(source_); grain.cols > pack_side) {
+    if (const Revision* const revision = as_revision(source_)) {
+      TRY(write_changes(*revision, rect));
+    } else if (const Shape grain = import_grain(source_); grain.cols > pack_side) {
       for (const Rect& row : tiles_of(rect, grain)) {
         if (!source_.is_gap(row)) {
           write_row_of_packs(row);
@@ -181,6 +198,24 @@ class Import {
   void write_each_pack(const Rect& rect) {
     const auto indexes = grid_.touching(rect);
     for_each(indexes.size(), [&](size_t i) { return add(write_pack(source_, indexes[i], to_)); });
+  }
+
+  Result<> write_changes(const Revision& revision, const Rect& rect) {
+    TRY_ASSIGN(packs_, copy_unchanged_packs(revision, rect, to_));
+    std::vector<size_t> changed = grid_.touching(rect);
+    std::erase_if(changed, [&](size_t pack) { return packs_.entries.contains(pack); });
+    for (const auto& [pack, entry] : packs_.entries) {
+      if (progress_) progress_(grid_.rect_of(pack).cell_count());
+    }
+    for_each(changed.size(), [&](size_t i) -> Result<> {
+      TRY_ASSIGN(PackList pack, write_pack(source_, changed[i], to_));
+      if (to_.copies_unread) {
+        TRY_ASSIGN(const auto before, earlier_classes(revision, changed[i]));
+        std::ranges::set_difference(before, pack.classes, std::back_inserter(pack.lost_classes));
+      }
+      return add(pack);
+    });
+    return {};
   }
 
   // For a file in strips, which reading pack by pack would decode once for each chunk across.

@@ -21,8 +21,9 @@ struct MapDestination {
   const std::atomic<bool>* abandoned = nullptr;  // Once it is true, no further pack is begun.
   // If set, it is told each pack's size beforehand, and its error stops the import.
   std::function<Result<>(uint64_t bytes)> before_storing;
-  // Of a folder on the same grid. A pack with the same cells takes its index from there.
-  const DiskCache* earlier_indexes = nullptr;
+  bool with_tables = false;  // For a bucket (pack.h).
+  // The store itself copies a Revision's unchanged packs, so their classes are not listed.
+  bool copies_unread = false;
 };
 
 [[nodiscard]] Result<> check_importable(Shape shape);

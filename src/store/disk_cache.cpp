@@ -17,10 +17,12 @@ namespace {
 
 namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
+using WallClock = std::chrono::system_clock;
 
 // A file's modification time says when it was last used. Setting it on every use would make each
 // job write to the disk, so it is only this precise.
-constexpr time_t use_precision_seconds = 60;
+constexpr auto use_precision = std::chrono::minutes(1);
+constexpr auto in_use_for = std::chrono::minutes(5);
 
 // Other processes may be filling the same folder. So while we do, we count it again as often as we
 // can in a fiftieth of the time, and at least this often.
@@ -77,17 +79,39 @@ fs::path DiskCache::path_of(const std::string& key) const {
   return folder_ / name;
 }
 
+std::optional<DiskCache::File> DiskCache::look_at(const std::string& key) const {
+  struct stat about{};
+  if (stat(path_of(key).c_str(), &about) != 0 || S_ISDIR(about.st_mode)) return std::nullopt;
+  return File{
+      static_cast<uint64_t>(about.st_size),
+      WallClock::from_time_t(about.st_mtime) + std::chrono::nanoseconds(about.st_mtim.tv_nsec)};
+}
+
 std::optional<uint64_t> DiskCache::size_of(const std::string& key) const {
   if (calls_.one_hangs()) return std::nullopt;
   const DiskCalls::Call call(calls_);
   if (take_hung_reads_of(key)) remove(key);
-  const fs::path path = path_of(key);
-  struct stat about{};
-  if (stat(path.c_str(), &about) != 0) return std::nullopt;
-  if (std::abs(time(nullptr) - about.st_mtime) > use_precision_seconds) {
-    utimensat(AT_FDCWD, path.c_str(), nullptr, 0);
+  const auto file = look_at(key);
+  if (!file) return std::nullopt;
+  if (abs(WallClock::now() - file->used_at) > use_precision) {
+    utimensat(AT_FDCWD, path_of(key).c_str(), nullptr, 0);
   }
-  return about.st_size;
+  return file->size_bytes;
+}
+
+bool DiskCache::has(const std::string& key) const {
+  if (calls_.one_hangs()) return false;
+  const DiskCalls::Call call(calls_);
+  if (take_hung_reads_of(key)) remove(key);
+  return look_at(key).has_value();
+}
+
+std::unordered_set<uint64_t> DiskCache::contents() const {
+  if (calls_.one_hangs()) return {};
+  const DiskCalls::Call call(calls_);
+  std::unordered_set<uint64_t> found;
+  for (const std::string& key : keys_on_disk()) found.insert(checksum(key));
+  return found;
 }
 
 bool DiskCache::read(const std::string& key,
@@ -108,30 +132,60 @@ void DiskCache::want(const std::vector<std::string>& keys, size_t first_spare) {
   count_due_ = {};
 }
 
-bool DiskCache::is_surplus(const std::string& key) {
+bool DiskCache::would_keep(const std::string& key, uint64_t size_bytes) {
   if (calls_.one_hangs()) return false;
   const DiskCalls::Call call(calls_);
+  std::error_code error;
+  if (!fs::exists(folder_, error)) return size_bytes <= budget_bytes_;
+  MemoryMeter own;
+  const MeteredMemory metered(own);
   const std::lock_guard lock(mutex_);
-  const auto place = places_.find(checksum(key));
-  if (place == places_.end() || place->second < first_spare_) return false;
   if (Clock::now() >= count_due_) count_files();
-  return place->second >= first_surplus_;
+  if (const auto place = places_.find(checksum(key));
+      place != places_.end() && place->second >= first_spare_) {
+    uint64_t bytes = 0;
+    for (const auto& [other, file] : files_)
+      bytes += file.place < place->second ? file.size_bytes : 0;
+    if (bytes > most_bytes_with_spares()) return false;
+  }
+  const uint64_t needed_bytes = bytes_over_limit(size_bytes);
+  return needed_bytes == 0 || !files_after(place_of(key), needed_bytes).empty();
 }
 
 bool DiskCache::put(const std::string& key, std::string_view bytes) {
+  return add(key, bytes.size(), [&](const fs::path& draft) {
+    return (std::ofstream(draft, std::ios::binary) << bytes << std::flush).good();
+  });
+}
+
+bool DiskCache::link(const std::string& key, const fs::path& other) {
+  if (calls_.one_hangs()) return false;
+  const DiskCalls::Call call(calls_);
+  std::error_code error;
+  const uint64_t size_bytes = fs::file_size(other, error);
+  return !error && add(key, size_bytes, [&](const fs::path& draft) {
+    fs::create_hard_link(other, draft, error);
+    return !error || fs::copy_file(other, draft, error);
+  });
+}
+
+bool DiskCache::add(const std::string& key, uint64_t size_bytes,
+                    const std::function<bool(const fs::path&)>& write) {
   if (calls_.one_hangs()) return false;
   const DiskCalls::Call call(calls_);
   const FileCreation creation;
   std::error_code error;
   // The files are parts of maps, and the folder around this one may be open to other users.
   if (fs::create_directories(folder_, error)) fs::permissions(folder_, fs::perms::owner_all, error);
-  if (!make_room_for(key, bytes.size())) return false;
+  const auto file = make_room_for(key, size_bytes);
+  if (!file) return false;
   const fs::path draft = path_of(fmt::format("{}.{}{}", key, gettid(), draft_extension));
-  const bool is_written = (std::ofstream(draft, std::ios::binary) << bytes << std::flush).good();
+  const bool is_written = write(draft);
+  fs::last_write_time(draft, fs::file_time_type::clock::from_sys(file->used_at), error);
   if (is_written) fs::rename(draft, path_of(key), error);
-  if (is_written && !error) return true;
-  fs::remove(draft, error);
-  return false;
+  const bool is_added = is_written && !error;
+  fs::remove(draft, error);  // Renaming leaves it if it is a link to the file that it replaces.
+  return is_added;
 }
 
 void DiskCache::remove(const std::string& key) const {
@@ -171,25 +225,26 @@ void DiskCache::count_files() {
   files_.clear();
   used_bytes_ = 0;
   first_surplus_ = unwanted;
-  const auto lately = fs::file_time_type::clock::now() - count_every;
-  std::error_code error;
-  for (const std::string& key : keys_on_disk()) {
-    const fs::path path = path_of(key);
-    const auto used_at = fs::last_write_time(path, error);
-    const File file{fs::file_size(path, error), used_at, place_of(key)};
-    if (error || (key.ends_with(draft_extension) && file.used_at > lately)) continue;
-    files_[key] = file;
-    used_bytes_ += file.size_bytes;
+  const auto lately = WallClock::now() - count_every;
+  for (std::string& key : keys_on_disk()) {
+    auto file = look_at(key);
+    if (!file || (key.ends_with(draft_extension) && file->used_at > lately)) continue;
+    file->place = place_of(key);
+    used_bytes_ += file->size_bytes;
+    files_[std::move(key)] = *file;
   }
   find_surplus();
   const auto ended = Clock::now();
   count_due_ = ended + std::min<Clock::duration>(pause_per_count * (ended - began), count_every);
 }
 
-void DiskCache::find_surplus() {
+uint64_t DiskCache::most_bytes_with_spares() const {
   const int64_t disk_bytes = static_cast<int64_t>(used_bytes_) + spare_bytes_at(folder_);
-  const uint64_t most_bytes =
-      std::min<uint64_t>(budget_bytes_, std::max<int64_t>(disk_bytes, 0)) / 4 * 3;
+  return std::min<uint64_t>(budget_bytes_, std::max<int64_t>(disk_bytes, 0)) / 4 * 3;
+}
+
+void DiskCache::find_surplus() {
+  const uint64_t most_bytes = most_bytes_with_spares();
   if (used_bytes_ <= most_bytes) return;
   std::vector<File*> listed;
   for (auto& [key, file] : files_) {
@@ -219,40 +274,52 @@ std::chrono::milliseconds DiskCache::trim() {
   if (!fs::exists(folder_, error)) return std::chrono::seconds(1);
   const std::lock_guard lock(mutex_);
   const int64_t spare_bytes = spare_bytes_at(folder_);
-  if (std::exchange(has_grown_, false) || spare_bytes < 0) {
-    if (spare_bytes >= 0 || Clock::now() >= count_due_) count_files();
-    std::ignore = drop_files_after(0, std::min(bytes_over_limit(0), used_bytes_));
-  }
+  const bool is_due = Clock::now() >= count_due_;
+  if (is_due && (std::exchange(has_grown_, false) || spare_bytes < 0)) count_files();
+  std::ignore = drop_files_after(0, std::min(bytes_over_limit(0), used_bytes_));
   return std::clamp<std::chrono::milliseconds>(
       std::chrono::milliseconds(spare_bytes / fastest_filling_bytes_per_ms),
       shortest_pause_in_trimming, count_every);
 }
 
-bool DiskCache::make_room_for(const std::string& key, uint64_t size_bytes) {
+// A spare file is not in use until it is read.
+std::optional<DiskCache::File> DiskCache::make_room_for(const std::string& key,
+                                                        uint64_t size_bytes) {
   MemoryMeter own;  // The task that happens to add a file does not pay for the table of all.
   const MeteredMemory metered(own);
   const std::lock_guard lock(mutex_);
   if (Clock::now() >= count_due_) count_files();
   if (const auto old = files_.extract(key)) used_bytes_ -= old.mapped().size_bytes;
   const size_t place = place_of(key);
-  if (!drop_files_after(place, bytes_over_limit(size_bytes))) return false;
+  if (!drop_files_after(place, bytes_over_limit(size_bytes))) return std::nullopt;
   has_grown_ = true;
-  files_[key] = {size_bytes, fs::file_time_type::clock::now(), place};
   used_bytes_ += size_bytes;
-  return true;
+  const bool is_spare = place >= first_spare_ && place != unwanted;
+  return files_[key] = {size_bytes, WallClock::now() - (is_spare ? 1 : 0) * in_use_for, place};
+}
+
+// Those that would give way to a file in that place, or none if they have fewer bytes than needed.
+std::vector<DiskCache::Files::iterator> DiskCache::files_after(size_t place,
+                                                               uint64_t needed_bytes) {
+  const bool spares_used_files = place > 0 && place >= first_spare_;
+  const auto lately = WallClock::now() - in_use_for;
+  std::vector<Files::iterator> found;
+  uint64_t bytes = 0;
+  for (auto file = files_.begin(); file != files_.end(); ++file) {
+    if (file->second.place < place || (spares_used_files && file->second.used_at > lately))
+      continue;
+    found.push_back(file);
+    bytes += file->second.size_bytes;
+  }
+  if (bytes < needed_bytes) found.clear();
+  return found;
 }
 
 // Drops nothing unless that frees enough.
 bool DiskCache::drop_files_after(size_t place, uint64_t needed_bytes) {
   if (needed_bytes == 0) return true;
-  std::vector<decltype(files_)::iterator> heap;
-  uint64_t bytes = 0;
-  for (auto file = files_.begin(); file != files_.end(); ++file) {
-    if (file->second.place < place) continue;
-    heap.push_back(file);
-    bytes += file->second.size_bytes;
-  }
-  if (bytes < needed_bytes) return false;
+  auto heap = files_after(place, needed_bytes);
+  if (heap.empty()) return false;
   const auto stays_longer = [](auto a, auto b) {
     return std::tie(a->second.place, b->second.used_at) <
            std::tie(b->second.place, a->second.used_at);

@@ -10,6 +10,9 @@
 //
 // The end of the list may be *spare* files. Those count as listed only while the list fills under
 // three quarters of the room. The rest is for what tasks fetch or build, such as a busy place.
+//
+// Neither a spare file nor one that is not listed takes the place of a file that is *in use*, which
+// means that it was read in the last five minutes. So a cache that is too small does not thrash.
 #pragma once
 
 #include <chrono>
@@ -20,6 +23,7 @@
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "store/disk_calls.h"
@@ -61,17 +65,25 @@ class DiskCache {
   // Nothing if there is no such file. Asking counts as using it.
   [[nodiscard]] std::optional<uint64_t> size_of(const std::string& key) const;
 
+  // These two do not count as use. The second gives the checksums of the keys of all its files.
+  [[nodiscard]] bool has(const std::string& key) const;
+  [[nodiscard]] std::unordered_set<uint64_t> contents() const;
+
   // False if there is no such file, or if `use` returns false, which removes the file as damaged.
   bool read(const std::string& key, const std::function<bool(const FileReader&)>& use) const;
 
   // Replaces the list. Of the files that are not in it, those used longest ago are dropped first.
   void want(const std::vector<std::string>& keys, size_t first_spare = SIZE_MAX);
 
-  // Whether it is a spare file that does not count as listed.
-  [[nodiscard]] bool is_surplus(const std::string& key);
+  // Whether such a file is worth making: put() would find room, and if it is spare, it would count
+  // as listed.
+  [[nodiscard]] bool would_keep(const std::string& key, uint64_t size_bytes);
 
   // Says whether there was room. A reader sees the old file or the new one, never a part.
   bool put(const std::string& key, std::string_view bytes);
+
+  // The same for the bytes of another file, if it exists. On one disk, the two share them.
+  bool link(const std::string& key, const std::filesystem::path& other);
 
   // Drops files from the end of the list until the cache is within its limits again, since others
   // may have filled the same folder or disk. Returns how soon it should be called again.
@@ -83,17 +95,24 @@ class DiskCache {
  private:
   struct File {
     uint64_t size_bytes = 0;
-    std::filesystem::file_time_type used_at;
+    std::chrono::system_clock::time_point used_at;
     size_t place = 0;  // In the list.
   };
 
+  using Files = std::unordered_map<std::string, File>;
+
+  [[nodiscard]] std::optional<File> look_at(const std::string& key) const;
   [[nodiscard]] size_t place_of(const std::string& key) const;
   [[nodiscard]] std::vector<std::string> keys_on_disk() const;
   [[nodiscard]] bool take_hung_reads_of(const std::string& key) const;
+  bool add(const std::string& key, uint64_t size_bytes,
+           const std::function<bool(const std::filesystem::path&)>& write);
   void count_files();
+  [[nodiscard]] uint64_t most_bytes_with_spares() const;
   void find_surplus();
-  [[nodiscard]] bool make_room_for(const std::string& key, uint64_t size_bytes);
+  [[nodiscard]] std::optional<File> make_room_for(const std::string& key, uint64_t size_bytes);
   [[nodiscard]] uint64_t bytes_over_limit(uint64_t further_bytes) const;
+  [[nodiscard]] std::vector<Files::iterator> files_after(size_t place, uint64_t needed_bytes);
   [[nodiscard]] bool drop_files_after(size_t place, uint64_t needed_bytes);
 
   std::filesystem::path folder_;
@@ -111,7 +130,7 @@ class DiskCache {
   size_t first_surplus_ = SIZE_MAX;
 
   // As of the last count, with this process's changes since.
-  std::unordered_map<std::string, File> files_;
+  Files files_;
   uint64_t used_bytes_ = 0;
   std::chrono::steady_clock::time_point count_due_;
   bool has_grown_ = false;  // Since it was last trimmed.

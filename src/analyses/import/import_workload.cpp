@@ -9,7 +9,7 @@
 #include "census/imported_map.h"
 #include "edits/corrected_map.h"
 #include "grid/fill_question.h"
-#include "packed/write_map.h"
+#include "packed/revision.h"
 #include "synth/synth.h"
 
 namespace patchcensus {
@@ -31,14 +31,15 @@ uint64_t most_spool_bytes(const Order& order) {
 Result<std::shared_ptr<const CellSource>> open_source(const Order& order,
                                                       const std::shared_ptr<Store>& store,
                                                       const StoreSettings& s3,
-                                                      uint64_t memory_bytes) {
+                                                      uint64_t memory_bytes,
+                                                      const WorkerCache& cache) {
   const Json source = Json::parse(order.request);
   if (source.contains("files")) {
     return open_uploaded_geotiff(source, store, memory_bytes, most_spool_bytes(order));
   }
   if (source.contains("from")) {
     TRY_ASSIGN(std::shared_ptr<const CellSource> old_map,
-               open_imported_map(store, source["from"].at("folder")));
+               open_imported_map(store, source["from"].at("folder"), cache.files));
     TRY_ASSIGN(auto corrections, open_packed_upload(store, source.at("upload")));
     TRY(check_same_grid(old_map->info(), corrections->info()));
     return corrected(std::move(old_map), std::move(corrections));
@@ -94,7 +95,9 @@ class Import final : public Workload {
         source_(std::move(source)),
         store_(std::move(store)),
         cache_(std::move(cache)),
-        question_(std::move(question)) {}
+        question_(std::move(question)),
+        copies_unread_(as_revision(*source_) != nullptr && store_->is_remote() &&
+                       order.carried.empty()) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
     WorkArea area = even_work_area(source_->info().rect(), import_grain(*source_),
@@ -140,6 +143,12 @@ class Import final : public Workload {
   Result<Outcome> conclude(const std::string& answer) const override {
     TRY_ASSIGN(PackList all, decode_answer(answer));
     TRY(source_->check_unchanged());
+    if (copies_unread_) {
+      // Only the unchanged packs can say whether the map still has a class that a change removed.
+      if (!std::ranges::includes(all.classes, all.lost_classes))
+        return Outcome{.next_pass = "read"};
+      TRY(all.add({.classes = as_revision(*source_)->earlier()->manifest().classes}));
+    }
     if (question_) TRY(question_->ask(source_->info(), {{all.classes.begin(), all.classes.end()}}));
     const PackGrid grid(source_->info().shape);
     for (auto& [pack, entry] : all.entries) {
@@ -167,7 +176,9 @@ class Import final : public Workload {
     return {.store = *store_,
             .folder = folder_,
             .with_overviews = true,
-            .copies = store_->is_remote() ? cache_.files.get() : nullptr};
+            .copies = store_->is_remote() ? cache_.files.get() : nullptr,
+            .with_tables = store_->is_remote(),
+            .copies_unread = copies_unread_};
   }
 
   std::string folder_;
@@ -176,6 +187,7 @@ class Import final : public Workload {
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
   std::optional<FillQuestion> question_;
+  bool copies_unread_;
   mutable std::mutex sample_mutex_;
   mutable std::optional<FillSample> sample_;
 };
@@ -192,9 +204,10 @@ Result<> check_fits_a_cluster(Shape shape) {
 Result<std::shared_ptr<const CellSource>> open_import_source(const Order& order,
                                                              const std::shared_ptr<Store>& store,
                                                              const StoreSettings& s3,
-                                                             uint64_t memory_bytes) {
+                                                             uint64_t memory_bytes,
+                                                             const WorkerCache& cache) {
   try {
-    return open_source(order, store, s3, memory_bytes);
+    return open_source(order, store, s3, memory_bytes, cache);
   } catch (const Json::exception& error) {
     return fail(Problem::bad_input, "The source of the import is malformed: {}.", error.what());
   }

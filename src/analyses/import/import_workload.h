@@ -17,10 +17,9 @@ namespace patchcensus {
 //              {"upload", "files", "band", "nodata", "fill"}, as uploaded_geotiff.h describes
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_import_source(
     const Order& order, const std::shared_ptr<Store>& store, const StoreSettings& s3,
-    uint64_t memory_bytes);
+    uint64_t memory_bytes, const WorkerCache& cache = {});
 
-// The worker keeps the cells that it writes to a remote store in its cache. If all workers share
-// that, it also builds the indexes along the way.
+// The worker keeps the cells that it writes to a remote store in its cache.
 [[nodiscard]] Result<std::shared_ptr<const Workload>> import_workload(
     const Order& order, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store,
     WorkerCache cache);
