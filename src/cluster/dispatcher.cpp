@@ -1,5 +1,6 @@
 #include "cluster/dispatcher.h"
 
+#include "cluster/pools.h"
 #include "index/map_index.h"
 
 namespace patchcensus {
@@ -41,7 +42,9 @@ Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map
   std::vector<std::pair<uint64_t, const LiveWorker*>> members;
   for (const LiveWorker& worker : pools.workers) {
     if (std::ranges::count(worker.seats, pool) > 0)
-      members.emplace_back(rank_of(worker.name, part.shard), &worker);
+      members.emplace_back(
+          keepers_rank(worker.name, worker.seats.size(), std::max(pools.count, 1U), part.shard),
+          &worker);
   }
   std::ranges::sort(members);
   Candidates found{.strangers =

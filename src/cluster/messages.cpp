@@ -74,7 +74,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, ProbeFound>) return std::tie(v.folder);
   if constexpr (is_same_v<Plain, NewMap>) return std::tie(v.folder, v.rect);
   if constexpr (is_same_v<Plain, LiveMaps>) return std::tie(v.is_known, v.newest, v.folders);
-  if constexpr (is_same_v<Plain, Partner>) return std::tie(v.pool, v.name, v.address);
+  if constexpr (is_same_v<Plain, Partner>) return std::tie(v.pool, v.name, v.address, v.seats);
   if constexpr (is_same_v<Plain, Referral>)
     return std::tie(v.task, v.queue, v.to_ask, v.best_worker, v.least_shortfall);
   if constexpr (is_same_v<Plain, Assignment>) {

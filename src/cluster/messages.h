@@ -189,6 +189,7 @@ struct Partner {
   uint32_t pool = 0;
   std::string name;
   std::string address;
+  uint32_t seats = 1;  // In all pools.
 };
 
 // From a worker to the control nodes.

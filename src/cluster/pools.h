@@ -22,6 +22,15 @@ namespace patchcensus {
   return std::max(cores / 2, 1U);
 }
 
+// The one that its name ends in, or else a hash of that.
+[[nodiscard]] uint32_t number_of_worker(std::string_view name);
+
+// The member of a pool with the lowest rank keeps a shard's first copy, the next its second, and so
+// on. When a member comes or goes, the others stay in the same order. Workers with consecutive
+// numbers get equally many first copies, from all over the map.
+[[nodiscard]] uint64_t keepers_rank(std::string_view name, uint32_t seats, uint32_t pools,
+                                    uint32_t shard);
+
 // A cluster takes no more. Whoever has the workers' password can announce any number.
 inline constexpr size_t max_workers = 10'000;
 inline constexpr size_t max_seats = 65'536;

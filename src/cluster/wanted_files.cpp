@@ -4,6 +4,7 @@
 
 #include "analyses/census/census_workload.h"
 #include "analyses/even_shards.h"
+#include "cluster/pools.h"
 #include "grid/margin.h"
 #include "label/cores.h"
 #include "packed/pack.h"
@@ -11,11 +12,12 @@
 namespace patchcensus {
 namespace {
 
-uint32_t copy_kept_by(const std::string& worker, const std::vector<Partner>& partners,
-                      const Part& shard) {
-  return std::ranges::count_if(partners, [&](const Partner& partner) {
+uint32_t copy_kept_by(const std::string& worker, const Assignment& assignment, const Part& shard) {
+  const uint32_t pools = assignment.share.pools;
+  const uint64_t own = keepers_rank(worker, assignment.share.seats.size(), pools, shard.shard);
+  return std::ranges::count_if(assignment.partners, [&](const Partner& partner) {
     return partner.pool == shard.pool &&
-           rank_of(partner.name, shard.shard) < rank_of(worker, shard.shard);
+           keepers_rank(partner.name, partner.seats, pools, shard.shard) < own;
   });
 }
 
@@ -52,7 +54,7 @@ WantedFiles::WantedFiles(std::vector<Map> maps, const Assignment& assignment,
   for (uint32_t map = 0; map < maps_.size(); ++map) {
     for (const Part& shard : all_shards_[map]) {
       const bool is_member = own_pools.contains(shard.pool);
-      const uint32_t copy = is_member ? copy_kept_by(worker, assignment.partners, shard) : 0;
+      const uint32_t copy = is_member ? copy_kept_by(worker, assignment, shard) : 0;
       if (is_cache_shared) {
         shards_.push_back({map, shard.branch.rect, 0, is_member && copy == 0});
       } else if (is_member && (copy == 0 || !maps_[map].rank.is_idle)) {

@@ -1,7 +1,7 @@
 // The files that a worker wants in its cache, the most important first. This one list decides what
 // is loaded (shard_loader.h) and what is evicted (store/disk_cache.h).
 //
-// The members of a pool rank each other for each shard, by a hash of their names. The first keeps
+// The members of a pool rank each other for each shard (keepers_rank in pools.h). The first keeps
 // the shard's *first copy*, the next its second copy, and so on. Every worker lists:
 //
 //     1. the cells of its first copies, of the maps in use; from then on no job waits for the store

@@ -65,6 +65,15 @@ int64_t most_shards_of(const WorkArea& work_area) {
   return std::min(max_shards, divide_up(grain_count(work_area.map, work_area.grain), 2));
 }
 
+// Dealt out in plain turns, even shards would give one pool the same corner of every part of the
+// map, and every odd row of packs. This shuffle mirrors neighbouring parts, as a Gray code does.
+// With half of a map sea, the fullest of 8 pools then has 1.25 times its share, not 1.37.
+uint64_t turn_of(uint32_t shard, uint32_t shards, const WorkArea& work_area) {
+  if (work_area.even_cost_of_a_cell > 0 && shards >= 16 && std::has_single_bit(shards))
+    shard ^= shard >> 1 ^ shard >> 3;
+  return uint64_t{shard} + work_area.pool_offset;
+}
+
 double nearest_power_of_two(double value) {
   const auto below =
       static_cast<double>(std::bit_floor(static_cast<uint64_t>(std::max(value, 1.0))));
@@ -289,18 +298,14 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
   return parts;
 }
 
-// Dealt out in plain turns, even shards would give one pool the same corner of every part of the
-// map, and every odd row of packs. This shuffle mirrors neighbouring parts, as a Gray code does.
-// With half of a map sea, the fullest of 8 pools then has 1.25 times its share, not 1.37.
 uint32_t Plan::owner_of(uint32_t shard) const {
-  if (is_even() && shards_ >= 16 && std::has_single_bit(shards_)) shard ^= shard >> 1 ^ shard >> 3;
-  return (uint64_t{shard} + work_area_.pool_offset) % settings_.pools;
+  return turn_of(shard, shards_, work_area_) % settings_.pools;
 }
 
 void Plan::give_home(Part& part) const {
   const uint32_t shard = part.branch.first_leaf / numbers_per_shard_;
   part.pool = pool_for(shard);
-  part.shard = shard + work_area_.pool_offset;
+  part.shard = turn_of(shard, shards_, work_area_);
 }
 
 uint32_t Plan::pool_for(uint32_t shard) const {

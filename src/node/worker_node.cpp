@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/memo.h"
 #include "base/text.h"
+#include "cluster/pools.h"
 #include "cluster/worker.h"
 #include "control/store_layout.h"
 #include "engine/chunks.h"
@@ -28,12 +29,6 @@ namespace patchcensus {
 namespace {
 
 using namespace std::chrono_literals;
-
-uint32_t number_of(const Config& config) {
-  const std::string_view name = config.name;
-  const auto number = parse_number<uint64_t>(name.substr(name.find_last_not_of("0123456789") + 1));
-  return number.value_or(checksum(name));
-}
 
 uint32_t cores_of(const Config& config) {
   const uint32_t chosen = config.settings.worker_cores;
@@ -102,7 +97,7 @@ Result<> run_worker_node(const Config& config) {
   };
   Worker worker(runtime,
                 {.name = config.name,
-                 .number = number_of(config),
+                 .number = number_of_worker(config.name),
                  .cores = cores,
                  .store_silence = [&] { return store->silence(); },
                  .expect_stamp = std::bind_front(&ClusterStore::expect_stamp, store),

@@ -19,6 +19,7 @@
 //     status                                  What the lead is waiting for.
 #include "analyses/even_shards.h"
 #include "cluster/death_note.h"
+#include "cluster/pools.h"
 #include "script.h"
 
 namespace patchcensus {
@@ -89,7 +90,9 @@ class LeadStage final : public Stage {
     const uint32_t shard = leaf_at({0, 0, 2 * pack_side, 2}, {0, 0, 1, 1}, {}).value().shard;
     std::vector<std::string> names;
     while (names.size() < in.number(0)) names.push_back(std::to_string(names.size()));
-    std::ranges::sort(names, {}, [&](const std::string& name) { return rank_of(name, shard); });
+    std::ranges::sort(names, {}, [&](const std::string& name) {
+      return keepers_rank(name, 1, in.option("pools", 1), shard);
+    });
     pools_ = std::make_shared<LivePools>(LivePools{in.option("pools", 1)});
     for (uint32_t number = 0; number < in.number(0); ++number) {
       const uint32_t copies = number < in.option("warm", UINT32_MAX) ? MapWarmth::all_copies : 0;
