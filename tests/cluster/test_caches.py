@@ -7,8 +7,10 @@ import shutil
 import uuid
 from collections import Counter
 
+import numpy as np
 import pytest
 from local_cluster import eventually
+from osgeo import gdal_array
 
 SIZE, PACKS = (12288, 8192), 6
 KINDS = [{}, {"window": [100, 200, 11000, 7000]}, {"grid": 1000}, {"edge_depth": 10}, {"labels": True}]
@@ -190,6 +192,42 @@ def test_a_query_on_several_years_is_the_same_whatever_befalls_the_cache(new_clu
         assert answer.status_code == 200, answer.text
         truths = [cluster.run("verify", file, "--window", ",".join(map(str, window)), "--format", "json") for file in files]
         assert [layer["digest"] for layer in answer.json()["layers"]] == [json.loads(each.stdout)["digest"] for each in truths]
+
+
+def test_a_query_fetches_only_its_own_blocks(new_cluster, s3_server):
+    cluster = cluster_on_s3(new_cluster, s3_server, workers=1, cache_bytes=1000)
+    file = cluster.dir.parent / "land.tif"
+    cluster.run("synth", file, "--size", "4096x4096", "--preset", "typical")
+    cluster.run("import", file, "--name", "land")
+    stored = cluster.request("GET", "/v1/maps/land").json()["bytes"]
+    for options in "--window 1280,1280,30,30", "--window 2050,2050,30,30 --edge-depth 5":
+        answer, truth = (json.loads(cluster.run(*how, *options.split(), "--format", "json").stdout)
+                         for how in (("query", "land"), ("verify", file)))
+        assert answer["digest"] == truth["digest"] and 0 < answer["run"]["store_bytes_read"] < stored / 5
+
+
+def test_a_corrected_map_takes_the_unchanged_packs_and_their_indexes(new_cluster, s3_server):
+    cluster = cluster_on_s3(new_cluster, s3_server, workers=1)
+    folder = cluster.dir.parent
+    cells = np.random.default_rng(1).integers(1, 3, (40, 3 * 4096), np.uint8).repeat(8, 0)
+    cells[0, 0], cells[0, 1], cells[0, 9000] = 8, 9, 9
+
+    def save(name, values):
+        file = gdal_array.SaveArray(values, str(folder / name))
+        file.SetGeoTransform((4e6, 30, 0, 3e6, 0, -30))
+        file.SetProjection("EPSG:3035")
+        return folder / name
+
+    cluster.run("import", save("land.tif", cells), "--name", "land")
+    wait_until_warm(cluster, "worker-0", packs=3)
+    for name, corner, classes in ("more", [8, 9, 7], [1, 2, 7, 8, 9]), ("fewer", [1, 1, 1], [1, 2, 9]):
+        cells[0, :3] = corner
+        cluster.run("import", save("tile.tif", cells[:9, :9]), "--from", "land", "--name", name)
+        assert [each["class"] for each in cluster.request("GET", f"/v1/maps/{name}/layout").json()["classes"]] == classes
+        truth = json.loads(cluster.run("verify", save("new.tif", cells), "--format", "json").stdout)
+        assert census(cluster, {"raster": name})["digest"] == truth["digest"]
+    wait_until_warm(cluster, "worker-0", packs=9)
+    assert len({path.stat().st_ino for path in cluster.dir.glob("nodes/*/cache/*.index?")}) == 5
 
 
 def test_a_worker_that_cannot_cache_still_gives_right_answers(cluster):

@@ -106,6 +106,34 @@ TEST_F(Fleet, AfterARestartOfEverythingMachinesGetTheirPoolsBackInAnyOrder) {
   EXPECT_EQ(workers, before);
 }
 
+TEST_F(Fleet, WorkersKeepEquallyManyFirstCopiesAndThoseWhoSurviveHalfKeepTheirs) {
+  const auto keepers = [&] {
+    std::vector<uint32_t> found;
+    for (uint32_t shard = 1001; found.size() < 64; ++shard) {
+      found.push_back(std::stoul(std::ranges::min(
+          pools.members_of(shard % pools.count()), {}, [&](const std::string& name) {
+            return keepers_rank(name, seats_for(cores), pools.count(), shard);
+          })));
+    }
+    return found;
+  };
+  for (const uint32_t each : {1, 4, 8, 16}) {
+    cores = each;
+    pools = Pools(0);
+    start(0, 8);
+    settle();
+    const auto before = keepers();
+    for (uint32_t worker = 0; worker < 8; ++worker)
+      EXPECT_EQ(std::ranges::count(before, worker), 8) << cores;
+    kill(4, 8);
+    EXPECT_EQ(settle(), 0);
+    for (size_t shard = 0; const uint32_t keeper : keepers()) {
+      const uint32_t earlier = before[shard++];
+      EXPECT_TRUE(earlier >= 4 || keeper == earlier) << cores;
+    }
+  }
+}
+
 TEST_F(Fleet, OneLargeMachineFillsEveryPool) {
   cores = 32;
   start(0, 1);

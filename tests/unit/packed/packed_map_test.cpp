@@ -191,10 +191,28 @@ TEST(DiskCache, SpareFilesLeaveRoomForWhatTasksKeep) {
   cache.want(keys);
   EXPECT_FALSE(cache.put("busy", "x"));
   cache.want(keys, /*first_spare=*/1);
-  EXPECT_FALSE(cache.is_surplus("second"));
-  EXPECT_TRUE(cache.is_surplus("third"));
+  fs::last_write_time(cache.path_of("third"),
+                      fs::file_time_type::clock::now() - std::chrono::hours(1));
+  EXPECT_TRUE(cache.would_keep("second", 0));
+  EXPECT_FALSE(cache.would_keep("third", 0));
   EXPECT_TRUE(cache.put("busy", "x"));
   EXPECT_TRUE(cache.size_of("first") && cache.size_of("second"));
+}
+
+TEST(DiskCache, AFileInUseGivesWayOnlyToOneThatIsNotSpare) {
+  const ScratchFolder folder;
+  DiskCache cache(folder.path(), 1000);
+  const std::string bytes(300, 'x');
+  cache.want({"needed", "new", "unread", "read"}, /*first_spare=*/1);
+  ASSERT_TRUE(cache.put("read", bytes) && cache.put("unread", bytes) && cache.put("busy", bytes));
+  ASSERT_TRUE(cache.size_of("read"));
+  cache.want({"needed", "new", "unread", "read"},
+             /*first_spare=*/1);  // It looks at the disk again.
+  EXPECT_FALSE(cache.would_keep("other", bytes.size()) || cache.put("other", bytes));
+  EXPECT_TRUE(cache.put("new", bytes));
+  EXPECT_TRUE(cache.has("read") && cache.has("busy") && !cache.has("unread"));
+  EXPECT_TRUE(cache.put("needed", bytes));
+  EXPECT_FALSE(cache.has("busy"));
 }
 
 TEST(DiskCache, LeavesOtherFilesInItsFolderAlone) {
