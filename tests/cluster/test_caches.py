@@ -223,7 +223,8 @@ def test_a_corrected_map_takes_the_unchanged_packs_and_their_indexes(new_cluster
     for name, corner, classes in ("more", [8, 9, 7], [1, 2, 7, 8, 9]), ("fewer", [1, 1, 1], [1, 2, 9]):
         cells[0, :3] = corner
         cluster.run("import", save("tile.tif", cells[:9, :9]), "--from", "land", "--name", name)
-        assert [each["class"] for each in cluster.request("GET", f"/v1/maps/{name}/layout").json()["classes"]] == classes
+        version = cluster.request("GET", f"/v1/maps/{name}").json()["version"]
+        assert [each["class"] for each in cluster.request("GET", f"/v1/maps/{name}/{version}/layout").json()["classes"]] == classes
         truth = json.loads(cluster.run("verify", save("new.tif", cells), "--format", "json").stdout)
         assert census(cluster, {"raster": name})["digest"] == truth["digest"]
     wait_until_warm(cluster, "worker-0", packs=9)
