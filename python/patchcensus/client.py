@@ -167,6 +167,11 @@ class Client:
             if not after or len(jobs) >= limit:
                 return _table(jobs, "id")
 
+    def usage(self, since: str = "30d", until: str = "0d") -> pd.DataFrame:
+        """What you have used, or for an admin each user. Give dates such as "2027-01-31", or how long ago."""
+        answer = self._connection.ask("GET", "/v1/usage", takes_seconds=5, params={"since": since, "until": until})
+        return _table(answer.json()["users"], "user")
+
     def maps(self) -> pd.DataFrame:
         return _table(self._connection.ask("GET", "/v1/maps").json()["maps"], "name")
 
@@ -222,21 +227,27 @@ class Client:
         region_field: str | None = None,
         region_layer: str | None = None,
         overwrite: bool = False,
+        private: bool = False,
     ) -> None:
-        """Keeps polygons and their names for `region_set`. A path needs the program."""
+        """Keeps polygons and their names for `region_set`. A path needs the program.
+
+        Only you and admins see a `private` set, and the jobs that use it.
+        """
         if isinstance(regions, (str, os.PathLike)):
             flags = {"region_field": region_field, "region_layer": region_layer, "overwrite": overwrite or None}
-            words = ["regions", "add", *flags_of(flags), "--", name, os.fspath(regions)]
+            words = ["regions", "add", *flags_of(flags | {"private": private or None}), "--", name, os.fspath(regions)]
             call_program(words, False, self._environment())
             return
         geojson = geojson_to_keep(Regions(regions, region_field))
-        params = {"overwrite": "true" if overwrite else "false"}
-        change_name(self._connection, "PUT", "regions", name, params, takes_seconds=20, json=geojson)
+        self._put_set(name, geojson, overwrite, private)
 
-    def add_shapes(self, shapes: Any, name: str, *, use: str, overwrite: bool = False) -> None:
+    def add_shapes(self, shapes: Any, name: str, *, use: str, overwrite: bool = False, private: bool = False) -> None:
         """Keeps lines and polygons, which a job can then name as its `use`: "edits" or "barriers"."""
-        params = {"overwrite": "true" if overwrite else "false"}
-        change_name(self._connection, "PUT", "regions", name, params, takes_seconds=20, json=as_geojson(use, shapes))
+        self._put_set(name, as_geojson(use, shapes), overwrite, private)
+
+    def _put_set(self, name: str, geojson: Any, overwrite: bool, private: bool) -> None:
+        params = {"overwrite": "true" if overwrite else "false"} | ({"private": "true"} if private else {})
+        change_name(self._connection, "PUT", "regions", name, params, takes_seconds=20, json=geojson)
 
     def regions(self, name: str) -> GeoDataFrame:
         """The polygons of a set, as it is now."""

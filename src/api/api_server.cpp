@@ -42,6 +42,21 @@ Response no_such_route(const std::string& allowed_methods) {
   return response;
 }
 
+// A browser asks this before it lets another site's page send a token. The connection adds the
+// header that names the origin, as it does to every answer.
+Response preflight(const ControlSettings& settings, const RequestHead& head,
+                   const std::string& allowed_methods) {
+  if (std::ranges::count(settings.cors_origins, head.origin) == 0) {
+    return problem_response(
+        403, "That origin may not use this API; ask an admin to add it to cors_origins.");
+  }
+  return {204,
+          {{"Access-Control-Allow-Methods", allowed_methods},
+           {"Access-Control-Allow-Headers",
+            "Authorization, Content-Type, Idempotency-Key, If-Range, Patchcensus-Visitor, Range"},
+           {"Access-Control-Max-Age", "7200"}}};
+}
+
 // Clients without a valid token share one queue for each open path, and one for all refusals. So a
 // flood of them slows down neither users nor, unless it asks for that very path, /healthz. A name
 // that begins with a slash is no user's.
@@ -130,7 +145,8 @@ struct Request {
     const SharedExchange inner =
         route.is_change() ? std::make_shared<ConfirmedExchange>(exchange, services.control.context)
                           : exchange;
-    return {services, std::make_shared<MeteredExchange>(inner, services.memory, caller.user),
+    Usage* const usage = caller.user.empty() ? nullptr : &services.control.context.usage;
+    return {services, std::make_shared<MeteredExchange>(inner, services.memory, caller.user, usage),
             target, parts, caller};
   }
 };
@@ -142,6 +158,13 @@ void admit(Services& services, const Request& request, const Result<Caller>& cal
                               [exchange = request.exchange, caller] {
                                 exchange->respond(problem_response(caller.error()));
                               });
+  }
+  if (caller->role == Role::query && !request.route.serves_role_query) {
+    return turn_away(
+        services, request.exchange,
+        problem_response(
+            403,
+            "This token has the role query, which can only query; ask an admin for an analyst's."));
   }
   Call call = request.call_by(*caller, services);
   call.arrived = request.arrived;
@@ -198,7 +221,13 @@ void dispatch(Services& services, const SharedExchange& exchange) {
     }
     allowed_methods += fmt::format("{}{}", allowed_methods.empty() ? "" : ", ", route.method);
   }
-  turn_away(services, exchange, no_such_route(allowed_methods));
+  if (exchange->head().method != "OPTIONS" || exchange->head().origin.empty() ||
+      allowed_methods.empty())
+    return turn_away(services, exchange, no_such_route(allowed_methods));
+  answer_anonymously(services, exchange, "/preflight", [&services, exchange, allowed_methods] {
+    exchange->respond(
+        preflight(services.control.context.settings, exchange->head(), allowed_methods));
+  });
 }
 
 class ApiServer final : public HttpServer {
@@ -210,7 +239,8 @@ class ApiServer final : public HttpServer {
     for (UserPool* pool : {&services_.pictures, &services_.quick, &services_.bulk}) pool->join();
   }
 
-  Result<> listen(const HttpSettings& settings) {
+  Result<> listen(HttpSettings settings) {
+    settings.cors_origins = services_.control.context.settings.cors_origins;
     TRY_ASSIGN(http_, HttpServer::start(settings, [this](const SharedExchange& exchange) {
                  dispatch(services_, exchange);
                }));

@@ -45,7 +45,8 @@ Result<NameChange> Call::name_change(ChangeKind kind) const {
   for (const auto& [name, value] : target.query) {
     if (name == "if_revision" || name == "free_since" || name == "overwrite" || name == "name")
       continue;
-    if (name == "upload" && target.path.starts_with("/v1/regions/")) continue;
+    if ((name == "upload" || name == "private") && target.path.starts_with("/v1/regions/"))
+      continue;
     return fail(Problem::bad_input, "The query has the unknown parameter '{}'; check its spelling.",
                 printable(name.substr(0, 40)));
   }

@@ -11,6 +11,7 @@
 #include "base/reserve.h"
 #include "control/control.h"
 #include "control/name_change.h"
+#include "control/visible.h"
 #include "net/user_pool.h"
 
 namespace patchcensus {
@@ -62,6 +63,7 @@ struct Call {
 
   [[nodiscard]] Control& control() const { return services.control; }
   [[nodiscard]] Context& context() const { return services.control.context; }
+  [[nodiscard]] Visible visible() const { return {context().live(), caller}; }
 
   void refuse(const Error& error) const { exchange->respond(problem_response(error)); }
 

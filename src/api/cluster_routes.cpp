@@ -60,6 +60,11 @@ void get_readiness(const Call& call) {
   if (const std::string reason = call.context().surroundings.store_refusal(); !reason.empty()) {
     return call.refuse({Problem::unavailable, reason});
   }
+  if (const auto& votes = call.context().meters.votes;
+      call.target.query.contains("votes") && votes && !votes()) {
+    return call.refuse(
+        {Problem::unavailable, "This node's member of the ledger does not vote yet; see its log."});
+  }
   if (call.context().surroundings.ledger_space().alarm) {
     return call.refuse({Problem::unavailable,
                         "The ledger has reached etcd's quota and takes no writes; wait while the "

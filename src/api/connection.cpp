@@ -120,6 +120,7 @@ class HttpConnection final : public Connection,
 
   void respond(Response response) override {
     note_answer();
+    allow_origin(response);
     held_until_sent_ = response.held_until_sent;
     if (response.status != 204) {
       // The answer to HEAD may already give the length that GET would have.
@@ -133,6 +134,7 @@ class HttpConnection final : public Connection,
   }
 
   void begin_stream(Response response, std::function<void()> then) override {
+    allow_origin(response);
     held_until_sent_ = response.held_until_sent;
     const bool has_length = response.headers.contains("Content-Length");
     is_chunked_ = !has_length && !parser_->is_http_1_0;
@@ -156,6 +158,15 @@ class HttpConnection final : public Connection,
  private:
   beast::tcp_stream& tcp() { return beast::get_lowest_layer(stream_); }
   [[nodiscard]] bool is_open() const { return place_.group != nullptr; }
+
+  void allow_origin(Response& response) const {
+    const std::vector<std::string>& origins = site_.settings.cors_origins;
+    if (origins.empty()) return;
+    response.headers["Vary"] = "Origin";
+    if (std::ranges::count(origins, parser_->head.origin) == 0) return;
+    response.headers["Access-Control-Allow-Origin"] = parser_->head.origin;
+    response.headers["Access-Control-Expose-Headers"] = "*";
+  }
 
   void note_answer() {
     ++answered_;

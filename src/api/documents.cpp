@@ -34,7 +34,12 @@ void add_state(const JobStatus& status, Json& document) {
 }  // namespace
 
 std::string_view name_of(Role role) {
-  return role == Role::admin ? "admin" : "analyst";
+  return role_names[std::min(static_cast<size_t>(role), role_names.size() - 1)];
+}
+
+Json as_shown_to(const Caller& caller, Json document) {
+  if (caller.role == Role::query) document["owner"] = "";
+  return document;
 }
 
 // Whoever has a job's id may see it, but a URL may hold a password or a signature.
@@ -95,16 +100,24 @@ Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
 
 Json document_of(const Stored<RegionSetRecord>& stored) {
   const RegionSetRecord& set = stored.record;
-  return {{"name", set.name},        {"revision", shown_revision(&stored)},
-          {"owner", set.owner},      {"features", set.features},
-          {"bytes", set.size_bytes}, {"stored", rfc3339(set.stored_ms)}};
+  return {{"name", set.name},         {"revision", shown_revision(&stored)},
+          {"owner", set.owner},       {"features", set.features},
+          {"bytes", set.size_bytes},  {"stored", rfc3339(set.stored_ms)},
+          {"private", set.is_private}};
 }
 
 Json document_of(const TokenRecord& token) {
-  return {{"id", token.id},
-          {"user", token.user},
-          {"role", name_of(token.role)},
-          {"created", rfc3339(token.created_ms)}};
+  Json document = {{"id", token.id},
+                   {"user", token.user},
+                   {"role", name_of(token.role)},
+                   {"created", rfc3339(token.created_ms)}};
+  const TokenLimits& limits = token.limits;
+  if (!limits.maps.empty()) document["maps"] = limits.maps;
+  if (!limits.region_sets.empty()) document["region_sets"] = limits.region_sets;
+  if (limits.queries_per_second > 0) document["rate"] = limits.queries_per_second;
+  if (token.expires_ms != 0) document["expires"] = rfc3339(token.expires_ms);
+  if (token.expired) document["expired"] = true;
+  return document;
 }
 
 }  // namespace patchcensus

@@ -21,6 +21,7 @@ struct RequestHead {
   std::string if_range;
   std::string accept_encoding;
   std::string visitor;
+  std::string origin;
 };
 
 struct Response {

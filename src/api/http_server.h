@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "api/exchange.h"
 
@@ -18,6 +19,8 @@ struct HttpSettings {
   // PEM text. Both are empty for plain HTTP.
   std::string certificate;
   std::string key;
+
+  std::vector<std::string> cors_origins;  // Whose pages may read the answers.
 
   // Never more than half of the files that the process may open.
   size_t max_connections = 16'384;

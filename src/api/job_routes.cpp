@@ -67,24 +67,25 @@ void get_job(const Call& call) {
 }
 
 void get_job_request(const Call& call) {
-  call.control().jobs.status(call.parts.front(), [call](const Result<JobStatus>& status) {
-    if (!status) return call.refuse(status.error());
-    call.run_quick([call, job = status->job] {
-      const auto whole = job.request_key.empty() ? Result<std::string>(job.request)
-                                                 : read_long_request(call.context().store, job);
-      if (whole)
-        return call.exchange->respond(
-            json_response(document_of_request(with_tail(*whole, nullptr))));
-      // An ended job's upload leaves the store in time.
-      if (job.state == JobState::pending || whole.error().problem != Problem::damaged) {
-        return call.refuse(whole.error());
-      }
-      call.exchange->respond(problem_response(
-          410, fmt::format("The long options of job {} are no longer kept; see its result's "
-                           "\"run\", if it has one.",
-                           job.id)));
-    });
-  });
+  call.control().jobs.status(
+      call.caller, call.parts.front(), [call](const Result<JobStatus>& status) {
+        if (!status) return call.refuse(status.error());
+        call.run_quick([call, job = status->job] {
+          const auto whole = job.request_key.empty() ? Result<std::string>(job.request)
+                                                     : read_long_request(call.context().store, job);
+          if (whole)
+            return call.exchange->respond(
+                json_response(document_of_request(with_tail(*whole, nullptr))));
+          // An ended job's upload leaves the store in time.
+          if (job.state == JobState::pending || whole.error().problem != Problem::damaged) {
+            return call.refuse(whole.error());
+          }
+          call.exchange->respond(problem_response(
+              410, fmt::format("The long options of job {} are no longer kept; see its result's "
+                               "\"run\", if it has one.",
+                               job.id)));
+        });
+      });
 }
 
 void cancel_job(const Call& call) {

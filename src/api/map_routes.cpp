@@ -54,18 +54,19 @@ void take_into_upload(const Call& call, uint64_t most_bytes, uint64_t memory_per
 void list_maps(const Call& call) {
   Json maps = Json::array();
   Revision newest = absent;
-  for (const auto& [name, map] : call.context().live().maps) {
-    maps.push_back(entry_of(map, call.context().runner));
-    newest = std::max(newest, naming_of(map));
+  for (const auto* map : call.visible().maps("*")) {
+    maps.push_back(as_shown_to(call.caller, entry_of(*map, call.context().runner)));
+    newest = std::max(newest, naming_of(*map));
   }
   respond_once_marked(call, newest,
                       {{"maps", maps}, {"revision", call.context().ledger.revision()}});
 }
 
 void get_map(const Call& call) {
-  const auto map = find_map(call.context().live(), call.parts.front());
+  const auto map = find_map(call.visible(), call.parts.front());
   if (!map) return call.refuse(map.error());
-  respond_once_marked(call, naming_of(*map), document_of(*map, call.context().runner));
+  respond_once_marked(call, naming_of(*map),
+                      as_shown_to(call.caller, document_of(*map, call.context().runner)));
 }
 
 void remove_map(const Call& call) {

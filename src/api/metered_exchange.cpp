@@ -29,6 +29,10 @@ Result<> MeteredExchange::reserve_in_all(uint64_t bytes) {
   return base_bytes + bytes > held_bytes ? reserve(base_bytes + bytes - held_bytes) : Result<>();
 }
 
+void MeteredExchange::count_sent(uint64_t bytes) {
+  if (usage_ && bytes > 0) usage_->count(user_, {.sent_bytes = bytes});
+}
+
 void MeteredExchange::hold_turn(Throttle::Turn turn) {
   const std::lock_guard lock(mutex_);
   turn_.swap(turn);
@@ -49,16 +53,19 @@ void MeteredExchange::respond(Response response) {
     if (!reserved) response = problem_response(reserved.error());
   }
   response.held_until_sent = shares_;
+  count_sent(response.body.size());
   inner_->respond(std::move(response));
 }
 
 void MeteredExchange::begin_stream(Response response, std::function<void()> then) {
   end_turn();
   response.held_until_sent = shares_;
+  count_sent(response.body.size());
   inner_->begin_stream(std::move(response), std::move(then));
 }
 
 void MeteredExchange::send_chunk(std::string bytes, std::function<void()> then) {
+  count_sent(bytes.size());
   inner_->send_chunk(std::move(bytes), std::move(then));
 }
 

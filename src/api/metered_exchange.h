@@ -10,6 +10,7 @@
 #include "api/exchange.h"
 #include "api/quota.h"
 #include "api/throttle.h"
+#include "control/usage.h"
 
 namespace patchcensus {
 
@@ -19,8 +20,8 @@ class MeteredExchange final : public Exchange {
   // limits how many requests a user can have open.
   static constexpr uint64_t base_bytes = uint64_t{256} << 10;
 
-  MeteredExchange(SharedExchange inner, Quota& memory, std::string user)
-      : inner_(std::move(inner)), memory_(memory), user_(std::move(user)) {}
+  MeteredExchange(SharedExchange inner, Quota& memory, std::string user, Usage* usage = nullptr)
+      : inner_(std::move(inner)), memory_(memory), user_(std::move(user)), usage_(usage) {}
 
   // Fails with Problem::overloaded, or with Problem::bad_input if it could never succeed.
   [[nodiscard]] Result<> reserve(uint64_t bytes);
@@ -49,9 +50,12 @@ class MeteredExchange final : public Exchange {
  private:
   using Shares = std::vector<std::shared_ptr<void>>;
 
+  void count_sent(uint64_t bytes);
+
   const SharedExchange inner_;
   Quota& memory_;
   const std::string user_;
+  Usage* const usage_;
 
   std::mutex mutex_;
   uint64_t reserved_bytes_ = 0;

@@ -120,6 +120,7 @@ void add_queries(const QueryMeters& meters, Exposition& out) {
   out.sample(R"(outcome="answered")", meters.answered);
   out.sample(R"(outcome="bad_input")", meters.bad_input);
   out.sample(R"(outcome="refused")", meters.refused);
+  out.sample(R"(outcome="over_rate")", meters.over_rate);
   out.sample(R"(outcome="failed")", meters.failed);
   out.single("query_layers_total", meters.layers, "Layers in the answers to queries.");
   out.single("query_reused_layers_total", meters.reused_layers, "Those that took no computing.");

@@ -91,7 +91,7 @@ Response picture_response(const std::string& pixels) {
 
 // The path names the version, so that what a browser has kept is never another map's.
 void paint(const Call& call, const std::function<Result<Response>(const MapPictures&)>& painter) {
-  const auto map = find_map(call.context().live(), call.parts[0]);
+  const auto map = find_map(call.visible(), call.parts[0]);
   if (!map) return call.refuse(map.error());
   if (map->record.version != call.parts[1]) {
     return call.exchange->respond(problem_response(

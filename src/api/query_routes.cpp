@@ -25,9 +25,9 @@ Result<JobBody> parse_query(std::string text) {
   return body;
 }
 
-void ask(Control& control, const Caller& caller, const std::shared_ptr<MeteredExchange>& exchange,
+void ask(Control& control, Caller caller, const std::shared_ptr<MeteredExchange>& exchange,
          std::string body, Duration waited) {
-  Query query{.caller = caller,
+  Query query{.caller = std::move(caller),
               .visitor = exchange->head().visitor,
               .body_checksum = checksum(body),
               .reserve = std::bind_front(&MeteredExchange::reserve_in_all, exchange),
@@ -43,6 +43,14 @@ void ask(Control& control, const Caller& caller, const std::shared_ptr<MeteredEx
 }  // namespace
 
 void ask_query(const Call& call) {
+  if (const Duration wait = call.control().tokens.take_from_rate(call.caller); wait > Duration()) {
+    Response refusal =
+        problem_response(429, fmt::format("This token may send {} queries a second; send fewer.",
+                                          call.caller.limits.queries_per_second));
+    refusal.headers["Retry-After"] = std::to_string(ceil<std::chrono::seconds>(wait).count());
+    ++call.context().meters.queries.over_rate;
+    return call.exchange->respond(std::move(refusal));
+  }
   if (call.exchange->head().visitor.size() > max_visitor_bytes) {
     return call.refuse(
         {Problem::bad_input,
@@ -53,11 +61,11 @@ void ask_query(const Call& call) {
   call.read_body(is_large ? max_query_bytes : max_json_bytes,
                  is_large ? memory_per_geojson_byte : memory_per_json_byte,
                  [&control = call.control(), caller = call.caller,
-                  exchange = call.exchange](std::string body) {
+                  exchange = call.exchange](std::string body) mutable {
                    Loop& loop = control.context.loop;
-                   loop.after({}, [&control, &loop, caller, exchange, body = std::move(body),
-                                   read = loop.now()]() mutable {
-                     ask(control, caller, exchange, std::move(body), loop.now() - read);
+                   loop.after({}, [&control, &loop, caller = std::move(caller), exchange,
+                                   body = std::move(body), read = loop.now()]() mutable {
+                     ask(control, std::move(caller), exchange, std::move(body), loop.now() - read);
                    });
                  });
 }

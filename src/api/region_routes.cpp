@@ -44,13 +44,15 @@ std::string upload_named_by(const Call& call) {
 Result<RegionSetRecord> record_for(const Call& call, const std::string& text) {
   const bool is_paged = !upload_named_by(call).empty();
   TRY_ASSIGN(const size_t count, is_paged ? count_in_directory(text) : count_in_geojson(text));
+  TRY_ASSIGN(const bool is_private, call.target.flag("private"));
   return RegionSetRecord{.name = call.parts.front(),
                          .owner = call.caller.user,
                          .features = count,
                          .size_bytes = text.size(),
                          .checksum = checksum(text),
                          .stored_ms = call.context().surroundings.wall_clock_ms(),
-                         .is_paged = is_paged};
+                         .is_paged = is_paged,
+                         .is_private = is_private};
 }
 
 struct Terms {
@@ -66,8 +68,11 @@ Result<Terms> terms_of(const Call& call) {
 }
 
 Reply<Revision> replying_with(const Call& call, const RegionSetRecord& set) {
-  return call.replying([set](Revision revision) {
-    return json_response(document_of(Stored<RegionSetRecord>{set, revision}));
+  return call.replying([&context = call.context(), set](Revision revision) {
+    Stored<RegionSetRecord> entered{set, revision};
+    if (const auto* now = find_in(context.live().region_sets, set.name))
+      entered.record.is_private |= now->record.is_private;
+    return json_response(document_of(entered));
   });
 }
 
@@ -133,15 +138,15 @@ void put_region_set(const Call& call) {
 
 void list_region_sets(const Call& call) {
   Json sets = Json::array();
-  for (const auto& [name, set] : call.context().live().region_sets) {
-    sets.push_back(document_of(set));
+  for (const auto* set : call.visible().region_sets()) {
+    sets.push_back(as_shown_to(call.caller, document_of(*set)));
   }
   call.exchange->respond(
       json_response({{"regions", sets}, {"revision", call.context().ledger.revision()}}));
 }
 
 void get_region_set(const Call& call) {
-  const auto set = find_region_set(call.context().live(), call.parts.front());
+  const auto set = call.visible().region_set(call.parts.front());
   if (!set) return call.refuse(set.error());
   call.run_bulk([call, set] {
     auto text = read_region_set(call.context().store, set->record, call.reserver());

@@ -32,6 +32,7 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
   void on_field_impl(Field field, Text name, Text value, Code& /*error*/) override {
     using boost::beast::iequals;
     if (field == Field::authorization) head.authorization = std::string(value);
+    if (field == Field::origin) head.origin = std::string(value);
     if (field == Field::range) head.range = std::string(value);
     if (field == Field::if_range) head.if_range = std::string(value);
     if (field == Field::accept_encoding) head.accept_encoding = std::string(value);

@@ -107,4 +107,15 @@ std::string bearer_token(std::string_view authorization) {
   return std::string(authorization.substr(scheme.size()));
 }
 
+std::optional<int64_t> parse_time_span_ms(std::string_view text) {
+  constexpr int64_t day_seconds = 86'400;
+  for (const auto& [unit, seconds] :
+       {std::pair<char, int64_t>{'s', 1}, {'m', 60}, {'h', 3'600}, {'d', day_seconds}}) {
+    if (!text.ends_with(unit)) continue;
+    const auto count = parse_number<uint32_t>(text.substr(0, text.size() - 1));
+    if (count && *count * seconds <= 36'525 * day_seconds) return *count * seconds * 1000;
+  }
+  return std::nullopt;
+}
+
 }  // namespace patchcensus

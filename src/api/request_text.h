@@ -32,4 +32,7 @@ struct Target {
 // Empty if the header holds none.
 [[nodiscard]] std::string bearer_token(std::string_view authorization);
 
+// Such as "90d", "12h", "30m" or "45s", of up to a hundred years.
+[[nodiscard]] std::optional<int64_t> parse_time_span_ms(std::string_view text);
+
 }  // namespace patchcensus

@@ -36,22 +36,24 @@ std::optional<Response> lack_of_result(const Result<JobStatus>& status) {
 // The result may have expired since the ledger was asked, and then nothing is damaged.
 void explain_unreadable(const Call& call, const Error& error) {
   call.context().loop.after({}, [call, error] {
-    call.control().jobs.status(call.parts.front(), [call, error](const Result<JobStatus>& status) {
-      call.exchange->respond(lack_of_result(status).value_or(problem_response(error)));
-    });
+    call.control().jobs.status(
+        call.caller, call.parts.front(), [call, error](const Result<JobStatus>& status) {
+          call.exchange->respond(lack_of_result(status).value_or(problem_response(error)));
+        });
   });
 }
 
 // `use` runs on a thread that may block.
 void with_result(const Call& call, const std::function<void(const JobRecord&, ResultFile)>& use) {
-  call.control().jobs.status(call.parts.front(), [call, use](const Result<JobStatus>& status) {
-    if (auto lack = lack_of_result(status)) return call.exchange->respond(std::move(*lack));
-    call.run_quick([call, use, job = status->job] {
-      auto result =
-          read_result(call.context().store, result_folder(job.id, job.attempt), call.reserver());
-      result ? use(job, std::move(*result)) : explain_unreadable(call, result.error());
-    });
-  });
+  call.control().jobs.status(
+      call.caller, call.parts.front(), [call, use](const Result<JobStatus>& status) {
+        if (auto lack = lack_of_result(status)) return call.exchange->respond(std::move(*lack));
+        call.run_quick([call, use, job = status->job] {
+          auto result = read_result(call.context().store, result_folder(job.id, job.attempt),
+                                    call.reserver());
+          result ? use(job, std::move(*result)) : explain_unreadable(call, result.error());
+        });
+      });
 }
 
 // `file` is the output's name. For a table it may end in .parquet or .csv, and for a raster in
@@ -122,23 +124,25 @@ void get_labels(const Call& call) {
 }
 
 void get_job_regions(const Call& call) {
-  call.control().jobs.status(call.parts.front(), [call](const Result<JobStatus>& status) {
-    if (auto lack = lack_of_result(status)) return call.exchange->respond(std::move(*lack));
-    const JobRecord& job = status->job;
-    if (job.outputs.contains(region_table_output)) {
-      return call.refuse(
-          {Problem::not_found, "A table of regions has no outlines; use the set's."});
-    }
-    if (job.regions_key.empty()) {
-      return call.refuse({Problem::not_found, "That job had no polygons; submit it with some."});
-    }
-    call.run_bulk([call, job] {
-      auto geojson = read_outlines(call, job);
-      if (!geojson) return explain_unreadable(call, geojson.error());
-      call.exchange->respond(
-          {200, {{"Content-Type", "application/geo+json"}}, std::move(*geojson)});
-    });
-  });
+  call.control().jobs.status(
+      call.caller, call.parts.front(), [call](const Result<JobStatus>& status) {
+        if (auto lack = lack_of_result(status)) return call.exchange->respond(std::move(*lack));
+        const JobRecord& job = status->job;
+        if (job.outputs.contains(region_table_output)) {
+          return call.refuse(
+              {Problem::not_found, "A table of regions has no outlines; use the set's."});
+        }
+        if (job.regions_key.empty()) {
+          return call.refuse(
+              {Problem::not_found, "That job had no polygons; submit it with some."});
+        }
+        call.run_bulk([call, job] {
+          auto geojson = read_outlines(call, job);
+          if (!geojson) return explain_unreadable(call, geojson.error());
+          call.exchange->respond(
+              {200, {{"Content-Type", "application/geo+json"}}, std::move(*geojson)});
+        });
+      });
 }
 
 }  // namespace patchcensus

@@ -13,11 +13,16 @@ ApiRoute without_a_key(ApiRoute route) {
   return route;
 }
 
+ApiRoute for_all_roles(ApiRoute route) {
+  route.serves_role_query = true;
+  return route;
+}
+
 }  // namespace
 
 std::span<const ApiRoute> api_routes() {
   static const std::vector<ApiRoute> all{
-      {"POST", "/v1/query", ask_query, Access::query},
+      for_all_roles({"POST", "/v1/query", ask_query, Access::query}),
       {"POST", "/v1/jobs", submit_census, Access::submission, Body::json_with_regions},
       {"GET", "/v1/jobs", list_jobs},
       {"GET", "/v1/jobs/{id}", get_job},
@@ -30,16 +35,16 @@ std::span<const ApiRoute> api_routes() {
       {"GET", "/v1/jobs/{id}/regions", get_job_regions},
       {"GET", "/v1/jobs/{id}/labels", get_labels},
       {"POST", "/v1/maps", submit_import, Access::submission, Body::json},
-      {"GET", "/v1/maps", list_maps},
-      {"GET", "/v1/maps/{name}", get_map},
+      for_all_roles({"GET", "/v1/maps", list_maps}),
+      for_all_roles({"GET", "/v1/maps/{name}", get_map}),
       {"DELETE", "/v1/maps/{name}", remove_map},
       {"PUT", "/v1/maps/{name}/legend", put_legend, Access::token, Body::json},
-      {"GET", "/v1/maps/{name}/{version}/layout", get_layout},
-      {"GET", "/v1/maps/{name}/{version}/pictures/{level}/{across}/{down}", get_picture,
-       Access::picture},
-      {"GET", "/v1/regions", list_region_sets},
+      for_all_roles({"GET", "/v1/maps/{name}/{version}/layout", get_layout}),
+      for_all_roles({"GET", "/v1/maps/{name}/{version}/pictures/{level}/{across}/{down}",
+                     get_picture, Access::picture}),
+      for_all_roles({"GET", "/v1/regions", list_region_sets}),
       {"PUT", "/v1/regions/{name}", put_region_set},
-      {"GET", "/v1/regions/{name}", get_region_set},
+      for_all_roles({"GET", "/v1/regions/{name}", get_region_set}),
       {"DELETE", "/v1/regions/{name}", remove_region_set},
       {"GET", "/v1/trash", get_trash},
       {"POST", "/v1/trash/{id}/restore", restore_trash_item},
@@ -48,11 +53,12 @@ std::span<const ApiRoute> api_routes() {
       {"DELETE", "/v1/uploads/{id}", remove_upload},
       {"PUT", "/v1/uploads/{id}/{object}", put_upload_object},
       {"PUT", "/v1/uploads/{id}/{object}/{piece}", put_geotiff_piece},
-      {"GET", "/v1/me", get_caller},
-      {"GET", "/v1/page", get_page_settings},
+      for_all_roles({"GET", "/v1/me", get_caller}),
+      for_all_roles({"GET", "/v1/page", get_page_settings}),
       {"GET", "/v1/tokens", list_tokens},
       without_a_key({"POST", "/v1/tokens", create_token, Access::token, Body::json}),
       at_once({"DELETE", "/v1/tokens/{id}", revoke_token}),
+      {"GET", "/v1/usage", get_usage},
       {"GET", "/v1/cluster", get_cluster},
       {"GET", "/v1/openapi.json", get_openapi, Access::open},
       {"GET", "/v1/metrics", list_metrics, Access::open},

@@ -36,6 +36,8 @@ struct ApiRoute {
   // So each try that is not confirmed leaves one behind, and we first make sure that it can be.
   bool makes_one_each_time = false;
 
+  bool serves_role_query = false;
+
   [[nodiscard]] bool is_change() const {
     return method != "GET" && method != "HEAD" && access != Access::query;
   }
@@ -102,6 +104,9 @@ void get_caller(const Call& call);
 void list_tokens(const Call& call);
 void create_token(const Call& call);
 void revoke_token(const Call& call);
+
+// usage_routes.cpp
+void get_usage(const Call& call);
 
 // cluster_routes.cpp
 void get_cluster(const Call& call);

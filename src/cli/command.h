@@ -38,6 +38,7 @@ void add_maps_command(CLI::App& app);
 void add_regions_command(CLI::App& app);
 void add_trash_command(CLI::App& app);
 void add_tokens_command(CLI::App& app);
+void add_usage_command(CLI::App& app);
 void add_completion_command(CLI::App& app);
 void add_cluster_commands(CLI::App& app);
 void add_control_commands(CLI::App& app);  // control, ledger and store

@@ -51,6 +51,7 @@ int run_program(int argc, char** argv) {
   add_regions_command(app);
   add_trash_command(app);
   add_tokens_command(app);
+  add_usage_command(app);
   add_cluster_commands(app);
   add_control_commands(app);
   add_worker_command(app);

@@ -22,16 +22,17 @@ struct Options {
   std::string use;
   std::string invalid;
   bool overwrite = false;
+  bool is_private = false;
   std::string format;
 };
 
 Result<> print_sets(const Json& document, const Json& sets, const std::string& format) {
-  std::vector<TableRow> rows{{"name", "features", "bytes", "owner", "stored"}};
+  std::vector<TableRow> rows{{"name", "features", "bytes", "owner", "stored", "private"}};
   for (const Json& set : sets) {
     rows.push_back({set.at("name"), set.at("features").dump(), set.at("bytes").dump(),
-                    set.at("owner"), set.at("stored")});
+                    set.at("owner"), set.at("stored"), set.value("private", false) ? "yes" : "no"});
   }
-  return print_list(document, rows, "lrrll", format);
+  return print_list(document, rows, "lrrlll", format);
 }
 
 Result<> list_sets(ApiClient& client, const Options& options) {
@@ -65,8 +66,8 @@ Result<Json> send_set(ApiClient& client, const Options& options) {
   constexpr size_t most_plain_vertices = 500'000;
   TRY_ASSIGN(const SeenName seen, look_up(client, "regions", options.name));
   const std::string path =
-      fmt::format("/v1/regions/{}?overwrite={}&{}", percent_encode(options.name), options.overwrite,
-                  seen.as_query());
+      fmt::format("/v1/regions/{}?overwrite={}&{}{}", percent_encode(options.name),
+                  options.overwrite, seen.as_query(), options.is_private ? "&private=true" : "");
   if (const auto use = shape_use_named(options.use)) {
     TRY_ASSIGN(const Shapes shapes, shapes_from_file(options.path, *use));
     return send(client, path, to_geojson(shapes, *use));
@@ -108,6 +109,8 @@ void add_regions_command(CLI::App& app) {
   // Saves removing the name's holder first, which was not measured. Off so that a slip destroys
   // nothing; turn it on to replace it. See journal/conditional-names.md.
   add.add_flag("--overwrite", options->overwrite, "Replace a set of that name");
+  // Off because most sets, such as towns, are there to be shared. See journal/portal-tokens.md.
+  add.add_flag("--private", options->is_private, "Only you and admins see it, and the jobs on it");
   add.add_option("--invalid", options->invalid, "With skip, keep such regions for jobs to list")
       ->type_name("refuse|skip")
       ->check(CLI::IsMember({"refuse", "skip"}).description(""));

@@ -1,4 +1,6 @@
 // patchcensus tokens, with create and revoke.
+#include <fmt/ranges.h>
+
 #include "cli/remote.h"
 #include "net/url.h"
 
@@ -9,21 +11,43 @@ struct Options {
   std::string format;
   std::string user;
   std::string role = "analyst";
+  std::vector<std::string> maps;
+  std::vector<std::string> region_sets;
+  std::optional<double> rate;
+  std::vector<std::string> expires;  // None or one, which may be empty by a slip.
   std::string id;
 };
 
+std::string limits_of(const Json& token) {
+  std::vector<std::string> limits;
+  for (const char* names : {"maps", "region_sets"}) {
+    const auto patterns = token.value(names, std::vector<std::string>());
+    if (!patterns.empty()) limits.push_back(fmt::format("{} {}", names, fmt::join(patterns, ",")));
+  }
+  if (token.contains("rate")) limits.push_back(fmt::format("rate {}", token.value("rate", 0.0)));
+  if (token.contains("expires"))
+    limits.push_back((token.contains("expired") ? "expired " : "expires ") +
+                     token.value("expires", ""));
+  return fmt::format("{}", fmt::join(limits, "; "));
+}
+
 Result<> list_tokens(ApiClient& client, const Options& options) {
   TRY_ASSIGN(const Json document, client.ask({.path = "/v1/tokens"}));
-  std::vector<TableRow> rows{{"id", "user", "role", "created"}};
+  std::vector<TableRow> rows{{"id", "user", "role", "created", "limits"}};
   for (const Json& token : document.at("tokens")) {
-    rows.push_back({token.at("id"), token.at("user"), token.at("role"), token.at("created")});
+    rows.push_back({token.at("id"), token.at("user"), token.at("role"), token.at("created"),
+                    limits_of(token)});
   }
-  return print_list(document, rows, "llll", options.format);
+  return print_list(document, rows, "lllll", options.format);
 }
 
 Result<> create_token(ApiClient& client, const Options& options) {
-  const std::string body = Json{{"user", options.user}, {"role", options.role}}.dump(
-      -1, ' ', false, Json::error_handler_t::replace);
+  Json wanted{{"user", options.user}, {"role", options.role}};
+  if (!options.maps.empty()) wanted["maps"] = options.maps;
+  if (!options.region_sets.empty()) wanted["region_sets"] = options.region_sets;
+  if (options.rate) wanted["rate"] = *options.rate;
+  if (!options.expires.empty()) wanted["expires"] = options.expires.front();
+  const std::string body = wanted.dump(-1, ' ', false, Json::error_handler_t::replace);
   TRY_ASSIGN(const Json token, client.create("/v1/tokens", body));
   if (options.format == "json") return print_to_stdout(token.dump(1) + '\n');
   fmt::print(stderr, "This is token {}. It cannot be shown again.\n", token.value("id", ""));
@@ -51,8 +75,23 @@ void add_tokens_command(CLI::App& app) {
   CLI::App& create = *tokens.add_subcommand("create", "Print a new token for a user");
   create.add_option("user", options->user, "Any name; a user may have several tokens")->required();
   create.add_option("--role", options->role, "By default analyst")
-      ->type_name("analyst|admin")
-      ->check(CLI::IsMember({"analyst", "admin"}).description(""));
+      ->type_name("query|analyst|admin")
+      ->check(CLI::IsMember({"query", "analyst", "admin"}).description(""));
+  const auto add_patterns = [&](const char* flag, auto& patterns, const char* help) {
+    create.add_option(flag, patterns, help)
+        ->type_name("NAME,...")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+  };
+  add_patterns("--maps", options->maps, "For the role query: only these maps, such as 'brazil_*'");
+  add_patterns("--region-sets", options->region_sets,
+               "Likewise; by default, all that are not private");
+  create.add_option("--rate", options->rate, "The most queries a second, on each control node")
+      ->type_name("N");
+  create.add_option("--expires", options->expires, "How long it lasts, such as 90d or 12h")
+      ->type_name("TIME")
+      ->expected(1)
+      ->allow_extra_args(false);
   add_list_format_option(create, options->format);
   on_run_remote(create, [options](ApiClient& client) { return create_token(client, *options); });
 

@@ -8,6 +8,7 @@
 #include "control/meters.h"
 #include "control/settings.h"
 #include "control/surroundings.h"
+#include "control/usage.h"
 #include "store/store.h"
 
 namespace patchcensus {
@@ -24,6 +25,7 @@ struct Context {
   Meters meters;
   ResultUsage result_usage{loop, key_value, store};
   LedgerQuota ledger_quota{*this};
+  Usage usage{*this};
 
   static constexpr int trash_threads = 2;
   Gate trash_gate{loop, trash_threads, /*spare=*/1};  // For looking at what is to be restored.

@@ -24,6 +24,8 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
     spare_clock.on_poll();
     context.result_usage.on_poll(context.live());
     if (!check_founded(context.live())) return;  // Without the clock, nothing can be dated.
+    token_expiry.on_poll();
+    context.usage.on_poll();
     scheduler.on_poll();
     marked_changes.on_poll();
     jobs.on_poll();

@@ -16,6 +16,7 @@
 #include "control/query/queries.h"
 #include "control/scheduling/scheduler.h"
 #include "control/spare_clock.h"
+#include "control/token_expiry.h"
 #include "control/tokens.h"
 
 namespace patchcensus {
@@ -36,6 +37,7 @@ struct Control {
   LedgerWhileFit ledger_while_fit;
   Context context;
   Tokens tokens{context};
+  TokenExpiry token_expiry{context};
   SpareClock spare_clock{context};
   Scheduler scheduler{context};
   MarkedChanges marked_changes{context};

@@ -4,6 +4,7 @@
 
 #include "control/proof/confirming.h"
 #include "control/scheduling/ending.h"
+#include "control/visible.h"
 #include "ledger/keys.h"
 
 namespace patchcensus {
@@ -15,6 +16,10 @@ constexpr Duration fresh_enough = std::chrono::milliseconds(500);
 // The deadline must also end a job that waits for the store, so that end cannot wait for marks.
 Revision to_be_marked(const JobRecord& job, Revision ended_at) {
   return job.state == JobState::pending || job.passed_deadline ? absent : ended_at;
+}
+
+tl::unexpected<Error> no_such_job(const std::string& id) {
+  return fail(Problem::not_found, "There is no job {}; `patchcensus jobs` lists yours.", id);
 }
 
 }  // namespace
@@ -49,14 +54,21 @@ void Jobs::status(const std::string& id, const Reply<JobStatus>& reply) {
   read({id}, [id, reply](const Result<std::vector<JobStatus>>& found) {
     if (!found) return reply(fail(found.error()));
     if (!found->empty()) return reply(found->front());
-    reply(fail(Problem::not_found, "There is no job {}; `patchcensus jobs` lists yours.", id));
+    reply(no_such_job(id));
+  });
+}
+
+void Jobs::status(const Caller& caller, const std::string& id, const Reply<JobStatus>& reply) {
+  status(id, [caller, id, reply](Result<JobStatus> found) {
+    found && !may_see(caller, found->job) ? reply(no_such_job(id)) : reply(std::move(found));
   });
 }
 
 std::function<void()> Jobs::wait(const Caller& caller, const std::string& id, Duration longest,
                                  const Reply<JobStatus>& reply) {
-  if (longest <= Duration{} || !context_.live().pending.contains(id)) {
-    status(id, reply);
+  const auto* job = find_in(context_.live().pending, id);
+  if (longest <= Duration{} || !job || !may_see(caller, job->record)) {
+    status(caller, id, reply);
     return nullptr;
   }
   if (const size_t waits = waiting_clients_.of(caller.user); waits >= max_waits_per_user) {
@@ -133,7 +145,7 @@ void Jobs::on_lost(const Error& error) {
 void Jobs::cancel(const Caller& caller, const std::string& id, const Reply<JobStatus>& reply) {
   const auto plan = [this, caller, id]() -> Result<Transaction> {
     const auto* job = find_in(context_.live().pending, id);
-    if (!job) return fail(Problem::not_found, "The job is not pending.");
+    if (!job || !may_see(caller, job->record)) return no_such_job(id);
     if (!caller.may_act_for(job->record.user)) {
       return fail(Problem::denied, "The job {} belongs to {}; ask them or an admin to cancel it.",
                   id, job->record.user);
@@ -141,12 +153,13 @@ void Jobs::cancel(const Caller& caller, const std::string& id, const Reply<JobSt
     if (job->record.cancelled) return fail(Problem::not_found, "It is cancelled already.");
     return cancelling(*job, caller.user);
   };
-  const auto on_ended = [this, id, reply](const Result<>& ended) {
-    ended ? status(id, reply) : reply(fail(ended.error()));
+  const auto on_ended = [this, caller, id, reply](const Result<>& ended) {
+    ended ? status(caller, id, reply) : reply(fail(ended.error()));
   };
-  update_for(context_, caller, plan, [this, id, on_ended](const Result<>& stopped) {
+  update_for(context_, caller, plan, [this, caller, id, on_ended](const Result<>& stopped) {
     if (!stopped && stopped.error().problem != Problem::not_found) return on_ended(stopped);
-    if (!context_.live().pending.contains(id)) return on_ended({});
+    const auto* job = find_in(context_.live().pending, id);
+    if (!job || !may_see(caller, job->record)) return on_ended({});
     prove_for_a_client(context_, [this, id, on_ended](const Result<>& proven) {
       if (proven) return end_if_cancelled(id, on_ended);
       on_ended(fail(Problem::unavailable,

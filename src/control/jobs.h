@@ -35,7 +35,7 @@ class Jobs {
       : context_(context), scheduler_(scheduler), marked_changes_(marked_changes) {}
 
   // Requires: the ledger has been caught up with since the question came.
-  void status(const std::string& id, const Reply<JobStatus>& reply);
+  void status(const Caller& caller, const std::string& id, const Reply<JobStatus>& reply);
 
   // Like status, but holds back a pending one until the job ends or `longest` has passed. If it
   // does, it returns a function that ends the wait early.
@@ -60,6 +60,7 @@ class Jobs {
   using Waiters = std::map<uint64_t, Reply<JobStatus>>;
 
   void read(const std::vector<std::string>& ids, const Reply<std::vector<JobStatus>>& reply);
+  void status(const std::string& id, const Reply<JobStatus>& reply);  // Whoever may see it.
   void end_if_cancelled(const std::string& id, const Reply<>& reply);
   void stop_waiting(const std::string& id, uint64_t ticket);
   [[nodiscard]] Reply<JobStatus> take_waiters(const std::string& id);

@@ -52,15 +52,9 @@ void enter_upload(Context& context, const Caller& caller, const UploadRecord& up
   });
 }
 
-Result<Stored<MapRecord>> find_record(const LiveRecords& live, const std::string& name) {
-  if (const auto* map = find_in(live.maps, name)) return *map;
-  TRY(live.check_readable(keys::maps + name));
-  return fail(Problem::not_found, "There is no map named {}; `patchcensus maps` lists them.", name);
-}
-
 Result<Stored<MapRecord>> map_to_change(const LiveRecords& live, const NameChange& change,
                                         const std::string& name, const char* verb) {
-  TRY_ASSIGN(auto map, find_record(live, name));
+  TRY_ASSIGN(auto map, Visible(live, change.caller).map(name));
   if (!change.caller.may_act_for(map.record.owner)) {
     return fail(Problem::denied, "The map {} belongs to {}; ask them or an admin to {} it.", name,
                 map.record.owner, verb);
@@ -77,8 +71,8 @@ Result<Transaction> abandoning(const LiveRecords& live, const Caller& caller,
 
 }  // namespace
 
-Result<Stored<MapRecord>> find_map(const LiveRecords& live, const std::string& name) {
-  auto map = find_record(live, name);
+Result<Stored<MapRecord>> find_map(const Visible& live, const std::string& name) {
+  auto map = live.map(name);
   if (!map || !awaits_correction(map->record)) return map;
   return fail(Problem::unavailable,
               "The map {} is from an earlier release, and its record is being upgraded; try again. "

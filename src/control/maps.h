@@ -8,10 +8,11 @@
 
 #include "base/json.h"
 #include "control/name_change.h"
+#include "control/visible.h"
 
 namespace patchcensus {
 
-[[nodiscard]] Result<Stored<MapRecord>> find_map(const LiveRecords& live, const std::string& name);
+[[nodiscard]] Result<Stored<MapRecord>> find_map(const Visible& live, const std::string& name);
 
 // Whether the user may begin to import a map under that name. Its size is not known until it is
 // written, so only the other maps count.

@@ -35,7 +35,8 @@ struct KindMeters {
 struct QueryMeters {
   uint64_t answered = 0;
   uint64_t bad_input = 0;
-  uint64_t refused = 0;  // For now.
+  uint64_t refused = 0;    // For now.
+  uint64_t over_rate = 0;  // Of their tokens.
   uint64_t failed = 0;
   uint64_t layers = 0;
   uint64_t reused_layers = 0;

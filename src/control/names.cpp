@@ -23,4 +23,10 @@ Result<> check_name(std::string_view what, std::string_view name) {
               name.substr(0, longest), what, longest);
 }
 
+Result<> check_pattern(std::string_view what, std::string_view pattern) {
+  std::string as_name(pattern);
+  std::ranges::replace(as_name, '*', 'x');
+  return check_name(what, as_name) ? Result<>() : check_name(what, pattern);
+}
+
 }  // namespace patchcensus

@@ -47,7 +47,7 @@ Result<> check_quota(const LiveRecords& live, const RegionSetRecord& set) {
 Result<> check_room(const LiveRecords& live, const Caller& caller, const std::string& name,
                     bool overwrite) {
   const auto* old = find_in(live.region_sets, name);
-  if (old && overwrite) return check_owner(caller, old->record);
+  if (old && overwrite && may_see(caller, old->record)) return check_owner(caller, old->record);
   if (old) {
     return fail(Problem::conflict,
                 "There are regions named {} already; choose another name, or overwrite them.",
@@ -58,7 +58,8 @@ Result<> check_room(const LiveRecords& live, const Caller& caller, const std::st
 }
 
 std::string request_to_put(const RegionSetRecord& set) {
-  return fmt::format("put regions {} {}", set.name, set.checksum);
+  return fmt::format("put regions {} {}{}", set.name, set.checksum,
+                     set.is_private ? " private" : "");
 }
 
 Result<std::string> read_head(Store& store, const RegionSetRecord& set) {
@@ -78,12 +79,6 @@ Result<> check_room_for_region_set(const LiveRecords& live, const Caller& caller
   TRY(live.check_readable(keys::region_sets + set.name));
   TRY(check_room(live, caller, set.name, overwrite));
   return check_quota(live, set);
-}
-
-Result<Stored<RegionSetRecord>> find_region_set(const LiveRecords& live, const std::string& name) {
-  if (const auto* set = find_in(live.region_sets, name)) return *set;
-  return fail(Problem::not_found,
-              "There are no regions named {}; `patchcensus regions` lists them.", name);
 }
 
 Result<> write_region_set(Store& store, const std::string& upload_id, std::string_view geojson) {
@@ -151,6 +146,7 @@ void enter_region_set(Context& context, const NameChange& change, const RegionSe
     Transaction entering = removal_of(keys::uploads + set.upload_id, upload.revision);
     entering.conditions.push_back({key, revision});
     RegionSetRecord entered = set;
+    entered.is_private |= old && old->record.is_private;
     entered.generation = context.live().generation;
     entering.puts.push_back({key, encode_record(entered)});
     if (old) entering.puts.push_back(tombstone_of(context, old->record));
@@ -171,7 +167,7 @@ void delete_region_set(Context& context, const NameChange& change, const std::st
   const auto plan = [&context, change, name]() -> Result<Transaction> {
     if (auto removal = removal_of_unreadable(context.live(), change, keys::region_sets + name))
       return *removal;
-    TRY_ASSIGN(const auto set, find_region_set(context.live(), name));
+    TRY_ASSIGN(const auto set, Visible(context.live(), change.caller).region_set(name));
     TRY(check_owner(change.caller, set.record));
     TRY(check_revision(name, shown_revision(&set), change.if_revision));
     Transaction deleting = removal_of(keys::region_sets + name, set.revision);

@@ -8,9 +8,6 @@
 
 namespace patchcensus {
 
-[[nodiscard]] Result<Stored<RegionSetRecord>> find_region_set(const LiveRecords& live,
-                                                              const std::string& name);
-
 // Whether the set may take its name, and fits within the ceilings.
 [[nodiscard]] Result<> check_room_for_region_set(const LiveRecords& live, const Caller& caller,
                                                  const RegionSetRecord& set, bool overwrite);
@@ -28,6 +25,7 @@ namespace patchcensus {
 [[nodiscard]] Result<uint64_t> write_directory(Store& store, const std::string& upload_id,
                                                std::string_view directory);
 
+// A set that replaces a private one is private too.
 // Requires: the set has been written to its upload, which is the caller's.
 void enter_region_set(Context& context, const NameChange& change, const RegionSetRecord& set,
                       bool overwrite, const Reply<Revision>& reply);

@@ -27,6 +27,10 @@ struct ControlSettings {
   // it on with a server that you trust. No journal entry covers it; see docs/guide/page.md.
   std::string basemap_url;
   std::string basemap_attribution;
+  // The sites whose pages may call the API from a browser, which spares a portal its own back end.
+  // None by default, so that no page can probe a private network's cluster. Name your portal's,
+  // such as "https://maps.example.org". See journal/portal-tokens.md.
+  std::vector<std::string> cors_origins;
 
   uint32_t max_pending_jobs = 4'000;
   uint32_t max_pending_jobs_per_user = 1'000;

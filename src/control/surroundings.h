@@ -20,7 +20,7 @@ struct Crash {
 };
 
 struct Surroundings {
-  std::function<int64_t()> wall_clock_ms;  // Since 1970. Only ever shown to people.
+  std::function<int64_t()> wall_clock_ms;  // Since 1970. See ledger/records.h.
   std::function<uint64_t()> random;        // Secrets are made from it.
 
   // Asked often. Once it names one, a thread has crashed in that job's work, and the process ends

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/timestamp.h"
 #include "control/names.h"
 #include "control/spare_clock.h"
 #include "ledger/keys.h"
@@ -12,6 +13,10 @@ namespace {
 
 constexpr size_t max_tokens = 10'000;
 constexpr char unknown_token[] = "The token is unknown or was revoked; ask an admin for a new one.";
+constexpr char expired_token[] = "The token has expired";
+
+// A token that was idle may send at once what its rate allows in this time.
+constexpr Duration burst = std::chrono::seconds(1);
 
 Result<> require_admin(const Caller& caller) {
   if (caller.is_admin()) return {};
@@ -25,10 +30,12 @@ Result<Transaction> revoking(const LiveRecords& live, const std::string& token_i
     return fail(Problem::not_found, "There is no token {}; see `patchcensus tokens`.", token_id);
   }
   const auto admin = std::ranges::find_if(live.tokens, [&](const auto& entry) {
-    return entry.second.record.role == Role::admin && entry.first != token->first;
+    return entry.second.record.role == Role::admin && entry.second.record.expires_ms == 0 &&
+           entry.first != token->first;
   });
   if (admin == live.tokens.end()) {
-    return fail(Problem::conflict, "That is the last admin token; create another one first.");
+    return fail(Problem::conflict,
+                "That is the last admin token that never expires; create another one first.");
   }
   // The second condition keeps two admins from locking each other out at the same moment.
   Transaction transaction{.conditions = {{keys::tokens + token->first, token->second.revision},
@@ -44,21 +51,29 @@ Result<> check_founded(const LiveRecords& live) {
   return fail(Problem::unavailable, "The cluster is still being set up; try again in a moment.");
 }
 
-Result<Caller> caller_with(const LiveRecords& live, const std::string& token_hash) {
+Result<const TokenRecord*> find_token(const LiveRecords& live, const std::string& token_hash) {
   if (const auto* token = find_in(live.tokens, token_hash)) {
-    return Caller{token->record.user, token->record.role, token_hash};
+    if (!token->record.expired) return &token->record;
+    return fail(Problem::denied, "{} ({}, at {}); ask an admin for a new one.", expired_token,
+                token->record.id, rfc3339(token->record.expires_ms));
   }
   TRY(check_founded(live));
   return fail(Error{Problem::denied, unknown_token});
 }
 
+Result<Caller> caller_with(const LiveRecords& live, const std::string& token_hash) {
+  TRY_ASSIGN(const TokenRecord* token, find_token(live, token_hash));
+  return Caller{token->user, token->role, token_hash, token->limits};
+}
+
 bool is_about_unknown_token(const Error& error) {
-  return error.problem == Problem::denied && error.message == unknown_token;
+  return error.problem == Problem::denied &&
+         (error.message == unknown_token || error.message.starts_with(expired_token));
 }
 
 Result<Transaction> on_behalf_of(const Caller& caller, const LiveRecords& live,
                                  Result<Transaction> change) {
-  TRY(caller_with(live, caller.token_hash));
+  TRY(find_token(live, caller.token_hash));
   if (change) {
     change->conditions.push_back(
         {keys::tokens + caller.token_hash, live.tokens.at(caller.token_hash).revision});
@@ -72,8 +87,10 @@ void update_for(Context& context, const Caller& caller,
       [&context, caller, plan] { return on_behalf_of(caller, context.live(), plan()); }, reply);
 }
 
-TokenRecord Tokens::record_for(const std::string& user, Role role) const {
-  return {context_.surroundings.random_id(), user, role, context_.surroundings.wall_clock_ms()};
+TokenRecord Tokens::dated(TokenRecord token) const {
+  token.id = context_.surroundings.random_id();
+  token.created_ms = context_.surroundings.wall_clock_ms();
+  return token;
 }
 
 void Tokens::on_poll() {
@@ -86,8 +103,8 @@ void Tokens::on_poll() {
   if (!is_founded) {
     set_clock(founding, {});
     if (const std::string& secret = context_.settings.first_admin_token; !secret.empty()) {
-      founding.puts.push_back(
-          {keys::tokens + sha256_of(secret), encode_record(record_for("admin", Role::admin))});
+      founding.puts.push_back({keys::tokens + sha256_of(secret),
+                               encode_record(dated({.user = "admin", .role = Role::admin}))});
     }
   }
   context_.ledger.transact(founding, [this](const Result<Answer>& answer) {
@@ -113,10 +130,23 @@ void Tokens::identify_quickly(const std::string& secret, const Reply<Caller>& re
   caller ? reply(caller) : identify(secret, reply);
 }
 
-void Tokens::create(const Caller& caller, const std::string& user, Role role,
-                    const Reply<NewToken>& reply) {
+Duration Tokens::take_from_rate(const Caller& caller) {
+  if (caller.limits.queries_per_second <= 0) return {};
+  const Instant now = context_.loop.now();
+  if (rate_spent_until_.size() > 2 * max_tokens)
+    std::erase_if(rate_spent_until_, [&](const auto& each) { return each.second <= now; });
+  Instant& until = rate_spent_until_.try_emplace(caller.token_hash, now).first->second;
+  const auto each =
+      floor<Duration>(std::chrono::duration<double>(1 / caller.limits.queries_per_second));
+  const Duration wait = until + each - now - std::max(each, burst);
+  if (wait > Duration()) return wait;
+  until = std::max(until, now) + each;
+  return {};
+}
+
+void Tokens::create(const Caller& caller, const TokenRecord& wanted, const Reply<NewToken>& reply) {
   const Surroundings& dice = context_.surroundings;
-  const NewToken token{record_for(user, role),
+  const NewToken token{dated(wanted),
                        "pc_" + dice.random_id() + dice.random_id() + dice.random_id()};
   const auto plan = [this, caller, token]() -> Result<Transaction> {
     TRY(require_admin(caller));

@@ -14,6 +14,7 @@ struct Caller {
   std::string user;
   Role role = Role::analyst;
   std::string token_hash;
+  TokenLimits limits;
 
   [[nodiscard]] bool is_admin() const { return role == Role::admin; }
   [[nodiscard]] bool may_act_for(const std::string& owner) const {
@@ -42,26 +43,32 @@ class Tokens {
   // Trusts the last poll if that knew the token. For submissions, whose transaction checks again.
   void identify_quickly(const std::string& secret, const Reply<Caller>& reply);
 
-  // These three are for admins.
-  void create(const Caller& caller, const std::string& user, Role role,
-              const Reply<NewToken>& reply);
+  // Counts a query against the token's rate on this node. If that allows none now, it returns how
+  // long to wait.
+  [[nodiscard]] Duration take_from_rate(const Caller& caller);
+
+  // These three are for admins. The first gives `wanted` its id and its date.
+  void create(const Caller& caller, const TokenRecord& wanted, const Reply<NewToken>& reply);
   void revoke(const Caller& caller, const std::string& token_id, const Reply<>& reply);
   [[nodiscard]] Result<std::vector<TokenRecord>> list(const Caller& caller) const;
 
  private:
-  [[nodiscard]] TokenRecord record_for(const std::string& user, Role role) const;
+  [[nodiscard]] TokenRecord dated(TokenRecord token) const;
 
   Context& context_;
   bool founding_ = false;
   bool knows_cluster_ = false;  // A ledger that version 0.2.0 founded has yet to be told.
+  std::map<std::string, Instant> rate_spent_until_;  // By the token's hash.
 };
 
 // Fails until the first admin token is in the ledger.
 [[nodiscard]] Result<> check_founded(const LiveRecords& live);
 
+[[nodiscard]] Result<const TokenRecord*> find_token(const LiveRecords& live,
+                                                    const std::string& token_hash);
 [[nodiscard]] Result<Caller> caller_with(const LiveRecords& live, const std::string& token_hash);
 
-// Whether the error is that of caller_with(), for a token that is unknown or was revoked.
+// Whether the error is one of those two's, for a token that is unknown, revoked or expired.
 [[nodiscard]] bool is_about_unknown_token(const Error& error);
 
 // Makes a change conditional on the caller's token. Every change that a caller asks for goes

@@ -22,10 +22,10 @@ std::string history_entry(std::string_view user, int64_t submitted_ms, std::stri
                      job_id);
 }
 
-// The MarkedRecord counts as one, since it too names no data and may be lost.
+// A MarkedRecord or a UsageRecord counts as one, since it too names no data and may be lost.
 bool writes_more_than_a_heartbeat(const Transaction& transaction) {
   const auto is_heartbeat = [](const Put& put) {
-    return put.key.starts_with(heartbeats) || put.key == marked;
+    return put.key.starts_with(heartbeats) || put.key == marked || put.key.starts_with(usage);
   };
   return !transaction.removals.empty() || !std::ranges::all_of(transaction.puts, is_heartbeat);
 }

@@ -30,6 +30,7 @@ inline const std::string closed = "closed/";    // + upload id: a ClosedUploadRe
 inline const std::string garbage = "garbage/";  // + control node's name: a GarbageRecord.
 inline const std::string stamps = "stamps/";    // + node's number + "_" + process: a StampRecord.
 
+inline const std::string usage = "usage/";  // + a date in UTC: a UsageRecord.
 inline const std::string freed = "freed/";  // + a deleted name's key: a FreedRecord.
 
 // + map version: 0.3.0 transposed that map's record at this key's revision. Nothing writes it now.

@@ -37,7 +37,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     request_omits, submitted_ms, input_folder, replaces, driver, takeovers, state, ended_ms,
     ended_clock_ms, attempt, expired, due_clock_ms, error, cancelled, retry_key, upload_bytes,
     regions_key, paged_set, crashes, reserved_bytes, if_revision, free_since, crash_ids,
-    passed_deadline, stored_upload_bytes, has_layers, further_regions_keys, further_inputs)
+    passed_deadline, stored_upload_bytes, has_layers, further_regions_keys, further_inputs,
+    is_private, is_by_admin)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, transform, lon_lat, size_bytes, imported_ms,
                                                 accepted, legend, generation, named, wraps,
@@ -45,8 +46,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version,
                                                 spacing, distortion)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegionSetRecord, name, owner, upload_id, features,
                                                 size_bytes, checksum, stored_ms, is_paged,
-                                                generation)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TokenRecord, id, user, role, created_ms)
+                                                generation, is_private)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TokenLimits, maps, region_sets, queries_per_second)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TokenRecord, id, user, role, created_ms, limits,
+                                                expires_ms, due_on_nodes, expired, due_clock_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Used, queries, jobs, core_microseconds, sent_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageRecord, users, last_batches)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UploadRecord, user, begun_clock_ms, is_brief,
                                                 upload_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TrashRecord, folder, due_clock_ms, deleted_ms, map,
@@ -117,6 +122,7 @@ RECORD(JobRecord)
 RECORD(MapRecord)
 RECORD(RegionSetRecord)
 RECORD(TokenRecord)
+RECORD(UsageRecord)
 RECORD(UploadRecord)
 RECORD(TrashRecord)
 RECORD(ClosedUploadRecord)

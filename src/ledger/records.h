@@ -1,7 +1,8 @@
 // What the ledger holds. keys.h says where.
 //
 // Two kinds of time appear. Milliseconds since 1970 come from some node's wall clock and are only
-// shown to people. Whatever decides that data may go uses the ledger's own clock (ClockRecord).
+// shown to people, apart from a token's date. Whatever decides that data may go uses the ledger's
+// own clock (ClockRecord).
 #pragma once
 
 #include <cstdint>
@@ -52,7 +53,9 @@ struct JobRecord {
   std::vector<std::string> request_omits;      // The members that are only there.
   std::map<std::string, std::string> outputs;  // By name: "table" or "raster".
   int64_t submitted_ms = 0;
-  std::string retry_key;  // Of its RetryRecord, if it has one.
+  std::string retry_key;    // Of its RetryRecord, if it has one.
+  bool is_private = false;  // It has used a private set. See control/visible.h for these two.
+  bool is_by_admin = false;
 
   std::string input_folder;  // An import's upload. It is kept while it is pending.
   uint64_t upload_bytes = 0;
@@ -141,15 +144,50 @@ struct RegionSetRecord {
   int64_t stored_ms = 0;
   uint64_t generation = 0;  // See shown_revision.
   bool is_paged = false;  // If so, it has a directory in the GeoJSON's place (regions/paged_set.h).
+  bool is_private = false;
 };
 
-enum class Role { analyst, admin };
+enum class Role { analyst, admin, query };
+
+// Empty or zero for no limit.
+struct TokenLimits {
+  std::vector<std::string> maps;  // Names, or patterns with stars.
+  std::vector<std::string> region_sets;
+  double queries_per_second = 0;
+};
 
 struct TokenRecord {
   std::string id;  // Not secret: it names the token in lists and when revoking.
   std::string user;
   Role role = Role::analyst;
   int64_t created_ms = 0;
+  TokenLimits limits;
+
+  // Zero for never. See control/token_expiry.h.
+  int64_t expires_ms = 0;
+  std::set<std::string> due_on_nodes;
+  bool expired = false;
+  uint64_t due_clock_ms = 0;  // If expired: the record is removed then.
+};
+
+struct Used {
+  uint64_t queries = 0;
+  uint64_t jobs = 0;
+  uint64_t core_microseconds = 0;
+  uint64_t sent_bytes = 0;
+
+  Used& operator+=(const Used& more) {
+    return *this = {queries + more.queries, jobs + more.jobs,
+                    core_microseconds + more.core_microseconds, sent_bytes + more.sent_bytes};
+  }
+};
+
+using UsedByUser = std::map<std::string, Used>;
+
+// Of one day. See control/usage.h.
+struct UsageRecord {
+  UsedByUser users;
+  std::map<std::string, std::string> last_batches;  // By control node.
 };
 
 // While it exists, its user may write into the upload's folder. Submitting the import removes it.

@@ -7,6 +7,7 @@
 
 #include "base/parse_json.h"
 #include "base/repeated_keys.h"
+#include "base/text.h"
 #include "net/url.h"
 #include "node/json_members.h"
 #include "store/files.h"
@@ -32,6 +33,7 @@ void for_each_setting(auto& settings, const auto& visit) {
       census_slots, small_census_slots, ledger_heartbeat_ms, ledger_election_ms, etcd_program,
       etcdctl_program, nats_program, import_uploaded_geotiffs, basemap_url, basemap_attribution))
 #undef SETTING
+  visit("cors_origins", settings.cors_origins);
   visit("store_check_objects", settings.store_check_objects);
   visit("task_memory_bytes", settings.memory.task_bytes);
   visit("job_stall_seconds", settings.stall_limit, seconds(1));
@@ -122,6 +124,12 @@ Result<> check(const Settings& settings) {
   if (!tiles.empty() && (origin_of(tiles).empty() || tiles.find("{z}") == tiles.npos)) {
     return fail(Problem::bad_input,
                 "Set basemap_url to a URL like https://tiles.example.org/{{z}}/{{x}}/{{y}}.png.");
+  }
+  for (const std::string& origin : settings.cors_origins) {
+    if (!origin.empty() && origin_of(in_lower_case(origin) + '/') == origin) continue;
+    return fail(
+        Problem::bad_input,
+        R"(Set cors_origins to a list like ["https://maps.example.org"], in lower case and with no path.)");
   }
   if (settings.ledger_heartbeat_ms == 0 ||
       settings.ledger_election_ms < 5 * settings.ledger_heartbeat_ms) {

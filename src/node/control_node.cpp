@@ -34,6 +34,7 @@ using namespace std::chrono_literals;
 
 // Nothing depends on a tidy end, so a call to a silent store is not waited for longer than this.
 constexpr unsigned seconds_to_end = 5;
+constexpr auto time_to_write_usage = 300ms;
 
 // The second is for a ledger that does not answer. The node is of no use meanwhile anyway, and if
 // it ended, the job would go on to another node with nothing against it.
@@ -98,9 +99,10 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   const std::jthread store_watch = watch_store(store, config);
 
   AsioLoop loop(Control::offload_threads + Prover::offload_threads + driver_threads);
+  std::function<void()> stop = [&] { loop.stop(); };
   loop.on_stop_signal([&] {
     keep_note(config, "stopped\n");
-    loop.stop();
+    stop();
   });
   ControlServers servers(config, node, store, state);
 
@@ -133,6 +135,10 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   Control control(loop, prover.ledger(), *store, driver, control_settings(config),
                   std::move(surroundings));
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };
+  stop = [&, at_once = stop] {
+    loop.after(time_to_write_usage, at_once);
+    control.context.usage.write_now(at_once);
+  };
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));
   keep_note(config, "");  // Only now, as a start that fails is no death.
   // Its servers end with the threads that started them, and its next life starts them again.

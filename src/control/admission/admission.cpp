@@ -96,7 +96,7 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
   TRY_ASSIGN(Proposal proposal,
              submission.is_import
                  ? propose_import(context_, caller, submission.request)
-                 : propose_census(context_, submission.request, submission.regions));
+                 : propose_census(context_, caller, submission.request, submission.regions));
   if (!submission.is_import || !uploads_of(proposal.job).empty()) {
     TRY(context_.result_usage.check_room(caller.user, context_.settings));
   }
@@ -110,6 +110,7 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
              on_behalf_of(caller, context_.live(), std::move(proposal.transaction)));
   proposal.job.id = submission.job_id;
   proposal.job.user = caller.user;
+  proposal.job.is_by_admin = caller.is_admin();
   proposal.job.submitted_ms = context_.surroundings.wall_clock_ms();
   proposal.job.retry_key = submission.retry_key;
   proposal.job.stored_upload_bytes = submission.stored_upload_bytes.value_or(0);
@@ -240,7 +241,9 @@ void Admission::on_answer(const Shared& submission, const Result<Answer>& answer
                                   "send it again with the same Idempotency-Key ({})",
                                   submission->job_id, answer.error().message));
   }
-  if (answer->held) return jobs_.status(submission->job_id, submission->reply);
+  if (answer->held || !answer->found.front().empty())
+    context_.usage.count(submission->caller.user, {.jobs = 1});
+  if (answer->held) return jobs_.status(submission->caller, submission->job_id, submission->reply);
   if (!answer->found.front().empty()) return answer_with(submission, submission->job_id);
   if (!submission->retry_key.empty()) {
     if (!answer->found[1].empty()) return repeat_answer(submission, answer->found[1].front());
@@ -265,7 +268,8 @@ void Admission::refuse_unless_repeated(const Shared& submission, const Error& re
 void Admission::repeat_answer(const Shared& submission, const Entry& retry) {
   context_.ledger.catch_up([=, this](const Result<>& caught_up) {
     const auto job_id = caught_up.and_then([&] { return job_of_repeat(*submission, retry); });
-    job_id ? jobs_.status(*job_id, submission->reply) : submission->reply(fail(job_id.error()));
+    job_id ? jobs_.status(submission->caller, *job_id, submission->reply)
+           : submission->reply(fail(job_id.error()));
   });
 }
 
@@ -286,7 +290,7 @@ Result<std::string> Admission::job_of_repeat(const Case& submission, const Entry
 void Admission::answer_with(const Shared& submission, const std::string& job_id) {
   context_.ledger.catch_up([this, submission, job_id](const Result<>& caught_up) {
     if (!caught_up) return submission->reply(fail(caught_up.error()));
-    jobs_.status(job_id, submission->reply);
+    jobs_.status(submission->caller, job_id, submission->reply);
   });
 }
 

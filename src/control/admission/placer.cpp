@@ -44,18 +44,24 @@ bool Placing::is_current(const LiveRecords& live) const {
          (set.name.empty() || (now != nullptr && now->record.upload_id == set.upload_id));
 }
 
+bool Placing::is_private() const {
+  return set.is_private || (earlier && earlier->is_private) ||
+         std::ranges::any_of(resolved.shape_sets,
+                             [](auto& each) { return each.second.is_private; });
+}
+
 void name_region_field(Json& request) {
   if (request["region_field"].is_null()) request["region_field"] = default_region_field;
 }
 
-Result<Placing> placing_for(const LiveRecords& live, Json request, SharedGeoJson geojson,
+Result<Placing> placing_for(const Visible& live, Json request, SharedGeoJson geojson,
                             std::optional<JobRecord> earlier) {
   Placing placing{.geojson = std::move(geojson), .earlier = std::move(earlier)};
   TRY_ASSIGN(placing.resolved, resolve(live, std::move(request)));
   const Job& job = placing.resolved.job;
   if (placing.has_polygons() || job.region_field.empty()) return placing;
   if (job.region_set.empty()) return lacks_regions();
-  TRY_ASSIGN(const auto set, find_region_set(live, job.region_set));
+  TRY_ASSIGN(const auto set, live.region_set(job.region_set));
   placing.set = set.record;
   return placing;
 }

@@ -25,6 +25,9 @@ struct Placing {
 
   [[nodiscard]] bool has_polygons() const { return geojson || earlier || !set.name.empty(); }
 
+  // Whether any of its shapes come from a private set.
+  [[nodiscard]] bool is_private() const;
+
   // If not, whatever went wrong in reading its maps or its set may be no damage, but their removal.
   [[nodiscard]] bool is_current(const LiveRecords& live) const;
 };
@@ -32,8 +35,8 @@ struct Placing {
 // Gives a request that has polygons the usual "region_field", unless it has one.
 void name_region_field(Json& request);
 
-[[nodiscard]] Result<Placing> placing_for(const LiveRecords& live, Json request,
-                                          SharedGeoJson geojson, std::optional<JobRecord> earlier);
+[[nodiscard]] Result<Placing> placing_for(const Visible& live, Json request, SharedGeoJson geojson,
+                                          std::optional<JobRecord> earlier);
 
 struct PlacedMap {
   std::shared_ptr<const MapFacts> facts;

@@ -22,6 +22,7 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
   TRY_ASSIGN(const auto maps, placer.place(placing, reserve));
   Placed placed{{upload_id}, maps.front().regions};
   const std::string& request = placing.resolved.request;
+  placed.stored.is_private = placing.is_private();
   placed.stored.request_tail = maps.front().request_tail;
   placed.stored.versions_in_tail = request.substr(json_of_request(request).size());
   if (!placing.has_polygons()) return placed;
@@ -70,7 +71,7 @@ void RegionAdmission::submit(Submission submission, const SharedGeoJson& geojson
       return admit(submission, fail(room.error()), reply);
     const auto id = geojson ? std::nullopt : job_with_regions(submission.request);
     if (!id) return begin(std::nullopt);
-    jobs_.status(*id, [=, this](const Result<JobStatus>& found) {
+    jobs_.status(submission.caller, *id, [=, this](const Result<JobStatus>& found) {
       found ? begin(found->job) : admit(submission, fail(found.error()), reply);
     });
   });
@@ -79,7 +80,8 @@ void RegionAdmission::submit(Submission submission, const SharedGeoJson& geojson
 void RegionAdmission::place(const Submission& submission, const SharedGeoJson& geojson,
                             const std::optional<JobRecord>& earlier, int tries_left,
                             const Reply<JobStatus>& reply) {
-  auto placing = placing_for(context_.live(), submission.request, geojson, earlier);
+  auto placing =
+      placing_for({context_.live(), submission.caller}, submission.request, geojson, earlier);
   if (!placing) return admit(submission, fail(placing.error()), reply);
   placing->shapes = submission.shapes;
   ++placing_;

@@ -124,15 +124,16 @@ bool is_about_outdated_regions(const Error& refusal) {
   return refusal.message == outdated_regions().value().message;
 }
 
-Result<Proposal> propose_census(const Context& context, Json request,
+Result<Proposal> propose_census(const Context& context, const Caller& caller, Json request,
                                 const Result<StoredRegions>& regions) {
   TRY(regions);
-  TRY_ASSIGN(const Resolved asked, resolve(context.live(), std::move(request)));
+  TRY_ASSIGN(const Resolved asked, resolve({context.live(), caller}, std::move(request)));
   Proposal proposal{.job = {.kind = JobKind::small_census,
                             .analysis = analysis_of(asked.job).name,
                             .map_name = asked.maps.front().record.name,
                             .request = asked.request}};
   proposal.job.has_layers = asked.has_layers;
+  proposal.job.is_private = regions->is_private;
   std::vector<MapInfo> maps;
   for (const auto& [record, revision, created] : asked.maps) {
     maps.push_back(grid_of(record));
@@ -173,7 +174,7 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
   if (source.contains("upload")) TRY(hand_over_upload(context.live(), caller, source, proposal));
   if (source.contains("from")) {
     TRY_ASSIGN(const std::string name, take_map_name(source, "from"));
-    TRY_ASSIGN(const auto old_map, find_map(context.live(), name));
+    TRY_ASSIGN(const auto old_map, find_map({context.live(), caller}, name));
     bind_beside_maps(old_map, proposal);
     source["from"] = {
         {"name", name}, {"version", old_map.record.version}, {"folder", old_map.record.folder}};

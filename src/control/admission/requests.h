@@ -24,6 +24,7 @@ struct StoredRegions {
   std::vector<std::string> map_versions;  // In whose cell coordinates they are.
   std::vector<OfLayer> layers;
   RegionSetRecord paged_set;  // If the job reads the pages of that set.
+  bool is_private = false;
 
   // Its edits, barriers and mask, and what Resolved::request ended with when they were placed.
   std::shared_ptr<const std::string> request_tail;
@@ -35,8 +36,8 @@ struct StoredRegions {
 // After that refusal, unlike others of its Problem, the job is known not to have been entered.
 [[nodiscard]] bool is_about_outdated_regions(const Error& refusal);
 
-[[nodiscard]] Result<Proposal> propose_census(const Context& context, Json request,
-                                              const Result<StoredRegions>& regions);
+[[nodiscard]] Result<Proposal> propose_census(const Context& context, const Caller& caller,
+                                              Json request, const Result<StoredRegions>& regions);
 [[nodiscard]] Result<Proposal> propose_import(const Context& context, const Caller& caller,
                                               Json request);
 

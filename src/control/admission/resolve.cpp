@@ -1,7 +1,5 @@
 #include "control/admission/resolve.h"
 
-#include <fnmatch.h>
-
 #include "analyses/layer_orders.h"
 #include "census/edit_options.h"
 #include "census/measured_map.h"
@@ -10,7 +8,6 @@
 #include "census/table_filters.h"
 #include "control/maps.h"
 #include "control/names.h"
-#include "control/region_sets.h"
 
 namespace patchcensus {
 namespace {
@@ -41,24 +38,16 @@ bool is_pattern(const Json& value) {
   return value.is_string() && value.get_ref<const std::string&>().find('*') != std::string::npos;
 }
 
-// A pattern's other characters are those of a name, so only its stars mean anything to fnmatch.
-Result<std::vector<const Stored<MapRecord>*>> maps_matching(const LiveRecords& live,
+Result<std::vector<const Stored<MapRecord>*>> maps_matching(const Visible& live,
                                                             const std::string& pattern) {
-  std::string as_name = pattern;
-  std::ranges::replace(as_name, '*', 'x');
-  if (!check_name("map", as_name)) TRY(check_name("map", pattern));
-  const std::string prefix = pattern.substr(0, pattern.find('*'));
-  std::vector<const Stored<MapRecord>*> found;
-  for (auto map = live.maps.lower_bound(prefix);
-       map != live.maps.end() && map->first.starts_with(prefix); ++map) {
-    if (fnmatch(pattern.c_str(), map->first.c_str(), 0) == 0) found.push_back(&map->second);
-  }
+  TRY(check_pattern("map", pattern));
+  auto found = live.maps(pattern);
   if (!found.empty()) return found;
   return fail(Problem::not_found, "No map's name matches {}; `patchcensus maps` lists them.",
               pattern);
 }
 
-Result<std::vector<Stored<MapRecord>>> maps_named(const LiveRecords& live, const Json& names) {
+Result<std::vector<Stored<MapRecord>>> maps_named(const Visible& live, const Json& names) {
   std::vector<Stored<MapRecord>> maps;
   for (const Json& each : names) {
     if (is_pattern(each)) {
@@ -119,7 +108,7 @@ Result<> add_legends(Resolved& found, Json request) {
   return {};
 }
 
-Result<> add_mask_and_sets(const LiveRecords& live, Resolved& found) {
+Result<> add_mask_and_sets(const Visible& live, Resolved& found) {
   if (const auto mask = mask_of(found.job)) {
     if (!check_name("map", mask->raster)) {
       return fail(Problem::bad_input,
@@ -132,7 +121,7 @@ Result<> add_mask_and_sets(const LiveRecords& live, Resolved& found) {
   for (const ShapeUse use : all_shape_uses) {
     const auto name = found.job.request.find(name_of(use));
     if (name == found.job.request.end() || !name->is_string()) continue;
-    TRY_ASSIGN(const auto set, find_region_set(live, *name));
+    TRY_ASSIGN(const auto set, live.region_set(*name));
     found.shape_sets[name_of(use)] = set.record;
     found.request += "\n" + set.record.upload_id;
   }
@@ -160,7 +149,7 @@ Result<std::string> take_map_name(Json& request, const std::string& field) {
   return name;
 }
 
-Result<Resolved> resolve(const LiveRecords& live, Json request) {
+Result<Resolved> resolve(const Visible& live, Json request) {
   Json names = request.is_object() ? request.value("raster", Json()) : Json();
   const bool is_list = names.is_array() || is_pattern(names);
   if (!names.is_array() || names.empty()) names = Json::array({names});

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "analyses/analysis.h"
-#include "ledger/live_records.h"
+#include "control/visible.h"
 
 namespace patchcensus {
 
@@ -28,7 +28,7 @@ struct Resolved {
 };
 
 // The request's "raster" is a map's name, a pattern such as "brazil_*", or a list of those.
-[[nodiscard]] Result<Resolved> resolve(const LiveRecords& live, Json request);
+[[nodiscard]] Result<Resolved> resolve(const Visible& live, Json request);
 
 // Removes the field, leaving what another reader is to judge.
 [[nodiscard]] Result<std::string> take_map_name(Json& request, const std::string& field);

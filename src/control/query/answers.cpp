@@ -294,6 +294,7 @@ bool Answers::is_worth_remembering(const LayerPlan& layer) {
 void Answers::on_outcome(const Piece& piece, Outcome outcome) {
   const Json& effort = outcome.document["run"];
   context_.meters.on_computed(effort);
+  context_.usage.count_computing(piece.layer(0).order->user, effort);
   const bool is_landmarks = !piece.layer(0).order->carried.empty();
   const bool is_short = outcome.text_bytes() <= most_remembered_bytes_of_piece || is_landmarks;
   const std::chrono::duration<double> took(effort.value("core_seconds", 0.0));

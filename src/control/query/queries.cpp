@@ -58,7 +58,7 @@ Error crashed_this_node(const ControlSettings& settings) {
 
 // Another thread has it to itself while it runs.
 struct Queries::Preparation {
-  std::string account;
+  Caller caller;
   std::function<Result<JobBody>()> parse;
   Reserve reserve;
   std::shared_ptr<const LiveRecords> names;
@@ -77,12 +77,12 @@ struct Queries::Preparation {
     }
     if (!body->geojson && !earlier && job_with_regions(body->request)) return {};
     TRY_ASSIGN(Placing found,
-               placing_for(*names, body->request, body->geojson, std::move(earlier)));
+               placing_for({*names, caller}, body->request, body->geojson, std::move(earlier)));
     TRY(check_is_a_query(found.resolved.job));
     found.shapes = body->shapes;
     placing = std::make_shared<const Placing>(std::move(found));
     TRY_ASSIGN(const auto placed, placer.place(*placing, reserve));
-    TRY_ASSIGN(QueryPlan made, plan_query(account, placing, placed, tiny_cells));
+    TRY_ASSIGN(QueryPlan made, plan_query(caller.user, placing, placed, tiny_cells));
     plan = std::make_shared<const QueryPlan>(std::move(made));
     return {};
   }
@@ -180,9 +180,9 @@ std::shared_ptr<void> Queries::count_as_preparing(const std::string& account) {
 // Names seldom change, so what has been done with the node's present ones is nearly always right.
 void Queries::on_ledger_read(Asked& asked, const Result<>& read) {
   asked.has_read_ledger = true;
-  const auto caller =
-      read.and_then([&] { return caller_with(context_.live(), asked.caller.token_hash); });
-  if (!caller) return end(asked, fail(caller.error()));
+  const auto token =
+      read.and_then([&] { return find_token(context_.live(), asked.caller.token_hash); });
+  if (!token) return end(asked, fail(token.error()));
   auto answer = std::exchange(asked.early_answer, std::nullopt);
   if (asked.names != context_.live().names()) {
     asked.names.reset();
@@ -197,8 +197,8 @@ void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
   asked.names = context_.live().names();
   asked.place_while_preparing = count_as_preparing(asked.caller.user);
   asked.preparation = std::make_shared<Preparation>(
-      Preparation{asked.caller.user, std::exchange(asked.parse, nullptr), asked.reserve,
-                  asked.names, std::move(earlier), asked.body});
+      Preparation{asked.caller, std::exchange(asked.parse, nullptr), asked.reserve, asked.names,
+                  std::move(earlier), asked.body});
   // A query that is called off must not keep its body in the gate's queue.
   const auto prepare = [wanted = std::weak_ptr(asked.preparation), placer = placer_,
                         tiny_cells = context_.settings.tiny_job_cells] {
@@ -224,7 +224,7 @@ void Queries::on_prepared(Asked& asked) {
   }
   if (!done->plan) {
     if (!asked.has_read_ledger) return asked.names.reset();  // This node may not know the job yet.
-    return jobs_.status(job_with_regions(asked.body->request).value_or(""),
+    return jobs_.status(asked.caller, job_with_regions(asked.body->request).value_or(""),
                         for_this_try(asked, [this](Asked& same, const Result<JobStatus>& found) {
                           found ? begin(same, found->job) : end(same, fail(found.error()));
                         }));
@@ -248,6 +248,10 @@ void Queries::write_answer(Asked& asked) {
   all.run["seconds"] = Seconds(context_.loop.now() - asked.came).count();
   context_.meters.queries.layers += all.layers.size();
   context_.meters.queries.reused_layers += all.run["reused_layers"].get<uint64_t>();
+  if (!asked.caller.is_admin()) {
+    hide_use_of_caches(all.run, asked.body->request);
+    all.run.erase("tasks");  // They are fewer once any account has had the landmarks found.
+  }
   if (is_quick_to_write(all)) {
     return conclude(asked, text_of(asked.placing->resolved, all.layers, all.run));
   }
@@ -326,9 +330,10 @@ void Queries::conclude(Asked& asked, Result<std::string> answer) {
 void Queries::end(Asked& asked, Result<std::string> answer) {
   asked.gathering.reset();
   unanswered_.erase(asked.number);
-  if (const auto caller = caller_with(context_.live(), asked.caller.token_hash); !caller) {
-    answer = fail(caller.error());
+  if (const auto token = find_token(context_.live(), asked.caller.token_hash); !token) {
+    answer = fail(token.error());
   }
+  if (answer) context_.usage.count(asked.caller.user, {.queries = 1});
   context_.meters.queries.count(answer ? nullptr : &answer.error(),
                                 Seconds(context_.loop.now() - asked.came).count());
   asked.reply(std::move(answer));

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include "analyses/workloads.h"
 
+#include "analyses/request_tail.h"
 #include "base/working_for.h"
 #include "census/report.h"
 #include "cluster/timing.h"
@@ -11,6 +12,7 @@
 #include "control/maps.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
+#include "control/visible.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
 #include "store/circuit_breaker.h"
@@ -251,6 +253,10 @@ void Attempt::on_outcome(Result<Outcome> outcome) {
   document["run"]["seconds"] =
       std::chrono::duration<double>(context_.loop.now() - started_).count();
   context_.meters.on_computed(document["run"]);
+  context_.usage.count_computing(job_.record.user, document["run"]);
+  if (!job_.record.is_by_admin)
+    hide_use_of_caches(document["run"],
+                       Json::parse(json_of_request(job_.record.request), nullptr, false));
   result_ = std::make_shared<const Outcome>(std::move(*outcome));
   save();
 }

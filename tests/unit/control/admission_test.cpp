@@ -75,9 +75,8 @@ TEST_F(AdmissionTest, AnOldViewAdmitsNoJobFromARevokedToken) {
   Node& other = add_node();
   finish(stale, submit_import(stale));
   Tokens& tokens = other.control.tokens;
-  const NewToken token = await<NewToken>([&](auto reply) {
-                           tokens.create(admin, "ann", Role::analyst, reply);
-                         }).value();
+  const NewToken token =
+      await<NewToken>([&](auto reply) { tokens.create(admin, {.user = "ann"}, reply); }).value();
   const Caller ann = identify(stale, token.secret).value();
   stale.line.polls_cut = true;
   ASSERT_TRUE(await<void>([&](auto reply) { tokens.revoke(admin, token.record.id, reply); }));
@@ -141,7 +140,7 @@ TEST_F(AdmissionTest, EndedJobsCountAgainstTheirUsersShareOnEveryNode) {
   EXPECT_EQ(submit_census(second).error().problem, Problem::overloaded);
   EXPECT_EQ(submit_census(second, "key").value().job.id, id);
   const NewToken token = await<NewToken>([&](auto reply) {
-                           second.control.tokens.create(admin, "ann", Role::analyst, reply);
+                           second.control.tokens.create(admin, {.user = "ann"}, reply);
                          }).value();
   const Caller ann = identify(second, token.secret).value();
   EXPECT_TRUE(submit(second, {ann, "", false, {{"raster", "land"}}}));

@@ -11,8 +11,9 @@ namespace {
 class RevocationTest : public ControlTest {
  protected:
   NewToken create_admin(Node& node, const std::string& user) {
-    return await<NewToken>(
-               [&](auto reply) { node.control.tokens.create(admin, user, Role::admin, reply); })
+    return await<NewToken>([&](auto reply) {
+             node.control.tokens.create(admin, {.user = user, .role = Role::admin}, reply);
+           })
         .value();
   }
   void revoke(Node& node, const NewToken& token) {
@@ -71,7 +72,7 @@ TEST_F(RevocationTest, NoChangeCommitsAfterItsTokenIsRevoked) {
   expect_refusal<void>(node,
                        [&](auto eve, auto reply) { abandon_upload(context, eve, upload, reply); });
   expect_refusal<NewToken>(node, [&](auto eve, auto reply) {
-    node.control.tokens.create(eve, "heir", Role::admin, reply);
+    node.control.tokens.create(eve, {.user = "heir", .role = Role::admin}, reply);
   });
   expect_refusal<void>(
       node, [&](auto eve, auto reply) { node.control.tokens.revoke(eve, kept.record.id, reply); });
