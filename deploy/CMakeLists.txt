@@ -1,6 +1,6 @@
 # What is installed beside the program, and the Debian package of it all: ./dev package.
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
-install(DIRECTORY prometheus slurm DESTINATION ${CMAKE_INSTALL_DATADIR}/patchcensus
+install(DIRECTORY helm prometheus slurm DESTINATION ${CMAKE_INSTALL_DATADIR}/patchcensus
         PATTERN "*_test.yml" EXCLUDE)
 install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
         RENAME patchcensus)

@@ -63,6 +63,9 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [A query is a read](queries.md) | One request with no record, whole or in parts, and several maps as layers. |
 | [A query's path through a control node](query-path.md) | A probe of the ledger beside the work, one offloaded step, and text that is copied once. |
 | [Remembered answers](remembered-answers.md) | Layers keyed by their whole order, for each account, and pieces that queries share. |
+| [A portal's tokens](portal-tokens.md) | One view through which names are found, an expiry by majority, and what `run` gave away. |
+| [The Helm chart](kubernetes.md) | Why it is thin, when a pod is ready, and what workers scale by. |
+| [Usage](usage.md) | Each user's counts, in one bounded record for each day. |
 | [Admitting queries](query-admission.md) | A backlog that is bounded by its measured time, and what becomes of a query that crashes nodes. |
 | [Direct dispatch](direct-dispatch.md) | Queries go straight to workers, with credits and hedges. The race against JetStream's queues for jobs. |
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
