@@ -26,6 +26,10 @@ function View({ route, catalogue }: { route: string[]; catalogue: Catalogue }) {
     const sentence = `This view cannot be shown (${crash}); if a link led here, ask for it again.`;
     return <Awaiting error={new Error(sentence)} />;
   }
+  if (session.canOnlyQuery && (place === "jobs" || place === "cluster"))
+    return (
+      <Awaiting error={new Error("Your token can only query; sign in as an analyst for this.")} />
+    );
   if (place === "cluster") return <ClusterView jobId={first} />;
   if (place === "jobs" && second)
     return <CompareView ids={[first, second]} catalogue={catalogue} />;
@@ -38,6 +42,7 @@ function View({ route, catalogue }: { route: string[]; catalogue: Catalogue }) {
 function SignedIn() {
   const { parts: route, visit } = useRoute();
   const { value, error } = useLoad("", () => Promise.all([get<Caller>("/v1/me"), getCatalogue()]));
+  session.canOnlyQuery = value?.[0].role === "query";
   const link = (place: string, text: string) => (
     <a href={href(place)} aria-current={(route[0] || "maps") === place ? "page" : undefined}>
       {text}
@@ -52,8 +57,8 @@ function SignedIn() {
         </a>
         <nav>
           {link("maps", "Maps")}
-          {link("jobs", "Jobs")}
-          {link("cluster", "Cluster")}
+          {value && !session.canOnlyQuery && link("jobs", "Jobs")}
+          {value && !session.canOnlyQuery && link("cluster", "Cluster")}
         </nav>
         <span class="muted">{value?.[0].user}</span>
         <button class="plain" onClick={() => session.end()}>

@@ -186,9 +186,25 @@ test("a road and a planting show before and after, and are undone in turn", asyn
     /%/,
   ]);
 
+  const link = page.url();
   const [largest] = verified(page, cluster).landscape.largest_patches;
   await page.locator(".largest button").first().click();
   await expect(page.getByTitle(`area_ha: ${largest.area_ha}`, { exact: true })).toBeVisible();
+  // Within the planting, and on either side of the road. Only a patch with an outline has the button.
+  for (const spot of [
+    [-25, 60],
+    [0, 16],
+    [0, 4],
+  ] as Spot[]) {
+    await page.getByRole("button", { name: "Close" }).click();
+    await page.goto(link);
+    await page.reload();
+    await shownResult(page);
+    await moveTo(page, spot);
+    await page.mouse.down();
+    await page.mouse.up();
+    await expect(page.getByRole("button", { name: "Zoom to it" })).toBeVisible();
+  }
 
   await page.getByRole("button", { name: "Undo" }).click();
   await expect.poll(() => Object.keys(requestIn(page))).toEqual(["barriers"]);

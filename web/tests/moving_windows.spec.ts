@@ -63,6 +63,22 @@ test("the form starts a focal job with a stride, and gives its map and style", a
   expect(await download(page, "Its style for QGIS")).toContain("<qgis");
 });
 
+test("the scale of a focal map spans its own values", async ({ page, cluster }) => {
+  const id = cluster.run(
+    "submit",
+    "hanover",
+    "--kind=focal",
+    "--metric=shdi",
+    "--side=9",
+    "--stride=4",
+  );
+  const { values } = JSON.parse(cluster.run("result", id, "--wait", "--format=json"));
+  await cluster.signIn(page, `jobs/${id}`);
+  await expect(page.getByLabel("Legend of the job's map")).toContainText(
+    `to ${Number(values.most.toFixed(2))}Opacity`,
+  );
+});
+
 test("a density job by region lists its regions", async ({ page, cluster }) => {
   const words = ["--kind=density", "--forest=23,24,25", "--side=9", "--grid=100", "--keep-density"];
   await cluster.signIn(page, `jobs/${cluster.run("submit", "hanover", ...words)}`);

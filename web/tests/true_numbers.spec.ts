@@ -1,7 +1,7 @@
 // Each number on the page is about what it seems to be about.
 import { expect } from "@playwright/test";
 import { execFileSync } from "node:child_process";
-import { sample, test, type Cluster } from "./cluster";
+import { sample, shownResult, test, type Cluster } from "./cluster";
 
 function doneJob(cluster: Cluster, ...words: string[]) {
   const id = cluster.run("submit", ...words);
@@ -52,6 +52,22 @@ test("a patch's card follows the units of the form", async ({ page, cluster }) =
   await expect(area).toHaveAttribute("title", new RegExp(`: ${Math.floor(onTheMap.area_ha)}`));
   await page.getByRole("button", { name: "Remove map_units" }).click();
   await expect(area).toHaveAttribute("title", new RegExp(`: ${Math.floor(onTheGround.area_ha)}`));
+});
+
+test("a message's advice can be followed on the page", async ({ page, cluster }) => {
+  const polar = `${cluster.dir}/polar.tif`;
+  execFileSync("gdalwarp", ["-q", "-t_srs", "EPSG:3995", sample("clc.tif"), polar]);
+  cluster.run("import", polar, "--name=polar", "--fill=0");
+  await cluster.signIn(page, "maps/polar");
+  await page.getByRole("button", { name: "Map units" }).first().click();
+  await page.getByRole("button", { name: "Choose", exact: true }).click();
+  await page.getByLabel("prox_mn").check();
+  await expect(page.getByRole("alert")).toContainText("“Search radius”");
+  await page.getByLabel("Search radius").fill("1 KM");
+  await page.keyboard.press("Enter");
+  const words = ["--fill=0", "--map-units", "--metrics=prox_mn", "--radius=1km", "--format=json"];
+  const { metrics } = JSON.parse(cluster.run("verify", polar, ...words)).landscape;
+  expect((await shownResult(page)).landscape.metrics).toMatchObject(metrics);
 });
 
 test("a link waits once its map has been replaced", async ({ page, cluster }) => {

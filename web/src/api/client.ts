@@ -9,16 +9,15 @@ export class Refusal extends Error {
   constructor(
     sentence: string,
     readonly status: number,
+    readonly mayPass = status === 0 || status === 503,
   ) {
     super(sentence);
-  }
-
-  get mayPass(): boolean {
-    return this.status === 0 || this.status === 503;
   }
 }
 
 export const session = {
+  /** If so, the page offers nothing that needs a job or changes the cluster. */
+  canOnlyQuery: false,
   token: () => localStorage.getItem(TOKEN_KEY) ?? sessionStorage.getItem(TOKEN_KEY),
   begin(token: string, remember: boolean) {
     (remember ? localStorage : sessionStorage).setItem(TOKEN_KEY, token);
@@ -48,6 +47,7 @@ async function tryOnce(path: string, init: RequestInit): Promise<Response | Refu
   return new Refusal(
     problem.detail ?? `The server answered ${response.status}; try again.`,
     response.status,
+    response.status === 503 || (response.status === 429 && path === "/v1/query"),
   );
 }
 

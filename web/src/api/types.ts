@@ -14,7 +14,7 @@ export type Legend = NonNullable<CensusRequest["legend"]>;
 
 export interface Caller {
   user: string;
-  role: "analyst" | "admin";
+  role: "query" | "analyst" | "admin";
 }
 
 export interface PageSettings {

@@ -11,6 +11,10 @@ export function distanceIn(text: string): number | string {
   return /^\d+$/.test(text) ? Number(text) : text;
 }
 
+export function needsRadius({ metrics = [] }: CensusRequest): boolean {
+  return metrics.some((name) => /^(prox_|simi_|connect$)/.test(name));
+}
+
 export function PatchRules({ request, change }: EditorProps) {
   return (
     <Section title="Patches">
@@ -38,6 +42,16 @@ export function PatchRules({ request, change }: EditorProps) {
           onEnter={(text) => change({ edge_depth: distanceIn(text) || undefined })}
         />
       </label>
+      {needsRadius(request) && (
+        <label class="field">
+          Search radius, as 10 (cells) or 500m
+          <Entry
+            size={7}
+            value={request.radius ?? ""}
+            onEnter={(text) => change({ radius: distanceIn(text) || undefined })}
+          />
+        </label>
+      )}
     </Section>
   );
 }

@@ -1,7 +1,7 @@
 // A job from another client may have options for which the form has no field. They stay in force,
 // so the reader must see them and be able to remove them.
 import { Section } from "../ui/controls";
-import type { EditorProps } from "./options";
+import { needsRadius, type EditorProps } from "./options";
 import { sketchesIn } from "./what_if";
 
 const WITH_A_FIELD = new Set(
@@ -14,6 +14,7 @@ export function OtherOptions({ request, change }: EditorProps) {
   const hasField = (name: string) =>
     WITH_A_FIELD.has(name) ||
     sketchesIn(request, name).length > 0 ||
+    (name === "radius" && needsRadius(request)) ||
     (name === "radii" && typeof request.regions === "object");
   const others = Object.entries(request).filter(
     ([name, value]) => value !== undefined && !hasField(name),

@@ -4,7 +4,7 @@ import ImageTileSource from "ol/source/ImageTile";
 import TileGrid from "ol/tilegrid/TileGrid";
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { jobPath, send } from "../api/client";
-import type { Job } from "../api/types";
+import type { Job, Result } from "../api/types";
 import { Swatch } from "../ui/controls";
 import { Problem } from "../ui/notice";
 import { useLoad } from "../ui/use_load";
@@ -29,6 +29,20 @@ async function bandsIn(style: Response): Promise<Band[]> {
     upTo: Number(item.getAttribute("value")),
     colour: item.getAttribute("color")!,
     label: item.getAttribute("label")!,
+  }));
+}
+
+/** The style has a metric's usual range, so that maps compare in QGIS. One map may fill little of it. */
+function stretched(bands: Band[], result: Result): Band[] {
+  const { least = 0, most = 0 } = (result as { values?: Record<string, number> }).values ?? {};
+  if (!(most > least)) return bands;
+  const step = (most - least) / bands.length;
+  const maximumFractionDigits = Math.min(20, Math.max(0, 1 - Math.floor(Math.log10(step))));
+  const end = (i: number) => (least + i * step).toLocaleString("en", { maximumFractionDigits });
+  return bands.map(({ colour }, i) => ({
+    upTo: i + 1 < bands.length ? least + (i + 1) * step : Infinity,
+    colour,
+    label: `${end(i)} to ${end(i + 1)}`,
   }));
 }
 
@@ -138,11 +152,11 @@ function Overlay({ job, levels, bands }: { job: Job; levels: Level[]; bands: Ban
 }
 
 /** Requires: the job is done, and hasOwnMap. */
-export function JobRaster({ job }: { job: Job }) {
+export function JobRaster({ job, result }: { job: Job; result: Result }) {
   const path = `${jobPath(job.id)}/outputs/${job.kind}`;
   const { value, error } = useLoad(path, () =>
     Promise.all([openLevels(path), send(`${path}.qml`).then(bandsIn)]),
   );
   if (!value) return <Problem error={error} title="The job's map cannot be drawn" />;
-  return <Overlay job={job} levels={value[0]} bands={value[1]} />;
+  return <Overlay job={job} levels={value[0]} bands={stretched(value[1], result)} />;
 }

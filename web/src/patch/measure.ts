@@ -53,9 +53,13 @@ async function patchTable(
   );
 }
 
-/** The page has only the map's own cells, so it cannot trace a patch of such a census. */
+/** The page can repeat only some such changes, so the cluster must say whether a trace is right. */
 export function changesCells({ edits, barriers, mask, mmu }: CensusRequest): boolean {
   return !!(edits || barriers || mask || mmu);
+}
+
+export function isTraceOf(row: PatchRow, { cells, first }: Trace): boolean {
+  return row.cells === cells && row.col === first[0] && row.row === first[1];
 }
 
 export async function measureAt(
@@ -92,7 +96,7 @@ export async function measure(
     signal,
   );
   if (!trace.whole) return rows.length === 1 ? rows[0] : undefined;
-  const found = rows.find(({ col, row }) => col === trace.first[0] && row === trace.first[1]);
-  if (found?.cells === trace.cells) return found;
+  const found = rows.find((row) => isTraceOf(row, trace));
+  if (found) return found;
   throw new Error("The outline and the census disagree on this patch; please report this bug.");
 }

@@ -13,8 +13,9 @@ import { count, number } from "../ui/format";
 import { Problem } from "../ui/notice";
 import { useFollowing } from "../ui/use_following";
 import { useLoad } from "../ui/use_load";
-import { changesCells, measure, measureAt, type PatchRow } from "./measure";
+import { changesCells, isTraceOf, measure, measureAt, type PatchRow } from "./measure";
 import { PatchOutline } from "./outline";
+import { sketchesOf } from "./sketch_cells";
 import { Trace, type Cell } from "./trace";
 
 /** A patch is picked by any of its cells, so the choice survives a change of the classes. */
@@ -105,64 +106,54 @@ function Card({
   );
 }
 
-export function PickedPatch(props: PickedPatchProps) {
-  return changesCells(props.request) ? <ChangedPatch {...props} /> : <TracedPatch {...props} />;
-}
-
-function ChangedPatch(props: PickedPatchProps) {
-  const { pick, request, onClose } = props;
-  const { plane } = useSurface();
-  const { value, error } = useFollowing(
-    `${plane.map.version} ${pick.cell} ${keyOf(request)}`,
-    async (signal) => ({
-      row: await measureAt(pick.cell, plane, request, signal),
-    }),
-  );
-  useEffect(() => void (value && !value.row && onClose()), [value]);
-  return (
-    <Card {...props} code={value?.row?.class}>
-      {value?.row && <Metrics row={value.row} request={request} />}
-      <p class="muted">
-        This is the patch after the changes{request.window && ", as far as it lies in the window"}.
-        It has no outline.
-      </p>
-      <Problem error={error} />
-    </Card>
-  );
-}
-
-function TracedPatch({ pick, request, groups, onClose }: PickedPatchProps) {
-  const { map, plane, flyTo } = useSurface();
+/** Both are undefined, once it is settled, if no patch lies there. */
+function usePatch({ pick, request, groups }: PickedPatchProps, plane: Plane) {
   const { window: area = plane.whole, connectivity = 8 } = request;
-  const key = JSON.stringify([
-    plane.map.version,
-    pick,
-    area,
-    connectivity,
-    groups.ofClass.map((each) => each?.code),
-  ]);
+  const sketches = sketchesOf(request, plane);
+  const codes = groups.ofClass.map((each) => each?.code);
+  const key = JSON.stringify([plane.map.version, pick, area, connectivity, codes, sketches]);
   const traced = useLoad(key, async (signal) => ({
-    trace: await Trace.from(pick.cell, { plane, groups, area, connectivity }, signal),
+    trace: await Trace.from(pick.cell, { plane, groups, area, connectivity, sketches }, signal),
   }));
   const trace = traced.value?.trace;
-  const measured = useLoad(
-    `${key} ${!!trace} ${request.edge_depth} ${request.convention} ${request.map_units}`,
-    async (signal) => (trace ? { row: await measure(trace, plane, request, signal) } : undefined),
+  const isChanged = changesCells(request);
+  const measured = useFollowing(
+    key +
+      (isChanged
+        ? keyOf(request)
+        : [!!trace, request.edge_depth, request.convention, request.map_units]),
+    async (signal) => {
+      if (isChanged) return { row: await measureAt(pick.cell, plane, request, signal) };
+      return trace && { row: await measure(trace, plane, request, signal) };
+    },
   );
+  const row = measured.value?.row;
+  return {
+    trace: !isChanged || (row && trace && isTraceOf(row, trace)) ? trace : undefined,
+    row,
+    isSettled: !!traced.value && (!isChanged || !!measured.value),
+    isMeasured: !!measured.value,
+    error: traced.error ?? measured.error,
+  };
+}
+
+export function PickedPatch(props: PickedPatchProps) {
+  const { pick, request, onClose } = props;
+  const { map, plane, flyTo } = useSurface();
+  const { trace, row, isSettled, isMeasured, error } = usePatch(props, plane);
+  const area = request.window ?? plane.whole;
   const show = () =>
     trace && flyTo(plane.extentOf(trace.box), Math.min(CARD_PIXELS, map.getSize()![1] / 3));
   useEffect(() => {
-    if (traced.value && !trace) onClose();
+    if (isSettled && !trace && !row) onClose();
     if (pick.fly) show();
-  }, [traced.value]);
-  const row = measured.value?.row;
+  }, [isSettled, trace]);
   // What could not be traced may reach any side.
   const isCut = !!trace && touchesWindow(trace.whole ? trace.box : area, area, plane);
-  const error = traced.error ?? measured.error;
   return (
     <>
       {trace && <PatchOutline trace={trace} />}
-      <Card {...{ pick, request, groups, onClose }} code={trace?.code}>
+      <Card {...props} code={trace?.code ?? row?.class}>
         {isCut && (
           <p>
             <strong>Only the part inside the window.</strong> The patch may go on beyond the
@@ -170,7 +161,13 @@ function TracedPatch({ pick, request, groups, onClose }: PickedPatchProps) {
           </p>
         )}
         {row && <Metrics row={row} request={request} />}
-        {trace && !measured.value && !error && <p class="loading">Measuring…</p>}
+        {trace && !isMeasured && !error && <p class="loading">Measuring…</p>}
+        {row && !trace && (
+          <p class="muted">
+            This is the patch after the changes
+            {request.window && ", as far as it lies in the window"}. It has no outline.
+          </p>
+        )}
         {trace && !trace.whole && (
           <p class="muted">
             This patch is too large to outline in full. The outline holds{" "}

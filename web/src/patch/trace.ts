@@ -4,6 +4,7 @@ import type { Rect } from "../api/types";
 import type { Groups } from "../map/classes";
 import { fetchPicture } from "../map/pictures";
 import type { Plane } from "../map/plane";
+import { burn, type Sketch } from "./sketch_cells";
 
 export type Cell = [col: number, row: number];
 
@@ -32,6 +33,7 @@ export class Trace {
     private readonly plane: Plane,
     private readonly area: Rect,
     readonly code: number,
+    private readonly pictureAt: (corner: Cell) => Promise<Uint8Array>,
   ) {
     this.side = plane.layout.picture_side;
     this.across = Math.ceil(plane.map.size[0] / this.side);
@@ -40,21 +42,30 @@ export class Trace {
   /** Undefined if the cell is outside the area, or has no class. */
   static async from(
     [col, row]: Cell,
-    { plane, groups, area, connectivity }: Landscape,
+    { plane, groups, area, connectivity, sketches }: Landscape,
     signal: AbortSignal,
   ): Promise<Trace | undefined> {
     if (!contains(area, col, row)) return undefined;
     const side = plane.layout.picture_side;
-    const picture = await fetchPicture(plane, 0, Math.floor(col / side), Math.floor(row / side));
+    const pictureAt = async (corner: Cell) => {
+      const picture = await fetchPicture(plane, 0, corner[0] / side, corner[1] / side, signal);
+      for (const sketch of sketches) {
+        // A road finds no class, and -1 becomes the byte of no-data.
+        const byte = plane.layout.classes.findIndex((each) => each.class === sketch.code);
+        burn(sketch, byte, picture, corner);
+      }
+      return picture;
+    };
+    const picture = await pictureAt([col - (col % side), row - (row % side)]);
     const group = groups.ofClass[picture[(row % side) * side + (col % side)]];
     if (!group) return undefined;
-    const trace = new Trace(plane, area, group.code);
+    const trace = new Trace(plane, area, group.code, pictureAt);
     const states = Uint8Array.from({ length: 256 }, (_, byte) =>
       groups.ofClass[byte] === group ? ALIKE : OTHER,
     );
     trace.sow(col, row);
     while (trace.seeds.size > 0) {
-      await trace.loadSome(states, signal);
+      await trace.loadSome(states);
       for (const number of trace.seeds.keys()) trace.fill(number, connectivity === 8 ? 1 : 0);
     }
     return trace;
@@ -100,7 +111,7 @@ export class Trace {
     this.seeds.get(number)?.push(at) ?? this.seeds.set(number, [at]);
   }
 
-  private async loadSome(states: Uint8Array, signal: AbortSignal) {
+  private async loadSome(states: Uint8Array) {
     const missing = [...this.seeds.keys()].filter((number) => !this.masks.has(number));
     if (this.masks.size >= MAX_PICTURES) {
       for (const number of missing) this.seeds.delete(number);
@@ -108,8 +119,7 @@ export class Trace {
       return;
     }
     const load = async (number: number) => {
-      const [col, row] = this.cornerOf(number);
-      const mask = await fetchPicture(this.plane, 0, col / this.side, row / this.side, signal);
+      const mask = await this.pictureAt(this.cornerOf(number));
       for (let at = 0; at < mask.length; ++at) mask[at] = states[mask[at]];
       this.masks.set(number, mask);
     };
@@ -166,6 +176,7 @@ export interface Landscape {
   groups: Groups;
   area: Rect;
   connectivity: 4 | 8;
+  sketches: Sketch[];
 }
 
 function contains([col, row, cols, rows]: Rect, atCol: number, atRow: number): boolean {

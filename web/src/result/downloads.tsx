@@ -1,4 +1,4 @@
-import { jobPath, send } from "../api/client";
+import { jobPath, send, session } from "../api/client";
 import type { Census, Result } from "../api/types";
 import { Section } from "../ui/controls";
 import { csvField } from "../ui/csv";
@@ -132,11 +132,14 @@ export function Downloads({ asked, result, text }: Shown) {
           button("Map (GeoTIFF)", ".tif", () => largeFile(id, asked.kind, "tif"))}
         {raster && button("Its style for QGIS", ".qml", () => largeFile(id, raster, "qml"))}
       </p>
-      {asked.kind === "census" && !asked.request.patches && !asked.request.region_table && (
-        <p class="meaning">
-          For a row for each patch, keep a job with “Keep a table of every patch”.
-        </p>
-      )}
+      {asked.kind === "census" &&
+        !asked.request.patches &&
+        !asked.request.region_table &&
+        !session.canOnlyQuery && (
+          <p class="meaning">
+            For a row for each patch, keep a job with “Keep a table of every patch”.
+          </p>
+        )}
       <Problem error={action.error} />
     </Section>
   );

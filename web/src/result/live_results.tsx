@@ -1,4 +1,5 @@
 // The panel beside the form of a census.
+import { session } from "../api/client";
 import type { CensusRequest } from "../api/types";
 import { BeforeAndAfter } from "../form/what_if";
 import type { Year } from "../series";
@@ -31,14 +32,16 @@ export function LiveResults({ live, request, reading, years, missing, isHeld }: 
       <div class="heading">
         <h1>Result</h1>
         <span class="actions">
-          <button
-            class={keepsFiles ? "primary" : ""}
-            title="A job keeps its result and its files, and goes on if you close this page"
-            disabled={!!missing || live.keeping || !!shown?.job}
-            onClick={live.keep}
-          >
-            {missing ?? "Keep as a job"}
-          </button>
+          {!session.canOnlyQuery && (
+            <button
+              class={keepsFiles ? "primary" : ""}
+              title="A job keeps its result and its files, and goes on if you close this page"
+              disabled={!!missing || live.keeping || !!shown?.job}
+              onClick={live.keep}
+            >
+              {missing ?? "Keep as a job"}
+            </button>
+          )}
           <CopyLink />
         </span>
       </div>
@@ -51,7 +54,7 @@ export function LiveResults({ live, request, reading, years, missing, isHeld }: 
             <RequestChips job={shown.asked} />
             <JobSummary {...shown} />
           </div>
-          {keepsFiles && !job && (
+          {keepsFiles && !job && !session.canOnlyQuery && (
             <p class="meaning">Its files are made when you keep it as a job.</p>
           )}
           <Findings reading={reading}>

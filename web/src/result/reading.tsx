@@ -3,7 +3,7 @@
 import type Feature from "ol/Feature";
 import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
-import { inConventionOf, type Catalogue } from "../api/client";
+import { inConventionOf, session, type Catalogue } from "../api/client";
 import type { Asked, CensusRequest, Result } from "../api/types";
 import { isDrawn } from "../form/drawn_place";
 import { Groups } from "../map/classes";
@@ -68,7 +68,11 @@ export function Findings({
       ))}
       <Problem error={reading.shapes.error} />
       {!census && !reading.job?.id && !reading.shapes.value && (
-        <p class="meaning">Keep this as a job to see its regions on the map.</p>
+        <p class="meaning">
+          {session.canOnlyQuery
+            ? "The page cannot draw regions in this coordinate system."
+            : "Keep this as a job to see its regions on the map."}
+        </p>
       )}
       {!census && <RegionTable measure={reading.measure} groups={groups} onPick={pickRegion} />}
       {region && !reading.isOnePlace && (

@@ -90,9 +90,10 @@ function TrendChart({
   const shown = points.filter(({ map }) => map.name === reading.plane?.map.name).slice(0, 1);
   const options: Plot.PlotOptions = {
     height: 230,
-    marginLeft: 80,
+    marginTop: 28,
+    marginLeft: 20 + 7 * Math.max(5, ...points.map((point) => number(value(point)).length)),
     x: { label: null, tickFormat: "d", ticks: years.length <= 8 ? years : 8 },
-    y: { ...metricAxis(metric), nice: true, tickFormat: undefined },
+    y: { ...metricAxis(metric), labelAnchor: "top", nice: true, tickFormat: undefined },
     color: { type: "identity" },
     marks: [
       Plot.ruleX(shown, { x: "year", strokeOpacity: 0.3 }),
@@ -178,7 +179,7 @@ export function Trend({
       <Problem error={error} />
       {!sent && <p class="meaning">Pick a region to see its years.</p>}
       {warnings.map((warning) => (
-        <Notice kind="warning">In some years: {warning}</Notice>
+        <Notice kind="warning">{`In some years: ${warning}`}</Notice>
       ))}
       {sent && !last && !error && <p class="loading">Counting…</p>}
       {sent && last && !error && (

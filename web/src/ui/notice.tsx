@@ -1,4 +1,7 @@
-import type { ComponentChildren } from "preact";
+import { createContext, type ComponentChildren } from "preact";
+import { useContext } from "preact/hooks";
+import { session } from "../api/client";
+import type { CensusRequest } from "../api/types";
 
 interface NoticeProps {
   kind: "problem" | "warning" | "empty";
@@ -10,7 +13,7 @@ export function Notice({ kind, title, children }: NoticeProps) {
   return (
     <div class={`notice ${kind}`} role={kind === "problem" ? "alert" : undefined}>
       {title && <h3>{title}</h3>}
-      {typeof children === "string" ? inOurWords(children) : children}
+      {typeof children === "string" ? <Sentence text={children} /> : children}
     </div>
   );
 }
@@ -29,29 +32,48 @@ const FIELDS: Record<string, string> = {
   grid: "Grid",
   radii: "Radii",
   metrics: "Metrics",
+  radius: "Search radius",
+  "invalid skip": "Skip invalid regions",
+  "map-units": "Map units",
   "edge-depth": "Core areas",
   "count-boundary": "Count the landscape's boundary as edge",
   patches: "Keep a table of every patch",
 };
 
-/** The server names options as the command line does. Those with a field here get its name. */
-function inOurWords(sentence: string): string {
-  return sentence
-    .replace(/(?<= )--([a-z-]+)/g, (flag, name) =>
-      Object.hasOwn(FIELDS, name) ? `“${FIELDS[name]}”` : flag,
+/** Options without a field, which a message's advice can set. */
+const REMEDIES: Record<string, CensusRequest> = {
+  "--map-units": { map_units: true },
+  "--invalid skip": { invalid: "skip" },
+};
+
+/** What changes the form around a message, if there is one. */
+export const FormChange = createContext<((fields: CensusRequest) => void) | undefined>(undefined);
+
+/** The server marks commands with backticks, and names options as the command line does. */
+function Sentence({ text }: { text: string }) {
+  const change = useContext(FormChange);
+  const pieces = text
+    .replace(
+      /submit (it as )?a job(, with .*|\.)/,
+      session.canOnlyQuery ? "ask for less." : "keep it as a job.",
     )
-    .replace(/submit it as a job, with .*/, "keep it as a job.")
-    .replaceAll("upload://", "");
+    .replaceAll("upload://", "")
+    .split(/(`[^`]*`|(?<= )--(?:invalid skip|[a-z-]+))/);
+  const inOurWords = (piece: string) => {
+    if (piece.startsWith("`")) return <code>{piece.slice(1, -1)}</code>;
+    const name = piece.slice(2);
+    const words = Object.hasOwn(FIELDS, name) ? FIELDS[name] : name.replaceAll("-", " ");
+    if (!change || !REMEDIES[piece]) return `“${words}”`;
+    return <button onClick={() => change(REMEDIES[piece])}>{words}</button>;
+  };
+  return <>{pieces.map((piece, i) => (i % 2 ? inOurWords(piece) : piece))}</>;
 }
 
-/** The server's sentence says what to do, and marks commands with backticks. */
 export function Problem({ error, title }: { error?: Error; title?: string }) {
   if (!error) return null;
   return (
     <Notice kind="problem" title={title}>
-      {inOurWords(error.message)
-        .split("`")
-        .map((text, i) => (i % 2 ? <code>{text}</code> : text))}
+      {error.message}
     </Notice>
   );
 }

@@ -2,7 +2,7 @@
 import type { Coordinate } from "ol/coordinate";
 import type { ComponentChildren } from "preact";
 import { useEffect, useMemo, useState } from "preact/hooks";
-import { get, inConventionOf, jobPath, type Catalogue } from "../api/client";
+import { get, inConventionOf, jobPath, session, type Catalogue } from "../api/client";
 import type { CensusRequest, MapEntry, RegionFile } from "../api/types";
 import { AreaEditor } from "../form/area_editor";
 import { ClassEditor } from "../form/class_editor";
@@ -35,7 +35,7 @@ import { ReadingLayers, useReading } from "../result/reading";
 import { useLiveCensus } from "../result/use_live_census";
 import { setPlace, useParams } from "../route";
 import { seriesOf, versionsOf, type Year } from "../series";
-import { Awaiting, Notice, Problem } from "../ui/notice";
+import { Awaiting, FormChange, Notice, Problem } from "../ui/notice";
 import { useFollowing } from "../ui/use_following";
 import { useLoad } from "../ui/use_load";
 
@@ -200,13 +200,17 @@ function Workbench(props: WorkbenchProps) {
           names={request.metrics}
           onChange={(metrics) => change({ metrics })}
         />
-        <Outputs request={request} change={change} />
+        {!session.canOnlyQuery && <Outputs request={request} change={change} />}
         <OtherOptions request={request} change={change} />
-        <ChangeStarter map={plane.map} {...{ maps, request }} />
-        <WindowMapEditor
-          key={groups.all.map(({ code }) => code).join()}
-          {...{ plane, request, groups, catalogue }}
-        />
+        {!session.canOnlyQuery && (
+          <>
+            <ChangeStarter map={plane.map} {...{ maps, request }} />
+            <WindowMapEditor
+              key={groups.all.map(({ code }) => code).join()}
+              {...{ plane, request, groups, catalogue }}
+            />
+          </>
+        )}
       </div>
       <MapView
         key={plane.projection.getCode()}
@@ -234,7 +238,9 @@ function Workbench(props: WorkbenchProps) {
           </>
         )}
       </MapView>
-      <LiveResults {...{ live, request, reading, years, missing, isHeld }} />
+      <FormChange.Provider value={change}>
+        <LiveResults {...{ live, request, reading, years, missing, isHeld }} />
+      </FormChange.Provider>
     </div>
   );
 }

@@ -57,7 +57,7 @@ function AnalysisLayers({ job, result }: { job: Job; result: Result }) {
   const shapes = useRegionShapes(job, result, useSurface().plane).value;
   return (
     <>
-      <JobRaster job={job} />
+      <JobRaster job={job} result={result} />
       {shapes && <RegionOutlines shapes={shapes} />}
     </>
   );

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { get, newKey, send } from "../api/client";
+import { get, newKey, send, session } from "../api/client";
 import type { MapEntry } from "../api/types";
 import { MapAdder } from "../form/map_adder";
 import { Groups } from "../map/classes";
@@ -60,9 +60,14 @@ function MapCard({ map, title }: { map: MapEntry; title: string }) {
         {value && `, ${count(value.plane.layout.classes.length, "class", "classes")}`}
       </p>
       <p class="muted">
-        {map.owner}, {moment(map.imported)}
+        {map.owner && `${map.owner}, `}
+        {moment(map.imported)}
       </p>
-      <p class="muted" title="How much of the map the workers hold ready. Jobs work either way.">
+      <p
+        class="muted"
+        hidden={session.canOnlyQuery}
+        title="How much of the map the workers hold ready. Jobs work either way."
+      >
         {map.warm < 1 ? `${Math.round(100 * map.warm)}% warm: jobs take longer` : "Warm"}
       </p>
     </a>
@@ -91,15 +96,17 @@ export function MapsView() {
     <div class="page">
       <div class="heading">
         <h1>Maps</h1>
-        {value.maps.length > 0 && (
+        {value.maps.length > 0 && !session.canOnlyQuery && (
           <Remover maps={value.maps} onRemoved={() => setRemovals(removals + 1)} />
         )}
       </div>
       <Problem error={error} />
-      <MapAdder taken={value.maps.map(({ name }) => name)} />
+      {!session.canOnlyQuery && <MapAdder taken={value.maps.map(({ name }) => name)} />}
       {value.maps.length === 0 && (
         <Notice kind="empty" title="There are no maps yet">
-          Add one above, and then explore it and take a census.
+          {session.canOnlyQuery
+            ? "An admin decides which maps your token may see."
+            : "Add one above, and then explore it and take a census."}
         </Notice>
       )}
       <div class="map-cards">
