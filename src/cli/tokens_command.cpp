@@ -87,7 +87,8 @@ void add_tokens_command(CLI::App& app) {
   add_patterns("--region-sets", options->region_sets,
                "Likewise; by default, all that are not private");
   create.add_option("--rate", options->rate, "The most queries a second, on each control node")
-      ->type_name("N");
+      ->type_name("N")
+      ->check(CLI::Range(0.001, 1e6).description(""));
   create.add_option("--expires", options->expires, "How long it lasts, such as 90d or 12h")
       ->type_name("TIME")
       ->expected(1)
