@@ -121,7 +121,7 @@ class WeighingPass final : public Pass<WeighedAnswer> {
     area.weight = has_polygons ? regions_over_fold : weight_of_rims;
     return area;
   }
-  [[nodiscard]] LocalCuts local_cuts(int threads) const override {
+  [[nodiscard]] LocalCuts local_cuts(int /*threads*/) const override {
     return {bounds(), inputs_.map->chunk_shape(), false, 16 * pack_side * pack_side};
   }
   Result<std::vector<std::string>> attachments(const std::vector<Part>& parts) const override {
