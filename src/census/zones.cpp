@@ -1,5 +1,6 @@
 #include "census/zones.h"
 
+#include "base/check.h"
 #include "edits/sampling.h"
 #include "outlines/trace.h"
 

@@ -1,5 +1,7 @@
 #include "cli/region_options.h"
 
+#include <filesystem>
+
 #include "census/grid_raster.h"
 #include "census/picked_regions.h"
 #include "census/region_job.h"
@@ -17,7 +19,14 @@ void RegionOptions::add_to(CLI::App& command, bool on_a_cluster) {
                    "Polygons in any OGR format and CRS; each region is a landscape of its own. Or "
                    "points, with --radii");
   if (on_a_cluster) {
-    add("--region-set", set_name_, "NAME", "Or a set that `regions` lists")->excludes(file);
+    add("--region-set", set_name_, "NAME", "Or a set that `regions` lists, or a map of zones")
+        ->excludes(file);
+    // A name that no file has is one of the cluster's.
+    file->each([this](const std::string& name) {
+      std::error_code ignored;
+      const bool is_plain = name.find_first_of("./:{") == std::string::npos;
+      if (is_plain && !std::filesystem::exists(name, ignored)) set_name_ = name;
+    });
   }
   add("--region-layer", layer_, "NAME", "If the file has several")->needs(file);
   // For the clients, which write the file themselves. Its driver may guess at another CRS.

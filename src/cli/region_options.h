@@ -30,7 +30,7 @@ class RegionOptions {
   // Adds the GeoPackage to `publication`. Null if none is wanted.
   [[nodiscard]] Result<const StagedOutput*> stage(Publication& publication) const;
 
-  [[nodiscard]] bool has_file() const { return !path_.empty(); }
+  [[nodiscard]] bool has_file() const { return !path_.empty() && set_name_.empty(); }
   [[nodiscard]] bool has_output() const { return !output_path_.empty(); }
   [[nodiscard]] const std::string& output_path() const { return output_path_; }
 

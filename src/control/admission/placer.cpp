@@ -8,7 +8,9 @@
 #include "census/imported_map.h"
 #include "census/region_job.h"
 #include "census/region_rows.h"
+#include "census/zones.h"
 #include "control/admission/request_changes.h"
+#include "control/maps.h"
 #include "control/region_sets.h"
 #include "raster/sandboxed/placing.h"
 #include "regions/geojson.h"
@@ -39,23 +41,40 @@ Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::stri
 }  // namespace
 
 bool Placing::is_current(const LiveRecords& live) const {
+  if (zones) {
+    const auto* map = find_in(live.maps, zones->name);
+    if (map == nullptr || map->record.version != zones->version) return false;
+  }
   const auto* now = find_in(live.region_sets, set.name);
   return resolved.is_current(live) &&
          (set.name.empty() || (now != nullptr && now->record.upload_id == set.upload_id));
+}
+
+bool Placing::is_private() const {
+  return set.is_private || (earlier && earlier->is_private) ||
+         std::ranges::any_of(resolved.shape_sets,
+                             [](auto& each) { return each.second.is_private; });
 }
 
 void name_region_field(Json& request) {
   if (request["region_field"].is_null()) request["region_field"] = default_region_field;
 }
 
-Result<Placing> placing_for(const LiveRecords& live, Json request, SharedGeoJson geojson,
+Result<Placing> placing_for(const Visible& live, Json request, SharedGeoJson geojson,
                             std::optional<JobRecord> earlier) {
   Placing placing{.geojson = std::move(geojson), .earlier = std::move(earlier)};
   TRY_ASSIGN(placing.resolved, resolve(live, std::move(request)));
   const Job& job = placing.resolved.job;
   if (placing.has_polygons() || job.region_field.empty()) return placing;
   if (job.region_set.empty()) return lacks_regions();
-  TRY_ASSIGN(const auto set, find_region_set(live, job.region_set));
+  if (!live.region_set(job.region_set) && live.map(job.region_set)) {
+    if (!job.radii.empty())
+      return fail(Problem::bad_input, "Zones are no points; leave out --radii.");
+    TRY_ASSIGN(const auto zones, find_map(live, job.region_set));
+    placing.zones = zones.record;
+    return placing;
+  }
+  TRY_ASSIGN(const auto set, live.region_set(job.region_set));
   placing.set = set.record;
   return placing;
 }
@@ -102,6 +121,17 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
   };
   if (placing.geojson) {
     return parse(*placing.geojson).and_then(std::bind_front(regions_picked_by, std::cref(job)));
+  }
+  if (const auto& zones = placing.zones) {
+    TRY_ASSIGN(const auto all, zones_.get(zones->folder, [&] {
+      return open_imported_map(borrowed(store_), zones->folder)
+          .and_then([&](const auto& map) { return zones_of(*map, reserve); })
+          .map([](RegionLayer layer) {
+            return std::make_shared<const RegionLayer>(std::move(layer));
+          });
+    }));
+    TRY(reserve(memory_bytes_of(all->regions)));
+    return regions_picked_by(job, *all);
   }
   if (placing.set.is_paged) {
     TRY_ASSIGN(const auto set, directory_for(placing));

@@ -21,9 +21,15 @@ struct Placing {
   SharedGeoJson geojson;
   std::optional<JobRecord> earlier;  // The job whose regions the request names.
   RegionSetRecord set;
+  std::optional<MapRecord> zones;  // If no set has the name, but a map does.
   SentShapes shapes;
 
-  [[nodiscard]] bool has_polygons() const { return geojson || earlier || !set.name.empty(); }
+  [[nodiscard]] bool has_polygons() const {
+    return geojson || earlier || zones || !set.name.empty();
+  }
+
+  // Whether any of its shapes come from a private set.
+  [[nodiscard]] bool is_private() const;
 
   // If not, whatever went wrong in reading its maps or its set may be no damage, but their removal.
   [[nodiscard]] bool is_current(const LiveRecords& live) const;
@@ -32,8 +38,8 @@ struct Placing {
 // Gives a request that has polygons the usual "region_field", unless it has one.
 void name_region_field(Json& request);
 
-[[nodiscard]] Result<Placing> placing_for(const LiveRecords& live, Json request,
-                                          SharedGeoJson geojson, std::optional<JobRecord> earlier);
+[[nodiscard]] Result<Placing> placing_for(const Visible& live, Json request, SharedGeoJson geojson,
+                                          std::optional<JobRecord> earlier);
 
 struct PlacedMap {
   std::shared_ptr<const MapFacts> facts;
@@ -64,6 +70,7 @@ class Placer {
   Store& store_;
   Recent<MapFacts> maps_{2 * max_layers, 32 << 20};
   Recent<RegionsByName> sets_{256, 256 << 20};  // Those that requests have picked from.
+  Recent<RegionLayer> zones_{16, 128 << 20};
   Memo pages_{256 << 20};  // Of the sets that are in pages, with their directories.
   std::timed_mutex parsing_a_set_;
 };
