@@ -33,7 +33,7 @@ def html_of(result: Result) -> str:
     """A row for each class or each region, then what was measured and the warnings."""
     by_region = result.has_regions
     table = result.landscape if by_region else result.classes
-    named = "metrics" in result.document["run"]["job"]
+    named = "metrics" in result._head["run"]["job"]
     metrics = [name for name in result.metrics if name in table]
     shown = metrics[:MOST_COLUMNS] if named else [name for name in USUAL if name in metrics]
     colours = {} if by_region else _colours(result)

@@ -12,7 +12,7 @@ from . import display
 from .errors import BadInput
 from .regions import Regions
 from .result import KeptFiles, Result, entries_in, kind_of, warn_of, warnings_in
-from .tables import Landscapes
+from .tables import Layer
 
 if TYPE_CHECKING:
     from geopandas import GeoDataFrame
@@ -24,7 +24,7 @@ class Layers(Result):
     """Each table also says which layer. A table is made when it is first asked for."""
 
     def __init__(self, document: dict[str, Any], files: KeptFiles, regions: Regions | None = None) -> None:
-        self.document = document
+        self._head, self._text = document, None
         self._files = files
         self._regions = regions
         self._name_type = regions.name_type() if regions else str
@@ -123,8 +123,9 @@ class Layers(Result):
             raise BadInput("That is a metric of classes, and each region has several; choose one with of_class.")
         raise BadInput(f"Choose a metric that this table has: {', '.join(dict.fromkeys(offered))}.")
 
-    def _by_layer(self) -> dict[Any, Landscapes]:
-        return {name: each._by_layer()[1] for name, each in self.layers.items()}
+    @cached_property
+    def _by_layer(self) -> dict[Any, Layer]:
+        return {name: each._by_layer[1] for name, each in self.layers.items()}
 
     def _repr_html_(self) -> str | None:
         if self._kind == "region_table":

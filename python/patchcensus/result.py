@@ -1,7 +1,9 @@
 """A result document as pandas tables."""
 
+import contextlib
 import gc
 import json
+import tempfile
 import warnings
 from collections.abc import Iterator
 from functools import cached_property
@@ -12,17 +14,20 @@ import pandas as pd
 
 from . import display
 from .declared import OUTPUTS
-from .errors import BadInput
+from .errors import BadInput, Error
 from .options import FilePath
 from .patch_table import has_pyarrow, read_csv, read_parquet
+from .program import call_program, find_program
 from .regions import Regions
 from .saving import is_part_of, save_output
 from .shapes import squares_of, with_lines, with_outlines, with_points
-from .tables import Landscapes, class_table, landscape_table, tidy_table
+from .tables import Layer, class_table, columns_of, landscape_table, tidy_table
 from .text import printable
 
 if TYPE_CHECKING:
     from geopandas import GeoDataFrame
+
+LEAST_BYTES_BY_COLUMNS = 2 << 20
 
 
 class MapWarning(UserWarning):
@@ -46,27 +51,28 @@ class Result:
     def __init__(
         self, document: dict[str, Any], files: KeptFiles, regions: Regions | None = None, is_layer: bool = False
     ) -> None:
-        self.document = document
-        """Everything, as JSON has it: also histograms, the largest patches and timings."""
+        self._columns = document.pop("columns", None)
+        self._text = document.pop("text", None)
+        self._head = document  # With columns, it lacks most regions.
         self._files = files
         self._kind = kind_of(document)
         self.has_regions = bool(entries_in(document))
-        self._landscapes: list[dict[str, Any]] = entries_in(document) or [document]
         self._keys = ["region"] if self.has_regions else []
         self._regions = regions
-        self._name_type = name_type = regions.name_type() if regions else str
-        if self.has_regions and name_type is not str:
-            self._landscapes = [
-                each | {"region": name_type(each["region"])} for each in self._landscapes
-            ]
+        self._name_type = regions.name_type() if regions else str
         self.warnings = warnings_in(document)
         if not is_layer:
             warn_of(self.warnings)
 
+    @cached_property
+    def document(self) -> dict[str, Any]:
+        """Everything, as JSON has it: also histograms, the largest patches and timings."""
+        return self._head | {"regions": _parse(self._text)["regions"]} if self._text else self._head
+
     @property
     def measured(self) -> str:
         """The cells' size, what counted as no-data, and the share of cells left out."""
-        facts = self.document["run"]["map"]
+        facts = self._head["run"]["map"]
         size = " x ".join("?" if side is None else f"{side:g}" for side in facts["cell_size"])
         unit = f"{facts['unit']}s" if facts["unit"] else "in an unknown unit"
         nodata = " and ".join(f"{value:.10g}" for value in facts["nodata"]) or "none"
@@ -81,7 +87,7 @@ class Result:
     @property
     def metrics(self) -> list[str]:
         """The names of those that the job reports, for classes or for landscapes."""
-        first = self._landscapes[0]
+        first = (entries_in(self._head) or [self._head])[0]
         subjects = *first.get("classes", [])[:1], first["landscape"]
         return list(dict.fromkeys(name for each in subjects for name in each["metrics"]))
 
@@ -101,12 +107,12 @@ class Result:
 
         A region that has cells has a row for every class that any region has.
         """
-        return class_table(self._by_layer(), self._keys)
+        return class_table(self._by_layer, self._keys)
 
     @cached_property
     def landscape(self) -> pd.DataFrame:
         """One row, or one for each layer and region."""
-        return landscape_table(self._by_layer(), self._keys, is_census=not self._kind)
+        return landscape_table(self._by_layer, self._keys, is_census=not self._kind)
 
     @property
     def regions(self) -> "GeoDataFrame":
@@ -135,11 +141,11 @@ class Result:
 
     def tidy(self) -> pd.DataFrame:
         """The long table of landscapemetrics: layer, level, class, id, metric and value."""
-        return tidy_table(self._by_layer(), self.has_regions)
+        return tidy_table(self._by_layer, self.has_regions)
 
     def values_of(self, metric: str, codes: list[int] | None) -> dict[Any, float | None]:
         """Of these classes, or else of the landscape. With regions, of one class at most, and by region."""
-        absent = self.document["run"].get("absent_class", {"metrics": {}})
+        absent = self._head["run"].get("absent_class", {"metrics": {}})
         values = {}
         for each in self._landscapes:
             own = {one["class"]: one for one in each.get("classes", [])}
@@ -168,7 +174,7 @@ class Result:
         rows = self.table("patches", chunksize)
         if not geometry:
             return rows
-        run = self.document["run"]
+        run = self._head["run"]
         return (with_points(each, run) for each in rows) if chunksize else with_points(rows, run)
 
     @overload
@@ -179,7 +185,7 @@ class Result:
 
     def polygons(self, chunksize: int | None = None) -> Any:
         """As `patches`, with each patch's outline, if the census had `polygons=True`."""
-        rows, run = self.table("polygons", chunksize), self.document["run"]
+        rows, run = self.table("polygons", chunksize), self._head["run"]
         if chunksize:
             return (with_outlines(each, run) for each in rows)
         return with_outlines(rows, run)
@@ -196,7 +202,7 @@ class Result:
         With `geometry`, a GeoDataFrame with a line between the nearest cells of each pair.
         """
         rows = self.table("links")
-        return with_lines(rows, self.document["run"]) if geometry else rows
+        return with_lines(rows, self._head["run"]) if geometry else rows
 
     def table(self, name: str, chunksize: int | None = None) -> Any:
         """Any table that the job kept, read as `patches` reads its own."""
@@ -222,15 +228,23 @@ class Result:
 
     @cached_property
     def _shapes(self) -> Any:
-        run = self.document["run"]
+        run = self._head["run"]
         if "grid" in run:
             return squares_of(run)
         if not (self.has_regions and self._regions):
             raise BadInput("That census had no polygons; run it with regions or a grid.")
         return self._regions.table(run["map"]["crs"], self.landscape.index)
 
-    def _by_layer(self) -> dict[Any, Landscapes]:
-        return {1: Landscapes(self._landscapes, self.document["run"].get("absent_class", {}))}
+    @cached_property
+    def _landscapes(self) -> list[dict[str, Any]]:
+        return [each | {"region": self._name_type(each["region"])} for each in entries_in(self.document)] or [self._head]
+
+    @cached_property
+    def _by_layer(self) -> dict[Any, Layer]:
+        columns = self._columns or columns_of(entries_in(self._head) or [self._head])
+        if self.has_regions and self._name_type is not str:
+            columns = columns | {"region": list(map(self._name_type, columns["region"]))}
+        return {1: Layer(columns, self._head["run"].get("absent_class", {}))}
 
     def _repr_html_(self) -> str | None:
         return None if self._kind else display.html_of(self)
@@ -238,13 +252,24 @@ class Result:
     def __repr__(self) -> str:
         if self._kind:
             return f"<Result of {self._kind}>"
-        patches = sum(each["landscape"]["patches"] for each in self._landscapes)
+        patches = sum(counts := self._by_layer[1].columns["landscape.patches"])
         if self.has_regions:
-            return f"<Result: {patches:,} patches in {len(self._landscapes):,} regions>"
+            return f"<Result: {patches:,} patches in {len(counts):,} regions>"
         return f"<Result: {patches:,} patches of {len(self.classes)} classes, {self.digest}>"
 
 
 def parse_result(text: bytes) -> dict[str, Any]:
+    """For `Result`. The program turns a census of many regions into columns, if this machine has it."""
+    is_large = len(text) >= LEAST_BYTES_BY_COLUMNS and text.startswith(b'{"regions":[') and b',"digest":' in text[:2000]
+    if is_large and find_program():
+        with contextlib.suppress(Error, OSError), tempfile.NamedTemporaryFile(prefix="patchcensus-") as file:
+            file.write(text)
+            file.flush()
+            return _parse(call_program(["columns", file.name], False)) | {"text": text}
+    return _parse(text)
+
+
+def _parse(text: bytes) -> dict[str, Any]:
     """JSON has no cycles, and looking for them would take half of the time."""
     was_collecting = gc.isenabled()
     gc.disable()

@@ -11,99 +11,121 @@ from .text import printable
 
 COUNTS = ["patches", "cells", "faces", "largest"]
 
-Subject = dict[str, Any]  # A class or a landscape, as a document has it.
+Columns = dict[str, list[Any]]  # As `patchcensus columns` prints them.
 
 
-class Landscapes(NamedTuple):
-    """Those of one layer."""
-
-    entries: list[dict[str, Any]]
-    absent: Subject  # What a class has in a region that lacks it.
+class Layer(NamedTuple):
+    columns: Columns
+    absent: dict[str, Any]  # What a class has in a region that lacks it.
 
 
-class _Rows(NamedTuple):
-    subjects: list[Subject]
-    picks: Any  # For each row, the place of its subject,
-    owners: Any  # and that of its landscape, among those of all layers.
+def columns_of(entries: list[dict[str, Any]]) -> Columns:
+    classes = [one for each in entries for one in each.get("classes", [])]
+    return {
+        **{key: [each.get(key) for each in entries] for key in ("region", "left_out")},
+        "class_count": [len(each.get("classes", [])) for each in entries],
+        "class_name": [one.get("name") for one in classes],
+        **_columns_of("landscape.", [each.get("landscape", {}) for each in entries]),
+        **_columns_of("class.", classes),
+    }
 
 
-def class_table(layers: Mapping[Any, Landscapes], keys: Sequence[str]) -> pd.DataFrame:
-    subjects, picks, owners = _class_rows(layers)
-    if not subjects:
+def class_table(layers: Mapping[Any, Layer], keys: Sequence[str]) -> pd.DataFrame:
+    joined, picks, owners = _class_rows(layers)
+    if len(picks) == 0:
         return pd.DataFrame(columns=[*keys, "class", "name", *COUNTS]).set_index([*keys, "class"])
-    names = [one.get("name") for one in subjects]
-    shown = {name: name and printable(name) for name in set(names)}
-    columns = {"name": np.array([shown[name] for name in names], object)} | _columns(subjects)
-    codes = np.array([one["class"] for one in subjects])
-    index = _index({key: (_labels(layers, key), owners) for key in keys} | {"class": (codes, picks)})
-    return pd.DataFrame({name: values[picks] for name, values in columns.items()}, index, copy=False)
+    shown = {name: name and printable(name) for name in set(joined["class_name"])}
+    columns = {"name": np.array(list(map(shown.get, joined["class_name"])), object)} | _figures(joined, "class.")
+    levels = {key: (_labels(layers, key), owners) for key in keys} | {"class": (np.array(joined["class.class"]), picks)}
+    return pd.DataFrame({name: values[picks] for name, values in columns.items()}, _index(levels), copy=False)
 
 
-def landscape_table(layers: Mapping[Any, Landscapes], keys: Sequence[str], is_census: bool) -> pd.DataFrame:
-    entries = [each for layer in layers.values() for each in layer.entries]
-    columns = _columns([each.get("landscape", {"metrics": {}}) for each in entries])
-    if is_census:
-        columns["left_out"] = np.array([each["left_out"] for each in entries], float)
-    owners = np.arange(len(entries))
-    index = _index({key: (_labels(layers, key), owners) for key in keys}) if keys else pd.RangeIndex(len(entries))
-    return pd.DataFrame(columns, index)
+def landscape_table(layers: Mapping[Any, Layer], keys: Sequence[str], is_census: bool) -> pd.DataFrame:
+    joined = _joined([each.columns for each in layers.values()], ("landscape.", "left_out"), "left_out")
+    columns = _figures(joined, "landscape.") | ({"left_out": np.array(joined["left_out"], float)} if is_census else {})
+    rows = pd.RangeIndex(len(joined["left_out"]))
+    return pd.DataFrame(columns, _index({key: (_labels(layers, key), rows) for key in keys}) if keys else rows)
 
 
-def tidy_table(layers: Mapping[Any, Landscapes], has_regions: bool) -> pd.DataFrame:
+def tidy_table(layers: Mapping[Any, Layer], has_regions: bool) -> pd.DataFrame:
     """Each landscape follows its classes."""
     classes, picks, owners = _class_rows(layers)
-    subjects = classes + [each["landscape"] for layer in layers.values() for each in layer.entries]
-    wholes = np.arange(len(subjects) - len(classes))
-    picks, owners = np.concatenate([picks, len(classes) + wholes]), np.concatenate([owners, wholes])
-    order = np.argsort(owners, kind="stable")
-    metrics = [one["metrics"] for one in subjects]
-    sizes = np.array([len(each) for each in metrics])
-    counts = sizes[picks[order]]
-    picks, owners = picks[order].repeat(counts), owners[order].repeat(counts)
-    places = (sizes.cumsum() - sizes)[picks] + np.arange(len(picks)) - (counts.cumsum() - counts).repeat(counts)
-    is_whole = picks >= len(classes)
+    wholes = _joined([each.columns for each in layers.values()], ("landscape.", "left_out"), "left_out")
+    each_whole = np.arange(len(wholes["left_out"]))
+    parts = []
+    for metrics, rows, their_owners, codes in [
+        (_metrics(classes, "class."), picks, owners, np.array(classes.get("class.class", []), np.int64)),
+        (_metrics(wholes, "landscape."), each_whole, each_whole, each_whole),
+    ]:
+        values = np.array(list(metrics.values()), float).reshape(len(metrics), len(codes)).T[rows].ravel()
+        names = np.tile(np.array(list(metrics), object), len(rows))
+        parts.append((their_owners.repeat(len(metrics)), codes[rows].repeat(len(metrics)), names, values))
+    order = np.argsort(np.concatenate([each[0] for each in parts]), kind="stable")
+    owners, codes, names, values = (np.concatenate(both)[order] for both in zip(*parts, strict=True))
+    is_whole = order >= len(parts[0][0])
     columns = {
         "layer": _labels(layers, "layer")[owners],
         "level": np.array(["class", "landscape"], object)[is_whole.astype(int)],
-        "class": pd.arrays.IntegerArray(np.array([one.get("class", 0) for one in subjects])[picks], is_whole),
-        "id": pd.arrays.IntegerArray(np.zeros(len(picks), np.int64), np.ones(len(picks), bool)),
-        "metric": np.array(list(chain.from_iterable(metrics)), object)[places],
-        "value": np.array([value for each in metrics for value in each.values()], float)[places],
+        "class": pd.arrays.IntegerArray(codes, is_whole),
+        "id": pd.arrays.IntegerArray(np.zeros_like(codes), np.ones_like(is_whole)),
+        "metric": names,
+        "value": values,
     }
     return pd.DataFrame(columns | ({"region": _labels(layers, "region")[owners]} if has_regions else {}))
 
 
-def _class_rows(layers: Mapping[Any, Landscapes]) -> _Rows:
-    """A landscape that has cells gets a row for each class that any other of its layer has."""
-    subjects: list[Subject] = []
-    picks, owners, first_owner = [], [], 0
-    for entries, absent in layers.values():
-        lists = [each.get("classes", []) for each in entries]
-        own = list(chain.from_iterable(lists))
-        counts = np.array([len(each) for each in lists])
+def _columns_of(prefix: str, subjects: list[dict[str, Any]]) -> Columns:
+    first = subjects[0] if subjects else {}
+    counts = [key for key in ("class", *COUNTS, "background_cells") if key in first]
+    columns = {prefix + key: [one[key] for one in subjects] for key in counts}
+    return columns | {f"{prefix}metrics.{key}": [one["metrics"][key] for one in subjects] for key in first.get("metrics", ())}
+
+
+def _class_rows(layers: Mapping[Any, Layer]) -> tuple[Columns, Any, Any]:
+    """Some columns, and for each row its place in those and the number of its landscape.
+
+    A landscape that has cells gets a row for each class that any other of its layer has.
+    """
+    parts, picks, owners = [], [], []
+    first_pick = first_owner = 0
+    for columns, absent in layers.values():
+        counts = np.array(columns["class_count"])
         with_cells = np.flatnonzero(counts)
-        codes, examples, columns = np.unique([one["class"] for one in own], return_index=True, return_inverse=True)
+        codes, examples, places = np.unique(columns.get("class.class", []), return_index=True, return_inverse=True)
         grid = np.empty((len(with_cells), len(codes)), np.int64)
-        grid[:] = len(subjects) + len(own) + np.arange(len(codes))
-        grid[np.arange(len(grid)).repeat(counts[with_cells]), columns] = len(subjects) + np.arange(len(own))
-        subjects += own + [own[place] | absent for place in examples]
-        picks.append(grid.ravel())
+        grid[:] = len(places) + np.arange(len(codes))
+        grid[np.arange(len(grid)).repeat(counts[with_cells]), places] = np.arange(len(places))
+        lacking = [absent | {"class": columns["class.class"][i], "name": columns["class_name"][i]} for i in examples]
+        lacking = lacking if grid.size > len(places) else []
+        parts += [columns, columns_of([{"classes": lacking}])]
+        picks.append(first_pick + grid.ravel())
         owners.append(first_owner + with_cells.repeat(len(codes)))
-        first_owner += len(entries)
-    return _Rows(subjects, np.concatenate(picks), np.concatenate(owners))
+        first_pick, first_owner = first_pick + len(places) + len(lacking), first_owner + len(counts)
+    return _joined(parts, ("class.", "class_name"), "class_name"), np.concatenate(picks), np.concatenate(owners)
 
 
-def _columns(subjects: list[Subject]) -> dict[str, Any]:
-    metrics = [one["metrics"] for one in subjects]
-    holders = {name: subjects for name in [*COUNTS, "background_cells"] if name in subjects[0]}
-    holders |= dict.fromkeys(chain.from_iterable(metrics), metrics)
-    columns = {name: np.array([each.get(name) for each in dicts]) for name, dicts in holders.items()}
-    return {name: values.astype(float) if values.dtype == object else values for name, values in columns.items()}
+def _joined(parts: list[Columns], prefixes: tuple[str, ...], in_all: str) -> Columns:
+    joined: Columns = {key: [] for key in chain.from_iterable(parts) if key.startswith(prefixes)}
+    for key, values in joined.items():
+        for part in parts:
+            values += part[key] if key in part else [None] * len(part[in_all])
+    return joined
 
 
-def _labels(layers: Mapping[Any, Landscapes], key: str) -> Any:
+def _metrics(columns: Columns, prefix: str) -> Columns:
+    prefix += "metrics."
+    return {key.removeprefix(prefix): values for key, values in columns.items() if key.startswith(prefix)}
+
+
+def _figures(columns: Columns, prefix: str) -> dict[str, Any]:
+    counts = {key: columns[prefix + key] for key in (*COUNTS, "background_cells") if prefix + key in columns}
+    arrays = {key: np.array(values) for key, values in (counts | _metrics(columns, prefix)).items()}
+    return {key: values.astype(float) if values.dtype == object else values for key, values in arrays.items()}
+
+
+def _labels(layers: Mapping[Any, Layer], key: str) -> Any:
     """The layer or the region of each landscape."""
-    labels = [name if key == "layer" else each["region"] for name, layer in layers.items() for each in layer.entries]
+    labels = [name if key == "layer" else region for name, each in layers.items() for region in each.columns["region"]]
     return pd.Series(labels).to_numpy()
 
 

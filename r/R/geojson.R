@@ -6,15 +6,20 @@ line_types <- c(2, 5)
 
 # The kinds in `as_wkb` travel so, which is exact and quick to write.
 collection_of <- function(shapes, columns, as_wkb) {
-  members <- Map(function(name, values) paste0(json_texts(name), ":", json_texts(values)), names(columns), columns)
-  properties <- do.call(paste, c(unname(members), sep = ","))
-  features <- if (length(shapes) > 0) {
-    paste0('{"type":"Feature","properties":{', properties, '},"geometry":', geometry_texts(shapes, as_wkb), "}",
-           collapse = ",")
-  }
   crs <- sf::st_crs(shapes)
   named <- to_json(list(type = "name", properties = list(name = if (is.na(crs)) "map" else crs$wkt)))
-  as_bytes('{"type":"FeatureCollection","crs":', named, ',"features":[', features, "]}")
+  keys <- paste0(ifelse(seq_along(columns) > 1, ",", ""), json_texts(names(columns)), ":")
+  # A column for each feature. To write its pieces in turn is quicker than to paste them.
+  pieces <- if (length(shapes) > 0) {
+    members <- lapply(seq_along(columns), function(i) rbind(keys[i], json_texts(columns[[i]])))
+    rbind(c("", rep(",", length(shapes) - 1)), '{"type":"Feature","properties":{', do.call(rbind, members),
+          '},"geometry":', geometry_pieces(shapes, as_wkb), "}")
+  }
+  file <- tempfile()
+  on.exit(unlink(file))
+  writeLines(c('{"type":"FeatureCollection","crs":', enc2utf8(named), ',"features":[', pieces, "]}"), file, sep = "",
+             useBytes = TRUE)
+  bytes_in(file)
 }
 
 as_bytes <- function(...) {
@@ -29,7 +34,8 @@ json_texts <- function(values) {
   replace(texts, odd, vapply(values[odd], to_json, ""))
 }
 
-geometry_texts <- function(shapes, as_wkb) {
+# Three rows, and a column for each shape.
+geometry_pieces <- function(shapes, as_wkb) {
   wkb <- unclass(sf::st_as_binary(shapes, endian = "little"))
   sizes <- lengths(wkb)
   # With each padded to whole groups of three bytes, the base64 of all can be cut into that of each.
@@ -42,22 +48,23 @@ geometry_texts <- function(shapes, as_wkb) {
   types <- numbers_at(starts + 1, "integer", 4)
   all <- gsub("\n", "", jsonlite::base64_enc(bytes), fixed = TRUE)
   cut <- substring(all, starts / 3 * 4 + 1, starts / 3 * 4 + ceiling(sizes * 4 / 3))
-  texts <- paste0('{"type":"WKB","base64":"', cut, c('"}', '="}', '=="}')[padding + 1])
-  is_point <- types == 1
-  axis <- function(offset) json_texts(numbers_at(starts[is_point] + offset, "double", 8))
-  texts[is_point] <- sprintf('{"type":"Point","coordinates":[%s,%s]}', axis(5), axis(13))
-  others <- !types %in% c(1, as_wkb)
-  if (!any(others)) return(texts)
+  pieces <- rbind('{"type":"WKB","base64":"', cut, c('"}', '="}', '=="}')[padding + 1])
+  if (any(is_point <- types == 1)) {
+    axis <- function(offset) json_texts(numbers_at(starts[is_point] + offset, "double", 8))
+    pieces[, is_point] <- rbind('{"type":"Point","coordinates":[', paste0(axis(5), ",", axis(13)), "]}")
+  }
+  others <- which(!types %in% c(1, as_wkb))
+  if (length(others) == 0) return(pieces)
   flat <- without_arcs(sf::st_zm(shapes[others]))
   is_plain <- sf::st_is(flat, c("POINT", "LINESTRING", "POLYGON", "", "MULTILINESTRING", "MULTIPOLYGON")[c(1, as_wkb)])
-  if (any(is_plain)) texts[others][is_plain] <- geometry_texts(flat[is_plain], as_wkb)
-  texts[others][!is_plain] <- vapply(flat[!is_plain], other_geometry_text, "", as_wkb)
-  texts
+  if (any(is_plain)) pieces[, others[is_plain]] <- geometry_pieces(flat[is_plain], as_wkb)
+  for (i in which(!is_plain)) pieces[, others[i]] <- c(other_geometry_text(flat[[i]], as_wkb), "", "")
+  pieces
 }
 
 other_geometry_text <- function(shape, as_wkb) {
   if (inherits(shape, "GEOMETRYCOLLECTION")) {
-    parts <- if (length(shape) > 0) geometry_texts(sf::st_sfc(unclass(shape)), as_wkb)
+    parts <- if (length(shape) > 0) apply(geometry_pieces(sf::st_sfc(unclass(shape)), as_wkb), 2, paste, collapse = "")
     return(sprintf('{"type":"GeometryCollection","geometries":[%s]}', paste(parts, collapse = ",")))
   }
   if (inherits(shape, "MULTIPOINT")) {

@@ -13,7 +13,7 @@ ask <- function(cluster, path, ...) {
   file <- tempfile()
   on.exit(unlink(file))
   fetch(cluster, path, file, ...)
-  jsonlite::read_json(file)
+  read_answer(file)
 }
 
 # The file appears whole or not at all.

@@ -25,7 +25,7 @@ run_here <- function(map, options, polygons, files, overwrite) {
              flags_of(c(options[of_program], files)),
              "--job", to_json(request_of(options[!of_program])),
              last_words(map, folder, options[["nodata"]]))
-  jsonlite::parse_json(call_program(words))
+  call_program(words, read = read_answer)
 }
 
 import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL, ...) {
@@ -67,12 +67,14 @@ flags_of <- function(values) {
   sprintf("--%s=%s", gsub("_", "-", names(values)), vapply(values, as_text, ""))
 }
 
-# Returns the program's output. An interrupt ends the program.
-call_program <- function(...) as_text(bytes_from_program(...))
-
 as_text <- function(bytes) `Encoding<-`(rawToChar(bytes), "UTF-8")
 
-bytes_from_program <- function(words, environment = NULL) {
+bytes_in <- function(file) readBin(file, "raw", file.size(file))
+
+bytes_from_program <- function(words) call_program(words, read = bytes_in)
+
+# Returns what `read` makes of the file with the program's output. An interrupt ends the program.
+call_program <- function(words, environment = NULL, read = function(file) as_text(bytes_in(file))) {
   program <- find_program()
   if (!nzchar(program)) {
     refuse("The program patchcensus was not found; install its wheel, or set PATCHCENSUS.")
@@ -87,5 +89,5 @@ bytes_from_program <- function(words, environment = NULL) {
     sentence <- sub("^patchcensus: ", "", said[length(said)])
     refuse(gsub("--fill (\\S*\\w)( to |, or )", 'fill = "\\1"\\2', sentence, perl = TRUE))
   }
-  readBin(output, "raw", file.size(output))
+  read(output)
 }

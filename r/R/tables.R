@@ -2,32 +2,55 @@
 
 # A list, since making a tibble for each of many layers takes longer than a query.
 metric_columns <- function(result) {
-  landscapes <- members_of(if (is.null(result[["regions"]])) list(result) else result[["regions"]])
-  count <- length(landscapes("landscape"))
-  own <- members_of(unlist(landscapes("classes"), recursive = FALSE))
-  own_codes <- as.integer(own("class"))
-  own_owners <- rep(seq_along(landscapes("classes")), lengths(landscapes("classes")))
+  columns <- result[["columns"]]
+  if (is.null(columns)) columns <- columns_of(if (is.null(result[["regions"]])) list(result) else result[["regions"]])
+  counts <- as.integer(unlist(columns[["class_count"]]))
+  own_codes <- as.integer(unlist(columns[["class.class"]]))
   codes <- sort(unique(own_codes))
-  # Each class is a subject, and so is each landscape, which has no class. As in the program's CSV, each
-  # region that has cells gets every class that any region has.
-  absent <- list(result[["run"]][["absent_class"]][["metrics"]])
-  metrics <- c(own("metrics"), members_of(landscapes("landscape"))("metrics"), absent)
-  picks <- matrix(NA_integer_, length(codes) + 1, count)
-  picks[, unique(own_owners)] <- length(metrics)
-  picks[cbind(match(own_codes, codes), own_owners)] <- seq_along(own_codes)
-  picks[length(codes) + 1, ] <- length(own_codes) + seq_len(count)
-  shown <- which(!is.na(picks))
-  sizes <- lengths(metrics)
-  rows <- sizes[picks[shown]]
-  places <- sequence(rows, (cumsum(sizes) - sizes + 1L)[picks[shown]])
-  values <- unlist(metrics, recursive = FALSE)
-  classes <- rep(c(codes, NA)[row(picks)[shown]], rows)
+  metrics_of <- function(prefix) {
+    found <- columns[startsWith(names(columns), prefix)]
+    structure(lapply(found, numbers), names = substring(names(found), nchar(prefix) + 1))
+  }
+  of_classes <- metrics_of("class.metrics.")
+  of_landscapes <- metrics_of("landscape.metrics.")
+  # A column for each landscape. As in the program's CSV, each that has cells gets every class that any has.
+  classes <- c(rep(codes, each = length(of_classes)), rep(NA_integer_, length(of_landscapes)))
+  metrics <- as.character(c(rep(names(of_classes), length(codes)), names(of_landscapes)))
+  absent <- as.list(result[["run"]][["absent_class"]][["metrics"]])
+  values <- matrix(numbers(absent[metrics]), length(metrics), length(counts))
+  before <- rep(seq_along(counts) - 1, counts) * nrow(values) + (match(own_codes, codes) - 1) * length(of_classes)
+  for (i in seq_along(of_classes)) values[before + i] <- of_classes[[i]]
+  for (i in seq_along(of_landscapes)) values[sum(!is.na(classes)) + i, ] <- of_landscapes[[i]]
+  sizes <- ifelse(counts > 0, nrow(values), length(of_landscapes))
+  rows <- sequence(sizes, nrow(values) - sizes + 1L)
   table <- list(
-    level = c("class", "landscape")[1L + is.na(classes)], class = classes, id = rep(NA_integer_, length(classes)),
-    metric = as.character(names(values))[places], value = numbers(values)[places]
+    level = c("class", "landscape")[1 + is.na(classes)][rows], class = classes[rows], id = rep(NA_integer_, length(rows)),
+    metric = metrics[rows], value = values[rows + rep((seq_along(counts) - 1) * nrow(values), sizes)]
   )
-  if (!is.null(result[["regions"]])) table$region <- rep(as.character(landscapes("region"))[col(picks)[shown]], rows)
+  if (!is.null(result[["regions"]])) table$region <- rep(unlist(columns[["region"]]), sizes)
   table
+}
+
+# As `patchcensus columns` prints them.
+columns_of <- function(entries) {
+  entry <- members_of(entries)
+  classes <- members_of(unlist(entry("classes"), recursive = FALSE))
+  metrics_in <- function(prefix, subjects) {
+    keys <- names(unlist(utils::head(subjects("metrics"), 1), recursive = FALSE))
+    values <- unlist(subjects("metrics"), recursive = FALSE, use.names = FALSE)
+    if (length(keys) > 0) structure(split(values, seq_along(keys)), names = paste0(prefix, keys))
+  }
+  counts <- lengths(entry("classes")[seq_along(entries)])
+  c(list(region = entry("region"), class_count = counts, class.class = classes("class")),
+    metrics_in("class.metrics.", classes), metrics_in("landscape.metrics.", members_of(entry("landscape"))))
+}
+
+# The program turns a census of many regions into columns, if this machine has it.
+read_answer <- function(file) {
+  start <- readBin(file, "raw", 2000)
+  is_large <- file.size(file) >= 2^21 && length(grepRaw('^[{]"regions":.*,"digest":', start)) > 0
+  if (!is_large || !nzchar(find_program())) return(jsonlite::read_json(file))
+  jsonlite::parse_json(call_program(c("columns", file)))
 }
 
 # A function that gives one member of each object, without a call for each.
@@ -39,8 +62,8 @@ members_of <- function(objects) {
 }
 
 numbers <- function(values) {
-  values[lengths(values) == 0] <- NA
-  as.numeric(unlist(values, use.names = FALSE))
+  found <- as.numeric(unlist(values, use.names = FALSE))
+  if (length(found) == length(values)) found else replace(rep(NA_real_, length(values)), lengths(values) > 0, found)
 }
 
 read_rows <- function(file) {

@@ -77,7 +77,6 @@ Result<RegionLayer> zones_of(const CellSource& map, const Reserve& reserve) {
     CHECK(outline, "the corners of the zone {} make no outline", code);
     Region& region = layer.regions.emplace_back(Region{.name = std::to_string(code)});
     for (const auto& rings : *outline) region.polygons.push_back(polygon_of(rings, info.transform));
-    region.is_merged = region.polygons.size() > 1;
   }
   return layer;
 }

@@ -30,6 +30,7 @@ void add_synth_command(CLI::App& app);
 void add_metrics_command(CLI::App& app);
 void add_legend_command(CLI::App& app);
 void add_shapes_command(CLI::App& app);
+void add_columns_command(CLI::App& app);
 void add_describe_command(CLI::App& app);
 void add_worker_command(CLI::App& app);
 void add_job_commands(CLI::App& app);       // query, submit, status, result, cancel and jobs

@@ -44,6 +44,7 @@ int run_program(int argc, char** argv) {
   add_metrics_command(app);
   add_legend_command(app);
   add_shapes_command(app);
+  add_columns_command(app);
   add_describe_command(app);
   add_job_commands(app);
   add_download_commands(app);

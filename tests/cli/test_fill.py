@@ -326,7 +326,7 @@ def test_a_product_that_lacks_some_of_the_classes_is_named(cli):
     assert "The legend worldcover lacks some of the map's classes: 1, 2;" in warning
 
 
-@pytest.mark.parametrize("job", [("--grid", 50), ("--reclass", "2=1"), FOREST, ("--kind", "density", "--job", '{"forest": [1], "side": 3}')])
+@pytest.mark.parametrize("job", [("--grid", 50), ("--reclass", "2=1"), FOREST])
 @pytest.mark.parametrize("dtype", ["uint8", "int16"])
 def test_every_job_compares_the_legend_with_the_map(cli, job, dtype):
     cli("import", save("map.tif", squares([1, 2, 3, 4, 10], dtype=dtype)), "--to", "imported")

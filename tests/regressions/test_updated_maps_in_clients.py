@@ -87,3 +87,21 @@ def test_a_cluster_takes_a_file_of_regions_from_a_machine_without_the_program(on
     assert on_the_cluster.run("land", regions="plots.geojson").landscape["cells"].to_dict() == {"12-03-01": 10_000}
     script = 'answer <- census(cluster_map("land"), regions = "plots.geojson", metrics = "ta")$region'
     assert in_r(script, PATCHCENSUS="no-such-program") == ["12-03-01"]
+
+
+def test_many_regions_give_the_same_tables_by_columns(on_the_cluster, in_r, monkeypatch):  # noqa: F811
+    on_the_cluster.import_map(save("fine.tif", squares([1, 2, 9, 23], 400), nodata=9), "fine", overwrite=True)
+    job = {"grid": 3, "metrics": ["np", "pland", "shdi", "pafrac"], "legend": "corine"}
+    by_columns = on_the_cluster.run("fine", **job)
+    assert by_columns._columns
+    assert in_r("""
+        count <- function() suppressWarnings(census(cluster_map("fine"), grid = 3, metrics = c("np", "pland", "shdi", "pafrac")))
+        by_columns <- count()
+        Sys.setenv(PATCHCENSUS = "no-such-program")
+        answer <- c(identical(by_columns, count()), nrow(by_columns), sum(by_columns$value, na.rm = TRUE))
+    """) == [1, len(by_columns.tidy()), pytest.approx(by_columns.tidy()["value"].sum())]
+    monkeypatch.setenv("PATCHCENSUS", "no-such-program")
+    by_rows = on_the_cluster.run("fine", **job)
+    assert by_columns.classes.equals(by_rows.classes) and by_columns.landscape.equals(by_rows.landscape)
+    assert by_columns.tidy().equals(by_rows.tidy()) and by_columns.warnings == by_rows.warnings
+    assert by_columns.document["regions"] == by_rows.document["regions"]

@@ -13,6 +13,7 @@
 #include "raster/vector/feature.h"
 #include "raster/vector/open_layer.h"
 #include "raster/vector/region_geometry.h"
+#include "raster/vector/zones.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
@@ -235,6 +236,9 @@ Result<RegionLayer> read_layer(const std::string& path, const std::string& field
   if (attributes != nullptr && source.is_json()) find_dates(*attributes);
   RegionLayer found{crs_of_layer(layer)};
   TRY_ASSIGN(found.regions, gatherer.finish());
+  if (std::string_view(GDAL(OGR_L_GetName)(layer)) == zones_layer) {
+    for (Region& zone : found.regions) zone.is_merged = false;  // Its parts need no warning.
+  }
   if (!is_utf8) found.warnings.push_back(warning_of_encoding(path));
   if (const auto fields = fields_of(layer); is_numbered && number > 1 && !fields.empty()) {
     found.warnings.push_back(
