@@ -33,7 +33,7 @@ What we tried or weighed, and dropped:
 
 ## Metres
 
-- **Polar grids in kilometres.** The origin is within the CRS's area, but nobody maps land cover within 20 km of a pole. World projections stay a limit, since small made-up maps often lie beside their origin.
+- **Polar grids in kilometres.** The origin is within the CRS's area, but nobody maps land cover within 20 km of a pole.
 - **Earlier imports without GDAL.** Leaving the sizes empty would make a cluster's answer depend on which worker ran it. So the job is refused, unless it has `--map-units`.
 - **An edge depth at 4% of distortion** stays on the map. On the ground it is a tilted ellipse that changes across the map, and the erosion has one circle for each row.
   Refusing it would refuse a depth on any map of a continent. The error is that of a depth which is 4% off, and the distortion is stated.
@@ -43,3 +43,42 @@ What we tried or weighed, and dropped:
 - A VRT made with `-r bilinear` or `-r average` was counted, with the classes that it had made up between its true ones. It is refused, unless it holds floats.
 - The page paired "the rest" of forest with "the rest" of towns, and two groups of one name that share no class. A patch's card kept its area in map units after that option was removed.
 - stars's `st_warp(use_gdal = TRUE)` leaves only the name of its temporary file. We ask if such an object's classes begin at 1 or go beyond 999, so a sound one with classes from 1 is asked about too.
+
+## A second pass: the codes tell what the shapes cannot
+
+The rules above judge how a value lies. Fill that is mixed in like a class has no such sign, but the *other* codes often show that it is none of them.
+
+| Case | The sign that is used |
+|---|---|
+| 255 anywhere | One known product has all the other codes. Between them, the products have every code up to 44. |
+| 0 anywhere | The other codes fit a product that has no class 0, or the job's legend lacks only 0. |
+| 0 round clipped amounts | Three or four corner squares hold nothing else. By the share of such squares among 25 in the middle, that has a chance of under 1%. |
+| 0 that the legend calls water | It lies as padding does, and the land reaches all four sides. A cropped clip does that, and an island does not. |
+
+Thirty new parts of NLCD, CORINE and WorldCover, of 60 to 700 cells a side. Tree cover is each part's forest, averaged over 7 x 7 cells. The table counts those asked about.
+
+| The 30 parts | Before | Now |
+|---|--:|--:|
+| Specks of 255 on a twelfth of the cells | 0 | 30 |
+| Specks of 0 | 0 | 22 |
+| Tree cover, clipped to a disc | 18 | 30 |
+| Classes 0 to 8, clipped to a disc, with `--legend dynamicworld` | 0 | 29 |
+| Sound: the same, not clipped | 0 | 0 |
+| Sound: classes from 0 | 1 | 1 |
+| Sound: tree cover | 16 | 16 |
+
+None of our eight real maps is asked about. Sound tree cover is asked about far too often, and was before. We left that, since a looser rule would count some padding.
+
+- **Asking about every 255** was dropped. Codes that span the byte, such as 0, 85, 170 and 255, are classes saved as shades of grey.
+- **What no program can notice** is a map whose cells a sound map could have too, one for one: inland 0 beside 1, 2 and 3 is MODIS's water, and an uncropped clip is an island.
+
+**A legend** was compared with a result's classes, which regions, groups and a reclass hide. It is now compared with an import's list of classes, or with the sample of a file.
+Watching every read would also find a rare class, but costs a pass over all cells for a warning. Trying this showed a wrong number: `--legend worldcover` on
+Dynamic World dropped the water as that product's no-data, with only a warning. That is refused.
+
+**A map remembers its reclass.** Without that record, a tile in the original codes cannot be told from one in the new codes, as after `1=2,2=1`.
+Applying the stored rules to every tile would spoil tiles that are already recoded, so the import asks, and prints both answers.
+For maps without a record, any class that is new to the map needs a rule.
+
+**Kilometres in world projections** are now asked about. Such a map lies within 20 km of a point in the Gulf of Guinea, where only made-up maps do, and those mostly have a side on an axis.
+R converts only where the evidence is strong, and asks here. **An edge depth** under a tenth of distortion stays on the map, like every other length there, and a warning now gives its error.

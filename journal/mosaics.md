@@ -74,3 +74,13 @@ Of the chains, 14 were refused that 0.3.0 had counted as GDAL shows them, all fo
 **What held.** Nested lists with mixed no-data values and overlaps equal a mosaic painted with numpy, under `--fill` and under ranges, with Debian's GDAL and the wheel's. `--band NAME` works on a list.
 
 **Left.** A folder, and a list beneath a warp, still refuse a rounded size.
+
+## What else one rule could delete
+
+We looked again for the 700 lines that the first rule did not save. `raster/` has no repeated runs of six lines. Each wider rule costs users something:
+
+| Rule | Saves, by reading | Why not |
+|---|--:|---|
+| Refuse every computed VRT, and advise `gdal_translate` | about 600 | The file then has the made-up classes, and nothing can notice them. Sound warps are refused. |
+| Let GDAL compute only over one member | about 150 | Every mosaic of masked tiles, or of two cell sizes, is refused. |
+| Read STAC items without GDAL's driver | about 60 | We would repeat its choice of assets and its names of subdatasets. |

@@ -47,7 +47,7 @@ def as_geojson(option: str, shapes: Any) -> Any:
         raise BadInput(f"{option} must be a GeoDataFrame, a shapely geometry, GeoJSON or a path.")
     table = pd.DataFrame(shapes)
     columns = {
-        str(name): json.loads(table[name].to_json(orient="values", double_precision=15))
+        str(name): json.loads(table[name].to_json(orient="records", double_precision=15))
         for name in table
         if str(name).lower() in _FIELDS
     }

@@ -302,9 +302,3 @@ def warnings_in(document: dict[str, Any]) -> list[str]:
 def warn_of(sentences: list[str]) -> None:
     for sentence in sentences:
         warnings.warn(sentence, MapWarning, stacklevel=4)
-
-
-def _row(subject: dict[str, Any]) -> dict[str, Any]:
-    metrics = subject["metrics"]
-    row = {name: float("nan") if value is None else value for name, value in metrics.items()}
-    return {name: subject[name] for name in [*COUNTS, "background_cells"] if name in subject} | row

@@ -33,7 +33,8 @@ shapes_as_geojson <- function(option, shapes) {
     if (inherits(column, "units")) as.numeric(`units<-`(column, "m")) else column
   })
   geometry <- sf::st_geometry(shapes)
-  if (inherits(geometry, c("sfc_GEOMETRY", "sfc_GEOMETRYCOLLECTION")) && any(sf::st_is(geometry, "GEOMETRYCOLLECTION"))) {
+  is_mixed <- inherits(geometry, c("sfc_GEOMETRY", "sfc_GEOMETRYCOLLECTION"))
+  if (is_mixed && any(sf::st_is(geometry, "GEOMETRYCOLLECTION"))) {
     refuse("The ", option, " hold a GEOMETRYCOLLECTION; take it apart with sf::st_cast().")
   }
   collection_of(geometry, fields, c(polygon_types, line_types))

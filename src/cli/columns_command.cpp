@@ -116,8 +116,7 @@ Result<> print_columns(const std::string& path) {
 }  // namespace
 
 void add_columns_command(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("columns", "Print a result's regions by columns");
+  CLI::App& command = *app.add_subcommand("columns", "Print a result's regions by columns");
   const auto path = std::make_shared<std::string>();
   command.add_option("file", *path, "The JSON of one map's census")->type_name("FILE")->required();
   on_run(command, [=] { return print_columns(*path); });

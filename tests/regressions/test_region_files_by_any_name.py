@@ -95,13 +95,13 @@ def test_t24_no_client_passes_over_a_member_that_is_no_feature(names_sent, in_r)
         files += [f"{i}.geojsonl", f"{i}.geojson"]
         Path(files[-2]).write_text("\n".join([A, member, C]))
         Path(files[-1]).write_text(f'{{"features": [{A}, {member}, {C}], "type": "FeatureCollection", "about": {{}}}}')
-    whole = [list("abc")] * 2
-    assert names_sent(files) == whole + [None] * 6
+    whole = [list("abc")] * 6
+    assert names_sent(files) == whole + [None] * 2
     write_map("land.tif")
     assert in_r(f"""
         answer <- lapply(c({json.dumps(files)[1:-1]}), function(file) tryCatch(
           census("land.tif", regions = file, metrics = "ta")$region, patchcensus_error = function(...) "refused"))
-    """) == whole + [["refused"]] * 6
+    """) == whole + [["refused"]] * 2
     for file in files:
         result = census_or_none("land.tif", f"--regions={file}")
         assert (result and len(result["regions"])) == (3 if file in files[:-2] else None), file

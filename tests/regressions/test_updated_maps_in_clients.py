@@ -42,7 +42,7 @@ def test_python_updates_a_map(expected, on_the_cluster):
         assert place.run("from-python").classes["ca"].tolist() == expected
 
 
-def test_r_updates_a_map(expected, on_the_cluster, in_r):  # noqa: F811
+def test_r_updates_a_map(expected, on_the_cluster, in_r):
     assert in_r("""
         answer <- lapply(list("old", import_map("old", "old", overwrite = TRUE)), function(old) {
           new <- update_map(old, "from-r", terra::rast("tile.tif"), sf::read_sf("alerts.geojson"), reclass = c("9" = 1))
@@ -62,14 +62,14 @@ def test_qgis_updates_a_map_and_counts_it(expected, tmp_path):
     """) == expected
 
 
-def test_a_query_gives_r_its_patches(on_the_cluster, in_r):  # noqa: F811
+def test_a_query_gives_r_its_patches(on_the_cluster, in_r):
     assert in_r("""
         found <- query("land", window = c(0, 0, 90, 90), patches = TRUE)
         answer <- c(nrow(found) > 0, identical(found, patch_table(cluster_map("land"), window = c(0, 0, 90, 90))))
     """) == [True, True]
 
 
-def test_a_raster_of_zones_serves_as_regions(on_the_cluster, in_r):  # noqa: F811
+def test_a_raster_of_zones_serves_as_regions(on_the_cluster, in_r):
     zones = squares([5, 7], seed=3)
     save("zones.tif", zones, cell=(100, 100))
     on_the_cluster.import_map(save("zoned.tif", squares([1, 2]), cell=(100, 100)), "zoned.tif", overwrite=True)
@@ -81,7 +81,7 @@ def test_a_raster_of_zones_serves_as_regions(on_the_cluster, in_r):  # noqa: F81
     """) == [list(counts(zones).values())] * 2
 
 
-def test_a_cluster_takes_a_file_of_regions_from_a_machine_without_the_program(on_the_cluster, in_r, monkeypatch):  # noqa: F811
+def test_a_cluster_takes_a_file_of_regions_from_a_machine_without_the_program(on_the_cluster, in_r, monkeypatch):
     Path("plots.geojson").write_text(json.dumps(collection([("12-03-01", plot(0))])))
     monkeypatch.setenv("PATCHCENSUS", "no-such-program")
     assert on_the_cluster.run("land", regions="plots.geojson").landscape["cells"].to_dict() == {"12-03-01": 10_000}
@@ -89,7 +89,7 @@ def test_a_cluster_takes_a_file_of_regions_from_a_machine_without_the_program(on
     assert in_r(script, PATCHCENSUS="no-such-program") == ["12-03-01"]
 
 
-def test_many_regions_give_the_same_tables_by_columns(on_the_cluster, in_r, monkeypatch):  # noqa: F811
+def test_many_regions_give_the_same_tables_by_columns(on_the_cluster, in_r, monkeypatch):
     on_the_cluster.import_map(save("fine.tif", squares([1, 2, 9, 23], 400), nodata=9), "fine", overwrite=True)
     job = {"grid": 3, "metrics": ["np", "pland", "shdi", "pafrac"], "legend": "corine"}
     by_columns = on_the_cluster.run("fine", **job)

@@ -40,7 +40,7 @@ std::vector<std::string> layer_files_in(const std::string& archive) {
   const std::vector<std::string> members(list, list + GDAL(CSLCount)(list));
   GDAL(CSLDestroy)(list);
   std::vector<std::string> found;
-  for (const char* endings : {".shp .gpkg .geojson .kml .fgb", ".json .csv"}) {
+  for (const char* endings : {".shp .gpkg .geojson .kml .fgb", ".json .geojsonl .geojsons .csv"}) {
     for (const std::string& member : members) {
       // A Mac adds a file named ._NAME for each one.
       const bool is_hidden = fs::path(member).filename().string().starts_with('.');

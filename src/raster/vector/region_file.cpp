@@ -1,11 +1,12 @@
 #include "raster/vector/region_file.h"
 
 #include <fmt/ranges.h>
-#include <strings.h>
 #include <filesystem>
+#include <set>
 
 #include "base/json.h"
 #include "base/repeated_keys.h"
+#include "base/text.h"
 #include "base/valid_text.h"
 #include "raster/archive_member.h"
 #include "raster/files/locations.h"
@@ -48,6 +49,14 @@ std::vector<std::string_view> records_in(std::string_view text) {
     text.remove_prefix(records.back().size());
   }
   return records;
+}
+
+// A sequence may hold bare shapes.
+std::string as_feature(std::string_view record) {
+  for (const char* key : {R"("geometry")", R"("properties")", R"("features")"}) {
+    if (record.find(key) != record.npos) return std::string(record);
+  }
+  return fmt::format(R"({{"type":"Feature","geometry":{}}})", record);
 }
 
 // A polygon's coordinates must be lists of numbers.
@@ -131,16 +140,20 @@ Result<> RegionFile::check_not_rewritten(OGRLayerH layer, int field) const {
 }
 
 Result<GDALDatasetH> RegionFile::open(const std::string& path, const std::string& field) {
-  dataset_ = open_vectors(path);
+  // A driver's name may stand before the file's, as in GeoJSON:plots.txt.
+  const std::string start = in_lower_case(path.substr(0, path.find(':') + 1));
+  const bool has_prefix =
+      std::set<std::string>{"geojson:", "geojsonseq:", "topojson:", "esrijson:"}.contains(start);
+  const std::string bare = path.substr(has_prefix ? start.size() : 0);
+  dataset_ = open_vectors(start == "geojsonseq:" ? bare : path);  // It takes no byte order mark.
   if (!dataset_) return nullptr;
   if (is_in_archive(path)) {
     for (const std::string& file : files_of(dataset_.get())) TRY(check_archive_member(file));
   }
   if (!is_json()) return dataset_.get();
-  // A driver's name may stand before the file's, as in GeoJSON:plots.txt.
   const std::string prefix = driver_of(dataset_.get()) + ':';
-  const bool has_prefix = strncasecmp(path.c_str(), prefix.c_str(), prefix.size()) == 0;
-  const std::string text = text_in(path.substr(has_prefix ? prefix.size() : 0));
+  const std::string text =
+      trimmed(bare).starts_with('{') && !open_file(bare) ? bare : text_in(bare);
   TRY(check_no_repeated_key(text, path));
   TRY(check_coordinates(text, path));
   if (prefix == "TopoJSON:" && !text.empty() && has_dates_in(dataset_.get(), field)) {
@@ -161,11 +174,13 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path, const std::string
     return dataset_.get();
   }
   members_ = records.size();
+  std::vector<std::string> features(records.size());
+  std::ranges::transform(records, features.begin(), as_feature);
 
   // The driver for sequences cannot be kept from guessing dates, but that for collections can.
   return open_in_memory(fmt::format(R"({{"type":"FeatureCollection","name":{},"features":[{}]}})",
                                     Json(valid_text(std::filesystem::path(path).stem())).dump(),
-                                    fmt::join(records, ",")));
+                                    fmt::join(features, ",")));
 }
 
 GDALDatasetH RegionFile::open_in_memory(std::string text, const char* extension) {
