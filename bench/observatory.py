@@ -7,6 +7,9 @@
   farm       one farm in all years, one at a time; then the same from the command line and from Python
   lender     10,000 plots in three years, one list at a time
   whole      a whole map with a new reclass, one at a time, for the control nodes' processor time
+  edit       the country after a new road, one at a time
+  rank       2,000 candidates for planting, one list at a time, as jobs
+  collection imports a new collection, which has one more year; run it beside the mix
   prepare    only gives the cluster its maps and places
 
 With --overload, the first three take --rate for the cluster's capacity, and send five times that for --seconds.
@@ -34,20 +37,20 @@ from pathlib import Path
 import observatory_report as report
 from harness import PROGRAM, options_of
 from observatory_check import Checker, choose_sample
-from observatory_cluster import Cluster, Programs, local_cluster, run
+from observatory_cluster import Cluster, Programs, cluster_in_environment, local_cluster, run
 from observatory_http import serve_blanks
 from observatory_load import Load, Target, map_name
 from observatory_mix import Askers, Phase, Question, arrivals, the_mix
 from observatory_places import Country
 
 AT_A_RATE = ("mix", "windows", "polygons")
-ONE_AT_A_TIME = {"farm": 50, "lender": 3, "whole": 30}  # How many.
+ONE_AT_A_TIME = {"farm": 50, "lender": 3, "whole": 30, "edit": 20, "rank": 3}  # How many.
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("mode", nargs="?", default="mix", choices=[*AT_A_RATE, *ONE_AT_A_TIME, "prepare"])
+    add("mode", nargs="?", default="mix", choices=[*AT_A_RATE, *ONE_AT_A_TIME, "collection", "prepare"])
     add("--side", type=int, default=15_500, help="of the maps: 15500 is 240 M cells, 49000 is 2.4 G and 155000 is 24 G")
     add("--years", type=int, default=40)
     add("--rate", type=float, default=200, help="questions a second")
@@ -58,6 +61,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--patience", type=float, default=30, help="seconds until a question is given up")
     add("--settle", type=float, default=60, help="the most seconds to wait for the workers' indexes")
     add("--check", type=int, default=5, help="answers of each kind")
+    add("--imported", type=Path, help="where to keep an import of the last year, which checks answers over 2.5 G cells")
+    add("--timeline", type=float, metavar="SECONDS", help="also print the waits in steps of this length")
     add("--seed", type=int, default=random.randrange(10**6), help="of the questions; by default a new one")
     add("--senders", type=int, default=4, help="processes")
     add("--inline-farms", action="store_true", help="send a farm's polygon in place of its name in a stored set")
@@ -95,6 +100,8 @@ def plan(arguments: argparse.Namespace, askers: Askers) -> list[Question]:
         "farm": askers.farm_in_all_years,
         "lender": lambda: askers.plots(10_000),
         "whole": askers.whole_map,
+        "edit": askers.new_road,
+        "rank": askers.candidates,
     }[arguments.mode]
     if arguments.mode in ONE_AT_A_TIME:  # The first is the warm-up.
         times = iter([-1] + [0] * (arguments.count or ONE_AT_A_TIME[arguments.mode]))
@@ -125,15 +132,15 @@ def measure_senders(arguments: argparse.Namespace, country: Country, questions: 
 
 
 def cluster_for(arguments: argparse.Namespace, scratch: Path) -> contextlib.AbstractContextManager[Cluster]:
-    if servers := os.environ.get("PATCHCENSUS_SERVER"):
-        return contextlib.nullcontext(Cluster(servers.split(","), os.environ["PATCHCENSUS_TOKEN"], arguments.dir))
+    if cluster := cluster_in_environment(arguments.dir):
+        return contextlib.nullcontext(cluster)
     options = [word for setting in arguments.set for word in ("--set", setting)]
     return local_cluster(arguments.program, arguments.dir or scratch / "cluster", arguments.workers, options)
 
 
 def prepare(arguments: argparse.Namespace, programs: Programs, cluster: Cluster, askers: Askers, scratch: Path) -> None:
     country, began = askers.country, time.monotonic()
-    years = askers.years[-1:] if arguments.mode in ("windows", "polygons", "whole") else askers.years
+    years = askers.years[-1:] if arguments.mode in ("windows", "polygons", "whole", "edit", "rank") else askers.years
     cluster.add_maps(programs, country, years, scratch)
     if programs.has_queries() and arguments.mode in ("mix", "farm", "prepare"):
         cluster.add_places(country, programs, scratch)
@@ -172,12 +179,13 @@ def measure(arguments: argparse.Namespace, programs: Programs, cluster: Cluster,
     mode, questions = arguments.mode, plan(arguments, askers)
     sample = choose_sample(questions, arguments.check, askers.dice)
     with cluster.tokens_for(sorted({question.account for question in questions})) as tokens:
-        has_queries = programs.has_queries() and not arguments.jobs
+        has_queries = programs.has_queries() and not arguments.jobs and mode != "rank"
         target = Target(askers.country, cluster.servers, tokens, has_queries, arguments.inline_farms, arguments.patience)
         load = Load(target, questions, sample, arguments.senders if mode in AT_A_RATE else None)
         resting = cluster.usage()
         time.sleep(5 if mode == "whole" else 0)
         before = cluster.usage()
+        print(f"The load begins at {time.strftime('%T')}.", flush=True)
         outcomes = load.run()
         after = cluster.usage()
         cluster.cancel(job for outcome in outcomes for job in outcome.abandoned_jobs)
@@ -188,11 +196,16 @@ def measure(arguments: argparse.Namespace, programs: Programs, cluster: Cluster,
     report.print_failures(asked)
     if mode in AT_A_RATE:
         report.print_load(asked, phases_of(arguments)[-1].end)
+    if arguments.timeline:
+        report.print_timeline(asked, arguments.timeline)
     report.print_usage(before, after, load.cpu_seconds, len(questions))
     if mode == "farm" and has_queries:
         print(time_command_line(programs.tested, cluster, askers, len(asked)))
         print(time_python(cluster, askers, len(asked)))
-    print(Checker(programs, askers.country, scratch, askers.dice).check(questions, outcomes, arguments.check))
+    sys.stdout.flush()
+    os.nice(19)  # So that the next run may begin meanwhile.
+    checker = Checker(programs, askers, scratch, arguments.imported or scratch / "imported")
+    print(checker.check(questions, outcomes, arguments.check))
     if arguments.overload and mode in AT_A_RATE:
         report.print_overload(asked, phases_of(arguments))
     elif mode == "mix":
@@ -204,6 +217,13 @@ def measure(arguments: argparse.Namespace, programs: Programs, cluster: Cluster,
         print(report.headline(f"{mode}, one at a time", asked, 0.5))
     if mode == "whole" and cluster.folder:
         print(f"The control nodes' time above rest: {report.control_ms(resting, before, after, len(questions)):.1f} ms")
+
+
+def import_collection(programs: Programs, cluster: Cluster, askers: Askers, scratch: Path) -> None:
+    """The years after the last stand in for it, since no two years share a pack."""
+    years, began = range(askers.years.stop, askers.years.stop + len(askers.years) + 1), time.monotonic()
+    added = cluster.add_maps(programs, askers.country, years, scratch)
+    print(f"{added} maps were imported in {time.monotonic() - began:.0f} s")
 
 
 def main() -> None:
@@ -221,7 +241,9 @@ def main() -> None:
     programs = Programs(arguments.program, arguments.maker)
     with tempfile.TemporaryDirectory() as scratch, cluster_for(arguments, Path(scratch)) as cluster:
         prepare(arguments, programs, cluster, askers, Path(scratch))
-        if arguments.mode != "prepare":
+        if arguments.mode == "collection":
+            import_collection(programs, cluster, askers, Path(scratch))
+        elif arguments.mode != "prepare":
             measure(arguments, programs, cluster, askers, Path(scratch))
 
 

@@ -40,6 +40,9 @@ class Programs:
         size = f"{side}x{side}"
         run(self.maker, "synth", path, "--overwrite", "--preset", "country", "--size", size, "--year", year, *more)
 
+    def import_map(self, folder: Path, side: int, year: int) -> None:
+        run(self.maker, "synth", "--to", folder, "--preset", "country", "--size", f"{side}x{side}", "--year", year)
+
 
 @dataclass(frozen=True)
 class Cluster:
@@ -57,7 +60,8 @@ class Cluster:
         with ThreadPoolExecutor(16) as pool:
             return list(pool.map(lambda each: self.client().fetch(method, *each), path_and_bodies))
 
-    def add_maps(self, programs: Programs, country: Country, years: Sequence[int], scratch: Path) -> None:
+    def add_maps(self, programs: Programs, country: Country, years: Sequence[int], scratch: Path) -> int:
+        """Returns how many were missing."""
         known = {each["name"] for each in self.client().call("GET", "/v1/maps")["maps"]}
         can_make_them = "--year" in run(programs.tested, "synth", "--help")
 
@@ -72,21 +76,22 @@ class Cluster:
                 path.unlink()
 
         with ThreadPoolExecutor(3) as pool:
-            list(pool.map(add, (year for year in years if map_name(country, year) not in known)))
+            return len(list(pool.map(add, (year for year in years if map_name(country, year) not in known))))
 
     def add_places(self, country: Country, programs: Programs, scratch: Path) -> None:
         def store(name: str, geojson: str) -> None:
-            (path := scratch / "places.geojson").write_text(geojson)
+            (path := scratch / f"{name}.geojson").write_text(geojson)
             run(programs.tested, "regions", "add", name, path, env=self.env())
+            path.unlink()
 
         known = {each["name"] for each in self.client().call("GET", "/v1/regions")["regions"]}
         for kind, places in ("states", country.states), ("towns", [town.place for town in country.towns]):
             if (name := f"{country.name}-{kind}") not in known:
                 store(name, country.geojson(places))
         missing = [number for number in country.farm_sets if f"{country.name}-farms{number}" not in known]
-        with ProcessPoolExecutor(min(CORES, 8), multiprocessing.get_context("fork")) as pool:
-            for number, text in zip(missing, pool.map(farms_as_geojson, [country] * len(missing), missing), strict=True):
-                store(f"{country.name}-farms{number}", text)
+        with ProcessPoolExecutor(min(CORES, 8), multiprocessing.get_context("fork")) as pool, ThreadPoolExecutor(4) as senders:
+            texts = pool.map(farms_as_geojson, [country] * len(missing), missing)
+            list(senders.map(store, (f"{country.name}-farms{number}" for number in missing), texts))
 
     def open_sets(self, country: Country, year: int) -> float:
         """Picks one place from each set on each node, as earlier visitors would have. Returns the longest wait."""
@@ -184,6 +189,11 @@ def cpu_ticks(folder: Path) -> Counter[str]:
         if node["pids"] and node["pids"][0] in stats:
             count(node["pids"][0], node["role"], node["role"])
     return ticks
+
+
+def cluster_in_environment(folder: Path | None = None) -> Cluster | None:
+    servers = os.environ.get("PATCHCENSUS_SERVER")
+    return Cluster(servers.split(","), os.environ["PATCHCENSUS_TOKEN"], folder) if servers else None
 
 
 @contextlib.contextmanager

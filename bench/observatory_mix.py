@@ -122,6 +122,18 @@ class Askers:
     def whole_map(self) -> Question:
         return Question("country", "agency", self.years[-1:], self.own_legend())
 
+    def new_road(self) -> Question:
+        """Up to 100 km long, and 60 m wide."""
+        edits = json.loads(self.country.geojson([self.country.sketch(self.popular_town(), self.dice)]))
+        (road,) = edits["features"]
+        ring = road["geometry"]["coordinates"][0]
+        road |= {"properties": {"class": 50, "width": 60}, "geometry": {"type": "LineString", "coordinates": ring[: len(ring) // 2]}}
+        return Question("edit", "agency", self.years[-1:], {"reclass": OFFICIAL_RECLASS, "edits": edits})
+
+    def candidates(self) -> Question:
+        options = {"kind": "rank", "to_class": 10, "reclass": OFFICIAL_RECLASS, "metrics": ["eca", "np", "mesh"]}
+        return Question("rank", "agency", self.years[-1:], options, self.plots(2000).places)
+
     def tiny_window(self) -> Question:
         middle = self.country.point_in(self.popular_town(), self.dice)
         corner = [min(max(0, int(each) - 128), self.country.side - 256) for each in middle]

@@ -1,5 +1,6 @@
 """The tables that the observatory prints. A question without an answer counts as an endless wait."""
 
+import itertools
 import json
 import math
 import os
@@ -39,8 +40,12 @@ def up_to_a_town(asked: Asked) -> Asked:
     return those(asked, lambda question: question.kind in UP_TO_A_TOWN)
 
 
+def larger(asked: Asked) -> Asked:
+    return those(asked, lambda question: question.kind in ("state", "country"))
+
+
 def print_waits(asked: Asked) -> None:
-    kinds = [*KINDS, "window", "polygon"]
+    kinds = [*KINDS, "window", "polygon", "edit", "rank"]
     rows: dict[str, Asked] = {kind: [pair for pair in asked if pair[0].kind == kind] for kind in kinds}
     if sum(map(bool, rows.values())) > 1:
         rows["up to a town"] = small = up_to_a_town(asked)
@@ -50,7 +55,7 @@ def print_waits(asked: Asked) -> None:
         rows["  in the peak"] = those(small, lambda question: question.is_in_peak)
         rows["  with mesh_cbc"] = those(small, lambda question: group_of(question) == "mesh_cbc")
         rows["  without"] = those(small, lambda question: group_of(question) != "mesh_cbc")
-        large = those(asked, lambda question: question.kind in ("state", "country"))
+        large = larger(asked)
         rows["larger, new"] = those(large, lambda question: not question.is_repeat)
         rows["larger, repeats"] = those(large, lambda question: question.is_repeat)
     layout = "{:<18}{:>8}{:>9}{:>8} |{:>9}{:>9}{:>9} |{:>11}"
@@ -88,6 +93,18 @@ def print_load(asked: Asked, duration: float) -> None:
         f"The senders were late by {seconds(lateness, 0.5)} s in the median, {seconds(lateness, 0.99)} s at p99 "
         f"and {seconds(lateness, 1)} s at worst."
     )
+
+
+def print_timeline(asked: Asked, step: float) -> None:
+    """By the time at which a question was sent."""
+    layout = "{:>6} |" + "{:>8}{:>12}{:>9}{:>9} |" * 2
+    print(f"{'':6} |{'Up to a town':^38} |{'Larger':^38} |")
+    print(layout.format("second", *["asked", "unanswered", "p50", "p99"] * 2))
+    for number, group in itertools.groupby(asked, lambda pair: pair[0].due // step):
+        sent, figures = list(group), list[object]()
+        for row in up_to_a_town(sent), larger(sent):
+            figures += [len(row), len(row) - len(answered(row)), seconds(answered(row), 0.5), seconds(answered(row), 0.99)]
+        print(layout.format(f"{number * step:g}", *figures))
 
 
 def print_overload(asked: Asked, phases: Sequence[Phase]) -> None:

@@ -1,10 +1,11 @@
 #!/usr/bin/python3
-"""Counts every farm of the observatory's country in every year, into a table, on a cluster that it starts here.
+"""Counts every farm of the observatory's country in every year, into a table, on the cluster in PATCHCENSUS_SERVER or one that it starts here.
 
 It also picks single farms from that set, and compares their answers with their rows of a table.
 """
 
 import argparse
+import contextlib
 import csv
 import json
 import multiprocessing
@@ -14,7 +15,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from observatory_cluster import Cluster, Programs, local_cluster, run
+from observatory_cluster import Cluster, Programs, cluster_in_environment, local_cluster, run
 from observatory_load import map_name
 from observatory_mix import OFFICIAL_RECLASS
 from observatory_places import Country
@@ -82,17 +83,20 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--side", type=int, default=15_500, help="of the maps: 155000 has 7.5 million farms")
     parser.add_argument("--years", type=int, default=40)
+    parser.add_argument("--no-check", action="store_true", help="for further runs on one cluster")
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--program", type=Path, default=Path(__file__).parents[1] / "build/patchcensus")
     arguments = parser.parse_args()
     program, country, years = arguments.program, Country(arguments.side), range(1985, 1985 + arguments.years)
     with tempfile.TemporaryDirectory() as name:
         scratch = Path(name)
-        farms = write_farms(country, scratch)
-        with local_cluster(program, scratch / "cluster", arguments.workers, []) as cluster:
+        given = cluster_in_environment()
+        with contextlib.nullcontext(given) if given else local_cluster(program, scratch / "cluster", arguments.workers, []) as cluster:
             cluster.add_maps(Programs(program, program), country, years, scratch)
-            timed(cluster, f"Adding {country.farm_count:,} farms", program, "regions", "add", "farms", farms)
-            check_sample(program, cluster, country, years[-1], scratch)
+            if all(each["name"] != "farms" for each in cluster.client().call("GET", "/v1/regions")["regions"]):
+                timed(cluster, f"Adding {country.farm_count:,} farms", program, "regions", "add", "farms", write_farms(country, scratch))
+            if not arguments.no_check:
+                check_sample(program, cluster, country, years[-1], scratch)
             maps = [map_name(country, year) for year in years]
             cluster.wait_for_indexes(maps, 120)
             reclass = ",".join(f"{old}={new}" for old, new in OFFICIAL_RECLASS.items())

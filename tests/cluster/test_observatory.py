@@ -41,6 +41,7 @@ def observatory(program, cluster, *words):
     (["windows", "--rate", 20], ["window"]),
     (["polygons", "--rate", 3], ["polygon"]),
     (["farm", "--count", 2], ["farm"]),
+    (["edit", "--count", 1, "--timeline", 1], ["edit"]),
 ], ids=str)
 def test_questions_are_answered_and_checked(patchcensus_path, cluster, words, checked):
     done = observatory(patchcensus_path, cluster, *words, "--dir", cluster.dir)
