@@ -100,7 +100,8 @@ void Dispatcher::Credit::stop_counting() {
   if (!std::exchange(is_leaf_, false)) return;
   if (--peer_.leaves[share_] == 0) peer_.leaves.erase(share_);
   --peer_.loads[share_.second].ours;
-  dispatcher_.offer_later(worker);
+  if (peer_.lines.empty()) return;
+  dispatcher_.loop_.after({}, [&all = dispatcher_, which = worker] { all.offer_room_of(which); });
 }
 
 void Dispatcher::Credit::on_load(uint32_t leaves) {
@@ -172,7 +173,7 @@ const LiveWorker* Dispatcher::least_loaded(const Candidates::Workers& workers, c
         static_cast<double>(wish.is_leaf ? load_of(peer, wish.order.urgent) : peer.tasks) /
         peer.cores;
     if (load == 0 || (wish.is_leaf && load < 0.5)) return worker;
-    const bool has_room = !wish.is_leaf || (is_spare ? load < 1 : has_credit(peer, wish.order));
+    const bool has_room = !wish.is_leaf || (is_spare ? load < 1 : has_credit(peer, wish.share()));
     if (has_room && (best == nullptr || load < least))
       std::tie(best, least) = std::pair(worker, load);
   }
@@ -189,7 +190,7 @@ const LiveWorker* Dispatcher::least_bad(const Wish& wish) {
     for (const LiveWorker* worker : *workers) {
       const Peer& peer = peer_of(*worker);
       const auto setbacks = wish.setbacks_of(worker->address);
-      if (!setbacks || (wish.is_leaf && !has_credit(peer, wish.order))) continue;
+      if (!setbacks || (wish.is_leaf && !has_credit(peer, wish.share()))) continue;
       const std::pair badness(*setbacks, workers == &homes ? peer.strikes : UINT32_MAX);
       if (badness < least) std::tie(best, least) = std::pair(worker, badness);
     }
@@ -209,31 +210,52 @@ uint32_t Dispatcher::load_of(const Peer& peer, bool urgent) const {
   return load.ours + (now_ < load.known_until ? load.theirs : 0);
 }
 
-bool Dispatcher::has_credit(const std::string& worker, const Order& order) {
-  now_ = loop_.now();
-  return has_credit(peers_[worker], order);
-}
-
 // In a worker that is full, each user may still have an equal part.
-bool Dispatcher::has_credit(const Peer& peer, const Order& order) const {
-  const auto own = peer.leaves.find({order.user, order.urgent});
-  const uint32_t enough = timing::enough_leaves(peer.cores, order.urgent);
-  const uint32_t load = load_of(peer, order.urgent);
+bool Dispatcher::has_credit(const Peer& peer, const Share& share) const {
+  const bool urgent = share.second;
+  const auto own = peer.leaves.find(share);
+  const uint32_t enough = timing::enough_leaves(peer.cores, urgent);
+  const uint32_t load = load_of(peer, urgent);
   if (own == peer.leaves.end() || load < enough) return true;
   const size_t users = std::ranges::count_if(
-      peer.leaves, [&](const auto& entry) { return entry.first.second == order.urgent; });
-  return own->second * (users + (load > peer.loads[order.urgent].ours ? 1 : 0)) < enough;
+      peer.leaves, [&](const auto& entry) { return entry.first.second == urgent; });
+  return own->second * (users + (load > peer.loads[urgent].ours ? 1 : 0)) < enough;
 }
 
 bool Dispatcher::is_aside(const Peer& peer) const {
   return now_ < peer.aside_until || (peer.strikes > 1 && peer.tasks > 0);
 }
 
-void Dispatcher::offer_later(const std::string& worker) {
-  if (waiting_.empty()) return;
-  loop_.after({}, [this, worker] {
-    std::erase_if(waiting_, [&](const auto& lead) { return !lead.second(worker); });
-  });
+bool Dispatcher::wait(const Wish& wish, const Ticket& ticket, const Offer& offer) {
+  bool is_in_line = false;
+  for (const Candidates::Workers* workers : {&wish.candidates.homes, &wish.candidates.partners}) {
+    if (is_in_line || wish.is_spare) break;
+    for (const LiveWorker* worker : *workers) {
+      Peer& peer = peer_of(*worker);
+      if (is_aside(peer) || wish.setbacks_of(worker->address) != 0U) continue;
+      peer.lines[wish.share()].try_emplace({ticket.lead, ticket.part}, offer);
+      is_in_line = true;
+    }
+  }
+  return is_in_line;
+}
+
+// A task that is told either takes the credit, or does not come back to this line.
+void Dispatcher::offer_room_of(const std::string& worker) {
+  Peer& peer = peers_[worker];
+  for (;;) {
+    peer.used = now_ = loop_.now();
+    auto first = peer.lines.end();
+    for (auto line = peer.lines.begin(); line != peer.lines.end(); ++line) {
+      const bool is_older =
+          first == peer.lines.end() || line->second.begin()->first < first->second.begin()->first;
+      if (is_older && has_credit(peer, line->first)) first = line;
+    }
+    if (first == peer.lines.end()) return;
+    const auto entry = first->second.extract(first->second.begin());
+    if (first->second.empty()) peer.lines.erase(first);
+    entry.mapped()();
+  }
 }
 
 void Dispatcher::forget_unused_peers() {

@@ -78,6 +78,8 @@ class Dispatcher {
 
     // How often a worker has let this task down. Nothing if it has the task now.
     std::function<std::optional<uint32_t>(const std::string& worker)> setbacks_of;
+
+    [[nodiscard]] Share share() const { return {order.user, order.urgent}; }
   };
 
   explicit Dispatcher(Loop& loop) : loop_(loop) {}
@@ -92,11 +94,10 @@ class Dispatcher {
   [[nodiscard]] std::shared_ptr<Credit> choose_for_hedge(Wish wish);
   void on_task_done(bool urgent, Duration took);
 
-  // Whenever a worker has room again, the leads that wait are offered it, the lowest key first.
-  // Each says whether it still waits.
-  using Offer = std::function<bool(const std::string& worker)>;
-  void wait(uint64_t key, const Offer& offer) { waiting_.try_emplace(key, offer); }
-  [[nodiscard]] bool has_credit(const std::string& worker, const Order& order);
+  // A task that got no worker stands in line at each one for which it lacks only a credit. When one
+  // has room, the oldest lead's task is told to choose again. False if there is no such worker.
+  using Offer = std::function<void()>;
+  [[nodiscard]] bool wait(const Wish& wish, const Ticket& ticket, const Offer& offer);
 
  private:
   // The leaves that one worker holds, either the urgent ones or the others.
@@ -105,10 +106,12 @@ class Dispatcher {
     uint32_t theirs = 0;  // Of other processes.
     Instant known_until;
   };
+  using Line = std::map<std::pair<uint64_t, uint32_t>, Offer>;  // By lead and part.
   struct Peer {
     uint32_t cores = 1;
     uint32_t tasks = 0;  // With the branches.
     std::map<Share, uint32_t> leaves;
+    std::map<Share, Line> lines;
     std::array<Load, 2> loads;
     uint32_t strikes = 0;
     Instant aside_until;
@@ -117,12 +120,12 @@ class Dispatcher {
 
   [[nodiscard]] Peer& peer_of(const LiveWorker& worker);
   [[nodiscard]] uint32_t load_of(const Peer& peer, bool urgent) const;
-  [[nodiscard]] bool has_credit(const Peer& peer, const Order& order) const;
+  [[nodiscard]] bool has_credit(const Peer& peer, const Share& share) const;
   [[nodiscard]] bool is_aside(const Peer& peer) const;
   [[nodiscard]] const LiveWorker* least_loaded(const Candidates::Workers& workers, const Wish& wish,
                                                bool is_spare, bool& has_fit_worker);
   [[nodiscard]] const LiveWorker* least_bad(const Wish& wish);
-  void offer_later(const std::string& worker);
+  void offer_room_of(const std::string& worker);
   void forget_unused_peers();
 
   Loop& loop_;

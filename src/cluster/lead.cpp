@@ -20,6 +20,19 @@ std::string name_in(const std::string& address) {
   return address.substr(0, address.rfind('-'));
 }
 
+Result<std::map<size_t, std::string>> answers_of_idle_parts(const Workload& workload,
+                                                            const std::vector<Part>& parts,
+                                                            const Rect& bounds) {
+  std::map<size_t, std::string> answers;
+  for (size_t part = 0; part < parts.size(); ++part) {
+    if (!parts[part].is_idle) continue;
+    LeafWatch unwatched;
+    TRY_ASSIGN(answers[part],
+               workload.run_leaf(intersect(parts[part].branch.rect, bounds), unwatched));
+  }
+  return answers;
+}
+
 }  // namespace
 
 Lead::Lead(Runtime& runtime, Lane lane, uint64_t id, Order order, PlanSettings plan,
@@ -132,8 +145,10 @@ void Lead::start(std::string attachment) {
             TRY_ASSIGN(auto attachments, workload->attachments(parts));
             attachments.resize(parts.size());
             auto early = workload->merge_early(parts);
+            TRY_ASSIGN(auto idle, answers_of_idle_parts(*workload, parts, work_area.bounds));
             return Layout{std::move(workload),    work_area.bounds,      std::move(parts),
-                          std::move(attachments), work_area.needs_cache, std::move(early)};
+                          std::move(attachments), work_area.needs_cache, std::move(early),
+                          /*passes_on=*/false,    std::move(idle)};
           },
           [this](Layout layout) { publish_parts(std::move(layout)); });
 }
@@ -154,16 +169,22 @@ void Lead::publish_parts(Layout layout) {
                         goes_direct(order_), checksum(order_.job_id), started_);
     records_.push_back({intersect(part.branch.rect, layout_.bounds)});
   }
+  choose_at_.assign(slots_.size(), started_);
+  for (auto& [part, answer] : layout_.idle_answers) {
+    std::ignore = slots_[part].fill("", started_);
+    (*answers_)[part] = std::move(answer);
+  }
 
   std::vector<uint32_t> costliest_first(slots_.size());
   std::iota(costliest_first.begin(), costliest_first.end(), 0);
   std::ranges::stable_sort(costliest_first, std::greater(),
                            [&](uint32_t part) { return layout_.parts[part].cost; });
-  for (const uint32_t part : costliest_first) review(part);
+  const Duration lag = runtime_.engine.lag(lane_);
+  for (const uint32_t part : costliest_first) review(part, started_, lag);
   tick();
   const bool has_all = branch_ ? branch_->leaves == all_leaves : !layout_.passes_on;
   const auto step = has_all ? layout_.workload->step_beside_the_parts() : nullptr;
-  if (!step) return;
+  if (!step) return task_count() == 0 ? merge_what_is_ready() : void();
   is_busy_meanwhile_ = true;
   // The workload is captured so that it outlives the step, should we be called off meanwhile.
   persist(/*answer_bytes=*/0,
@@ -177,27 +198,27 @@ void Lead::publish_parts(Layout layout) {
 // A tick that comes late means that this process was paused, and not that its workers were silent.
 void Lead::tick() {
   const Instant now = runtime_.loop.now();
+  const Duration lag = runtime_.engine.lag(lane_);
   for (uint32_t part = 0; part < slots_.size(); ++part) {
     if (now - tick_due_ > timing::young_heartbeat_every)
       slots_[part].excuse_silence(now - tick_due_, now);
-    review(part);
+    review(part, now, lag);
   }
-  if (!done_ || run_times_.size() == slots_.size() || stops_for_lack_of_room()) return;
-  tick_due_ = now + timing::review_period(now - started_, runtime_.engine.lag(lane_));
+  if (!done_ || run_times_.size() == task_count() || stops_for_lack_of_room()) return;
+  tick_due_ = now + timing::review_period(now - started_, lag);
   runtime_.loop.after(tick_due_ - now, [self = weak_from_this()] {
     if (const auto lead = self.lock()) lead->tick();
   });
 }
 
-void Lead::review(uint32_t part) {
+void Lead::review(uint32_t part, Instant now, Duration lag) {
   Slot& slot = slots_[part];
   if (!done_ || slot.is_filled()) return;
-  const Slot::Publish where =
-      slot.review(runtime_.loop.now(), sibling_times_, runtime_.engine.lag(lane_));
+  const Slot::Publish where = slot.review(now, sibling_times_, lag);
   if (slot.hopeless()) return finish(fail(*slot.hopeless()));
   if (where != Slot::Publish::no)
     goes_direct(order_) ? void(candidates_.erase(part)) : publish(part, where);
-  send_if_wanted(part);
+  if (where != Slot::Publish::no || now >= choose_at_[part]) send_if_wanted(part);
 }
 
 bool Lead::on_heartbeat(const Heartbeat& heartbeat) {
@@ -264,14 +285,14 @@ void Lead::merge_what_is_ready() {
     finish(Product{std::move(answers_->front()), effort_});
   } else if (layout_.early) {
     merge_arrivals();
-  } else if (run_times_.size() == slots_.size()) {
+  } else if (run_times_.size() == task_count()) {
     combine();
   }
 }
 
 // Once half the parts are done, the others are compared with them.
 void Lead::update_sibling_times() {
-  if (2 * run_times_.size() < slots_.size()) return;
+  if (2 * run_times_.size() < task_count()) return;
   std::ranges::sort(run_times_);
   sibling_times_ = {
       .usual_wait = sibling_times_ ? sibling_times_->usual_wait : runtime_.loop.now() - started_,
@@ -369,7 +390,7 @@ void Lead::finish(Result<Product> outcome) {
 }
 
 uint64_t Lead::waiting_bytes() const {
-  if (!done_ || is_computing() || run_times_.size() == slots_.size()) return 0;
+  if (!done_ || is_computing() || run_times_.size() == task_count()) return 0;
   return std::max<int64_t>(meter_->held_bytes, 0) + answers_meter_.held_bytes;
 }
 

@@ -100,8 +100,9 @@ class Lead : public std::enable_shared_from_this<Lead> {
     std::vector<Part> parts;
     std::vector<std::string> attachments;
     bool needs_cache = false;
-    std::shared_ptr<EarlyMerge> early;  // May be null.
-    bool passes_on = false;             // Its one part's answer is its own.
+    std::shared_ptr<EarlyMerge> early;           // May be null.
+    bool passes_on = false;                      // Its one part's answer is its own.
+    std::map<size_t, std::string> idle_answers;  // By part. Those need no task.
   };
 
   template <class Work, class Then>
@@ -112,12 +113,13 @@ class Lead : public std::enable_shared_from_this<Lead> {
   [[nodiscard]] bool hand_over_query();
   void publish_parts(Layout layout);
   void tick();
-  void review(uint32_t part);
+  void review(uint32_t part, Instant now, Duration lag);
+  [[nodiscard]] size_t task_count() const { return slots_.size() - layout_.idle_answers.size(); }
   void publish(uint32_t part, Slot::Publish where);
   [[nodiscard]] Task task_for(uint32_t part, size_t most_body_bytes) const;
   void send_if_wanted(uint32_t part);
   [[nodiscard]] Dispatcher::Wish wish_for(uint32_t part);
-  [[nodiscard]] bool on_offer(const std::string& worker);
+  void stand_in_line(uint32_t part, const Dispatcher::Wish& wish);
   [[nodiscard]] Lane lane_for_hedge() const;
   [[nodiscard]] Queue queue_of(uint32_t part, uint32_t pools_to_skip = 0) const;
   void send_body(const std::string& worker, const Ticket& ticket);
@@ -147,6 +149,8 @@ class Lead : public std::enable_shared_from_this<Lead> {
   std::map<uint32_t, Candidates> candidates_;  // By part. They are found when they are needed.
   Layout layout_;
   std::vector<Slot> slots_;
+  std::vector<Instant>
+      choose_at_;  // By part. Until then it stands in line, and no review sends it.
   std::shared_ptr<std::vector<std::string>> answers_;  // Steps read those that have come.
   size_t parts_merged_ = 0;                            // By the early merge.
   int64_t bytes_before_merging_ = 0;                   // On `meter_`.

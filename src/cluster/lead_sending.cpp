@@ -40,15 +40,10 @@ void Lead::send_if_wanted(uint32_t part) {
       (order_.map_folders.empty() ||
        !slot.is_worth_a_hedge(now - dispatcher.hedge_after(is_small_query), is_small_query)))
     return;
-  auto credit =
-      is_hedge ? dispatcher.choose_for_hedge(wish_for(part)) : dispatcher.choose(wish_for(part));
-  if (!credit) {
-    if (is_hedge) return;
-    return dispatcher.wait(id_, [self = weak_from_this()](const std::string& worker) {
-      const auto lead = self.lock();
-      return lead && lead->on_offer(worker);
-    });
-  }
+  const Dispatcher::Wish wish = wish_for(part);
+  auto credit = is_hedge ? dispatcher.choose_for_hedge(wish) : dispatcher.choose(wish);
+  if (!credit) return is_hedge ? void() : stand_in_line(part, wish);
+  choose_at_[part] = now;
   Task task = task_for(part, timing::most_body_bytes_with_task);
   spdlog::debug("job {}, leaves {}+{}: sent to {}{}, retry {}", order_.job_id,
                 task.branch.first_leaf, task.branch.leaves, credit->worker,
@@ -81,13 +76,15 @@ Dispatcher::Wish Lead::wish_for(uint32_t part) {
           .setbacks_of = [&slot](const std::string& worker) { return slot.setbacks_of(worker); }};
 }
 
-bool Lead::on_offer(const std::string& worker) {
-  for (uint32_t part = 0; done_ && part < slots_.size(); ++part) {
-    if (!slots_[part].is_in_queue()) continue;
-    if (!runtime_.dispatcher.has_credit(worker, order_)) return true;
-    send_if_wanted(part);
-  }
-  return done_ && std::ranges::any_of(slots_, &Slot::is_in_queue);
+void Lead::stand_in_line(uint32_t part, const Dispatcher::Wish& wish) {
+  const auto offer = [self = weak_from_this(), part] {
+    const auto lead = self.lock();
+    if (lead && lead->done_ && lead->slots_[part].is_in_queue()) lead->send_if_wanted(part);
+  };
+  if (!runtime_.dispatcher.wait(wish, {id_, part}, offer)) return;
+  const Instant spills_at = started_ + timing::spill_after(order_.urgent, layout_.needs_cache);
+  const Instant again = runtime_.loop.now() + timing::choose_again_after(order_.urgent);
+  choose_at_[part] = wish.may_spill ? again : std::min(again, spills_at);
 }
 
 // It may be our lane that is slow, and not the worker.

@@ -97,6 +97,12 @@ inline constexpr Duration send_body_again_after = 1s;
   return needs_cache ? spare_copy_of_cached_leaf_after : spare_copy_after;
 }
 
+// A leaf that stands in line looks this often for a free core elsewhere. When all did so at every
+// review and every answer, that filled the thread of each worker [observatory-on-machines].
+[[nodiscard]] constexpr Duration choose_again_after(bool urgent) {
+  return urgent ? 10ms : 75ms;
+}
+
 // A worker that has said nothing about a task for this long has probably not got it.
 [[nodiscard]] constexpr Duration first_word_within(uint32_t times_unheard) {
   return 150ms * (int64_t{1} << std::min(times_unheard / 2, 4U));

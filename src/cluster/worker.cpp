@@ -115,7 +115,6 @@ void Worker::on_message(Lane lane, std::string bytes) {
   }
   leads_.deliver(lane, *message);
   update_death_note();
-  plan_tick();
 }
 
 void Worker::on_assignment(const Assignment& assignment) {
@@ -269,8 +268,8 @@ void Worker::note_jobs_computing() {
 
 // The note must be on the disk before a job that begins to compute can kill the worker.
 void Worker::update_death_note() {
-  note_jobs_computing();
   if (!is_over_budget_ && death_note_.empty()) return;
+  note_jobs_computing();
   const Error error = killed_over_budget(settings_.name);
   std::vector<UnsentMessage> failures;
   for (const Held& held : held_) {
@@ -341,7 +340,8 @@ void Worker::drop_tasks_of_dead_leads() {
 // We wake only when a heartbeat is due, or to see whether what we compute has crashed.
 void Worker::plan_tick() {
   const Instant now = runtime_.loop.now();
-  Instant due = jobs_computing_.empty() ? Instant::max() : now + timing::look_for_a_crash_every;
+  const bool is_idle = held_.empty() && running_leaves_.empty();
+  Instant due = is_idle ? Instant::max() : now + timing::look_for_a_crash_every;
   for (const Held& held : held_) due = std::min(due, held.heartbeat_due);
   if (due >= tick_due_) return;
   tick_due_ = due;
@@ -549,7 +549,9 @@ std::vector<Queue> Worker::queues_to_pull(Lane lane, const HeldLeaves& leaves) c
 }
 
 void Worker::pull_what_we_can() {
-  if (leaving_) return;
+  const size_t queue_count = 2 + flows * (1 + share_.own_pools().size());
+  const auto pulls_all = [&](const auto& lane) { return lane.second.size() >= queue_count; };
+  if (leaving_ || std::ranges::all_of(pulls_, pulls_all)) return;
   const Instant now = runtime_.loop.now();
   std::erase_if(paused_until_, [&](const auto& pause) { return pause.second <= now; });
   const HeldLeaves leaves = held_leaves();

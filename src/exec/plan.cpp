@@ -248,6 +248,12 @@ void Plan::split(std::vector<Part>& parts, size_t at) const {
   const auto covered = [&](const Part& part) {
     return !intersect(part.branch.rect, work_area_.bounds).empty();
   };
+  for (Part* half : {&first, &second}) {
+    Branch& branch = half->branch;
+    half->is_idle = work_area_.has_work_in && !work_area_.has_work_in(branch.rect);
+    if (half->is_idle || (work_area_.is_sparse && branch.leaves <= numbers_per_shard_))
+      branch.leaves = 1;
+  }
   const bool both = covered(first) && covered(second);
   Part last = covered(second) ? second : first;
   last.merges_after = parts[at].merges_after + (both ? 1 : 0);
@@ -275,9 +281,10 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
     const Rect& rect = part.branch.rect;
     if (part.branch.is_leaf()) return 0.0;
     // A costly shard counts as a usual one, so it gets a lead of its own if this one has no room.
+    const uint32_t each = work_area_.is_sparse ? 1 : leaves_per_shard_;
     const uint32_t leaves = part.branch.leaves > numbers_per_shard_
-                                ? part.branch.leaves / numbers_per_shard_ * leaves_per_shard_
-                                : std::min(part.branch.leaves, leaves_per_shard_);
+                                ? part.branch.leaves / numbers_per_shard_ * each
+                                : std::min(part.branch.leaves, each);
     return leaves * static_cast<double>(intersect(rect, work_area_.bounds).cell_count()) /
            static_cast<double>(rect.cell_count());
   };

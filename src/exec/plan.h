@@ -70,6 +70,10 @@ struct WorkArea {
   // If set, shards have equal areas, and are as many as if each cell cost this much. Then `cost_of`
   // only decides their leaves, and may be left out by whoever wants none.
   double even_cost_of_a_cell = 0;
+  // If set, and false for a part, that part is idle: it takes so little time that it needs no task.
+  std::function<bool(const Rect&)> has_work_in;
+  // If so, the work is scattered thinly, and no shard is worth more than one leaf.
+  bool is_sparse = false;
 };
 
 struct Part {
@@ -77,8 +81,9 @@ struct Part {
   double cost = 0;
   // To put the parts together, push each on a stack and then merge the top two this many times.
   uint32_t merges_after = 0;
-  uint32_t pool = 0;   // Of a leaf: its shard's, or if that is empty, always the same other one.
-  uint32_t shard = 0;  // Of a leaf: a key for rank_of.
+  uint32_t pool = 0;     // Of a leaf: its shard's, or if that is empty, always the same other one.
+  uint32_t shard = 0;    // Of a leaf: a key for rank_of.
+  bool is_idle = false;  // See WorkArea::has_work_in. It is then a leaf, however large.
 };
 
 // The member of a pool with the lowest rank keeps a shard's first copy, the next its second, and so

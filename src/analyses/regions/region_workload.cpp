@@ -33,6 +33,22 @@ bool sums_across_borders(const Inputs& inputs) {
          !inputs.has_listed_patches;
 }
 
+// A lender's few plots span the country, and would otherwise take a task for each of its leaves.
+// Requires: `set` outlives the work area.
+void narrow_to_polygons(const RegionSet& set, WorkArea& work_area) {
+  constexpr size_t most_polygons = 20'000;  // Each cut looks at all of them.
+  constexpr uint64_t bounds_over_sparse_cells = 256;
+  const std::vector<PlacedPolygon>& polygons = set.placed_polygons();
+  if (polygons.size() > most_polygons) return;
+  uint64_t cells = 0;
+  for (const PlacedPolygon& each : polygons) cells += each.box.cell_count();
+  work_area.is_sparse = cells <= work_area.bounds.cell_count() / bounds_over_sparse_cells;
+  work_area.has_work_in = [&polygons](const Rect& rect) {
+    return std::ranges::any_of(
+        polygons, [&](const PlacedPolygon& each) { return !intersect(each.box, rect).empty(); });
+  };
+}
+
 class RegionReducer final : public Reducer<RegionAnswer> {
  public:
   RegionReducer(const Inputs& inputs, const std::optional<MedianPass>& medians, LeafWatch& watch)
@@ -130,6 +146,7 @@ class RegionCensus final : public Pass<RegionAnswer> {
     work_area.weight =
         inputs_.job.uses_index() ? regions_over_fold : regions_without_index_over_fold;
     if (inputs_.job.measures.needs.cells) work_area.weight *= measures_over_cells;
+    if (inputs_.is_query) narrow_to_polygons(set_, work_area);
     return work_area;
   }
 
