@@ -60,6 +60,8 @@ enum class Kind : uint8_t {
   loose,   // Closed patches whose groups would be small. Each has an `out` of its own.
   summed,  // Closed patches that the group before counts too.
   sums,    // One PreparedSums (index/prepared_sums.h), in the room of so many wide rows.
+  totals,  // Likewise one PreparedTotals. `in` has its class and `corners`, and `out` the class
+           // too, so a release that does not know this kind never takes it.
 };
 
 [[nodiscard]] constexpr bool has_pairs(Kind kind) {

@@ -236,11 +236,17 @@ bool hand_over(const LoadedFold& fold, const std::optional<SizeEstimate>& estima
     code = own;
     const char* const in = &fold.bytes[fold.leaves_out(group) ? 0 : offset];
     if (group.kind == Kind::hubs) {
-      if (code != no_data) closed.add_from(hubs, hub, group.count, fold.on_ground);
+      if (code != no_data && !fold.has_totals_for(group))
+        closed.add_from(hubs, hub, group.count, fold.on_ground);
       roots = closed.size;
       hub += group.count;
     } else if (code == no_data) {
       return false;
+    } else if (group.kind == Kind::totals) {
+      const auto prepared = stored_at<PreparedTotals>(in, 0);
+      const auto totals = prepared.unpacked(code, origin);
+      if (!totals) return false;
+      take_sums(code, *totals, prepared.digest);
     } else if (group.kind == Kind::sums) {
       if (!stored_at<PreparedSums>(in, 0).add_to(sums)) return false;
     } else if (group.kind == Kind::summed && fold.takes_sums) {

@@ -9,10 +9,12 @@ namespace {
 
 using namespace fold;
 
-void read_classes(Reader& in, const FoldQuery& query, LoadedFold& fold) {
+// Returns those that keep their code, and have it to themselves.
+Mask read_classes(Reader& in, const FoldQuery& query, LoadedFold& fold) {
   auto& code_of = fold.code_of_class;
   code_of.fill(no_data);
   const size_t classes = in.number_up_to(max_classes);
+  Mask untouched = 0;
   for (size_t i = 0; i < classes; ++i) {
     const int64_t code = in.signed_number();
     const uint64_t cells = in.number();
@@ -21,6 +23,7 @@ void read_classes(Reader& in, const FoldQuery& query, LoadedFold& fold) {
     if (!query.only.empty() && std::ranges::count(query.only, code_of[i]) == 0)
       code_of[i] = no_data;
     if (code_of[i] == no_data) fold.no_data_cells += cells;
+    if (code_of[i] == code && i < rare_bit) untouched |= Mask{1} << i;
   }
   fold.merged_with = {};
   const size_t with_bits = std::min<size_t>(classes, rare_bit);
@@ -28,7 +31,10 @@ void read_classes(Reader& in, const FoldQuery& query, LoadedFold& fold) {
     if (code_of[a] == no_data) continue;
     Mask& merged = fold.merged_with[a] = query.rule == Connectivity::eight ? corners : 0;
     for (size_t b = 0; b < with_bits; ++b) merged |= Mask{code_of[a] == code_of[b]} << b;
+    if (std::ranges::count(std::span(code_of).first(classes), code_of[a]) > 1)
+      untouched &= ~(Mask{1} << a);
   }
+  return untouched;
 }
 
 void read_edges(Reader& in, LoadedFold& fold) {
@@ -53,6 +59,7 @@ bool condition_holds(const Group& group, const LoadedFold& fold, Connectivity ru
 
 bool is_well_formed(const Group& group, bool on_ground) {
   if (group.kind == Kind::sums) return group.size_bytes() == sizeof(PreparedSums);
+  if (group.kind == Kind::totals) return group.size_bytes() == sizeof(PreparedTotals);
   const bool has_ground = on_ground && !has_pairs(group.kind);
   return group.kind < Kind::sums && group.count > 0 && group.ground_bytes <= sizeof(uint64_t) &&
          (group.ground_bytes > 0) == has_ground;
@@ -60,7 +67,7 @@ bool is_well_formed(const Group& group, bool on_ground) {
 
 // Lists the groups that the job takes, with their offsets among the records. Returns the size of
 // all records. Which groups are taken is hard to predict, so 64 are judged without a branch.
-uint64_t choose_groups(Reader& in, const FoldQuery& query, LoadedFold& fold) {
+uint64_t choose_groups(Reader& in, const FoldQuery& query, Mask untouched, LoadedFold& fold) {
   const std::string_view bytes = in.raw(in.count() * sizeof(Group));
   const auto group_at = [&](size_t i) {
     Group group;
@@ -68,6 +75,7 @@ uint64_t choose_groups(Reader& in, const FoldQuery& query, LoadedFold& fold) {
     return group;
   };
   fold.groups.clear();
+  fold.with_totals = 0;
   uint64_t offset = 0;
   for (size_t at = 0, count = bytes.size() / sizeof(Group); at < count; at += 64) {
     std::array<uint32_t, 64> offsets;
@@ -75,7 +83,9 @@ uint64_t choose_groups(Reader& in, const FoldQuery& query, LoadedFold& fold) {
     for (size_t i = 0, end = std::min<size_t>(64, count - at); i < end; ++i) {
       const Group group = group_at(at + i);
       const bool holds = condition_holds(group, fold, query.rule);
-      taken |= (uint64_t{holds} | uint64_t{group.kind <= Kind::hubs}) << i;
+      taken |= (uint64_t{holds} | uint64_t{group.kind <= Kind::hubs} |
+                uint64_t{group.kind == Kind::totals})
+               << i;
       offsets[i] = static_cast<uint32_t>(offset);
       offset += group.size_bytes();
     }
@@ -84,9 +94,18 @@ uint64_t choose_groups(Reader& in, const FoldQuery& query, LoadedFold& fold) {
       const Group group = group_at(at + i);
       if (query.is_for_rim && (group.kind == Kind::firsts || group.kind > Kind::links)) continue;
       in.require(is_well_formed(group, fold.on_ground));
+      if (group.kind == Kind::totals) {
+        const Mask own = group.in ^ (query.rule == Connectivity::eight ? corners : 0);
+        if (!fold.takes_sums || !std::has_single_bit(own) || (own & untouched) == 0) continue;
+        fold.with_totals |= own;
+      }
       if (group.kind != Kind::sums || fold.takes_sums) fold.groups.push_back({group, offsets[i]});
     }
   }
+  std::erase_if(fold.groups, [&](const LoadedFold::TakenGroup& each) {
+    return each.group.kind >= Kind::closed && each.group.kind <= Kind::sums &&
+           fold.has_totals_for(each.group);
+  });
   return offset;
 }
 
@@ -167,9 +186,9 @@ FoldState load_fold(const ReadAt& read_at, uint64_t identity, const FoldQuery& q
   fold.on_ground = in.number_up_to(1) != 0;
   fold.no_data_cells = in.number();
   for (uint32_t& runs : fold.rim_runs) runs = in.number_up_to(pack_side);
-  read_classes(in, query, fold);
+  const Mask untouched = read_classes(in, query, fold);
   read_edges(in, fold);
-  StoredRecords records{header_bytes + directory.size(), choose_groups(in, query, fold)};
+  StoredRecords records{header_bytes + directory.size(), choose_groups(in, query, untouched, fold)};
   records.checksums = in.raw(divide_up(records.size_bytes, page_bytes) * sizeof(uint64_t));
   const bool is_sound =
       in.finished() && records.size_bytes <= most_bytes && read_groups(read_at, records, fold);

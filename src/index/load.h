@@ -39,6 +39,12 @@ struct LoadedFold {
   std::vector<Edge> edges;
   uint64_t no_data_cells = 0;
 
+  // The classes whose closed patches all come as prepared totals.
+  fold::Mask with_totals = 0;
+  [[nodiscard]] bool has_totals_for(const fold::Group& group) const {
+    return (with_totals & fold::bit_of(fold::first_class_of(group.in))) != 0;
+  }
+
   // Such hubs keep their numbers, but are not read.
   [[nodiscard]] bool leaves_out(const fold::Group& group) const {
     return group.kind == fold::Kind::hubs &&

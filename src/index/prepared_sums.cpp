@@ -7,6 +7,8 @@ namespace patchcensus::fold {
 
 static_assert(sizeof(PreparedSums) % wide_row_bytes == 0);
 static_assert(std::has_unique_object_representations_v<PreparedSums>, "padding would be stored");
+static_assert(sizeof(PreparedTotals) % wide_row_bytes == 0);
+static_assert(std::has_unique_object_representations_v<PreparedTotals>);
 
 namespace {
 
@@ -16,6 +18,22 @@ PreparedSums::Words words_of(const WideSum& sum) {
 
 WideSum sum_of(const PreparedSums::Words& words) {
   return {words[0], Uint128{words[2]} << 64 | words[1]};
+}
+
+PreparedSums sums_of(const ClassTotals& totals) {
+  PreparedSums sums{.ln_area = totals.ln_area,
+                    .ln_perimeter = totals.ln_perimeter,
+                    .faces_by_root_area = words_of(totals.faces_by_root_area),
+                    .ln_perimeter_squares = words_of(totals.ln_perimeter_squares),
+                    .ln_products = words_of(totals.ln_products),
+                    .faces = totals.faces};
+  for (size_t i = 0; const auto& [sum, weighted_sum, squares, least, most] : totals.spreads) {
+    sums.spreads[i++] = {sum, least, most, words_of(weighted_sum), words_of(squares)};
+  }
+  for (size_t bin = 0; const auto [patches, cells] : totals.histogram) {
+    sums.histogram[bin++] = {static_cast<uint32_t>(patches), static_cast<uint32_t>(cells)};
+  }
+  return sums;
 }
 
 }  // namespace
@@ -60,20 +78,40 @@ bool can_prepare_sums(const CellSize& cell) {
 PreparedSums prepare_sums(const PatchBatch& batch, const CellSize& cell) {
   Tally tally(SizeMetrics(cell, 1, Convention::fragstats), /*for_medians=*/false);
   tally.absorb(batch);
-  const ClassTotals totals = tally.take().classes.at(batch.code);
-  PreparedSums sums{.ln_area = totals.ln_area,
-                    .ln_perimeter = totals.ln_perimeter,
-                    .faces_by_root_area = words_of(totals.faces_by_root_area),
-                    .ln_perimeter_squares = words_of(totals.ln_perimeter_squares),
-                    .ln_products = words_of(totals.ln_products),
-                    .faces = totals.faces};
-  for (size_t i = 0; const auto& [sum, weighted_sum, squares, least, most] : totals.spreads) {
-    sums.spreads[i++] = {sum, least, most, words_of(weighted_sum), words_of(squares)};
+  return sums_of(tally.take().classes.at(batch.code));
+}
+
+PreparedTotals PreparedTotals::of(const ClassTotals& totals, uint64_t digest, Place origin) {
+  PreparedTotals prepared{.sums = sums_of(totals), .digest = digest};
+  std::ranges::transform(totals.largest, prepared.largest.begin(), [&](const Patch& patch) {
+    const Place first = patch.first - origin;
+    return Largest{static_cast<uint32_t>(row_of(first) << batch_side_bits | col_of(first)),
+                   static_cast<uint32_t>(patch.area_cells),
+                   static_cast<uint32_t>(patch.perimeter_faces / 2),
+                   static_cast<uint32_t>(patch.upright_faces / 2),
+                   static_cast<uint64_t>(patch.ground_area),
+                   static_cast<uint64_t>(patch.ground_length)};
+  });
+  return prepared;
+}
+
+std::optional<ClassTotals> PreparedTotals::unpacked(Code code, Place origin) const {
+  ClassTotals totals;
+  if (!sums.add_to(totals)) return std::nullopt;
+  totals.largest.reserve(largest.size());
+  for (const Largest& each : largest) {
+    const PatchBatch one{code,
+                         origin,
+                         1,
+                         &each.first,
+                         &each.cells,
+                         &each.half_faces,
+                         &each.half_upright_faces,
+                         &each.area,
+                         &each.length};
+    totals.largest.push_back(one.at(0));
   }
-  for (size_t bin = 0; const auto [patches, cells] : totals.histogram) {
-    sums.histogram[bin++] = {static_cast<uint32_t>(patches), static_cast<uint32_t>(cells)};
-  }
-  return sums;
+  return totals;
 }
 
 }  // namespace patchcensus::fold

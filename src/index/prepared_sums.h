@@ -37,6 +37,29 @@ struct PreparedSums {
   [[nodiscard]] bool add_to(ClassTotals& totals) const;
 };
 
+// All the patches that one class encloses in a pack, for a job that leaves that class as it is.
+struct PreparedTotals {
+  struct Largest {
+    uint32_t first = 0;  // These are as in a PatchBatch.
+    uint32_t cells = 0;
+    uint32_t half_faces = 0;
+    uint32_t half_upright_faces = 0;
+    uint64_t area = 0;
+    uint64_t length = 0;
+  };
+
+  PreparedSums sums;
+  std::array<Largest, largest_patches_kept> largest;
+  uint64_t digest = 0;
+  uint64_t unused = 0;
+
+  // Requires: there are largest_patches_kept or more, within the pack that begins at `origin`.
+  [[nodiscard]] static PreparedTotals of(const ClassTotals& totals, uint64_t digest, Place origin);
+
+  // Nothing if no pack can have such totals.
+  [[nodiscard]] std::optional<ClassTotals> unpacked(Code code, Place origin) const;
+};
+
 // All that prepared sums depend on, besides their patches.
 using SumsUnits = std::array<double, 5>;
 [[nodiscard]] SumsUnits units_of(const CellSize& cell);

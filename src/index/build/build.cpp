@@ -66,9 +66,11 @@ std::string build_fold(Cells cells, const MapInfo& map, uint64_t identity) {
   ClosedPatches closed(graph->on_ground);
   file_records(*graph, pockets, thinner, closed);
   FoldWriter writer(*graph, pockets.hubs, map);
+  const Rect pack = graph->pack;
   graph.reset();
   writer.write_records_of_hubs(std::move(thinner));
   writer.write_closed(closed);
+  writer.write_totals(pack);
   return writer.file(identity);
 }
 

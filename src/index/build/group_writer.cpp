@@ -125,4 +125,9 @@ void GroupWriter::write_sums(JobCondition condition, const PreparedSums& sums) {
   bytes_.append(reinterpret_cast<const char*>(&sums), sizeof sums);
 }
 
+void GroupWriter::write_totals(Mask in, const PreparedTotals& totals) {
+  groups_.push_back({in, in & ~corners, sizeof totals / wide_row_bytes, Kind::totals, 1});
+  bytes_.append(reinterpret_cast<const char*>(&totals), sizeof totals);
+}
+
 }  // namespace patchcensus::fold

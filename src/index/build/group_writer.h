@@ -31,6 +31,7 @@ class GroupWriter {
   void write_loose_rows(Mask in, std::span<LooseRow> rows);
 
   void write_sums(JobCondition condition, const PreparedSums& sums);
+  void write_totals(Mask in, const PreparedTotals& totals);
 
   [[nodiscard]] const std::vector<Group>& groups() const { return groups_; }
   [[nodiscard]] std::string_view bytes() const { return bytes_; }

@@ -2,12 +2,16 @@
 
 #include <map>
 
+#include "index/label_fold.h"
+#include "metrics/tally.h"
+
 namespace patchcensus::fold {
 namespace {
 
 // A group costs a job as much as some tens of patches do, so smaller ones are put together.
 constexpr size_t least_patches_in_a_group = 32;
 constexpr size_t least_patches_summed = 256;
+constexpr size_t least_patches_in_totals = 64;
 
 // Groups that a job takes together should lie together. So they are sorted by their first class,
 // and then by what they ask (out, nothing or in) of corners and of each class in turn.
@@ -177,14 +181,56 @@ void FoldWriter::write_summed(JobCondition condition, std::span<Row> rows) {
   out_.write_rows(condition, Kind::summed, rows.subspan(largest_patches_kept));
 }
 
-std::string FoldWriter::file(uint64_t identity) {
-  const std::string_view records = out_.bytes();
-  directory_.number(out_.groups().size());
-  for (const Group& group : out_.groups()) directory_.fixed(group);
-  for (size_t at = 0; at < records.size(); at += page_bytes) {
-    directory_.fixed(checksum(records.substr(at, page_bytes)));
+// They come from a census of the fold so far, so they cannot differ from what its records give.
+void FoldWriter::write_totals(const Rect& pack) {
+  if (!can_prepare_sums(map_.cell)) return;
+  const std::string head = file_of(/*identity=*/0, whole_directory(), "");
+  const auto read_at = [&](uint64_t offset, std::span<char> into) {
+    return (offset < head.size() ? std::string_view(head).substr(offset)
+                                 : out_.bytes().substr(offset - head.size()))
+               .copy(into.data(), into.size()) == into.size();
+  };
+  const SizeMetrics metrics(map_.cell, 1, Convention::fragstats);
+  const Reclass none;
+  LoadedFold fold;
+  for (const Connectivity rule : {Connectivity::four, Connectivity::eight}) {
+    std::map<Code, Tally> tallies;
+    const auto tally_of = [&](Code code) -> Tally& {
+      return tallies.try_emplace(code, metrics, /*for_medians=*/false).first->second;
+    };
+    const auto take_batch = [&](const PatchBatch& batch) { tally_of(batch.code).absorb(batch); };
+    const auto take_sums = [&](Code code, const ClassTotals& sums, uint64_t digest) {
+      tally_of(code).absorb_sums(code, sums, digest);
+    };
+    Findings unused;
+    if (load_fold(read_at, 0, {none, rule, &metrics.cell()}, fold) != FoldState::loaded ||
+        !label_fold(fold, pack, {pack, rule, map_.ground.get()}, unused, take_batch, take_sums)) {
+      return;
+    }
+    for (uint8_t own = 0; own < rare_bit && fold.code_of_class[own] != no_data; ++own) {
+      Totals totals = tally_of(fold.code_of_class[own]).take();
+      const ClassTotals& closed = totals.classes[fold.code_of_class[own]];
+      if (closed.patches < least_patches_in_totals) continue;
+      out_.write_totals(bit_of(own) | (rule == Connectivity::eight ? corners : 0),
+                        PreparedTotals::of(closed, totals.digest, place_of(pack.col, pack.row)));
+    }
   }
-  const std::string directory = directory_.take();
+}
+
+std::string FoldWriter::whole_directory() const {
+  const std::string_view records = out_.bytes();
+  Writer directory = directory_;
+  directory.number(out_.groups().size());
+  for (const Group& group : out_.groups()) directory.fixed(group);
+  for (size_t at = 0; at < records.size(); at += page_bytes) {
+    directory.fixed(checksum(records.substr(at, page_bytes)));
+  }
+  return directory.take();
+}
+
+std::string FoldWriter::file(uint64_t identity) const {
+  const std::string_view records = out_.bytes();
+  const std::string directory = whole_directory();
   if (directory.size() + records.size() > most_bytes) return write_no_fold(identity);
   return file_of(identity, directory, records);
 }

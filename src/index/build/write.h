@@ -15,12 +15,14 @@ class FoldWriter {
 
   void write_records_of_hubs(Thinner thinner);
   void write_closed(const ClosedPatches& closed);
-  [[nodiscard]] std::string file(uint64_t identity);
+  void write_totals(const Rect& pack);
+  [[nodiscard]] std::string file(uint64_t identity) const;
 
  private:
   void write_hubs(const Graph& graph, const Hubs& hubs);
   void write_rim(const Graph& graph, const Hubs& hubs);
   void write_summed(JobCondition condition, std::span<Row> rows);
+  [[nodiscard]] std::string whole_directory() const;
 
   const MapInfo& map_;
   Writer directory_;
