@@ -60,8 +60,6 @@ Result<Json> send_in_pages(ApiClient& client, const std::string& path, const Reg
 }
 
 Result<Json> send_set(ApiClient& client, const Options& options) {
-  // A node reads a smaller set whole within some milliseconds.
-  constexpr size_t most_plain_regions = 10'000;
   constexpr size_t most_plain_vertices = 500'000;
   TRY_ASSIGN(const SeenName seen, look_up(client, "regions", options.name));
   const std::string path =
@@ -73,7 +71,7 @@ Result<Json> send_set(ApiClient& client, const Options& options) {
   }
   TRY_ASSIGN(RegionLayer layer, read_regions(options.path, options.field, options.layer,
                                              Features::polygons, {}, nullptr, Flawed::kept));
-  const bool is_large = layer.regions.size() > most_plain_regions ||
+  const bool is_large = layer.regions.size() > most_regions_without_pages ||
                         count_vertices(layer.regions) > most_plain_vertices;
   const Flawed flawed = options.invalid == "skip" ? Flawed::kept : Flawed::refused;
   TRY(is_large ? check_layer(layer, flawed) : check_polygons(layer.regions, {}, flawed));

@@ -71,6 +71,25 @@ Result<std::string> read_head(Store& store, const RegionSetRecord& set) {
                        fmt::format("upload the regions {} again", set.name), decode);
 }
 
+std::string key_of_directory_beside(const std::string& upload_id) {
+  return upload_folder(upload_id) + "pages.directory";
+}
+
+Result<> write_pages_beside(Store& store, const std::string& upload_id, std::string_view text) {
+  const JsonView geojson = JsonView::of_checked_object(text);
+  const auto layer = regions_from_geojson(geojson, default_region_field, Features::polygons,
+                                          Nameless::refused, Flawed::kept);
+  if (!layer || layer->regions.size() <= most_regions_without_pages || !layer->warnings.empty())
+    return {};
+  TRY_ASSIGN(const PagedSet pages, write_pages(store, upload_folder(upload_id), *layer,
+                                               default_region_field, Features::polygons));
+  return store.put(key_of_directory_beside(upload_id), encode(pages));
+}
+
+Result<> write_head(Store& store, const std::string& upload_id, std::string_view head) {
+  return store.put(geojson_key(upload_id), seal(geojson_tag, head));
+}
+
 }  // namespace
 
 Result<> check_room_for_region_set(const LiveRecords& live, const Caller& caller,
@@ -87,7 +106,15 @@ Result<Stored<RegionSetRecord>> find_region_set(const LiveRecords& live, const s
 }
 
 Result<> write_region_set(Store& store, const std::string& upload_id, std::string_view geojson) {
-  return store.put(geojson_key(upload_id), seal(geojson_tag, geojson));
+  TRY(write_pages_beside(store, upload_id, geojson));
+  return write_head(store, upload_id, geojson);
+}
+
+Result<PagedSet> read_directory_beside_geojson(Store& store, const RegionSetRecord& set) {
+  TRY_ASSIGN(PagedSet pages,
+             store.get(key_of_directory_beside(set.upload_id)).and_then(decode_paged_set));
+  pages.folder = upload_folder(set.upload_id);
+  return pages;
 }
 
 Result<uint64_t> write_directory(Store& store, const std::string& upload_id,
@@ -99,7 +126,7 @@ Result<uint64_t> write_directory(Store& store, const std::string& upload_id,
     return fail(Problem::bad_input, "The upload lacks a page of the set; send all of it again.");
   }
   TRY(is_whole);
-  TRY(write_region_set(store, upload_id, directory));
+  TRY(write_head(store, upload_id, directory));
   return stored_bytes_in(store, set.folder);
 }
 

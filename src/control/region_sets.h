@@ -24,6 +24,11 @@ namespace patchcensus {
 [[nodiscard]] Result<RegionLayer> read_all_pages(Store& store, const RegionSetRecord& set,
                                                  const Reserve& reserve);
 
+// A large set that was sent as GeoJSON is in pages too, by its default field, so that regions can
+// be picked without parsing it. Those pages only save time, and may be missing.
+[[nodiscard]] Result<PagedSet> read_directory_beside_geojson(Store& store,
+                                                             const RegionSetRecord& set);
+
 // For a directory that a client has sent, after its pages. Returns the bytes of the whole set.
 [[nodiscard]] Result<uint64_t> write_directory(Store& store, const std::string& upload_id,
                                                std::string_view directory);

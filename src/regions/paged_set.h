@@ -17,6 +17,9 @@
 
 namespace patchcensus {
 
+// A node reads a set with no more than this whole, within some milliseconds.
+inline constexpr size_t most_regions_without_pages = 10'000;
+
 inline constexpr size_t max_regions_on_a_page = 1024;
 inline constexpr size_t pages_at_once = 12;  // On their way to or from a store.
 

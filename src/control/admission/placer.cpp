@@ -88,6 +88,22 @@ Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, const st
   return pages_on_the_map(std::move(set), job, map);
 }
 
+// Nothing if the set has no such pages, or one cannot be read.
+std::optional<RegionLayer> Placer::pick_beside_geojson(const Placing& placing,
+                                                       const Reserve& reserve) {
+  const Job& job = placing.resolved.job;
+  if (placing.set.features <= most_regions_without_pages) return std::nullopt;
+  const auto set = pages_.get<PagedSet>(placing.set.upload_id, [&]() -> Result<PagedSet> {
+    auto directory = read_directory_beside_geojson(store_, placing.set);
+    return directory || directory.error().problem == Problem::unavailable ? directory : PagedSet();
+  });
+  if (!set || (*set)->names.empty() || (*set)->field != job.region_field ||
+      (*set)->kind != job.features())
+    return std::nullopt;
+  auto found = pick_from_pages(store_, pages_, **set, names_picked_by(job), reserve);
+  return found ? std::optional(std::move(*found)) : std::nullopt;
+}
+
 // A set's upload never changes, so what was parsed of it stays true.
 Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& reserve) {
   const Job& job = placing.resolved.job;
@@ -110,6 +126,8 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
     return regions_picked_by(job, std::move(found));
   }
   if (!picks_regions(job)) return read_set();
+  if (auto found = pick_beside_geojson(placing, reserve))
+    return regions_picked_by(job, std::move(*found));
   const std::string key =
       fmt::format("{} {} {}", placing.set.upload_id, job.radii.empty(), job.region_field);
   const auto index_set = [&] {

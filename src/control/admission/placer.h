@@ -57,6 +57,7 @@ class Placer {
 
  private:
   Result<std::shared_ptr<const PagedSet>> directory_for(const Placing& placing);
+  std::optional<RegionLayer> pick_beside_geojson(const Placing& placing, const Reserve& reserve);
   Result<RegionLayer> layer_for(const Placing& placing, const Reserve& reserve);
   Result<RegionSet> place_on(const MapFacts& map, const MapRecord& record, const Job& job,
                              const Placing& placing, const Reserve& reserve);
