@@ -9,6 +9,7 @@ from the GeoTIFF, which uses no index and remembers nothing.
 import argparse
 import json
 import math
+import os
 import random
 import sys
 import time
@@ -136,7 +137,7 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, required=True)
     parser.add_argument("--side", type=int, default=50_000)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--workers", type=int, default=0, help="also on a local cluster")
+    parser.add_argument("--workers", type=int, default=0, help="also on a local cluster, whose workers divide the cores")
     parser.add_argument("--python", action="store_true", help="also through the Python package")
     parser.add_argument("--only", default="")
     options = parser.parse_args()
@@ -158,7 +159,8 @@ def main() -> None:
         warnings.simplefilter("ignore")  # Some shapes lie partly off the map.
         measure_all("python", in_python(folder / "map"))
     if options.workers:
-        with LocalCluster(folder / "cluster", options.workers) as cluster:
+        cores = max(1, len(os.sched_getaffinity(0)) // options.workers)
+        with LocalCluster(folder / "cluster", options.workers, "--set", f"worker_cores={cores}") as cluster:
             measure_all("cluster", on_cluster(cluster, folder))
 
 

@@ -4,6 +4,7 @@
 
 #include "grid/free_byte.h"
 #include "grid/paste.h"
+#include "grid/seam_walk.h"
 #include "label/regroup.h"
 #include "label/runs.h"
 
@@ -80,13 +81,8 @@ class Follower {
     return walk;
   }
 
-  // Zero for a cell that no walk has met. For neighbours, every small patch is walked.
-  uint32_t& walk_of(Place cell) {
-    if (sieve_.fill || !own_.rect().contains({col_of(cell), row_of(cell), 1, 1}))
-      return walk_of_[cell];
-    walk_of_own_.resize(own_.rect().cell_count());
-    return walk_of_own_[own_.at(col_of(cell), row_of(cell)) - own_.data()];
-  }
+  // Zero for a cell that no walk has met.
+  uint32_t& walk_of(Place cell) { return walk_of_[cell]; }
 
   // They last until the next call.
   const std::vector<Place>& neighbours_of(Place cell) {
@@ -124,10 +120,76 @@ class Follower {
   const Cells& own_;
   std::map<Place, Cells> blocks_;
   std::vector<Walk> walks_ = std::vector<Walk>(1);
-  std::vector<uint32_t> walk_of_own_;
   std::unordered_map<Place, uint32_t> walk_of_;
   std::vector<Place> neighbours_;
 };
+
+// Tells `touch` of the pieces of each two runs that are neighbours.
+void for_neighbouring_runs(const Labeler& labeler, const Rect& tile, Connectivity rule,
+                           const auto& touch) {
+  Rim above;
+  Rim own;
+  for_each_run(labeler, tile, [&](const RowSpan& run, uint32_t piece) {
+    if (!own.empty()) touch(own.back().patch, piece);
+    own.push_back({static_cast<uint32_t>(run.end_col - run.col), piece});
+    if (run.end_col < tile.end_col()) return;
+    if (!above.empty()) {
+      walk_seam(
+          above, own, [&](uint32_t a, uint32_t b, uint32_t /*faces*/) { touch(a, b); },
+          [&](uint32_t a, uint32_t b, uint32_t next_a, uint32_t next_b) {
+            if (rule != Connectivity::eight) return;
+            touch(a, next_b);
+            touch(next_a, b);
+          });
+    }
+    std::swap(above, own);
+    own.clear();
+  });
+}
+
+// A tile's pieces, and what is known of each.
+struct Sifted {
+  Summary pieces;
+  std::vector<uint8_t> is_small;
+  std::vector<uint8_t> is_on_rim;
+  std::vector<std::optional<Code>> fates;
+};
+
+// Finds the fates that need no small patch on the tile's rim, which are nearly all.
+Result<> fill_from_neighbours(const Labeler& labeler, const Sieve& sieve, const CellSize& cell,
+                              const PatchAt& patch_at, Sifted& tile) {
+  const std::vector<Patch>& pieces = tile.pieces.open;
+  std::vector<std::pair<Uint128, Place>> ranks(pieces.size());  // Of their whole patches.
+  std::vector<uint8_t> is_large(pieces.size());
+  std::vector<uint8_t> needs_one(pieces.size());
+  for (size_t i = 0; i < pieces.size(); ++i) {
+    TRY_ASSIGN(const Patch whole, tile.is_on_rim[i] != 0 ? patch_at(pieces[i].first) : pieces[i]);
+    if (is_class(whole.code)) ranks[i] = {whole.size(), ~whole.first};
+    needs_one[i] = tile.is_small[i] != 0 && tile.is_on_rim[i] == 0;
+    is_large[i] = needs_one[i] == 0 && !sieve.is_small(whole, cell);
+  }
+  std::vector<uint32_t> largest(pieces.size(), no_patch);
+  const auto offer = [&](uint32_t to, uint32_t piece) {
+    if (needs_one[to] == 0 || ranks[piece].first == 0) return;
+    if (largest[to] == no_patch || ranks[piece] > ranks[largest[to]]) largest[to] = piece;
+  };
+  for_neighbouring_runs(labeler, tile.pieces.rect, sieve.rule, [&](uint32_t a, uint32_t b) {
+    if (a == b || a == no_patch || b == no_patch) return;
+    offer(a, b);
+    offer(b, a);
+  });
+  // Every second patch on the way is larger than the last, until two choose each other.
+  for (uint32_t start = 0; start < pieces.size(); ++start) {
+    for (uint32_t piece = start; needs_one[piece] != 0; piece = largest[piece]) {
+      const uint32_t next = largest[piece];
+      const bool stays = next == no_patch || largest[next] == piece;
+      if (!stays && is_large[next] == 0) continue;
+      tile.fates[start] = pieces[stays ? start : next].code;
+      break;
+    }
+  }
+  return {};
+}
 
 class SievedSource final : public CellSource {
  public:
@@ -156,7 +218,8 @@ class SievedSource final : public CellSource {
     if (sieve_.unit_ha == 0 && sieve_.unit_cells == 0) return {};
     const auto find_changes = [&](const PatchAt& patch_at) -> Result<> {
       Follower follower(*map_, sieve_, patch_at, own);
-      for (const Rect& tile : tiles_of(rect, tile_shape)) TRY(sift(own, tile, follower, changes));
+      for (const Rect& tile : tiles_of(rect, tile_shape))
+        TRY(sift(own, tile, follower, patch_at, changes));
       return {};
     };
     TRY(sieve_.fill ? find_changes(nullptr) : with_patches_(find_changes));
@@ -168,24 +231,30 @@ class SievedSource final : public CellSource {
   }
 
  private:
-  Result<> sift(const Cells& own, const Rect& tile, Follower& follower,
+  Result<> sift(const Cells& own, const Rect& tile, Follower& follower, const PatchAt& patch_at,
                 std::map<Code, std::vector<RowSpan>>& changes) const {
     thread_local Labeler labeler;
     Findings unused;
-    const Summary pieces =
-        labeler.find_patches(own, tile, {info().rect(), sieve_.rule, info().ground.get()}, unused);
-    std::vector<uint8_t> is_small;
+    Sifted sifted{
+        labeler.find_patches(own, tile, {info().rect(), sieve_.rule, info().ground.get()}, unused)};
+    const Summary& pieces = sifted.pieces;
+    std::vector<uint8_t>& is_small = sifted.is_small;
     for (const Patch& piece : pieces.open) is_small.push_back(sieve_.is_small(piece, info().cell));
     std::vector<std::pair<RowSpan, uint32_t>> runs;
     for_each_run(labeler, tile, [&](const RowSpan& run, uint32_t piece) {
       if (piece != no_patch && is_small[piece] != 0) runs.emplace_back(run, piece);
     });
-    std::vector<std::optional<Code>> fates(pieces.open.size(), sieve_.fill);
+    std::vector<std::optional<Code>>& fates = sifted.fates;
+    fates.assign(pieces.open.size(), sieve_.fill);
+    sifted.is_on_rim.resize(pieces.open.size());
     for (const Rim& rim : pieces.rims) {
       for (const RimRun& run : rim) {
-        if (run.patch != no_patch) fates[run.patch].reset();
+        if (run.patch == no_patch) continue;
+        fates[run.patch].reset();
+        sifted.is_on_rim[run.patch] = 1;
       }
     }
+    if (!sieve_.fill) TRY(fill_from_neighbours(labeler, sieve_, info().cell, patch_at, sifted));
     for (const auto& [run, piece] : runs) {
       if (!fates[piece]) {
         TRY_ASSIGN(fates[piece],

@@ -9,8 +9,7 @@ namespace patchcensus {
 // The whole patch that has a cell.
 using PatchAt = std::function<Result<Patch>(Place cell)>;
 
-// Lends one to `use`, which may run on another thread while the caller waits. Many threads may call
-// it at once, even in the middle of reading or labeling.
+// Lends one to `use`. Many threads may call it at once, even in the middle of reading or labeling.
 using WithPatches = std::function<Result<>(const std::function<Result<>(const PatchAt&)>& use)>;
 
 }  // namespace patchcensus

@@ -21,17 +21,6 @@ struct Sizes {
   }
 };
 
-void add_piece(const Patch& piece, Patch& patch) {
-  patch.first = std::min(patch.first, piece.first);
-  patch.area_cells += piece.area_cells;
-  patch.perimeter_faces += piece.perimeter_faces;
-  patch.upright_faces += piece.upright_faces;
-  patch.ground_area += piece.ground_area;
-  patch.ground_length += piece.ground_length;
-  patch.core_size += piece.core_size;
-  patch.cores += piece.cores;
-}
-
 // The pieces are the open patches of both rectangles, the first's and then the second's. Most of a
 // merge's time goes into copying them, so they are united and numbered where they lie, and each is
 // then copied once, to its final place.
@@ -234,6 +223,17 @@ Summary merge_cores(const Summary& first, const Summary& second, const Frame& fr
 }
 
 }  // namespace
+
+void add_piece(const Patch& piece, Patch& patch) {
+  patch.first = std::min(patch.first, piece.first);
+  patch.area_cells += piece.area_cells;
+  patch.perimeter_faces += piece.perimeter_faces;
+  patch.upright_faces += piece.upright_faces;
+  patch.ground_area += piece.ground_area;
+  patch.ground_length += piece.ground_length;
+  patch.core_size += piece.core_size;
+  patch.cores += piece.cores;
+}
 
 Summary merge(const Summary& first, const Summary& second, const Frame& frame, Findings& findings) {
   return join_pieces(first, second, frame, findings).summary;

@@ -16,6 +16,9 @@ namespace patchcensus {
 [[nodiscard]] Summary merge(const Summary& first, const Summary& second, const Frame& frame,
                             Findings& findings);
 
+// The faces between the two still count.
+void add_piece(const Patch& piece, Patch& patch);
+
 struct Joined {
   Summary summary;
 

@@ -127,6 +127,21 @@ def test_run_agrees_with_verify(cli, place, job):
         assert in_order(*with_table(cli, raster, *job.split())) == expected
 
 
+@pytest.mark.parametrize(("rows", "cols", "connectivity"), [(270, 8300, 8), (8300, 270, 4)])
+def test_patches_that_cross_packs_are_found_whole(cli, rows, cols, connectivity):
+    cells = land(rows, cols, codes=(1, 1, 1, 2, 3, 200))
+    cli("import", save("map.tif", cells, nodata=200, cell=(0.01, 0.01), epsg=4326, at=(0, 60)), "--to", "imported")
+    places = np.random.default_rng(3).uniform(0, (cols, rows), (2000, 2)).tolist()
+    save_shapes("sites.geojson", "map.tif", [point(*each) for each in places])
+    corners = [(along, 90) if cols > rows else (90, along) for along in (0, 900, 4000, 4056, 4090, 4097, 8200, 950)]
+    save_shapes("plots.geojson", "map.tif", [box(*corner, 40, 40, name=str(corner)) for corner in corners])
+    rule = "--connectivity", connectivity
+    for job in ["--at", "sites.geojson"], ["--mmu", "40cells", "--mmu-fill", "neighbour", "--largest", 5]:
+        assert with_table(cli, "imported", *job, *rule) == with_table(cli, "map.tif", *job, *rule, verb="verify")
+    job = "--kind", "rank", "--regions", "plots.geojson", "--to-class", 2, *rule
+    assert cli.census("imported", *job, "--threads", 1) == cli.census("map.tif", *job, verb="verify")
+
+
 def test_the_outlines_of_the_largest_patches(cli):
     job = save("map.tif", some_land(60, 70), nodata=200), "--largest", 2
     found = with_table(cli, *job, output="--polygons")

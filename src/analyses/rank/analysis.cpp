@@ -84,7 +84,7 @@ Result<PassPointer> open_pass(const Inputs& given, std::string_view carried) {
     asked.places.push_back(given.regions->box_of(i));
   const auto reporter =
       std::make_shared<RegionReporter>(given.job, given.map->info(), given.regions->size());
-  asked.answer = [inputs, reporter](PatchTree& tree, uint32_t i) -> Result<std::string> {
+  asked.answer = [inputs, reporter](PatchFinder& finder, uint32_t i) -> Result<std::string> {
     const RegionSet& set = *inputs->regions;
     const auto start_of = [&](uint32_t region) {
       return std::ranges::lower_bound(set.placed_polygons(), region, {}, &PlacedPolygon::region);
@@ -92,7 +92,7 @@ Result<PassPointer> open_pass(const Inputs& given, std::string_view carried) {
     const Mask cells(set, {start_of(i), start_of(i + 1)}, set.box_of(i));
     TRY_ASSIGN(const auto changed,
                inputs->edited_further({inputs->job.get<Code>(to_class), &cells}));
-    TRY_ASSIGN(const Totals totals, tree.totals_of(*changed, set.box_of(i)));
+    TRY_ASSIGN(const Totals totals, finder.tree().totals_of(*changed, set.box_of(i)));
     return entry_of(*reporter, *inputs, i, totals);
   };
   asked.finish = [inputs](RegionEntries entries) -> Result<Outcome> {

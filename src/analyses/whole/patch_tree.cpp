@@ -1,11 +1,13 @@
 #include "analyses/whole/patch_tree.h"
 
+#include <future>
+#include <unordered_set>
+
 #include "analyses/census/census_workload.h"
 #include "analyses/regions/region_workload.h"
 #include "analyses/tile_pass.h"
 #include "census/descent.h"
 #include "census/halve.h"
-#include "label/runs.h"
 #include "merge/summary_bytes.h"
 #include "metrics/totals_bytes.h"
 #include "store/promised.h"
@@ -14,9 +16,9 @@ namespace patchcensus {
 namespace {
 
 constexpr FormatTag tree_tag = "PCtre001";
-constexpr Shape tile_shape{256, 256};
 constexpr Shape pack_shape{pack_side, pack_side};
 constexpr size_t most_open_packs = 9;
+constexpr uint64_t most_packs_built_unasked = 32;
 constexpr size_t most_inline_bytes = 128 << 10;
 
 // One machine holds all of the tree in memory.
@@ -159,14 +161,26 @@ struct PatchTree::Node {
   Kept kept;
   std::vector<Node> children;                // None, or two.
   std::optional<std::vector<Patch>> wholes;  // Of its open patches, once they are known.
-
-  // Of a tile that has been labeled: its whole patches, and which of them each cell has.
-  std::vector<Patch> patches;
-  std::vector<uint16_t> labels;
+  Findings on_seam;                          // Between its children, once theirs are.
 
   [[nodiscard]] const Rect& rect() const { return kept.summary.rect; }
-  [[nodiscard]] bool is_tile() const { return kept.below.empty() && !halve(rect(), tile_shape); }
+  [[nodiscard]] bool is_tile() const {
+    return kept.below.empty() && !halve(rect(), tree_tile_shape);
+  }
   [[nodiscard]] bool is_in_pack() const { return kept.below.empty() && !halve(rect(), pack_shape); }
+};
+
+// What the rest of the landscape adds to a node, whatever becomes of the cells within its rim.
+// Only the patches on that rim can change, so all others are counted already.
+struct PatchTree::Outside {
+  struct Sibling {
+    Summary summary;           // With only the pieces of those patches,
+    std::vector<Place> names;  // and the first cell of each one's whole patch.
+  };
+
+  Node* node = nullptr;
+  Totals totals;
+  std::vector<Sibling> siblings;  // Its own, and then those of its ancestors.
 };
 
 PatchTree::PatchTree(const Inputs& inputs, std::string name)
@@ -204,24 +218,29 @@ void PatchTree::note_use(Node& pack) {
   std::erase(open_packs_, &pack);
   open_packs_.push_front(&pack);
   if (open_packs_.size() <= most_open_packs) return;
-  Node& oldest = *open_packs_.back();
-  oldest = {.kept = std::move(oldest.kept), .wholes = std::move(oldest.wholes)};
+  open_packs_.back()->children.clear();
   open_packs_.pop_back();
-  last_tile_ = nullptr;
 }
 
-// Only the parts that are wanted keep their children, so the rest can come from an index.
+// Only the parts that are wanted keep their children, so the rest can come from an index. A pack
+// gets children only in a call of its own.
 Result<> PatchTree::build(Node& node, const Rect& rect, std::vector<Rect> wanted, bool is_in_pack) {
   std::erase_if(wanted, [near = frame_.neighbourhood_of(rect)](const Rect& each) {
     return !meets(each, near);
   });
-  const auto halves = wanted.empty() ? std::nullopt : halve(rect, tile_shape);
+  const bool has_packs = halve(rect, pack_shape).has_value();
+  const bool is_new_pack = !has_packs && !is_in_pack && node.rect() != rect;
+  const bool is_few_packs =
+      has_packs && rect.cell_count() <= most_packs_built_unasked * pack_side * pack_side;
+  const auto halves = is_new_pack || (wanted.empty() && !is_few_packs)
+                          ? std::nullopt
+                          : halve(rect, tree_tile_shape);
   if (!halves) {
     TRY_ASSIGN(node.kept.summary, summarizer_.summarize(rect));
     node.kept.totals = summarizer_.take_totals();
     return {};
   }
-  const bool is_pack = !is_in_pack && !halve(rect, pack_shape);
+  const bool is_pack = !is_in_pack && !has_packs;
   if (is_pack) {
     note_use(node);
     wanted.insert(wanted.end(), expected_.begin(), expected_.end());
@@ -249,52 +268,97 @@ Result<> PatchTree::expand(Node& node, const Rect& towards, bool is_in_pack) {
   return in.finished() ? Result<>() : patches_changed(node.rect());
 }
 
-Result<> PatchTree::label(Node& tile) {
-  thread_local Cells cells;
-  thread_local Labeler labeler;
-  const Rect& rect = tile.rect();
-  TRY(source_.read(rect, cells));
-  regroup(cells, inputs_.job.reclass);
-  Findings unused;
-  Summary pieces = labeler.find_patches(cells, rect, frame_, unused);
-  const std::vector<uint32_t> open = open_patches_of(pieces, frame_);
-  if (open.size() != tile.wholes.value().size()) return patches_changed(rect);
-  tile.patches = std::move(pieces.open);
-  for (size_t i = 0; i < open.size(); ++i) tile.patches[open[i]] = tile.wholes.value()[i];
-  const auto none = static_cast<uint32_t>(tile.patches.size());
-  tile.patches.push_back({.code = no_data});
-  for_each_run(labeler, rect, [&](const RowSpan& run, uint32_t patch) {
-    tile.labels.insert(tile.labels.end(), run.end_col - run.col, std::min(patch, none));
-  });
+// Requires: the node has several packs.
+Result<> PatchTree::hand_down_wholes(Node& node, const Rect& towards) {
+  TRY(expand(node, towards, /*is_in_pack=*/false));
+  std::vector<Node>& halves = node.children;
+  if (halves[0].wholes) return {};
+  const Joined joined =
+      join_pieces(halves[0].kept.summary, halves[1].kept.summary, frame_, node.on_seam);
+  const std::vector<Patch>& open = node.wholes.value();
+  for (auto piece = joined.patch_of_piece.begin(); Node & half : halves) {
+    for (Patch& whole : half.wholes.emplace(half.kept.summary.open.size())) {
+      whole = *piece < open.size() ? open[*piece] : node.on_seam.closed[*piece - open.size()];
+      ++piece;
+    }
+  }
   return {};
 }
 
-Result<Patch> PatchTree::patch_at(int64_t col, int64_t row) {
+// Labeling uses memory that belongs to its thread, so new nodes are made on a thread of their own.
+Result<PatchTree::Pack> PatchTree::pack_at(int64_t col, int64_t row) {
   const Rect cell{col, row, 1, 1};
-  if (last_tile_ == nullptr || !last_tile_->rect().contains(cell)) {
-    TRY_ASSIGN(Node * node, root());
-    for (bool is_in_pack = false;;) {
-      TRY(expand(*node, cell, is_in_pack));
-      if (node->is_tile()) break;
-      is_in_pack = node->is_in_pack();
-      std::vector<Node>& halves = node->children;
-      if (!halves[0].wholes) {
-        Findings findings;
-        const Joined joined =
-            join_pieces(halves[0].kept.summary, halves[1].kept.summary, frame_, findings);
-        std::vector<Patch> wholes = node->wholes.value();
-        wholes.insert(wholes.end(), findings.closed.begin(), findings.closed.end());
-        for (auto piece = joined.patch_of_piece.begin(); Node & half : halves) {
-          for (Patch& whole : half.wholes.emplace(half.kept.summary.open)) whole = wholes[*piece++];
-        }
-      }
-      node = &halves[halves[0].rect().contains(cell) ? 0 : 1];
+  TRY_ASSIGN(Node * node, root());
+  const auto go_down = [&] {
+    while (!node->is_in_pack() && !node->children.empty() && node->children[0].wholes) {
+      node = &node->children[node->children[0].rect().contains(cell) ? 0 : 1];
     }
-    if (node->labels.empty()) TRY(label(*node));
-    last_tile_ = node;
+    return node->is_in_pack();
+  };
+  const auto go_further = [&, pulse = Pulse::of_this_thread()]() -> Result<> {
+    const Pulse::Scope same_pulse(pulse);
+    while (!go_down()) TRY(hand_down_wholes(*node, cell));
+    return {};
+  };
+  if (!go_down()) TRY(std::async(std::launch::async, go_further).get());
+  return Pack{&node->kept.summary, node->wholes.value()};
+}
+
+Result<PatchTree::Outside> PatchTree::outside_of(Node& child, const Outside& of_parent) {
+  const Node& parent = *of_parent.node;
+  const Node& sibling = parent.children[&child == parent.children.data() ? 1 : 0];
+  std::unordered_set<Place> on_rim;
+  for (const Patch& whole : child.wholes.value()) on_rim.insert(whole.first);
+
+  Outside outside{&child, of_parent.totals};
+  const auto add_sibling = [&](const Summary& all, const auto& name_of) {
+    auto& [summary, names] = outside.siblings.emplace_back(Outside::Sibling{{all.rect}});
+    std::vector<uint32_t> numbers(all.open.size(), no_patch);
+    for (size_t piece = 0; piece < all.open.size(); ++piece) {
+      if (!on_rim.contains(name_of(piece))) continue;
+      numbers[piece] = static_cast<uint32_t>(names.size());
+      names.push_back(name_of(piece));
+      summary.open.push_back(all.open[piece]);
+    }
+    for (const Side side : all_sides) {
+      for (const auto [cells, piece] : all.rims[side]) {
+        extend(summary.rims[side], {cells, piece == no_patch ? no_patch : numbers[piece]});
+      }
+    }
+  };
+  add_sibling(sibling.kept.summary, [&](size_t i) { return sibling.wholes.value()[i].first; });
+  for (const Outside::Sibling& each : of_parent.siblings) {
+    add_sibling(each.summary, [&](size_t i) { return each.names[i]; });
   }
-  const Rect& rect = last_tile_->rect();
-  return last_tile_->patches[last_tile_->labels[(row - rect.row) * rect.cols + col - rect.col]];
+
+  Findings settled{.edges = parent.on_seam.edges};
+  for (const auto* wholes : {&parent.wholes.value(), &parent.on_seam.closed}) {
+    std::ranges::copy_if(*wholes, std::back_inserter(settled.closed),
+                         [&](const Patch& whole) { return on_rim.insert(whole.first).second; });
+  }
+  TRY(summarizer_.settle(settled));
+  outside.totals += summarizer_.take_totals();
+  outside.totals += sibling.kept.totals;
+  return outside;
+}
+
+// The edges on the seams outside are counted already. Here, many would seem to face no-data.
+Result<Totals> PatchTree::totals_within(const Outside& outside, const Rect& box,
+                                        Summarizer& summarizer) {
+  Totals totals = outside.totals;
+  TRY_ASSIGN(Summary known, change(*outside.node, box, false, summarizer, totals));
+  Findings findings;
+  for (const auto& [other, names] : outside.siblings) {
+    const bool is_first = other.rect.col < known.rect.col || other.rect.row < known.rect.row;
+    known = merge(is_first ? other : known, is_first ? known : other, frame_, findings);
+  }
+  findings.edges.clear();
+  TRY(summarizer.settle(findings));
+  TRY_ASSIGN(known, summarizer.finish(known));
+  totals += summarizer.take_totals();
+  if (totals.classes.size() > max_classes) return too_many_classes();
+  if (!known.open.empty() || !is_conserved(known, totals)) return patches_changed(box);
+  return totals;
 }
 
 Result<Summary> PatchTree::change(Node& node, const Rect& box, bool is_in_pack,
@@ -316,13 +380,20 @@ Result<Totals> PatchTree::totals_of(const CellSource& changed, const Rect& box) 
   TRY_ASSIGN(Node * top, root());
   Summarizer summarizer(changed, inputs_.job,
                         {.progress = [](uint64_t /*cells*/) { show_life(); }});
-  Totals totals;
-  TRY_ASSIGN(Summary whole, change(*top, box, false, summarizer, totals));
-  TRY_ASSIGN(whole, summarizer.finish(whole));
-  totals += summarizer.take_totals();
-  if (totals.classes.size() > max_classes) return too_many_classes();
-  if (!whole.open.empty() || !is_conserved(whole, totals)) return patches_changed(box);
-  return totals;
+  const Rect within_rim = grown(box, 1);
+  while (!path_.empty() && !path_.back().node->rect().contains(within_rim)) path_.pop_back();
+  if (path_.empty()) path_.push_back({top});
+  const bool has_plain_patches =
+      !frame_.wraps && frame_.edge_depth == 0 && !inputs_.job.measures.needs.cells;
+  while (has_plain_patches && !box.empty() && !path_.back().node->is_in_pack()) {
+    Node& node = *path_.back().node;
+    TRY(hand_down_wholes(node, box));
+    Node& child = node.children[node.children[0].rect().contains(within_rim) ? 0 : 1];
+    if (!child.rect().contains(within_rim)) break;
+    TRY_ASSIGN(Outside outside, outside_of(child, path_.back()));
+    path_.push_back(std::move(outside));
+  }
+  return totals_within(path_.back(), box, summarizer);
 }
 
 }  // namespace patchcensus

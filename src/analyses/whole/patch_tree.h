@@ -1,7 +1,8 @@
 // The merge tree of a whole landscape, kept in the store so that a later pass can walk it.
 //
 //         root          One pass stores the summary and the totals of each leaf and each merge.
-//        /    \         From those, any task can work out the whole patch at a cell, by going down.
+//        /    \         From those, any task can learn the whole patches on a pack's rim, going
+//        down.
 //       a      b*       Or the census after an edit, by merging again along one path (*). Below a
 //      / \    / \       leaf, the tree is made from the map when it is needed, down to small tiles.
 //     .   .  .   *
@@ -13,6 +14,8 @@
 #include "grid/chunk_cache.h"
 
 namespace patchcensus {
+
+inline constexpr Shape tree_tile_shape{256, 256};
 
 // Its Outcome::next_pass is `name`, which tells a job's trees apart. The tree is that of the job's
 // window, whatever its regions. Requires: the job has one pass.
@@ -30,19 +33,31 @@ class PatchTree {
   // Says where the next questions will be. That only saves time.
   void expect(std::vector<Rect> places) { expected_ = std::move(places); }
 
-  // Its code is no_data if there is none. Requires: the cell lies in the window.
-  [[nodiscard]] Result<Patch> patch_at(int64_t col, int64_t row);
+  [[nodiscard]] const Inputs& inputs() const { return inputs_; }
+  [[nodiscard]] const CellSource& source() const { return source_; }
+
+  // A pack, or what a leaf has of it. It lasts as long as the tree.
+  struct Pack {
+    const Summary* summary = nullptr;
+    std::span<const Patch> wholes;  // Of its open patches.
+  };
+
+  // The caller may be in the middle of labeling. Requires: the cell lies in the window.
+  [[nodiscard]] Result<Pack> pack_at(int64_t col, int64_t row);
 
   // Of the whole landscape of `changed`, which is the same as the map outside `box`.
   [[nodiscard]] Result<Totals> totals_of(const CellSource& changed, const Rect& box);
 
  private:
   struct Node;
+  struct Outside;
 
   Result<Node*> root();
   Result<> expand(Node& node, const Rect& towards, bool is_in_pack);
   Result<> build(Node& node, const Rect& rect, std::vector<Rect> wanted, bool is_in_pack);
-  Result<> label(Node& tile);
+  Result<> hand_down_wholes(Node& node, const Rect& towards);
+  Result<Outside> outside_of(Node& child, const Outside& of_parent);
+  Result<Totals> totals_within(const Outside& outside, const Rect& box, Summarizer& summarizer);
   void note_use(Node& pack);
   Result<Summary> change(Node& node, const Rect& box, bool is_in_pack, Summarizer& summarizer,
                          Totals& unchanged);
@@ -57,7 +72,7 @@ class PatchTree {
   std::vector<Rect> expected_;
   std::unique_ptr<Node> root_;
   std::deque<Node*> open_packs_;  // The latest first. Older ones lose their children.
-  Node* last_tile_ = nullptr;
+  std::vector<Outside> path_;     // From the root to the node of the last change.
 };
 
 }  // namespace patchcensus

@@ -19,7 +19,7 @@ class Asker final : public Reducer<Answers> {
   Asker(const TreeQuestions& asked, LeafWatch& watch)
       : asked_(asked),
         watch_(watch),
-        tree_(asked.inputs, asked.tree),
+        finder_(asked.inputs, asked.tree),
         entries_(asked.are_regions ? asked.inputs.entry_writer() : EntryWriter()) {}
 
   Result<std::monostate> leaf(const Rect& rect) override {
@@ -33,11 +33,11 @@ class Asker final : public Reducer<Answers> {
       places.push_back(asked_.places[i]);
     }
     std::ranges::sort(by_pack);
-    tree_.expect(std::move(places));
+    finder_.tree().expect(std::move(places));
     const EntrySink sink = asked_.are_regions ? asked_.inputs.sinks.entries : nullptr;
     for (const auto& [pack, i] : by_pack) {
       if (watch_.should_stop()) return fail(Problem::failed, "It was called off.");
-      TRY_ASSIGN(std::string answer, asked_.answer(tree_, i));
+      TRY_ASSIGN(std::string answer, asked_.answer(finder_, i));
       TRY(sink ? sink(i, std::move(answer)) : entries_.add(i, std::move(answer)));
       watch_.add_progress(rect.cell_count() / by_pack.size());
     }
@@ -57,7 +57,7 @@ class Asker final : public Reducer<Answers> {
  private:
   const TreeQuestions& asked_;
   LeafWatch& watch_;
-  PatchTree tree_;
+  PatchFinder finder_;
   EntryWriter entries_;
 };
 

@@ -1,7 +1,7 @@
 // A pass that puts many small questions to a stored tree. Each goes to the leaf where it lies.
 #pragma once
 
-#include "analyses/whole/patch_tree.h"
+#include "analyses/whole/patch_finder.h"
 
 namespace patchcensus {
 
@@ -13,7 +13,7 @@ struct TreeQuestions {
   // If so, the answers are the entries of the job's regions, and all polygons go to every task.
   bool are_regions = false;
 
-  std::function<Result<std::string>(PatchTree& tree, uint32_t question)> answer;
+  std::function<Result<std::string>(PatchFinder& tree, uint32_t question)> answer;
   std::function<Result<Outcome>(RegionEntries answers)> finish;
 };
 

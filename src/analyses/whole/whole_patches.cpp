@@ -1,7 +1,6 @@
 #include "analyses/whole/whole_patches.h"
 
 #include <tbb/enumerable_thread_specific.h>
-#include <future>
 
 #include "analyses/whole/chosen_rows.h"
 #include "analyses/whole/tree_questions.h"
@@ -23,19 +22,13 @@ Inputs bare_inputs(Inputs inputs) {
   return inputs;
 }
 
-// Reading and labeling use memory that belongs to their thread, and the caller may be in the middle
-// of either. So the tree works on a thread of its own.
 WithPatches patches_in(const Inputs& inputs, const char* name) {
-  const auto trees =
-      std::make_shared<tbb::enumerable_thread_specific<std::unique_ptr<PatchTree>>>();
-  return [trees, name, of_tree = std::make_shared<Inputs>(inputs)](const auto& use) {
-    auto& tree = trees->local();
-    if (!tree) tree = std::make_unique<PatchTree>(*of_tree, name);
-    const auto work = [&, pulse = Pulse::of_this_thread()] {
-      const Pulse::Scope same_pulse(pulse);
-      return use([&](Place cell) { return tree->patch_at(col_of(cell), row_of(cell)); });
-    };
-    return std::async(std::launch::async, work).get();
+  const auto finders =
+      std::make_shared<tbb::enumerable_thread_specific<std::unique_ptr<PatchFinder>>>();
+  return [finders, name, of_tree = std::make_shared<Inputs>(inputs)](const auto& use) {
+    auto& finder = finders->local();
+    if (!finder) finder = std::make_unique<PatchFinder>(*of_tree, name);
+    return use([&](Place cell) { return finder->patch_at(col_of(cell), row_of(cell)); });
   };
 }
 
@@ -80,9 +73,9 @@ Result<Outcome> finish_points(Inputs inputs, const RegionEntries& answers) {
 PassPointer points_pass(const Inputs& inputs) {
   TreeQuestions asked{bare_inputs(inputs), whole_tree};
   for (const Vertex point : inputs.points->points) asked.places.push_back(cell_of(point, inputs));
-  asked.answer = [cells = asked.places](PatchTree& tree, uint32_t i) -> Result<std::string> {
+  asked.answer = [cells = asked.places](PatchFinder& finder, uint32_t i) -> Result<std::string> {
     TRY_ASSIGN(const Patch patch, cells[i].empty() ? Patch{.code = no_data}
-                                                   : tree.patch_at(cells[i].col, cells[i].row));
+                                                   : finder.patch_at(cells[i].col, cells[i].row));
     Writer out;
     write_patch(out, patch);
     return out.take();
