@@ -191,7 +191,8 @@ TEST_F(AdmissionTest, OfTwoImportsToOneNameTheLaterFails) {
   const std::string loser = submit_import(second);
   EXPECT_EQ(finish(first, winner).state, JobState::done);
   EXPECT_EQ(finish(second, loser).error.problem, Problem::conflict);
-  EXPECT_EQ(find_map(second.control.context.live(), "land").value().record.version, winner);
+  EXPECT_EQ(find_map({second.control.context.live(), admin}, "land").value().record.version,
+            winner);
 }
 
 TEST_F(AdmissionTest, AJobHasTheLegendOfTheRecordsThatItWasAcceptedOn) {

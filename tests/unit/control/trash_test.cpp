@@ -33,7 +33,7 @@ TEST_F(TrashTest, ImportsOfOneNameTakeEffectInTheOrderOfTheirSubmission) {
   EXPECT_EQ(finish(node, first).state, JobState::done);
   EXPECT_EQ(finish(node, last).state, JobState::done);
   EXPECT_EQ(finish(node, slow).error.problem, Problem::conflict);
-  EXPECT_EQ(find_map(node.control.context.live(), "land")->record.version, last);
+  EXPECT_EQ(find_map({node.control.context.live(), admin}, "land")->record.version, last);
 }
 
 TEST_F(TrashTest, ASlowImportSparesAMapThatWasRestoredMeanwhile) {
@@ -192,7 +192,8 @@ TEST_F(TrashTest, AReplacedMapComesBackUnderAFreeName) {
   let_a_round_pass();
   EXPECT_EQ(restore(node, old.id).error().problem, Problem::conflict);
   ASSERT_TRUE(restore(node, old.id, "former"));
-  EXPECT_EQ(find_map(node.control.context.live(), "former").value().record.version, old.id);
+  EXPECT_EQ(find_map({node.control.context.live(), admin}, "former").value().record.version,
+            old.id);
   EXPECT_TRUE(stored(map_folder(old.id, old.attempt)));
   EXPECT_TRUE(list_trash(node.control.context.live(), admin).empty());
 }
