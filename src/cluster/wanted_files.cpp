@@ -86,13 +86,14 @@ WantedFiles::WantedFiles(std::vector<Map> maps, const Assignment& assignment,
         own_packs.emplace(shard.map, pack);
       }
     }
-    if (first->copy > 1) add_chips(std::ranges::equal_range(shards_, 0U, {}, &Shard::copy));
     add_all_of(tier, own_packs);
     drop_repeats();
     if (tier_of(*first) == std::pair(0U, false)) first_spare_ = files_.size();
     first += std::ssize(tier);
   }
-  add_chips(shards_);
+  for (const Shard& shard : shards_) {
+    if (maps_[shard.map].packed->wants_chips()) add(shard, shard.rect, PackFile::chips);
+  }
   drop_repeats();
 }
 
@@ -129,12 +130,6 @@ void WantedFiles::add_all_of(std::span<const Shard> shards, const Packs& own_pac
   for (const Shard& shard : shards) add(shard, shard.rect, PackFile::index);
   for (const Shard& shard : shards) {
     if (shard.copy == 0 || maps_[shard.map].rank.is_used) add_margin(shard, own_packs);
-  }
-}
-
-void WantedFiles::add_chips(std::span<const Shard> shards) {
-  for (const Shard& shard : shards) {
-    if (maps_[shard.map].packed->wants_chips()) add(shard, shard.rect, PackFile::chips);
   }
 }
 

@@ -8,9 +8,8 @@
 //     2. their indexes; from then on jobs run at full speed
 //     3. the margins round them, which core areas read
 //     4. the same three of the other maps, such as those that were just imported
-//     5. the same three of its second copies, of all the maps
-//     6. the chips of its first copies, for those maps on which it has run small regions
-//     7. its third copies, and so on; and at last the other chips
+//     5. the same three of its second copies, of all the maps; then of its third, and so on
+//     6. the chips of those maps on which it has run small regions
 //
 // From 4 on they are spare (store/disk_cache.h). journal/small-caches.md gives the reasons.
 //
@@ -77,7 +76,6 @@ class WantedFiles {
 
   void cut_into_shards(const Assignment& assignment);
   void add_all_of(std::span<const Shard> shards, const Packs& own_packs);
-  void add_chips(std::span<const Shard> shards);
   void add(const Shard& shard, const Rect& rect, PackFile kind);
   void add_margin(const Shard& shard, const Packs& own_packs);
 

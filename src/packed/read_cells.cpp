@@ -32,6 +32,9 @@ constexpr uint64_t most_bytes_held = 32 << 20;
 // Building the index reads every block once, and so does a lone job.
 constexpr uint32_t reads_before_a_block_is_hot = 2;
 
+// For a town, keeping its blocks cost 8% more than it saved, and filled the memory.
+constexpr uint64_t most_cells_of_a_hot_read = 2 * block_side * block_side;
+
 // Reading this much in vain is quicker than another request.
 constexpr uint32_t widest_gap_bytes = 96 << 10;
 
@@ -148,9 +151,11 @@ class PackedMap::PackReader {
   const PackEntry& entry_ = map_.manifest_.packs[id_.pack];
   uint64_t size_bytes_ = with_interior_ ? entry_.size_bytes : entry_.border_bytes;
   bool is_sound_ = true;
+  bool uses_hot_blocks_ = false;
 };
 
 Result<> PackedMap::PackReader::read(const Rect& part, BlockDecoder& into) {
+  uses_hot_blocks_ = memory_ != nullptr && part.cell_count() < most_cells_of_a_hot_read;
   recent_blocks.resize(blocks_of_a_pack + 1);
   std::vector<Rect> blocks = blocks_of(part);
   for (Rect& cut : blocks) {
@@ -189,7 +194,7 @@ bool PackedMap::PackReader::add_if_in_memory(const Rect& block, BlockDecoder& in
     is_sound_ &= into.add(recent->runs, block);
     return true;
   }
-  const auto hot = memory_ != nullptr ? memory_->find<HotBlock>(id.key()) : nullptr;
+  const auto hot = uses_hot_blocks_ ? memory_->find<HotBlock>(id.key()) : nullptr;
   if (!hot) return false;
   bytes_read_by_thread().from_cache += hot->stored_bytes;
   is_sound_ &= into.add(hot->runs, block);
@@ -206,7 +211,7 @@ void PackedMap::PackReader::add(const Rect& block, std::string_view bytes, Block
   is_sound_ &= open_block(recent.bytes, block, recent.runs);
   if (!is_sound_) return;
   recent.id = id;
-  if (memory_ != nullptr && memory_->count_asking(id.key()) >= reads_before_a_block_is_hot) {
+  if (uses_hot_blocks_ && memory_->count_asking(id.key()) >= reads_before_a_block_is_hot) {
     constexpr Duration time_to_read(10);
     const auto began = Clock::now();
     if (decompress_runs(recent.runs, block)) {
@@ -251,7 +256,7 @@ Result<bool> PackedMap::PackReader::fetch_blocks(std::vector<size_t> blocks) con
     return false;
   std::erase_if(blocks, [&](size_t block) {
     const BlockId id{id_.map, id_.pack, block};
-    return memory_->find<HotBlock>(id.key()) || memory_->find<FetchedBlock>(id.key());
+    return memory_->find<FetchedBlock>(id.key()) != nullptr;
   });
   if (blocks.empty()) return true;
   const auto found = memory_->get<PackTable>(id_.part(/*with_interior=*/true).key(),
@@ -300,14 +305,14 @@ void PackedMap::PackReader::fetch_range(const PackTable& table,
 }
 
 void PackedMap::PackReader::fetch_later_if_busy() const {
-  const BlockId whole = id_.part(/*with_interior=*/true);
-  if (!map_.chores_ || memory_->count_asking(whole.key()) < misses_before_a_pack_is_fetched) return;
+  const std::string key = map_.key_of(id_.pack);
+  if (!map_.chores_ || memory_->count_asking(key) < misses_before_a_pack_is_fetched) return;
   const auto work = [weak = map_.weak_from_this(), pack = id_.pack] {
     const auto map = weak.lock();
     if (map && map->would_keep(pack, PackFile::cells))
       std::ignore = map->add_to_cache(pack, PackFile::cells);
   };
-  map_.chores_->add({map_.key_of(id_.pack), work}, Chores::fetch);
+  map_.chores_->add({key, work}, Chores::fetch);
 }
 
 // Tries the files on this machine.
