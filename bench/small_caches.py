@@ -127,7 +127,7 @@ def by_kind(files: dict[Path, int], but: dict[Path, int]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("steps", nargs="+", choices=STEPS)
-    for name, default in {"side": 32768, "years": 8, "workers": 8, "cores": 2, "rate": 20, "seconds": 30, "seed": 1}.items():
+    for name, default in {"side": 49000, "years": 4, "workers": 8, "cores": 2, "rate": 20, "seconds": 30, "seed": 1}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--room", type=float, default=1, help="a factor for the size of the caches")
     options = parser.parse_args()

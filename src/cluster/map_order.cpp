@@ -33,9 +33,10 @@ void MapOrder::add(const std::string& folder, Instant now) {
   std::rotate(maps_.begin(), map, map + 1);
 }
 
-bool MapOrder::use(const std::string& folder, bool is_small, Instant now) {
+bool MapOrder::use(const std::string& folder, bool is_small, Instant now, bool is_job) {
   auto map = find_or_append(folder, now);
   bool has_changed = is_idle(*map) || map->heat == 0;
+  has_changed |= is_job && !is_small && !std::exchange(map->has_had_jobs, true);
   map->heat = map->heat_at(now) + 1;
   map->used_at = last_use_ = now;
   if (!map->is_wanted) {
@@ -61,7 +62,8 @@ bool MapOrder::is_idle(const Entry& map) const {
 std::vector<RankedMap> MapOrder::ranked() const {
   std::vector<RankedMap> ranked;
   for (const Entry& map : maps_) {
-    if (map.is_wanted) ranked.push_back({map.folder, is_idle(map), map.heat > 0 && !is_idle(map)});
+    if (map.is_wanted)
+      ranked.push_back({map.folder, is_idle(map), map.heat > 0 && !is_idle(map), map.has_had_jobs});
   }
   std::ranges::stable_sort(
       ranked, {}, [](const RankedMap& map) { return std::pair(map.is_idle, !map.is_used); });

@@ -17,6 +17,7 @@ struct RankedMap {
   std::string folder;
   bool is_idle = false;  // Others have been used for an hour since it was. It gets only one copy.
   bool is_used = false;  // It has had a task, and is not idle.
+  bool has_had_jobs = false;  // Large ones, and not only queries.
 };
 
 class MapOrder {
@@ -28,7 +29,7 @@ class MapOrder {
   void add(const std::string& folder, Instant now);
 
   // Says whether ranked() has changed. A few small tasks are no reason to load a whole map.
-  bool use(const std::string& folder, bool is_small, Instant now);
+  bool use(const std::string& folder, bool is_small, Instant now, bool is_job = false);
 
   void remove_if(const std::function<bool(const std::string& folder)>& condition);
 
@@ -42,6 +43,7 @@ class MapOrder {
     Instant used_at;
     double heat = 0;  // At that time.
     bool is_wanted = false;
+    bool has_had_jobs = false;
 
     [[nodiscard]] double heat_at(Instant now) const;
   };

@@ -93,7 +93,8 @@ void ShardLoader::on_use(const Order& order, bool has_missed_cache) {
   if (has_missed_cache) note_miss(order.job_id);
   const std::vector<std::string> folders = folders_of_pass(order);
   for (auto folder = folders.rbegin(); folder != folders.rend(); ++folder) {
-    is_order_new_ |= maps_.use(*folder, order.urgent, runtime_.loop.now());
+    is_order_new_ |=
+        maps_.use(*folder, order.urgent, runtime_.loop.now(), order.form == OrderForm::job);
   }
   const bool is_loading = is_surveying_ || !work_.fetches.empty() || !work_.builds.empty();
   const bool is_news = is_order_new_ || !(order.urgent || is_full_ || is_loading);

@@ -12,6 +12,8 @@
 namespace patchcensus {
 namespace {
 
+constexpr int least_maps_of_a_series = 3;  // As in LiveMaps::is_cut_by_cost.
+
 uint32_t copy_kept_by(const std::string& worker, const Assignment& assignment, const Part& shard) {
   const uint32_t pools = assignment.share.pools;
   const uint64_t own = keepers_rank(worker, assignment.share.seats.size(), pools, shard.shard);
@@ -48,16 +50,26 @@ std::vector<std::string> new_maps_to_load(const Assignment& assignment, bool is_
 // A shared cache needs only one copy, but of every pool's shards.
 WantedFiles::WantedFiles(std::vector<Map> maps, const Assignment& assignment,
                          const std::string& worker, bool is_cache_shared)
-    : maps_(std::move(maps)), is_cache_shared_(is_cache_shared) {
-  cut_into_shards(assignment);
+    : maps_(std::move(maps)) {
+  cut_into_shards(assignment, is_cache_shared);
   const std::set<uint32_t> own_pools = assignment.share.own_pools();
+  const auto is_in_series = [&](uint32_t map) {
+    return std::ranges::count(assignment.maps.newest, maps_[map].packed->info().rect(),
+                              &NewMap::rect) >= least_maps_of_a_series;
+  };
   for (uint32_t map = 0; map < maps_.size(); ++map) {
+    // Any member may pull a job's leaf, so each should have it. Queries go where the copies are.
+    const RankedMap& rank = maps_[map].rank;
+    const uint32_t copies = rank.is_idle                              ? 1
+                            : is_in_series(map) && !rank.has_had_jobs ? 2
+                                                                      : MapWarmth::all_copies;
+    most_copies_.push_back(is_cache_shared ? MapWarmth::all_copies : copies);
     for (const Part& shard : all_shards_[map]) {
       const bool is_member = own_pools.contains(shard.pool);
       const uint32_t copy = is_member ? copy_kept_by(worker, assignment, shard) : 0;
       if (is_cache_shared) {
         shards_.push_back({map, shard.branch.rect, 0, is_member && copy == 0});
-      } else if (is_member && (copy == 0 || !maps_[map].rank.is_idle)) {
+      } else if (is_member && copy < copies) {
         shards_.push_back({map, shard.branch.rect, copy, true});
       }
     }
@@ -90,6 +102,11 @@ WantedFiles::WantedFiles(std::vector<Map> maps, const Assignment& assignment,
     drop_repeats();
     if (tier_of(*first) == std::pair(0U, false)) first_spare_ = files_.size();
     first += std::ssize(tier);
+    if (tier.front().copy > 0 || (first != shards_.end() && first->copy == 0)) continue;
+    for (const Shard& shard : std::span(shards_.begin(), first)) {
+      if (is_in_series(shard.map) && !maps_[shard.map].rank.is_idle)
+        add_margin(shard, own_packs, /*whole_packs=*/true);
+    }
   }
   for (const Shard& shard : shards_) {
     if (maps_[shard.map].packed->wants_chips()) add(shard, shard.rect, PackFile::chips);
@@ -98,7 +115,7 @@ WantedFiles::WantedFiles(std::vector<Map> maps, const Assignment& assignment,
 }
 
 // Most maps have the same shards as the one before them.
-void WantedFiles::cut_into_shards(const Assignment& assignment) {
+void WantedFiles::cut_into_shards(const Assignment& assignment, bool is_cache_shared) {
   std::optional<Rect> last_even_map;
   for (const auto& [map, rank] : maps_) {
     const PlanSettings settings{
@@ -117,7 +134,7 @@ void WantedFiles::cut_into_shards(const Assignment& assignment) {
     for (uint32_t pool = 0; pool < settings.pools; ++pool) {
       // Nobody asks who else has a shard of so large a map.
       const bool is_planet = map->manifest().packs.size() >= least_packs_of_a_planet;
-      if (is_planet && !is_cache_shared_ && std::ranges::count(assignment.share.seats, pool) == 0)
+      if (is_planet && !is_cache_shared && std::ranges::count(assignment.share.seats, pool) == 0)
         continue;
       for (const Rect& rect : plan.shards_of(pool)) shards.push_back(plan.leaf_for(rect));
     }
@@ -129,7 +146,8 @@ void WantedFiles::add_all_of(std::span<const Shard> shards, const Packs& own_pac
   for (const Shard& shard : shards) add(shard, shard.rect, PackFile::cells);
   for (const Shard& shard : shards) add(shard, shard.rect, PackFile::index);
   for (const Shard& shard : shards) {
-    if (shard.copy == 0 || maps_[shard.map].rank.is_used) add_margin(shard, own_packs);
+    if (shard.copy == 0 || maps_[shard.map].rank.is_used)
+      add_margin(shard, own_packs, /*whole_packs=*/false);
   }
 }
 
@@ -145,7 +163,7 @@ void WantedFiles::add(const Shard& shard, const Rect& rect, PackFile kind) {
   }
 }
 
-void WantedFiles::add_margin(const Shard& shard, const Packs& own_packs) {
+void WantedFiles::add_margin(const Shard& shard, const Packs& own_packs, bool whole_packs) {
   const PackedMap& map = *maps_[shard.map].packed;
   const PackGrid grid = map.manifest().grid();
   const Frame frame{
@@ -155,7 +173,7 @@ void WantedFiles::add_margin(const Shard& shard, const Packs& own_packs) {
       if (own_packs.contains({shard.map, pack})) continue;
       const Rect whole = grid.rect_of(pack);
       const bool is_deep = needs_interior(whole, intersect(whole, near.rect));
-      add(shard, whole, is_deep ? PackFile::cells : PackFile::border);
+      add(shard, whole, is_deep || whole_packs ? PackFile::cells : PackFile::border);
     }
   }
 }
@@ -188,7 +206,7 @@ std::vector<MapWarmth> WantedFiles::count(const Contents& cached) const {
     const std::vector<Part>& shards = all_shards_[counts.size()];
     MapWarmth& warmth =
         counts.emplace_back(MapWarmth{checksum(map->folder()), map->stored_packs()});
-    if (rank.is_idle && !is_cache_shared_) warmth.whole_copies = 1;
+    warmth.whole_copies = most_copies_[counts.size() - 1];
     if (shards.size() > 64 || map->manifest().packs.size() >= least_packs_of_a_planet) continue;
     for (const Part& shard : shards) {
       if (!has_all(cached, *map, shard.branch.rect, PackFile::cells)) continue;
@@ -197,13 +215,19 @@ std::vector<MapWarmth> WantedFiles::count(const Contents& cached) const {
       warmth.shards_with_indexes |= MapWarmth::bit_of(shard.shard);
     }
   }
+  for (const Shard& shard : shards_) {
+    uint32_t& copies = counts[shard.map].whole_copies;
+    if (shard.is_ours && shard.copy < copies &&
+        !has_all(cached, *maps_[shard.map].packed, shard.rect, PackFile::cells))
+      copies = shard.copy;
+  }
   for (const WantedFile& file : files_) {
-    if (!file.is_ours || file.kind == PackFile::border || file.kind == PackFile::chips) continue;
+    if (!file.is_ours || file.kind != PackFile::index) continue;
     MapWarmth& warmth = counts[file.map];
-    if (!is_among(cached, file)) {
-      warmth.whole_copies = std::min(warmth.whole_copies, file.copy);
-    } else if (file.kind == PackFile::index) {
+    if (is_among(cached, file)) {
       ++(file.copy == 0 ? warmth.first_indexes : warmth.further_indexes);
+    } else {
+      warmth.whole_copies = std::min(warmth.whole_copies, file.copy);
     }
   }
   return counts;

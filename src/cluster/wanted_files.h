@@ -8,8 +8,9 @@
 //     2. their indexes; from then on jobs run at full speed
 //     3. the margins round them, which core areas read
 //     4. the same three of the other maps, such as those that were just imported
-//     5. the same three of its second copies, of all the maps; then of its third, and so on
-//     6. the chips of those maps on which it has run small regions
+//     5. in a *series* of maps of one size, the whole packs round them, which towns reach into
+//     6. 1 to 3 of its second copies; then of its third, and so on. A series needs only two.
+//     7. the chips of those maps on which jobs have had small regions
 //
 // From 4 on they are spare (store/disk_cache.h). journal/small-caches.md gives the reasons.
 //
@@ -74,13 +75,13 @@ class WantedFiles {
   };
   using Packs = std::set<std::pair<uint32_t, size_t>>;  // With the numbers of their maps.
 
-  void cut_into_shards(const Assignment& assignment);
+  void cut_into_shards(const Assignment& assignment, bool is_cache_shared);
   void add_all_of(std::span<const Shard> shards, const Packs& own_packs);
   void add(const Shard& shard, const Rect& rect, PackFile kind);
-  void add_margin(const Shard& shard, const Packs& own_packs);
+  void add_margin(const Shard& shard, const Packs& own_packs, bool whole_packs);
 
   std::vector<Map> maps_;
-  bool is_cache_shared_;
+  std::vector<uint32_t> most_copies_;          // By map.
   std::vector<std::vector<Part>> all_shards_;  // By map.
   std::vector<Shard> shards_;                  // Those of the list: by copy, and then by map.
   std::vector<WantedFile> files_;

@@ -355,9 +355,11 @@ Result<bool> PackedMap::PackReader::fetch(Pack& into) const {
                               ? into.open(rect_, entry_)
                               : fail(Problem::damaged, "has the wrong size");
   if (!opened) return damaged_object(key, opened.error().message, import_again);
-  const PackFile file = with_interior_ ? PackFile::cells : PackFile::border;
-  return !map_.is_remote() ||
-         (map_.cache_ && map_.cache_->put(map_.key_of(id_.pack, file), into.bytes));
+  if (!map_.is_remote() || !map_.cache_) return !map_.is_remote();
+  const std::string border = map_.key_of(id_.pack, PackFile::border);
+  if (!map_.cache_->put(with_interior_ ? key : border, into.bytes)) return false;
+  if (with_interior_) map_.cache_->remove(border);
+  return true;
 }
 
 // In a peak, every core wants the same packs at once. With `may_share`, one fetches for all, and

@@ -240,7 +240,7 @@ void DiskCache::count_files() {
 
 uint64_t DiskCache::most_bytes_with_spares() const {
   const int64_t disk_bytes = static_cast<int64_t>(used_bytes_) + spare_bytes_at(folder_);
-  return std::min<uint64_t>(budget_bytes_, std::max<int64_t>(disk_bytes, 0)) / 4 * 3;
+  return std::min<uint64_t>(budget_bytes_, std::max<int64_t>(disk_bytes, 0)) / 8 * 7;
 }
 
 void DiskCache::find_surplus() {

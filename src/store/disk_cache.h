@@ -9,7 +9,7 @@
 // leaves a fixed part of itself here. Dropping the oldest file would drop the one needed next.
 //
 // The end of the list may be *spare* files. Those count as listed only while the list fills under
-// three quarters of the room. The rest is for what tasks fetch or build, such as a busy place.
+// seven eighths of the room. The rest is for what tasks fetch or build, such as a busy place.
 //
 // Neither a spare file nor one that is not listed takes the place of a file that is *in use*, which
 // means that it was read in the last five minutes. So a cache that is too small does not thrash.

@@ -187,7 +187,7 @@ TEST(DiskCache, SpareFilesLeaveRoomForWhatTasksKeep) {
   DiskCache cache(folder.path(), 1200);
   const std::vector<std::string> keys{"first", "second", "third"};
   for (const std::string& key : keys)
-    ASSERT_TRUE(cache.put(key, std::string(key == "third" ? 200 : 500, 'x')));
+    ASSERT_TRUE(cache.put(key, std::string(key == "third" ? 100 : 550, 'x')));
   cache.want(keys);
   EXPECT_FALSE(cache.put("busy", "x"));
   cache.want(keys, /*first_spare=*/1);
