@@ -27,8 +27,9 @@ Result<std::map<size_t, std::string>> answers_of_idle_parts(const Workload& work
   for (size_t part = 0; part < parts.size(); ++part) {
     if (!parts[part].is_idle) continue;
     LeafWatch unwatched;
-    TRY_ASSIGN(answers[part],
+    TRY_ASSIGN(Product product,
                workload.run_leaf(intersect(parts[part].branch.rect, bounds), unwatched));
+    answers[part] = std::move(product.bytes);
   }
   return answers;
 }

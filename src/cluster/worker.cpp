@@ -115,6 +115,7 @@ void Worker::on_message(Lane lane, std::string bytes) {
   }
   leads_.deliver(lane, *message);
   update_death_note();
+  if (tick_due_ > runtime_.loop.now() + timing::look_for_a_crash_every) plan_tick();
 }
 
 void Worker::on_assignment(const Assignment& assignment) {
@@ -340,7 +341,8 @@ void Worker::drop_tasks_of_dead_leads() {
 // We wake only when a heartbeat is due, or to see whether what we compute has crashed.
 void Worker::plan_tick() {
   const Instant now = runtime_.loop.now();
-  const bool is_idle = held_.empty() && running_leaves_.empty();
+  const auto computes = [](const Held& held) { return held.lead && held.lead->is_computing(); };
+  const bool is_idle = running_leaves_.empty() && std::ranges::none_of(held_, computes);
   Instant due = is_idle ? Instant::max() : now + timing::look_for_a_crash_every;
   for (const Held& held : held_) due = std::min(due, held.heartbeat_due);
   if (due >= tick_due_) return;

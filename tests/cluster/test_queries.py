@@ -222,3 +222,13 @@ def test_without_workers_a_query_is_refused_at_once(new_cluster):
     assert "No workers" in problem(query(cluster, {"raster": "land"}), 503)
     start_workers(cluster)
     eventually(lambda: query(cluster, {"raster": "land"}).status_code == 200)
+
+
+def test_scattered_plots_take_tasks_only_where_they_lie(cluster, tmp_path):
+    boxes = [box(3, 3, 110, 110), box(780, 590, 110, 105), box(380, 370, 9, 30)]
+    plots = [(f"plot{i}", polygon(cluster.files[0], each)) for i, each in enumerate(boxes)]
+    job = ["--regions", save_regions(tmp_path / "plots.gpkg", plots, cluster.files[0]), "--tile", "1", "--no-reuse"]
+    result = json.loads(cluster.run("query", YEARS[0], *job, "--format", "json").stdout)
+    whole = json.loads(cluster.run("query", YEARS[0], "--tile", "4", "--no-reuse", "--format", "json").stdout)
+    assert 3 < result.pop("run")["tasks"] <= 0.6 * whole["run"]["tasks"]
+    assert result == census(cluster, "verify", cluster.files[0], *job)
