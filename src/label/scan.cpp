@@ -16,9 +16,10 @@ HWY_BEFORE_NAMESPACE();
 namespace patchcensus::HWY_NAMESPACE {
 namespace {
 
+template <bool OnGround>
 class Scanner {
  public:
-  explicit Scanner(Scan& scan) : scan_(scan), on_ground_(!scan.row_sizes.empty()) {}
+  explicit Scanner(Scan& scan) : scan_(scan) {}
 
   void scan_rows(const Cells& cells, const Rect& tile, Connectivity rule) {
     scan_.labels = 0;
@@ -34,7 +35,9 @@ class Scanner {
       label_rows(first_y);
     }
     scan_.patches.reset(scan_.labels);
-    for (size_t i = 0; i < joins_; ++i) scan_.patches.unite(scan_.joins[i].a, scan_.joins[i].b);
+    for (size_t i = 0; i < joins_; ++i) {
+      scan_.patches.unite(scan_.patches.look_up(scan_.joins[i].a, scan_.joins[i].b));
+    }
   }
 
  private:
@@ -44,16 +47,16 @@ class Scanner {
     const size_t runs = segments_.run_starts.all().size();
     make_room_for(first_run, runs);
     uint32_t* const labels = &scan_.run_label[first_run];
+    const Scan::RowSizes* const rows = OnGround ? &scan_.row_sizes[y] : nullptr;
     if (y == 0) {
       for (size_t run = 0; run < runs; ++run) labels[run] = new_label(y, run);
     } else {
       const uint32_t* const labels_above = &scan_.run_label[scan_.first_run[y - 1]];
-      count_edges();
+      count_edges(rows);
       label_runs(y, labels_above, labels);
       note_joins(labels_above, labels);
     }
-    add_up_runs(labels, &scan_.run_col[first_run]);
-    if (on_ground_) add_true_sizes(&scan_.row_sizes[y], labels);
+    add_up_runs(labels, &scan_.run_col[first_run], rows);
     for (const size_t i : segments_.row_starts.all()) {
       scan_.first_run[y++] = first_run + segments_.run(i);
     }
@@ -68,10 +71,14 @@ class Scanner {
     make_room(scan_.joins, joins_ + segments_.further_contacts.all().size() + 2 * runs);
   }
 
-  void count_edges() {
+  void count_edges(const Scan::RowSizes* rows) {
     uint32_t* const level_faces = scan_.level_faces.data();
+    uint64_t* const lengths = scan_.true_lengths.data();
     for (const size_t i : segments_.edges.all()) {
-      level_faces[segments_.byte_above(i) * 256 + segments_.byte(i)] += segments_.faces(i);
+      const size_t pair = segments_.byte_above(i) * 256 + segments_.byte(i);
+      const uint32_t faces = segments_.faces(i);
+      if constexpr (OnGround) lengths[pair] += faces * rows[segments_.row(i)].width_above;
+      level_faces[pair] += faces;
     }
   }
 
@@ -115,46 +122,37 @@ class Scanner {
     joins_ = join - scan_.joins.data();
   }
 
-  void add_up_runs(const uint32_t* labels, uint16_t* cols) {
+  // To avoid branches on the cells, it also adds up sizes for no-data, and a length between the
+  // first run of a row and itself. Nothing reads those.
+  void add_up_runs(const uint32_t* labels, uint16_t* cols, const Scan::RowSizes* rows) {
+    if constexpr (OnGround) make_room(scan_.true_sizes, scan_.labels);
     const auto starts = segments_.run_starts.all();
     const auto ends = segments_.run_ends.all();
     uint32_t* const upright_faces = scan_.upright_faces.data();
     LabelSums* const sums = scan_.sums.data();
-    for (size_t run = 0; run < starts.size(); ++run) {
-      upright_faces[segments_.byte_and_last(starts[run])] += 1;
-      const uint32_t col = segments_.col(starts[run]);
-      cols[run] = static_cast<uint16_t>(col);
-      LabelSums& own = sums[labels[run]];
-      own.contact_faces += contact_faces_[run];
-      own.runs_and_cells += LabelSums::one_run + segments_.col(ends[run]) - col;
-    }
-  }
-
-  // To avoid branches on the cells, it also adds up sizes for no-data, and a length between the
-  // first run of a row and itself. Nothing reads those.
-  void add_true_sizes(const Scan::RowSizes* rows, const uint32_t* labels) {
-    make_room(scan_.true_sizes, scan_.labels);
     TrueSize* const sizes = scan_.true_sizes.data();
     uint64_t* const lengths = scan_.true_lengths.data();
-    for (const size_t i : segments_.edges.all()) {
-      lengths[segments_.byte_above(i) * 256 + segments_.byte(i)] +=
-          segments_.faces(i) * rows[segments_.row(i)].width_above;
-    }
-    const auto starts = segments_.run_starts.all();
-    const auto ends = segments_.run_ends.all();
     for (size_t run = 0; run < starts.size(); ++run) {
-      const Scan::RowSizes row = rows[segments_.row(starts[run])];
-      const uint64_t cells = segments_.col(ends[run]) - segments_.col(starts[run]);
-      lengths[segments_.byte_and_last(starts[run])] += row.height;
-      TrueSize& own = sizes[labels[run]];
-      own.area += cells * row.area;
-      own.length +=
-          cells * row.both_widths + 2 * (row.height - contact_faces_[run] * row.width_above);
+      const size_t pair = segments_.byte_and_last(starts[run]);
+      const uint32_t col = segments_.col(starts[run]);
+      const uint64_t cells = segments_.col(ends[run]) - col;
+      const size_t label = labels[run];
+      const uint32_t contacts = contact_faces_[run];
+      if constexpr (OnGround) {
+        const Scan::RowSizes row = rows[segments_.row(starts[run])];
+        lengths[pair] += row.height;
+        sizes[label].area += cells * row.area;
+        sizes[label].length +=
+            cells * row.both_widths + 2 * (row.height - contacts * row.width_above);
+      }
+      upright_faces[pair] += 1;
+      cols[run] = static_cast<uint16_t>(col);
+      sums[label].contact_faces += contacts;
+      sums[label].runs_and_cells += LabelSums::one_run + cells;
     }
   }
 
   Scan& scan_;
-  bool on_ground_;
   size_t joins_ = 0;
   Segments segments_;
   uint32_t contact_faces_[max_segments];  // Of each run of the segments.
@@ -163,7 +161,8 @@ class Scanner {
 }  // namespace
 
 void scan_on_target(const Cells& cells, const Rect& tile, Connectivity rule, Scan& scan) {
-  Scanner(scan).scan_rows(cells, tile, rule);
+  if (scan.row_sizes.empty()) return Scanner<false>(scan).scan_rows(cells, tile, rule);
+  Scanner<true>(scan).scan_rows(cells, tile, rule);
 }
 
 }  // namespace patchcensus::HWY_NAMESPACE
