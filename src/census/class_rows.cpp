@@ -19,13 +19,15 @@ bool has_other_classes(std::string_view entry, const std::map<Code, Json>& known
 }  // namespace
 
 Json absent_class(const std::vector<const Metric*>& metrics, const MapInfo& map) {
-  Json values = Json::object();
+  Json::object_t values;
+  values.reserve(metrics.size());
   for (const Metric* metric : metrics) {
     if (metric->level == Level::of_landscape) continue;
     const bool is_zero = metric->is_amount && metric->is_defined_on(map.cell);
-    values[metric->name] = !is_zero ? Json() : metric->is_count ? Json(0) : Json(0.0);
+    values.emplace_back(metric->name, !is_zero ? Json() : metric->is_count ? Json(0) : Json(0.0));
   }
-  return {{"patches", 0}, {"cells", 0}, {"faces", 0}, {"largest", 0}, {"metrics", values}};
+  return {
+      {"patches", 0}, {"cells", 0}, {"faces", 0}, {"largest", 0}, {"metrics", std::move(values)}};
 }
 
 ClassRows::ClassRows(const ResultDocument& result) {

@@ -62,7 +62,9 @@ Result<RegionSummary> RegionSummarizer::summarize(
     const std::span own(std::exchange(begin, end), end);
     if (job_.measures.is_scouting && rect.contains(set_.box_of(region))) continue;
     if (medians_ != nullptr && search_in(region) == nullptr) continue;
-    TRY_ASSIGN(OpenRegion part, summarize_region(region, rect, own, std::move(rims[region])));
+    std::vector<PatchFacts> rim;
+    if (auto known = rims.extract(region)) rim = std::move(known.mapped());
+    TRY_ASSIGN(OpenRegion part, summarize_region(region, rect, own, std::move(rim)));
     TRY(file(std::move(part), all));
   }
   if (hooks_.progress) hooks_.progress(rect.cell_count());
@@ -141,9 +143,11 @@ Result<> RegionSummarizer::file(OpenRegion part, RegionSummary& into) {
     return check_memory_limit();
   }
   if (job_.measures.is_scouting) return {};
-  Summarizer summarizer = summarizer_for(part.region, source_);
-  TRY_ASSIGN(part.summary, summarizer.finish(part.summary));
-  part.totals += summarizer.take_totals();
+  if (source_.info().wraps || part.summary.measured) {
+    Summarizer summarizer = summarizer_for(part.region, source_);
+    TRY_ASSIGN(part.summary, summarizer.finish(part.summary));
+    part.totals += summarizer.take_totals();
+  }
   const std::string& name = set_.name_of(part.region);
   if (!part.summary.open.empty() || part.summary.measured ||
       !is_conserved(part.summary, part.totals)) {

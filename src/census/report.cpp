@@ -24,7 +24,7 @@ constexpr std::string_view classes_opening = R"(,"classes":[)";
 
 using Text = fmt::basic_memory_buffer<char, 32'768>;
 
-void append(std::string_view more, Text& text) {
+[[gnu::always_inline]] inline void append(std::string_view more, Text& text) {
   const size_t end = text.size();
   text.resize(end + more.size());
   std::ranges::copy(more, text.data() + end);
@@ -46,10 +46,12 @@ std::string in_quotes(const std::string& text) {
 // The fewest digits that read back as `value`, and never in the form of an integer.
 void append_real(double value, Text& text) {
   if (!std::isfinite(value)) return append("null", text);
-  const size_t start = text.size();
+  // From 1e16 on, the shortest form has an exponent.
+  if (std::abs(value) < 1e16 && value == static_cast<double>(static_cast<int64_t>(value))) {
+    if (std::signbit(value)) append("-", text);
+    return append_short(text, FMT_COMPILE("{}.0"), static_cast<int64_t>(std::abs(value)));
+  }
   append_short(text, FMT_COMPILE("{}"), value);
-  if (value != std::trunc(value)) return;
-  if (std::find(&text[start], text.end(), 'e') == text.end()) append(".0", text);
 }
 
 void append_metrics(const Subject& subject, const Landscape& land,

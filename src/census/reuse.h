@@ -18,6 +18,11 @@ namespace patchcensus {
 // no summary, or its next try would pass on that (exec/within_memory.h).
 inline thread_local const std::function<bool()>* is_task_within_limit = nullptr;
 
+// An index or a remembered summary can take more memory than the cells that it stands for. So a
+// task that has used any, and then passes its limit, runs once more without them.
+inline thread_local bool has_task_used_caches = false;
+inline thread_local bool must_task_label_cells = false;
+
 inline thread_local uint64_t cells_reused_by_thread = 0;
 inline std::atomic<uint64_t> cells_reused_by_process = 0;
 

@@ -59,6 +59,15 @@ std::optional<std::pair<Rect, Rect>> halve_into_strips(const MapIndex& index, co
            {rect.col + cols, rect.row, rect.cols - cols, rect.rows}}};
 }
 
+// Chips are read in strips as wide as their pack. A narrow part repays that only if its neighbours
+// come next, and a tiny one holds no whole chip.
+bool would_chips_pay(const Rect& part, const MapInfo& map) {
+  thread_local std::pair<const MapInfo*, Rect> last_pack;
+  const std::pair pack(&map, pack_at(part, map));
+  const bool follows_a_neighbour = std::exchange(last_pack, pack) == pack;
+  return part.cols > (follows_a_neighbour ? chip_side : pack_side / 8);
+}
+
 // Only a worker's bad answer can lead to a value that the totals cannot hold.
 Result<> check_values(const PatchList& patches, size_t column, const MeasureKind& measure) {
   for (size_t i = 0; i < patches.size(); ++i) {
@@ -106,7 +115,8 @@ Totals Summarizer::take_totals() {
 }
 
 Result<Summary> Summarizer::summarize(const Rect& rect) {
-  return summarize(rect, index_ != nullptr ? Pieces::packs : Pieces::cells, /*is_top=*/true);
+  const bool by_packs = index_ != nullptr && !must_task_label_cells;
+  return summarize(rect, by_packs ? Pieces::packs : Pieces::cells, /*is_top=*/true);
 }
 
 Result<Summary> Summarizer::summarize(const Rect& rect, Pieces pieces, bool is_top) {
@@ -136,6 +146,7 @@ Result<Summary> Summarizer::recall(const std::string& key, const Rect& rect, Pie
     if (!is_wanted_at_once && process_memo().count_asking(key) == 0) {
       return put_together(rect, pieces);
     }
+    has_task_used_caches = true;
     const auto began = std::chrono::steady_clock::now();
     Totals earlier = take_totals();
     TRY_ASSIGN(summary, put_together(rect, pieces));
@@ -151,6 +162,7 @@ Result<Summary> Summarizer::recall(const std::string& key, const Rect& rect, Pie
     }
   }
   if (!summary) {
+    has_task_used_caches = true;
     Reader in(*bytes);
     summary = read_summary(in, frame_);
     totals = read_totals(in, rect);
@@ -172,7 +184,8 @@ Result<Summary> Summarizer::put_together(const Rect& rect, Pieces pieces) {
                                          std::bind_front(&Tally::absorb_sums, &tally_)));
     }
     pieces = pyramid_ && pyramid_->is_popular(rect) ? Pieces::squares : Pieces::cells;
-    const bool may_use_chips = pieces == Pieces::cells && suits_chips(rect, frame_);
+    const bool may_use_chips = pieces == Pieces::cells && suits_chips(rect, frame_) &&
+                               would_chips_pay(rect, source_.info());
     if (const PackChips* chips = may_use_chips ? index_->chips_of(rect) : nullptr) {
       const std::function<Result<Summary>(const Rect&)> in_bands =
           [&](const Rect& part) -> Result<Summary> {
@@ -236,6 +249,7 @@ Result<Summary> Summarizer::from_index(const Rect& rect, std::optional<Summary> 
                 to_string(rect));
   }
   ++tiles_labeled_;
+  has_task_used_caches = true;
   if (hooks_.progress) hooks_.progress(rect.cell_count());
   return settled(std::move(*summary));
 }

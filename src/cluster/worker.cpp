@@ -12,7 +12,17 @@ namespace patchcensus {
 
 using namespace std::chrono_literals;
 
+namespace {
+
 constexpr Queue no_queue = UINT32_MAX;
+
+// A user's small queries have an account of processor time to themselves. Otherwise the farms of a
+// portal would run at a low priority because of its states.
+std::string payer_of(const Order& order) {
+  return order.urgent && order.form != OrderForm::job ? order.user + "\nsmall" : order.user;
+}
+
+}  // namespace
 
 Worker::Worker(Runtime& runtime, WorkerSettings settings)
     : runtime_(runtime),
@@ -562,10 +572,11 @@ void Worker::pull_what_we_can() {
 }
 
 void Worker::run_leaf(Held& held) {
+  const auto task = std::make_shared<const Task>(held.task);
   // It has no place while it hangs.
   const auto place = std::make_shared<std::optional<std::list<Order>::iterator>>();
-  const auto take_place = [this, place, order = held.task.order] {
-    *place = running_leaves_.insert(running_leaves_.end(), order);
+  const auto take_place = [this, place, task] {
+    *place = running_leaves_.insert(running_leaves_.end(), task->order);
     loader_.on_leaves_running(running_leaves_.size());
   };
   const auto leave_place = [this, place] {
@@ -580,37 +591,36 @@ void Worker::run_leaf(Held& held) {
     return began_alone && leaves_begun_ == number;
   };
   held.watch = std::make_shared<LeafWatch>();
-  const auto work = [&workloads = runtime_.workloads, task = held.task, watch = held.watch] {
-    const WorkingFor working(task.order.job_id);
+  const auto work = [&workloads = runtime_.workloads, task, watch = held.watch] {
+    const WorkingFor working(task->order.job_id);
     return metered([&] {
-      return workloads.run_leaf(task.order, task.plan, {task.branch.rect, task.attachment}, *watch);
+      return workloads.run_leaf(task->order, task->plan, {task->branch.rect, task->attachment},
+                                *watch);
     });
   };
-  const auto on_end = [this, leave_place, has_run_alone, number, task = held.task,
-                       watch = held.watch,
+  const auto on_end = [this, leave_place, has_run_alone, number, task, watch = held.watch,
                        refusals = refusals_by_data_limit()](Result<Product> outcome) {
     leave_place();
-    if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task.order.job_id);
+    if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task->order.job_id);
     hung_leaves_.on_life(number);
     if (outcome) hung_leaves_.on_success();
-    if (outcome) stopped_jobs_.erase(task.order.job_id);
+    if (outcome) stopped_jobs_.erase(task->order.job_id);
     if (!outcome && is_short_of_room(outcome.error())) {
       outcome =
-          on_leaf_stopped(task.order.job_id, has_run_alone(), refusals_by_data_limit() > refusals);
+          on_leaf_stopped(task->order.job_id, has_run_alone(), refusals_by_data_limit() > refusals);
     }
-    if (outcome && task.order.form != OrderForm::job)
+    if (outcome && task->order.form != OrderForm::job)
       loader_.on_query_leaf(Duration(outcome->effort.cpu_microseconds));
-    loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
+    loader_.on_use(task->order, outcome && outcome->effort.cache_misses > 0);
     const auto still_held = std::ranges::find(held_, watch, &Held::watch);
     if (still_held != held_.end()) report(*still_held, std::move(outcome));
     release_if([&](const Held& other) { return other.watch == watch; });
     loader_.on_leaves_running(running_leaves_.size());
   };
-  const auto on_hang = [this, leave_place, number, limit, order = held.task.order,
-                        rect = held.task.branch.rect] {
-    spdlog::warn("Job {}, region {}: The task seems to hang; check the store.", order.job_id,
-                 to_string(rect));
-    hung_leaves_.on_hang(number, order, limit, runtime_.loop.now());
+  const auto on_hang = [this, leave_place, number, limit, task] {
+    spdlog::warn("Job {}, region {}: The task seems to hang; check the store.", task->order.job_id,
+                 to_string(task->branch.rect));
+    hung_leaves_.on_hang(number, task->order, limit, runtime_.loop.now());
     leave_place();
     carry_on();
     loader_.on_leaves_running(running_leaves_.size());
@@ -620,7 +630,7 @@ void Worker::run_leaf(Held& held) {
     take_place();
   };
   held.step = HangWatch::while_wanted(
-      runtime_.steps.offload(held.task.order.user, work, on_end, on_hang, on_revival));
+      runtime_.steps.offload(payer_of(task->order), work, on_end, on_hang, on_revival));
   held.step->limit = limit;
 }
 

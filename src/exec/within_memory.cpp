@@ -72,6 +72,7 @@ struct LimitInSight {
 Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<Product>()>& task) {
   thread_local Leftovers leftovers;
   leftovers.begin_task();
+  has_task_used_caches = false;
   MemoryMeter meter{limit_bytes};
   const std::function<bool()> is_within_limit = [&] {
     return std::cmp_less_equal(meter.peak_bytes + leftovers.bytes(), limit_bytes);
@@ -84,11 +85,16 @@ Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<P
   const bool has_fitted = is_within_limit();
   const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
   if (!leftovers.end_task(meter.held_bytes - answer_bytes)) retire_this_thread();
-  if (!product || has_fitted) return product;
+  const bool blames_caches =
+      !product && has_task_used_caches && is_past_task_limit(product.error());
+  if (product ? has_fitted : !blames_caches) return product;
 
   product = {};
   malloc_trim(0);  // The new thread has a heap of its own, and cannot reuse what this one freed.
-  on_new_thread([&] { product = metered([&] { return within_memory(limit_bytes, task); }); });
+  on_new_thread([&] {
+    must_task_label_cells = blames_caches;
+    product = metered([&] { return within_memory(limit_bytes, task); });
+  });
   return product;
 }
 

@@ -22,7 +22,7 @@ template <class Work>
   return fail(had_room.error());
 }
 
-// `task` must call check_memory_limit between its steps, and may be called twice.
+// `task` must call check_memory_limit between its steps, and may be called three times.
 [[nodiscard]] Result<Product> within_memory(uint64_t limit_bytes,
                                             const std::function<Result<Product>()>& task);
 

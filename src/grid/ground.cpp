@@ -209,8 +209,15 @@ const Ground::Band& Ground::weighed_band(int64_t band) const {
 }
 
 const Ground::Line* Ground::band_of(int64_t line) const {
-  const Band& band = weighed_band(line / band_rows);
-  return (band.lines ? *band.lines : weighed_by_this_thread(line / band_rows)).data();
+  // Rows are asked for in turn, and std::call_once costs more than the rest of an answer.
+  constinit thread_local std::pair<uint64_t, int64_t> last_band;
+  constinit thread_local const Line* last_lines = nullptr;
+  const std::pair sought(id_, line / band_rows);
+  if (sought == last_band) return last_lines;
+  const Band& band = weighed_band(sought.second);
+  if (!band.lines) return weighed_by_this_thread(sought.second).data();
+  last_band = sought;
+  return last_lines = band.lines->data();
 }
 
 Uint128 Ground::sum_over(int64_t row, int64_t rows, uint64_t Line::* field) const {

@@ -9,15 +9,19 @@ namespace {
 
 using Int512 = boost::multiprecision::int512_t;
 
-Int512 widen(Uint128 value) {
-  return (Int512{static_cast<uint64_t>(value >> 64)} << 64) + static_cast<uint64_t>(value);
+// Shifts and additions would take a tenth of a small report's time.
+Int512 widen(WideSum sum) {
+  const bool is_negative = static_cast<Int128>(sum.high) < 0;
+  if (is_negative) (sum = {~sum.low, ~sum.high}) += {.low = 1};
+  const std::array words{sum.low, static_cast<uint64_t>(sum.high),
+                         static_cast<uint64_t>(sum.high >> 64)};
+  Int512 wide;
+  import_bits(wide, words.data(), words.data() + words.size(), 0, /*msv_first=*/false);
+  if (is_negative) wide.backend().negate();
+  return wide;
 }
 Int512 widen(Int128 value) {
-  const auto bits = static_cast<Uint128>(value);
-  return value < 0 ? Int512{-widen(0 - bits)} : widen(bits);
-}
-Int512 widen(const WideSum& sum) {
-  return widen(static_cast<Int128>(sum.high)) * (Int512{1} << 64) + sum.low;
+  return widen(WideSum::of(value));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@ namespace patchcensus {
 Landscape::Landscape(const Totals& totals, const SizeMetrics& measured_with, MetricOptions asked)
     : size_metrics(measured_with), options(std::move(asked)), medians(totals.medians) {
   std::map<Code, size_t> index_of;
+  classes.reserve(totals.classes.size());
   for (const auto& [code, of_class] : totals.classes) {
     if (code == background_code) {
       background_cells = of_class.cells;

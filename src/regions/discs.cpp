@@ -32,29 +32,32 @@ bool is_within(const Ruler::Rows& rows, int64_t col, double x, double squared, c
 }
 
 // From the first column for which `holds` is true to one past the last, which lie round `x`.
-// `most` bounds the search.
-std::pair<int64_t, int64_t> columns_round(double x, int64_t most, auto holds) {
+// `most` bounds the search, which is quickest if about `guess` columns lie on each side.
+std::pair<int64_t, int64_t> columns_round(double x, int64_t most, auto holds, int64_t guess = 0) {
   const auto middle = static_cast<int64_t>(std::ceil(x - 0.5));
   const auto count_from = [&](int64_t first, int64_t step) {
     int64_t low = 0;
-    for (int64_t high = most; low < high;) {
-      const int64_t next = (low + high) / 2;
+    int64_t next = std::min(guess, most - 1);
+    for (int64_t high = most, stride = 1; low < high; stride = std::min(2 * stride, most)) {
       if (holds(first + step * next)) {
         low = next + 1;
       } else {
         high = next;
       }
+      next = std::clamp((low + high) / 2, next - stride, next + stride);
     }
     return low;
   };
   return {middle - count_from(middle - 1, -1), middle + count_from(middle, 1)};
 }
 
-Rect span_in_row(const Disc& disc, double x, int64_t row, const Ruler& ruler) {
+Rect span_in_row(const Disc& disc, double x, int64_t row, const Ruler& ruler,
+                 int64_t likely_cols = 0) {
   const Ruler::Rows rows = rows_to_centre(row, disc, ruler);
   const double squared = ruler.squared_of(disc.radius_m);
   const auto [col, end_col] = columns_round(
-      x, disc.box.cols + 1, [&](int64_t each) { return is_within(rows, each, x, squared, ruler); });
+      x, disc.box.cols + 1, [&](int64_t each) { return is_within(rows, each, x, squared, ruler); },
+      likely_cols / 2);
   return {col, row, end_col - col, 1};
 }
 
@@ -144,8 +147,10 @@ void add_spans_of(const Disc& disc, const Ruler& ruler, const Rect& rect,
                   std::vector<RowSpan>& spans) {
   for (const double x : centres_of(disc)) {
     if (intersect(box_at(disc, x), rect).empty()) continue;
+    Rect whole;
     for (int64_t row = rect.row; row < rect.end_row(); ++row) {
-      const Rect span = intersect(span_in_row(disc, x, row, ruler), rect);
+      whole = span_in_row(disc, x, row, ruler, whole.cols);
+      const Rect span = intersect(whole, rect);
       if (span.empty()) continue;
       spans.push_back({static_cast<int32_t>(row), static_cast<int32_t>(span.col),
                        static_cast<int32_t>(span.end_col())});
