@@ -50,6 +50,20 @@ def test_picking_from_pages_gives_what_picking_from_the_file_does(shared):
     assert "--radii" in problem(pick(shared, "farm 1", radii=["1km"]), 400)
 
 
+def test_a_large_set_that_is_sent_as_geojson_is_picked_from_pages_or_else_from_its_text(new_cluster):
+    cluster = fill(new_cluster("--control-nodes", 1))
+    names, sent = ["farm 10200", "bow tie", "farm 7"], geojson_of(FARMS | FLAWED)
+    expected = pick(cluster, names, invalid="skip").json() | {"run": None}
+    for name, is_lost in ("textless", lambda file: file.stat().st_size > 1 << 20), ("pageless", lambda file: file.suffix == ".page"):
+        before = set(stored_files(cluster, "uploads"))
+        assert cluster.request("PUT", f"/v1/regions/{name}", json=sent).ok
+        lost = [file for file in set(stored_files(cluster, "uploads")) - before if is_lost(file)]
+        assert lost
+        for file in lost:
+            file.unlink()
+        assert pick(cluster, names, regions=name, invalid="skip").json() | {"run": None} == expected
+
+
 def test_a_set_in_pages_can_still_be_used_whole(shared):
     job = ("--invalid", "skip", "--metrics", "np")
     assert census(shared, "submit", "a", "--region-set", "farms", *job, "--wait") == census(shared, "run", shared.files[0], "--regions", shared.farms, *job)

@@ -14,8 +14,10 @@ namespace {
 // Begins what an order carries. A Weighing follows, or the sums.
 enum class Step : uint8_t { weighing, regions };
 
-// Each pass reaches so many packs further than the last. After these, it takes the whole landscape.
-constexpr std::array<int64_t, 2> packs_of_growth{2, 4};
+// Each pass is three times as wide as the last, but reaches at least so many cells further. If that
+// is over a fifth of the landscape, it takes all.
+constexpr int64_t least_growth = 2 * pack_side;
+constexpr uint64_t widest_parts_in_landscape = 5;
 
 // They travel with every task. With more, it begins again on the whole landscape.
 constexpr size_t most_anchors = 10'000;
@@ -32,9 +34,8 @@ struct WeighedAnswer {
 // What one pass does.
 struct Weighing {
   Rect rect;
-  Rect focus;  // If there is one, it finds the landmarks there, and no sums.
-  size_t passes_before = 0;
-  WholeSums sums;               // That those have found.
+  Rect focus;                   // If there is one, it finds the landmarks there, and no sums.
+  WholeSums sums;               // That earlier passes have found.
   std::vector<Anchor> anchors;  // What they have left open. These stand in for the polygons.
 };
 
@@ -43,7 +44,6 @@ std::string carrying(const Weighing& weighing) {
   out.fixed(Step::weighing);
   write(out, weighing.rect);
   write(out, weighing.focus);
-  out.number(weighing.passes_before);
   write(out, weighing.sums);
   out.number(weighing.anchors.size());
   for (const Anchor& anchor : weighing.anchors) {
@@ -56,7 +56,7 @@ std::string carrying(const Weighing& weighing) {
 }
 
 Weighing read_weighing(Reader& in) {
-  Weighing weighing{read_rect(in), read_rect(in), in.number(), read_whole_sums(in)};
+  Weighing weighing{read_rect(in), read_rect(in), read_whole_sums(in)};
   weighing.anchors.resize(in.count());
   for (Anchor& anchor : weighing.anchors) {
     anchor = {in.number(), read_code(in), static_cast<uint32_t>(in.number()), in.wide_number()};
@@ -185,7 +185,7 @@ class WeighingPass final : public Pass<WeighedAnswer> {
     const Rect landscape = inputs_.frame().bounds;
     LeafWatch unwatched;
     WeighingReducer reducer(inputs_, weighing_, unwatched);
-    Weighing next{.rect = landscape, .passes_before = weighing_.passes_before + 1};
+    Weighing next;
     if (bounds() == landscape) {
       reducer.finish(std::exchange(whole.summary, {}));
     } else {
@@ -205,11 +205,11 @@ class WeighingPass final : public Pass<WeighedAnswer> {
       return Outcome{.next_pass = out.take()};
     }
     next.sums = std::move(all.sums);
-    if (const size_t step = weighing_.passes_before; step < packs_of_growth.size()) {
-      next.rect = intersect(
-          rounded_out(grown(bounds(), packs_of_growth[step] * pack_side), pack_side), landscape);
-    }
-    if (2 * next.rect.cell_count() > landscape.cell_count()) next.rect = landscape;
+    const Rect last = bounds();
+    const Rect wider = grown(last, std::max({least_growth, last.cols, last.rows}));
+    next.rect = intersect(rounded_out(wider, pack_side), landscape);
+    if (next.rect.cell_count() > landscape.cell_count() / widest_parts_in_landscape)
+      next.rect = landscape;
     return Outcome{.next_pass = carrying(next)};
   }
 

@@ -1,5 +1,6 @@
 #include "control/query/answers.h"
 
+#include <cmath>
 #include <numeric>
 
 #include "analyses/whole_query.h"
@@ -145,6 +146,8 @@ Answers::Answers(Context& context)
 
 QueryQueue::Limits Answers::present_limits_of_large() const {
   QueryQueue::Limits limits = limits_of_large(context_.runner.cores());
+  limits.per_second = static_cast<uint64_t>(static_cast<double>(limits.per_second) /
+                                            std::clamp(large_cost_over_estimate_, 0.125, 1.0));
   if (!small_.is_overloaded()) return limits;
   limits.per_second /= cores_per_core_for_large * context_.settings.control_nodes;
   limits.room = context_.loop.now() < large_ones_pause_until_ ? 0 : 1;
@@ -338,7 +341,12 @@ void Answers::on_outcome(const Piece& piece, Outcome outcome) {
   const bool is_landmarks = !piece.layer(0).order->carried.empty();
   const bool is_short = outcome.text_bytes() <= most_remembered_bytes_of_piece || is_landmarks;
   const std::chrono::duration<double> took(effort.value("core_seconds", 0.0));
-  if (!piece.plan->is_small) pause_large_ones_after(ceil<Duration>(took));
+  if (!piece.plan->is_small) {
+    pause_large_ones_after(ceil<Duration>(took));
+    const double ratio = took.count() * cells_per_core_second / static_cast<double>(piece.cost + 1);
+    large_cost_over_estimate_ =
+        std::lerp(large_cost_over_estimate_, std::min(ratio, 2.0), 1.0 / 64);
+  }
   WholeLayers layers;
   auto entry = std::make_move_iterator(outcome.entry_texts.begin());
   for (LayerResult& result : outcome.layers) {

@@ -283,7 +283,7 @@ TEST_F(Remembered, WithoutLandmarksPatchesAreFollowedOnlyAsFarAsTheyReach) {
     return packs;
   };
   EXPECT_THAT(widths_of_passes(job_with(R"({"1": null})")), testing::ElementsAre(1, 5, 0));
-  EXPECT_THAT(widths_of_passes(job_with(R"({"2..4": 1})")), testing::ElementsAre(1, 5, 13, 30, 0));
+  EXPECT_THAT(widths_of_passes(job_with(R"({"2..4": 1})")), testing::ElementsAre(1, 5, 30, 0));
 }
 
 TEST_F(Remembered, WithLandmarksASmallRegionNeedsNoOtherPack) {
