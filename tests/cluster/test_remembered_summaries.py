@@ -52,7 +52,7 @@ def test_a_legend_that_keeps_coming_gets_landmarks_until_the_map_is_replaced(clu
             assert result["regions"] == census(cluster, "run", file, *MESH, *regions)["regions"]
             if result["run"]["tasks"] == 1:
                 break
-        assert 900 < col < 8100
+        assert 500 < col < 8100
 
 
 def test_districts_that_keep_coming_get_an_index_for_any_reclass(cluster):

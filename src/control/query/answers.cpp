@@ -37,7 +37,7 @@ constexpr uint64_t copies_of_result = 3;
 // Remembering takes a copy, on the loop's thread.
 constexpr uint64_t most_remembered_bytes_of_piece = 4 << 20;
 
-constexpr uint32_t misses_before_landmarks = 3;
+constexpr uint32_t misses_before_landmarks = 1;
 constexpr Duration longest_unawaited_work = 60s;
 
 constexpr std::array counts_of_effort{"cache_misses", "reused_cells",     "tasks",

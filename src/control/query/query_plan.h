@@ -3,6 +3,7 @@
 //     A farm in 40 years       a piece or a few, each of which one worker does whole
 //     A town in 40 years       whole pieces of a few years each, which run side by side
 //     A state in 40 years      a piece for each year, which is cut by place as a job is
+//     mesh_cbc of a farm       the same, for the years whose landmarks are not known
 //
 // Costs are counted in cells of a plain census. docs/reference/api.md gives the limits.
 #pragma once

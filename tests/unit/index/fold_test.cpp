@@ -167,7 +167,8 @@ TEST(Fold, ALongBorderIsCountedWhole) {
 }
 
 // Caches hold folds that earlier releases have built. If this fails because the format, the sizes
-// of cells on the ground or a metric's formula has changed, raise `index_extension` too.
+// of cells on the ground or a metric's formula has changed, raise `index_extension` too. Only a new
+// kind of record that every release can do without needs none.
 TEST(Fold, ItsBytesChangeOnlyWithItsFileName) {
   Dice dice(1);
   const Cells cells = dice.cells({0, 0, 600, 600}, 3);
