@@ -1,58 +1,89 @@
 #include "measuring/tile_pieces.h"
 
-#include <numeric>
-
 #include "base/room.h"
 
 namespace patchcensus {
 
-void TilePieces::sort_runs(const Cells& cells, const Rect& tile, const Scan& scan,
-                           const Frame& frame) {
+void TilePieces::list(const Palette& palette, const Rect& tile, const Scan& scan) {
   scan_ = &scan;
   tile_ = tile;
-  facts_.clear();
+  std::vector<uint32_t>& roots = starts_;  // Which is free until sort_runs.
+  make_room(roots, scan.labels + 2);
+  size_t root_count = 0;
+  for (uint32_t label = 0, labels = scan.labels; label < labels; ++label) {
+    roots[root_count] = label;
+    root_count += scan.patches.parent(label) == label ? 1 : 0;
+  }
+
+  // While the pieces are numbered, a class's `end` is the number of its next one.
+  constexpr uint16_t unseen = UINT16_MAX;
+  std::array<uint16_t, 256> class_of_byte{};
+  class_of_byte.fill(unseen);
+  classes_.clear();
+  for (const uint32_t root : std::span(roots).first(root_count)) {
+    const uint8_t byte = scan.sums[root].byte();
+    if (palette[byte] == no_data) continue;
+    if (class_of_byte[byte] == unseen) {
+      class_of_byte[byte] = classes_.size();
+      classes_.push_back({palette[byte]});
+    }
+    ++classes_[class_of_byte[byte]].end;
+  }
+  no_piece_ = 0;
+  for (Class& each : classes_) {
+    each.begin = no_piece_;
+    no_piece_ += std::exchange(each.end, each.begin);
+  }
+
   make_room(piece_of_label_, scan.labels);
-  for (uint32_t label = 0; label < scan.labels; ++label) {
-    const Code code = cells.palette[scan.sums[label].byte()];
-    if (const uint32_t parent = scan.patches.parent(label); parent != label) {
-      piece_of_label_[label] = piece_of_label_[parent];
-    } else {
-      piece_of_label_[label] = code == no_data ? no_patch : facts_.size();
-      if (code != no_data) facts_.push_back({.code = code});
-    }
+  make_room(pieces_, no_piece_ + 1);
+  make_room(names_, no_piece_);
+  pieces_[no_piece_] = {};
+  for (const uint32_t root : std::span(roots).first(root_count)) {
+    const LabelSums& sums = scan.sums[root];
+    const uint16_t number = class_of_byte[sums.byte()];
+    const uint32_t piece = number == unseen ? no_piece_ : classes_[number].end++;
+    piece_of_label_[root] = piece;
+    if (number == unseen) continue;
+    pieces_[piece] = {.class_number = number, .next = piece};
+    names_[piece] =
+        place_of(tile.col + sums.first() % max_tile_side, tile.row + sums.first() / max_tile_side);
   }
+  for (uint32_t label = 0, labels = scan.labels; label < labels; ++label) {
+    piece_of_label_[label] = piece_of_label_[scan.patches.parent(label)];
+  }
+  for_each_run_in_tile([pieces = pieces_.data()](CellRun run, uint32_t number) {
+    Piece& piece = pieces[number];
+    piece.col = std::min<int32_t>(piece.col, run.col);
+    piece.end_col = std::max<int32_t>(piece.end_col, run.end_col);
+    piece.last_row = run.row;
+    ++piece.runs;
+  });
+}
 
-  // A counting sort. While it fills in the runs, starts_[piece + 1] is where the next one goes.
-  starts_.assign(facts_.size() + 2, 0);
-  for (uint32_t run = 0; run < scan.first_run[tile.rows]; ++run) {
-    const uint32_t piece = piece_of_label_[scan.run_label[run]];
-    if (piece != no_patch) ++starts_[piece + 2];
+void TilePieces::name_open_pieces(std::span<const Patch> open, std::span<const PatchFacts> rim) {
+  std::vector<std::pair<Place, uint32_t>> named(open.size());
+  for (size_t i = 0; i < open.size(); ++i) named[i] = {rim[i].first, piece_at(open[i].first)};
+  std::ranges::sort(named);
+  for (size_t i = 0; i < named.size(); ++i) {
+    const auto [name, piece] = named[i];
+    names_[piece] = name;
+    if (i == 0 || named[i - 1].first != name) continue;
+    std::swap(pieces_[piece].next, pieces_[named[i - 1].second].next);
   }
-  std::partial_sum(starts_.begin(), starts_.end(), starts_.begin());
-  make_room(runs_, starts_.back());
-  for_each_run([&](const CellRun& run, uint32_t piece) { runs_[starts_[piece + 1]++] = run; });
+}
 
-  thread_local std::vector<uint64_t> cell_sizes;  // For each row.
-  cell_sizes.assign(tile.rows, 1);
-  for (int64_t y = 0; frame.ground != nullptr && y < tile.rows; ++y) {
-    cell_sizes[y] = frame.ground->area(tile.row + y);
+// A counting sort. While it fills in the runs, starts_[piece + 1] is where the next one goes.
+void TilePieces::sort_runs() {
+  starts_[0] = 0;
+  uint32_t count = 0;
+  for (uint32_t piece = 0; piece <= no_piece_; count += pieces_[piece++].runs) {
+    starts_[piece + 1] = count;
   }
-  for (size_t piece = 0; piece < facts_.size(); ++piece) {
-    const auto runs = runs_of(piece);
-    CellRun span = runs.front();
-    uint64_t count = 0;
-    uint64_t size = 0;
-    for (const CellRun& run : runs) {
-      span = {span.row, std::min(span.col, run.col), std::max(span.end_col, run.end_col)};
-      count += run.length();
-      size += run.length() * cell_sizes[run.row - tile.row];
-    }
-    facts_[piece] = {place_of(runs.front().col, span.row),
-                     facts_[piece].code,
-                     count,
-                     size,
-                     {span.col, span.row, span.length(), runs.back().row + 1 - span.row}};
-  }
+  make_room(runs_, count);
+  for_each_run([runs = runs_.data(), next = &starts_[1]](CellRun run, uint32_t piece) {
+    runs[next[piece]++] = run;
+  });
 }
 
 }  // namespace patchcensus

@@ -1,4 +1,5 @@
-// The runs of a tile that has just been labeled, sorted by the piece of a patch that they are in.
+// The pieces of patches in a tile that has just been labeled, and their runs. Pieces are numbered
+// class by class, and within a class by ascending first cell.
 #pragma once
 
 #include "grid/summary.h"
@@ -10,37 +11,98 @@ namespace patchcensus {
 // Keeps its memory from tile to tile.
 class TilePieces {
  public:
+  struct Class {
+    Code code = 0;
+    uint32_t begin = 0;  // The numbers of its pieces.
+    uint32_t end = 0;
+  };
+
   // Requires: `scan` stays as it is while this is used.
-  void sort_runs(const Cells& cells, const Rect& tile, const Scan& scan, const Frame& frame);
+  void list(const Palette& palette, const Rect& tile, const Scan& scan);
 
-  // Of each piece as if it were a whole patch, by ascending first cell.
-  [[nodiscard]] const std::vector<PatchFacts>& facts() const { return facts_; }
+  // Gives the open pieces the names of their whole patches. `rim` has an item for each of `open`.
+  void name_open_pieces(std::span<const Patch> open, std::span<const PatchFacts> rim);
 
-  [[nodiscard]] std::span<const CellRun> runs_of(size_t piece) const {
-    return {&runs_[starts_[piece]], starts_[piece + 1] - starts_[piece]};
+  // It must come before runs_of().
+  void sort_runs();
+
+  [[nodiscard]] const Rect& tile() const { return tile_; }
+  [[nodiscard]] size_t size() const { return no_piece_; }
+  [[nodiscard]] const std::vector<Class>& classes() const { return classes_; }
+  [[nodiscard]] size_t class_of(uint32_t piece) const { return pieces_[piece].class_number; }
+
+  // The name of its patch.
+  [[nodiscard]] Place patch_of(uint32_t piece) const { return names_[piece]; }
+
+  // The pieces of one patch form a ring, which ascends to the last and then returns to the first.
+  [[nodiscard]] uint32_t next_of_patch(uint32_t piece) const { return pieces_[piece].next; }
+
+  // `first` is the piece's first cell.
+  [[nodiscard]] Rect box_of(uint32_t piece, Place first) const {
+    const Piece& own = pieces_[piece];
+    return {tile_.col + own.col, row_of(first), own.end_col - own.col,
+            tile_.row + own.last_row + 1 - row_of(first)};
+  }
+
+  // A piece's runs are in row-major order.
+  [[nodiscard]] std::span<const CellRun> runs_of(uint32_t piece) const {
+    return runs_of({.begin = piece, .end = piece + 1});
+  }
+  [[nodiscard]] std::span<const CellRun> runs_of(const Class& all) const {
+    return {runs_.data() + starts_[all.begin], runs_.data() + starts_[all.end]};
+  }
+
+  // Requires: the cell holds data.
+  [[nodiscard]] uint32_t piece_at(Place cell) const {
+    const uint32_t* const first_run = &scan_->first_run[row_of(cell) - tile_.row];
+    const int64_t col = col_of(cell) - tile_.col;
+    uint32_t run = first_run[0];
+    // Unlike std::upper_bound, this bisection has no branch to mispredict.
+    for (uint32_t left = first_run[1] - run; left > 1; left -= left / 2) {
+      run += left / 2 * uint32_t{scan_->run_col[run + left / 2] <= col};
+    }
+    return piece_of_label_[scan_->run_label[run]];
   }
 
   // Calls visit(run, its piece) for each run that holds data, in row-major order.
-  void for_each_run(auto visit) const {
-    const Scan& scan = *scan_;
-    for (int64_t y = 0; y < tile_.rows; ++y) {
-      for (uint32_t run = scan.first_run[y], end = scan.first_run[y + 1]; run < end; ++run) {
-        const uint32_t piece = piece_of_label_[scan.run_label[run]];
-        if (piece == no_patch) continue;
-        const int64_t end_col = run + 1 < end ? scan.run_col[run + 1] : tile_.cols;
-        visit(CellRun{static_cast<int32_t>(tile_.row + y),
-                      static_cast<int32_t>(tile_.col + scan.run_col[run]),
-                      static_cast<int32_t>(tile_.col + end_col)},
-              piece);
-      }
-    }
+  [[gnu::always_inline]] void for_each_run(auto visit) const {
+    const auto [left, top] = std::pair<int32_t, int32_t>(tile_.col, tile_.row);
+    for_each_run_in_tile([&, left = left, top = top, none = no_piece_](CellRun run, uint32_t piece) {
+      if (piece != none) visit(CellRun{top + run.row, left + run.col, left + run.end_col}, piece);
+    });
   }
 
  private:
+  struct Piece {
+    uint16_t col = UINT16_MAX;  // These three are counted from the tile's corner.
+    uint16_t end_col = 0;
+    uint16_t last_row = 0;
+    uint16_t class_number = 0;
+    uint32_t runs = 0;
+    uint32_t next = 0;
+  };
+
+  // With no-data, and counted from the tile's corner.
+  [[gnu::always_inline]] void for_each_run_in_tile(auto visit) const {
+    const uint16_t* const cols = scan_->run_col.data();
+    const uint32_t* const labels = scan_->run_label.data();
+    const uint32_t* const pieces = piece_of_label_.data();
+    for (int32_t y = 0; y < tile_.rows; ++y) {
+      const size_t last = scan_->first_run[y + 1] - 1;
+      for (size_t run = scan_->first_run[y]; run < last; ++run) {
+        visit(CellRun{y, cols[run], cols[run + 1]}, pieces[labels[run]]);
+      }
+      visit(CellRun{y, cols[last], static_cast<int32_t>(tile_.cols)}, pieces[labels[last]]);
+    }
+  }
+
   const Scan* scan_ = nullptr;
   Rect tile_;
+  uint32_t no_piece_ = 0;  // The number after the last piece's. It stands for all no-data.
+  std::vector<Class> classes_;
   std::vector<uint32_t> piece_of_label_;
-  std::vector<PatchFacts> facts_;
+  std::vector<Piece> pieces_;
+  std::vector<Place> names_;
   std::vector<uint32_t> starts_;  // Of each piece's runs, and one past the last.
   std::vector<CellRun> runs_;
 };
