@@ -72,9 +72,7 @@ Result<> check_radius(const Job& job, const MapInfo& map) {
 
 bool Job::has_ids() const {
   return labels || measures.needs.outlines || request.contains("radius") ||
-         std::ranges::any_of(measures.items, [](const MeasureChoice::Item& item) {
-           return item.in_table && all_measures()[item.measure].needs.nearest;
-         });
+         measures.names_nearest();
 }
 
 Job Job::for_scouting() const {

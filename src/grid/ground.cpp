@@ -209,7 +209,11 @@ const Ground::Band& Ground::weighed_band(int64_t band) const {
 }
 
 const Ground::Line* Ground::band_of(int64_t line) const {
+  // Nearly every call is for the band of the one before, and std::call_once is slow.
+  thread_local std::tuple<uint64_t, int64_t, const Line*> last;
+  if (const auto [id, number, lines] = last; id == id_ && number == line / band_rows) return lines;
   const Band& band = weighed_band(line / band_rows);
+  if (band.lines) last = {id_, line / band_rows, band.lines->data()};
   return (band.lines ? *band.lines : weighed_by_this_thread(line / band_rows)).data();
 }
 

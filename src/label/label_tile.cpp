@@ -157,6 +157,7 @@ void Labeler::add_cores(const Cells& cells, const Frame& frame, Summary& summary
   const Rect& tile = summary.rect;
   const uint16_t* const cols = scan_.run_col.data();
   Summary cores = find_cores(cells, tile, frame);
+  summary.open.reserve(summary.open.size() + cores.open.size());
   for (const Patch& core : cores.open) {
     const int64_t y = row_of(core.first) - tile.row;
     const uint16_t* const next_run = std::upper_bound(

@@ -35,37 +35,6 @@ struct Halo {
 [[nodiscard]] bool is_out_of_reach(const Rect& box, double squared, const Rect& rect,
                                    const MeasureContext& job);
 
-// Makes and joins halos, and finds the nearest neighbours in a tile or across a seam. The bands are
-// left for link_search.h.
-class NeighbourSearch {
- public:
-  // `nearest` has an element for each entry, which the search improves.
-  NeighbourSearch(const MeasureContext& job, const MeasureNeeds& needs, std::span<Nearest> nearest)
-      : job_(job), needs_(needs), nearest_(nearest) {}
-
-  // `runs` are all of the tile's, by class and in row-major order.
-  [[nodiscard]] Halo search_tile(const std::map<Code, LabelledRuns>& runs, const Rect& tile) const;
-
-  // The halos have the entries' new numbers. `rect` is the two rectangles together.
-  [[nodiscard]] Halo search_seam(Halo first, const Halo& second, const Rect& first_rect,
-                                 const Rect& rect) const;
-
-  // What is left of the halo is its bands and links.
-  [[nodiscard]] Halo search_antimeridian(Halo whole) const;
-
- private:
-  void improve_within(const LabelledRuns& runs, const Rect& tile) const;
-  void improve(const LabelledRuns& from, const LabelledRuns& to) const;
-  void improve_from_all_sides(const Halo& from, const Halo& to, const Rect& from_rect,
-                              const Rect& to_rect) const;
-  void improve_across(const Halo& first, const Halo& second, Side side) const;
-  void trim(Halo& halo, const Rect& rect) const;
-
-  const MeasureContext& job_;
-  const MeasureNeeds& needs_;
-  std::span<Nearest> nearest_;
-};
-
 void write(Writer& out, const Halo& halo);
 [[nodiscard]] Halo read_halo(Reader& in, const Rect& rect, size_t entries);
 

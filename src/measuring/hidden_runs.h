@@ -28,9 +28,11 @@ struct HiddenRun : LabelledRun {
 };
 using HiddenRuns = std::vector<HiddenRun>;
 
-// Those that can see out of the tile. `runs` are all of one class there, in row-major order.
-[[nodiscard]] HiddenRuns hidden_in_tile(const LabelledRuns& runs, const Rect& tile,
-                                        const MeasureContext& job);
+class TilePieces;
+
+// For each class, those that can see out of the tile.
+[[nodiscard]] std::map<Code, HiddenRuns> hidden_in_tile(const TilePieces& pieces,
+                                                        const MeasureContext& job);
 
 // Adds the cells that hide each other across a seam. The two lists are the outermost runs that face
 // it, and `side` is the first's.

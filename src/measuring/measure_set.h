@@ -33,6 +33,9 @@ struct MeasureChoice {
     return {.needs = {.cells = true}, .centred = centred, .is_scouting = true};
   }
   [[nodiscard]] std::vector<std::string> table_columns() const;
+
+  // Whether the table tells which patch is the nearest, and not only how far away it is.
+  [[nodiscard]] bool names_nearest() const;
 };
 
 // One column of states for each of a job's measures.
@@ -55,17 +58,22 @@ struct MeasuredRows {
   }
 };
 
+class KnownShapes;
+
 class MeasureSet {
  public:
   // Requires: `choice`, `filter` and what the context refers to outlive it.
   MeasureSet(const MeasureChoice& choice, const PatchFilter& filter, const MeasureContext& context);
   MeasureSet(const MeasureSet&) = delete;
   MeasureSet& operator=(const MeasureSet&) = delete;
+  ~MeasureSet();
 
   [[nodiscard]] bool empty() const { return measures_.empty() && !needs().cells; }
   [[nodiscard]] bool is_scouting() const { return choice_.is_scouting; }
   [[nodiscard]] const MeasureContext& context() const { return context_; }
   [[nodiscard]] const MeasureNeeds& needs() const { return choice_.needs; }
+  [[nodiscard]] bool names_nearest() const { return choice_.names_nearest(); }
+  [[nodiscard]] bool reads_runs() const { return !measures_.empty() || needs().outlines; }
 
   [[nodiscard]] const PatchFilter& filter() const { return filter_; }
   [[nodiscard]] bool keeps(const PatchFacts& patch) const {
@@ -92,6 +100,10 @@ class MeasureSet {
   void finish(const StateColumns& states, size_t index, const FinishedPatch& patch,
               MeasuredRows& rows) const;
 
+  // Appends the row of a patch that is one piece. Requires: no measure needs its neighbours.
+  void finish_whole(std::span<const CellRun> runs, const Cells& cells, const Patch& sums,
+                    const Rect& box, Nearest nearest, MeasuredRows& rows) const;
+
   // Of a patch that is one piece, or of one that `verify` holds. Zeros if no measure needs it.
   [[nodiscard]] std::array<double, 2> centre_of(const PatchPiece& piece) const;
   [[nodiscard]] std::array<double, 2> centre_of(const PlainPatch& patch) const;
@@ -100,6 +112,14 @@ class MeasureSet {
   void finish_from_sums(std::span<const Patch> patches, MeasuredRows& rows) const;
 
  private:
+  // Where a measure that is defined on this map puts its values in a row.
+  struct Columns {
+    size_t measure = 0;
+    size_t first = 0;
+    size_t count = 0;
+  };
+
+  std::span<double> add_row(const Patch& sums, MeasuredRows& rows) const;
   static std::array<double, 2> centre_from(const Measure& finder, Measure::At state,
                                            const PatchFacts& patch);
 
@@ -108,6 +128,10 @@ class MeasureSet {
   MeasureContext context_;
   std::vector<std::unique_ptr<Measure>> measures_;  // A scout has only the centre finder, if that.
   std::unique_ptr<Measure> centre_finder_;          // Unless it is a scout.
+  size_t row_width_ = 0;
+  std::vector<Columns> columns_;
+  size_t shape_measures_ = 0;  // So many of the first columns_ are remembered by shape.
+  std::unique_ptr<KnownShapes> known_shapes_;
 };
 
 }  // namespace patchcensus

@@ -4,11 +4,13 @@
 
 #include "measuring/antimeridian.h"
 #include "measuring/link_search.h"
-#include "measuring/tile_pieces.h"
+#include "measuring/neighbour_search.h"
 #include "outlines/finish.h"
 
 namespace patchcensus {
 namespace {
+
+constexpr size_t rows_in_cache = 256;
 
 void add_facts(PatchFacts more, int64_t shift_cols, PatchFacts& facts) {
   more.box.col += shift_cols;
@@ -30,36 +32,29 @@ Result<> note_closed(std::span<const Patch> closed, MeasuredPart& part) {
   return {};
 }
 
-// For each piece, its number among the summary's open patches, or no_patch.
-std::vector<uint32_t> open_numbers(const TilePieces& pieces, const Summary& summary) {
-  const std::vector<PatchFacts>& facts = pieces.facts();
-  std::vector<uint32_t> numbers(facts.size(), no_patch);
-  for (uint32_t i = 0; i < summary.open.size(); ++i) {
-    const auto at = std::ranges::lower_bound(facts, summary.open[i].first, {}, &PatchFacts::first);
-    numbers[at - facts.begin()] = i;
-  }
-  return numbers;
-}
-
-std::map<Code, LabelledRuns> runs_by_class(const TilePieces& pieces,
-                                           const std::vector<uint32_t>& entry_of_piece,
-                                           const MeasuredPart& part, const MeasureSet& measures) {
-  std::map<Code, size_t> counts;
-  for (size_t piece = 0; piece < entry_of_piece.size(); ++piece) {
-    counts[pieces.facts()[piece].code] += pieces.runs_of(piece).size();
-  }
-  std::map<Code, LabelledRuns> runs;
-  for (const auto& [code, count] : counts) runs[code].reserve(count);
-  std::vector<std::pair<LabelledRuns*, Place>> homes;
-  for (const uint32_t entry : entry_of_piece) {
-    const PatchFacts& patch = part.entries[entry].facts;
-    homes.emplace_back(measures.compares(patch) ? &runs[patch.code] : nullptr, patch.first);
+// All runs that the search for links has to see.
+std::map<Code, LabelledRuns> bands_of(const TilePieces& pieces,
+                                      const std::vector<uint32_t>& entry_of_piece,
+                                      const MeasuredPart& part, const MeasureSet& measures) {
+  const auto is_compared_with_others = [&](Code code) {
+    return measures.needs().similar_classes &&
+           std::ranges::any_of(measures.context().options.similarity, [&](const auto& weight) {
+             return weight.first.first == code || weight.first.second == code;
+           });
+  };
+  std::map<Code, LabelledRuns> bands;
+  std::vector<LabelledRuns*> homes(pieces.size());
+  for (const auto [code, begin, end] : pieces.classes()) {
+    LabelledRuns& band = bands[is_compared_with_others(code) ? no_data : code];
+    for (uint32_t piece = begin; piece < end; ++piece) {
+      if (measures.compares(part.entries[entry_of_piece[piece]].facts)) homes[piece] = &band;
+    }
   }
   pieces.for_each_run([&](const CellRun& run, uint32_t piece) {
-    const auto& [home, patch] = homes[piece];
-    if (home != nullptr) home->push_back({run, entry_of_piece[piece], patch});
+    if (homes[piece] == nullptr) return;
+    homes[piece]->push_back({run, entry_of_piece[piece], pieces.patch_of(piece)});
   });
-  return runs;
+  return bands;
 }
 
 }  // namespace
@@ -69,46 +64,74 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
     return patches_changed(summary.rect);
   }
   thread_local TilePieces pieces;
-  pieces.sort_runs(tile.cells, summary.rect, tile.scan, job_.frame);
-  const std::vector<uint32_t> open = open_numbers(pieces, summary);
-  const auto is_told = [&](size_t piece) {
-    return needs_.whole_patches && open[piece] != no_patch;
-  };
-
-  // A scout has no use for a patch that lies within one tile.
-  std::vector<uint32_t> wanted;
-  std::vector<Placement> placements;
-  for (uint32_t piece = 0; piece < open.size(); ++piece) {
-    if (measures_.is_scouting() && open[piece] == no_patch) continue;
-    const PatchFacts& own = pieces.facts()[piece];
-    const PatchFacts& patch = is_told(piece) ? tile.rim[open[piece]] : own;
-    wanted.push_back(piece);
-    placements.push_back({patch.first, own.box.col < patch.box.col ? job_.frame.bounds.cols : 0});
-  }
-
+  pieces.list(tile.cells.palette, summary.rect, tile.scan);
+  if (needs_.whole_patches) pieces.name_open_pieces(summary.open, tile.rim);
+  if (measures_.reads_runs()) {
+ measures_.is_scouting() ? pieces.sort_runs_of(summary.open) : pieces.sort_all_runs();
+}
   MeasuredPart part;
-  const std::vector<uint32_t> entry_of = make_entries(placements, part);
-  for (size_t i = 0; i < wanted.size(); ++i) {
-    const PatchFacts& own = pieces.facts()[wanted[i]];
-    PatchFacts& patch = part.entries[entry_of[i]].facts;
-    patch = is_told(wanted[i]) ? tile.rim[open[wanted[i]]] : own;
-    const PatchPiece piece{pieces.runs_of(wanted[i]), own.box, tile.cells, patch};
-    if (needs_.whole_patches && !is_told(wanted[i])) patch.centre = measures_.centre_of(piece);
-    measures_.for_each([&](const Measure& measure, size_t column) {
-      measure.add({*part.states[column], entry_of[i]}, piece, placements[i].shift_cols);
-    });
-    // A piece that is open may yet grow large enough.
-    if (needs_.outlines && (open[wanted[i]] != no_patch ? measures_.filter().keeps_class(own.code)
-                                                        : measures_.keeps(own))) {
-      part.corners[entry_of[i]].add(piece.runs);
+  std::vector<Nearest> nearest(needs_.nearest ? pieces.size() : 0);
+  if (needs_.nearest) part.halo = NeighbourSearch(measures_, nearest).search_tile(pieces);
+
+  std::vector<HeldPiece> held;
+  for (size_t i = 0; const Patch& open : summary.open) {
+    held.push_back({pieces.piece_at(open.first), &open, /*is_open=*/true,
+                    needs_.whole_patches ? &tile.rim[i++] : nullptr});
+  }
+  // A scout has no use for a patch that lies within one tile.
+  for (uint32_t piece = 0; const Patch& patch : measures_.is_scouting() ? std::span<const Patch>() : tile.closed) {
+    piece = pieces.piece_after(piece, patch.first);
+    const Rect box = pieces.box_of(piece, patch.first);
+    const Nearest own = needs_.nearest ? nearest[piece] : Nearest();
+    if (needs_.neighbours || needs_.outlines ||
+        (needs_.nearest && !is_out_of_reach(box, own.squared, summary.rect, job_))) {
+      held.push_back({piece, &patch});
+    } else {
+      measures_.finish_whole(pieces.runs_of(piece), tile.cells, patch, box, own, rows_);
+      if (rows_.patches.size() >= rows_in_cache && drain_) TRY(drain_());
     }
   }
-  if (!measures_.is_scouting()) TRY(note_closed(tile.closed, part));
-  if (needs_.compares_patches()) {
-    part.halo = NeighbourSearch(job_, needs_, part.nearest)
-                    .search_tile(runs_by_class(pieces, entry_of, part, measures_), summary.rect);
+
+  const std::vector<uint32_t> entry_of_piece = hold(held, pieces, tile.cells, part);
+  part.halo.renumber(entry_of_piece);
+  for (size_t i = 0; needs_.nearest && i < held.size(); ++i) {
+    Nearest& of_patch = part.nearest[entry_of_piece[held[i].number]];
+    of_patch = std::min(of_patch, nearest[held[i].number]);
   }
+  if (needs_.neighbours) part.halo.bands = bands_of(pieces, entry_of_piece, part, measures_);
   return settle(std::move(part), /*is_last=*/false, summary);
+}
+
+// Fills the part's entries, and returns the entry of each of the tile's pieces, or no_patch.
+std::vector<uint32_t> Measurer::hold(std::span<const HeldPiece> held, const TilePieces& pieces,
+                                     const Cells& cells, MeasuredPart& part) const {
+  std::vector<Placement> placements;
+  placements.reserve(held.size());
+  for (const auto& [number, sums, is_open, whole] : held) {
+    const bool is_past_the_edge = whole != nullptr && pieces.box_of(number, sums->first).col < whole->box.col;
+    placements.push_back({pieces.patch_of(number), is_past_the_edge ? job_.frame.bounds.cols : 0});
+  }
+  const std::vector<uint32_t> entry_of = make_entries(placements, part);
+  std::vector<uint32_t> entry_of_piece(pieces.size(), no_patch);
+  for (size_t i = 0; i < held.size(); ++i) {
+    const auto [number, sums, is_open, whole] = held[i];
+    const uint32_t entry = entry_of_piece[number] = entry_of[i];
+    const PatchFacts own{sums->first, sums->code, sums->area_cells, sums->size(),
+                         pieces.box_of(number, sums->first)};
+    PatchFacts& patch = part.entries[entry].facts = whole != nullptr ? *whole : own;
+    if (!is_open) part.entries[entry].closed = *sums;
+    if (!measures_.reads_runs()) continue;
+    const PatchPiece piece{pieces.runs_of(number), own.box, cells, patch};
+    if (needs_.whole_patches && !is_open) patch.centre = measures_.centre_of(piece);
+    measures_.for_each([&](const Measure& measure, size_t column) {
+      measure.add({*part.states[column], entry}, piece, placements[i].shift_cols);
+    });
+    // A piece that is open may yet grow large enough.
+    if (needs_.outlines && (is_open ? measures_.filter().keeps_class(own.code) : measures_.keeps(own))) {
+      part.corners[entry].add(piece.runs);
+    }
+  }
+  return entry_of_piece;
 }
 
 Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& joined) const {
@@ -140,7 +163,7 @@ Result<> Measurer::merge(Halves halves, std::span<const Patch> closed, Joined& j
   TRY(note_closed(closed, part));
   const bool is_last = halves.size() == 1;
   if (needs_.compares_patches()) {
-    const NeighbourSearch search(job_, needs_, part.nearest);
+    const NeighbourSearch search(measures_, part.nearest);
     part.halo = is_last ? search.search_antimeridian(std::move(halos[0]))
                         : search.search_seam(std::move(halos[0]), halos[1], halves[0]->rect,
                                              joined.summary.rect);

@@ -2,7 +2,8 @@
 //
 // Each tile and each merge takes the same steps. It gathers the pieces of each patch into one
 // entry, compares neighbours if a measure needs that, turns the entries that are finished into
-// rows, and leaves the rest with the summary.
+// rows, and leaves the rest with the summary. Most patches are finished within one tile, and go
+// straight to their rows without an entry.
 //
 // A patch is finished once it is closed and nothing outside the rectangle is near enough to matter.
 // So a patch may wait beyond its last merge, but only if it lies near a rim.
@@ -24,6 +25,8 @@ struct LabeledTile {
   std::span<const Patch> closed;
   std::span<const PatchFacts> rim;  // In a second pass: of the whole of each open patch.
 };
+
+class TilePieces;
 
 // For one thread. Both methods set the `measured` of the new summary, and append to `rows`.
 class Measurer {
@@ -49,6 +52,16 @@ class Measurer {
     int64_t shift_cols = 0;
   };
 
+  // A piece that gets an entry.
+  struct HeldPiece {
+    uint32_t number = 0;
+    const Patch* sums = nullptr;
+    bool is_open = false;
+    const PatchFacts* whole = nullptr;  // If the tile was told of its patch.
+  };
+
+  std::vector<uint32_t> hold(std::span<const HeldPiece> held, const TilePieces& pieces,
+                             const Cells& cells, MeasuredPart& part) const;
   [[nodiscard]] std::vector<Placement> place_entries(Halves halves, std::span<const Patch> closed,
                                                      const Joined& joined) const;
   std::vector<uint32_t> make_entries(const std::vector<Placement>& placements,

@@ -105,7 +105,7 @@ class PatchSearch {
         best_.squared = std::min(best_.squared, ruler_.squared(reach, row, fewest_cols[row]));
       }
     }
-    return ruler_.longest_straight(best_.squared) <= limit * close_.unit;
+    return ruler_.longest_straight(best_.squared) <= limit * close_.unit * (1 - CloseDistances::rounding);
   }
 
   [[nodiscard]] HWY_INLINE uint64_t lanes_within(float limit, Reals cols, int lane) const {
@@ -243,7 +243,6 @@ HWY_EXPORT(nearest_on_target);  // NOLINT(readability-identifier-naming)
 // The squared straight line between two cells is a part for their rows plus one for their columns.
 // The second grows no faster than the square of the columns, and is least at an end of the rows.
 CloseDistances::CloseDistances(const Rect& tile, const Ruler& ruler) {
-  constexpr double rounding = 1e-5;  // More than floats add.
   const double cols = std::min<double>(reach, ruler.turn_cols() / 2);
   const auto along = [&](int64_t row) { return ruler.least_squared(row, row, row, cols); };
   const auto [narrow, wide] = std::minmax({along(tile.row), along(tile.end_row() - 1)});

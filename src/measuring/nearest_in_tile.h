@@ -15,6 +15,7 @@ namespace patchcensus {
 // the pairs to measure: every result comes from the ruler.
 struct CloseDistances {
   static constexpr int reach = 8;  // Cells are close if fewer rows and columns part them.
+  static constexpr double rounding = 1e-5;  // More than the share that floats add or lose.
 
   CloseDistances(const Rect& tile, const Ruler& ruler);
 

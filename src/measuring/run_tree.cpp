@@ -1,40 +1,15 @@
 #include "measuring/run_tree.h"
 
-#include <bit>
-#include <numeric>
-
 namespace patchcensus {
 namespace {
 
 constexpr uint32_t runs_in_a_leaf = 8;
 
-constexpr int curve_bits = 6;
-constexpr uint32_t curve_side = 1 << curve_bits;
-
-// For each square of a grid, in row-major order, how far along the Hilbert curve it lies.
-constexpr auto place_on_curve = [] {
-  std::array<uint16_t, size_t{curve_side} * curve_side> places{};
-  for (uint32_t square = 0; square < places.size(); ++square) {
-    uint32_t x = square % curve_side;
-    uint32_t y = square / curve_side;
-    for (uint32_t half = curve_side / 2; half > 0; half /= 2) {
-      const uint32_t is_east = x / half % 2;
-      const uint32_t is_south = y / half % 2;
-      places[square] += half * half * (3 * is_east ^ is_south);
-      if (is_south == 1) continue;
-      const uint32_t mirror = is_east * (curve_side - 1);
-      x = std::exchange(y, x ^ mirror) ^ mirror;
-    }
-  }
-  return places;
-}();
-
 int64_t runs_in_first_child(int64_t runs) {
   return divide_up(runs, int64_t{2} * runs_in_a_leaf) * runs_in_a_leaf;
 }
 
-}  // namespace
-
+// The least and the greatest.
 std::pair<int32_t, int32_t> first_columns_of(std::span<const LabelledRun> runs) {
   std::pair range{runs[0].col, runs[0].col};
   for (const CellRun& run : runs) {
@@ -43,23 +18,7 @@ std::pair<int32_t, int32_t> first_columns_of(std::span<const LabelledRun> runs) 
   return range;
 }
 
-// A counting sort, by the square in which each run starts.
-LabelledRuns in_hilbert_order(const LabelledRuns& runs) {
-  if (runs.size() <= size_t{8} * runs_in_a_leaf) return runs;
-  const auto [west, east] = first_columns_of(runs);
-  const int32_t top = runs.front().row;
-  const auto extent = static_cast<uint32_t>(std::max(east - west, runs.back().row - top));
-  const auto shift = std::bit_width(extent / curve_side);
-  const auto place_of_run = [&, left = west](const CellRun& run) {
-    return place_on_curve[((run.row - top) >> shift) * curve_side + ((run.col - left) >> shift)];
-  };
-  std::vector<uint32_t> starts(place_on_curve.size() + 1);
-  for (const LabelledRun& run : runs) ++starts[place_of_run(run) + 1];
-  std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  LabelledRuns ordered(runs.size());
-  for (const LabelledRun& run : runs) ordered[starts[place_of_run(run)]++] = run;
-  return ordered;
-}
+}  // namespace
 
 void put_in_tree_order(std::span<LabelledRun> runs) {
   if (runs.size() <= runs_in_a_leaf) return;

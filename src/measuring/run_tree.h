@@ -34,19 +34,12 @@ using LabelledRuns = std::vector<LabelledRun>;
   return {run.col, run.row, run.length(), 1};
 }
 
-// The least and the greatest. Requires: there are some runs.
-[[nodiscard]] std::pair<int32_t, int32_t> first_columns_of(std::span<const LabelledRun> runs);
-
-// Roughly along a Hilbert curve. Requires: there are some, in row-major order.
-[[nodiscard]] LabelledRuns in_hilbert_order(const LabelledRuns& runs);
-
-// So that each node of a RunTree is one side of a cut through its parent. It is slower than the
-// Hilbert order, but as good for runs that crowd along a few lines.
+// So that each node of a RunTree is one side of a cut through its parent.
 void put_in_tree_order(std::span<LabelledRun> runs);
 
 class RunTree {
  public:
-  // Each node is a stretch of `runs`. So it is fast if they follow a seam or a Hilbert curve.
+  // Each node is a stretch of `runs`. So it is fast if they follow a seam, or are in tree order.
   // Requires: both outlive it.
   RunTree(std::span<const LabelledRun> runs, const Ruler& ruler);
 

@@ -4,10 +4,13 @@
 
 namespace patchcensus {
 
+// Runs go to so many places at once that the processor does not fetch ahead by itself.
+constexpr size_t runs_ahead = 12;
+
 void TilePieces::list(const Palette& palette, const Rect& tile, const Scan& scan) {
   scan_ = &scan;
   tile_ = tile;
-  std::vector<uint32_t>& roots = starts_;  // Which is free until sort_runs.
+  std::vector<uint32_t>& roots = starts_;  // Which is free until the runs are sorted.
   make_room(roots, scan.labels + 2);
   size_t root_count = 0;
   for (uint32_t label = 0, labels = scan.labels; label < labels; ++label) {
@@ -74,16 +77,45 @@ void TilePieces::name_open_pieces(std::span<const Patch> open, std::span<const P
 }
 
 // A counting sort. While it fills in the runs, starts_[piece + 1] is where the next one goes.
-void TilePieces::sort_runs() {
+void TilePieces::make_room_for_runs() {
   starts_[0] = 0;
   uint32_t count = 0;
   for (uint32_t piece = 0; piece <= no_piece_; count += pieces_[piece++].runs) {
     starts_[piece + 1] = count;
   }
-  make_room(runs_, count);
+  make_room(runs_, count + runs_ahead);
+}
+
+void TilePieces::sort_all_runs() {
+  make_room_for_runs();
   for_each_run([runs = runs_.data(), next = &starts_[1]](CellRun run, uint32_t piece) {
-    runs[next[piece]++] = run;
+    CellRun* const place = runs + next[piece]++;
+    __builtin_prefetch(place + runs_ahead, 1);
+    *place = run;
   });
+}
+
+// To spare a branch, every run is written to a short list, where only the wanted ones stay.
+void TilePieces::sort_runs_of(std::span<const Patch> wanted) {
+  std::vector<uint8_t> is_wanted(no_piece_ + 1);
+  for (const Patch& patch : wanted) is_wanted[piece_at(patch.first)] = 1;
+  for (uint32_t piece = 0; piece <= no_piece_; ++piece) pieces_[piece].runs *= is_wanted[piece];
+  make_room_for_runs();
+  std::array<std::pair<CellRun, uint32_t>, 64> listed;
+  size_t count = 0;
+  const auto place_listed = [&] {
+    for (const auto& [run, piece] : std::span(listed).first(std::exchange(count, 0))) {
+      CellRun* const place = &runs_[starts_[piece + 1]++];
+      __builtin_prefetch(place + runs_ahead, 1);
+      *place = run;
+    }
+  };
+  for_each_run([&](CellRun run, uint32_t piece) {
+    listed[count] = {run, piece};
+    count += is_wanted[piece];
+    if (count == listed.size()) place_listed();
+  });
+  place_listed();
 }
 
 }  // namespace patchcensus

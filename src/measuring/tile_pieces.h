@@ -23,8 +23,9 @@ class TilePieces {
   // Gives the open pieces the names of their whole patches. `rim` has an item for each of `open`.
   void name_open_pieces(std::span<const Patch> open, std::span<const PatchFacts> rim);
 
-  // It must come before runs_of().
-  void sort_runs();
+  // One of these must come before runs_of(), which may then be asked only about the wanted pieces.
+  void sort_all_runs();
+  void sort_runs_of(std::span<const Patch> wanted);
 
   [[nodiscard]] const Rect& tile() const { return tile_; }
   [[nodiscard]] size_t size() const { return no_piece_; }
@@ -64,6 +65,14 @@ class TilePieces {
     return piece_of_label_[scan_->run_label[run]];
   }
 
+  // The closed piece that starts at this cell. It is quick for one that comes soon after `earlier`.
+  [[nodiscard]] uint32_t piece_after(uint32_t earlier, Place first) const {
+    for (uint32_t piece = earlier + 1; piece < std::min(earlier + 8, no_piece_); ++piece) {
+      if (names_[piece] == first) return piece;
+    }
+    return piece_at(first);
+  }
+
   // Calls visit(run, its piece) for each run that holds data, in row-major order.
   [[gnu::always_inline]] void for_each_run(auto visit) const {
     const auto [left, top] = std::pair<int32_t, int32_t>(tile_.col, tile_.row);
@@ -81,6 +90,8 @@ class TilePieces {
     uint32_t runs = 0;
     uint32_t next = 0;
   };
+
+  void make_room_for_runs();
 
   // With no-data, and counted from the tile's corner.
   [[gnu::always_inline]] void for_each_run_in_tile(auto visit) const {

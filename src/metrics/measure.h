@@ -211,6 +211,10 @@ class Measure {
   // `values` has an entry for each column, and they are null unless this sets them.
   virtual void finish(At state, const FinishedPatch& patch, std::span<double> values) const = 0;
 
+  // The same as `add` and `finish`, for a patch that is one piece and meets no neighbours.
+  virtual void measure_whole(const PatchPiece& piece, const FinishedPatch& patch,
+                             std::span<double> values) const = 0;
+
   virtual void write(Writer& out, const MeasureStates& states) const = 0;
   virtual void read(Reader& in, MeasureStates& states) const = 0;
 };
@@ -255,6 +259,7 @@ struct MeasureKind {
   std::string option;      // One that it cannot do without, if any.
   bool needs_metres = false;
   bool has_statistics = true;
+  bool follows_shape = false;  // Whether on a flat map all patches of one shape have one value.
   std::optional<Metric> total;  // A metric of its own, which may read its sums in a Subject.
   double scale = 0x1p40;  // Of its statistics' fixed point. Values times this stay below 2^120.
   MeasureNeeds needs;

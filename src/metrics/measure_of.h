@@ -59,6 +59,10 @@ class MeasureWithState final : public Measure {
   void finish(At at, const FinishedPatch& patch, std::span<double> values) const override {
     rules_.finish(state(at), patch, values);
   }
+  void measure_whole(const PatchPiece& piece, const FinishedPatch& patch,
+                     std::span<double> values) const override {
+    if constexpr (!sums_neighbours) rules_.finish(rules_.of(piece), patch, values);
+  }
   void write(Writer& out, const MeasureStates& states) const override {
     for (const Slot& each : static_cast<const States&>(states).all) write_fields(out, each.state);
   }

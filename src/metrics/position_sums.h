@@ -24,9 +24,9 @@ struct PositionSums {
   [[nodiscard]] State of(const PatchPiece& piece) const {
     State sums;
     for (const CellRun& run : piece.runs) {
-      const Uint128 size = Uint128{job.size_of_cell(run.row)} * run.length();
-      combine(sums,
-              {size, size * (int64_t{run.col} + run.end_col), size * (2 * int64_t{run.row} + 1)});
+      const uint64_t size = job.size_of_cell(run.row) * run.length();
+      combine(sums, {size, Uint128{size} * static_cast<uint64_t>(int64_t{run.col} + run.end_col),
+                     Uint128{size} * static_cast<uint64_t>(2 * int64_t{run.row} + 1)});
     }
     return sums;
   }

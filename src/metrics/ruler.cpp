@@ -17,12 +17,16 @@ double squared_eccentricity(const LonLatGrid& grid) {
 
 // Remembers the results for the last few thousand keys, which must not be negative.
 template <class Value>
-Value remembered(std::vector<std::pair<int64_t, Value>>& memo, int64_t key, auto compute) {
+[[gnu::always_inline]] inline Value remembered(std::vector<std::pair<int64_t, Value>>& memo, int64_t key, auto compute) {
   constexpr size_t slots = 2048;
-  if (memo.empty()) memo.resize(slots, {-1, {}});
-  auto& slot = memo[static_cast<size_t>(key) % slots];
-  if (slot.first != key) slot = {key, compute()};
-  return slot.second;
+  const size_t slot = static_cast<size_t>(key) % slots;
+  if (memo.empty() || memo[slot].first != key) [[unlikely]] {
+    [&]() __attribute__((noinline)) {
+      memo.resize(slots, {-1, {}});
+      memo[slot] = {key, compute()};
+    }();
+  }
+  return memo[slot].second;
 }
 
 int64_t whole_cells(double cells) {
@@ -115,10 +119,15 @@ int64_t Ruler::rows_within(const Rect& box, double degrees) const {
   const auto falls_short = [&](int64_t line, int64_t to) {
     return (to < line ? to > 0 : to < map_rows_) && degrees_between(line, to) <= degrees * generous;
   };
-  while (falls_short(box.row, box.row - rows - 1) ||
-         falls_short(box.end_row(), box.end_row() + rows + 1)) {
-    rows += 1 + rows / 8;
-  }
+  const auto are_too_few = [&](int64_t count) {
+    return falls_short(box.row, box.row - count - 1) ||
+           falls_short(box.end_row(), box.end_row() + count + 1);
+  };
+  // Latitudes are costly, so it skips the steps that the height of the first row makes needless.
+  const double guess = std::min(degrees / degrees_between(box.row, box.row + 1), 1e9);
+  while (static_cast<double>(rows + 2) < 0.85 * guess) rows += 1 + rows / 8;
+  if (rows > 0) rows = are_too_few(rows) ? rows + 1 + rows / 8 : 0;
+  while (are_too_few(rows)) rows += 1 + rows / 8;
   return std::min(rows, max_side_cells);
 }
 
@@ -159,15 +168,27 @@ Ruler::Rows Ruler::between(double y, double other_y) const {
   return {down * down};
 }
 
-double Ruler::along(double cols) const {
-  if (grid_ == nullptr) return (cols * width_) * (cols * width_);
+void Ruler::between_rows(int64_t first_row, double other_y, std::span<Rows> rows) const {
+  if (is_flat()) {
+    for (Rows& each : rows) each = between(static_cast<double>(first_row++) + 0.5, other_y);
+    return;
+  }
+  // The centres of small patches repeat. This mixes the bits, and no two keys become one.
+  const auto bits = std::bit_cast<uint64_t>(other_y);
+  const auto key = static_cast<int64_t>(bits ^ bits >> 22 ^ bits >> 33 ^ bits >> 44);
+  const auto compute = [&] { return parallel_at(other_y); };
+  const Parallel other = key < 0 ? compute() : remembered(other_parallels_, key, compute);
+  for (Rows& each : rows) each = between(parallel_of(first_row++), other);
+}
+
+double Ruler::curved_along(double cols) const {
   double half_deg = std::abs(cols) * grid_->col_step_deg / 2;
   if (half_deg > 180) half_deg = std::fmod(half_deg, 180);
   const double sine = sine_of(std::min(half_deg, 180 - half_deg));
   return 4 * sine * sine;
 }
 
-double Ruler::remembered_along(double cols) const {
+[[gnu::always_inline]] inline double Ruler::remembered_along(double cols) const {
   const auto whole = static_cast<int64_t>(cols);
   if (static_cast<double>(whole) != cols) return along(cols);
   return remembered(alongs_, whole, [&] { return along(cols); });
@@ -202,7 +223,7 @@ double Ruler::curved(const Parallel& a, const Parallel& b, double cols, double o
 }
 
 // A parallel is shortest at an end of the rows.
-double Ruler::least_curved(int64_t row, int64_t first_row, int64_t last_row, double cols) const {
+[[gnu::flatten]] double Ruler::least_curved(int64_t row, int64_t first_row, int64_t last_row, double cols) const {
   const Parallel own = parallel_of(row);
   const double radius_m = std::min(parallel_of(first_row).radius_m, parallel_of(last_row).radius_m);
   const double chord2 = between(own, parallel_of(std::clamp(row, first_row, last_row))).across +
@@ -260,15 +281,19 @@ Shape Ruler::sight(int64_t row, Shape gaps) const {
       1 + rows_within({0, row, 1, 1}, sight_m / (degree_m * (1 - squared_eccentricity(*grid_))))};
 }
 
+double Ruler::mean_diameter_m() const {
+  return 2 * mean_radius_m(*grid_);
+}
+
 double Ruler::arc(double chord_m) const {
-  const double diameter_m = 2 * mean_radius_m(*grid_);
+  const double diameter_m = mean_diameter_m();
   return diameter_m * arcsine_of(chord_m / diameter_m);
 }
 
 double Ruler::squared_of(double metres) const {
   double length = metres / unit_m_;
   if (grid_ != nullptr) {
-    const double diameter_m = 2 * mean_radius_m(*grid_);
+    const double diameter_m = mean_diameter_m();
     length = diameter_m * sine_of(std::min(90.0, metres / diameter_m / radians_per_degree));
   }
   return length * length * generous;

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <limits>
+#include <span>
 #include <vector>
 
 #include "grid/map_info.h"
@@ -83,6 +84,7 @@ class Ruler {
   [[nodiscard]] double length(double squared) const {
     return is_flat() ? std::sqrt(squared) : arc(std::sqrt(squared));
   }
+  [[nodiscard]] double mean_diameter_m() const;  // Of the sphere on which a chord becomes an arc.
   [[nodiscard]] double unit_m() const { return unit_m_; }
   [[nodiscard]] double metres(double squared) const { return length(squared) * unit_m_; }
 
@@ -99,11 +101,16 @@ class Ruler {
   };
   [[nodiscard]] Rows between(double y, double other_y) const;
 
+  // The same from the centres of the rows from `first_row` on.
+  void between_rows(int64_t first_row, double other_y, std::span<Rows> rows) const;
+
   // The `y` of the above for a place that the map's geotransform puts at `y`. They differ in a row
   // that a pole cuts short.
   [[nodiscard]] double y_of_place(double y) const;
 
-  [[nodiscard]] double along(double cols) const;
+  [[nodiscard]] double along(double cols) const {
+    return is_flat() ? (cols * width_) * (cols * width_) : curved_along(cols);
+  }
   [[nodiscard]] bool are_within(const Rows& rows, double cols, double squared) const;
 
   // No two points within that distance have a longer straight line between them, squared.
@@ -130,6 +137,7 @@ class Ruler {
   [[nodiscard]] int64_t rows_within(const Rect& box, double degrees) const;
   [[nodiscard]] Parallel parallel_at(double y) const;
   [[nodiscard]] Parallel parallel_of(int64_t row) const;
+  [[nodiscard]] double curved_along(double cols) const;
   [[nodiscard]] double remembered_along(double cols) const;
   [[nodiscard]] double curved(const Parallel& a, const Parallel& b, double cols,
                               double of_interest) const;
@@ -156,6 +164,7 @@ class Ruler {
   double second_eccentricity2_ = 0;
 
   mutable Memo<Parallel> parallels_;
+  mutable Memo<Parallel> other_parallels_;  // By the bits of their y.
   mutable Memo<double> alongs_;
   mutable Memo<double> latitudes_;
 };

@@ -82,7 +82,9 @@ void Tally::absorb(const PatchList& patches, size_t column, size_t measure, bool
     const Int128 value = to_fixed_point(real, scale);
     ++totals.patches;
     totals.size += patches[i].size();
-    if (value < least_huge_value) {
+    if (((value | patches[i].size()) >> 64) == 0) {  // Then the compiler drops most products.
+      totals.spread.add(static_cast<uint64_t>(value), 1, static_cast<uint64_t>(patches[i].size()));
+    } else if (value < least_huge_value) {
       totals.spread.add(value, 1, patches[i].size());
     } else {
       add_huge(value, patches[i].size(), totals.huge);

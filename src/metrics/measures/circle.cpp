@@ -3,6 +3,7 @@
 // That circle depends only on the convex hull of the cells' corners, and the hull of a patch is the
 // hull of its pieces' hulls. A hull within a box of side n has about n^(2/3) corners at most.
 #include <numeric>
+#include <ranges>
 
 #include "metrics/measure_of.h"
 
@@ -22,25 +23,34 @@ Int128 bend(Corner a, Corner b, Corner c) {
   return Int128{b.row - a.row} * (c.col - a.col) - Int128{b.col - a.col} * (c.row - a.row);
 }
 
-// Andrew's monotone chain. The hull starts at its least corner, and has none on a straight side.
-// Requires: the corners are in order. `step` is 2 if they alternate between the west and the east,
-// since each half of the hull then needs only its own.
-std::vector<Corner> hull_of(std::vector<Corner>& corners, size_t step) {
-  thread_local std::vector<Corner> hull;
-  hull.clear();
-  for (int half = 0; half < 2; ++half) {
-    const size_t start = hull.size();
-    for (size_t i = 0; i < corners.size() + step - 1; i += step) {
-      const Corner next = corners[std::min(i, corners.size() - 1)];
-      while (hull.size() >= start + 2 && bend(hull.end()[-2], hull.back(), next) <= 0) {
-        hull.pop_back();
-      }
-      hull.push_back(next);
+// One half of Andrew's monotone chain. It appends all corners of that half but the last, and none
+// that lies on a straight side. A hull starts at its least corner.
+void add_half(const auto& corners, std::vector<Corner>& hull) {
+  const size_t start = hull.size();
+  for (const Corner next : corners) {
+    while (hull.size() >= start + 2 && bend(hull.end()[-2], hull.back(), next) <= 0) {
+      hull.pop_back();
     }
-    hull.pop_back();
-    std::ranges::reverse(corners);
+    hull.push_back(next);
   }
-  return hull;
+  hull.pop_back();
+}
+
+// Drops the corners that do not bulge between their two neighbours. That spares the chain most of
+// its branches, which it would mispredict.
+std::span<Corner> bulging(std::span<Corner> corners) {
+  size_t kept = 1;
+  Corner before = corners[0];
+  for (size_t i = 1; i + 1 < corners.size(); ++i) {
+    const Corner corner = corners[i];
+    corners[kept] = corner;
+    kept += (corner.row - before.row) * (corners[i + 1].col - before.col) >
+            (corner.col - before.col) * (corners[i + 1].row - before.row) ? 1 : 0;
+    before = corner;
+  }
+  corners[kept] = corners.back();
+  const bool is_worth_another_round = kept > 8 && 4 * kept < 3 * corners.size();
+  return is_worth_another_round ? bulging(corners.first(kept + 1)) : corners.first(kept + 1);
 }
 
 struct Spot {
@@ -82,7 +92,9 @@ Disc smallest_disc(const std::vector<Spot>& hull) {
   while (std::gcd(stride, hull.size()) != 1) ++stride;
   thread_local std::vector<Spot> spots;
   spots.clear();
-  for (size_t i = 0; i < hull.size(); ++i) spots.push_back(hull[i * stride % hull.size()]);
+  for (size_t at = 0; spots.size() < hull.size(); at = std::min(at + stride, at + stride - hull.size())) {
+    spots.push_back(hull[at]);
+  }
   Disc disc{spots[0]};
   for (size_t i = 1; i < hull.size(); ++i) {
     if (disc.holds(spots[i])) continue;
@@ -120,18 +132,30 @@ struct Circle {
   static State of(const PatchPiece& piece) {
     thread_local std::vector<Corner> corners;
     const Rect& box = piece.box;
-    corners.resize(2 * (box.rows + 1));
-    for (int64_t line = 0; line <= box.rows; ++line) {
-      corners[2 * line] = {box.row + line, box.end_col()};
-      corners[2 * line + 1] = {box.row + line, box.col};
+    const size_t lines = box.rows + 1;
+    corners.resize(std::max(corners.size(), 2 * lines));
+    const auto down_the_west = std::span(corners).first(lines);
+    const auto up_the_east = std::span(corners).subspan(lines, lines);
+    for (const CellRun& run : piece.runs | std::views::reverse) {
+      down_the_west[run.row - box.row] = {run.row, run.col};
     }
     for (const CellRun& run : piece.runs) {
-      for (const int64_t line : {run.row - box.row, run.row + 1 - box.row}) {
-        corners[2 * line].col = std::min<int64_t>(corners[2 * line].col, run.col);
-        corners[2 * line + 1].col = std::max<int64_t>(corners[2 * line + 1].col, run.end_col);
-      }
+      up_the_east[box.end_row() - 1 - run.row] = {run.row + 1, run.end_col};
     }
-    return {hull_of(corners, 2)};
+    down_the_west.back() = {box.end_row(), box.end_col()};
+    up_the_east.back() = {box.row, box.col};
+    for (size_t i = lines - 1; i > 0; --i) {
+      down_the_west[i].col = std::min(down_the_west[i].col, down_the_west[i - 1].col);
+      up_the_east[i].col = std::max(up_the_east[i].col, up_the_east[i - 1].col);
+    }
+    const std::array halves{bulging(down_the_west), bulging(up_the_east)};
+    State state;
+    state.hull.reserve(halves[0].size() + halves[1].size() + 1);
+    for (const std::span<Corner> half : halves) {
+      add_half(half, state.hull);
+      state.hull.push_back(half.back());
+    }
+    return state;
   }
 
   // Gift wrapping, round every corner of every cell.
@@ -156,9 +180,12 @@ struct Circle {
   }
 
   static void combine(State& state, const State& more) {
-    state.hull.insert(state.hull.end(), more.hull.begin(), more.hull.end());
-    std::ranges::sort(state.hull);
-    state.hull = hull_of(state.hull, 1);
+    std::vector<Corner> corners = more.hull;
+    corners.insert(corners.end(), state.hull.begin(), state.hull.end());
+    std::ranges::sort(corners);
+    state.hull.clear();
+    add_half(corners, state.hull);
+    add_half(corners | std::views::reverse, state.hull);
   }
 
   [[nodiscard]] bool is_sound(const State& state) const {
@@ -205,6 +232,7 @@ std::vector<MeasureKind> circle_measures() {
            .title = "circumscribing circle",
            .definition = "1 less a patch's share of the circle round it",
            .why_null = "they go all the way round the Earth",
+           .follows_shape = true,
            .needs = {.cells = true},
            .make = make_measure<Circle>}};
 }

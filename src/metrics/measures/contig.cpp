@@ -39,12 +39,19 @@ struct Contiguity {
     state.loose.resize(kept);
   }
 
-  // A corner is counted by the lower of its two cells.
   [[nodiscard]] State of(const PatchPiece& piece) const {
-    const uint8_t own = piece.byte();
-    const auto like = [&, known = piece.cells.rect()](int64_t row, int64_t col) -> int64_t {
-      return known.contains({col, row, 1, 1}) && *piece.cells.at(col, row) == own;
+    const Rect known = piece.cells.rect();
+    const auto like = [=, own = piece.byte(), cells = piece.cells.data()](int64_t row, int64_t col) -> int64_t {
+      return cells[(row - known.row) * known.cols + col - known.col] == own;
     };
+    if (known.contains(grown(piece.box, 1))) return count_corners(piece, like);
+    return count_corners(piece, [&](int64_t row, int64_t col) {
+      return known.contains({col, row, 1, 1}) ? like(row, col) : 0;
+    });
+  }
+
+  // A corner is counted by the lower of its two cells.
+  [[nodiscard]] State count_corners(const PatchPiece& piece, auto like) const {
     State state;
     const auto check_corner = [&](int64_t row, int64_t col, int64_t down, int64_t across) {
       if (like(row + down, col + across) == 0) return;
@@ -108,6 +115,7 @@ std::vector<MeasureKind> contig_measures() {
            .title = "contiguity",
            .definition = "how far the neighbours of a patch's cells are in it too, with those "
                          "across a face counted twice",
+           .follows_shape = true,
            .needs = {.cells = true, .margin = true},
            .four_way_needs = {.whole_patches = true},
            .make = make_measure<Contiguity>}};

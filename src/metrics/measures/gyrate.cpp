@@ -178,32 +178,15 @@ struct Gyration {
   }
 
   [[nodiscard]] State of(const PatchPiece& piece) const {
-    State state;
-    if (job.circles_the_globe(piece.patch)) return state;
+    if (job.circles_the_globe(piece.patch)) return {};
+    const Rect& box = piece.box;
     thread_local std::vector<double> alongs;
-    alongs.resize(piece.box.cols + slack_columns);
-    for (int64_t i = 0; i < piece.box.cols; ++i) alongs[i] = along(piece.box.col + i, piece.patch);
-    if (!job.map.ground) {
-      thread_local std::vector<double> acrosses;
-      acrosses.resize(piece.box.rows);
-      for (int64_t row = piece.box.row; double& across : acrosses) {
-        across = rows_to_centre(row++, piece.patch).across;
-      }
-      return {WideSum::of(sum_of_distances(piece, acrosses, alongs, length_scale))};
-    }
-    for (auto run = piece.runs.begin(); run != piece.runs.end();) {
-      const int64_t row = run->row;
-      const Ruler::Rows rows = rows_to_centre(row, piece.patch);
-      Int128 sum = 0;
-      for (; run != piece.runs.end() && run->row == row; ++run) {
-        for (const double cols :
-             std::span(alongs).subspan(run->col - piece.box.col, run->length())) {
-          sum += distance(rows, cols);
-        }
-      }
-      state.sum.add_product(sum, job.size_of_cell(row));
-    }
-    return state;
+    thread_local std::vector<Ruler::Rows> rows;
+    alongs.resize(std::max(alongs.size(), box.cols + slack_columns));
+    rows.resize(std::max(std::ssize(rows), box.rows));
+    for (int64_t i = 0; i < box.cols; ++i) alongs[i] = along(box.col + i, piece.patch);
+    job.ruler.between_rows(box.row, piece.patch.centre[1], std::span(rows).first(box.rows));
+    return {sum_of_distances(piece, rows, alongs, length_scale, job)};
   }
 
   [[nodiscard]] State plainly(const PlainPatch& patch) const {
@@ -238,6 +221,7 @@ std::vector<MeasureKind> gyrate_measures() {
            .definition = "the mean distance from a patch's cells to its centre",
            .why_null = "they go all the way round the Earth",
            .needs_metres = true,
+           .follows_shape = true,
            .needs = {.cells = true, .whole_patches = true},
            .make = make_measure<Gyration>,
            .make_centre_finder = make_centre_finder}};
