@@ -25,7 +25,7 @@ class CoreFinder {
   Summary find(const CellBits& bits, const Cells& cells, const Rect& tile, const Frame& frame) {
     west_ = bits.rect.col;
     words_.assign(bits.words_per_row, {});
-    for (int64_t col = tile.col - west_; Word& word : words_) {
+    for (int64_t col = tile.col - west_; Word & word : words_) {
       const auto from = [](int64_t bit) { return bit < 64 ? UINT64_MAX << std::max(bit, 0L) : 0; };
       word.in_tile = from(col) & ~from(col + tile.cols);
       col -= 64;
@@ -155,7 +155,8 @@ class CoreFinder {
       core.perimeter_faces += 2 * (1 + length - contact_faces_[i]);
       if (ground == nullptr) continue;
       core.ground_area += length * area;
-      core.ground_length += 2 * height + length * below + (length - 2 * Uint128{contact_faces_[i]}) * above;
+      core.ground_length +=
+          2 * height + length * below + (length - 2 * Uint128{contact_faces_[i]}) * above;
     }
   }
 
@@ -196,7 +197,8 @@ class CoreFinder {
 
 }  // namespace
 
-Summary cores_on_target(const CellBits& bits, const Cells& cells, const Rect& tile, const Frame& frame) {
+Summary cores_on_target(const CellBits& bits, const Cells& cells, const Rect& tile,
+                        const Frame& frame) {
   thread_local CoreFinder finder;
   return finder.find(bits, cells, tile, frame);
 }

@@ -155,14 +155,16 @@ uint32_t Labeler::open_patch_of_run(uint32_t run, const Palette& palette, Summar
 // A batch has no columns for cores, so each patch that has one goes through the summary.
 void Labeler::add_cores(const Cells& cells, const Frame& frame, Summary& summary) {
   const Rect& tile = summary.rect;
-  const uint16_t* const cols = scan_.run_col.data();
   Summary cores = find_cores(cells, tile, frame);
   summary.open.reserve(summary.open.size() + cores.open.size());
-  for (const Patch& core : cores.open) {
-    const int64_t y = row_of(core.first) - tile.row;
-    const uint16_t* const next_run = std::upper_bound(
-        cols + scan_.first_run[y], cols + scan_.first_run[y + 1], col_of(core.first) - tile.col);
-    const uint32_t number = open_patch_of_run(next_run - cols - 1, cells.palette, summary);
+  // In a loop of their own, the searches and their cache misses overlap.
+  std::vector<uint32_t> runs(cores.open.size());
+  for (size_t i = 0; i < runs.size(); ++i) {
+    runs[i] = scan_.run_at(cores.open[i].first, tile);
+    __builtin_prefetch(&scan_.sums[root_of_label_[scan_.run_label[runs[i]]]]);
+  }
+  for (size_t i = 0; const Patch& core : cores.open) {
+    const uint32_t number = open_patch_of_run(runs[i++], cells.palette, summary);
     summary.open[number].core_size += core.size();
     summary.open[number].cores += 1;
   }

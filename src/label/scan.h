@@ -75,6 +75,16 @@ struct Scan {
     uint32_t b;
   };
   std::vector<Join> joins;
+
+  // The run that holds this cell of the tile. Unlike std::upper_bound, it mispredicts no branch.
+  [[nodiscard]] uint32_t run_at(Place cell, const Rect& tile) const {
+    const int64_t y = row_of(cell) - tile.row;
+    uint32_t run = first_run[y];
+    for (uint32_t left = first_run[y + 1] - run; left > 1; left -= left / 2) {
+      run += left / 2 & (0 - uint32_t{run_col[run + left / 2] <= col_of(cell) - tile.col});
+    }
+    return run;
+  }
 };
 
 // Treats each byte as a class of its own, no-data too. Requires: `tile` lies within `cells`.

@@ -1,16 +1,17 @@
 // The runs that a halo needs on a longitude/latitude map, besides the outermost ones. So does a
 // map in a cylindrical projection whose ends may overlap.
 //
-// On a plane, a cell that others hide in its row and its column is near to nothing outside. On the
-// round Earth the shortest way bends towards a pole, and can pass the cells that hide it.
+// On a plane, a cell p with others of its class on all four sides is nearest to nothing outside. On
+// the round Earth the shortest way bends towards a pole, and over a long distance it can pass them.
 //
-//     . . n . .      But if p and q are the nearest cells of their patches, no cell of the class is
-//     w . p . e      nearer than they are to the point half-way between them. If p has others on
-//     . . s . .      all four sides, that point is close to p, and so is q.
+//     . . n . .      Take a cell q to the east. If it lies beyond e, then e hides p from it, as
+//     w . p . e      long as the parallel is nearly straight from p to e. Otherwise q lies above or
+//     . . s . .      below the rectangle, only a few columns away, and n or s hides p.
 //
-// So a cell that becomes hidden on one side stays in the halo, with the distance that it could see
-// if it had the same gap on every side. It goes once the rectangle holds all of that. A cell that
-// has gone for each of its sides is then near to nothing outside.
+// So only the cells at the ends of a long gap in a row stay in the halo. Such a cell is nearest to
+// nothing that is much further off than its gap is long, and goes once the rectangle holds all of
+// that. Where a map holds the same ground twice, every run stays. journal/halo-on-the-globe.md has
+// the proof.
 #pragma once
 
 #include "measuring/run_tree.h"
@@ -27,16 +28,5 @@ struct HiddenRun : LabelledRun {
   }
 };
 using HiddenRuns = std::vector<HiddenRun>;
-
-class TilePieces;
-
-// For each class, those that can see out of the tile.
-[[nodiscard]] std::map<Code, HiddenRuns> hidden_in_tile(const TilePieces& pieces,
-                                                        const MeasureContext& job);
-
-// Adds the cells that hide each other across a seam. The two lists are the outermost runs that face
-// it, and `side` is the first's.
-void add_hidden_at_seam(const LabelledRuns& first, const LabelledRuns& second, Side side,
-                        const Ruler& ruler, HiddenRuns& hidden);
 
 }  // namespace patchcensus

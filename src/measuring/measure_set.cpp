@@ -106,10 +106,11 @@ void MeasureSet::finish(const StateColumns& states, size_t index, const Finished
   tidy(row);
 }
 
-void MeasureSet::finish_whole(std::span<const CellRun> runs, const Cells& cells, const Patch& sums,
-                              const Rect& box, Nearest nearest, MeasuredRows& rows) const {
+void MeasureSet::finish_whole(std::span<const CellRun> runs, const Rect& box, const Cells& cells,
+                              const Rect& tile, const Patch& sums, Nearest nearest,
+                              MeasuredRows& rows) const {
   PatchFacts facts{sums.first, sums.code, sums.area_cells, sums.size(), box};
-  const PatchPiece piece{runs, box, cells, facts};
+  const PatchPiece piece{runs, box, cells, facts, tile};
   const auto small = known_shapes_ ? SmallShape::of(piece) : std::nullopt;
   const auto [known, is_known] =
       small ? known_shapes_->find(*small, shape_measures_) : std::pair<double*, bool>();

@@ -101,8 +101,8 @@ class MeasureSet {
               MeasuredRows& rows) const;
 
   // Appends the row of a patch that is one piece. Requires: no measure needs its neighbours.
-  void finish_whole(std::span<const CellRun> runs, const Cells& cells, const Patch& sums,
-                    const Rect& box, Nearest nearest, MeasuredRows& rows) const;
+  void finish_whole(std::span<const CellRun> runs, const Rect& box, const Cells& cells,
+                    const Rect& tile, const Patch& sums, Nearest nearest, MeasuredRows& rows) const;
 
   // Of a patch that is one piece, or of one that `verify` holds. Zeros if no measure needs it.
   [[nodiscard]] std::array<double, 2> centre_of(const PatchPiece& piece) const;

@@ -67,8 +67,8 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
   pieces.list(tile.cells.palette, summary.rect, tile.scan);
   if (needs_.whole_patches) pieces.name_open_pieces(summary.open, tile.rim);
   if (measures_.reads_runs()) {
- measures_.is_scouting() ? pieces.sort_runs_of(summary.open) : pieces.sort_all_runs();
-}
+    measures_.is_scouting() ? pieces.sort_runs_of(summary.open) : pieces.sort_all_runs();
+  }
   MeasuredPart part;
   std::vector<Nearest> nearest(needs_.nearest ? pieces.size() : 0);
   if (needs_.nearest) part.halo = NeighbourSearch(measures_, nearest).search_tile(pieces);
@@ -79,7 +79,8 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
                     needs_.whole_patches ? &tile.rim[i++] : nullptr});
   }
   // A scout has no use for a patch that lies within one tile.
-  for (uint32_t piece = 0; const Patch& patch : measures_.is_scouting() ? std::span<const Patch>() : tile.closed) {
+  for (uint32_t piece = 0;
+       const Patch& patch : measures_.is_scouting() ? std::span<const Patch>() : tile.closed) {
     piece = pieces.piece_after(piece, patch.first);
     const Rect box = pieces.box_of(piece, patch.first);
     const Nearest own = needs_.nearest ? nearest[piece] : Nearest();
@@ -87,7 +88,8 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
         (needs_.nearest && !is_out_of_reach(box, own.squared, summary.rect, job_))) {
       held.push_back({piece, &patch});
     } else {
-      measures_.finish_whole(pieces.runs_of(piece), tile.cells, patch, box, own, rows_);
+      measures_.finish_whole(pieces.runs_of(piece), box, tile.cells, summary.rect, patch, own,
+                             rows_);
       if (rows_.patches.size() >= rows_in_cache && drain_) TRY(drain_());
     }
   }
@@ -108,7 +110,8 @@ std::vector<uint32_t> Measurer::hold(std::span<const HeldPiece> held, const Tile
   std::vector<Placement> placements;
   placements.reserve(held.size());
   for (const auto& [number, sums, is_open, whole] : held) {
-    const bool is_past_the_edge = whole != nullptr && pieces.box_of(number, sums->first).col < whole->box.col;
+    const bool is_past_the_edge =
+        whole != nullptr && pieces.box_of(number, sums->first).col < whole->box.col;
     placements.push_back({pieces.patch_of(number), is_past_the_edge ? job_.frame.bounds.cols : 0});
   }
   const std::vector<uint32_t> entry_of = make_entries(placements, part);
@@ -121,13 +124,14 @@ std::vector<uint32_t> Measurer::hold(std::span<const HeldPiece> held, const Tile
     PatchFacts& patch = part.entries[entry].facts = whole != nullptr ? *whole : own;
     if (!is_open) part.entries[entry].closed = *sums;
     if (!measures_.reads_runs()) continue;
-    const PatchPiece piece{pieces.runs_of(number), own.box, cells, patch};
+    const PatchPiece piece{pieces.runs_of(number), own.box, cells, patch, pieces.tile()};
     if (needs_.whole_patches && !is_open) patch.centre = measures_.centre_of(piece);
     measures_.for_each([&](const Measure& measure, size_t column) {
       measure.add({*part.states[column], entry}, piece, placements[i].shift_cols);
     });
     // A piece that is open may yet grow large enough.
-    if (needs_.outlines && (is_open ? measures_.filter().keeps_class(own.code) : measures_.keeps(own))) {
+    if (needs_.outlines &&
+        (is_open ? measures_.filter().keeps_class(own.code) : measures_.keeps(own))) {
       part.corners[entry].add(piece.runs);
     }
   }

@@ -105,7 +105,8 @@ class PatchSearch {
         best_.squared = std::min(best_.squared, ruler_.squared(reach, row, fewest_cols[row]));
       }
     }
-    return ruler_.longest_straight(best_.squared) <= limit * close_.unit * (1 - CloseDistances::rounding);
+    return ruler_.longest_straight(best_.squared) <=
+           limit * close_.unit * (1 - CloseDistances::rounding);
   }
 
   [[nodiscard]] HWY_INLINE uint64_t lanes_within(float limit, Reals cols, int lane) const {
@@ -140,7 +141,8 @@ class PatchSearch {
     const uint64_t both = words[0] | uint64_t{words[plane_.stride()]} << ClassPlane::strip_cols;
     const uint32_t cells = both >> plane_.bit_at(col) & ((uint64_t{1} << (end_col - col)) - 1);
     ClassPlane::for_each_run_in(cells, col, row, [&](const CellRun& run) {
-      best_ = std::min(best_, {squared, pieces_.patch_of(pieces_.piece_at(place_of(run.col, row)))});
+      best_ =
+          std::min(best_, {squared, pieces_.patch_of(pieces_.piece_at(place_of(run.col, row)))});
     });
   }
 

@@ -14,12 +14,13 @@ namespace patchcensus {
 // Lower bounds of the distances between a tile's cells that are close together. They only choose
 // the pairs to measure: every result comes from the ruler.
 struct CloseDistances {
-  static constexpr int reach = 8;  // Cells are close if fewer rows and columns part them.
+  static constexpr int reach = 8;           // Cells are close if fewer rows and columns part them.
   static constexpr double rounding = 1e-5;  // More than the share that floats add or lose.
 
   CloseDistances(const Rect& tile, const Ruler& ruler);
 
-  // Cells that are `rows` and `cols` apart are at least unit * (across[reach + rows] + cols²) apart.
+  // Cells that are `rows` and `cols` apart are at least unit * (across[reach + rows] + cols²)
+  // apart.
   double unit = 0;
   std::array<float, size_t{2} * reach> across{};
   float beyond = 0;  // In units, less than that sum for any cells that are not close.

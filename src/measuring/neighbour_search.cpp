@@ -53,7 +53,7 @@ Halo NeighbourSearch::search_tile(const TilePieces& pieces) const {
     }
   }
   if (!job_.needs_only_outermost_cells() && tile != job_.frame.bounds) {
-    halo.hidden = hidden_in_tile(pieces, job_);
+    halo.hidden = hiding_.hidden_in_tile(pieces);
   }
   return halo;
 }
@@ -63,9 +63,8 @@ Halo NeighbourSearch::search_seam(Halo first, const Halo& second, const Rect& fi
   const bool beside = first_rect.cols < rect.cols;
   const Side seam = beside ? east : south;
   first.links.insert(first.links.end(), second.links.begin(), second.links.end());
-  if (job_.needs_only_outermost_cells()) {
-    improve_across(first, second, seam);
-  } else {
+  improve_across(first, second, seam);
+  if (!job_.needs_only_outermost_cells()) {
     const Rect second_rect =
         intersect(rect, {beside ? first_rect.end_col() : rect.col,
                          beside ? rect.row : first_rect.end_row(), rect.cols, rect.rows});
@@ -78,7 +77,10 @@ Halo NeighbourSearch::search_seam(Halo first, const Halo& second, const Rect& fi
     if (const auto more = second.hidden.find(code); more != second.hidden.end()) {
       HiddenRuns& hidden = first.hidden[code];
       hidden.insert(hidden.end(), more->second.begin(), more->second.end());
-      add_hidden_at_seam(sides[seam], others[beside ? west : north], seam, job_.ruler, hidden);
+      if (beside) {
+        hiding_.add_covered(sides[east], others[west], others[east], east, rect, hidden);
+        hiding_.add_covered(others[west], sides[east], sides[west], west, rect, hidden);
+      }
     }
     for (const Side side : {north, west}) sides[side] = overlay(sides[side], others[side], side);
     for (const Side side : {south, east}) sides[side] = overlay(others[side], sides[side], side);
@@ -106,7 +108,7 @@ void NeighbourSearch::improve_across(const Halo& first, const Halo& second, Side
   }
 }
 
-// The short way may leave a rectangle by any side, and enter the other by any.
+// A long way on the globe may leave a rectangle by any side, and enter the other by any.
 void NeighbourSearch::improve_from_all_sides(const Halo& from, const Halo& to,
                                              const Rect& from_rect, const Rect& to_rect) const {
   const auto least_to = [&](const CellRun& run, const Rect& rect) {
@@ -114,10 +116,21 @@ void NeighbourSearch::improve_from_all_sides(const Halo& from, const Halo& to,
                       static_cast<int32_t>(rect.end_col())};
     return least_squared(run, top, rect.end_row() - 1, job_.ruler);
   };
+  // The facing sides have settled any patch whose neighbour is nearer than this.
+  const Rect both = box_around(from_rect, to_rect);
+  const auto along = [&](int64_t row) {
+    return job_.ruler.least_squared(row, row, row, static_cast<double>(hiding_.flat_cols()) / 2);
+  };
+  const bool goes_round =
+      static_cast<double>(both.cols + hiding_.flat_cols()) > job_.ruler.turn_cols();
+  const double flat = goes_round || hiding_.flat_cols() < 2
+                          ? 0
+                          : std::min(along(both.row), along(both.end_row() - 1));
   for (const auto& [code, sides] : from.outermost) {
     if (!to.outermost.contains(code)) continue;
     const LabelledRuns asking = runs_of_class(from, code, [&](const LabelledRun& run) {
-      return run.entry != no_patch && least_to(run, to_rect) <= nearest_[run.entry].squared;
+      return run.entry != no_patch && nearest_[run.entry].squared >= flat &&
+             least_to(run, to_rect) <= nearest_[run.entry].squared;
     });
     if (asking.empty()) continue;
     double farthest = 0;
@@ -152,11 +165,10 @@ void NeighbourSearch::trim(Halo& halo, const Rect& rect) const {
 }
 
 void NeighbourSearch::trim(LabelledRuns& outermost, Side side, const Rect& rect) const {
-  if (!job_.needs_only_outermost_cells()) return;
   Frame frame = job_.frame;
-  frame.wraps = has_seam_round_the_earth(job_);
+  frame.wraps = has_seam_round_the_earth(job_) || !job_.needs_only_outermost_cells();
   if (!is_seam(side, rect, frame)) outermost = LabelledRuns();
-  if (outermost.size() > 2) drop_hidden(outermost, side, rect, job_.ruler);
+  hiding_.drop_hidden(outermost, side, rect);
 }
 
 }  // namespace patchcensus

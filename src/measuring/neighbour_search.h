@@ -3,8 +3,8 @@
 #pragma once
 
 #include "measuring/halo.h"
+#include "measuring/hiding.h"
 #include "measuring/measure_set.h"
-#include "measuring/tile_pieces.h"
 
 namespace patchcensus {
 
@@ -12,7 +12,10 @@ class NeighbourSearch {
  public:
   // `nearest` has an element for each entry, which the search improves.
   NeighbourSearch(const MeasureSet& measures, std::span<Nearest> nearest)
-      : job_(measures.context()), names_nearest_(measures.names_nearest()), nearest_(nearest) {}
+      : job_(measures.context()),
+        hiding_(job_),
+        names_nearest_(measures.names_nearest()),
+        nearest_(nearest) {}
 
   // Here the last piece of each patch stands for its entry. The halo has no bands.
   [[nodiscard]] Halo search_tile(const TilePieces& pieces) const;
@@ -33,6 +36,7 @@ class NeighbourSearch {
   void trim(LabelledRuns& outermost, Side side, const Rect& rect) const;
 
   const MeasureContext& job_;
+  Hiding hiding_;
   bool names_nearest_;
   std::span<Nearest> nearest_;
 };

@@ -30,23 +30,6 @@ LabelledRuns first_in_each_column(const ClassPlane& plane, const Rect& tile, int
   return runs;
 }
 
-// A run as its side sees it, in the ruler's unit.
-struct Seen {
-  double first = 0;  // How far along the side its first and last cells lie.
-  double last = 0;
-  double depth = 0;  // From the cells beyond the side.
-};
-
-// Take any cell p of `run`, and the cell q that faces it beyond the seam. This says whether `other`
-// is nearer to both than they are to each other. If so, that also holds for every cell beyond the
-// seam that lies to the same side of p as `other` does.
-bool hides(const Seen& other, const Seen& run) {
-  const double along = std::max(other.first - run.first, run.last - other.last);
-  const double across = std::max(other.depth, run.depth - other.depth);
-  // It errs a little towards keeping a cell, so that no rounding can hide a tie.
-  return along * along + across * across < run.depth * run.depth * (1 - 1e-5);
-}
-
 }  // namespace
 
 std::array<LabelledRuns, 4> outermost_in_tile(std::span<const CellRun> runs,
@@ -92,42 +75,6 @@ LabelledRuns overlay(const LabelledRuns& front, const LabelledRuns& back, Side s
   }
   both.insert(both.end(), next, front.end());
   return both;
-}
-
-void drop_hidden(LabelledRuns& runs, Side side, const Rect& rect, const Ruler& ruler) {
-  constexpr size_t most_tried = 8;
-  const double width = std::sqrt(ruler.squared(0, 0, 1));
-  const double height = std::sqrt(ruler.squared(0, 1, 0));
-  std::vector<Seen> seen(runs.size());
-  std::ranges::transform(runs, seen.begin(), [&](const CellRun& run) -> Seen {
-    if (is_upright(side)) {
-      const int64_t cols = side == west ? run.col - rect.col + 1 : rect.end_col() - run.col;
-      return {run.row * height, run.row * height, static_cast<double>(cols) * width};
-    }
-    const int64_t rows = side == north ? run.row - rect.row + 1 : rect.end_row() - run.row;
-    return {run.col * width, (run.end_col - 1) * width, static_cast<double>(rows) * height};
-  });
-  std::vector<uint8_t> is_shown(runs.size());  // From either side so far.
-  std::vector<Seen> shallower;  // Than all the shown runs between each of them and the one in hand.
-  for (const bool forwards : {true, false}) {
-    shallower.clear();
-    // The run that hid the one before nearly always hides this one too.
-    Seen hider{.depth = std::numeric_limits<double>::infinity()};
-    for (size_t step = 0; step < runs.size(); ++step) {
-      const size_t i = forwards ? step : runs.size() - 1 - step;
-      if (hides(hider, seen[i])) continue;
-      while (!shallower.empty() && shallower.back().depth >= seen[i].depth) shallower.pop_back();
-      const auto tried = std::span(shallower).last(std::min(shallower.size(), most_tried));
-      const auto other = std::find_if(tried.rbegin(), tried.rend(),
-                                      [&](const Seen& each) { return hides(each, seen[i]); });
-      if (other == tried.rend()) is_shown[i] = 1;
-      hider = other == tried.rend() ? seen[i] : *other;
-      shallower.push_back(seen[i]);
-    }
-  }
-  size_t kept = 0;
-  for (size_t i = 0; i < runs.size(); kept += is_shown[i++]) runs[kept] = runs[i];
-  runs.resize(kept);
 }
 
 }  // namespace patchcensus

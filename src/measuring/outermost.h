@@ -9,13 +9,10 @@ namespace patchcensus {
 
 // By side, and without their patches. `runs` and `plane` both hold all of the class.
 [[nodiscard]] std::array<LabelledRuns, 4> outermost_in_tile(std::span<const CellRun> runs,
-                                                            const ClassPlane& plane, const Rect& tile);
+                                                            const ClassPlane& plane,
+                                                            const Rect& tile);
 
 // All of `front`, and what it does not hide of `back`.
 [[nodiscard]] LabelledRuns overlay(const LabelledRuns& front, const LabelledRuns& back, Side side);
-
-// Drops the runs that are hidden from both sides. Those are most of the outermost cells.
-// Requires: the map is flat.
-void drop_hidden(LabelledRuns& runs, Side side, const Rect& rect, const Ruler& ruler);
 
 }  // namespace patchcensus

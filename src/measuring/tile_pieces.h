@@ -55,14 +55,7 @@ class TilePieces {
 
   // Requires: the cell holds data.
   [[nodiscard]] uint32_t piece_at(Place cell) const {
-    const uint32_t* const first_run = &scan_->first_run[row_of(cell) - tile_.row];
-    const int64_t col = col_of(cell) - tile_.col;
-    uint32_t run = first_run[0];
-    // Unlike std::upper_bound, this bisection has no branch to mispredict.
-    for (uint32_t left = first_run[1] - run; left > 1; left -= left / 2) {
-      run += left / 2 * uint32_t{scan_->run_col[run + left / 2] <= col};
-    }
-    return piece_of_label_[scan_->run_label[run]];
+    return piece_of_label_[scan_->run_label[scan_->run_at(cell, tile_)]];
   }
 
   // The closed piece that starts at this cell. It is quick for one that comes soon after `earlier`.
@@ -76,9 +69,11 @@ class TilePieces {
   // Calls visit(run, its piece) for each run that holds data, in row-major order.
   [[gnu::always_inline]] void for_each_run(auto visit) const {
     const auto [left, top] = std::pair<int32_t, int32_t>(tile_.col, tile_.row);
-    for_each_run_in_tile([&, left = left, top = top, none = no_piece_](CellRun run, uint32_t piece) {
-      if (piece != none) visit(CellRun{top + run.row, left + run.col, left + run.end_col}, piece);
-    });
+    for_each_run_in_tile(
+        [&, left = left, top = top, none = no_piece_](CellRun run, uint32_t piece) {
+          if (piece != none)
+            visit(CellRun{top + run.row, left + run.col, left + run.end_col}, piece);
+        });
   }
 
  private:

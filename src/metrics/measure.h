@@ -86,6 +86,7 @@ struct PatchPiece {
   Rect box;
   const Cells& cells;  // The tile's. They have a margin of one cell, if the measure needs that.
   const PatchFacts& patch;  // Of the whole patch if the measure needs that, or else of the piece.
+  const Rect& tile;
 
   [[nodiscard]] uint8_t byte() const { return *cells.at(runs[0].col, runs[0].row); }
 
@@ -259,7 +260,7 @@ struct MeasureKind {
   std::string option;      // One that it cannot do without, if any.
   bool needs_metres = false;
   bool has_statistics = true;
-  bool follows_shape = false;  // Whether on a flat map all patches of one shape have one value.
+  bool follows_shape = false;   // Whether on a flat map all patches of one shape have one value.
   std::optional<Metric> total;  // A metric of its own, which may read its sums in a Subject.
   double scale = 0x1p40;  // Of its statistics' fixed point. Values times this stay below 2^120.
   MeasureNeeds needs;

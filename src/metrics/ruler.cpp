@@ -17,7 +17,8 @@ double squared_eccentricity(const LonLatGrid& grid) {
 
 // Remembers the results for the last few thousand keys, which must not be negative.
 template <class Value>
-[[gnu::always_inline]] inline Value remembered(std::vector<std::pair<int64_t, Value>>& memo, int64_t key, auto compute) {
+[[gnu::always_inline]] inline Value remembered(std::vector<std::pair<int64_t, Value>>& memo,
+                                               int64_t key, auto compute) {
   constexpr size_t slots = 2048;
   const size_t slot = static_cast<size_t>(key) % slots;
   if (memo.empty() || memo[slot].first != key) [[unlikely]] {
@@ -223,7 +224,8 @@ double Ruler::curved(const Parallel& a, const Parallel& b, double cols, double o
 }
 
 // A parallel is shortest at an end of the rows.
-[[gnu::flatten]] double Ruler::least_curved(int64_t row, int64_t first_row, int64_t last_row, double cols) const {
+[[gnu::flatten]] double Ruler::least_curved(int64_t row, int64_t first_row, int64_t last_row,
+                                            double cols) const {
   const Parallel own = parallel_of(row);
   const double radius_m = std::min(parallel_of(first_row).radius_m, parallel_of(last_row).radius_m);
   const double chord2 = between(own, parallel_of(std::clamp(row, first_row, last_row))).across +
@@ -257,23 +259,24 @@ bool Ruler::are_within(const Rows& rows, double cols, double squared) const {
          curved(rows.from, rows.to, std::abs(cols), squared) <= squared;
 }
 
-// Where the gaps are small beside the parallel's radius the ground is nearly flat, and the other
-// cell is at most 1.51 of the larger gap away. On a plane it would be the square root of two.
-Shape Ruler::sight(int64_t row, Shape gaps) const {
+double Ruler::curved_height_in_cols(int64_t row) const {
+  return remembered(heights_, row, [&] {
+    const Rows rows = between(parallel_of(row), parallel_of(row > 0 ? row - 1 : 1));
+    return rows.across / (rows.scale * remembered_along(1));
+  });
+}
+
+// Where the gap is small beside the parallel's radius the ground is nearly flat, and the other
+// cell is at most 1.51 gaps away.
+Shape Ruler::sight(int64_t row, int64_t gap_cols) const {
   if (is_flat()) {
-    const double sight = 1.6 * std::max(static_cast<double>(gaps.cols) * width_,
-                                        static_cast<double>(gaps.rows) * height_);
+    const double sight = 1.6 * static_cast<double>(gap_cols) * width_;
     return {whole_cells(1 + sight / width_), whole_cells(1 + sight / height_)};
   }
   const double radius_m = parallel_of(row).radius_m;
   const double col_step = grid_->col_step_deg * radians_per_degree;
   const double degree_m = radians_per_degree * grid_->radius_m;
-  // Between centres. Even rows need no spare half of a row at either end.
-  const int64_t spare = spacing_ == RowSpacing::even ? 0 : 1;
-  const double gap_deg = std::max(degrees_between(row - gaps.rows, row + spare),
-                                  degrees_between(row, row + gaps.rows + spare));
-  const double gap_m = std::max(static_cast<double>(gaps.cols) * col_step * radius_m,
-                                gap_deg * degree_m / (1 - grid_->flattening));
+  const double gap_m = static_cast<double>(gap_cols) * col_step * radius_m;
   if (4 * gap_m > radius_m) return {max_side_cells, max_side_cells};
   const double sight_m = 1.6 * gap_m;
   return {

@@ -76,9 +76,14 @@ class Ruler {
   // The most rows that any cell within that distance of `box` can lie above or below it.
   [[nodiscard]] int64_t rows_in_reach(const Rect& box, double squared) const;
 
-  // How many columns and rows from a cell of `row` another cell can be, if no third lies between
-  // them, and the first has others this close on all four sides. See measuring/hidden_runs.h.
-  [[nodiscard]] Shape sight(int64_t row, Shape gaps) const;
+  // How many columns and rows from a cell of `row` its nearest neighbour outside a rectangle can
+  // be, if the next cell in its row is this far off on that side. See measuring/hidden_runs.h.
+  [[nodiscard]] Shape sight(int64_t row, int64_t gap_cols) const;
+
+  // The square of a cell's height over its width, near enough where the ground is nearly flat.
+  [[nodiscard]] double squared_height_in_cols(int64_t row) const {
+    return is_flat() ? squared_height_in_cols_ : curved_height_in_cols(row);
+  }
 
   // In the ruler's unit.
   [[nodiscard]] double length(double squared) const {
@@ -137,6 +142,7 @@ class Ruler {
   [[nodiscard]] int64_t rows_within(const Rect& box, double degrees) const;
   [[nodiscard]] Parallel parallel_at(double y) const;
   [[nodiscard]] Parallel parallel_of(int64_t row) const;
+  [[nodiscard]] double curved_height_in_cols(int64_t row) const;
   [[nodiscard]] double curved_along(double cols) const;
   [[nodiscard]] double remembered_along(double cols) const;
   [[nodiscard]] double curved(const Parallel& a, const Parallel& b, double cols,
@@ -158,6 +164,7 @@ class Ruler {
   double height_;
   std::array<double, 2> whole_sides_;
   double per_whole_square_;
+  double squared_height_in_cols_ = flat(1, 0) / flat(0, 1);
 
   double per_mean_radius2_ = 0;  // One over the square of each.
   double per_equator_radius2_ = 0;
@@ -165,6 +172,7 @@ class Ruler {
 
   mutable Memo<Parallel> parallels_;
   mutable Memo<Parallel> other_parallels_;  // By the bits of their y.
+  mutable Memo<double> heights_;
   mutable Memo<double> alongs_;
   mutable Memo<double> latitudes_;
 };

@@ -45,7 +45,9 @@ std::span<Corner> bulging(std::span<Corner> corners) {
     const Corner corner = corners[i];
     corners[kept] = corner;
     kept += (corner.row - before.row) * (corners[i + 1].col - before.col) >
-            (corner.col - before.col) * (corners[i + 1].row - before.row) ? 1 : 0;
+                    (corner.col - before.col) * (corners[i + 1].row - before.row)
+                ? 1
+                : 0;
     before = corner;
   }
   corners[kept] = corners.back();
@@ -92,7 +94,8 @@ Disc smallest_disc(const std::vector<Spot>& hull) {
   while (std::gcd(stride, hull.size()) != 1) ++stride;
   thread_local std::vector<Spot> spots;
   spots.clear();
-  for (size_t at = 0; spots.size() < hull.size(); at = std::min(at + stride, at + stride - hull.size())) {
+  for (size_t at = 0; spots.size() < hull.size();
+       at = std::min(at + stride, at + stride - hull.size())) {
     spots.push_back(hull[at]);
   }
   Disc disc{spots[0]};

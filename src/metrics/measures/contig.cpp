@@ -39,41 +39,55 @@ struct Contiguity {
     state.loose.resize(kept);
   }
 
+  // A corner is counted by the lower of its two cells. Within a piece, a run's surplus depends only
+  // on whether runs in the row above start or end just where it does. That spares reading the
+  // cells, which mostly miss the cache.
   [[nodiscard]] State of(const PatchPiece& piece) const {
-    const Rect known = piece.cells.rect();
-    const auto like = [=, own = piece.byte(), cells = piece.cells.data()](int64_t row, int64_t col) -> int64_t {
-      return cells[(row - known.row) * known.cols + col - known.col] == own;
-    };
-    if (known.contains(grown(piece.box, 1))) return count_corners(piece, like);
-    return count_corners(piece, [&](int64_t row, int64_t col) {
-      return known.contains({col, row, 1, 1}) ? like(row, col) : 0;
-    });
+    thread_local std::vector<int32_t> marks;  // For each line, 2 * row of a start, or that + 1.
+    marks.assign(piece.box.cols + 1, INT32_MAX);
+    const Rect inner = grown(piece.tile, -1);
+    const bool is_whole = inner.contains(piece.box);
+    const bool is_four_way = job.frame.rule == Connectivity::four;
+    State state;
+    int64_t surplus = 0;
+    for (const CellRun& run : piece.runs) {
+      const auto start = static_cast<int32_t>(2 * (run.row - piece.box.row));
+      const int32_t west = std::exchange(marks[run.col - piece.box.col], start);
+      const int32_t east = std::exchange(marks[run.end_col - piece.box.col], start + 1);
+      if (!is_whole && (is_four_way || !inner.contains({run.col, run.row, run.length(), 1}))) {
+        add_from_cells(run, piece, state);
+        continue;
+      }
+      surplus += int{west == start - 1} - int{west == start - 2} + int{east == start - 2} -
+                 int{east == start - 1} - 2 * (run.length() - 1);
+    }
+    state.surplus += surplus;
+    if (!state.loose.empty()) pair_up(state);
+    return state;
   }
 
-  // A corner is counted by the lower of its two cells.
-  [[nodiscard]] State count_corners(const PatchPiece& piece, auto like) const {
-    State state;
+  // For a run that may touch other pieces of its patch.
+  void add_from_cells(const CellRun& run, const PatchPiece& piece, State& state) const {
+    const auto like = [&, own = piece.byte()](int64_t row, int64_t col) -> int64_t {
+      return piece.cells.rect().contains({col, row, 1, 1}) && *piece.cells.at(col, row) == own;
+    };
     const auto check_corner = [&](int64_t row, int64_t col, int64_t down, int64_t across) {
       if (like(row + down, col + across) == 0) return;
       if (like(row + down, col) + like(row, col + across) > 0) return;
       state.loose.push_back(place_of(line_at(col + (across + 1) / 2), row + (down + 1) / 2));
       if (down < 0) --state.surplus;
     };
-    for (const CellRun& run : piece.runs) {
-      // A piece goes down the rows faster than the processor fetches them. This saves a third.
-      __builtin_prefetch(piece.cells.at(run.col, std::min(run.row + 3, piece.runs.back().row)));
-      const int64_t above = run.row - 1;
-      state.surplus += like(above, run.col - 1) - like(above, run.col) + like(above, run.end_col) -
-                       like(above, run.end_col - 1);
-      state.surplus -= 2 * (run.length() - 1 + like(run.row, run.col - 1));
-      if (job.frame.rule == Connectivity::eight) continue;
-      for (const int64_t down : {-1, 1}) {
-        check_corner(run.row, run.col, down, -1);
-        check_corner(run.row, run.end_col - 1, down, 1);
-      }
+    // A piece goes down the rows faster than the processor fetches them. This saves a third.
+    __builtin_prefetch(piece.cells.at(run.col, std::min(run.row + 3, piece.runs.back().row)));
+    const int64_t above = run.row - 1;
+    state.surplus += like(above, run.col - 1) - like(above, run.col) + like(above, run.end_col) -
+                     like(above, run.end_col - 1);
+    state.surplus -= 2 * (run.length() - 1 + like(run.row, run.col - 1));
+    if (job.frame.rule == Connectivity::eight) return;
+    for (const int64_t down : {-1, 1}) {
+      check_corner(run.row, run.col, down, -1);
+      check_corner(run.row, run.end_col - 1, down, 1);
     }
-    pair_up(state);
-    return state;
   }
 
   static State plainly(const PlainPatch& patch) {
