@@ -1,6 +1,7 @@
-"""The peers of all_metrics.py:  peer_metrics.py RACE GEOTIFF CORES
+"""The peers of kinds.py:  peer_metrics.py FUNCTION GEOTIFF CORES FOREST_CLASS
 
-Each prints class,metric,value. Each imports its own libraries, so that it pays for no others.
+Each prints class,metric,value, or else makes a map, which it only holds in memory. Each imports its
+own libraries, so that it pays for no others.
 """
 
 import sys
@@ -54,6 +55,34 @@ def count(raster, _cores):
     print_values({"np": len(areas), "lpi": 100 * areas.max() / areas.sum()})
 
 
+def forest_of(raster):
+    import numpy as np
+    import rasterio
+
+    file, kinds = rasterio.open(raster), np.ones(256, np.uint8)
+    kinds[int(sys.argv[4])] = 2
+    if file.nodata is not None:
+        kinds[int(file.nodata)] = 0
+    return kinds[file.read(1)]
+
+
+def density(raster, cores):
+    import landschaft
+
+    landschaft.fad(forest_of(raster), 27, n_threads=cores)
+
+
+def morphology(raster, cores):
+    import landschaft
+
+    landschaft.spa(forest_of(raster), 6, n_threads=cores)
+
+
+def focal(raster, cores):
+    import landschaft
+
+    landschaft.window_metrics(raster, 51, what=["lsm_l_ed"], n_threads=cores)
+
+
 if __name__ == "__main__":
-    race, path, threads = sys.argv[1:]
-    {each.__name__: each for each in (landscapemetrics, radius, shapes, count)}[race](path, int(threads))
+    globals()[sys.argv[1]](sys.argv[2], int(sys.argv[3]))

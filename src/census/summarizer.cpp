@@ -243,6 +243,7 @@ Result<Summary> Summarizer::from_index(const Rect& rect, std::optional<Summary> 
 BatchSink Summarizer::batch_sink() {
   return [this](const PatchBatch& batch) {
     tally_.absorb(batch);
+    if (measures_.is_scouting()) return;
     if (!measures_.empty()) {
       for_all_patches(batch, [&](std::span<const Patch> patches) {
         enclosed_.insert(enclosed_.end(), patches.begin(), patches.end());

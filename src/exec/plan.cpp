@@ -25,6 +25,10 @@ constexpr int64_t max_shards = 1 << 20;
 // With more, a leaf would be smaller than the margins that it reads.
 constexpr double max_leaves_per_shard = 32;
 
+// With patch metrics, merging 64 parts of so many cells takes one thread about half a second. The
+// seams of 4 parts are a seventh as long.
+constexpr uint64_t most_cells_of_one_costly_merge = 2'000'000'000;
+
 Shape grains_in(const Rect& rect, Shape grain) {
   return {divide_up(rect.cols, grain.cols), divide_up(rect.rows, grain.rows)};
 }
@@ -286,7 +290,10 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
       leaves_of(parts[0]) <= settings_.fan_in
           ? 0
           : std::min<double>(settings_.fan_in, 1.5 * std::sqrt(leaves_of(parts[0])));
-  while (parts.size() < settings_.fan_in) {
+  const bool shares_merges =
+      work_area_.has_costly_merges &&
+      intersect(branch.rect, work_area_.bounds).cell_count() > most_cells_of_one_costly_merge;
+  while (parts.size() < (shares_merges ? std::min(settings_.fan_in, 4U) : settings_.fan_in)) {
     const auto largest = std::ranges::max_element(parts, {}, leaves_of);
     if (leaves_of(*largest) <= enough) break;
     split(parts, largest - parts.begin());

@@ -70,6 +70,8 @@ struct WorkArea {
   // If set, shards have equal areas, and are as many as if each cell cost this much. Then `cost_of`
   // only decides their leaves, and may be left out by whoever wants none.
   double even_cost_of_a_cell = 0;
+  // If so, a large branch has few parts, so that many leads share the merging of its long seams.
+  bool has_costly_merges = false;
 };
 
 struct Part {

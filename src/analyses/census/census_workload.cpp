@@ -107,6 +107,7 @@ WorkArea CensusPass::work_area(const PlanSettings& plan) const {
   WorkArea work_area = census_work_area(inputs_.map, frame_.bounds, plan);
   if (!inputs_.job.uses_index()) work_area.weight = cells_over_fold;
   if (inputs_.job.measures.needs.cells) work_area.weight *= measures_over_cells;
+  work_area.has_costly_merges = inputs_.job.measures.needs.cells;
   return work_area;
 }
 

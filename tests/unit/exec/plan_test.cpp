@@ -100,6 +100,17 @@ RC_GTEST_PROP(Plan, OnlyTheLeavesOfEmptyPoolsMoveAndTheySpreadOut, ()) {
   for (const auto& [pool, count] : leaves) RC_ASSERT(count <= usual.size() / 3 + 1);
 }
 
+RC_GTEST_PROP(Plan, CostlyMergesOfAContinentAreSharedByMoreLeadsAboveTheSameLeaves, ()) {
+  const Rect map{0, 0, 400'000, 300'000};
+  WorkArea job{map, map, {16'384, 16'384}, [](const Rect&) { return 16; }};
+  const PlanSettings settings{.pools = *rc::gen::inRange<uint32_t>(8, 65)};
+  const size_t leaves = leaves_of(job, settings).size();
+  job.has_costly_merges = true;
+  const Plan plan(job, settings);
+  RC_ASSERT(plan.parts_of(plan.root()).size() == 4U);
+  RC_ASSERT(leaves_of(job, settings).size() == leaves);
+}
+
 TEST(Plan, WhenThePoolsDoubleEachKeepsHalfOfItsShards) {
   const PlanSettings few{.pools = 8};
   const PlanSettings many{.pools = 16};
