@@ -17,12 +17,17 @@ double squared_eccentricity(const LonLatGrid& grid) {
 
 // Remembers the results for the last few thousand keys, which must not be negative.
 template <class Value>
-Value remembered(std::vector<std::pair<int64_t, Value>>& memo, int64_t key, auto compute) {
+[[gnu::always_inline]] inline Value remembered(std::vector<std::pair<int64_t, Value>>& memo,
+                                               int64_t key, auto compute) {
   constexpr size_t slots = 2048;
-  if (memo.empty()) memo.resize(slots, {-1, {}});
-  auto& slot = memo[static_cast<size_t>(key) % slots];
-  if (slot.first != key) slot = {key, compute()};
-  return slot.second;
+  const size_t slot = static_cast<size_t>(key) % slots;
+  if (memo.empty() || memo[slot].first != key) [[unlikely]] {
+    [&]() __attribute__((noinline)) {
+      memo.resize(slots, {-1, {}});
+      memo[slot] = {key, compute()};
+    }();
+  }
+  return memo[slot].second;
 }
 
 int64_t whole_cells(double cells) {
@@ -115,10 +120,15 @@ int64_t Ruler::rows_within(const Rect& box, double degrees) const {
   const auto falls_short = [&](int64_t line, int64_t to) {
     return (to < line ? to > 0 : to < map_rows_) && degrees_between(line, to) <= degrees * generous;
   };
-  while (falls_short(box.row, box.row - rows - 1) ||
-         falls_short(box.end_row(), box.end_row() + rows + 1)) {
-    rows += 1 + rows / 8;
-  }
+  const auto are_too_few = [&](int64_t count) {
+    return falls_short(box.row, box.row - count - 1) ||
+           falls_short(box.end_row(), box.end_row() + count + 1);
+  };
+  // Latitudes are costly, so it skips the steps that the height of the first row makes needless.
+  const double guess = std::min(degrees / degrees_between(box.row, box.row + 1), 1e9);
+  while (static_cast<double>(rows + 2) < 0.85 * guess) rows += 1 + rows / 8;
+  if (rows > 0) rows = are_too_few(rows) ? rows + 1 + rows / 8 : 0;
+  while (are_too_few(rows)) rows += 1 + rows / 8;
   return std::min(rows, max_side_cells);
 }
 
@@ -159,15 +169,27 @@ Ruler::Rows Ruler::between(double y, double other_y) const {
   return {down * down};
 }
 
-double Ruler::along(double cols) const {
-  if (grid_ == nullptr) return (cols * width_) * (cols * width_);
+void Ruler::between_rows(int64_t first_row, double other_y, std::span<Rows> rows) const {
+  if (is_flat()) {
+    for (Rows& each : rows) each = between(static_cast<double>(first_row++) + 0.5, other_y);
+    return;
+  }
+  // The centres of small patches repeat. This mixes the bits, and no two keys become one.
+  const auto bits = std::bit_cast<uint64_t>(other_y);
+  const auto key = static_cast<int64_t>(bits ^ bits >> 22 ^ bits >> 33 ^ bits >> 44);
+  const auto compute = [&] { return parallel_at(other_y); };
+  const Parallel other = key < 0 ? compute() : remembered(other_parallels_, key, compute);
+  for (Rows& each : rows) each = between(parallel_of(first_row++), other);
+}
+
+double Ruler::curved_along(double cols) const {
   double half_deg = std::abs(cols) * grid_->col_step_deg / 2;
   if (half_deg > 180) half_deg = std::fmod(half_deg, 180);
   const double sine = sine_of(std::min(half_deg, 180 - half_deg));
   return 4 * sine * sine;
 }
 
-double Ruler::remembered_along(double cols) const {
+[[gnu::always_inline]] inline double Ruler::remembered_along(double cols) const {
   const auto whole = static_cast<int64_t>(cols);
   if (static_cast<double>(whole) != cols) return along(cols);
   return remembered(alongs_, whole, [&] { return along(cols); });
@@ -202,7 +224,8 @@ double Ruler::curved(const Parallel& a, const Parallel& b, double cols, double o
 }
 
 // A parallel is shortest at an end of the rows.
-double Ruler::least_curved(int64_t row, int64_t first_row, int64_t last_row, double cols) const {
+[[gnu::flatten]] double Ruler::least_curved(int64_t row, int64_t first_row, int64_t last_row,
+                                            double cols) const {
   const Parallel own = parallel_of(row);
   const double radius_m = std::min(parallel_of(first_row).radius_m, parallel_of(last_row).radius_m);
   const double chord2 = between(own, parallel_of(std::clamp(row, first_row, last_row))).across +
@@ -236,23 +259,24 @@ bool Ruler::are_within(const Rows& rows, double cols, double squared) const {
          curved(rows.from, rows.to, std::abs(cols), squared) <= squared;
 }
 
-// Where the gaps are small beside the parallel's radius the ground is nearly flat, and the other
-// cell is at most 1.51 of the larger gap away. On a plane it would be the square root of two.
-Shape Ruler::sight(int64_t row, Shape gaps) const {
+double Ruler::curved_height_in_cols(int64_t row) const {
+  return remembered(heights_, row, [&] {
+    const Rows rows = between(parallel_of(row), parallel_of(row > 0 ? row - 1 : 1));
+    return rows.across / (rows.scale * remembered_along(1));
+  });
+}
+
+// Where the gap is small beside the parallel's radius the ground is nearly flat, and the other
+// cell is at most 1.51 gaps away.
+Shape Ruler::sight(int64_t row, int64_t gap_cols) const {
   if (is_flat()) {
-    const double sight = 1.6 * std::max(static_cast<double>(gaps.cols) * width_,
-                                        static_cast<double>(gaps.rows) * height_);
+    const double sight = 1.6 * static_cast<double>(gap_cols) * width_;
     return {whole_cells(1 + sight / width_), whole_cells(1 + sight / height_)};
   }
   const double radius_m = parallel_of(row).radius_m;
   const double col_step = grid_->col_step_deg * radians_per_degree;
   const double degree_m = radians_per_degree * grid_->radius_m;
-  // Between centres. Even rows need no spare half of a row at either end.
-  const int64_t spare = spacing_ == RowSpacing::even ? 0 : 1;
-  const double gap_deg = std::max(degrees_between(row - gaps.rows, row + spare),
-                                  degrees_between(row, row + gaps.rows + spare));
-  const double gap_m = std::max(static_cast<double>(gaps.cols) * col_step * radius_m,
-                                gap_deg * degree_m / (1 - grid_->flattening));
+  const double gap_m = static_cast<double>(gap_cols) * col_step * radius_m;
   if (4 * gap_m > radius_m) return {max_side_cells, max_side_cells};
   const double sight_m = 1.6 * gap_m;
   return {
@@ -260,15 +284,19 @@ Shape Ruler::sight(int64_t row, Shape gaps) const {
       1 + rows_within({0, row, 1, 1}, sight_m / (degree_m * (1 - squared_eccentricity(*grid_))))};
 }
 
+double Ruler::mean_diameter_m() const {
+  return 2 * mean_radius_m(*grid_);
+}
+
 double Ruler::arc(double chord_m) const {
-  const double diameter_m = 2 * mean_radius_m(*grid_);
+  const double diameter_m = mean_diameter_m();
   return diameter_m * arcsine_of(chord_m / diameter_m);
 }
 
 double Ruler::squared_of(double metres) const {
   double length = metres / unit_m_;
   if (grid_ != nullptr) {
-    const double diameter_m = 2 * mean_radius_m(*grid_);
+    const double diameter_m = mean_diameter_m();
     length = diameter_m * sine_of(std::min(90.0, metres / diameter_m / radians_per_degree));
   }
   return length * length * generous;
