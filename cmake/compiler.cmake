@@ -5,6 +5,8 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers -g1)
+set(PATCHCENSUS_LAST_FLAGS "" CACHE STRING "Flags that overrule those, such as -Wno-error;-g0")
+add_compile_options(${PATCHCENSUS_LAST_FLAGS})
 
 # A fused multiply-add rounds once where two operations round twice. Left to the compiler, the
 # last bit of a metric would depend on which processor computed it.

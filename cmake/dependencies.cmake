@@ -18,4 +18,10 @@ find_package(ZLIB REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
-find_library(NATS_LIBRARY nats REQUIRED)
+
+# Lets the program be built where there is no libnats, as on conda-forge. Off because such a program
+# can use a cluster, but cannot be one of its nodes. See journal/other-platforms.md.
+option(PATCHCENSUS_WITHOUT_NODES "Build without libnats" OFF)
+if(NOT PATCHCENSUS_WITHOUT_NODES)
+  find_library(NATS_LIBRARY nats REQUIRED)
+endif()

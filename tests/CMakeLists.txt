@@ -13,7 +13,8 @@ foreach(folder IN LISTS folders)
   target_include_directories(${folder}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_compile_definitions(${folder}_test PRIVATE SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${folder}_test PRIVATE ${folder} ${links} GTest::gmock_main rapidcheck)
-  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600 LABELS ${folder})
+  gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES TIMEOUT 600 LABELS ${folder}
+                       ENVIRONMENT AWS_EC2_METADATA_DISABLED=true)
 endforeach()
 
 add_subdirectory(sim)

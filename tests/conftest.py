@@ -14,6 +14,11 @@ from support.schedule import Stopwatch, mark_quiet_and_slow, put_longest_first
 
 ROOT = Path(__file__).resolve().parent.parent
 
+# No test uses the AWS keys of whoever runs it, or asks a real machine for its role.
+for name in [name for name in os.environ if name.startswith(("AWS_", "WORKER_AWS_"))]:
+    del os.environ[name]
+os.environ |= {"AWS_EC2_METADATA_DISABLED": "true", "AWS_CONFIG_FILE": os.devnull, "AWS_SHARED_CREDENTIALS_FILE": os.devnull}
+
 # A script's background jobs and all their children ignore SIGINT, so tests that send it would hang.
 # Workers inherit the cure, and may load this file on a thread that cannot set a handler.
 if signal.getsignal(signal.SIGINT) == signal.SIG_IGN:

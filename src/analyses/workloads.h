@@ -20,7 +20,7 @@ inline constexpr const char* import_kind = "import";
 class Workloads {
  public:
   // `s3` is how imports reach an s3:// URL.
-  Workloads(std::shared_ptr<Store> store, WorkerCache cache, StoreSettings s3 = {},
+  Workloads(std::shared_ptr<Store> store, WorkerCache cache, S3Sources s3 = {},
             uint64_t task_memory_bytes = UINT64_MAX)
       : store_(std::move(store)),
         cache_(std::move(cache)),
@@ -63,7 +63,7 @@ class Workloads {
 
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
-  StoreSettings s3_;
+  S3Sources s3_;
   uint64_t task_memory_bytes_;
   Memo maps_{96 << 20};
   std::mutex mutex_;

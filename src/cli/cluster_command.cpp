@@ -6,6 +6,7 @@
 #include "node/local_cluster.h"
 #include "node/store_watch.h"
 #include "raster/advice.h"
+#include "store/s3/profile.h"
 
 namespace patchcensus {
 namespace {
@@ -15,9 +16,20 @@ void add_choices(CLI::App& command, ClusterChoices& choices) {
   command.add_option("--store", store.location,
                      "A folder that every node sees, or s3://bucket/prefix");
   command.add_option("--s3-endpoint", store.endpoint, "Such as https://s3.example.org");
-  command.add_option("--s3-region", store.region, "The bucket's region")->capture_default_str();
+  command
+      .add_option("--s3-region", store.region,
+                  "The bucket's region, if the server does not name it")
+      ->envname(std::getenv("AWS_REGION") != nullptr ? "AWS_REGION" : "AWS_DEFAULT_REGION")
+      ->capture_default_str();
   command.add_option("--s3-access-key", store.access_key)->envname("AWS_ACCESS_KEY_ID");
   command.add_option("--s3-secret-key", store.secret_key)->envname("AWS_SECRET_ACCESS_KEY");
+  // StoreSettings, in store/store.h, says why these two flags are off and when to turn them on.
+  command.add_flag("--s3-find-keys", store.find_keys,
+                   "Each node finds and renews its keys as AWS's tools do. This is the default "
+                   "without lasting keys");
+  command.add_flag("--s3-virtual-hosts", store.virtual_hosts,
+                   "Name the bucket in the host, not in the path");
+  command.add_option("--s3-profile", store.profile, "Each node uses this AWS profile");
   command
       .add_option("--s3-worker-access-key", choices.worker_access_key,
                   "One with fewer rights, for the workers")
@@ -31,6 +43,28 @@ void add_choices(CLI::App& command, ClusterChoices& choices) {
   // Each --set takes exactly one value. Otherwise CLI11 would split a JSON list at its commas.
   command.add_option("--set", choices.settings, "NAME=VALUE of a setting; may be repeated")
       ->allow_extra_args(false);
+}
+
+std::set<std::string> typed_s3_options(const CLI::App& command) {
+  std::set<std::string> names;
+  for (const CLI::Option* typed : command.parse_order()) {
+    if (typed->get_name().starts_with("--s3-")) names.insert(typed->get_name());
+  }
+  return names;
+}
+
+// Keys in the environment stay out of the nodes' files if they will expire, or if the nodes are to
+// find their own.
+Result<> settle_keys(const CLI::App& command, StoreSettings& store) {
+  const auto typed = typed_s3_options(command);
+  const bool nodes_look = store.find_keys || !store.profile.empty();
+  if (typed.contains("--s3-access-key") || typed.contains("--s3-secret-key")) {
+    if (!nodes_look) return {};
+    return fail(Problem::bad_input, "Give either keys, or --s3-find-keys or --s3-profile.");
+  }
+  if (nodes_look || !variable("AWS_SESSION_TOKEN").empty())
+    store.access_key = store.secret_key = "";
+  return {};
 }
 
 std::shared_ptr<std::string> add_dir(CLI::App& command) {
@@ -107,7 +141,8 @@ void add_init(CLI::App& cluster) {
       ->excludes(id);
   add_choices(command, request->choices);
   command.get_option("--store")->required();
-  on_run(command, [request]() -> Result<> {
+  on_run(command, [&command, request]() -> Result<> {
+    TRY(settle_keys(command, request->choices.store));
     TRY_ASSIGN(const NewCluster made, set_up_cluster(*request));
     const Config& config = made.common;
     const auto out = std::filesystem::absolute(request->out);
@@ -118,6 +153,9 @@ void add_init(CLI::App& cluster) {
     if (!config.store.secret_key.empty() && config.credentials.worker_access_key.empty()) {
       fmt::print(stderr,
                  "worker.json holds the control nodes' S3 keys; see --s3-worker-access-key.\n");
+    }
+    if (config.store.looks_for_keys()) {
+      fmt::print(stderr, "A node whose file holds no S3 keys finds its own, as AWS's tools do.\n");
     }
     if (!request->cluster_id.empty()) {
       fmt::print(stderr,
@@ -151,9 +189,8 @@ void add_up(CLI::App& cluster) {
       ->check(CLI::Range(1, 7));
   add_choices(command, choices->cluster);
   on_run(command, [&command, dir, choices]() -> Result<> {
-    for (const CLI::Option* typed : command.parse_order()) {
-      if (typed->get_name().starts_with("--s3-")) choices->s3_options.insert(typed->get_name());
-    }
+    choices->s3_options = typed_s3_options(command);
+    TRY(settle_keys(command, choices->cluster.store));
     TRY_ASSIGN(const Roster roster, bring_cluster_up(*dir, *choices));
     fmt::print(stderr, "{}", describe(roster));
     return print_to_stdout(client_environment(

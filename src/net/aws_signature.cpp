@@ -31,7 +31,8 @@ std::string_view cut_at(char mark, std::string_view& text) {
 
 }  // namespace
 
-std::vector<std::string> aws_headers(const HttpRequest& request, std::time_t now) {
+void sign(HttpRequest& request, const AwsKeys& keys, std::string_view region,
+          std::string_view service, std::time_t now) {
   std::string_view host = request.url;
   host.remove_prefix(std::min(host.find("//") + 2, host.size()));
   const std::string_view query = cut_at('?', host);
@@ -40,11 +41,13 @@ std::vector<std::string> aws_headers(const HttpRequest& request, std::time_t now
   const std::string day = time.substr(0, 8);
   const std::string body_hash = sha256_of(request.body);
 
-  std::vector<std::string> headers = {fmt::format("host:{}", host),
-                                      "x-amz-content-sha256:" + body_hash, "x-amz-date:" + time};
-  std::vector<std::string> covered = headers;
-  std::ranges::copy_if(request.headers, std::back_inserter(covered),
-                       [](const std::string& header) { return header.starts_with("x-amz-"); });
+  std::vector<std::string>& headers = request.headers;
+  headers.insert(headers.end(), {fmt::format("host:{}", host), "x-amz-content-sha256:" + body_hash,
+                                 "x-amz-date:" + time});
+  if (!keys.session_token.empty()) headers.push_back("x-amz-security-token:" + keys.session_token);
+  std::vector<std::string> covered;
+  std::ranges::copy_if(headers, std::back_inserter(covered),
+                       [](const std::string& header) { return header.front() >= 'a'; });
   std::ranges::sort(covered);
   std::string names;
   for (const std::string& header : covered) {
@@ -52,15 +55,14 @@ std::vector<std::string> aws_headers(const HttpRequest& request, std::time_t now
   }
   const std::string canonical = fmt::format("{}\n/{}\n{}\n{}\n\n{}\n{}", request.method, path,
                                             query, fmt::join(covered, "\n"), names, body_hash);
-  Digest key = hmac("AWS4" + request.aws_secret_key, day);
-  key = hmac(hmac(hmac(key, request.aws_region), "s3"), "aws4_request");
-  const std::string scope = fmt::format("{}/{}/s3/aws4_request", day, request.aws_region);
+  Digest key = hmac("AWS4" + keys.secret_key, day);
+  key = hmac(hmac(hmac(key, region), service), "aws4_request");
+  const std::string scope = fmt::format("{}/{}/{}/aws4_request", day, region, service);
   const Digest signature =
       hmac(key, fmt::format("AWS4-HMAC-SHA256\n{}\n{}\n{}", time, scope, sha256_of(canonical)));
   headers.push_back(fmt::format(
       "Authorization: AWS4-HMAC-SHA256 Credential={}/{}, SignedHeaders={}, Signature={:02x}",
-      request.aws_access_key, scope, names, fmt::join(signature, "")));
-  return headers;
+      keys.access_key, scope, names, fmt::join(signature, "")));
 }
 
 }  // namespace patchcensus

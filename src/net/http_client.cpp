@@ -17,14 +17,17 @@
 #include "base/check.h"
 #include "base/pulse.h"
 #include "base/text.h"
-#include "net/aws_signature.h"
 #include "net/system_ca_file.h"
 
 namespace patchcensus {
 namespace {
 
 using HeaderList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
-using Sockets = std::set<curl_socket_t>;
+
+struct Sockets {
+  std::set<curl_socket_t> open;
+  bool met_silence = false;  // One was closed before its host had answered at all.
+};
 
 // A server may be a stranger's, and nobody reads more of an error than its beginning.
 constexpr size_t most_head_bytes = 1 << 20;
@@ -41,6 +44,7 @@ struct Exchange {
   std::chrono::steady_clock::time_point start = std::chrono::steady_clock::now();
   const char* why_given_up = nullptr;
   bool has_whole_head = false;  // curl takes the end of the stream for the end of the head.
+  bool was_sent = false;
   size_t head_bytes = 0;
   bool has_enough = false;  // Of an error's body.
   curl_off_t moved_at_last_sign_bytes = 0;
@@ -104,27 +108,33 @@ size_t take_body(char* bytes, size_t /*one*/, size_t size, Exchange* exchange) {
 // The servers that a control node starts must not inherit its connections.
 curl_socket_t open_private_socket(Sockets* sockets, curlsocktype /*use*/, curl_sockaddr* peer) {
   const curl_socket_t opened = socket(peer->family, peer->socktype | SOCK_CLOEXEC, peer->protocol);
-  if (opened >= 0) sockets->insert(opened);
+  if (opened >= 0) sockets->open.insert(opened);
   return opened;
 }
 
+tcp_info facts_of(curl_socket_t socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 int close_socket(Sockets* sockets, curl_socket_t socket) {
-  sockets->erase(socket);
+  sockets->met_silence |= facts_of(socket).tcpi_state == TCP_SYN_SENT;
+  sockets->open.erase(socket);
   return close(socket);
 }
 
 // TCP has sent one packet twice more in vain, which takes at least 0.6 s. Idle sockets send
 // nothing.
 bool loses_packets(curl_socket_t socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_retransmits >= 2;
+  return facts_of(socket).tcpi_retransmits >= 2;
 }
 
 // What curl has sent may still wait in our kernel, which holds megabytes.
 bool is_overdue(Exchange& exchange, curl_off_t sent) {
   if (exchange.request.timeout_after_sending.count() == 0) return false;
-  for (const curl_socket_t socket : exchange.sockets) {
+  for (const curl_socket_t socket : exchange.sockets.open) {
     if (int waiting = 0; ioctl(socket, TIOCOUTQ, &waiting) == 0) sent -= waiting;
   }
   const auto now = std::chrono::steady_clock::now();
@@ -150,21 +160,23 @@ int watch_progress(Exchange* exchange, curl_off_t /*to_receive*/, curl_off_t rec
   } else if (is_overdue(*exchange, sent)) {
     exchange->why_given_up = "it timed out";
   } else if (request.gives_up_on_lost_packets && waited > std::chrono::milliseconds(600) &&
-             std::ranges::any_of(exchange->sockets, loses_packets)) {
+             std::ranges::any_of(exchange->sockets.open, loses_packets)) {
     exchange->why_given_up = "packets to it are lost";
   }
   return exchange->why_given_up == nullptr ? 0 : 1;
+}
+
+int before_sending(Exchange* exchange, char* /*peer*/, char* /*own*/, int /*port*/,
+                   int /*own_port*/) {
+  if (!std::exchange(exchange->was_sent, true)) return CURL_PREREQFUNC_OK;
+  exchange->why_given_up = "it broke off";
+  return CURL_PREREQFUNC_ABORT;
 }
 
 HeaderList headers_of(const HttpRequest& request) {
   curl_slist* list = nullptr;
   for (const std::string& header : request.headers) list = curl_slist_append(list, header.c_str());
   list = curl_slist_append(list, "Expect:");  // Spares a large body a round trip.
-  if (!request.aws_access_key.empty()) {
-    for (const std::string& header : aws_headers(request, std::time(nullptr))) {
-      list = curl_slist_append(list, header.c_str());
-    }
-  }
   return {list, curl_slist_free_all};
 }
 
@@ -200,6 +212,9 @@ void set_credentials(CURL* handle, const HttpRequest& request) {
     curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);  // Trust that authority and no other.
   } else if (const char* file = system_ca_file()) {
     curl_easy_setopt(handle, CURLOPT_CAINFO, file);
+    // With a folder too, libcurl parses the whole file for each connection, which takes 50 ms. The
+    // system's folder holds what its file does.
+    if (std::getenv("SSL_CERT_FILE") == nullptr) curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
   }
   if (!tls.cert_file.empty()) curl_easy_setopt(handle, CURLOPT_SSLCERT, tls.cert_file.c_str());
   if (!tls.key_file.empty()) curl_easy_setopt(handle, CURLOPT_SSLKEY, tls.key_file.c_str());
@@ -219,6 +234,19 @@ void set_connection(CURL* handle, const HttpRequest& request, Sockets& sockets) 
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, long{request.timeout.count()});
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
   curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, long{request.stall_timeout.count()});
+}
+
+CURLcode perform(CURL* handle, const HttpRequest& request, Sockets& sockets) {
+  sockets.met_silence = false;
+  const CURLcode outcome = curl_easy_perform(handle);
+  long sent_bytes = 0;
+  curl_easy_getinfo(handle, CURLINFO_REQUEST_SIZE, &sent_bytes);
+  if (outcome != CURLE_OPERATION_TIMEDOUT || sent_bytes > 0 || sockets.met_silence ||
+      request.slow_connect_timeout.count() == 0) {
+    return outcome;
+  }
+  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, long{request.slow_connect_timeout.count()});
+  return curl_easy_perform(handle);
 }
 
 }  // namespace
@@ -241,8 +269,12 @@ Result<HttpResponse> http_call(const HttpRequest& request) {
   curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, watch_progress);
   curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &exchange);
   curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
+  if (request.is_sent_once) {
+    curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, before_sending);
+    curl_easy_setopt(handle, CURLOPT_PREREQDATA, &exchange);
+  }
 
-  const CURLcode outcome = curl_easy_perform(handle);
+  const CURLcode outcome = perform(handle, request, session.sockets);
   exchange.response.status = status_of(handle);
   curl_easy_reset(handle);
   if (outcome == CURLE_OK && !exchange.has_whole_head) exchange.why_given_up = "it broke off";

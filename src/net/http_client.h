@@ -31,6 +31,10 @@ struct HttpRequest {
   std::chrono::milliseconds timeout{30'000};  // For the whole exchange; zero for none.
   std::chrono::seconds stall_timeout{0};      // For a transfer that stands still; zero for none.
 
+  // If `connect_timeout` ran out over the name or over TLS, and not because the host was silent, a
+  // second attempt gets this long. Zero for none.
+  std::chrono::milliseconds slow_connect_timeout{0};
+
   // These two are looked at about once a second. A slow server still acknowledges our packets, so
   // the second finds a broken network long before a timeout could.
   std::chrono::milliseconds answer_timeout{0};  // Until the answer begins; zero for none.
@@ -39,6 +43,9 @@ struct HttpRequest {
   // As `timeout`, but it starts again whenever more of the body has reached the other side, so a
   // slow line may take as long as it needs. It is looked at about once a second, too.
   std::chrono::milliseconds timeout_after_sending{0};
+
+  // Otherwise libcurl repeats a request whose kept connection is closed without an answer.
+  bool is_sent_once = false;
 
   bool skips_proxy = false;  // Whatever the environment says.
   bool follows_redirects = false;
@@ -52,11 +59,6 @@ struct HttpRequest {
 
   // If set, asks for only these bytes. A server that answers with the whole file is an error.
   std::optional<ByteRange> range;
-
-  // If set, the request is signed with AWS Signature V4.
-  std::string aws_region;
-  std::string aws_access_key;
-  std::string aws_secret_key;
 };
 
 struct HttpResponse {

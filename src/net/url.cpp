@@ -25,6 +25,11 @@ std::string_view origin_of(std::string_view url) {
   return end != url.npos && end > host && url[end] == '/' ? url.substr(0, end) : "";
 }
 
+bool is_below(std::string_view url, std::string_view prefix) {
+  if (prefix.empty() || !url.starts_with(prefix)) return false;
+  return prefix.ends_with('/') || url.size() == prefix.size() || url[prefix.size()] == '/';
+}
+
 std::string take_login(std::string& url) {
   const size_t scheme_end = url.find("://");
   if (scheme_end == url.npos || !url.starts_with("http")) return "";

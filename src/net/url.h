@@ -11,6 +11,9 @@ namespace patchcensus {
 // Such as "https://example.org:8443". Empty unless the URL begins with a plain one and a slash.
 [[nodiscard]] std::string_view origin_of(std::string_view url);
 
+// Whether `url` is `prefix`, or lies in the folder of that name.
+[[nodiscard]] bool is_below(std::string_view url, std::string_view prefix);
+
 // Cuts any "user:password@" out of the URL, and returns it.
 std::string take_login(std::string& url);
 

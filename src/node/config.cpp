@@ -10,11 +10,13 @@
 #include "net/url.h"
 #include "node/json_members.h"
 #include "store/files.h"
+#include "store/s3/endpoint.h"
 
 namespace patchcensus {
 
 JSON_MEMBERS(ControlAddress, name, host, api_port, engine_port, ledger_port, ledger_peer_port)
-JSON_MEMBERS(StoreSettings, location, endpoint, region, access_key, secret_key, ca_file)
+JSON_MEMBERS(StoreSettings, location, endpoint, region, access_key, secret_key, ca_file, profile,
+             find_keys, virtual_hosts, requester_pays)
 
 namespace {
 
@@ -33,6 +35,7 @@ void for_each_setting(auto& settings, const auto& visit) {
       etcdctl_program, nats_program, import_uploaded_geotiffs, basemap_url, basemap_attribution))
 #undef SETTING
   visit("store_check_objects", settings.store_check_objects);
+  visit("s3_sources", settings.s3_sources);
   visit("task_memory_bytes", settings.memory.task_bytes);
   visit("job_stall_seconds", settings.stall_limit, seconds(1));
   visit("max_queue_seconds", settings.max_queue_time, seconds(1));
@@ -118,6 +121,7 @@ Result<> check(const Settings& settings) {
   if (settings.max_ledger_percent_per_user == 0 || settings.max_ledger_percent_per_user > 100) {
     return fail(Problem::bad_input, "Set max_ledger_percent_per_user to between 1 and 100.");
   }
+  for (const StoreSettings& source : settings.s3_sources) TRY(check_s3_settings(source));
   const std::string& tiles = settings.basemap_url;
   if (!tiles.empty() && (origin_of(tiles).empty() || tiles.find("{z}") == tiles.npos)) {
     return fail(Problem::bad_input,
@@ -137,12 +141,13 @@ Result<> assign(Settings& settings, const std::string& assignment) {
   if (equals == std::string::npos) {
     return fail(Problem::bad_input, "Write the setting {} as name=value.", assignment);
   }
+  const std::string name = assignment.substr(0, equals);  // The value may hold a secret.
   const std::string text = assignment.substr(equals + 1);
   const Json value = Json::parse(text, nullptr, false);
-  if (value.is_structured()) TRY(check_no_repeated_key(text, "The setting " + assignment));
+  if (value.is_structured()) TRY(check_no_repeated_key(text, "The setting " + name));
   Json json = settings;
-  json[assignment.substr(0, equals)] = value.is_discarded() ? Json(text) : value;
-  TRY_ASSIGN(settings, read_strictly<Settings>(json, "The setting " + assignment));
+  json[name] = value.is_discarded() ? Json(text) : value;
+  TRY_ASSIGN(settings, read_strictly<Settings>(json, "The setting " + name));
   return {};
 }
 
@@ -176,6 +181,9 @@ Result<Config> load_config(const fs::path& file, const ConfigOverrides& override
   config.dir = overrides.dir.empty() ? beside_file(config.dir) : fs::absolute(overrides.dir);
   if (!is_s3(config.store)) config.store.location = beside_file(config.store.location);
   if (!config.store.ca_file.empty()) config.store.ca_file = beside_file(config.store.ca_file);
+  for (StoreSettings& source : config.settings.s3_sources) {
+    if (!source.ca_file.empty()) source.ca_file = beside_file(source.ca_file);
+  }
   if (std::string& cache = config.settings.shared_cache; !cache.empty()) cache = beside_file(cache);
   if (!overrides.name.empty()) config.name = overrides.name;
   if (config.name.empty()) config.name = host_name();
@@ -193,6 +201,12 @@ bool have_same_values(const Settings& one, const Settings& other) {
 Result<> change_settings(Settings& settings, const std::vector<std::string>& assignments) {
   for (const std::string& assignment : assignments) TRY(assign(settings, assignment));
   return check(settings);
+}
+
+S3Sources s3_sources_of(const Config& config) {
+  S3Sources sources = config.settings.s3_sources;
+  sources.emplace_back(config.store).location = "s3://";
+  return sources;
 }
 
 bool is_loopback(const std::string& host) {

@@ -42,6 +42,9 @@ struct Settings : ControlSettings {
   // up` turns it on. See journal/shards.md.
   std::string shared_cache;
 
+  // Further places to import from, each with its own endpoint and keys.
+  S3Sources s3_sources;
+
   uint64_t max_ledger_bytes = default_ledger_bytes;
   uint32_t ledger_heartbeat_ms = 25;
   uint32_t ledger_election_ms = 250;
@@ -113,6 +116,9 @@ struct ConfigOverrides {
 // with others, so only the outcome of all is judged.
 [[nodiscard]] Result<> change_settings(Settings& settings,
                                        const std::vector<std::string>& assignments);
+
+// Those of the settings, and for every other bucket the store's endpoint and keys.
+[[nodiscard]] S3Sources s3_sources_of(const Config& config);
 
 [[nodiscard]] bool is_loopback(const std::string& host);
 

@@ -108,7 +108,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   lanes.control = true;
   lanes.own_lanes = {static_cast<Lane>(node)};
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
-  Workloads workloads(store, {}, config.store, config.settings.memory.root_bytes());
+  Workloads workloads(store, {}, s3_sources_of(config), config.settings.memory.root_bytes());
   limit_memory_of_all_tasks(config.settings.memory.all_roots_bytes());
   trim_heap_as_it_grows(loop, config.settings.memory.root_bytes() / 4);
   Runtime runtime{loop, *engine, workloads, lanes.address};

@@ -11,6 +11,9 @@ ControlSettings control_settings(const Config& config) {
   settings.control_nodes = static_cast<uint32_t>(config.control.size());
   settings.first_admin_token = config.credentials.first_admin_token;
   settings.min_workers = std::max(1U, settings.min_workers);
+  for (const StoreSettings& source : config.settings.s3_sources) {
+    settings.import_url_prefixes.push_back(source.location);
+  }
   return settings;
 }
 

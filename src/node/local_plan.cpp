@@ -178,7 +178,7 @@ Result<bool> apply_s3_options(Config& config, const LocalChoices& choices) {
   const auto was_typed = [&](const std::string& option) {
     return choices.s3_options.contains("--s3-" + option);
   };
-  const auto take = [&](std::string& field, const std::string& value) {
+  const auto take = [&](auto& field, const auto& value) {
     has_changed |= std::exchange(field, value) != value;
   };
   StoreSettings& store = config.store;
@@ -187,8 +187,12 @@ Result<bool> apply_s3_options(Config& config, const LocalChoices& choices) {
   if (was_typed("ca-file"))
     take(store.ca_file,
          given.store.ca_file.empty() ? "" : fs::absolute(given.store.ca_file).string());
+  if (was_typed("virtual-hosts")) take(store.virtual_hosts, given.store.virtual_hosts);
   // The secret of a typed key may come from the environment.
-  if (was_typed("access-key") || was_typed("secret-key")) {
+  if (was_typed("access-key") || was_typed("secret-key") || was_typed("find-keys") ||
+      was_typed("profile")) {
+    take(store.find_keys, given.store.find_keys);
+    take(store.profile, given.store.profile);
     take(store.access_key, given.store.access_key);
     take(store.secret_key, given.store.secret_key);
   }

@@ -7,6 +7,8 @@
 #include "node/node_dir.h"
 #include "node/store_watch.h"
 #include "store/files.h"
+#include "store/s3/endpoint.h"
+#include "store/s3_store.h"
 
 namespace patchcensus {
 
@@ -78,6 +80,9 @@ Result<NewCluster> set_up_cluster(const SetupRequest& request) {
   // This machine need not see the store. The operator is then told to claim it from one that does.
   const Result<> claimed = is_new ? claim_store_of(common) : Result<>();
   if (!claimed && claimed.error().problem == Problem::conflict) return fail(claimed.error());
+  if (!claimed && says_endpoint_names_bucket(claimed.error())) {
+    return fail(Error{Problem::bad_input, claimed.error().message});
+  }
   const Result<> written = write_configs(common, request.out);
   if (!written && is_new) withdraw_claim_of(common);
   TRY(written);
@@ -96,6 +101,8 @@ Result<Config> new_cluster(const std::vector<std::string>& hosts, const ClusterC
   StoreSettings& store = common.store;
   if (!store.location.empty() && !is_s3(store)) store.location = fs::absolute(store.location);
   if (!store.ca_file.empty()) store.ca_file = fs::absolute(store.ca_file);
+  if (is_s3(store)) TRY(check_s3_settings(store));
+  store.find_keys |= is_s3(store) && store.access_key.empty();
   TRY(change_settings(common.settings, choices.settings));
   for (const std::string& host : hosts) {
     common.control.push_back({fmt::format("control-{}", common.control.size()), host});

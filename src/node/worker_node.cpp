@@ -84,7 +84,8 @@ Result<> run_worker_node(const Config& config) {
   start_logging(config.name, LogWriter::caller);
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   allow_last_words(400ms);
-  Workloads workloads(store, cache_of(config), config.store, config.settings.memory.task_bytes);
+  Workloads workloads(store, cache_of(config), s3_sources_of(config),
+                      config.settings.memory.task_bytes);
 
   const uint32_t cores = cores_of(config);
   set_up_heap(cores);

@@ -64,7 +64,7 @@ struct RasterOptions {
   std::string login;
 
   // The endpoint and keys for an untrusted s3:// URL. Others use GDAL's AWS_* variables.
-  StoreSettings s3;
+  S3Sources s3;
 
   // The file:// URL of the folder that an untrusted file:// URL must not lead out of.
   std::string allowed_folder;

@@ -6,9 +6,10 @@
 #include <thread>
 
 #include "base/pulse.h"
-#include "net/http_client.h"
 #include "net/url.h"
 #include "store/keys.h"
+#include "store/s3/bucket.h"
+#include "store/s3/endpoint.h"
 #include "store/s3_xml.h"
 #include "store/stamps.h"
 
@@ -31,6 +32,8 @@ constexpr auto request_timeout = 10min;
 
 constexpr const char* of_bytes = "Content-Type: application/octet-stream";
 constexpr std::string_view advice_if_full = "free some space in it";
+constexpr std::string_view advice_if_named_twice =
+    "if the endpoint names the bucket, leave that out";
 constexpr std::string_view advice_if_busy = "try again when it is less busy or has recovered";
 
 void pause_before(int attempt) {
@@ -39,13 +42,21 @@ void pause_before(int attempt) {
   std::this_thread::sleep_for(typical * std::uniform_real_distribution(0.5, 1.5)(random));
 }
 
-Result<std::string> body_of(const HttpRequest& request, HttpResponse response) {
+enum class Use { store, source };
+
+Result<std::string> body_of(const Bucket& bucket, Use use, const HttpRequest& request,
+                            HttpResponse response) {
   if (response.status / 100 == 2) return std::move(response.body);
   const std::string code = s3_error_code(response.body);
   const auto because = [&](Problem problem, std::string_view advice) {
-    return fail(problem, "The store answered {} {} with {}{}{}; {}.", request.method, request.url,
-                response.status, code.empty() ? "" : " ", code, advice);
+    return fail(problem, "The {} answered {} {}{} with {}; {}.",
+                use == Use::store ? "store" : "source", request.method, bucket.url(), request.url,
+                describe_refusal(response), advice);
   };
+  const Problem wrong_address = use == Use::store ? Problem::unavailable : Problem::bad_input;
+  if (code == "NoSuchKey" && request.url.starts_with('?')) {
+    return because(wrong_address, advice_if_named_twice);
+  }
   // Our ranges begin at the first byte, so this one was asked of an empty object.
   if (code == "InvalidRange") return std::string();
   if (code == "NoSuchKey") return because(Problem::not_found, "it has no such object");
@@ -59,21 +70,27 @@ Result<std::string> body_of(const HttpRequest& request, HttpResponse response) {
   }
   if (response.status == 429 || response.status == 503)
     return because(Problem::unavailable, advice_if_busy);
+  if (response.status / 100 == 3) {
+    return because(wrong_address, "redirects are not followed, so give the bucket's own endpoint");
+  }
   if (response.status < 500) {
-    return because(Problem::unavailable, "check the endpoint, the region and the bucket's name");
+    const bool is_final = code == "NoSuchBucket" || code == "InvalidBucketName";
+    return because(is_final ? wrong_address : Problem::unavailable,
+                   "check the endpoint, the region and the bucket's name");
   }
   return because(Problem::unavailable, "try again when it has recovered");
 }
 
 // A failed request may still land, unless the store has turned it away. That does no harm, but for
 // a stamp: once its repeat is proven, it would make an old copy pass for the store (stamps.h).
-Result<std::string> call_with_retries(const HttpRequest& request, bool must_land_once) {
+Result<std::string> call_with_retries(const Bucket& bucket, Use use, const HttpRequest& request) {
   const auto start = std::chrono::steady_clock::now();
   for (int attempt = 1;; ++attempt) {
-    auto response = http_call(request);
+    auto response = bucket.call(request);
     const bool is_turned_away = response && (response->status == 429 || response->status == 503);
-    auto body = std::move(response).and_then(std::bind_front(body_of, std::cref(request)));
-    if (must_land_once && !is_turned_away) return body;
+    auto body = std::move(response).and_then(
+        [&](HttpResponse&& answer) { return body_of(bucket, use, request, std::move(answer)); });
+    if (request.is_sent_once && !is_turned_away) return body;
     if (body || body.error().problem != Problem::unavailable || attempt == most_attempts ||
         std::chrono::steady_clock::now() - start >
             (attempt == 1 ? no_new_attempt_after : no_third_attempt_after)) {
@@ -85,10 +102,8 @@ Result<std::string> call_with_retries(const HttpRequest& request, bool must_land
 
 class S3Store final : public Store {
  public:
-  S3Store(StoreSettings settings, std::string bucket_url, std::string prefix)
-      : settings_(std::move(settings)),
-        bucket_url_(std::move(bucket_url)),
-        prefix_(std::move(prefix)) {}
+  S3Store(Bucket bucket, std::string prefix, Use use)
+      : bucket_(std::move(bucket)), prefix_(std::move(prefix)), use_(use) {}
 
   [[nodiscard]] size_t puts_at_once() const override { return 8; }
 
@@ -113,7 +128,7 @@ class S3Store final : public Store {
   Result<> copy(const std::string& from, const std::string& to) override {
     TRY(check_key(from));
     TRY(check_key(to));
-    const std::string source = bucket_url_.substr(bucket_url_.rfind('/')) + path_of(from);
+    const std::string source = "/" + percent_encode(bucket_.name()) + path_of(from);
     TRY_ASSIGN(const std::string xml, call("PUT", path_of(to), {}, "x-amz-copy-source:" + source));
     if (xml.find("</CopyObjectResult>") != xml.npos) return {};
     return fail(Problem::unavailable, "The store did not copy {} ({}); try again later.", source,
@@ -152,19 +167,16 @@ class S3Store final : public Store {
  private:
   Result<std::string> call(std::string method, const std::string& target, std::string_view body,
                            std::string header = of_bytes, bool must_land_once = false) {
-    return call_with_retries({.method = std::move(method),
-                              .url = bucket_url_ + target,
+    return call_with_retries(bucket_, use_,
+                             {.method = std::move(method),
+                              .url = target,
                               .headers = {std::move(header)},
                               .body = body,
-                              .tls = {.ca_file = settings_.ca_file},
                               .connect_timeout = connect_timeout,
                               .timeout = request_timeout,
                               .stall_timeout = stall_timeout,
                               .gives_up_on_lost_packets = true,
-                              .aws_region = settings_.region,
-                              .aws_access_key = settings_.access_key,
-                              .aws_secret_key = settings_.secret_key},
-                             must_land_once);
+                              .is_sent_once = must_land_once});
   }
 
   Result<std::string> call_on_object(std::string method, const std::string& key,
@@ -188,7 +200,7 @@ class S3Store final : public Store {
     auto parsed = parse_s3_page(xml);
     if (!parsed || (!token.empty() && parsed->next_token == token)) {
       return fail(Problem::unavailable, "{} sent no usable listing; check that it is an S3 bucket.",
-                  bucket_url_);
+                  bucket_.url());
     }
     return std::move(*parsed);
   }
@@ -206,10 +218,17 @@ class S3Store final : public Store {
     return all;
   }
 
-  const StoreSettings settings_;
-  const std::string bucket_url_;
+  const Bucket bucket_;
   const std::string prefix_;  // Empty, or ending in a slash.
+  const Use use_;
 };
+
+Result<std::shared_ptr<Store>> open_as(Use use, const StoreSettings& settings) {
+  TRY(check_s3_settings(settings));
+  auto [bucket, prefix] = bucket_and_key(settings.location);
+  if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
+  return std::make_shared<S3Store>(Bucket(settings, bucket), prefix, use);
+}
 
 }  // namespace
 
@@ -221,26 +240,34 @@ bool says_bucket_is_busy(const Error& error) {
   return error.message.find(advice_if_busy) != std::string::npos;
 }
 
+bool says_endpoint_names_bucket(const Error& error) {
+  return error.message.find(advice_if_named_twice) != std::string::npos;
+}
+
 bool says_object_is_archived(const Error& error) {
-  return error.message.find(" InvalidObjectState;") != std::string::npos;
+  return error.message.find(" InvalidObjectState") != std::string::npos;
 }
 
 Result<std::shared_ptr<Store>> open_s3_store(const StoreSettings& settings) {
-  std::string path = settings.location.substr(std::string_view("s3://").size());
-  if (!path.ends_with('/')) path += '/';
-  if (!check_folder(path)) {
-    return fail(Problem::bad_input, "'{}' names no store; write it as s3://bucket/prefix.",
-                settings.location);
+  return open_as(Use::store, settings);
+}
+
+Result<std::shared_ptr<Store>> open_s3_source(const StoreSettings& settings) {
+  return open_as(Use::source, settings);
+}
+
+Result<StoreSettings> settings_for(const std::string& url, const S3Sources& sources) {
+  StoreSettings best;
+  for (const StoreSettings& source : sources) {
+    if (is_below(url, source.location) && source.location.size() > best.location.size())
+      best = source;
   }
-  std::string endpoint = settings.endpoint;
-  if (!endpoint.starts_with("http://") && !endpoint.starts_with("https://")) {
-    return fail(Problem::bad_input, "{} needs an endpoint; give one like https://s3.example.org.",
-                settings.location);
+  if (best.endpoint.empty()) {
+    return fail(Problem::bad_input,
+                "No S3 endpoint is configured for {}; ask an admin to add it to s3_sources.", url);
   }
-  if (!endpoint.ends_with('/')) endpoint += '/';
-  const size_t slash = path.find('/');
-  return std::make_shared<S3Store>(settings, endpoint + percent_encode(path.substr(0, slash)),
-                                   path.substr(slash + 1));
+  best.location = url;
+  return best;
 }
 
 }  // namespace patchcensus

@@ -1,9 +1,12 @@
 #include "store/s3_xml.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/property_tree/ptree.hpp>
 #include <boost/property_tree/xml_parser.hpp>
 #include <sstream>
+
+#include "base/text.h"
 
 namespace patchcensus {
 
@@ -77,10 +80,34 @@ std::optional<S3Page> parse_s3_page(const std::string& xml) try {
   return std::nullopt;
 }
 
-std::string s3_error_code(const std::string& xml) try {
-  return parse(xml).get<std::string>("Error.Code");
+std::string xml_text(const std::string& xml, const std::string& path) try {
+  return std::string(trimmed(parse(xml).get(path, "")));
 } catch (const tree::ptree_error&) {
   return "";
+}
+
+std::string s3_error_code(const std::string& xml) {
+  return xml_text(xml, "Error.Code");
+}
+
+std::string describe_refusal(const HttpResponse& response) {
+  // The server may be a stranger's, and its words go into JSON and onto terminals.
+  const auto part = [&](const std::string& name) {
+    constexpr size_t most_bytes = 400;
+    std::string text = xml_text(response.body, "Error." + name) +
+                       xml_text(response.body, "ErrorResponse.Error." + name);
+    std::erase_if(text, [](unsigned char letter) { return letter < ' ' || letter > '~'; });
+    return text.substr(0, std::min(most_bytes, text.find_last_not_of('.') + 1));
+  };
+  std::string words = std::to_string(response.status);
+  const std::string code = part("Code");
+  if (!code.empty()) words += " " + code;
+  const std::string message = code == "NoSuchKey" ? "" : part("Message");
+  return message.empty() ? words : words + " (" + message + ")";
+}
+
+void hide_secret(std::string& text, std::string_view secret) {
+  boost::replace_all(text, secret, "...");
 }
 
 }  // namespace patchcensus

@@ -27,7 +27,8 @@ class Store {
  public:
   virtual ~Store() = default;
 
-  // On success the object survives a loss of power. No reader ever sees a part of it.
+  // On success the object survives a loss of power, unless an S3 server confirms what is not yet on
+  // its disks. No reader ever sees a part of it.
   [[nodiscard]] virtual Result<> put(const std::string& key, std::string_view bytes) = 0;
   [[nodiscard]] virtual Result<std::string> get(const std::string& key) = 0;
 
@@ -81,7 +82,29 @@ struct StoreSettings {
   std::string access_key;
   std::string secret_key;
   std::string ca_file;  // Empty for the system's authorities.
+
+  // Without an access key, these say where a node gets its keys: from one of AWS's profiles, or
+  // from wherever AWS's tools would (s3/key_search.h). With neither, requests are anonymous.
+  // `cluster init` and `up` turn `find_keys` on for a store that is given no lasting keys. It is
+  // off for a source, which would see who the node is. See journal/finding-keys.md.
+  std::string profile;
+  bool find_keys = false;
+
+  // Names the bucket in the host, not in the path. That gains no time, and is off because it needs
+  // a DNS name for each bucket. Turn it on for a server that demands it. The same journal entry.
+  bool virtual_hosts = false;
+
+  // Agrees to pay for requests and transfer, which is why it is off. Turn it on for a bucket whose
+  // owner demands it. The same journal entry.
+  bool requester_pays = false;
+
+  [[nodiscard]] bool looks_for_keys() const {
+    return access_key.empty() && (find_keys || !profile.empty());
+  }
 };
+
+// How imports reach s3:// URLs. Of those whose location holds a URL, the longest counts.
+using S3Sources = std::vector<StoreSettings>;
 
 [[nodiscard]] bool is_s3(const StoreSettings& store);
 

@@ -30,8 +30,7 @@ uint64_t most_spool_bytes(const Order& order) {
 
 Result<std::shared_ptr<const CellSource>> open_source(const Order& order,
                                                       const std::shared_ptr<Store>& store,
-                                                      const StoreSettings& s3,
-                                                      uint64_t memory_bytes) {
+                                                      const S3Sources& s3, uint64_t memory_bytes) {
   const Json source = Json::parse(order.request);
   if (source.contains("files")) {
     return open_uploaded_geotiff(source, store, memory_bytes, most_spool_bytes(order));
@@ -191,7 +190,7 @@ Result<> check_fits_a_cluster(Shape shape) {
 
 Result<std::shared_ptr<const CellSource>> open_import_source(const Order& order,
                                                              const std::shared_ptr<Store>& store,
-                                                             const StoreSettings& s3,
+                                                             const S3Sources& s3,
                                                              uint64_t memory_bytes) {
   try {
     return open_source(order, store, s3, memory_bytes);

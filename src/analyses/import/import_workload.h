@@ -16,7 +16,7 @@ namespace patchcensus {
 //              {"upload": the folder in the store that holds the uploaded map}
 //              {"upload", "files", "band", "nodata", "fill"}, as uploaded_geotiff.h describes
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_import_source(
-    const Order& order, const std::shared_ptr<Store>& store, const StoreSettings& s3,
+    const Order& order, const std::shared_ptr<Store>& store, const S3Sources& s3,
     uint64_t memory_bytes);
 
 // The worker keeps the cells that it writes to a remote store in its cache. If all workers share

@@ -62,7 +62,7 @@ class Survey final : public Workload {
 }  // namespace
 
 std::shared_ptr<const Workload> survey_workload(const Order& order, std::shared_ptr<Store> store,
-                                                const StoreSettings& s3, uint64_t memory_bytes) {
+                                                const S3Sources& s3, uint64_t memory_bytes) {
   auto source = url_source_of(Json::parse(order.request, nullptr, false), s3, memory_bytes);
   if (!source || !order.carried.empty()) return nullptr;
   return std::make_shared<Survey>(order.output_folder, std::move(*source), std::move(store));

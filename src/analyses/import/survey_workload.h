@@ -14,7 +14,7 @@ namespace patchcensus {
 // Null unless the order's source is a URL that has not been surveyed yet.
 [[nodiscard]] std::shared_ptr<const Workload> survey_workload(const Order& order,
                                                               std::shared_ptr<Store> store,
-                                                              const StoreSettings& s3,
+                                                              const S3Sources& s3,
                                                               uint64_t memory_bytes);
 
 }  // namespace patchcensus

@@ -27,7 +27,7 @@ Result<RasterOptions> options_for_stranger(const Json& source, uint64_t memory_b
   return options;
 }
 
-Result<StrangersSource> url_source_of(const Json& source, const StoreSettings& s3,
+Result<StrangersSource> url_source_of(const Json& source, const S3Sources& s3,
                                       uint64_t memory_bytes) try {
   if (!source.contains("url")) return fail(Problem::bad_input, "The import names no source.");
   TRY_ASSIGN(RasterOptions options, options_for_stranger(source, memory_bytes));

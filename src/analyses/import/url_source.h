@@ -10,7 +10,7 @@ namespace patchcensus {
 [[nodiscard]] Result<RasterOptions> options_for_stranger(const Json& source, uint64_t memory_bytes);
 
 // From an import's request. Fails for any other kind of source.
-[[nodiscard]] Result<StrangersSource> url_source_of(const Json& source, const StoreSettings& s3,
+[[nodiscard]] Result<StrangersSource> url_source_of(const Json& source, const S3Sources& s3,
                                                     uint64_t memory_bytes);
 
 // `survey_key` names the object that the import's first pass wrote.

@@ -55,11 +55,6 @@ Result<Json> synth_source(const Json& fields) {
   return source;
 }
 
-bool is_below(const std::string& url, const std::string& prefix) {
-  if (prefix.empty() || !url.starts_with(prefix)) return false;
-  return prefix.ends_with('/') || url.size() == prefix.size() || url[prefix.size()] == '/';
-}
-
 Result<Json> with_band_and_nodata(Json source) {
   for (const char* name : {"nodata", "fill"}) {
     if (source.value(name, Json()).is_number()) source[name] = source[name].dump();

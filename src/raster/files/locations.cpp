@@ -7,6 +7,9 @@
 #include "raster/files/side_files.h"
 #include "raster/gdal.h"
 #include "raster/vrt/vrt_xml.h"
+#include "store/s3/bucket.h"
+#include "store/s3/endpoint.h"
+#include "store/s3_store.h"
 
 namespace patchcensus {
 namespace {
@@ -100,6 +103,21 @@ OpenedFile open_for_user(const std::string& name) {
                         .timeout = {},
                         .stall_timeout = std::chrono::seconds(20),
                         .follows_redirects = true});
+}
+
+OpenedFile open_in_bucket(const HttpRequest& whole, const S3Sources& sources) {
+  TRY_ASSIGN(const StoreSettings settings, settings_for(whole.url, sources));
+  const auto [name, key] = bucket_and_key(whole.url);
+  return open_web_file(whole, [bucket = Bucket(settings, name),
+                               path = "/" + percent_encode(key, "-._~/")](HttpRequest request) {
+    request.url = path;
+    auto response = bucket.call(request);
+    // A side file that is denied may pass for absent. One that lacked good keys must not.
+    if (!response && response.error().problem != Problem::unavailable) {
+      response.error().problem = Problem::bad_input;
+    }
+    return response;
+  });
 }
 
 }  // namespace
@@ -204,15 +222,7 @@ OpenedFile open_for_stranger(const std::string& url, const RasterOptions& option
     return open_web_file(request);
   }
   if (!url.starts_with(s3_scheme)) return fail(Problem::bad_input, "it is not a URL");
-  const StoreSettings& s3 = options.s3;
-  if (s3.endpoint.empty()) return fail(Problem::bad_input, "no S3 endpoint is configured");
-  request.url = fmt::format("{}/{}", s3.endpoint.substr(0, s3.endpoint.find_last_not_of('/') + 1),
-                            percent_encode(url.substr(s3_scheme.size()), "-._~/"));
-  request.tls.ca_file = s3.ca_file;
-  request.aws_region = s3.region;
-  request.aws_access_key = s3.access_key;
-  request.aws_secret_key = s3.secret_key;
-  return open_web_file(request);
+  return open_in_bucket(request, options.s3);
 }
 
 OpenedFile open_source_file(const std::string& name, const std::string& source,
@@ -235,6 +245,9 @@ OpenedFile open_unused_name(const std::string& name, const RasterOptions& option
 }
 
 Error explain(const std::string& name, const Error& reason) {
+  if (name.starts_with(s3_scheme) && reason.message.ends_with('.')) {  // It has its own advice.
+    return {reason.problem, fmt::format("{} could not be read. {}", name, reason.message)};
+  }
   const char* advice = "check the file and the disk";
   if (name.starts_with(file_scheme)) {
     advice = "check the path, and that every node has it mounted";

@@ -41,7 +41,7 @@ using OpenedFile = Result<std::unique_ptr<SourceFile>>;
 
 // Reads ranges of what `request` gets. GDAL's own /vsicurl/ would follow redirects to any host,
 // remember a 503 as "no such file", and not notice that the file has changed.
-using HttpCaller = Result<HttpResponse> (*)(const HttpRequest&);
+using HttpCaller = std::function<Result<HttpResponse>(const HttpRequest&)>;
 [[nodiscard]] OpenedFile open_web_file(HttpRequest request, HttpCaller call = http_call);
 
 // Through one of GDAL's clients, such as /vsis3/, which knows the user's credentials.

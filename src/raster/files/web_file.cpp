@@ -12,7 +12,8 @@ constexpr const char* web_page = "the server answered with a web page";
 
 class WebFile final : public SourceFile {
  public:
-  WebFile(HttpRequest request, HttpCaller call) : request_(std::move(request)), call_(call) {}
+  WebFile(HttpRequest request, HttpCaller call)
+      : request_(std::move(request)), call_(std::move(call)) {}
 
   // A server may send less than was asked for, and then we ask for the rest.
   [[nodiscard]] Result<std::string> read(uint64_t offset, std::span<char> bytes) override {
@@ -45,7 +46,11 @@ class WebFile final : public SourceFile {
     if (found.head.size() > count) {
       return starts_as_a_page(found.head) ? fail(Error{Problem::not_found, web_page}) : no_ranges();
     }
-    if (!response && response.error().problem == Problem::bad_input) return fail(response.error());
+    // The error quotes the URL, and that of a web server may hold a secret.
+    if (!response &&
+        (response.error().problem == Problem::bad_input || request.url.starts_with("s3://"))) {
+      return fail(response.error());
+    }
     if (!response) return fail(Problem::unavailable, "the server gave no whole answer");
     auto& headers = response->headers;
     if (response->status == 416) return Facts{.version = "ends before that range"};
@@ -89,7 +94,7 @@ class WebFile final : public SourceFile {
 }  // namespace
 
 OpenedFile open_web_file(HttpRequest request, HttpCaller call) {
-  auto file = std::make_unique<WebFile>(std::move(request), call);
+  auto file = std::make_unique<WebFile>(std::move(request), std::move(call));
   // A file is opened many times, often only for its size. This much holds most GeoTIFFs' headers.
   constexpr uint64_t head_bytes = 16 << 10;
   TRY_ASSIGN(file->facts, file->fetch(0, head_bytes));

@@ -13,6 +13,7 @@
 #include "raster/files/side_files.h"
 #include "raster/gdal.h"
 #include "raster/tiles/listing_pages.h"
+#include "store/s3_store.h"
 
 namespace patchcensus {
 namespace {
@@ -60,9 +61,8 @@ Result<Files> list_on_disk(const fs::path& path, const std::string& folder, bool
   return files;
 }
 
-Result<Files> list_in_store(const std::string& folder, StoreSettings s3) {
-  s3.location = folder;
-  TRY_ASSIGN(const auto store, open_store(s3));
+Result<Files> list_in_store(const std::string& folder, const S3Sources& sources) {
+  TRY_ASSIGN(const auto store, settings_for(folder, sources).and_then(open_s3_source));
   TRY_ASSIGN(const auto objects, store->list(""));
   Files files;
   for (const ObjectInfo& object : objects) {

@@ -22,7 +22,11 @@ class Setup : public testing::Test {
                        .hosts = {"a.example", "10.0.0.2", "a.example"},
                        .listen = "0.0.0.0",
                        .allow_plain_text = true,
-                       .choices = {.store = {"s3://maps/survey"}, .settings = {"pools=200"}}};
+                       .choices = {.store = {.location = "s3://maps/survey",
+                                             .endpoint = "http://127.0.0.1:1",
+                                             .access_key = "a",
+                                             .secret_key = "b"},
+                                   .settings = {"pools=200"}}};
   Config common = set_up_cluster(request).value().common;
 };
 

@@ -96,7 +96,8 @@ TEST_F(Untrusted, OnlyTheNamedObjectIsAskedFor) {
 TEST_F(Untrusted, S3RequestsGoSignedToTheConfiguredEndpoint) {
   WebServer server(save({}));
   EXPECT_THAT(trouble_with("s3://b/a.tif", untrusted), IsError(Problem::bad_input, "endpoint"));
-  const StoreSettings s3{.endpoint = server.url(), .access_key = "key", .secret_key = "secret"};
+  const S3Sources s3{
+      {.location = "s3://", .endpoint = server.url(), .access_key = "key", .secret_key = "secret"}};
   EXPECT_EQ(codes_of("s3://b/a b.tif", {.untrusted = true, .s3 = s3}), Sample().values);
   EXPECT_THAT(server.requests(), Each(AllOf(StartsWith("GET /b/a%20b."), HasSubstr("=key/"))));
 }
