@@ -232,6 +232,7 @@ def version_after(label):
 # Each function gets the analyses and the file's present text, and returns its new text.
 FILES = {
     "CITATION.cff": version_after('^version: "?'),
+    "deploy/conda/recipe.yaml": version_after('^  version: "'),
     "python/pyproject.toml": version_after('^version = "'),
     "qgis/patchcensus_qgis/metadata.txt": version_after("^version="),
     "r/DESCRIPTION": version_after("^Version: "),

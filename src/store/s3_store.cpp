@@ -66,7 +66,10 @@ Result<std::string> body_of(const Bucket& bucket, Use use, const HttpRequest& re
     return because(Problem::unavailable, "set this machine's clock");
   }
   if (response.status == 401 || response.status == 403) {
-    return because(Problem::denied, "check the access key, the secret key and their rights");
+    const std::string keys = bucket.describe_keys();
+    return because(Problem::denied, keys.empty()
+                                        ? "no keys were sent, so configure some"
+                                        : "check that " + keys + " are valid and have that right");
   }
   if (response.status == 429 || response.status == 503)
     return because(Problem::unavailable, advice_if_busy);

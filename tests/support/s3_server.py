@@ -76,6 +76,7 @@ class S3Server(contextlib.AbstractContextManager):
 
     region = "us-east-1"
     bucket = "patchcensus"
+    more_config = ""
 
     def __init__(self, folder, host="127.0.0.1", port=None, size_gib=20):
         self.folder = Path(folder).resolve()
@@ -167,7 +168,7 @@ class S3Server(contextlib.AbstractContextManager):
         (self.folder / "ceph.conf").write_text(CONFIG.format(
             fsid=self._fsid, monitor_port=self._monitor_port, folder=self.folder,
             host=self.host, port=self.port, size_bytes=self.size_gib << 30,
-            architecture=sysconfig.get_config_var("MULTIARCH")))
+            architecture=sysconfig.get_config_var("MULTIARCH")) + self.more_config)
 
     def _start_storage(self):
         monitors = self.folder / "monmap"

@@ -36,6 +36,7 @@ std::string region_in(const HttpResponse& response) {
 
 Bucket::Bucket(StoreSettings settings, std::string name)
     : settings_(std::move(settings)), name_(std::move(name)) {
+  settings_.region = region_of(settings_);
   if (!settings_.looks_for_keys()) return;
   found_keys_ = KeyCache::shared({.profile = settings_.profile,
                                   .sts_endpoint = sts_endpoint_for(settings_),
@@ -46,6 +47,11 @@ Bucket::Bucket(StoreSettings settings, std::string name)
 
 std::string Bucket::url() const {
   return bucket_url(settings_, name_, demands().region);
+}
+
+std::string Bucket::describe_keys() const {
+  const FoundKeys used = keys().value_or(FoundKeys());
+  return used.keys.access_key.empty() ? "" : "the keys from " + used.origin;
 }
 
 // An import makes a Bucket for each file that it opens, so this is kept for the whole process.

@@ -19,6 +19,9 @@ class Bucket {
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] std::string url() const;
 
+  // Such as "the keys from the environment". Empty if requests are anonymous.
+  [[nodiscard]] std::string describe_keys() const;
+
   // The request's URL is only what follows the bucket's, such as "/key" or "?list-type=2".
   //
   // As http_call, but keys that are missing, or that the server does not know, are an error that

@@ -66,8 +66,14 @@ bool is_region_name(const std::string& text) {
 }
 
 bool is_amazons(const std::string& endpoint) {
-  const std::string origin(origin_of(endpoint + "/"));
+  std::string origin(origin_of(endpoint + "/"));
+  if (origin.ends_with(":443")) origin.resize(origin.rfind(':'));
   return origin.ends_with(".amazonaws.com") || origin.ends_with(".amazonaws.com.cn");
+}
+
+std::string region_of(const StoreSettings& settings) {
+  const auto named = as_public_endpoint(settings.endpoint);
+  return named && !named->region.empty() ? named->region : settings.region;
 }
 
 std::string bucket_url(const StoreSettings& settings, const std::string& bucket,
@@ -82,8 +88,7 @@ std::string bucket_url(const StoreSettings& settings, const std::string& bucket,
 std::string sts_endpoint_for(const StoreSettings& settings) {
   if (!is_amazons(settings.endpoint)) return settings.endpoint;
   const auto named = as_public_endpoint(settings.endpoint);
-  return fmt::format("https://sts.{}{}",
-                     named && !named->region.empty() ? named->region : settings.region,
+  return fmt::format("https://sts.{}{}", region_of(settings),
                      named ? named->domain : ".amazonaws.com");
 }
 

@@ -17,6 +17,9 @@ namespace patchcensus {
 [[nodiscard]] bool is_region_name(const std::string& text);
 [[nodiscard]] bool is_amazons(const std::string& endpoint);
 
+// The one that Amazon's endpoint names, or else that of the settings.
+[[nodiscard]] std::string region_of(const StoreSettings& settings);
+
 // Without a slash at its end. Amazon serves a bucket only from its own region's endpoint, so that
 // takes the place of the global one or of another region's, unless `region` is empty.
 [[nodiscard]] std::string bucket_url(const StoreSettings& settings, const std::string& bucket,

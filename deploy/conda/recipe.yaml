@@ -1,0 +1,57 @@
+# The program for conda-forge's libraries, built by `./dev conda`. conda-forge has no libnats, so this
+# build runs on one machine and uses a cluster, but cannot be one of its nodes.
+package:
+  name: patchcensus
+  version: "0.3.0"
+
+source:
+  path: ../..
+
+build:
+  number: 0
+  skip: not linux
+  script:
+    - >-
+      cmake -S . -B build -G Ninja $CMAKE_ARGS -DCMAKE_BUILD_TYPE=Release -DBUILD_TESTING=OFF
+      -DPATCHCENSUS_WITHOUT_NODES=ON "-DPATCHCENSUS_LAST_FLAGS=-Wno-error;-g0"
+    - ninja -C build -j "$CPU_COUNT" -k 0 patchcensus
+    - install -D build/patchcensus "$PREFIX/bin/patchcensus"
+
+requirements:
+  build:
+    - ${{ compiler("cxx") }}
+    - sysroot_${{ target_platform }} 2.34.*
+    - ccache
+    - cmake
+    - ninja
+    - pkg-config
+  host:
+    - cli11
+    - cpp-expected
+    - fmt >=12
+    - libboost-devel
+    - libcurl
+    - libgdal-core >=3.13
+    - libhwy
+    - libseccomp
+    - libtiff
+    - nlohmann_json
+    - openssl
+    - spdlog >=1.16 # Older ones do not say that they need an older fmt.
+    - tbb-devel
+    - xxhash
+    - zlib
+    - zstd
+  ignore_run_exports:
+    by_name: [libboost] # Only its headers are used.
+
+tests:
+  - script:
+      - patchcensus synth land.tif --size 900x700
+      - patchcensus run land.tif --grid 300 --patches patches.csv
+      - patchcensus verify land.tif
+
+about:
+  summary: Exact landscape metrics of land-cover maps of any size
+  license: MIT
+  license_file: LICENSE

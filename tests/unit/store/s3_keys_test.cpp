@@ -1,0 +1,69 @@
+#include <gtest/gtest.h>
+#include <atomic>
+#include <latch>
+#include <thread>
+
+#include "store/s3/key_cache.h"
+
+namespace patchcensus {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The keys are named "1", "2" and so on, and last an hour.
+struct KeyRenewal : testing::Test {
+  std::atomic<KeyCache::Time> now{KeyCache::Time(1000h)};
+  std::atomic<int> searches = 0;
+  std::function<Result<>()> before_each = [] { return Result<>(); };
+  std::shared_ptr<KeyCache> cache = std::make_shared<KeyCache>(
+      [this]() -> Result<FoundKeys> {
+        const int number = ++searches;
+        TRY(before_each());
+        return FoundKeys{{std::to_string(number)}, "", now.load() + 1h};
+      },
+      [this] { return now.load(); });
+
+  void pass(std::chrono::seconds time) { now = now.load() + time; }
+  [[nodiscard]] std::string key() const { return cache->keys().value().keys.access_key; }
+};
+
+TEST_F(KeyRenewal, ManyThreadsShareOneSearch) {
+  std::vector<std::jthread> threads(16);
+  for (auto& thread : threads) thread = std::jthread([&] { EXPECT_EQ(key(), "1"); });
+  threads.clear();
+  EXPECT_EQ(cache->fresh_keys().value().keys.access_key, "1");
+  EXPECT_EQ(searches, 1);
+}
+
+TEST_F(KeyRenewal, BeginsHalfwayAndNobodyWaitsForIt) {
+  EXPECT_EQ(key(), "1");
+  std::latch has_begun(1);
+  std::latch may_end(1);
+  before_each = [&] {
+    has_begun.count_down();
+    may_end.wait();
+    return Result<>();
+  };
+  pass(30min);
+  EXPECT_EQ(key(), "1");
+  has_begun.wait();
+  EXPECT_EQ(key(), "1");
+  may_end.count_down();
+  EXPECT_EQ(cache->fresh_keys().value().keys.access_key, "2");
+}
+
+TEST_F(KeyRenewal, OldKeysServeThroughAnOutageButNotBeyondTheirExpiry) {
+  EXPECT_EQ(key(), "1");
+  before_each = []() -> Result<> { return fail(Problem::not_found, "The file is gone."); };
+  pass(50min);
+  EXPECT_FALSE(cache->fresh_keys());
+  EXPECT_EQ(key(), "1");
+  pass(9min + 30s);
+  EXPECT_EQ(cache->keys().error().problem, Problem::unavailable);
+  before_each = [] { return Result<>(); };
+  pass(2s);
+  EXPECT_EQ(key(), "4");
+}
+
+}  // namespace
+}  // namespace patchcensus
