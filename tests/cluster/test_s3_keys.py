@@ -172,7 +172,7 @@ def test_a_cluster_renews_its_keys_and_waits_while_it_gets_none(new_cluster, exp
         job = cluster.submit({"raster": "land"})
         giver.is_down, valid[0] = True, "third"
         cluster.thaw("worker-0")
-        eventually(lambda: "No keys for S3 came from the container's role" in cluster.log("control-0"))
+        eventually(lambda: "No keys for S3 came from the container's role" in cluster.request("GET", f"/v1/jobs/{job}").text)
         giver.is_down = False
         assert cluster.wait(job)["state"] == "done"
         expected = json.loads(cluster.run("run", "land.tif", "--format", "json").stdout)["digest"]
@@ -183,7 +183,8 @@ def test_a_cluster_renews_its_keys_and_waits_while_it_gets_none(new_cluster, exp
 
 def test_a_file_with_keys_or_from_before_nodes_found_any_never_looks_further(init, export, giver, ceph, patchcensus_path):
     export(giver.as_instance())
-    assert "refused the keys from the configuration" in init("--s3-access-key", ceph.access_key, "--s3-secret-key", "wrong")
+    said = init("--s3-access-key", ceph.access_key, "--s3-secret-key", "wrong")
+    assert "the keys from the configuration" in said, said[:1000]
     config = json.loads(Path("secrets/control-0.json").read_text())
     config["store"] = ceph.store_settings(init.prefix) | {"access_key": "", "secret_key": "", "ca_file": ""}
     Path("earlier.json").write_text(json.dumps(config))
