@@ -20,7 +20,8 @@ size_t start_of_file_name(std::string_view name) {
 // A band's "vrt_sources" metadata would give its sources alone, but in GDAL 3.6 asking for it
 // aborts the process if the VRT was made in memory, as one named vrt://map.tif is.
 Xml xml_of(GDALDatasetH dataset) {
-  char** text = driver_of(dataset) == "VRT" ? GDAL(GDALGetMetadata)(dataset, "xml:VRT") : nullptr;
+  CSLConstList text =
+      driver_of(dataset) == "VRT" ? GDAL(GDALGetMetadata)(dataset, "xml:VRT") : nullptr;
   return Xml(text == nullptr ? nullptr : GDAL(CPLParseXMLString)(*text));
 }
 
