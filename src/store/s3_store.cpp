@@ -231,7 +231,7 @@ class S3Store final : public Store {
 };
 
 Result<std::shared_ptr<Store>> open_as(Use use, const StoreSettings& settings) {
-  TRY(check_s3_settings(settings));
+  TRY(check_s3_address(settings));
   auto [bucket, prefix] = bucket_and_key(settings.location);
   if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
   return std::make_shared<S3Store>(Bucket(settings, bucket), prefix, use);

@@ -28,7 +28,7 @@ std::optional<PublicEndpoint> as_public_endpoint(const std::string& endpoint) {
 
 }  // namespace
 
-Result<> check_s3_settings(const StoreSettings& settings) {
+Result<> check_s3_address(const StoreSettings& settings) {
   const std::string& location = settings.location;
   const std::string& endpoint = settings.endpoint;
   const std::string folder = location + (location.ends_with('/') ? "" : "/");
@@ -42,6 +42,12 @@ Result<> check_s3_settings(const StoreSettings& settings) {
                 "{} needs an endpoint; give one like https://s3.eu-west-1.amazonaws.com.",
                 location);
   }
+  return {};
+}
+
+Result<> check_s3_settings(const StoreSettings& settings) {
+  TRY(check_s3_address(settings));
+  const std::string& location = settings.location;
   if (settings.access_key.empty() != settings.secret_key.empty()) {
     return fail(Problem::bad_input, "Give the access key for {} together with its secret key.",
                 location);

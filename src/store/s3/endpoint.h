@@ -9,6 +9,9 @@
 namespace patchcensus {
 
 // Problem::bad_input if no request could be made with these.
+[[nodiscard]] Result<> check_s3_address(const StoreSettings& settings);
+
+// Also if they are incomplete as to keys.
 [[nodiscard]] Result<> check_s3_settings(const StoreSettings& settings);
 
 // Requires: `url` begins with s3://.

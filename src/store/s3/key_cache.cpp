@@ -61,7 +61,12 @@ Result<FoundKeys> KeyCache::outcome() const {
 
 void KeyCache::begin_search() {
   if (is_searching_ || std::chrono::abs(now_() - searched_) < least_between_searches) return;
-  std::thread([self = shared_from_this()] { self->end_search(self->find_()); }).detach();
+  std::thread([self = shared_from_this()] {
+    // That thread closes its connections as it ends. Those who wait must not exit meanwhile.
+    Result<FoundKeys> found;
+    std::thread([&] { found = self->find_(); }).join();
+    self->end_search(std::move(found));
+  }).detach();
   is_searching_ = true;
 }
 
