@@ -209,15 +209,12 @@ const Ground::Band& Ground::weighed_band(int64_t band) const {
 }
 
 const Ground::Line* Ground::band_of(int64_t line) const {
-  // Rows are asked for in turn, and std::call_once costs more than the rest of an answer.
-  constinit thread_local std::pair<uint64_t, int64_t> last_band;
-  constinit thread_local const Line* last_lines = nullptr;
-  const std::pair sought(id_, line / band_rows);
-  if (sought == last_band) return last_lines;
-  const Band& band = weighed_band(sought.second);
-  if (!band.lines) return weighed_by_this_thread(sought.second).data();
-  last_band = sought;
-  return last_lines = band.lines->data();
+  // Nearly every call is for the band of the one before, and std::call_once is slow.
+  thread_local std::tuple<uint64_t, int64_t, const Line*> last;
+  if (const auto [id, number, lines] = last; id == id_ && number == line / band_rows) return lines;
+  const Band& band = weighed_band(line / band_rows);
+  if (band.lines) last = {id_, line / band_rows, band.lines->data()};
+  return (band.lines ? *band.lines : weighed_by_this_thread(line / band_rows)).data();
 }
 
 Uint128 Ground::sum_over(int64_t row, int64_t rows, uint64_t Line::* field) const {

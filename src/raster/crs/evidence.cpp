@@ -16,8 +16,8 @@ bool has_other_coordinates(GDALDatasetH dataset) {
     if (GDAL(GDALGetMetadata)(dataset, domain) != nullptr) return true;
   }
   if (driver_of(dataset).starts_with("HDF")) return true;
-  for (char** item = GDAL(GDALGetMetadata)(dataset, nullptr); item != nullptr && *item != nullptr;
-       ++item) {
+  for (CSLConstList item = GDAL(GDALGetMetadata)(dataset, nullptr);
+       item != nullptr && *item != nullptr; ++item) {
     if (std::string_view(*item).find("#units=deg") != std::string_view::npos) return true;
   }
   return false;
