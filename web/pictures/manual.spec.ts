@@ -29,7 +29,10 @@ test("regions", async ({ page, cluster }) => {
     { name: "Forest", classes: [23, 24, 25] },
     { name: "Other", classes: ["*"] },
   ];
-  await cluster.signIn(page, `${linkTo("hanover", { group, grid: "5km", legend: "corine" })}&of=1`);
+  await cluster.signIn(
+    page,
+    `${linkTo("hanover", { group, grid: "5km", legend: "corine" })}&of=1&metric=pland`,
+  );
   await take(page, "page-regions");
 });
 
@@ -49,7 +52,10 @@ test("years", async ({ page, cluster }) => {
       `--year=${year}`,
       "--size=4000x4000",
     );
-  await cluster.signIn(page, "maps/country_2024");
+  await cluster.signIn(
+    page,
+    "maps/country_2024?view=1100,700,1800,2600&trend=np&trend_of=landscape",
+  );
   await page.getByRole("button", { name: "Outline", exact: true }).click();
   await page.locator(".drawing").waitFor();
   const { x, y, width, height } = (await page.getByRole("application").boundingBox())!;

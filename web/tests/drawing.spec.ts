@@ -231,3 +231,26 @@ test("a picked square has its years", async ({ page, cluster }) => {
     landscape.metrics.ed,
   ]);
 });
+
+test.describe("on a phone", () => {
+  test.use({ viewport: { width: 390, height: 844 }, isMobile: true, hasTouch: true });
+
+  test("a road is tapped out, though its button lies far below the map", async ({
+    page,
+    cluster,
+  }) => {
+    await openSeries(page, cluster);
+    await pickPen(page, "Draw a road");
+    const map = page.getByRole("application");
+    await expect(map).toBeInViewport({ ratio: 0.99 });
+    for (const [x, y] of [
+      [90, 120],
+      [200, 200],
+      [300, 230],
+      [300, 230],
+    ])
+      await map.tap({ position: { x, y } });
+    await expect(page).toHaveURL(/barriers/);
+    await expectVerified(page, cluster);
+  });
+});

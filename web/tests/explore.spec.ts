@@ -74,3 +74,8 @@ test("a clicked patch has its row of the patch table, however the landscape is c
     }
   }
 });
+
+test("a link that asks for a table of patches opens with its result", async ({ page, cluster }) => {
+  await cluster.signIn(page, `maps/hanover?census=${encodeURIComponent('{"patches":true}')}`);
+  await expect(page.getByText(cluster.census("hanover").digest)).toBeVisible();
+});

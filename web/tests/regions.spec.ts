@@ -1,6 +1,6 @@
 import { expect, type Page } from "@playwright/test";
 import { writeFileSync } from "node:fs";
-import { download, shareOf, keptJob, test, tidy, TREES } from "./cluster";
+import { download, sample, shareOf, keptJob, test, tidy, TREES } from "./cluster";
 
 function box(district: string, west: number, south: number, east: number, north: number) {
   const ring = [
@@ -136,4 +136,25 @@ test("a saved set can be chosen", async ({ page, request, cluster }) => {
   await page.getByLabel("Saved set").selectOption("districts");
   await expect(page.getByText("3 features")).toBeVisible();
   await expect(page.locator(".metrics tbody tr")).toHaveCount(3);
+});
+
+test("two regions of one job are compared, and the link keeps both", async ({ page, cluster }) => {
+  const { regions } = JSON.parse(
+    cluster.run("verify", sample("clc.tif"), "--grid=25km", "--format=json"),
+  );
+  await cluster.signIn(page, `jobs/${cluster.run("submit", "hanover", "--grid=25 KM")}`);
+  await page.getByRole("link", { name: "Compare two regions" }).click();
+  const cells = page
+    .getByLabel("The landscape as a whole")
+    .getByRole("row", { name: /^Patches/ })
+    .getByRole("cell");
+  const patchesOf = (...numbers: number[]) => [
+    ...numbers.map((i) => String(regions[i].landscape.metrics.np)),
+    /%/,
+  ];
+  await expect(cells).toHaveText(patchesOf(0, 1));
+  await page.getByLabel("Region of B").selectOption("r1c1");
+  await expect(page).toHaveURL(/b=r1c1/);
+  await page.reload();
+  await expect(cells).toHaveText(patchesOf(0, 3));
 });

@@ -60,6 +60,7 @@ export function Pen({ form, onDrawn, onCancel }: PenProps) {
     const place = map.getViewport()!;
     map.addInteraction(pen);
     place.classList.add("drawing");
+    place.scrollIntoView({ block: "nearest" }); // On a phone, the form lies below the map.
     return () => {
       map.removeInteraction(pen);
       place.classList.remove("drawing");

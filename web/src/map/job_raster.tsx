@@ -112,7 +112,7 @@ function layerOf(
 function Overlay({ job, levels, bands }: { job: Job; levels: Level[]; bands: Band[] }) {
   const { map, plane } = useSurface();
   const [problem, setProblem] = useState<Error>();
-  const [opacity, setOpacity] = useState(0.85);
+  const [opacity, setOpacity] = useState(job.kind === "focal" ? 1 : 0.85);
   const [isTooFar, setTooFar] = useState(false);
   const layer = useMemo(() => layerOf(job, plane, levels, bands, setProblem), []);
   useEffect(() => layer.setOpacity(opacity), [opacity]);

@@ -7,10 +7,12 @@ import type { Groups } from "../map/classes";
 import { MapView, viewOf } from "../map/map_view";
 import { WindowFrame } from "../map/overlays";
 import type { Plane } from "../map/plane";
+import { RegionOutlines } from "../map/region_layers";
 import { RequestChips } from "../result/job_text";
 import { Meaning, metricOptions, metricsIn } from "../result/metric_table";
 import { pairsOf } from "../result/class_pairs";
 import { LETTERS, PairBars, PairTable } from "../result/pairs";
+import { useRegionShapes } from "../result/region_report";
 import { ClassLabel } from "../result/report";
 import { useJob, usePlaneOf } from "../result/use_job";
 import { href, param, useParams } from "../route";
@@ -28,16 +30,23 @@ interface Side {
 }
 
 function SideMap({
-  side: { job, plane, groups },
+  side: { job, result, plane, groups },
+  region,
   letter,
   view,
   children,
 }: {
   side: Side;
+  region?: string;
   letter: string;
   view?: View;
   children: ComponentChildren;
 }) {
+  const shapes = useRegionShapes(job, result, plane).value;
+  const outlines = useMemo(
+    () => shapes?.filter((each) => each.get("name") === region),
+    [shapes, region],
+  );
   return (
     <div class="card side">
       <h2>
@@ -48,6 +57,7 @@ function SideMap({
       {plane && (
         <MapView plane={plane} groups={groups} start={job.request.window} view={view}>
           {job.request.window && <WindowFrame rect={job.request.window} />}
+          {outlines && <RegionOutlines shapes={outlines} />}
         </MapView>
       )}
     </div>
@@ -60,7 +70,10 @@ function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
   const catalogue = new Map(
     [...ours].filter(([name, { unit }]) => unit === theirs.get(name)!.unit),
   );
-  const [picked, setPicked] = useState([param("a"), param("b")]);
+  const ofOneJob = a.job.id === b.job.id ? a.result.regions : undefined;
+  const [picked, setPicked] = useState(
+    ["a", "b"].map((side, i) => param(side) ?? ofOneJob?.[i]?.region),
+  );
   // A side follows the other, until it is given a region of its own.
   const regions = sides.map(({ result }, i) => {
     const name = picked[i] ?? picked[1 - i];
@@ -96,7 +109,7 @@ function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
       )}
       <div class="halves">
         {sides.map((side, i) => (
-          <SideMap side={side} letter={LETTERS[i]} view={shared}>
+          <SideMap side={side} region={regions[i]?.region} letter={LETTERS[i]} view={shared}>
             {side.result.regions && (
               <Menu
                 label={`Region of ${LETTERS[i]}`}
