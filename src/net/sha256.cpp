@@ -1,6 +1,5 @@
 #include "net/sha256.h"
 
-#include <fmt/ranges.h>
 #include <openssl/evp.h>
 #include <openssl/sha.h>
 #include <array>
@@ -15,7 +14,10 @@ std::string sha256_of(std::string_view bytes) {
   static const EVP_MD* const method = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   const int done = EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, method, nullptr);
   CHECK(done == 1, "OpenSSL gave no SHA-256");
-  return fmt::format("{:02x}", fmt::join(digest, ""));
+  std::string digits(2 * digest.size(), '0');  // fmt would take longer than the hash.
+  for (size_t i = 0; i < digits.size(); ++i)
+    digits[i] = "0123456789abcdef"[i % 2 == 0 ? digest[i / 2] >> 4 : digest[i / 2] & 15];
+  return digits;
 }
 
 }  // namespace patchcensus

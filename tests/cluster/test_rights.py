@@ -4,8 +4,11 @@ import json
 import re
 from pathlib import Path
 
+import geopandas
+import patchcensus
 import pytest
 import requests
+import shapely.geometry
 from api_checks import accepted, bearer, new_user, problem, start_workers, stop_workers
 from local_cluster import eventually
 
@@ -219,3 +222,15 @@ def test_only_the_named_sites_pages_may_read_answers(cluster, origin):
 @pytest.mark.parametrize("origin", ["*", PORTAL + "/", "maps.example.org"])
 def test_an_origin_that_no_browser_would_send_is_refused(new_cluster, origin):
     assert "Set cors_origins to" in new_cluster(up=False).up("--set", f'cors_origins=["{origin}"]', check=False).stderr
+
+
+def test_python_keeps_private_sets_and_reads_its_usage(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("PATCHCENSUS", str(cluster.program))
+    client = patchcensus.Client(cluster.roster["servers"], cluster.run("tokens", "create", "buyer").stdout.strip())
+    plots = geopandas.GeoDataFrame({"name": ["a"]}, geometry=[shapely.geometry.box(0, 0, 1, 1)], crs=4326)
+    plots.to_file(tmp_path / "plots.gpkg")
+    client.add_regions(plots, "from_frame", private=True)
+    client.add_regions(tmp_path / "plots.gpkg", "from_file", private=True)
+    client.add_shapes(plots, "fences", use="barriers", private=True)
+    assert list(client.region_sets().query("private").index) == ["fences", "from_file", "from_frame"]
+    assert list(client.usage().index) == ["buyer"]
