@@ -127,9 +127,8 @@ struct Request {
   Instant arrived;
 
   [[nodiscard]] Call call_by(const Caller& caller, Services& services) const {
-    const SharedExchange inner =
-        route.is_change() ? std::make_shared<ConfirmedExchange>(exchange, services.control.context)
-                          : exchange;
+    const auto inner = std::make_shared<ConfirmedExchange>(exchange, services.control.context,
+                                                           caller.user, route.is_change());
     return {services, std::make_shared<MeteredExchange>(inner, services.memory, caller.user),
             target, parts, caller};
   }

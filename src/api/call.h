@@ -40,11 +40,9 @@ struct Services {
 
   // Separate pools, so that a user's result does not wait behind the same user's gigabytes of
   // tables. Pictures get only the time that nothing else wants, so panning cannot slow a job.
-  UserPool quick{{.threads = 64, .threads_per_user = 24, .replaces_hung_threads = true}};
-  UserPool bulk{
-      {.threads = 32, .threads_per_user = 8, .niceness = 5, .replaces_hung_threads = true}};
-  UserPool pictures{
-      {.threads = 12, .threads_per_user = 4, .niceness = 19, .replaces_hung_threads = true}};
+  UserPool quick{{.threads = 64, .threads_per_user = 24}};
+  UserPool bulk{{.threads = 32, .threads_per_user = 8, .niceness = 5}};
+  UserPool pictures{{.threads = 12, .threads_per_user = 4, .niceness = 19}};
 };
 
 struct Call {

@@ -7,10 +7,12 @@
 namespace patchcensus {
 
 void ConfirmedExchange::respond(Response response) {
+  if (!response.missing_key.empty()) return respond_if_missing(response);
+
   // A client that repeats a DELETE takes 404 for its success.
   const bool confirms =
       response.status < 300 || (response.status == 404 && head().method == "DELETE");
-  if (!confirms) return inner_->respond(std::move(response));
+  if (!is_change_ || !confirms) return inner_->respond(std::move(response));
 
   const auto held = std::make_shared<Response>(std::move(response));
   const auto answer = [inner = inner_, &context = context_, generation = generation_,
@@ -22,11 +24,24 @@ void ConfirmedExchange::respond(Response response) {
                          "again, with the same Idempotency-Key if it had one. {}",
                          proven ? "The ledger was restored meanwhile." : proven.error().message)));
   };
-  context_.loop.after({}, [&context = context_, answer] { prove_for_a_client(context, answer); });
+  context_.loop.after({},
+                      [&context = context_, answer, written = Objects{user_, held->stored_keys}] {
+                        prove_for_a_client(context, answer, written);
+                      });
 }
 
-void ConfirmedExchange::begin_stream(Response /*response*/, std::function<void()> /*then*/) {
-  CHECK(false, "the answer to a change cannot be a stream, since it would not wait for proof");
+void ConfirmedExchange::respond_if_missing(const Response& response) {
+  context_.loop.after({}, [&context = context_, inner = inner_, user = user_, response] {
+    prove_missing(context, {user, {response.missing_key}}, [=](const Result<>& proven) {
+      inner->respond(proven ? response : problem_response(proven.error()));
+    });
+  });
+}
+
+void ConfirmedExchange::begin_stream(Response response, std::function<void()> then) {
+  CHECK(!is_change_,
+        "the answer to a change cannot be a stream, since it would not wait for proof");
+  inner_->begin_stream(std::move(response), std::move(then));
 }
 
 }  // namespace patchcensus

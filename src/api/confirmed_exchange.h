@@ -1,5 +1,5 @@
-// An exchange for a request that changes something. It tells the client of a success only on proof
-// (control/proof/proof.h), and otherwise answers 503.
+// An exchange that tells its client of a change, or that an object is missing, only on proof
+// (control/proof/confirming.h). Otherwise it answers 503.
 //
 // This is done here, and not where each change is made, because a repeated request finds its change
 // made already. It writes nothing, but its answer confirms the change all the same.
@@ -13,8 +13,12 @@ namespace patchcensus {
 class ConfirmedExchange final : public Exchange {
  public:
   // Make it before the change begins.
-  ConfirmedExchange(SharedExchange inner, Context& context)
-      : inner_(std::move(inner)), context_(context), generation_(context.proof().generation()) {}
+  ConfirmedExchange(SharedExchange inner, Context& context, std::string user, bool is_change)
+      : inner_(std::move(inner)),
+        context_(context),
+        user_(std::move(user)),
+        is_change_(is_change),
+        generation_(context.proof().generation()) {}
 
   void respond(Response response) override;
 
@@ -32,8 +36,12 @@ class ConfirmedExchange final : public Exchange {
   void end_stream() override { inner_->end_stream(); }
 
  private:
+  void respond_if_missing(const Response& response);
+
   const SharedExchange inner_;
   Context& context_;
+  const std::string user_;
+  const bool is_change_;
   const uint64_t generation_;
 };
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -29,6 +30,10 @@ struct Response {
   std::string body;
   std::string_view static_body;  // In place of `body`, for bytes that the program itself holds.
   std::shared_ptr<void> held_until_sent;
+
+  // What it says of the store, which must be proven before it is sent (confirmed_exchange.h).
+  std::vector<std::string> stored_keys;
+  std::string missing_key;
 };
 
 // Every method may be called from any thread, and the callbacks run on the server's. The

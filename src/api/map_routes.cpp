@@ -8,6 +8,7 @@
 #include "control/names.h"
 #include "control/store_layout.h"
 #include "regions/paged_set.h"
+#include "store/recording_store.h"
 
 namespace patchcensus {
 namespace {
@@ -41,7 +42,12 @@ void take_into_upload(const Call& call, uint64_t most_bytes, uint64_t memory_per
     const auto file = std::make_shared<const std::string>(std::move(bytes));
     const auto keep = [call, store, file](const Result<>& charged) {
       if (!charged) return call.refuse(charged.error());
-      call.run_bulk([=] { call.replying(no_content)(store(call.context().store, *file)); });
+      call.run_bulk([=] {
+        Response response = no_content();
+        RecordingStore recording(call.context().store, response.stored_keys);
+        const Result<> stored = store(recording, *file);
+        stored ? call.exchange->respond(std::move(response)) : call.refuse(stored.error());
+      });
     };
     call.context().loop.after({}, [=] {
       call.control().upload_quota.charge(call.caller, call.parts[0], file->size(), keep);

@@ -4,8 +4,10 @@
 #include "api/routes.h"
 #include "control/maps.h"
 #include "control/names.h"
+#include "control/proof/confirming.h"
 #include "control/region_sets.h"
 #include "control/store_layout.h"
+#include "store/promised.h"
 
 namespace patchcensus {
 namespace {
@@ -90,6 +92,14 @@ Result<RegionSetRecord> write_set(Store& store, const std::string& upload_id,
   return set;
 }
 
+Response refusal_of_set(const Error& error) {
+  if (error.problem != Problem::damaged) return problem_response(error);
+  Response refusal =
+      problem_response(400, "The upload lacks a page of the set; send all of it again.");
+  refusal.missing_key = missing_object_of(error);
+  return refusal;
+}
+
 // From any thread.
 void enter_set(const Call& call, const Terms& terms, const std::string& upload_id,
                Result<RegionSetRecord> set) {
@@ -97,14 +107,15 @@ void enter_set(const Call& call, const Terms& terms, const std::string& upload_i
     if (set) set->upload_id = upload_id;
     const auto reply = [call, upload_id, set](const Result<Revision>& entered) {
       if (upload_named_by(call).empty()) abandon_if_open(call.context(), call.caller, upload_id);
-      set ? replying_with(call, *set)(entered) : call.refuse(set.error());
+      set ? replying_with(call, *set)(entered)
+          : call.exchange->respond(refusal_of_set(set.error()));
     };
     if (!set) return reply(fail(set.error()));
-    call.control().admission.prove_upload(
-        call.caller, geojson_key(upload_id), [=](const Result<>& proven) {
-          if (!proven) return reply(fail(proven.error()));
-          enter_region_set(call.context(), terms.change, *set, terms.overwrite, reply);
-        });
+    const auto enter = [=](const Result<>& proven) {
+      if (!proven) return reply(fail(proven.error()));
+      enter_region_set(call.context(), terms.change, *set, terms.overwrite, reply);
+    };
+    prove_for_a_client(call.context(), enter, {call.caller.user, {geojson_key(upload_id)}});
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/printable.h"
 #include "control/tokens.h"
+#include "store/promised.h"
 
 namespace patchcensus {
 
@@ -28,8 +29,10 @@ Response problem_response(int status, const std::string& sentence) {
 }
 
 Response problem_response(const Error& error) {
-  return problem_response(is_about_unknown_token(error) ? 401 : status_of(error.problem),
-                          error.message);
+  Response response = problem_response(
+      is_about_unknown_token(error) ? 401 : status_of(error.problem), error.message);
+  response.missing_key = missing_object_of(error);
+  return response;
 }
 
 int status_of(Problem problem) {

@@ -28,6 +28,9 @@ struct Context {
   static constexpr int trash_threads = 2;
   Gate trash_gate{loop, trash_threads, /*spare=*/1};  // For looking at what is to be restored.
 
+  static constexpr int look_threads = 16;
+  Gate look_gate{loop, look_threads, /*spare=*/4};  // See proof/confirming.h.
+
   [[nodiscard]] const LiveRecords& live() const { return ledger.live(); }
   [[nodiscard]] Proof& proof() const { return *surroundings.proof; }
 };

@@ -23,9 +23,9 @@ namespace patchcensus {
 struct Control {
   // With this many threads for offloads, none of Control's ever waits for a thread.
   static constexpr int offload_threads =
-      46 + LedgerSession::offload_threads + Context::trash_threads + TrashReview::offload_threads +
-      Admission::offload_threads + RegionAdmission::offload_threads + Queries::offload_threads +
-      EarlierRecords::offload_threads + BackgroundCheck::offload_threads;
+      46 + LedgerSession::offload_threads + Context::trash_threads + Context::look_threads +
+      TrashReview::offload_threads + Admission::offload_threads + RegionAdmission::offload_threads +
+      Queries::offload_threads + EarlierRecords::offload_threads + BackgroundCheck::offload_threads;
 
   // Begins when the loop runs.
   Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,

@@ -117,7 +117,7 @@ void EarlierRecords::correct(const std::string& id, const Stored<Record>& stored
                 : on_answer(fail(transaction.error()));
   };
   const auto read = [this, stored, commit] {
-    gate_.offload_or_give_up("", [this, stored] { return read_for(context_, stored); }, commit);
+    gate_.offload("", [this, stored] { return read_for(context_, stored); }, commit);
   };
   if (std::is_same_v<Record, MapRecord>) return read();
   // A job fails if its map is missing, so we must not be looking at a copy of the store.

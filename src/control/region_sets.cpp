@@ -94,11 +94,7 @@ Result<uint64_t> write_directory(Store& store, const std::string& upload_id,
                                  std::string_view directory) {
   TRY_ASSIGN(PagedSet set, decode_paged_set(directory));
   set.folder = upload_folder(upload_id);
-  const Result<> is_whole = check_pages_are_present(store, set);
-  if (!is_whole && is_whole.error().problem == Problem::damaged) {
-    return fail(Problem::bad_input, "The upload lacks a page of the set; send all of it again.");
-  }
-  TRY(is_whole);
+  TRY(check_pages_are_present(store, set));
   TRY(write_region_set(store, upload_id, directory));
   return stored_bytes_in(store, set.folder);
 }

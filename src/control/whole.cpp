@@ -45,6 +45,24 @@ Result<> check_whole(Store& store, const std::string& folder,
   return check_present(store, folder, keys);
 }
 
+Result<> check_stored(Store& store, const std::vector<std::string>& keys) {
+  constexpr size_t most_reads = 4;  // For more, a listing is cheaper.
+  if (keys.size() > most_reads)
+    return check_present(store, keys.front().substr(0, keys.front().rfind('/') + 1), keys);
+  for (const std::string& key : keys) {
+    if (!key.ends_with('/')) {
+      TRY(get_promised(store, key,
+                       "check that every node has the store itself and not a copy of it", 1));
+    } else if (key.starts_with(maps_area)) {
+      TRY(read_whole_map(store, key));
+    } else {
+      TRY_ASSIGN(const ResultFile result, read_result(store, key));
+      TRY(check_whole(store, key, result.outputs, result.entries));
+    }
+  }
+  return {};
+}
+
 Result<uint64_t> stored_bytes_in(Store& store, const std::string& folder) {
   TRY_ASSIGN(const auto objects, store.list(folder));
   uint64_t bytes = 0;

@@ -18,6 +18,10 @@ namespace patchcensus {
                                    const std::vector<StoredOutput>& outputs,
                                    const RegionEntries& entries);
 
+// Each key is an object's, or is the folder of a map or a result and stands for all of that.
+// Requires: if there are many, they are objects of one folder.
+[[nodiscard]] Result<> check_stored(Store& store, const std::vector<std::string>& keys);
+
 // Of the objects below `folder`, without what interrupted puts have left.
 [[nodiscard]] Result<uint64_t> stored_bytes_in(Store& store, const std::string& folder);
 

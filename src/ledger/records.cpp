@@ -33,7 +33,7 @@ void from_json(const nlohmann::json& json, BoundMap& map) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    JobRecord, id, user, kind, analysis, maps, outputs, map_name, request, request_key,
+    JobRecord, id, user, kind, analysis, maps, outputs, map_name, request, request_key, is_fenced,
     request_omits, submitted_ms, input_folder, replaces, driver, takeovers, state, ended_ms,
     ended_clock_ms, attempt, expired, due_clock_ms, error, cancelled, retry_key, upload_bytes,
     regions_key, paged_set, crashes, reserved_bytes, if_revision, free_since, crash_ids,

@@ -4,12 +4,10 @@
 #pragma once
 
 #include <deque>
-#include <list>
 #include <map>
 #include <string>
 
 #include "net/offload_pool.h"
-#include "net/store_call.h"
 
 namespace patchcensus {
 
@@ -20,10 +18,6 @@ class UserPool {
     size_t threads_per_user = 1;
     int niceness = 0;                                               // As for nice(1).
     std::optional<Duration> idle_limit = std::chrono::seconds(60);  // See OffloadPool.
-
-    // For a pool whose work no HangWatch sees. Whenever work is posted, it replaces the threads
-    // that hang inside a call to the store.
-    bool replaces_hung_threads = false;
   };
 
   explicit UserPool(const Settings& settings);
@@ -34,9 +28,6 @@ class UserPool {
 
   // As in Loop.
   void count_lost_thread(const std::string& user, int change);
-
-  // How many threads all pools have replaced by themselves, and not got back.
-  [[nodiscard]] static int threads_lost_in_store_calls();
 
   // Drops the work that has not begun, and waits for the rest.
   void join() { threads_.join(); }
@@ -50,20 +41,11 @@ class UserPool {
     TimeAccount* account = nullptr;
   };
 
-  struct Errand {
-    User* user = nullptr;
-    StoreCalls calls;
-    bool is_lost = false;
-  };
-
   void start_next(User& user);
-  void run_watched(User& user, const std::function<void()>& work);
-  void set_lost(Errand& errand, bool is_lost);
 
   const Settings settings_;
   std::mutex mutex_;
   std::map<std::string, User> users_;
-  std::list<Errand> watched_;
   OffloadPool threads_;
 };
 

@@ -26,6 +26,7 @@
 #include "node/store_watch.h"
 #include "sandbox/sandbox.h"
 #include "sandbox/sandbox_process.h"
+#include "store/deadlines.h"
 
 namespace patchcensus {
 namespace {
@@ -114,7 +115,8 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   Runtime runtime{loop, *engine, workloads, lanes.address};
   Driver driver(runtime, driver_settings(config, node));
   Surroundings surroundings = real_surroundings();
-  Prover prover({loop, *engine, driver, *store, servers, surroundings.random},
+  const auto timely_store = with_deadlines_if_folder(store);
+  Prover prover({loop, *engine, driver, *store, *timely_store, servers, surroundings.random},
                 {.node = static_cast<uint32_t>(node),
                  .nodes = static_cast<uint32_t>(config.control.size()),
                  .secret = sha256_of("proof " + config.credentials.key)});
@@ -130,7 +132,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   surroundings.is_store_away = [store] { return store->is_away(); };
   surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
   surroundings.store_silence = [store] { return store->silence(); };
-  Control control(loop, prover.ledger(), *store, driver, control_settings(config),
+  Control control(loop, prover.ledger(), *timely_store, driver, control_settings(config),
                   std::move(surroundings));
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };
   TRY_ASSIGN(const auto api, serve_api(api_settings(config, node), control));

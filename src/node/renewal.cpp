@@ -13,9 +13,9 @@
 
 #include "base/bundle.h"
 #include "base/hang_watch.h"
-#include "net/user_pool.h"
 #include "sandbox/sandbox.h"
 #include "sandbox/sandbox_process.h"
+#include "store/deadlines.h"
 #include "store/files.h"
 
 namespace patchcensus {
@@ -38,8 +38,7 @@ struct LossWatch {
   Instant last_with_room = loop.now();
 
   void look() {
-    const int before =
-        std::exchange(lost, loop.lost_threads() + UserPool::threads_lost_in_store_calls());
+    const int before = std::exchange(lost, loop.lost_threads() + threads_lost_in_a_folder());
     if (lost == 0 || (bytes_of_lost_threads() <= settings.most_lost_bytes &&
                       memory_with_sandboxes_bytes() <= settings.most_process_bytes)) {
       last_with_room = loop.now();

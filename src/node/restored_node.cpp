@@ -117,7 +117,7 @@ Result<> run_restored_node(const Config& config, size_t node, NodeState& state, 
                   "delete {}.",
                   config.name, with_restored_ledger(config).dir)};
   TRY_ASSIGN(const auto cluster_store, open_cluster_store(config.store, config.cluster_id));
-  ReadOnlyStore store(cluster_store, refusal);
+  ReadOnlyStore store(with_deadlines_if_folder(cluster_store), refusal);
 
   PortReservation ports;
   TRY_ASSIGN(const Config hidden, hidden_ledger(config, node, ports));

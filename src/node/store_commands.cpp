@@ -36,14 +36,8 @@ Result<> patiently(Clock::duration limit, const std::function<Result<>()>& attem
 }
 
 Result<std::string> place_of(const std::shared_ptr<ClusterStore>& store) {
-  const auto place = std::make_shared<std::string>();
-  const auto look = [=]() -> Result<> {
-    TRY(store->check());
-    TRY_ASSIGN(*place, store->place());
-    return {};
-  };
-  TRY(unless_it_hangs(look));
-  return *place;
+  TRY(unless_it_hangs([store] { return store->check(); }));
+  return store->place();
 }
 
 using Work = std::function<Result<>(const Visit&)>;
@@ -74,9 +68,9 @@ Result<StoreCheck> check_whole_store(const Config& config,
   std::shared_ptr<const StoreCheck> so_far;
   const auto step = [&](const Visit& visit) -> Result<> {
     const auto check = std::make_shared<StoreCheck>(*so_far);
+    const auto until = Clock::now() + longest_step;
     const Result<> stepped =
-        unless_it_hangs([=, until = Clock::now() + longest_step]() -> Result<> {
-          TRY_ASSIGN(const auto objects, visit.store->unchecked_at(visit.place));
+        visit.store->unchecked_at(visit.place).and_then([&](const auto& objects) {
           return check->step(*visit.ledger, *objects,
                              {.is_time_up = [=] { return Clock::now() > until; }});
         });

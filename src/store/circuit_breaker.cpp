@@ -1,7 +1,5 @@
 #include "store/circuit_breaker.h"
 
-#include "net/store_call.h"
-
 namespace patchcensus {
 namespace {
 
@@ -23,14 +21,12 @@ Result<> CircuitBreaker::check_closed() const {
 }
 
 void CircuitBreaker::on_call() {
-  StoreCalls::on_call();
   const std::lock_guard lock(mutex_);
   ++calls_;
   if (!silent_since_) silent_since_ = now_();
 }
 
 void CircuitBreaker::on_return(std::optional<Error> failure) {
-  StoreCalls::on_return();
   const std::lock_guard lock(mutex_);
   --calls_;
   returned_ = now_();

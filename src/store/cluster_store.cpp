@@ -78,6 +78,21 @@ Result<std::string> place_of_folder(const std::filesystem::path& identity) {
   return fmt::format("{}.{}", seconds, nanoseconds);
 }
 
+struct PinnedFolder {
+  std::shared_ptr<Store> store;
+  std::string place;
+};
+
+Result<PinnedFolder> pin(const std::filesystem::path& root, const std::string& identity) {
+  const auto pinned = std::make_shared<PinnedFolder>();
+  TRY(unless_it_hangs([=]() -> Result<> {
+    TRY_ASSIGN(pinned->store, pin_folder_store(root));
+    TRY_ASSIGN(pinned->place, place_of_folder(*pinned->store->file_of(identity)));
+    return {};
+  }));
+  return *pinned;
+}
+
 }  // namespace
 
 Result<> check_has_an_identity(Store& store) {
@@ -221,7 +236,7 @@ bool ClusterStore::is_away() const {
 // A folder's location is left out, since each node may have it mounted elsewhere. A bucket's
 // replica on another server can have both its name and its times.
 Result<std::string> ClusterStore::place() {
-  if (const auto file = file_of(identity_folder + cluster_id_)) return place_of_folder(*file);
+  if (!is_remote()) return pin(location_, identity_folder + cluster_id_).map(&PinnedFolder::place);
   TRY_ASSIGN(const auto objects, list(identity_folder));
   const auto identity = std::ranges::find(objects, identity_folder + cluster_id_, &ObjectInfo::key);
   return fmt::format("{} {} {}", endpoint_, location_,
@@ -229,11 +244,9 @@ Result<std::string> ClusterStore::place() {
 }
 
 Result<std::shared_ptr<Store>> ClusterStore::unchecked_at(const std::string& place) const {
-  const std::string identity = identity_folder + cluster_id_;
-  const auto file = file_of(identity);
-  if (!file) return store_;
-  TRY_ASSIGN(auto pinned, pin_folder_store(file->parent_path().parent_path()));
-  if (place_of_folder(*pinned->file_of(identity)) == place) return pinned;
+  if (is_remote()) return store_;
+  TRY_ASSIGN(const PinnedFolder pinned, pin(location_, identity_folder + cluster_id_));
+  if (pinned.place == place) return with_deadlines(pinned.store);
   return fail(Problem::unavailable, "The store was replaced during its check; try again.");
 }
 
@@ -251,6 +264,11 @@ auto ClusterStore::between_checks(Call call) -> decltype(call()) {
 Result<> ClusterStore::put(const std::string& key, std::string_view bytes) {
   TRY(check_no_doubt(key));
   return between_checks([&] { return store_->put(key, bytes); });
+}
+
+Result<> ClusterStore::put_beside(const std::string& key, const std::string& neighbour) const {
+  return unless_it_hangs(
+      [=, root = location_] { return folder_store_at(root, neighbour)->put(key, ""); });
 }
 
 // A file that stays unreadable, in a folder whose identity can be read, lies on a bad part of the

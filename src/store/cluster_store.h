@@ -70,6 +70,10 @@ class ClusterStore final : public Store {
   // stays the same one, whatever is mounted later. It blocks.
   [[nodiscard]] Result<std::shared_ptr<Store>> unchecked_at(const std::string& place) const;
 
+  // Puts an empty object, but only into a folder that has `neighbour`, whatever is mounted
+  // meanwhile. It blocks. Requires: the store is a folder.
+  [[nodiscard]] Result<> put_beside(const std::string& key, const std::string& neighbour) const;
+
   // For how long the store has answered no call of this node's. check() is the way to probe it.
   [[nodiscard]] Duration silence() const { return breaker_.silence(); }
 

@@ -4,6 +4,7 @@
 
 #include "base/hang_watch.h"
 #include "base/memory_meter.h"
+#include "base/working_for.h"
 #include "net/offload_pool.h"
 
 namespace patchcensus {
@@ -18,6 +19,8 @@ constexpr size_t most_bytes_to_repeat = 4 << 20;
 
 // On a mount that hangs for good, a control node loses four a minute for each of a few callers.
 constexpr size_t most_threads = 1024;
+
+std::atomic<int> lost_threads = 0;
 
 OffloadPool& threads() {
   static auto* const pool = new OffloadPool(most_threads, 1min);  // Its threads may outlive main.
@@ -60,6 +63,9 @@ struct Errand : std::enable_shared_from_this<Errand<T>> {
   std::condition_variable ended;
   int under_way = 0;
   std::optional<Result<T>> outcome;
+  std::optional<std::string> job_id;  // For which the caller works.
+  bool counts_if_lost = false;
+  bool is_lost = false;
 
   // A call that is given up before it has got a thread is not made.
   void begin() {
@@ -68,6 +74,8 @@ struct Errand : std::enable_shared_from_this<Errand<T>> {
       const auto wanted = weak.lock();
       if (!wanted) return;
       const Pulse::Scope watched(&wanted->pulse);
+      std::optional<WorkingFor> working;
+      if (wanted->job_id) working.emplace(*wanted->job_id);
       wanted->take(wanted->call());
     });
   }
@@ -75,6 +83,7 @@ struct Errand : std::enable_shared_from_this<Errand<T>> {
   void take(Result<T> answer) {
     const std::lock_guard lock(mutex);
     const bool is_last = --under_way == 0;
+    if (is_lost) --lost_threads;
     if (outcome || (!answer && answer.error().problem == Problem::unavailable && !is_last)) return;
     outcome = std::move(answer);
     ended.notify_one();
@@ -97,18 +106,23 @@ struct Errand : std::enable_shared_from_this<Errand<T>> {
       if (!is_alive && tail != nullptr && std::exchange(tail, nullptr)->on_late_call(period))
         begin();
     }
-    return hung_store_call();
+    is_lost = counts_if_lost && pulse.has_begun();
+    if (is_lost) ++lost_threads;
+    return fail(Problem::unavailable,
+                "A call to the store seems to hang on this node; check its mount.");
   }
 };
 
 // Blocks pass between the threads both ways. So the caller's meter counts none of them, but only
 // its own copy of the answer.
 template <class T, class MakeCall>
-Result<T> in_time(Tail* tail, MakeCall make_call) {
+Result<T> in_time(Tail* tail, bool counts_if_lost, MakeCall make_call) {
   MemoryMeter apart;
   std::optional<MeteredMemory> uncounted(std::in_place, apart);
   const auto errand = std::make_shared<Errand<T>>();
   errand->call = make_call();
+  errand->counts_if_lost = counts_if_lost;
+  if (const std::string* job_id = WorkingFor::job_of_this_thread()) errand->job_id = *job_id;
   const Result<T> answer = errand->run(tail);
   uncounted.reset();
   Result<T> own = answer;
@@ -130,16 +144,17 @@ class TimelyStore final : public Store {
 
   Result<> put(const std::string& key, std::string_view bytes) override {
     if (is_bucket_ && bytes.size() > most_bytes_to_repeat) return store_->put(key, bytes);
-    return in_time<void>(is_bucket_ && may_be_written_late(key) ? &writes_ : nullptr, [&] {
-      return std::bind_front(&Store::put, store_, key, std::string(bytes));
-    });
+    return in_time<void>(
+        is_bucket_ && may_be_written_late(key) ? &writes_ : nullptr, !is_bucket_,
+        [&] { return std::bind_front(&Store::put, store_, key, std::string(bytes)); });
   }
   // A bucket that copies much sends too little for a sign of life.
   Result<> copy(const std::string& from, const std::string& to) override {
     return is_bucket_ ? store_->copy(from, to) : Store::copy(from, to);
   }
   Result<> remove(const std::string& key) override {
-    return in_time<void>(nullptr, [&] { return std::bind_front(&Store::remove, store_, key); });
+    return in_time<void>(nullptr, !is_bucket_,
+                         [&] { return std::bind_front(&Store::remove, store_, key); });
   }
   Result<std::string> get(const std::string& key) override { return read(&Store::get, key); }
   Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) override {
@@ -151,16 +166,17 @@ class TimelyStore final : public Store {
   Result<std::vector<std::string>> list_folders(const std::string& folder) override {
     return read(&Store::list_folders, folder);
   }
+  // A read of the file itself would have no deadline. This path leaves it to get().
   [[nodiscard]] std::optional<std::filesystem::path> file_of(
       const std::string& key) const override {
-    return store_->file_of(key);
+    return store_->file_of(key) ? std::optional(std::filesystem::path()) : std::nullopt;
   }
   [[nodiscard]] size_t puts_at_once() const override { return store_->puts_at_once(); }
 
  private:
   template <class T, class... Parameters, class... Values>
   Result<T> read(Result<T> (Store::*method)(Parameters...), const Values&... values) {
-    return in_time<T>(is_bucket_ ? &reads_ : nullptr,
+    return in_time<T>(is_bucket_ ? &reads_ : nullptr, !is_bucket_,
                       [&] { return std::bind_front(method, store_, values...); });
   }
 
@@ -172,8 +188,12 @@ class TimelyStore final : public Store {
 
 }  // namespace
 
+int threads_lost_in_a_folder() {
+  return lost_threads;
+}
+
 Result<> unless_it_hangs(std::function<Result<>()> call) {
-  return in_time<void>(nullptr, [&] { return std::move(call); });
+  return in_time<void>(nullptr, /*counts_if_lost=*/false, [&] { return std::move(call); });
 }
 
 std::shared_ptr<Store> with_deadlines(std::shared_ptr<Store> store) {

@@ -5,6 +5,7 @@
 namespace patchcensus {
 namespace {
 
+constexpr std::string_view before_a_key = "The stored object ";
 const std::string spares_ending = ".spare/";
 
 // `call` is given the key, and then that of a spare if the object is missing.
@@ -22,7 +23,18 @@ auto on_object_or_spare(Store& store, const std::string& key, Call call) -> decl
 
 tl::unexpected<Error> damaged_object(std::string_view key, std::string_view flaw,
                                      std::string_view remedy) {
-  return fail(Problem::damaged, "The stored object {} {}; {}.", key, flaw, remedy);
+  return fail(Problem::damaged, "{}{} {}; {}.", before_a_key, key, flaw, remedy);
+}
+
+// It reads the sentence, since that is all that comes back from a worker.
+std::string missing_object_of(const Error& error) {
+  const size_t at = error.message.find(before_a_key);
+  if (error.problem != Problem::damaged || at == std::string::npos) return "";
+  const std::string rest = error.message.substr(at + before_a_key.size());
+  const std::string key = rest.substr(0, rest.find(' '));
+  const bool is_missing =
+      rest.starts_with(key + " is missing") || rest.starts_with(key + " was written,");
+  return is_missing ? key : "";
 }
 
 Result<std::string> promised(Result<std::string> outcome, std::string_view key,

@@ -20,6 +20,9 @@ inline constexpr std::string_view submit_again = "submit the job again";
 [[nodiscard]] tl::unexpected<Error> damaged_object(std::string_view key, std::string_view flaw,
                                                    std::string_view remedy);
 
+// The key, if the error is that of damaged_object() for an object that is not there. Else empty.
+[[nodiscard]] std::string missing_object_of(const Error& error);
+
 // `outcome` is what the store answered when it was asked for the object.
 [[nodiscard]] Result<std::string> promised(Result<std::string> outcome, std::string_view key,
                                            std::string_view remedy);

@@ -22,6 +22,7 @@ STEPS = {
     "find no rival again": ("asker", set(), set(), {"rival"}),
     "list marks": ("asker", set(), {"marks"}, {"rival"}),
     "peer finds stamp": ("peer", set(), {"stamp"}, set()),
+    "peer finds data": ("peer", set(), {"data"}, set()),
     "peer finds marks": ("peer", set(), {"marks"}, set()),
     "peer finds no rival": ("peer", set(), set(), {"rival"}),
     "peer lists marks": ("peer", set(), {"marks"}, {"rival"}),
@@ -38,7 +39,8 @@ def two_steps(*looks):
     return in_stages(["put stamp", "put marks"], ["find data", "find stamp", "list marks", *looks])
 
 
-BUILT = two_steps("peer finds stamp", "peer lists marks")
+OWN_LOOK = two_steps("peer finds stamp", "peer lists marks")
+BUILT = two_steps("peer finds stamp", "peer lists marks", "peer finds data")
 OLD_CHANGE = in_stages(["put stamp"], ["peer finds stamp", "find no rival"], ["find data"]) | {
     "put marks": set(), "find no rival": {"put stamp", "put marks"}}
 OLD_END = in_stages(["put marks"], ["find no rival"], ["put stamp"], ["peer finds stamp", "find no rival again"], ["find data"])
@@ -46,15 +48,16 @@ DESIGNS = {
     "0.3.0, for a change": OLD_CHANGE,
     "0.3.0, for an end": OLD_END,
     "two steps, one object": in_stages(["put both"], ["find data", "list marks", "peer lists marks"]),
-    "two steps, two objects": BUILT,
+    "two steps, two objects": OWN_LOOK,
+    "and a majority finds the data": BUILT,
 }
 PLANTED = {
     "the peer looks only for the stamp": two_steps("peer finds stamp"),
     "the peer overlooks a rival": two_steps("peer finds stamp", "peer finds marks"),
     "the peer does not look for the marks": two_steps("peer finds stamp", "peer finds no rival"),
     "the peer looks for a rival too early": two_steps("peer finds stamp", "peer finds marks") | {"peer finds no rival": set()},
-    "the data is looked for too early": BUILT | {"find data": {"put data"}},
-    "the stamp is put beside the data": BUILT | {"put stamp": set(), "put marks": set(), "find data": {"put data", "put stamp"}},
+    "the data is looked for too early": OWN_LOOK | {"find data": {"put data"}},
+    "the stamp is put beside the data": OWN_LOOK | {"put stamp": set(), "put marks": set(), "find data": {"put data", "put stamp"}},
 }
 
 
@@ -123,6 +126,7 @@ class Stamp(NamedTuple):
 # Which of a store's stamps vouch for all earlier ones.
 LINES = {
     "0.3.0: look for the last stamp first": lambda stamp, store: True,
+    "look and put through one handle": lambda stamp, store: True,
     "no look first": lambda stamp, store: True,
     "beside any stamp of the number before": lambda stamp, store: any(each.number == stamp.number - 1 for each in store),
     "beside the stamp that it names": lambda stamp, store: any(each.nonce == stamp.after for each in store),
@@ -141,7 +145,8 @@ class Line(NamedTuple):
 
 def swaps_to_pass_off_an_old_copy(rule):
     """All nodes' mounts are swapped together. A stamp that was not proven may stay, as its removal can fail."""
-    looks_first = rule.startswith("0.3.0")
+    is_pinned = rule.endswith("one handle")
+    looks_first = is_pinned or rule.startswith("0.3.0")
     history = [Stamp(number, number, number - 1) for number in (1, 2, 3, 4)]
 
     def moves(w):
@@ -153,6 +158,8 @@ def swaps_to_pass_off_an_old_copy(rule):
             yield w._replace(last=w.written if is_proven else w.last, written=None, has_looked=False)
         elif looks_first and not w.has_looked:
             yield w._replace(has_looked=w.last in store)
+        elif is_pinned and w.last not in store:
+            yield w._replace(has_looked=False)
         elif w.nonce < 15:
             stamp = Stamp(w.last.number + 1, w.nonce, w.last.nonce)
             stores = tuple(each | {stamp} if at == w.mount else each for at, each in enumerate(w.stores))

@@ -87,9 +87,9 @@ ControlNode::ControlNode(Fleet& fleet, uint32_t number)
       driver(runtime, {.own_lane = number,
                        .plan = fleet.scenario.plan,
                        .lane_of_node = {{"control-0", 0}, {"control-1", 1}, {"control-2", 2}}}),
-      prover(
-          {process, engine, driver, *store, ledger, [&fleet] { return fleet.world.dice.next(); }},
-          {.node = number, .nodes = fleet.scenario.control_nodes, .secret = "secret"}),
+      prover({process, engine, driver, *store, *store, ledger,
+              [&fleet] { return fleet.world.dice.next(); }},
+             {.node = number, .nodes = fleet.scenario.control_nodes, .secret = "secret"}),
       watched_store(*store, [&fleet](const auto& key) { fleet.on_put_refused(key); }),
       control(
           process, prover.ledger(), watched_store, driver, settings_of(fleet.scenario, number),

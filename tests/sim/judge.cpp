@@ -168,7 +168,6 @@ void Judge::on_pending(const JobRecord& job) {
                  "a job is bound to its map", "job {} is not on the current version", job.id);
   request.job_id = job.id;
   jobs_[job.id] = {.record = job, .request = &request, .accepted = commits_, .began = world_.now()};
-  jobs_[job.id].copies_before = store_copies_.size();
 }
 
 void Judge::on_ended(const JobRecord& job) {
@@ -206,34 +205,13 @@ void Judge::check_answer(const Known& job) {
                  "job {} is done, but {}", record.id, right.error().message);
 }
 
-// An object that a worker wrote to its copy of the store, or that came too late to be in the copy.
-bool Judge::names_a_difference_from_a_copy(const std::string& message) const {
-  const auto is_only_in = [&](const MemoryStore& one, const MemoryStore& other) {
-    return std::ranges::any_of(one.contents, [&](const auto& object) {
-      return message.find(object.first) != std::string::npos &&
-             !other.contents.contains(object.first);
-    });
-  };
-  return std::ranges::any_of(store_copies_, [&](const Mount& copy) {
-    return is_only_in(*copy, objects_) || is_only_in(objects_, *copy);
-  });
-}
-
-// A copy that is older than a job is found out before it does harm, and one that is younger costs
-// the job one more try.
-bool Judge::has_met_damage_twice(const Known& job) const {
-  return store_copies_.size() - job.copies_before + (damaged_keys_.empty() ? 0 : 1) >= 2;
-}
-
 bool Judge::is_true_reason(const Known& job) const {
   const Error& error = job.record.error;
   const auto mentions = [&](const std::string& words) {
     return error.message.find(words) != std::string::npos;
   };
   if (job.record.cancelled) return job.cancel_sent;
-  if (error.problem == Problem::damaged)
-    return std::ranges::any_of(damaged_keys_, mentions) ||
-           (has_met_damage_twice(job) && names_a_difference_from_a_copy(error.message));
+  if (error.problem == Problem::damaged) return std::ranges::any_of(damaged_keys_, mentions);
   if (error.problem == Problem::conflict) {
     if (job.record.if_revision == absent) return last_named_ > job.accepted;
     return job.request->source && live_.maps.contains(map_name) &&

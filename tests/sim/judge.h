@@ -24,7 +24,6 @@ class Judge {
   void on_damage(const std::string& key) { damaged_keys_.insert(key); }
   void let_a_successor_take_over();
   void let_another_history_go_on();
-  void on_store_copied(Mount copy) { store_copies_.push_back(std::move(copy)); }
 
   // These strike at poisonous and unlucky jobs, and return whether the store takes the write.
   bool before_worker_puts(Process& worker, const std::string& key);
@@ -64,7 +63,6 @@ class Judge {
     uint32_t strokes_of_bad_luck = 0;
     std::set<const Process*> swollen_workers;
     Instant began;
-    size_t copies_before = 0;  // Of the store.
   };
 
   [[nodiscard]] Known* job_that_writes(const std::string& key);
@@ -73,8 +71,6 @@ class Judge {
   void on_trash_reviewed();
   void on_named(const Put& put);
   void check_answer(const Known& job);
-  [[nodiscard]] bool has_met_damage_twice(const Known& job) const;
-  [[nodiscard]] bool names_a_difference_from_a_copy(const std::string& message) const;
   [[nodiscard]] bool is_true_reason(const Known& job) const;
   [[nodiscard]] Request* request_of(const JobRecord& job);
   [[nodiscard]] bool is_in_use(const std::string& key) const;
@@ -88,7 +84,6 @@ class Judge {
   std::set<std::string> damaged_keys_;
   std::set<std::string> removed_keys_;
   std::set<std::string> breakable_tripwires_;  // What their keys start with.
-  std::vector<Mount> store_copies_;
   std::set<std::string> successors_keys_;
   std::set<std::string> other_historys_keys_;
   uint64_t held_until_clock_ms_ = 0;

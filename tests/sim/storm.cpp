@@ -143,6 +143,21 @@ class Faults {
     for (WorkerNode* node : some_workers()) mount(*node, copy);
   }
 
+  // A fresh copy comes and goes again and again, so that a few calls stray and the next do not.
+  void flicker_between_the_store_and_copies() {
+    std::vector<Node*> nodes;
+    if (dice_.chance(0.7)) std::ranges::copy(some_workers(), std::back_inserter(nodes));
+    if (fleet_.controls.size() > 1 && dice_.chance(0.5)) nodes.push_back(&control_);
+    Duration at{};
+    for (int swap = 0; swap < 20; ++swap, at += dice_.any_scale(500ms)) {
+      world_.after(at, [&objects = fleet_.objects, nodes, swap] {
+        const Mount copy = swap % 2 == 0 ? std::make_shared<MemoryStore>() : nullptr;
+        if (copy) copy->contents = objects.contents;
+        for (Node* node : nodes) node->mount = copy;
+      });
+    }
+  }
+
   // Always the same node: the promise is about one node's word. A lone node cannot be checked, so
   // it is not made to overlook the jobs that still read a deleted map.
   void damage_a_control_nodes_ledger() {
@@ -163,7 +178,6 @@ class Faults {
   Mount copy_of_the_store() {
     auto copy = std::make_shared<MemoryStore>();
     copy->contents = fleet_.objects.contents;
-    judge_.on_store_copied(copy);
     return copy;
   }
 
@@ -261,6 +275,7 @@ constexpr std::array kinds{KIND(kill_workers),
                            KIND(share_another_clusters_store),
                            KIND(give_workers_a_copy_of_the_store),
                            KIND(give_a_control_node_a_copy_of_the_store),
+                           KIND(flicker_between_the_store_and_copies),
                            KIND(damage_a_control_nodes_ledger)};
 
 // A fault that meets no job shows little, so it waits for one while the storm lasts.

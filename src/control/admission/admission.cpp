@@ -58,20 +58,6 @@ void Admission::submit(Submission submission, Reply<JobStatus> reply) {
   });
 }
 
-// The object is looked for after the proof, since a mount can change at any time.
-void Admission::prove_upload(const Caller& caller, const std::string& key, const Reply<>& reply) {
-  const auto find = [&store = context_.store, key]() -> Result<> {
-    const auto found = store.get_prefix(key, 1);
-    if (found) return {};
-    return fail(Problem::unavailable, "{} was written, but cannot be read; try again. {}", key,
-                found.error().message);
-  };
-  prove_for_a_client(context_, [this, user = caller.user, find, reply](const Result<>& proven) {
-    if (!proven) return reply(proven);
-    store_gate_.offload_or_give_up(user, find, reply);
-  });
-}
-
 void Admission::judge(const Shared& submission, bool caught_up) {
   const Result<Proposal> proposal = propose(*submission, caught_up);
   if (proposal && has_long_request(proposal->job))
@@ -114,6 +100,7 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
   proposal.job.retry_key = submission.retry_key;
   proposal.job.stored_upload_bytes = submission.stored_upload_bytes.value_or(0);
   proposal.job.driver = context_.settings.node_name;
+  proposal.job.is_fenced = true;
   return proposal;
 }
 
@@ -161,23 +148,23 @@ void Admission::store_request(const Shared& submission, const std::string& reque
       abandon_if_open(context_, submission->caller, *upload);
       submission->reply(std::move(status));
     };
-    store_gate_.offload_or_give_up(
+    store_gate_.offload(
         submission->caller.user,
         [=, &store = context_.store] { return write_long_request(store, *upload, request); },
         [this, stored](const Result<>& written) {
           if (!written) return refuse_unless_repeated(stored, written.error());
-          prove_upload(stored->caller, request_key(stored->request_upload),
-                       [this, stored](const Result<>& proven) {
-                         proven ? judge(stored, false)
-                                : refuse_unless_repeated(stored, proven.error());
-                       });
+          const auto go_on = [this, stored](const Result<>& proven) {
+            proven ? judge(stored, false) : refuse_unless_repeated(stored, proven.error());
+          };
+          prove_for_a_client(context_, go_on,
+                             {stored->caller.user, {request_key(stored->request_upload)}});
         });
   });
 }
 
 // So that a copy of the store which lacks some of it can be told from an upload that always did.
 void Admission::measure_upload(const Shared& submission, const std::string& folder) {
-  store_gate_.offload_or_give_up(
+  store_gate_.offload(
       submission->caller.user,
       [folder, &store = context_.store] { return stored_bytes_in(store, folder); },
       [this, submission](const Result<uint64_t>& bytes) {

@@ -39,10 +39,6 @@ class Admission {
   // may yet. After any other error it never will.
   void submit(Submission submission, Reply<JobStatus> reply);
 
-  // Sees that an object which this node has just written is in the live store. Call it before the
-  // ledger names that object.
-  void prove_upload(const Caller& caller, const std::string& key, const Reply<>& reply);
-
   // Whether the queue has room for more than `margin` further jobs of this user's.
   [[nodiscard]] Result<> check_ceilings(const std::string& user, uint32_t margin = 0) const;
 

@@ -69,8 +69,8 @@ Result<std::shared_ptr<const PagedSet>> Placer::directory_for(const Placing& pla
   return fail(Problem::bad_input, "The set {} has polygons; leave out --radii.", placing.set.name);
 }
 
-Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, const std::string& folder,
-                                   const Reserve& reserve) {
+Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, Store& store,
+                                   const std::string& folder, const Reserve& reserve) {
   Job job = placing.resolved.job;
   TRY(fit_to_map(job, map));
   TRY(check_job(job, map));
@@ -84,7 +84,7 @@ Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, const st
   TRY(reserve(usual_bytes));
   TRY(check_and_reproject(layer, map, flawed_regions_of(job),
                           [&](uint64_t bytes) { return reserve(usual_bytes + bytes); }));
-  TRY_ASSIGN(PagedSet set, write_pages(store_, folder, layer, /*field=*/"", job.features()));
+  TRY_ASSIGN(PagedSet set, write_pages(store, folder, layer, /*field=*/"", job.features()));
   return pages_on_the_map(std::move(set), job, map);
 }
 

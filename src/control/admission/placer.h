@@ -52,7 +52,7 @@ class Placer {
 
   // For a job with a table of regions, whose polygons place() leaves to the workers. Those that are
   // not in pages yet are written to `folder`. `map` is the first.
-  [[nodiscard]] Result<PagedSet> pages_for(const Placing& placing, MapInfo map,
+  [[nodiscard]] Result<PagedSet> pages_for(const Placing& placing, MapInfo map, Store& store,
                                            const std::string& folder, const Reserve& reserve);
 
  private:

@@ -4,7 +4,9 @@
 #include "analyses/request_tail.h"
 #include "census/region_rows.h"
 #include "control/maps.h"
+#include "control/proof/confirming.h"
 #include "control/store_layout.h"
+#include "store/recording_store.h"
 
 namespace patchcensus {
 namespace {
@@ -29,7 +31,8 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
     placed.stored.map_versions.push_back(map.record.version);
   if (has_region_table(placing.resolved.job)) {
     const std::string folder = upload_folder(upload_id);
-    TRY_ASSIGN(const auto pages, placer.pages_for(placing, maps[0].facts->info, folder, reserve));
+    TRY_ASSIGN(const auto pages,
+               placer.pages_for(placing, maps[0].facts->info, store, folder, reserve));
     TRY_ASSIGN(const std::string key, store_directory(store, folder, pages));
     if (pages.folder != folder) placed.stored.paged_set = placing.set;
     for (const PlacedMap& map : maps) {
@@ -99,16 +102,19 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
       });
     };
     if (!upload) return go_on(fail(upload.error()));
-    gate_.offload_or_give_up(
+    const auto written = std::make_shared<Objects>(submission.caller.user);
+    gate_.offload(
         submission.caller.user,
         [=, &store = context_.store, placer = placer_, reserve = submission.reserve] {
-          return place_and_store(store, *placer, *placing, *upload, reserve);
+          RecordingStore recording(store, written->keys);
+          return place_and_store(recording, *placer, *placing, *upload, reserve);
         },
         [=, this](const Result<Placed>& placed) {
           if (!placed || placed->stored.layers.empty()) return go_on(placed);
-          admission_.prove_upload(
-              submission.caller, placed->stored.layers.front().key,
-              [=](const Result<>& proven) { go_on(proven ? placed : fail(proven.error())); });
+          prove_for_a_client(
+              context_,
+              [=](const Result<>& proven) { go_on(proven ? placed : fail(proven.error())); },
+              *written);
         });
   };
   if (!placing->has_polygons()) return place_into(std::string());

@@ -22,7 +22,7 @@ std::string id_of(const Suspect& suspect) {
 // The collector does not remove these soon, so nobody must wait for that.
 bool is_spared(const Suspect& suspect, const Inventory& inventory) {
   const auto kept = inventory.kept_folders.lower_bound(suspect.folder());
-  return inventory.held_folders.contains(suspect.area + suspect.id) ||
+  return inventory.held_folders.contains(suspect.area + suspect.id + suspect.ending) ||
          (kept != inventory.kept_folders.end() && kept->starts_with(suspect.folder()));
 }
 
@@ -132,14 +132,15 @@ void ResultUsage::measure_next() {
   is_measuring_ = true;
   const Suspect suspect = just_ended_.empty() ? inventoried_.back() : just_ended_.front();
   just_ended_.empty() ? inventoried_.pop_back() : just_ended_.pop_front();
-  calls_.offload_or_give_up([this, suspect] { return measure(suspect); },
-                            [this, id = id_of(suspect)](const Result<Usage>& usage) {
-                              if (usage && !by_id_.contains(id)) record(id, *usage);
-                              loop_.after(pause_between_folders, [this] {
-                                is_measuring_ = false;
-                                measure_next();
-                              });
-                            });
+  offload_for(
+      loop_, [this, suspect] { return measure(suspect); },
+      [this, id = id_of(suspect)](const Result<Usage>& usage) {
+        if (usage && !by_id_.contains(id)) record(id, *usage);
+        loop_.after(pause_between_folders, [this] {
+          is_measuring_ = false;
+          measure_next();
+        });
+      });
 }
 
 Result<ResultUsage::Usage> ResultUsage::measure(const Suspect& suspect) const {

@@ -13,7 +13,6 @@
 #include <map>
 #include <set>
 
-#include "base/hang_watch.h"
 #include "control/garbage/garbage.h"
 #include "control/settings.h"
 #include "ledger/live_records.h"
@@ -51,7 +50,6 @@ class ResultUsage {
   void record(const std::string& id, const Usage& usage);
 
   Loop& loop_;
-  HangWatch calls_{loop_};
   KeyValue& ledger_;
   Store& store_;
   std::map<std::string, Usage> by_id_;  // Of a job or an upload, or by a map's folder.

@@ -37,7 +37,8 @@ void BackgroundCheck::on_poll() {
   if (context_.settings.store_check_objects == 0 || !context_.proof().doubt().empty()) return;
   last_step_.reset();
   const bool begins_again = check_->has_read_all() && now - began_ >= begin_again_after;
-  calls_.offload_or_give_up(
+  offload_for(
+      context_.loop,
       [this, so_far = check_, begins_again]() -> Result<StoreCheck> {
         StoreCheck check = *so_far;
         if (begins_again) TRY(check.begin_again(context_.key_value));
@@ -62,7 +63,8 @@ void BackgroundCheck::share_last_end() {
     last_step_ = context_.loop.now();
     return;
   }
-  calls_.offload_or_give_up(
+  offload_for(
+      context_.loop,
       [this, ended_ms = ended_clock_ms_, now_ms = context_.live().clock.record.clock_ms] {
         return note_last_end(context_.key_value, ended_ms, now_ms);
       },

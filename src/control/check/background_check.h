@@ -32,7 +32,6 @@ class BackgroundCheck {
   void share_last_end();
 
   Context& context_;
-  HangWatch calls_{context_.loop};
   std::shared_ptr<const StoreCheck> check_ = std::make_shared<StoreCheck>(std::nullopt);
   Counts losses_{};
   Instant began_ = context_.loop.now();

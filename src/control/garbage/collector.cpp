@@ -150,7 +150,8 @@ void Collector::once_proven(void (Collector::*step)()) {
 }
 
 void Collector::take_stock() {
-  calls_.offload_or_give_up(
+  offload_for(
+      context_.loop,
       [this, generation = generation_, has_room = context_.store.is_remote() && !may_be_full_] {
         // If this fails, the next round tries again. A full bucket must be emptied all the same.
         if (has_room)
@@ -195,7 +196,8 @@ void Collector::next_suspect() {
   if (!suspect) return report_and_forget();
   const auto [first, last] = below(unconfirmed_, suspect->folder());
   unconfirmed_.erase(first, last);
-  calls_.offload_or_give_up(
+  offload_for(
+      context_.loop,
       [this, inventory = inventory_, suspect] {
         return examine(*suspect, *inventory, context_.key_value, context_.store, context_.settings);
       },
@@ -218,7 +220,8 @@ void Collector::remove_if_confirmed(std::vector<std::string> dead_folders) {
     }
   }
   if (confirmed.empty()) return remove({});
-  calls_.offload_or_give_up(
+  offload_for(
+      context_.loop,
       [this, generation = generation_, confirmed, may_be_full = may_be_full_] {
         return announce_removal(context_, generation, confirmed, may_be_full);
       },
@@ -235,7 +238,8 @@ void Collector::remove(std::vector<std::string> keys) {
   const auto first = keys.end() - static_cast<ptrdiff_t>(std::min(keys.size(), removals_per_step));
   std::vector<std::string> step(first, keys.end());
   keys.erase(first, keys.end());
-  calls_.offload_or_give_up(
+  offload_for(
+      context_.loop,
       [this, generation = generation_, step = std::move(step)] {
         return remove_all(context_, generation, step);
       },
@@ -250,7 +254,8 @@ void Collector::remove(std::vector<std::string> keys) {
 void Collector::skip_suspect(const Error& error) {
   warn(error);
   if (error.problem != Problem::unavailable) return next_suspect();
-  calls_.offload_or_give_up(
+  offload_for(
+      context_.loop,
       [this, generation = generation_]() -> Result<> {
         TRY(context_.proof().check_ownership(generation));
         TRY(read_clock(context_.key_value));

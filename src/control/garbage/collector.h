@@ -39,7 +39,6 @@ class Collector {
   void report_and_forget();
 
   Context& context_;
-  HangWatch calls_{context_.loop};
   Revision clock_revision_ = absent;
   Instant clock_seen_;
 

@@ -119,7 +119,7 @@ Result<> read_reports(KeyValue& ledger, const std::string& own_name, Inventory& 
 }
 
 bool is_held(const Suspect& suspect, const Inventory& inventory) {
-  return inventory.held_folders.contains(suspect.area + suspect.id);
+  return inventory.held_folders.contains(suspect.area + suspect.id + suspect.ending);
 }
 
 Result<Finding> closed_upload(const Suspect& suspect, const Inventory& inventory,
@@ -188,7 +188,10 @@ Result<Inventory> take_inventory(KeyValue& ledger, Store& store, const ControlSe
   Inventory found;
   for (const std::string& area : {results_area, uploads_area, maps_area}) {
     TRY_ASSIGN(const auto ids, store.list_folders(area));
-    for (const std::string& id : ids) found.suspects.push_back({area, id});
+    for (const std::string& id : ids) {
+      const size_t end = id.size() - (id.ends_with(apart_ending) ? apart_ending.size() : 0);
+      found.suspects.push_back({area, id.substr(0, end), id.substr(end)});
+    }
   }
   TRY_ASSIGN(found.kept_folders, read_kept_folders(store));
   TRY_ASSIGN(found.held_folders, folders_on_hold(ledger, store, settings));

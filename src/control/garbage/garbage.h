@@ -27,9 +27,10 @@ namespace patchcensus {
 
 struct Suspect {
   std::string area;
-  std::string id;  // Of a job or an upload.
+  std::string id;      // Of a job or an upload.
+  std::string ending;  // Empty, or apart_ending (control/store_layout.h).
 
-  [[nodiscard]] std::string folder() const { return area + id + "/"; }
+  [[nodiscard]] std::string folder() const { return area + id + ending + "/"; }
 };
 
 struct Inventory {

@@ -124,7 +124,8 @@ Result<> secure_result(Store& store, const JobRecord& job) {
   if (result) TRY(check_whole(store, folder, result->outputs, result->entries));
   // No former ledger can be removing a folder that the last take-over did not find.
   const auto held = read_held(store);
-  if (held && *held && !(*held)->folders.contains(results_area + job.id)) return {};
+  const std::string of_job = folder.substr(0, folder.find('/', results_area.size()));
+  if (held && *held && !(*held)->folders.contains(of_job)) return {};
   return secure_head(store, result_key(folder), 0);
 }
 
@@ -137,7 +138,12 @@ void prove_copy(Context& context, const std::string& user, const TrashRecord& co
       TRY(unless_gone(copy.name(), check_whole(context.store, copy)));
       return copy;
     };
-    context.trash_gate.offload_or_give_up(user, find, reply);
+    context.trash_gate.offload(user, find, [=, &context](const Result<Copy>& found) {
+      if (!found) return reply(found);
+      context.proof().ask_others(
+          {copy.is_map() ? copy.folder : head_of(copy)}, /*are_stored=*/true,
+          [=](const Result<>& seen) { reply(seen ? found : fail(seen.error())); });
+    });
   });
 }
 
@@ -146,7 +152,7 @@ void secure_item(Context& context, const Caller& caller, const std::string& id,
                  const Reply<Copy>& reply) {
   const auto item = find_item(context.live(), caller, id, any_revision);
   if (!item || item->record.generation >= context.proof().generation()) return reply({});
-  context.trash_gate.offload_or_give_up(
+  context.trash_gate.offload(
       caller.user,
       [&context, id, record = item->record]() -> Result<Copy> {
         TRY(unless_gone(id, secure_head(context.store, head_of(record), record.generation)));
@@ -184,7 +190,7 @@ void restore_result(Context& context, const NameChange& change, const std::strin
     if (!ended) return reply(fail(ended.error()));
     const auto job = job_to_restore(context.live(), change.caller, id, *ended);
     if (!job) return commit(fail(job.error()));
-    context.trash_gate.offload_or_give_up(
+    context.trash_gate.offload(
         change.caller.user,
         [&context, job, expired_at = (*ended)->revision] {
           return unless_gone(job->id, secure_result(context.store, *job)).and_then([&] {

@@ -27,7 +27,8 @@ void TrashReview::review() {
     if (outcome) reviewed_generation_ = generation;
     reply_to_all(outcome);
   };
-  calls_.offload_or_give_up(
+  offload_for(
+      context_.loop,
       [this] { return folders_on_hold(context_.key_value, context_.store, context_.settings); },
       [this, finish](const Result<std::set<std::string>>& held) {
         held ? context_.ledger.catch_up(finish) : finish(fail(held.error()));

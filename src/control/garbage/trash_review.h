@@ -24,7 +24,6 @@ class TrashReview {
   void reply_to_all(const Result<>& outcome);
 
   Context& context_;
-  HangWatch calls_{context_.loop};
   uint64_t reviewed_generation_ = 0;  // A ledger of the first was never restored.
   bool is_reviewing_ = false;
   std::vector<Reply<>> waiting_;

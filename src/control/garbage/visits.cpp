@@ -19,7 +19,7 @@ bool is_said_to_be_dead(const Suspect& suspect, const Inventory& inventory) {
 // They are taken from the back.
 void go_on_after(const std::string& folder, std::vector<Suspect>& suspects) {
   std::ranges::sort(suspects, std::greater(),
-                    [](const Suspect& each) { return std::tie(each.area, each.id); });
+                    [](const Suspect& each) { return std::tie(each.area, each.id, each.ending); });
   const auto done =
       std::ranges::find_if(suspects, [&](const Suspect& each) { return each.folder() <= folder; });
   std::rotate(suspects.begin(), done, suspects.end());

@@ -1,12 +1,10 @@
 #include "control/proof/peers.h"
 
-#include "base/bytes.h"
-
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag question_tag = "PCask003";
-constexpr FormatTag answer_tag = "PCsaw003";
+constexpr FormatTag question_tag = "PCask004";
+constexpr FormatTag answer_tag = "PCsaw004";
 
 // A question can pass the one before it on another lane. Ids start at random in each process, so
 // one that is a little lower than the last is from the same process, and is out of date.
@@ -14,29 +12,39 @@ bool is_overtaken(uint64_t id, uint64_t latest) {
   return id != latest && latest - id < 1'000'000;
 }
 
-Writer message_from(const PeerSettings& settings, uint64_t id) {
-  Writer out;
-  out.text(settings.secret);
-  out.number(settings.node);
-  out.number(id);
-  return out;
-}
-
 Result<bool> agrees_with(Store& store, const StoreQuestion& question) {
   if (question.stamp) return has_stamp(store, *question.stamp);
   return stamps_so_far(store).map([&](uint64_t ours) { return ours <= question.stamps_so_far; });
 }
 
-Result<StoreAnswer> answer_to(ClusterStore& store, const StoreQuestion& question) {
+Result<StoreAnswer> answer_to(Store& store, const Peers::Hooks& hooks,
+                              const StoreQuestion& question) {
   StoreAnswer answer;
   TRY_ASSIGN(answer.agrees, agrees_with(store, question));
   if (answer.agrees && question.wants_place) {
-    TRY_ASSIGN(answer.place, store.place());
+    TRY_ASSIGN(answer.place, hooks.place());
   }
   return answer;
 }
 
 }  // namespace
+
+Writer message_from(const PeerSettings& settings, uint64_t id, NodeSet to) {
+  Writer out;
+  out.text(settings.secret);
+  out.number(to.to_ullong());
+  out.number(settings.node);
+  out.number(id);
+  return out;
+}
+
+std::pair<uint32_t, uint64_t> read_sender_and_id(const PeerSettings& settings, Reader& in) {
+  in.require(in.text() == settings.secret);
+  in.require(NodeSet(in.number()).test(settings.node));
+  const auto sender = static_cast<uint32_t>(in.number_up_to(settings.nodes - 1));
+  in.require(sender != settings.node);
+  return {sender, in.number()};
+}
 
 Result<> check_claim(const OwningLedger& ledger, uint32_t node, uint64_t claim) {
   if (!ledger.is_superseded(node, claim)) return {};
@@ -45,17 +53,17 @@ Result<> check_claim(const OwningLedger& ledger, uint32_t node, uint64_t claim) 
               node);
 }
 
-Peers::Peers(Loop& loop, Engine& engine, ClusterStore& store, OwningLedger& ledger,
-             PeerSettings settings, Hooks hooks)
-    : looks_(loop),
+Peers::Peers(Loop& loop, Engine& engine, Store& store, OwningLedger& ledger, PeerSettings settings,
+             Hooks hooks)
+    : loop_(loop),
       engine_(engine),
       store_(store),
       ledger_(ledger),
       settings_(std::move(settings)),
       hooks_(std::move(hooks)) {}
 
-void Peers::ask(const StoreQuestion& question) {
-  Writer out = message_from(settings_, question.id);
+void Peers::ask(const StoreQuestion& question, NodeSet nodes) {
+  Writer out = message_from(settings_, question.id, nodes);
   out.text(question.stamp ? question.stamp->key() : "");
   out.number(question.stamps_so_far);
   out.number(question.wants_place ? 1 : 0);
@@ -69,10 +77,7 @@ bool Peers::take(Lane lane, std::string_view message) {
   const bool is_question = message.starts_with(question_tag);
   if (!is_question && !message.starts_with(answer_tag)) return false;
   Reader in(unseal(is_question ? question_tag : answer_tag, message).value_or(""));
-  in.require(in.text() == settings_.secret);
-  const auto sender = static_cast<uint32_t>(in.number_up_to(settings_.nodes - 1));
-  in.require(sender != settings_.node);
-  const uint64_t id = in.number();
+  const auto [sender, id] = read_sender_and_id(settings_, in);
   if (is_question) {
     const StoreQuestion question{id,
                                  Stamp::from_key(std::string(in.text())),
@@ -83,10 +88,9 @@ bool Peers::take(Lane lane, std::string_view message) {
                                  in.number()};
     if (in.finished()) on_question(lane, sender, question);
   } else {
-    const uint64_t asker = in.number();
     const StoreAnswer answer{
         .agrees = in.number() == 1, .claim = in.number(), .place = std::string(in.text())};
-    if (in.finished() && asker == settings_.node) hooks_.on_answer(sender, id, answer);
+    if (in.finished()) hooks_.on_answer(sender, id, answer);
   }
   return true;
 }
@@ -103,20 +107,22 @@ void Peers::look(uint32_t asker) {
   const StoreQuestion question = asked_.at(asker).question;
   asked_.at(asker).is_looking = true;
   const auto looks = std::make_shared<Looks>();
-  looks_.offload_or_give_up([&store = store_, question] { return answer_to(store, question); },
-                            [=, this](const Result<StoreAnswer>& answer) {
-                              looks->at_stamp = answer;
-                              on_looks(asker, question, *looks);
-                            });
+  offload_for(
+      loop_, [this, question] { return answer_to(store_, hooks_, question); },
+      [=, this](const Result<StoreAnswer>& answer) {
+        looks->at_stamp = answer;
+        on_looks(asker, question, *looks);
+      });
   if (question.marks.empty()) {
     looks->at_marks.emplace();
     return;
   }
-  looks_.offload_or_give_up([=, this] { return check_marks(asker, question); },
-                            [=, this](const Result<>& checked) {
-                              looks->at_marks = checked;
-                              on_looks(asker, question, *looks);
-                            });
+  offload_for(
+      loop_, [=, this] { return check_marks(asker, question); },
+      [=, this](const Result<>& checked) {
+        looks->at_marks = checked;
+        on_looks(asker, question, *looks);
+      });
 }
 
 Result<> Peers::check_marks(uint32_t asker, const StoreQuestion& question) const {
@@ -139,8 +145,7 @@ void Peers::on_looks(uint32_t asker, const StoreQuestion& question, const Looks&
 
 std::string Peers::answer_for(uint32_t asker) const {
   const Asked& asked = asked_.at(asker);
-  Writer out = message_from(settings_, asked.question.id);
-  out.number(asker);
+  Writer out = message_from(settings_, asked.question.id, NodeSet().set(asker));
   out.number(asked.answer->agrees ? 1 : 0);
   out.number(ledger_.own_claim());
   out.text(asked.answer->place);

@@ -4,10 +4,11 @@
 // may send to that address but not listen there, so a secret in each message keeps them out.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 
-#include "base/hang_watch.h"
+#include "base/bytes.h"
 #include "control/reply.h"
 #include "engine/engine.h"
 #include "ledger/owning_ledger.h"
@@ -20,6 +21,14 @@ struct PeerSettings {
   uint32_t nodes = 1;
   std::string secret;  // The same on all of them.
 };
+
+using NodeSet = std::bitset<64>;
+inline constexpr NodeSet all_nodes{UINT64_MAX};
+
+// How each of their messages begins. The second fails `in` unless it is for this node.
+[[nodiscard]] Writer message_from(const PeerSettings& settings, uint64_t id, NodeSet to);
+[[nodiscard]] std::pair<uint32_t, uint64_t> read_sender_and_id(const PeerSettings& settings,
+                                                               Reader& in);
 
 // "Is this stamp in your store?" From a node that cannot write one: "Is yours no further than
 // mine?"
@@ -51,14 +60,15 @@ class Peers {
  public:
   struct Hooks {
     std::function<void(uint32_t node, uint64_t id, const StoreAnswer& answer)> on_answer;
-    std::function<void()> on_missing_stamp;  // Then either the asker or this node has a copy.
+    std::function<void()> on_missing_stamp;      // Then either the asker or this node has a copy.
+    std::function<Result<std::string>()> place;  // ClusterStore::place.
   };
 
-  Peers(Loop& loop, Engine& engine, ClusterStore& store, OwningLedger& ledger,
-        PeerSettings settings, Hooks hooks);
+  Peers(Loop& loop, Engine& engine, Store& store, OwningLedger& ledger, PeerSettings settings,
+        Hooks hooks);
 
   // It may be lost, so ask again until the answers have come.
-  void ask(const StoreQuestion& question);
+  void ask(const StoreQuestion& question, NodeSet nodes);
 
   // Whether the message was one of ours.
   [[nodiscard]] bool take(Lane lane, std::string_view message);
@@ -84,9 +94,9 @@ class Peers {
   [[nodiscard]] std::string answer_for(uint32_t asker) const;
   void send_on_all_lanes(const std::string& message);
 
-  HangWatch looks_;
+  Loop& loop_;
   Engine& engine_;
-  ClusterStore& store_;
+  Store& store_;
   OwningLedger& ledger_;
   const PeerSettings settings_;
   const Hooks hooks_;

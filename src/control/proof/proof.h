@@ -3,6 +3,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/loop.h"
 #include "control/reply.h"
@@ -17,7 +18,7 @@ class Proof {
 
   // Success means that all this was so at some time after the call:
   //
-  //   - This node's store was the live one, and so holds what the node wrote before the call.
+  //   - This node's store was the live one.
   //   - The store's marks covered every answer that the ledger had given this node.
   //   - No newer ledger had taken over the store.
   //
@@ -28,6 +29,14 @@ class Proof {
   // Only the first of those, which is enough to name what was written in the ledger. That must also
   // be seen to be there, once `on_stamped` has been called, as it always is before a success.
   virtual void prove_written(std::function<void()> on_stamped, Reply<std::string> reply) = 0;
+
+  // Succeeds once enough other control nodes for a majority with this one have found all those keys
+  // (check_stored in control/whole.h), or with `are_stored` false, have each missed one. A node's
+  // own look proves neither, since any one of its calls may have reached a copy.
+  virtual void ask_others(const std::vector<std::string>& /*keys*/, bool /*are_stored*/,
+                          const Reply<>& reply) {
+    reply({});
+  }
 
   // The value of the last proof, or an empty string.
   [[nodiscard]] virtual std::string newest_stamp() const { return ""; }

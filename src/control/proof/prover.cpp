@@ -13,6 +13,10 @@ constexpr Duration gathering = 300us;
 constexpr Duration ask_again_after = 100ms;
 constexpr Duration overdue_after = 5s;
 
+// A bucket charges for each look, so a round first asks only as many nodes as it needs. Now and
+// then it asks all, to find the quickest, and so that a node with a copy learns of it.
+constexpr Duration ask_all_every = 5s;
+
 // Patience doubles while the others are too late, so that a slow store still gets work done.
 constexpr Duration least_patience = 1s;
 constexpr Duration most_patience = 16s;
@@ -31,9 +35,11 @@ Prover::Prover(Parts parts, const PeerSettings& settings)
     : parts_(std::move(parts)),
       node_(settings.node),
       nodes_(settings.nodes),
-      peers_(parts_.loop, parts_.engine, parts_.store, parts_.ledger, settings,
+      peers_(parts_.loop, parts_.engine, parts_.timely_store, parts_.ledger, settings,
              {.on_answer = std::bind_front(&Prover::on_answer, this),
-              .on_missing_stamp = [this] { want_round(); }}),
+              .on_missing_stamp = [this] { want_round(); },
+              .place = [this] { return parts_.store.place(); }}),
+      sightings_(parts_.loop, parts_.engine, parts_.timely_store, settings, parts_.random()),
       question_id_(parts_.random()),
       patience_(least_patience) {
   set_doubt(fail(Problem::unavailable,
@@ -62,12 +68,13 @@ bool Prover::is_current() const {
 }
 
 void Prover::on_lane_up(Lane lane) {
-  if (is_asking(question_id_)) peers_.ask(round_->prepared->question);
+  if (is_asking(question_id_)) peers_.ask(round_->prepared->question, all_nodes);
   parts_.next.on_lane_up(lane);
 }
 
 void Prover::on_message(Lane lane, std::string message) {
-  if (!peers_.take(lane, message)) parts_.next.on_message(lane, std::move(message));
+  if (!peers_.take(lane, message) && !sightings_.take(lane, message))
+    parts_.next.on_message(lane, std::move(message));
 }
 
 void Prover::want_round() {
@@ -81,7 +88,8 @@ void Prover::begin_round() {
   const bool needs_marks = !has_proof_ || waiting_.on_stamped.empty() ||
                            waiting_.on_stamped.size() < waiting_.replies.size();
   round_ = Round{parts_.loop.now(), std::exchange(waiting_, {})};
-  calls_.offload_or_give_up(
+  offload_for(
+      parts_.loop,
       [this, id = ++question_id_, nonce = (life_ << 32) | (parts_.random() >> 32),
        is_in_doubt = !doubt_.empty(),
        needs_marks] { return prepare(id, nonce, is_in_doubt, needs_marks); },
@@ -95,7 +103,7 @@ void Prover::begin_round() {
 // may count in a store that lacks our last one. In a folder we look for that first. In a bucket
 // that would be a third step, so the new stamp names it.
 Result<Stamp> Prover::next_stamp(uint64_t nonce, bool is_in_doubt) {
-  Store& store = parts_.store;
+  Store& store = parts_.timely_store;
   if (const auto unproven = exchange_last_written(std::nullopt))
     std::ignore = store.remove(unproven->key());
   const std::optional<Stamp> newest = stamped_.newest();
@@ -114,6 +122,13 @@ Result<Stamp> Prover::next_stamp(uint64_t nonce, bool is_in_doubt) {
   return Stamp{node_, newest->number + 1, nonce};
 }
 
+// Another folder may have been mounted since the look.
+Result<> Prover::put_stamp(const Stamp& stamp) const {
+  const std::optional<Stamp> newest = stamped_.newest();
+  return newest && !parts_.store.is_remote() ? parts_.store.put_beside(stamp.key(), newest->key())
+                                             : parts_.timely_store.put(stamp.key(), "");
+}
+
 Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in_doubt,
                                          bool needs_marks) {
   OwningLedger& ledger = parts_.ledger;
@@ -125,7 +140,7 @@ Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in
   StoreQuestion& question = prepared.question;
   const Revision to_mark = needs_marks ? ledger.begin_marking() : absent;
   std::ignore = exchange_last_written(stamp);
-  if (const auto written = parts_.store.put(stamp.key(), "")) {
+  if (const auto written = put_stamp(stamp)) {
     question.stamp = stamp;
     if (!needs_marks) return prepared;
     // The round goes on without them, as it may find the better reason.
@@ -135,7 +150,7 @@ Result<Prover::Prepared> Prover::prepare(uint64_t id, uint64_t nonce, bool is_in
     }
   } else {
     prepared.refusal = written.error();
-    const auto so_far = stamps_so_far(parts_.store);
+    const auto so_far = stamps_so_far(parts_.timely_store);
     if (!so_far) return fail(written.error());
     question.stamps_so_far = *so_far;
   }
@@ -161,14 +176,15 @@ void Prover::on_prepared(const Prepared& prepared) {
       return parts_.ledger.check_marks(question.generation, question.marks);
     });
   }
-  keep_asking(question.id);
+  const bool asks_all = !parts_.store.is_remote() || round_->asked - all_asked_ > ask_all_every;
+  keep_asking(question.id, asks_all ? all_nodes : quickest_);
   if (!question.stamp) return;
   for (const auto& tell : std::exchange(round_->askers.on_stamped, {})) tell();
 }
 
 void Prover::begin_own_check(std::function<Result<>()> check) {
   ++round_->own_checks_left;
-  calls_.offload_or_give_up(std::move(check), [this](const Result<>& checked) {
+  offload_for(parts_.loop, std::move(check), [this](const Result<>& checked) {
     Result<>& so_far = round_->own_checks;
     if (so_far || (!checked && checked.error().problem == Problem::conflict)) so_far = checked;
     --round_->own_checks_left;
@@ -180,7 +196,7 @@ bool Prover::is_asking(uint64_t id) const {
   return round_ && round_->prepared && id == question_id_ && !verdict_of_peers();
 }
 
-void Prover::keep_asking(uint64_t id) {
+void Prover::keep_asking(uint64_t id, NodeSet nodes) {
   if (!is_asking(id)) return;
   // A store that was slow for us will be slow for the others, and each round that is given up too
   // soon makes the next one longer. But once one of them has answered no, our stamp may be lost.
@@ -191,8 +207,9 @@ void Prover::keep_asking(uint64_t id) {
     patience_ = std::min(2 * patience, most_patience);
     return end_round_if_decided();
   }
-  peers_.ask(round_->prepared->question);
-  parts_.loop.after(ask_again_after, [this, id] { keep_asking(id); });
+  if (nodes.all()) all_asked_ = parts_.loop.now();
+  peers_.ask(round_->prepared->question, nodes);
+  parts_.loop.after(ask_again_after, [this, id] { keep_asking(id, all_nodes); });
 }
 
 void Prover::on_answer(uint32_t node, uint64_t id, const StoreAnswer& answer) {
@@ -249,8 +266,12 @@ void Prover::end_round(const Result<>& trusted) {
   has_proof_ = trusted && round.prepared->question.stamp;
   round_time_ = has_proof_ ? parts_.loop.now() - round.began : Duration{};
   Result<std::string> outcome;
+  quickest_ = has_proof_ ? NodeSet() : all_nodes;
   if (has_proof_) {
-    for (const auto& [node, answer] : round.answers) place_.on_shared_with(answer.place);
+    for (const auto& [node, answer] : round.answers) {
+      place_.on_shared_with(answer.place);
+      quickest_[node] = answer.agrees;
+    }
     std::ignore = exchange_last_written(std::nullopt);
     last_proven_ = round.prepared->question.stamp;
     stamped_.note_proven(*last_proven_, round.prepared->question.generation);
@@ -285,15 +306,15 @@ void Prover::plan_removals() {
 void Prover::remove_stamps_before(const Stamp& kept) {
   const auto step = [this, kept]() -> Result<bool> {
     const bool is_recorded = stamped_.forget_earlier_processes();
-    TRY_ASSIGN(const auto stamps, list_stamps(parts_.store));
+    TRY_ASSIGN(const auto stamps, list_stamps(parts_.timely_store));
     const Instant give_up = parts_.loop.now() + longest_step;
     for (const Stamp& stamp : needless_stamps(stamps, kept, is_recorded)) {
-      TRY(remove_stamp(parts_.store, stamp, stamps, kept));
+      TRY(remove_stamp(parts_.timely_store, stamp, stamps, kept));
       if (parts_.loop.now() > give_up) return false;
     }
     return true;
   };
-  calls_.offload_or_give_up(step, [this, kept](const Result<bool>& is_done) {
+  offload_for(parts_.loop, step, [this, kept](const Result<bool>& is_done) {
     if (is_done == false) return remove_stamps_before(kept);
     is_removing_ = false;
     if (last_proven_ != kept) plan_removals();

@@ -3,11 +3,10 @@
 // A round has two steps, and the calls of each go side by side (journal/two-step-proof.md):
 //
 //     1. Write a fresh stamp (store/stamps.h), and the ledger's marks (ledger/witness.h).
-//     2. A majority of the control nodes each find both in their own store (peers.h), and read
-//     beside
-//        the marks that our ledger still owns it and that no clone has replaced us. The live store
-//        is the one that a majority shares. No clock is involved, so a copy of any age is found
-//        out. This node also sees that the store has all that any node has confirmed
+//     2. A majority of the control nodes each find both in their own store (peers.h). They read
+//        beside the marks that our ledger still owns it, and that no clone has replaced us. The
+//        live store is the one that a majority shares. No clock is involved, so a copy of any age
+//        is found out. This node also sees that the store has all that any node has confirmed
 //        (stamped_ledger.h), and that it is whole if it is at a new place (store_place.h).
 //
 // Whoever takes over the store, goes on alone or claims a node also writes first and looks second,
@@ -22,9 +21,9 @@
 
 #include <mutex>
 
-#include "base/hang_watch.h"
 #include "control/proof/peers.h"
 #include "control/proof/proof.h"
+#include "control/proof/sightings.h"
 #include "control/proof/stamped_ledger.h"
 #include "store/cluster_store.h"
 
@@ -34,13 +33,14 @@ namespace patchcensus {
 class Prover final : public Proof, public EngineListener {
  public:
   // Three for a round, one for removing old stamps, and two for each of up to six other nodes.
-  static constexpr int offload_threads = 16;
+  static constexpr int offload_threads = 16 + Sightings::offload_threads;
 
   struct Parts {
     Loop& loop;
     Engine& engine;
     EngineListener& next;
     ClusterStore& store;
+    Store& timely_store;  // The same, with deadlines (store/deadlines.h).
     OwningLedger& ledger;
     std::function<uint64_t()> random;
   };
@@ -56,6 +56,10 @@ class Prover final : public Proof, public EngineListener {
 
   void prove(Reply<std::string> reply) override;
   void prove_written(std::function<void()> on_stamped, Reply<std::string> reply) override;
+  void ask_others(const std::vector<std::string>& keys, bool are_stored,
+                  const Reply<>& reply) override {
+    sightings_.ask(keys, are_stored, quickest_, reply);
+  }
   [[nodiscard]] std::string newest_stamp() const override {
     return last_proven_ ? last_proven_->key() : "";
   }
@@ -116,10 +120,11 @@ class Prover final : public Proof, public EngineListener {
   [[nodiscard]] Result<Prepared> prepare(uint64_t id, uint64_t nonce, bool is_in_doubt,
                                          bool needs_marks);
   [[nodiscard]] Result<Stamp> next_stamp(uint64_t nonce, bool is_in_doubt);
+  [[nodiscard]] Result<> put_stamp(const Stamp& stamp) const;
   [[nodiscard]] std::optional<Stamp> exchange_last_written(const std::optional<Stamp>& stamp);
   void begin_own_check(std::function<Result<>()> check);
   void on_prepared(const Prepared& prepared);
-  void keep_asking(uint64_t id);
+  void keep_asking(uint64_t id, NodeSet nodes);
   void on_answer(uint32_t node, uint64_t id, const StoreAnswer& answer);
   [[nodiscard]] bool is_asking(uint64_t id) const;
   [[nodiscard]] size_t answers_of(bool agrees) const;
@@ -136,9 +141,11 @@ class Prover final : public Proof, public EngineListener {
   const uint32_t nodes_;
   const uint64_t life_ = parts_.random() >> 32;  // See Stamp::life.
   StorePlace place_{parts_.ledger, parts_.store, parts_.loop};
-  StampedLedger stamped_{parts_.ledger, parts_.store, place_};
+  StampedLedger stamped_{parts_.ledger, parts_.timely_store, place_};
   Peers peers_;
-  HangWatch calls_{parts_.loop};
+  Sightings sightings_;
+  NodeSet quickest_ = all_nodes;  // Those whose answers settled the last round.
+  Instant all_asked_;
 
   Askers waiting_;  // For the next round.
   std::optional<Round> round_;

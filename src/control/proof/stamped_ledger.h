@@ -18,7 +18,7 @@ namespace patchcensus {
 // May be used from many threads.
 class StampedLedger final : public KeyValue {
  public:
-  StampedLedger(OwningLedger& ledger, ClusterStore& store, StorePlace& place)
+  StampedLedger(OwningLedger& ledger, Store& store, StorePlace& place)
       : ledger_(ledger), store_(store), place_(place) {}
 
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override;
@@ -46,7 +46,7 @@ class StampedLedger final : public KeyValue {
                                          const std::optional<Stamp>& fresh) const;
 
   OwningLedger& ledger_;
-  ClusterStore& store_;
+  Store& store_;
   StorePlace& place_;
 
   mutable std::mutex mutex_;

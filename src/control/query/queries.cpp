@@ -205,10 +205,10 @@ void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
     if (const auto still = wanted.lock()) still->outcome = still->run(*placer, tiny_cells);
     return Result<>();
   };
-  gate_.offload_or_give_up(asked.caller.user, for_job(asked.name(), prepare),
-                           for_this_try(asked, [this](Asked& same, const Result<>& returned) {
-                             returned ? on_prepared(same) : end(same, fail(returned.error()));
-                           }));
+  gate_.offload(asked.caller.user, for_job(asked.name(), prepare),
+                for_this_try(asked, [this](Asked& same, const Result<>& returned) {
+                  returned ? on_prepared(same) : end(same, fail(returned.error()));
+                }));
 }
 
 void Queries::on_prepared(Asked& asked) {

@@ -9,6 +9,7 @@
 #include "control/admission/long_requests.h"
 #include "control/earlier_records.h"
 #include "control/maps.h"
+#include "control/proof/confirming.h"
 #include "control/scheduling/ending.h"
 #include "control/store_layout.h"
 #include "control/whole.h"
@@ -23,7 +24,12 @@ using namespace std::chrono_literals;
 
 constexpr Duration store_retry_pause = 100ms;
 constexpr Duration hang_limit_after_takeover = 3s;
+constexpr Duration longest_pause_after_a_stray = 10s;
 constexpr Duration ledger_retry_pause = 20ms;
+
+bool has_parts(const Outcome& outcome) {
+  return !outcome.outputs.empty() || !outcome.entries.parts.empty();
+}
 
 // The job has every output that it asked for, and the store has every part of those and its result.
 Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::string& folder,
@@ -34,6 +40,7 @@ Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::st
                   name);
     }
   }
+  if (!has_parts(outcome)) return check_stored(store, {result_key(folder)});
   return check_whole(store, folder, outcome.outputs, outcome.entries);
 }
 
@@ -47,19 +54,9 @@ std::string document_of(const JobRecord& job, const Outcome& outcome) {
 
 Result<> store_result(Store& store, const JobRecord& job, const std::string& attempt,
                       const Outcome& outcome) {
-  const WorkingFor working(job.id);
   TRY(check_result_bytes(outcome.text_bytes()));
   const ResultFile result{document_of(job, outcome), outcome.outputs, outcome.entries};
   return write_result(store, result_folder(job.id, attempt), result);
-}
-
-// After an import, also learns from the new map what the ledger is to say about it.
-Result<Manifest> check_stored(Store& store, const JobRecord& job, const std::string& attempt,
-                              const Outcome& outcome) {
-  const WorkingFor working(job.id);
-  TRY(check_result_is_whole(store, job, result_folder(job.id, attempt), outcome));
-  if (job.kind != JobKind::import) return Manifest{};
-  return read_whole_map(store, map_folder(job.id, attempt));
 }
 
 }  // namespace
@@ -102,7 +99,7 @@ void Attempt::begin() {
     proof.prove([](const Result<std::string>& /*a_doubt_stops_all_writes*/) {});
     return go_on(proof.newest_stamp());
   }
-  proving_since_ = context_.loop.now();
+  waiting_since_ = context_.loop.now();
   proof.prove(while_alive([this, go_on](const Result<std::string>& stamp) {
     if (!retries(stamp, &Attempt::begin)) go_on(*stamp);
   }));
@@ -110,34 +107,17 @@ void Attempt::begin() {
 
 template <class Work, class Then>
 void Attempt::call_store(const Work& work, Then then) {
-  const auto once = while_alive([this, then, ended = store_calls_ended_](const auto& outcome) {
-    if (ended != store_calls_ended_) return;
-    ++store_calls_ended_;
-    begin_store_call_ = nullptr;
-    then(outcome);
-  });
-  begin_store_call_ = [this, work, once] {
-    // It may wait long for its place. If the calls of dropped attempts were still made on a store
-    // that hangs, no live attempt would get to make its own, and so to notice that.
-    const auto unless_dropped = [weak = weak_from_this(), work]() -> decltype(work()) {
-      if (weak.expired()) return fail(Problem::failed, "The attempt was dropped.");
-      return work();
-    };
-    return store_gate_.offload(job_.record.user, unless_dropped, once);
+  // It may wait long for its place. If the calls of dropped attempts were still made on a store
+  // that hangs, no live attempt would get to make its own, and so to notice that.
+  const auto unless_dropped = [weak = weak_from_this(), work]() -> decltype(work()) {
+    if (weak.expired()) return fail(Problem::failed, "The attempt was dropped.");
+    return work();
   };
-  store_call_ = begin_store_call_();
-  repeat_if_hung(store_call_, 0);
-}
-
-void Attempt::repeat_if_hung(const std::shared_ptr<const Gate::Call>& latest, uint32_t repeats) {
-  const Duration left = timing::begin_again_after(repeats) - store_gate_.silence_of(*latest);
-  if (left <= Duration{}) return repeat_if_hung(begin_store_call_(), repeats + 1);
-  context_.loop.after(left, while_alive([this, latest, repeats, ended = store_calls_ended_] {
-                        if (ended == store_calls_ended_) repeat_if_hung(latest, repeats);
-                      }));
+  store_gate_.offload(job_.record.user, for_job(job_.record.id, unless_dropped), while_alive(then));
 }
 
 void Attempt::load_request() {
+  waiting_since_ = context_.loop.now();
   is_loading_request_ = true;
   call_store([&store = context_.store, job = job_.record] { return read_long_request(store, job); },
              [this](const Result<std::string>& request) {
@@ -152,7 +132,7 @@ void Attempt::load_request() {
 void Attempt::compute() {
   computing_ = true;
   // Each computation has a folder of its own, which no late write of an earlier one can reach.
-  name_ = context_.surroundings.random_id();
+  name_ = context_.surroundings.random_id() + (job_.record.is_fenced ? "" : apart_ending);
   context_.runner.start(
       order(), while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
 }
@@ -201,6 +181,7 @@ Activity Attempt::activity() const {
   Activity activity = computing_
                           ? Activity{context_.runner.progress(id), context_.runner.waiting_for(id)}
                           : Activity{result_ ? 1.0 : 0.0, stuck_on_};
+  if (activity.waiting_for.empty()) activity.waiting_for = last_stray_;
   if (activity.waiting_for.empty() && seems_to_hang()) {
     activity.waiting_for = fmt::format("A step of this job on {} seems to hang; check the store.",
                                        context_.settings.node_name);
@@ -218,8 +199,7 @@ uint64_t Attempt::work_done() const {
 
 Duration Attempt::silence() const {
   if (computing_) return context_.runner.silent_for(job_.record.id);
-  if (proving_since_) return context_.loop.now() - *proving_since_;
-  return store_call_ ? store_gate_.silence_of(*store_call_) : Duration{};
+  return waiting_since_ ? context_.loop.now() - *waiting_since_ : Duration{};
 }
 
 // A job that has been taken over may have hung in this very step before. If each node took its time
@@ -264,46 +244,46 @@ void Attempt::save() {
              });
 }
 
-// The look comes after the stamp, so that it is at the store that is proven. That of an import can
-// take long, and is made only once that has been.
 void Attempt::prove_saved() {
-  struct Outcomes {
-    bool has_begun_look = false;
-    std::optional<Result<std::string>> proven;
-    std::optional<Result<Manifest>> saved;
-  };
   is_ending_ = true;
-  const auto both = std::make_shared<Outcomes>();
-  const auto join = [this, both] {
-    if (!both->proven || (both->has_begun_look && !both->saved)) return;
-    on_saved(*both->proven ? *both->saved : fail(both->proven->error()));
+  waiting_since_ = context_.loop.now();
+  if (job_.record.kind == JobKind::import) return prove_map_saved();
+  const std::string folder = result_folder(job_.record.id, name_);
+  const auto look = [this, folder](const Reply<>& reply) {
+    waiting_since_.reset();
+    call_store([&store = context_.store, job = job_.record, folder,
+                result = result_] { return check_result_is_whole(store, job, folder, *result); },
+               reply);
   };
-  const auto look = [this, both, join] {
-    both->has_begun_look = true;
-    call_store([&store = context_.store, job = job_.record, name = name_,
-                result = result_] { return check_stored(store, job, name, *result); },
-               [both, join](const Result<Manifest>& saved) {
-                 both->saved = saved;
-                 join();
-               });
+  const auto on_outcome = [this](const Result<>& stored) {
+    on_saved(stored.map([] { return Manifest{}; }));
   };
-  const bool is_import = job_.record.kind == JobKind::import;
-  const auto on_stamped = [=] {
-    if (!is_import) look();
+  prove_stored(context_, {has_parts(*result_) ? folder : result_key(folder)}, while_alive(look),
+               while_alive(on_outcome));
+}
+
+// A look at a map can take long, so each of these steps waits until the last has succeeded.
+void Attempt::prove_map_saved() {
+  const std::string folder = map_folder(job_.record.id, name_);
+  const auto on_read = [this, folder](const Result<Manifest>& map) {
+    if (!map) return on_saved(map);
+    const auto on_seen = [this, map](const Result<>& seen) {
+      on_saved(seen ? map : fail(seen.error()));
+    };
+    context_.proof().ask_others({folder}, /*are_stored=*/true, while_alive(on_seen));
   };
   const auto on_proven = [=, this](const Result<std::string>& stamp) {
-    proving_since_.reset();
-    both->proven = stamp;
-    stamp&& is_import ? look() : join();
+    waiting_since_.reset();
+    if (!stamp) return on_saved(fail(stamp.error()));
+    call_store([&store = context_.store, folder] { return read_whole_map(store, folder); },
+               on_read);
   };
-  proving_since_ = context_.loop.now();
-  context_.proof().prove_written(while_alive(on_stamped), while_alive(on_proven));
+  context_.proof().prove_written([] {}, while_alive(on_proven));
 }
 
 template <class T>
 bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
-  store_call_.reset();
-  proving_since_.reset();
+  waiting_since_.reset();
   if (outcome || !is_outage(outcome.error())) {
     stuck_since_.reset();
     stuck_on_.clear();
@@ -317,20 +297,27 @@ bool Attempt::retries(const Result<T>& outcome, void (Attempt::*step)()) {
 
 void Attempt::on_saved(const Result<Manifest>& saved) {
   if (retries(saved, &Attempt::prove_saved)) return;
-  // A worker's store may have turned into a copy during the job. The next stamp will tell it so,
-  // or else its probe.
   if (!saved && saved.error().problem == Problem::damaged &&
-      !incomplete_results_.add(saved.error())) {
-    spdlog::warn("Job {} is computed again: {}", job_.record.id, saved.error().message);
-    result_.reset();
-    doubts_workers_ = true;
-    return begin();
+      (!missing_object_of(saved.error()).empty() || !spoilt_results_.add(saved.error()))) {
+    return on_stray(saved.error());
   }
   if (!saved) return end_as_failed(saved.error());
   if (job_.record.kind != JobKind::import) {
     return end([this] { return ending_as_done(context_, job_, name_); });
   }
   end_import(imported_map(*saved));
+}
+
+// Some call has reached a copy of the store. The next stamp tells a worker if it still has one, or
+// else its probe does. That is an outage, so only the job's deadline ends the tries.
+void Attempt::on_stray(const Error& error) {
+  spdlog::warn("Job {} is computed again: {}", job_.record.id, error.message);
+  result_.reset();
+  doubts_workers_ = true;
+  if (++strays_ < failures_to_give_up) return begin();
+  last_stray_ = error.message;
+  context_.loop.after(std::min(store_retry_pause * strays_ * strays_, longest_pause_after_a_stray),
+                      while_alive([this] { begin(); }));
 }
 
 void Attempt::end_import(const MapRecord& map) {
@@ -362,17 +349,29 @@ MapRecord Attempt::imported_map(const Manifest& manifest) const {
 }
 
 // An object also seems missing on a copy of the store that is younger than the job's stamp. So
-// damage must show a second time, after a fresh proof. Likewise, a job is too large only if it is
-// so with the leaves that it would get on a quiet cluster.
+// damage must show a second time, after a fresh proof, and a majority must miss the object too.
+// Likewise, a job is too large only if it is so with the leaves that it would get on a quiet
+// cluster.
 void Attempt::on_failure(const Error& error) {
+  const std::string missing = missing_object_of(error);
+  if (!name_.empty() && missing.find("/" + name_ + "/") != std::string::npos)
+    return on_stray(error);
+  const bool lacks_a_piece =
+      !job_.record.input_folder.empty() && error.message.find(" is missing") != std::string::npos;
+  const bool is_damage = error.problem == Problem::damaged || lacks_a_piece;
   const bool may_pass =
-      (error.problem == Problem::damaged &&
-       (has_old_stamp_ || !std::exchange(has_met_damage_, true))) ||
+      (is_damage && (has_old_stamp_ || !std::exchange(has_met_damage_, true))) ||
       (error.problem == Problem::overloaded && !std::exchange(needs_usual_leaves_, true));
-  if (!may_pass) return end_as_failed(error);
-  spdlog::warn("Job {} is computed again: {}", job_.record.id, error.message);
-  doubts_workers_ |= error.problem == Problem::damaged && !has_old_stamp_;
-  begin();
+  if (may_pass) {
+    spdlog::warn("Job {} is computed again: {}", job_.record.id, error.message);
+    doubts_workers_ |= is_damage && !has_old_stamp_;
+    return begin();
+  }
+  if (missing.empty()) return end_as_failed(error);
+  const auto on_outcome = [this, error](const Result<>& proven) {
+    proven ? end_as_failed(error) : on_stray(proven.error());
+  };
+  prove_missing(context_, {job_.record.user, {missing}}, while_alive(on_outcome));
 }
 
 void Attempt::end_as_failed(const Error& error) {

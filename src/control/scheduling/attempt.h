@@ -49,16 +49,16 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   template <class T>
   bool retries(const Result<T>& outcome, void (Attempt::*step)());
 
-  // Offloads `work`, and again whenever it has hung for long. Whichever ends first counts.
   template <class Work, class Then>
   void call_store(const Work& work, Then then);
-  void repeat_if_hung(const std::shared_ptr<const Gate::Call>& latest, uint32_t repeats);
 
   void compute();
   void on_outcome(Result<Outcome> outcome);
   void save();
   void prove_saved();
+  void prove_map_saved();
   void on_saved(const Result<Manifest>& saved);
+  void on_stray(const Error& error);
   [[nodiscard]] MapRecord imported_map(const Manifest& manifest) const;
   void on_failure(const Error& error);
   void end_as_failed(const Error& error);
@@ -88,12 +88,11 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   bool has_met_damage_ = false;
   bool doubts_workers_ = false;  // Their writes may not arrive. See cluster/write_check.h.
   bool needs_usual_leaves_ = false;
-  FailureCount incomplete_results_;
+  FailureCount spoilt_results_;
   std::shared_ptr<const Outcome> result_;
-  std::shared_ptr<const Gate::Call> store_call_;  // Its first try, so that a hang goes on counting.
-  std::function<std::shared_ptr<const Gate::Call>()> begin_store_call_;
-  uint64_t store_calls_ended_ = 0;
-  std::optional<Instant> proving_since_;
+  uint32_t strays_ = 0;
+  std::string last_stray_;  // Once there have been so many that the job counts as waiting.
+  std::optional<Instant> waiting_since_;  // For a proof, or for the job's request.
   std::optional<Instant> stuck_since_;
   std::string stuck_on_;
 };

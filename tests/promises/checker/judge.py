@@ -37,6 +37,7 @@ class Record:
         for event in events:
             self.all[event["event"]].append(event)
         self.takeover = next((era["takeover"] for era in self.all["era"] if "takeover" in era), [NEVER, NEVER])
+        self.upgrade = next((event["time"] for event in self.all["upgrade"]), -NEVER)
         self.changes, ends = defaultdict(list), {end["serial"]: end for end in self.all["changed"]}
         for change in self.all["change"]:
             end = ends.get(change["serial"], {"time": NEVER, "state": change["state"]})
@@ -339,8 +340,8 @@ def answers_are_right(era, answers):
         if not (maps and sets):
             return
         held = [state["now"] for state in maps if state["now"] and (not version or state["now"]["version"] in (None, version))]
-        fitting = [(content, state["now"]["drawn"], each["legend"]) for each in held for content in each["contents"]
-                   for state in sets if state["now"]]
+        fitting = [(content, state["now"]["drawn"], each["legend"], is_earlier) for each in held for content in each["contents"]
+                   for state in sets if state["now"] for is_earlier in {ack[end] < era.record.upgrade for end in ("sent", "received")}]
         if not fitting:
             found.append((era.lost("12"), ack["sent"], f"{job} {ask} reads version {version}, but its names held {maps} and {sets}"))
         for got in sorted(by_job[job], key=lambda got: got["output"] != "result") if fitting else ():

@@ -22,7 +22,9 @@ class Upgrade(Trial):
 
 @fault(UPGRADE)
 def upgrade(episode):
-    """In the order of docs/operations/operations.md. But first one control node is replaced alone, and must get no vote."""
+    """In the order of docs/operations/operations.md. But first one control node is replaced alone, and must get no vote.
+
+    Each mix of releases must serve."""
     rig = episode.rig
 
     def reason_to_wait(nodes):
@@ -33,7 +35,11 @@ def upgrade(episode):
 
     def replace(nodes):
         time.sleep(4)
+        if not episode.load.probe():
+            rig.write("stall", promise="O18", what=f"no job ended in the mix of releases before {nodes[-1].name} was replaced")
         rig.terminate(nodes)
+        if nodes == rig.controls:
+            rig.write("upgrade")
         for node in nodes:
             node.program = None
         rig.start(nodes)

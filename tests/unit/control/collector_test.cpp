@@ -1,5 +1,6 @@
 #include "control/maps.h"
 #include "control/store_layout.h"
+#include "ledger/keys.h"
 #include "unit/control/collector_fixture.h"
 
 namespace patchcensus {
@@ -37,6 +38,23 @@ TEST_F(CollectorTest, WhatAZombieWritesLateGoesAndAllElseStays) {
   run_until([&] { return !stored(result_folder(done.id, "zombie")); });
   EXPECT_TRUE(stored(result_folder(done.id, done.attempt)));
   for (const std::string& folder : kept) EXPECT_TRUE(stored(folder)) << folder;
+}
+
+TEST_F(CollectorTest, AJobOfAnEarlierReleaseWritesWhereOnlyThisReleaseCollects) {
+  Node& node = add_node();
+  const std::string id = submit_import(node);
+  run_until([&] { return node.runner.orders.contains(id); });
+  JobRecord earlier = look_up(node, id);
+  earlier.is_fenced = false;
+  ASSERT_TRUE(etcd.transact({.puts = {{keys::pending + id, encode_record(earlier)}}}));
+  run_until([&] { return !node.control.context.live().pending.at(id).record.is_fenced; });
+  const std::string folder = map_folder(id, finish(node, id).attempt);
+  let_a_round_pass();
+  EXPECT_TRUE(stored(folder));
+  EXPECT_FALSE(stored(maps_area + id + "/") || stored(results_area + id + "/"));
+
+  finish(node, submit_import(node, true));
+  run_until([&] { return !stored(folder); });
 }
 
 // With its pauses, a sweep over these takes 100 s, which is more than run_until() waits.
