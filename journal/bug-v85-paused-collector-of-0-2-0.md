@@ -16,7 +16,10 @@ The id follows from the old folder and the take-over, so a repeated request goes
 
 A result cannot change its id, and can be computed again. So one that had expired before such a take-over is refused.
 
-**Limits.** The old folder stays. By reading, the only control node of a 0.2.0 cluster, if it is paused in the middle of a round, can still take a job that the new ledger has run again for a lost attempt, in the second before it stops.
-Only withdrawing its access to the store prevents that.
+**A job that runs again.** The only control node of a 0.2.0 cluster needs no second opinion. If it is paused in a round, it wakes to list the attempts of a job that its ledger has ended, and removes the new ledger's as one that lost.
+So a job that an earlier release accepted writes to `JOB_apart/`, of which no old ledger has a record. The job's own record tells, since it lacks the field `is_fenced`.
+Doing so only after a take-over from 0.2.0 would need a look at the store before each job. Giving the store a new identity would stop that node outright, but every node would have to look for two names.
 
-**Tests.** The two `test_v85_` in `tests/regressions/test_spare_heads.py`.
+**Limits.** The old folder stays.
+
+**Tests.** The two `test_v85_` in `tests/regressions/test_spare_heads.py`, and `AJobOfAnEarlierRelease` in `collector_test.cpp`.

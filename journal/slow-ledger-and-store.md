@@ -45,10 +45,16 @@ The table above was measured with stamps repeated. Three of a job's calls are st
 
 Cutting the slow call off would need no thread. It was not built, since it throws away a connection, and makes every call slower on a store that has just slowed down.
 
-## The other ways of noticing a hang stay
+## One deadline for a control node
 
-The plan was that this wrapper replace them all. It now covers every call to a bucket, but of a folder only the witness's. The rest was left, by reading:
+Five mechanisms answered "this call may never return", and each new caller had to pick one. At first the wrapper covered only buckets and a folder's marks. Now all of `control/` and `api/` get the store through it, and just offload their work.
+That removed the gate's watch and its `offload_or_give_up`, six other watches, `Attempt::repeat_if_hung`, and the API's pools that replaced their own threads. Three things had kept us from it:
 
-- A folder's read that fails for 20 s counts as damage, and fails its job. A deadline beneath that rule would turn a hang into such a failure.
-- Workers read a folder's packs through the file itself, and GDAL reads sources, so `HangWatch` must stay in any case. The simulator's hangs rest on it too.
-- What could then go is about 130 lines, at the price of a thread's hop and a copy for each read from a folder.
+| Worry | Answer |
+|---|---|
+| A folder's read that fails for 20 s counts as damage, and a hang must not. | The wrapper lies above that rule. That also makes one hop between threads for a put and its two looks at the identity, and not three. |
+| Packs are read through the file itself. | The wrapper hands out no file, so a control node reads a whole pack for a picture, as it does from a bucket. |
+| A crash or a lost thread must still be counted. | The wrapper's thread works for the caller's job, and counts itself while it is left behind. |
+
+**Tasks keep `HangWatch`,** on workers and for a job's root. They compute, read caches and run GDAL, none of which is a call to the store. A second watch on their folder would cost a copy of each read and catch nothing more.
+The sandbox's `StandIn` stays for the same reason.

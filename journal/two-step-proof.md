@@ -20,7 +20,7 @@ The rival stands for a take-over, a node that goes on alone, and a clone. These 
 
 It finds four more planted bugs. We had expected to trade safety for speed, but **the longer rounds were the weaker ones.** Only the asking node looked at the marks, so [O82](bug-o82-look-after-the-stamp.md) had been mended for ends, and not for other changes.
 `test_nothing_is_confirmed_on_marks_that_went_to_a_copy` shows that on the old rounds. Now a majority looks, and the simulator's judge wants the marks in the real store, where any store had done.
-The model leaves out Raft, [a put that lands twice](slow-ledger-and-store.md#repeating-a-slow-call), listings that are not atomic, and full stores. Three swaps within one job's ending still fool both designs.
+The model leaves out Raft, [a put that lands twice](slow-ledger-and-store.md#repeating-a-slow-call), listings that are not atomic, and full stores. Three swaps within one job's ending fool both designs, so [a majority now looks for the data too](bug-v86-stray-writes.md).
 
 ## The look before the stamp
 
@@ -33,7 +33,7 @@ A round began by reading the node's last stamp, because a later stamp vouches fo
 | beside any stamp of the number before | 3 |
 | **beside the very stamp that it names** | never |
 
-So in a bucket a stamp names its predecessor, and each node keeps two. A folder keeps the look, which costs microseconds there, and with it that narrow gap.
+So in a bucket a stamp names its predecessor, and each node keeps two. A folder keeps the look, which costs microseconds there, and makes it through the same descriptor as the put.
 
 ## What was built
 

@@ -316,6 +316,7 @@ void Attempt::on_stray(const Error& error) {
   doubts_workers_ = true;
   if (++strays_ < failures_to_give_up) return begin();
   last_stray_ = error.message;
+  stuck_since_ = context_.loop.now();  // Another node may take the job, as the calls may be ours.
   context_.loop.after(std::min(store_retry_pause * strays_ * strays_, longest_pause_after_a_stray),
                       while_alive([this] { begin(); }));
 }

@@ -32,7 +32,9 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
 
   // Whether its present step reads what only this job needs, such as its map. Every job needs proof
   // and a place for its result.
-  [[nodiscard]] bool is_reading_own_input() const { return computing_ || is_loading_request_; }
+  [[nodiscard]] bool is_reading_own_input() const {
+    return computing_ || is_loading_request_ || !last_stray_.empty();
+  }
 
   // Its result has been written, and it waits only for the proof and the ledger.
   [[nodiscard]] bool is_ending() const { return is_ending_; }

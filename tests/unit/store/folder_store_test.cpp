@@ -95,6 +95,14 @@ TEST_F(FolderStore, APutThatIsUnderWayDoesNotLandOnAFolderThatCoversTheStore) {
   EXPECT_FALSE(fs::exists(root / "maps"));
 }
 
+TEST_F(FolderStore, AStampLandsOnlyBesideTheLastOne) {
+  const auto ours = open_cluster_store({.location = root}, "ours").value();
+  EXPECT_EQ(problem_of(ours->put_beside("stamps/2", "stamps/1")), Problem::unavailable);
+  EXPECT_FALSE(fs::exists(root / "stamps/2"));
+  ASSERT_TRUE(folder_store_at(root)->put("stamps/1", ""));
+  EXPECT_TRUE(ours->put_beside("stamps/2", "stamps/1") && fs::exists(root / "stamps/2"));
+}
+
 TEST(Files, ASecretIsPrivateEvenWhereAPublicFileStood) {
   const ScratchFolder scratch;
   const fs::path path = scratch.path() / "token";
