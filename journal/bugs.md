@@ -282,6 +282,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [V74: a node whose store turns into a copy can show an end after a take-over](bug-v74-copy-during-a-take-over.md)
 - [V82: a former collector of 0.2.0 can destroy an item that its successor restores](bug-v82-former-collector-of-0-2-0.md)
 - [V85: a paused collector of 0.2.0 empties a map that was restored](bug-v85-paused-collector-of-0-2-0.md)
+- [V86: a write that strays to a copy is confirmed](bug-v86-stray-writes.md)
 
 ## The store: proofs, copies and moves
 

@@ -40,7 +40,6 @@ Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::st
                   name);
     }
   }
-  if (!has_parts(outcome)) return check_stored(store, {result_key(folder)});
   return check_whole(store, folder, outcome.outputs, outcome.entries);
 }
 
@@ -270,13 +269,19 @@ void Attempt::prove_map_saved() {
     const auto on_seen = [this, map](const Result<>& seen) {
       on_saved(seen ? map : fail(seen.error()));
     };
-    context_.proof().ask_others({folder}, /*are_stored=*/true, while_alive(on_seen));
+    context_.proof().ask_others({folder, result_key(result_folder(job_.record.id, name_))},
+                                /*are_stored=*/true, while_alive(on_seen));
   };
   const auto on_proven = [=, this](const Result<std::string>& stamp) {
     waiting_since_.reset();
     if (!stamp) return on_saved(fail(stamp.error()));
-    call_store([&store = context_.store, folder] { return read_whole_map(store, folder); },
-               on_read);
+    const auto look = [&store = context_.store, folder, job = job_.record, name = name_,
+                       result = result_] {
+      return check_result_is_whole(store, job, result_folder(job.id, name), *result).and_then([&] {
+        return read_whole_map(store, folder);
+      });
+    };
+    call_store(look, on_read);
   };
   context_.proof().prove_written([] {}, while_alive(on_proven));
 }
