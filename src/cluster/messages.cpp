@@ -67,13 +67,14 @@ auto fields_of(T& v) {
                     v.warmth);
   }
   if constexpr (is_same_v<Plain, MapWarmth>)
-    return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.whole_copies);
+    return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.whole_copies,
+                    v.shards_with_cells, v.shards_with_indexes);
   if constexpr (is_same_v<Plain, NewestStamp>) return std::tie(v.key);
   if constexpr (is_same_v<Plain, Probe>) return std::tie(v.worker, v.folder);
   if constexpr (is_same_v<Plain, ProbeFound>) return std::tie(v.folder);
   if constexpr (is_same_v<Plain, NewMap>) return std::tie(v.folder, v.rect);
   if constexpr (is_same_v<Plain, LiveMaps>) return std::tie(v.is_known, v.newest, v.folders);
-  if constexpr (is_same_v<Plain, Partner>) return std::tie(v.pool, v.name, v.address);
+  if constexpr (is_same_v<Plain, Partner>) return std::tie(v.pool, v.name, v.address, v.seats);
   if constexpr (is_same_v<Plain, Referral>)
     return std::tie(v.task, v.queue, v.to_ask, v.best_worker, v.least_shortfall);
   if constexpr (is_same_v<Plain, Assignment>) {

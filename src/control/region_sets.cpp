@@ -47,7 +47,7 @@ Result<> check_quota(const LiveRecords& live, const RegionSetRecord& set) {
 Result<> check_room(const LiveRecords& live, const Caller& caller, const std::string& name,
                     bool overwrite) {
   const auto* old = find_in(live.region_sets, name);
-  if (old && overwrite) return check_owner(caller, old->record);
+  if (old && overwrite && may_see(caller, old->record)) return check_owner(caller, old->record);
   if (old) {
     return fail(Problem::conflict,
                 "There are regions named {} already; choose another name, or overwrite them.",
@@ -58,7 +58,8 @@ Result<> check_room(const LiveRecords& live, const Caller& caller, const std::st
 }
 
 std::string request_to_put(const RegionSetRecord& set) {
-  return fmt::format("put regions {} {}", set.name, set.checksum);
+  return fmt::format("put regions {} {}{}", set.name, set.checksum,
+                     set.is_private ? " private" : "");
 }
 
 Result<std::string> read_head(Store& store, const RegionSetRecord& set) {
@@ -71,6 +72,25 @@ Result<std::string> read_head(Store& store, const RegionSetRecord& set) {
                        fmt::format("upload the regions {} again", set.name), decode);
 }
 
+std::string key_of_directory_beside(const std::string& upload_id) {
+  return upload_folder(upload_id) + "pages.directory";
+}
+
+Result<> write_pages_beside(Store& store, const std::string& upload_id, std::string_view text) {
+  const JsonView geojson = JsonView::of_checked_object(text);
+  const auto layer = regions_from_geojson(geojson, default_region_field, Features::polygons,
+                                          Nameless::refused, Flawed::kept);
+  if (!layer || layer->regions.size() <= most_regions_without_pages || !layer->warnings.empty())
+    return {};
+  TRY_ASSIGN(const PagedSet pages, write_pages(store, upload_folder(upload_id), *layer,
+                                               default_region_field, Features::polygons));
+  return store.put(key_of_directory_beside(upload_id), encode(pages));
+}
+
+Result<> write_head(Store& store, const std::string& upload_id, std::string_view head) {
+  return store.put(geojson_key(upload_id), seal(geojson_tag, head));
+}
+
 }  // namespace
 
 Result<> check_room_for_region_set(const LiveRecords& live, const Caller& caller,
@@ -80,14 +100,16 @@ Result<> check_room_for_region_set(const LiveRecords& live, const Caller& caller
   return check_quota(live, set);
 }
 
-Result<Stored<RegionSetRecord>> find_region_set(const LiveRecords& live, const std::string& name) {
-  if (const auto* set = find_in(live.region_sets, name)) return *set;
-  return fail(Problem::not_found,
-              "There are no regions named {}; `patchcensus regions` lists them.", name);
+Result<> write_region_set(Store& store, const std::string& upload_id, std::string_view geojson) {
+  TRY(write_pages_beside(store, upload_id, geojson));
+  return write_head(store, upload_id, geojson);
 }
 
-Result<> write_region_set(Store& store, const std::string& upload_id, std::string_view geojson) {
-  return store.put(geojson_key(upload_id), seal(geojson_tag, geojson));
+Result<PagedSet> read_directory_beside_geojson(Store& store, const RegionSetRecord& set) {
+  TRY_ASSIGN(PagedSet pages,
+             store.get(key_of_directory_beside(set.upload_id)).and_then(decode_paged_set));
+  pages.folder = upload_folder(set.upload_id);
+  return pages;
 }
 
 Result<uint64_t> write_directory(Store& store, const std::string& upload_id,
@@ -95,7 +117,7 @@ Result<uint64_t> write_directory(Store& store, const std::string& upload_id,
   TRY_ASSIGN(PagedSet set, decode_paged_set(directory));
   set.folder = upload_folder(upload_id);
   TRY(check_pages_are_present(store, set));
-  TRY(write_region_set(store, upload_id, directory));
+  TRY(write_head(store, upload_id, directory));
   return stored_bytes_in(store, set.folder);
 }
 
@@ -147,6 +169,7 @@ void enter_region_set(Context& context, const NameChange& change, const RegionSe
     Transaction entering = removal_of(keys::uploads + set.upload_id, upload.revision);
     entering.conditions.push_back({key, revision});
     RegionSetRecord entered = set;
+    entered.is_private |= old && old->record.is_private;
     entered.generation = context.live().generation;
     entering.puts.push_back({key, encode_record(entered)});
     if (old) entering.puts.push_back(tombstone_of(context, old->record));
@@ -167,7 +190,7 @@ void delete_region_set(Context& context, const NameChange& change, const std::st
   const auto plan = [&context, change, name]() -> Result<Transaction> {
     if (auto removal = removal_of_unreadable(context.live(), change, keys::region_sets + name))
       return *removal;
-    TRY_ASSIGN(const auto set, find_region_set(context.live(), name));
+    TRY_ASSIGN(const auto set, Visible(context.live(), change.caller).region_set(name));
     TRY(check_owner(change.caller, set.record));
     TRY(check_revision(name, shown_revision(&set), change.if_revision));
     Transaction deleting = removal_of(keys::region_sets + name, set.revision);

@@ -44,18 +44,24 @@ bool Placing::is_current(const LiveRecords& live) const {
          (set.name.empty() || (now != nullptr && now->record.upload_id == set.upload_id));
 }
 
+bool Placing::is_private() const {
+  return set.is_private || (earlier && earlier->is_private) ||
+         std::ranges::any_of(resolved.shape_sets,
+                             [](auto& each) { return each.second.is_private; });
+}
+
 void name_region_field(Json& request) {
   if (request["region_field"].is_null()) request["region_field"] = default_region_field;
 }
 
-Result<Placing> placing_for(const LiveRecords& live, Json request, SharedGeoJson geojson,
+Result<Placing> placing_for(const Visible& live, Json request, SharedGeoJson geojson,
                             std::optional<JobRecord> earlier) {
   Placing placing{.geojson = std::move(geojson), .earlier = std::move(earlier)};
   TRY_ASSIGN(placing.resolved, resolve(live, std::move(request)));
   const Job& job = placing.resolved.job;
   if (placing.has_polygons() || job.region_field.empty()) return placing;
   if (job.region_set.empty()) return lacks_regions();
-  TRY_ASSIGN(const auto set, find_region_set(live, job.region_set));
+  TRY_ASSIGN(const auto set, live.region_set(job.region_set));
   placing.set = set.record;
   return placing;
 }
@@ -88,6 +94,22 @@ Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, Store& s
   return pages_on_the_map(std::move(set), job, map);
 }
 
+// Nothing if the set has no such pages, or one cannot be read.
+std::optional<RegionLayer> Placer::pick_beside_geojson(const Placing& placing,
+                                                       const Reserve& reserve) {
+  const Job& job = placing.resolved.job;
+  if (placing.set.features <= most_regions_without_pages) return std::nullopt;
+  const auto set = pages_.get<PagedSet>(placing.set.upload_id, [&]() -> Result<PagedSet> {
+    auto directory = read_directory_beside_geojson(store_, placing.set);
+    return directory || directory.error().problem == Problem::unavailable ? directory : PagedSet();
+  });
+  if (!set || (*set)->names.empty() || (*set)->field != job.region_field ||
+      (*set)->kind != job.features())
+    return std::nullopt;
+  auto found = pick_from_pages(store_, pages_, **set, names_picked_by(job), reserve);
+  return found ? std::optional(std::move(*found)) : std::nullopt;
+}
+
 // A set's upload never changes, so what was parsed of it stays true.
 Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& reserve) {
   const Job& job = placing.resolved.job;
@@ -110,6 +132,8 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
     return regions_picked_by(job, std::move(found));
   }
   if (!picks_regions(job)) return read_set();
+  if (auto found = pick_beside_geojson(placing, reserve))
+    return regions_picked_by(job, std::move(*found));
   const std::string key =
       fmt::format("{} {} {}", placing.set.upload_id, job.radii.empty(), job.region_field);
   const auto index_set = [&] {
