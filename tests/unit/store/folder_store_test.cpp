@@ -8,6 +8,7 @@
 #include "base/pulse.h"
 #include "store/cluster_store.h"
 #include "store/files.h"
+#include "store/folder_store.h"
 #include "support/scratch_folder.h"
 #include "unit/store/contract.h"
 
