@@ -74,6 +74,8 @@ struct WorkArea {
   std::function<bool(const Rect&)> has_work_in;
   // If so, the work is scattered thinly, and no shard is worth more than one leaf.
   bool is_sparse = false;
+  // If so, a large branch has few parts, so that many leads share the merging of its long seams.
+  bool has_costly_merges = false;
 };
 
 struct Part {

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <limits>
+#include <span>
 #include <vector>
 
 #include "grid/map_info.h"
@@ -75,14 +76,20 @@ class Ruler {
   // The most rows that any cell within that distance of `box` can lie above or below it.
   [[nodiscard]] int64_t rows_in_reach(const Rect& box, double squared) const;
 
-  // How many columns and rows from a cell of `row` another cell can be, if no third lies between
-  // them, and the first has others this close on all four sides. See measuring/hidden_runs.h.
-  [[nodiscard]] Shape sight(int64_t row, Shape gaps) const;
+  // How many columns and rows from a cell of `row` its nearest neighbour outside a rectangle can
+  // be, if the next cell in its row is this far off on that side. See measuring/hidden_runs.h.
+  [[nodiscard]] Shape sight(int64_t row, int64_t gap_cols) const;
+
+  // The square of a cell's height over its width, near enough where the ground is nearly flat.
+  [[nodiscard]] double squared_height_in_cols(int64_t row) const {
+    return is_flat() ? squared_height_in_cols_ : curved_height_in_cols(row);
+  }
 
   // In the ruler's unit.
   [[nodiscard]] double length(double squared) const {
     return is_flat() ? std::sqrt(squared) : arc(std::sqrt(squared));
   }
+  [[nodiscard]] double mean_diameter_m() const;  // Of the sphere on which a chord becomes an arc.
   [[nodiscard]] double unit_m() const { return unit_m_; }
   [[nodiscard]] double metres(double squared) const { return length(squared) * unit_m_; }
 
@@ -99,11 +106,16 @@ class Ruler {
   };
   [[nodiscard]] Rows between(double y, double other_y) const;
 
+  // The same from the centres of the rows from `first_row` on.
+  void between_rows(int64_t first_row, double other_y, std::span<Rows> rows) const;
+
   // The `y` of the above for a place that the map's geotransform puts at `y`. They differ in a row
   // that a pole cuts short.
   [[nodiscard]] double y_of_place(double y) const;
 
-  [[nodiscard]] double along(double cols) const;
+  [[nodiscard]] double along(double cols) const {
+    return is_flat() ? (cols * width_) * (cols * width_) : curved_along(cols);
+  }
   [[nodiscard]] bool are_within(const Rows& rows, double cols, double squared) const;
 
   // No two points within that distance have a longer straight line between them, squared.
@@ -130,6 +142,8 @@ class Ruler {
   [[nodiscard]] int64_t rows_within(const Rect& box, double degrees) const;
   [[nodiscard]] Parallel parallel_at(double y) const;
   [[nodiscard]] Parallel parallel_of(int64_t row) const;
+  [[nodiscard]] double curved_height_in_cols(int64_t row) const;
+  [[nodiscard]] double curved_along(double cols) const;
   [[nodiscard]] double remembered_along(double cols) const;
   [[nodiscard]] double curved(const Parallel& a, const Parallel& b, double cols,
                               double of_interest) const;
@@ -150,12 +164,15 @@ class Ruler {
   double height_;
   std::array<double, 2> whole_sides_;
   double per_whole_square_;
+  double squared_height_in_cols_ = flat(1, 0) / flat(0, 1);
 
   double per_mean_radius2_ = 0;  // One over the square of each.
   double per_equator_radius2_ = 0;
   double second_eccentricity2_ = 0;
 
   mutable Memo<Parallel> parallels_;
+  mutable Memo<Parallel> other_parallels_;  // By the bits of their y.
+  mutable Memo<double> heights_;
   mutable Memo<double> alongs_;
   mutable Memo<double> latitudes_;
 };

@@ -1,6 +1,7 @@
 #include "analyses/import/survey_workload.h"
 
 #include "analyses/import/url_source.h"
+#include "raster/tiles/tile_listing.h"
 
 namespace patchcensus {
 namespace {
@@ -16,6 +17,14 @@ class Survey final : public Workload {
   [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
     const Rect shares = is_folder() ? all_shares : Rect{0, 0, 1, 1};
     return {shares, shares, {1, 1}, [](const Rect&) { return 1.0; }};
+  }
+
+  // A wrong address or key fails the job here, and not only after every leaf has met it.
+  Result<> prepare(const std::vector<Part>& /*parts*/) const override {
+    if (!is_folder() || !source_.url.starts_with("s3://")) return {};
+    const auto listed = list_files(source_.url, source_.options);
+    if (listed || listed.error().problem == Problem::unavailable) return {};
+    return fail(Error{Problem::bad_input, listed.error().message});
   }
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& /*watch*/) const override {
@@ -62,7 +71,7 @@ class Survey final : public Workload {
 }  // namespace
 
 std::shared_ptr<const Workload> survey_workload(const Order& order, std::shared_ptr<Store> store,
-                                                const StoreSettings& s3, uint64_t memory_bytes) {
+                                                const S3Sources& s3, uint64_t memory_bytes) {
   auto source = url_source_of(Json::parse(order.request, nullptr, false), s3, memory_bytes);
   if (!source || !order.carried.empty()) return nullptr;
   return std::make_shared<Survey>(order.output_folder, std::move(*source), std::move(store));
