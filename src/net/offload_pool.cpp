@@ -1,6 +1,8 @@
 #include "net/offload_pool.h"
 
 #include <malloc.h>
+#include <sys/resource.h>
+#include <unistd.h>
 #include <algorithm>
 #include <future>
 #include <utility>
@@ -33,19 +35,23 @@ class TrimAtThreadEnd {
   std::atomic<bool>& has_ended_;
 };
 
+std::atomic<bool> has_starter = false;
+
 // A thread inherits the priority of the one that starts it. So a thread whose priority has been
 // lowered has this one do that, which works for nobody. The first call must precede any lowering.
 OffloadPool& starter() {
   static OffloadPool* const pool = [] {
     auto* const made = new OffloadPool(1, std::nullopt);  // Other threads may outlive main.
     made->post([] {});
+    has_starter = true;
     return made;
   }();
   return *pool;
 }
 
 std::thread start_thread(const std::function<void()>& body) {
-  if (!has_low_priority()) return std::thread(body);
+  const bool is_nicer = getpriority(PRIO_PROCESS, gettid()) > getpriority(PRIO_PROCESS, getpid());
+  if (!is_nicer || !has_starter) return std::thread(body);
   std::thread started;
   on_lasting_thread([&] { started = std::thread(body); });
   return started;

@@ -231,7 +231,9 @@ void Scheduler::on_poll() {
   start_announced_jobs();
   note_setbacks();
   fail_convicted_jobs();
-  context_.runner.expect_jobs_on(live_maps(context_.live()));
+  const Revision polled = context_.ledger.revision();
+  if (std::exchange(maps_told_at_, polled) != polled)
+    context_.runner.expect_jobs_on(live_maps(context_.live()));
   if (is_fit()) {
     silence_.observe(context_.live(), context_.loop.now());
   } else {

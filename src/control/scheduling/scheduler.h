@@ -101,6 +101,7 @@ class Scheduler {
   mutable std::map<std::pair<std::string, JobKind>, QueueOrder> queue_orders_;  // By driver.
   mutable Instant queue_orders_expire_;
   bool has_polled_ = false;
+  Revision maps_told_at_ = absent;   // To the runner.
   std::set<std::string> inherited_;  // From this node's last life, and not yet begun again.
   std::deque<std::weak_ptr<Attempt>> unannounced_;  // They start after a heartbeat has named them.
   size_t announced_ = 0;                            // How many of those the poll under way names.

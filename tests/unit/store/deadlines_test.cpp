@@ -2,11 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include <sys/resource.h>
 #include <atomic>
 #include <future>
 #include <thread>
 
 #include "base/memory_meter.h"
+#include "net/user_pool.h"
 
 namespace patchcensus {
 namespace {
@@ -61,6 +63,16 @@ TEST_F(DeadlinesTest, WhatCouldUndoALaterCallIsNeverRepeated) {
     ASSERT_TRUE(call());
     EXPECT_EQ(bucket->calls, 1) << key;
   }
+}
+
+// Otherwise a picture's call would leave a thread of the lowest priority for the next proof.
+TEST(Deadlines, TheirThreadsDoNotInheritTheCallersPriority) {
+  std::promise<int> niceness;
+  OffloadPool calls(1, std::nullopt);
+  UserPool pictures({.niceness = 19});
+  pictures.post(
+      "ann", [&] { calls.post([&] { niceness.set_value(getpriority(PRIO_PROCESS, gettid())); }); });
+  EXPECT_EQ(niceness.get_future().get(), getpriority(PRIO_PROCESS, getpid()));
 }
 
 TEST_F(DeadlinesTest, TheCallersMeterDoesNotDrift) {
