@@ -11,6 +11,7 @@ build:
   number: 0
   skip: not linux
   script:
+    - export CCACHE_DIR="${{ env.get("CCACHE_DIR", default="$SRC_DIR/.ccache") }}"
     - >-
       cmake -S . -B build -G Ninja $CMAKE_ARGS -DCMAKE_BUILD_TYPE=Release -DBUILD_TESTING=OFF
       -DPATCHCENSUS_WITHOUT_NODES=ON "-DPATCHCENSUS_LAST_FLAGS=-Wno-error;-g0"

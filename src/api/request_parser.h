@@ -62,6 +62,9 @@ class RequestParser final : public boost::beast::http::basic_parser<true> {
                         Code& /*error*/) override {}
   void on_chunk_header_impl(uint64_t /*size*/, Text /*extensions*/, Code& /*error*/) override {}
   void on_finish_impl(Code& /*error*/) override {}
+
+  // Only in newer versions of Boost does this override anything.
+  void on_trailer_field_impl(Field /*field*/, Text /*name*/, Text /*value*/, Code& /*error*/) {}
 };
 
 }  // namespace patchcensus
