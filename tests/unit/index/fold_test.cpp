@@ -167,7 +167,8 @@ TEST(Fold, ALongBorderIsCountedWhole) {
 }
 
 // Caches hold folds that earlier releases have built. If this fails because the format, the sizes
-// of cells on the ground or a metric's formula has changed, raise `index_extension` too.
+// of cells on the ground or a metric's formula has changed, raise `index_extension` too. Only a new
+// kind of record that every release can do without needs none.
 TEST(Fold, ItsBytesChangeOnlyWithItsFileName) {
   Dice dice(1);
   const Cells cells = dice.cells({0, 0, 600, 600}, 3);
@@ -176,7 +177,7 @@ TEST(Fold, ItsBytesChangeOnlyWithItsFileName) {
   ASSERT_TRUE(map.lay_on(on_earth(60, -0.001, 0.001)));
   both += build_fold(cells, map, 0);
   ASSERT_GT(both.size(), 50'000);  // So it has groups that are large enough for sums.
-  EXPECT_EQ(fmt::format("{} {:016x}", index_extension, checksum(both)), ".index3 705b25f02a9322da");
+  EXPECT_EQ(fmt::format("{} {:016x}", index_extension, checksum(both)), ".index3 176191e53d81a8bb");
 }
 
 TEST(Fold, NoiseGetsNone) {

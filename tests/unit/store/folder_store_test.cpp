@@ -8,6 +8,7 @@
 #include "base/pulse.h"
 #include "store/cluster_store.h"
 #include "store/files.h"
+#include "store/folder_store.h"
 #include "support/scratch_folder.h"
 #include "unit/store/contract.h"
 
@@ -93,6 +94,14 @@ TEST_F(FolderStore, APutThatIsUnderWayDoesNotLandOnAFolderThatCoversTheStore) {
   });
   EXPECT_EQ(problem_of(ours->put("maps/1", "one")), Problem::unavailable);
   EXPECT_FALSE(fs::exists(root / "maps"));
+}
+
+TEST_F(FolderStore, AStampLandsOnlyBesideTheLastOne) {
+  const auto ours = open_cluster_store({.location = root}, "ours").value();
+  EXPECT_EQ(problem_of(ours->put_beside("stamps/2", "stamps/1")), Problem::unavailable);
+  EXPECT_FALSE(fs::exists(root / "stamps/2"));
+  ASSERT_TRUE(folder_store_at(root)->put("stamps/1", ""));
+  EXPECT_TRUE(ours->put_beside("stamps/2", "stamps/1") && fs::exists(root / "stamps/2"));
 }
 
 TEST(Files, ASecretIsPrivateEvenWhereAPublicFileStood) {
