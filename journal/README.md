@@ -28,6 +28,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | The census | |
 |---|---|
 | [Fill, and background](fill.md) | One rule for undeclared padding, tried on 277 outlines. Land that is in no patch. |
+| [Many plots from Python and R](many-plots.md) | Shapes and results as columns, and files read by the program. |
 | [Small landscapes](small-landscapes.md) | A report as text, and true sizes inside the scan. |
 | [One folded index](folds.md) | What can become of each small patch, worked out once. It replaced graphs and chips. |
 | [Cheaper folds](cheap-folds.md) | Flat lists, one heap for an import, and jobs that touch fewer pages. Legends of 26 and 44 classes. |

@@ -50,7 +50,7 @@ The rules above judge how a value lies. Fill that is mixed in like a class has n
 
 | Case | The sign that is used |
 |---|---|
-| 255 anywhere | One known product has all the other codes. Between them, the products have every code up to 44. |
+| 255 anywhere | The other codes are a short count, or one product has them all. Two codes were too few for that, since CORINE has every code up to 44. |
 | 0 anywhere | The other codes fit a product that has no class 0, or the job's legend lacks only 0. |
 | 0 round clipped amounts | Three or four corner squares hold nothing else. By the share of such squares among 25 in the middle, that has a chance of under 1%. |
 | 0 that the legend calls water | It lies as padding does, and the land reaches all four sides. A cropped clip does that, and an island does not. |

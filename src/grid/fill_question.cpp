@@ -82,14 +82,16 @@ bool has_all(const Legend& legend, const std::set<Code>& classes) {
   return std::ranges::all_of(classes, [&](Code code) { return legend.contains(code); });
 }
 
-// Between them, the products have all the codes up to 44. Only codes that are spread over the whole
-// byte, as shades of grey are, go on to 255.
+// The other codes are a short count, such as 1 to 9, or those of a product. Codes that are spread
+// over the whole byte, as shades of grey are, may go on to 255.
 bool is_255_beyond_the_classes(std::set<Code> classes) {
   classes.erase(UINT8_MAX);
-  if (classes.size() < 2) return false;
+  if (classes.size() < 2 || *classes.begin() < 0) return false;
+  if (*classes.rbegin() <= std::min<int64_t>(2 * std::ssize(classes), 60)) return true;
   classes.erase(0);
-  return std::ranges::any_of(
-      known_legends(), [&](const KnownLegend& known) { return has_all(known.legend, classes); });
+  return classes.size() >= 3 && std::ranges::any_of(known_legends(), [&](const KnownLegend& known) {
+           return has_all(known.legend, classes);
+         });
 }
 
 // Numberings that begin with a class 0, as those of MODIS do, go on with 1 or 2, and end by 20.

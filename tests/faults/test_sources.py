@@ -150,13 +150,14 @@ def test_a_window_fetches_only_its_blocks_and_neighbours_together(patchcensus_pa
 
     places.ranges_served.clear()
     assert digest(places.url("http") + name) == digest(places.folder / name)
-    # The same four reads, and one for each square of the sample for fill. A square lies on 1, 2 or 4 blocks.
+    # The same four reads, and one for each square of the sample for fill. Those in one row of blocks read ahead.
     of_sample = [size for size in places.ranges_served if size != 16 << 10]
     for size in besides_headers:
         of_sample.remove(size)
-    print(besides_headers, sorted(places.ranges_served))
-    assert len(of_sample) <= 9
-    assert sum(of_sample) < 16 * 64 * 64
+    assert len(of_sample) == 9 and len(places.ranges_served) == 4 + 4 + 9
+    read_ahead = [size for size in of_sample if size == 128 << 10]
+    assert len(read_ahead) == {"rows": 2, "columns": 4}[order]
+    assert sum(besides_headers) + sum(of_sample) - sum(read_ahead) < 256 * 256
 
 
 @pytest.fixture(scope="module")

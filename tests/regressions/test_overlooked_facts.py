@@ -120,7 +120,7 @@ def test_e53_an_older_item_shows_through_the_no_data_of_a_newer_one(program, nod
     items = json.loads(Path(as_stac(tiles)).read_text())
     items["features"][1]["properties"]["datetime"] = "2022-01-01T00:00:00Z"
     Path("items.json").write_text(json.dumps(items | {"features": items["features"][::-1]}))
-    assert cells_by_class(program.census("items.json", "--fill", "none")) == counts_of(np.where(holed == nodata, 7, holed))
+    assert cells_by_class(program.census("items.json", *([] if nodata else ["--fill=none"]))) == counts_of(np.where(holed == nodata, 7, holed))
 
 
 def test_e54_the_tiles_of_a_folder_have_the_crs_in_their_metadata(cli, new_cluster):

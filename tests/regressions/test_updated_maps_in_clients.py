@@ -90,7 +90,7 @@ def test_a_cluster_takes_a_file_of_regions_from_a_machine_without_the_program(on
 
 
 def test_many_regions_give_the_same_tables_by_columns(on_the_cluster, in_r, monkeypatch):
-    on_the_cluster.import_map(save("fine.tif", squares([1, 2, 9, 23], 400), nodata=9), "fine", overwrite=True)
+    on_the_cluster.import_map(save("fine.tif", squares([1, 2, 99, 23], 400), nodata=99), "fine", overwrite=True)
     job = {"grid": 3, "metrics": ["np", "pland", "shdi", "pafrac"], "legend": "corine"}
     by_columns = on_the_cluster.run("fine", **job)
     assert by_columns._columns
