@@ -164,7 +164,7 @@ def test_a_real_map_has_the_classes_of_mspa(cli, samples, width, connectivity, c
 
 
 def test_the_map_lies_on_its_source_and_has_a_style(cli):
-    morphology(cli, save("map.tif", woods(30, 30)), "out.tif", *FOREST)
+    morphology(cli, save("map.tif", woods(30, 30), 255), "out.tif", *FOREST)
     source, made = gdal.Open("map.tif"), gdal.Open("out.tif")
     assert made.GetGeoTransform() == source.GetGeoTransform()
     assert made.GetRasterBand(1).GetNoDataValue() == 129

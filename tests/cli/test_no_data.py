@@ -41,7 +41,8 @@ def test_without_a_no_data_value_we_ask_what_the_fourth_band_is(cli):
 
 def test_replacing_the_no_data_value_comes_with_a_warning(cli):
     path = save("map.tif", CELLS, 255)
-    assert "255 counts as a class" in cli.census(path, "--nodata", 1)["warnings"][0]
+    assert "--fill 255" in cli.refusal("run", path, "--nodata", 1)
+    assert "255 counts as a class" in cli.census(path, "--nodata", 1, "--fill", "none")["warnings"][0]
     assert cli.census(path, "--nodata", 255)["warnings"] == []
 
 
