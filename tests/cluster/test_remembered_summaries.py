@@ -53,6 +53,9 @@ def test_a_legend_that_keeps_coming_gets_landmarks_until_the_map_is_replaced(clu
             if result["run"]["tasks"] == 1:
                 break
         assert 500 < col < 8100
+        job = *MESH, *place(cluster, (4000, 300, 60, 60))  # Only one of these maps has landmarks.
+        other = make(cluster, "other", seed + 9)
+        assert census(cluster, "query", "replaced", "other", *job) == census(cluster, "run", file, other, *job)
 
 
 def test_districts_that_keep_coming_get_an_index_for_any_reclass(cluster):

@@ -292,7 +292,9 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
       const std::string& key = piece->layer(number).key;
       if (!key.empty()) in_flight_[key] = {piece.get(), number};
     }
-    piece->landmarks = landmarks_of(*piece, gathering->landmarks.get());
+    if (!piece->layer(0).landscape.empty()) {
+      piece->landmarks = landmarks_of(*piece, gathering->landmarks.get());
+    }
     piece->ticket = queue.enter(gathering->asker, piece->cost, [this, weak = std::weak_ptr(piece)] {
       if (const auto wanted = weak.lock()) start(wanted);
     });
