@@ -27,3 +27,12 @@ of an ocean of 345 million and measured all of it.
 
 The outline is drawn for each pixel of the screen and not as a polygon. The built-up patch of Providence in NLCD has
 only 65,470 cells, but 52,010 faces.
+
+## With roads and plantings
+
+The pictures hold the map's own cells, so an edited patch at first had no outline. Pictures of edited cells would need a new route, and no browser could cache them.
+So the page burns its own sketches into each picture before the fill, in 60 lines. That repeats two of the cluster's rules, and the page cannot repeat a mask or a
+minimum mapping unit at all. It therefore shows the outline only if its first cell and its number of cells are those that the cluster gives for that point.
+
+From the last click of a drawn outline of about 2 million cells to the chart of its 40 years took 503, 350, 386, 297 and 359 ms. Chromium and the whole cluster
+shared three cores of a busy machine.

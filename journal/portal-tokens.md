@@ -47,3 +47,17 @@ A rate is one time for each token on each node (the generic cell rate algorithm)
 Sharing counts would put messages on a query's path. So it holds for each node. Submissions are not counted, because a 429 must mean that no try has made a job.
 
 CORS is off until origins are named. `*` is refused, since any page could then read `/metrics` of a cluster on its visitor's private network.
+
+## What it costs a query
+
+Thousands of instructions for each query, by callgrind, on a control node's loop, its HTTP thread and the step that prepares the query. Each run had 500 new windows, one after another.
+The limited token had a pattern of maps, a set, a rate and an expiry. Counting [usage](usage.md) is included.
+
+| | One map | 20 maps by a pattern |
+|---|--:|--:|
+| Before | 381, 382, 382 | 1,365, 1,362, 1,363 |
+| With rights: an analyst; the limited token | 385; 390 | 1,367; 1,378 |
+| And a hash's digits written without fmt: an analyst | 375, 375 | 1,355, 1,356 |
+| The same, for the limited token | 381, 383 | 1,364, 1,367 |
+
+Most of the rise was copying the caller's patterns and removing the counts from `run`. The node's whole count is about 750 for one map, with the read of the ledger and its timers, and varied by 4% between runs.

@@ -78,6 +78,16 @@ void report_crashes(const Config& config, Surroundings& surroundings) {
   allow_last_words_on_jobs(time_to_log_a_crash);
 }
 
+void report_health(const Config& config, const std::shared_ptr<ClusterStore>& store,
+                   ControlServers& servers, Surroundings& surroundings) {
+  surroundings.was_stopped_cleanly = !read_note(config).empty();
+  surroundings.memory_bytes = memory_with_sandboxes_bytes;
+  surroundings.store_refusal = [store] { return store->refusal(); };
+  surroundings.is_store_away = [store] { return store->is_away(); };
+  surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
+  surroundings.store_silence = [store] { return store->silence(); };
+}
+
 }  // namespace
 
 Result<> run_control_node(const Config& config, const std::filesystem::path& local_dir,
@@ -128,12 +138,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
 
   surroundings.proof = &prover;
   report_crashes(config, surroundings);
-  surroundings.was_stopped_cleanly = !read_note(config).empty();
-  surroundings.memory_bytes = memory_with_sandboxes_bytes;
-  surroundings.store_refusal = [store] { return store->refusal(); };
-  surroundings.is_store_away = [store] { return store->is_away(); };
-  surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
-  surroundings.store_silence = [store] { return store->silence(); };
+  report_health(config, store, servers, surroundings);
   Control control(loop, prover.ledger(), *timely_store, driver, control_settings(config),
                   std::move(surroundings));
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };

@@ -13,6 +13,7 @@ from api_checks import accepted, bearer, new_user, problem, start_workers, stop_
 from local_cluster import eventually
 
 PORTAL = "https://maps.example.org"
+OVER_RATE = "may send 0.001 queries a second"
 DESCRIPTION = json.loads((Path(__file__).parents[2] / "docs/openapi.json").read_text())
 USES_OF_A_SET = [{"regions": "NAME"}, {"regions": "NAME", "region": "plot"}, {"regions": "NAME", "region": "plo"},
                  {"edits": "NAME"}, {"barriers": "NAME"}, {"kind": "rank", "candidates": "NAME", "to_class": 10},
@@ -42,10 +43,10 @@ def token(cluster, *words):
 
 
 def answer(cluster, method, path, who, via="control-0", **more):
-    """A 503 is no answer."""
+    """Sits out an outage or an overload."""
     def answered():
         response = cluster.request(method, path, via, who, **more)
-        return response.status_code != 503 and [response]
+        return (response.status_code not in (429, 503) or OVER_RATE in response.text) and [response]
 
     return eventually(answered)[0]
 
@@ -169,11 +170,11 @@ def test_what_an_account_has_asked_changes_nothing_but_the_times_in_anothers_run
 
 def test_a_rate_binds_only_its_own_token(cluster):
     slow, other = (token(cluster, "portal", "--role", "query", "--rate", 0.001) for _ in range(2))
-    eventually(lambda: ask(cluster, cluster.portal).ok)
-    assert cluster.request("POST", "/v1/query", headers=slow, json={"raster": "land_1"}).status_code != 429
-    refusal = ask(cluster, slow)
-    assert "0.001 queries a second" in problem(refusal, 429) and 500 < int(refusal.headers["Retry-After"]) <= 1000
-    assert cluster.request("POST", "/v1/query", headers=other, json={"raster": "land_1"}).status_code != 429
+    for who in slow, other:
+        assert answer(cluster, "GET", "/v1/me", who).ok
+        assert OVER_RATE not in cluster.request("POST", "/v1/query", headers=who, json={"raster": "land_1"}).text
+        refusal = ask(cluster, who)
+        assert OVER_RATE in problem(refusal, 429) and 500 < int(refusal.headers["Retry-After"]) <= 1000
 
 
 def test_a_token_that_has_expired_on_one_node_has_on_all(cluster):

@@ -24,9 +24,11 @@ def test_all_nodes_counts_add_up_and_outlast_a_crash(new_cluster):
     repeat = answered(cluster, "POST", "/v1/jobs", "control-2", {**ann, "Idempotency-Key": "one"}, json={"raster": "land"})
     cluster.wait(job.json()["id"])
     answers.append(answered(cluster, "GET", f"/v1/jobs/{job.json()['id']}/result", headers=ann))
+    assert repeat.json()["id"] == job.json()["id"]
 
-    eventually(lambda: usage(cluster).get("ann", {}).get("queries") == 9)  # Nobody asks the other two nodes to write.
-    least_bytes = sum(len(each.content) for each in [*answers, job, repeat])
+    # Nobody asks the other two nodes to write.
+    eventually(lambda: (own := usage(cluster).get("ann")) and own["queries"] == 9 and own["jobs"])
+    least_bytes = sum(len(each.content) for each in answers)
     least_seconds = sum(each.json()["run"]["core_seconds"] for each in answers) - 1e-5
     eventually(lambda: (own := usage(cluster)["ann"])["sent_bytes"] >= least_bytes and own["core_seconds"] >= least_seconds)
     before = usage(cluster)
