@@ -5,6 +5,7 @@ farms    Farms in all years: the first wait on empty caches, and the workers' ti
 import   What the first job after an import reads from the store, and the workers' time until all is indexed.
 small    The cost of a steady load, if the caches hold only a part of the maps. Here a call takes 2 ms.
 growth   The packs that are fetched when the workers grow fourfold.
+from     The cost of `import --from` with one small edit, until the new map is indexed.
 """
 
 import argparse
@@ -20,7 +21,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from far_bucket import FarBucket
-from harness import Client, LocalCluster, patchcensus
+from harness import PROGRAM, Client, LocalCluster, patchcensus
+from observatory_cluster import run
 
 SIDE = 8192
 
@@ -114,8 +116,8 @@ def small(trial: Trial) -> None:
             assert digests.setdefault(name, result["digest"]) == result["digest"]
             runs.append(result["run"])
         print(f"In the {half} 150 jobs, the workers took {trial.worker_seconds() - before:.0f} core-seconds, of which the jobs",
-              f"{sum(run['core_seconds'] for run in runs):.0f}. A job fetched",
-              f"{statistics.mean(run['store_bytes_read'] for run in runs) / 1e6:.2f} MB.")
+              f"{sum(each['core_seconds'] for each in runs):.0f}. A job fetched",
+              f"{statistics.mean(each['store_bytes_read'] for each in runs) / 1e6:.2f} MB.")
 
 
 def growth(trial: Trial) -> None:
@@ -131,10 +133,25 @@ def growth(trial: Trial) -> None:
     assert trial.client.timed("land", {})[1]["digest"] == expected
 
 
+def corrected(trial: Trial) -> None:
+    folder, env = trial.cluster.folder.parent, trial.cluster.env
+    trial.client.wait(trial.client.post("/v1/maps", {"name": "land", "synth": {"preset": "country", "size": [6 * SIDE] * 2}}))
+    trial.settle()
+    square = {"type": "Polygon", "coordinates": [[[-52.5, -13.5], [-52.49, -13.5], [-52.49, -13.49], [-52.5, -13.49], [-52.5, -13.5]]]}
+    (edit := folder / "edit.geojson").write_text(json.dumps({"type": "Feature", "properties": {"class": 10}, "geometry": square}))
+    before, began = trial.worker_seconds(), time.monotonic()
+    run(PROGRAM, "import", "--edits", edit, "--from", "land", "--name", "new", env=env)
+    print(f"The import took {time.monotonic() - began:.1f} s.")
+    trial.settle()
+    print(f"With the indexes, the workers took {trial.worker_seconds() - before:.1f} core-seconds.")
+    answers = (run(PROGRAM, "query", *words, "--format", "json", env=env) for words in (["new"], ["land", "--edits", str(edit)]))
+    assert len({json.loads(answer)["digest"] for answer in answers}) == 1
+
+
 # With the workers, the cores of each, and the bytes of its cache.
 SCENARIOS: dict[str, tuple[Callable[[Trial], None], int, int, int]] = {
     "farms": (farms, 1, 4, 1 << 32), "import": (first_job, 8, 1, 1 << 32),
-    "small": (small, 2, 2, 80 << 20), "growth": (growth, 16, 1, 1 << 32),
+    "small": (small, 2, 2, 80 << 20), "growth": (growth, 16, 1, 1 << 32), "from": (corrected, 1, 4, 1 << 32),
 }
 
 

@@ -74,6 +74,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The engine](engine-lanes.md) | Independent NATS servers. |
 | [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
 | [Bounded queues](bounded-queues.md) | A crowd of impatient clients, and what a long queue cost the ledger. |
+| [Small caches](small-caches.md) | Why caches that could hold one copy of everything still thrashed, and what they keep now. |
+| [Corrected imports](corrected-imports.md) | `import --from` copies the unchanged packs, and shares no object. |
 | [Cold caches](cold-caches.md) | Workers that were too busy to become quick, the first question, and building an index once. |
 | [One cache](one-cache.md) | What the memory keeps, reading single blocks, and any number of maps. |
 | [Shared shards](shared-shards.md) | One home for a place in all its years. |
