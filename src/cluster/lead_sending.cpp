@@ -120,11 +120,7 @@ void Lead::publish(uint32_t part, Slot::Publish where) {
   const uint32_t pool = layout_.parts[part].pool;
   if (order_.urgent && layout_.needs_cache && !is_copy && runtime_.members_of)
     task.owners = runtime_.members_of(pool);
-  if (order_.kind == import_kind && branch.is_leaf() && !is_copy) {
-    const auto homes =
-        candidates_for(*pools_, layout_.parts[part], 0, /*needs_cache=*/true, 0).homes;
-    if (homes.size() == 1) task.owners = {homes.front()->address};
-  }
+  task.shard = layout_.parts[part].shard;
   // Every worker pulls the urgent queues, and a lost urgent leaf must not wait for an idle one.
   const bool is_spare = (where == spare || where == spare_and_busy) && !order_.urgent;
   const Queue queue = queue_of(part, where == next_pool ? slot.pools_tried() : 0);

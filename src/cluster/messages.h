@@ -97,6 +97,7 @@ struct Task {
   bool lacks_body = false;          // Its request and attachment are left out. See TaskBody.
   bool is_spare = false;            // A worker without a free core hands it back.
   LivePools pools;                  // For a branch that goes direct.
+  uint32_t shard = 0;               // As in Part, for a leaf in a queue.
 };
 
 // The parts of a task that a user can make large. All users' queues share one lane's memory, so

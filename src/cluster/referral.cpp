@@ -1,6 +1,7 @@
 #include "cluster/referral.h"
 
 #include "base/working_for.h"
+#include "cluster/pools.h"
 
 namespace patchcensus {
 namespace {
@@ -39,10 +40,11 @@ void Referrals::on_task(Lane lane, Queue queue, Task task) {
   std::erase(partners, runtime_.address);
   const WorkerCache& cache = runtime_.workloads.cache();
   const bool has_own_cache = cache.files && !cache.is_shared;
-  if (task.order.kind == import_kind && !partners.empty() && has_own_cache &&
+  if (task.order.kind == import_kind && !task.is_copy && has_own_cache &&
       runtime_.workloads.store().is_remote()) {
-    return send(lane, partners.front(), {std::move(task), queue, {}, partners.front()},
-                /*is_from_queue=*/true);
+    if (const std::string keeper = keeper_of(task, queue); !keeper.empty()) {
+      return send(lane, keeper, {std::move(task), queue, {}, keeper}, /*is_from_queue=*/true);
+    }
   }
   std::ranges::sort(partners, {},
                     [&](const std::string& owner) { return checksum(runtime_.address + owner); });
@@ -53,6 +55,19 @@ void Referrals::on_task(Lane lane, Queue queue, Task task) {
     return worker_.take(lane, queue, std::move(task));
   }
   on_referral(lane, {.task = std::move(task), .queue = queue, .to_ask = std::move(partners)});
+}
+
+// The address of the partner that keeps the first copy of the task's shard, unless we do.
+std::string Referrals::keeper_of(const Task& task, Queue queue) const {
+  std::pair<uint64_t, std::string> best;
+  if (share_.pools > 0)
+    best.first = keepers_rank(loader_.worker(), share_.seats.size(), share_.pools, task.shard);
+  for (const Partner& partner : partners_) {
+    if (queue != queue_of_pool(partner.pool, task.order.flow)) continue;
+    best = std::min(best, {keepers_rank(partner.name, partner.seats, share_.pools, task.shard),
+                           partner.address});
+  }
+  return best.second;
 }
 
 void Referrals::on_referral(Lane lane, Referral referral) {

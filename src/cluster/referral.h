@@ -43,7 +43,10 @@ class Referrals {
   Referrals(Runtime& runtime, ShardLoader& loader, Hooks worker)
       : runtime_(runtime), loader_(loader), worker_(std::move(worker)) {}
 
-  void set_partners(std::vector<Partner> partners) { partners_ = std::move(partners); }
+  void on_assignment(const Assignment& assignment) {
+    share_ = assignment.share;
+    partners_ = assignment.partners;
+  }
 
   // Both come before the worker has told the task's lead anything.
   void on_task(Lane lane, Queue queue, Task task);
@@ -54,12 +57,14 @@ class Referrals {
 
  private:
   [[nodiscard]] uint64_t busyness_for(const Referral& referral) const;
+  [[nodiscard]] std::string keeper_of(const Task& task, Queue queue) const;
   void pass_on(Lane lane, Referral referral, uint64_t shortfall);
   void send(Lane lane, const std::string& to, const Referral& referral, bool is_from_queue);
 
   Runtime& runtime_;
   ShardLoader& loader_;
   Hooks worker_;
+  PoolShare share_;
   std::vector<Partner> partners_;
   std::list<Waiting> waiting_;
 };

@@ -58,6 +58,8 @@ class ShardLoader {
   // An import yields to queries too, but keeps a quarter of the cores.
   [[nodiscard]] bool holds_back(const Order& leaf, const std::list<Order>& running) const;
 
+  [[nodiscard]] const std::string& worker() const { return worker_; }
+
   // Null until the first survey.
   [[nodiscard]] std::shared_ptr<const WantedFiles> wanted() const { return wanted_; }
 

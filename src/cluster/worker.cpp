@@ -125,7 +125,7 @@ void Worker::on_assignment(const Assignment& assignment) {
   if (assignment.share == share_ && news_checksum == news_checksum_) return;
   news_checksum_ = news_checksum;
   loader_.on_assignment(assignment);
-  referrals_.set_partners(assignment.partners);
+  referrals_.on_assignment(assignment);
   const PoolShare old = std::exchange(share_, assignment.share);
   if (old == share_) return;
   for (auto& [lane, pulls] : pulls_) {

@@ -172,6 +172,7 @@ void Stage::repeat(Duration period, const std::function<bool()>& action) {
 }
 
 Order Stage::order_for(const std::string& job_id, const Arguments& arguments) {
+  if (arguments.has("import")) return {.job_id = job_id, .kind = import_kind, .request = "{}"};
   if (arguments.has("change")) {  // From the new map to the old one.
     return {.job_id = job_id,
             .kind = "change",

@@ -4,7 +4,7 @@
 //     join [pool=N pools=N partners=N] [MAP...]
 //                               Its lane comes up, and it is given a pool and these maps.
 //     task ID [job=N] [lead=N] [user=N] [flow=N] [map=new] [urgent] [copy] [backup] [repeat]
-//             [branch] [outside] [owners=N] [change [second|matrix]]
+//             [branch] [outside] [owners=N] [change [second|matrix]] [import shard=N]
 //     send ID [spare] [OPTION...]
 //                               Such a task comes straight from a query's lead.
 //     referred ID [to-ask=N] [shortfall=N] [final]
@@ -101,6 +101,7 @@ class WorkerStage final : public Stage {
               .is_copy = in.has("copy") || in.has("backup"),
               .may_be_referred = !in.has("copy")};
     task.owners = partners(in.option("owners", 0));
+    task.shard = in.option("shard", 0);
     task.lacks_body = in.has("no-body");
     if (task.lacks_body) task.order.request.clear();
     leads_[in.number(0)] = task.reply_to;
