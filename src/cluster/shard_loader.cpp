@@ -225,7 +225,7 @@ void ShardLoader::carry_on() {
   do_chores(Chores::fetch, fetches_running_, [this] { return fetches_running_ < 2 * cores_; });
   if (is_surveying_) return;
   if (runtime_.loop.now() >= survey_due_) return survey();
-  while (may_load_first_of(work_.fetches, fetches_running_)) {
+  while (!would_overtake_builds() && may_load_first_of(work_.fetches, fetches_running_)) {
     load_first_of(work_.fetches, fetches_running_);
   }
   while (may_load_first_of(work_.builds, builds_running_)) {
@@ -235,6 +235,12 @@ void ShardLoader::carry_on() {
     const size_t running = builds_running_ + chores_running_;
     return has_free_core(running) || 4 * running < cores_;
   });
+}
+
+// Fetching is quicker than building, and would fill the room of earlier indexes with spare files.
+bool ShardLoader::would_overtake_builds() const {
+  return !work_.fetches.empty() && !work_.builds.empty() &&
+         *work_.fetches.begin() >= std::max(wanted_->first_spare(), *work_.builds.begin());
 }
 
 bool ShardLoader::has_free_core(size_t running) const {

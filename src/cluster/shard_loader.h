@@ -92,6 +92,7 @@ class ShardLoader {
   [[nodiscard]] bool is_in_demand(size_t place) const;
   [[nodiscard]] double cores_of_queries() const;
   [[nodiscard]] size_t cores_beside_queries() const;
+  [[nodiscard]] bool would_overtake_builds() const;
   [[nodiscard]] bool has_free_core(size_t running) const;
   [[nodiscard]] bool may_load_first_of(const std::set<size_t>& places, size_t running);
   void load_first_of(std::set<size_t>& places, size_t& running);
