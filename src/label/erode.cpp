@@ -64,6 +64,8 @@ void compare_neighbours(const Cells& cells, const CellBits& bits, uint64_t* __re
 // These two work in whole vectors, and so up to `spare_words` beyond the row.
 constexpr size_t spare_words = HWY_MAX_BYTES / sizeof(uint64_t);
 constexpr hwy::HWY_NAMESPACE::ScalableTag<uint64_t> in_words;
+using hwy::HWY_NAMESPACE::And;  // The vectors of SVE are in no namespace.
+using hwy::HWY_NAMESPACE::Or;
 
 void keep_only(const uint64_t* wanted, size_t words, uint64_t* row) {
   for (size_t i = 0; i < words; i += Lanes(in_words)) {

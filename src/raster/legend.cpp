@@ -24,7 +24,7 @@ void name_class(Legend& legend, Code code, const char* name) {
 }
 
 void read_metadata(GDALRasterBandH band, Legend& legend) {
-  char** items = GDAL(GDALGetMetadata)(band, nullptr);
+  CSLConstList items = GDAL(GDALGetMetadata)(band, nullptr);
   for (; items != nullptr && *items != nullptr; ++items) {
     const std::string_view item = *items;
     if (!item.starts_with(name_prefix)) continue;

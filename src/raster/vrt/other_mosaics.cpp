@@ -73,7 +73,7 @@ bool hides_cells(GDALDatasetH dataset) {
 
 // STAC's driver makes a VRT too, but gives every tile the no-data value of the first.
 Names tiles_of_items(GDALDatasetH mosaic) {
-  char** text = GDAL(GDALGetMetadata)(mosaic, "xml:VRT");
+  CSLConstList text = GDAL(GDALGetMetadata)(mosaic, "xml:VRT");
   const Xml vrt(text == nullptr ? nullptr : GDAL(CPLParseXMLString)(*text));
   Names tiles;
   for (const CPLXMLNode* source : children_of(child_of(vrt.get(), "VRTRasterBand"))) {
