@@ -22,7 +22,7 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 from far_bucket import FarBucket
@@ -59,7 +59,7 @@ class Rehearsal:
         command = [sys.executable, str(Path(__file__).with_name("observatory.py")), *map(str, words)]
         seen = dict(at_first)
         with ThreadPoolExecutor() as pool:
-            tasks = [pool.submit(subprocess.check_call, command, env=self.cluster.env), pool.submit(meanwhile)]
+            tasks: list[Future[object]] = [pool.submit(subprocess.check_call, command, env=self.cluster.env), pool.submit(meanwhile)]
             while not all(task.done() for task in tasks):
                 seen |= self.files()
                 time.sleep(1)

@@ -25,6 +25,26 @@ Farmland went from 81 to 43 MB. The order of the records changed, and so did the
 Thinning in smaller rounds, which fit the cache, gained no time and made the file 2% larger. We did not build a pack in bands, with hubs along the
 seams: by our estimate it would have saved another 30 MB, but every later job would have paid for the seams.
 
+## A second try, which failed
+
+We wanted building twice as fast again, and smaller folds. **Neither came about.** These are one pack each of the synthetic country, Ecuador and Rhode Island, on a machine with a load of over 100, so times vary by a fifth.
+
+| Pockets | Building, ms | The fold, MB | A habitat job from it, ms |
+|---|--:|--:|--:|
+| **As they are: 64 nodes of 6 classes** | 158, 90, 742 | 4.4, 1.9, 21.3 | 0.38, 0.10, 4.1 |
+| 5 classes | 155, 85, 634 | 4.1, 1.9, 19.8 | 0.41, 0.10, 5.1 |
+| 4 classes | 179, 119, 558 | 3.8, 1.8, 18.3 | 0.75, 0.17, 5.5 |
+| 3 classes | 139, 120, 540 | 3.8, 2.0, 17.8 | 0.80, 0.34, 9.5 |
+| 8 nodes | 211, 104, 993 | 4.2, 1.9, 21.4 | 0.64, 0.17, 8.0 |
+
+The profile is flat. In the country, finding links takes 12%, and no other function over 8%. In the city, thinning takes a fifth.
+Compiling all steps as one file, or for AVX2, gained nothing that we could measure. [Prefetching, with each row in one cache line](rivals/prefetching-folds.patch), against 4d01c3b1, gained 3, 1 and 7% in the medians of seven turns.
+Smaller rounds of thinning, and a smaller table of recent links, stayed within the noise too.
+
+True areas and lengths are 27 to 40% of a fold's bytes, although they are stored as differences. Storing a patch's mean row in their place might save half of that. We did not build it.
+
+What did shrink is the number of builds ([small caches](small-caches.md)).
+
 ## The heap of an import
 
 Threads take turns at a budget of 1.6 GB, but each has a heap of its own and cannot reuse what another has freed. "import: fewer allocations, and rival ways

@@ -53,14 +53,29 @@ With `bench/caches.py farms`, on a bucket of 60 ms, in seconds. The machine was 
 | 8e20cdbb | 6.10 | 3.84, 3.58 |
 | **Side by side** | 0.67 | 0.44, 0.59 |
 
-It still fetches whole packs, or their borders. A stored pack has no checksum for one block. With a table of blocks, a question would make two reads in place of one, and a megabyte takes less time than
-a round trip. The question is also at its place's home, which wants the whole pack anyway.
+## Single blocks
+
+At first we kept whole packs, since a megabyte takes less time than a round trip. That holds for one question. But 200 a second, in 20 years each, would fetch 5 GB a second.
+
+A stored pack has neither offsets nor a checksum for one block.
+
+| Option | Why, or why not |
+|---|---|
+| A new form of pack, with a table in front | Two readers for ever. |
+| All tables in the manifest | One round trip fewer, but 2 MB for each map, and 600 MB for the planet. |
+| **A table beside each pack, in a bucket** | Built. It takes 3 KB, and is written at the same time as the pack. Without it, the pack is read whole. |
+
+A leaf fetches the tables, and then the ranges, for all its maps and polygons at once. The blocks stay in memory. At a pack's third miss the loader fetches all of it, ahead of its list, so busy places are warm first.
+
+With `bench/caches.py farms`, in turns, a farm's 40 years on an empty cache took 0.54, 0.36 and 0.33 s, against 0.73, 0.59 and 0.48 with whole packs. That bucket has no limit on its bandwidth.
 
 ## The first job after an import
 
 With [shards of equal area](shared-shards.md), an import writes each pack in the right pool. That alone hardly helped: the first job read 48% of the map from the store, against 58% before.
 Any member could take a leaf, and the census cuts a shard differently from the import. When both went to the keeper of the shard's first copy, it read 10% (`bench/caches.py import`, once each).
-But [that patch](rivals/import-to-first-copies.patch) applies on top of `rivals/no-queues.patch`, and jobs still use the queues. So this goal is missed.
+But [that patch](rivals/import-to-first-copies.patch) applies on top of `rivals/no-queues.patch`, and jobs still use the queues.
+
+So now the worker that pulls an import's leaf refers it to the keeper. One that waits there for 250 ms is offered to others, as any leaf is. IMPORT_FIGURES
 
 ## Building an index once
 
@@ -74,3 +89,5 @@ backups and the collector do not know of, and a late write would leave part of a
 
 Further copies now wait until the pools have stood still for 3 s. That gained next to nothing: going from 4 workers to 16 left 4.6 times the map in new files, against 4.7 (`bench/caches.py growth`).
 Three of those are the new workers' own shards, in four copies, and the rest are margins, which are large on a map of 36 packs.
+
+The margins of further copies now wait until the map is used, which left 3.8 times. [Small caches](small-caches.md) has the rest: a series gets only two copies, and former owners answer until the new ones are warm.
