@@ -96,9 +96,9 @@ def farms(trial: Trial) -> None:
 def first_job(trial: Trial) -> None:
     trial.import_maps(["land"], 4 * SIDE)
     before = trial.worker_seconds()
-    first = trial.client.timed("land", {})[1]
+    wait, first = trial.client.timed("land", {})[:2]
     stored = trial.client.call("GET", "/v1/maps/land")["bytes"]
-    print(f"The first job read {first['run']['store_bytes_read'] / stored:.0%} of the map from the store.")
+    print(f"The first job took {wait:.2f} s, and read {first['run']['store_bytes_read'] / stored:.0%} of the map from the store.")
     trial.settle()
     print(f"It and {len(trial.cached('*.index?'))} indexes took {trial.worker_seconds() - before:.1f} core-seconds.")
     assert trial.client.timed("land", {})[1]["digest"] == first["digest"]

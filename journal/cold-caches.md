@@ -75,7 +75,8 @@ With [shards of equal area](shared-shards.md), an import writes each pack in the
 Any member could take a leaf, and the census cuts a shard differently from the import. When both went to the keeper of the shard's first copy, it read 10% (`bench/caches.py import`, once each).
 But [that patch](rivals/import-to-first-copies.patch) applies on top of `rivals/no-queues.patch`, and jobs still use the queues.
 
-So now the worker that pulls an import's leaf refers it to the keeper. One that waits there for 250 ms is offered to others, as any leaf is. IMPORT_FIGURES
+So now the worker that pulls an import's leaf refers it to the keeper. One that waits there for 250 ms is offered to others, as any leaf is. The first job now reads 4% of the map, with workers of one core or of four, once each.
+Two versions before this gained nothing, and passed every test: a job's lead does not know the workers at first, and then the decoder dropped referrals without a map. With 16 pools or more, a map outside a series is cut by cost, and misses this gain.
 
 ## Building an index once
 

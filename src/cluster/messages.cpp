@@ -190,7 +190,7 @@ std::optional<Message> decode_message(std::string_view sealed) {
   std::visit([&](auto& chosen) { bound_texts(in, chosen); }, message);
   if (const auto* task = std::get_if<Task>(&message)) in.require(is_usable(*task));
   if (const auto* referral = std::get_if<Referral>(&message)) {
-    in.require(is_usable(referral->task) && !referral->task.order.map_folders.empty());
+    in.require(is_usable(referral->task));
   }
   if (const auto* presence = std::get_if<Presence>(&message)) {
     in.require(presence->cores > 0 && presence->cores <= max_worker_cores);

@@ -73,7 +73,7 @@ std::string Referrals::keeper_of(const Task& task, Queue queue) const {
 void Referrals::on_referral(Lane lane, Referral referral) {
   const std::vector<std::string> folders = folders_of_pass(referral.task.order);
   if (!runtime_.workloads.cache().files) return pass_on(lane, std::move(referral), UINT64_MAX - 1);
-  if (referral.best_worker == runtime_.address) {
+  if (referral.best_worker == runtime_.address || folders.empty()) {
     return worker_.take(lane, referral.queue, std::move(referral.task));
   }
   if (worker_.keeps_away(referral.task.order))

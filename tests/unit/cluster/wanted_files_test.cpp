@@ -42,7 +42,7 @@ class Series : public testing::Test {
     return candidates_for(pools, leaf, checksum("a/"), /*needs_cache=*/true, 0).homes.front()->name;
   }
 
-  const Rect rect{0, 0, 4 * pack_side, 8};
+  const Rect rect{0, 0, 4 * pack_side, 512};
   const Rect farm{0, 0, 5, 5};
   const std::vector<std::string> workers{"0", "1", "2", "3"};
   std::shared_ptr<Store> store = std::make_shared<MemoryStore>();
