@@ -1,6 +1,6 @@
 #include "analyses/fetch_ahead.h"
 
-#include "base/side_by_side.h"
+#include "net/side_by_side.h"
 
 namespace patchcensus {
 namespace {

@@ -32,6 +32,8 @@ class BlockCache {
     }
   }
 
+  [[nodiscard]] static bool is_open() { return current != nullptr; }
+
   // One of at least that size, or one without an address.
   [[nodiscard]] static Block take(size_t bytes) {
     if (current == nullptr || bytes > largest_bytes) return {};

@@ -94,9 +94,9 @@ void keep_to_hard_limit(MemoryMeter& meter, size_t bytes) {
 
 [[maybe_unused]] void* allocate(size_t bytes) {
   MemoryMeter* const meter = current_meter;
-  const BlockCache::Block kept = meter != nullptr ? BlockCache::take(bytes) : BlockCache::Block{};
+  const BlockCache::Block kept = BlockCache::take(bytes);
   if (kept.address != nullptr) {
-    meter->held_bytes += static_cast<int64_t>(kept.usable_bytes);
+    if (meter != nullptr) meter->held_bytes += static_cast<int64_t>(kept.usable_bytes);
     return kept.address;
   }
   if (has_hard_limit && meter != nullptr) keep_to_hard_limit(*meter, bytes);
@@ -250,9 +250,9 @@ void* operator new(size_t bytes) {
 
 void operator delete(void* block) noexcept {
   auto* const meter = patchcensus::current_meter;
-  if (meter == nullptr) return std::free(block);
+  if (meter == nullptr && !patchcensus::BlockCache::is_open()) return std::free(block);
   const size_t bytes = malloc_usable_size(block);
-  meter->held_bytes -= static_cast<int64_t>(bytes);
+  if (meter != nullptr) meter->held_bytes -= static_cast<int64_t>(bytes);
   if (!patchcensus::BlockCache::keep({block, bytes})) std::free(block);
 }
 

@@ -84,7 +84,10 @@ Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<P
   }();
   const bool has_fitted = is_within_limit();
   const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
-  if (!leftovers.end_task(meter.held_bytes - answer_bytes)) retire_this_thread();
+  if (!leftovers.end_task(meter.held_bytes - answer_bytes)) {
+    retire_this_thread(/*must_trim=*/leftovers.bytes() > most_bytes_left_in_a_thread ||
+                       !has_room_for_more_tasks());
+  }
   const bool blames_caches =
       !product && has_task_used_caches && is_past_task_limit(product.error());
   if (product ? has_fitted : !blames_caches) return product;

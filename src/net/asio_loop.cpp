@@ -9,6 +9,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
 
+#include "base/block_cache.h"
 #include "net/user_pool.h"
 
 namespace patchcensus {
@@ -84,7 +85,10 @@ int AsioLoop::lost_threads() const {
 }
 
 void AsioLoop::run() {
-  parts_->io.run();
+  while (!parts_->io.stopped()) {
+    BlockCache for_a_while;  // Blocks kept for longer would cut the free memory into pieces.
+    for (int left = 10'000; left > 0 && parts_->io.run_one() > 0;) --left;
+  }
   parts_->io.restart();
 }
 

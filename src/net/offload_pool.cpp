@@ -12,6 +12,12 @@ namespace patchcensus {
 namespace {
 
 constinit thread_local bool is_retired = false;
+constinit thread_local bool is_trim_due = false;
+
+using Clock = std::chrono::steady_clock;
+
+// When any pool last ended work for a user.
+std::atomic<Clock::time_point> last_work_for_a_user;
 
 // The first of a thread's own objects, and so the last to go.
 class TrimAtThreadEnd {
@@ -60,7 +66,8 @@ void on_lasting_thread(const std::function<void()>& work) {
   done.get();
 }
 
-void retire_this_thread() {
+void retire_this_thread(bool must_trim) {
+  is_trim_due |= must_trim;
   is_retired = true;
 }
 
@@ -132,6 +139,7 @@ void OffloadPool::serve(Hand& hand) {
     lock.unlock();
     sampler.charge_to(errand.account);
     std::exchange(errand.work, nullptr)();
+    if (errand.account != nullptr) last_work_for_a_user = Clock::now();
     sampler.charge_to(nullptr);
     lock.lock();
     --busy_;
@@ -139,8 +147,10 @@ void OffloadPool::serve(Hand& hand) {
     is_retired ? dismiss(hand) : idle_.push_back(&hand);
     hand_out();
   }
-  // A trim empties every thread's heap, so those at work would only fault the same pages in again.
-  trim.is_needed = is_retired || busy_ == 0;
+  // A trim interrupts all cores hundreds of times, and those at work only fault the same pages in
+  // again.
+  const bool is_quiet = Clock::now() - last_work_for_a_user.load() > std::chrono::seconds(1);
+  trim.is_needed = is_trim_due || (busy_ == 0 && (is_quiet || (is_retired && idle_.empty())));
 }
 
 void OffloadPool::abandon() {

@@ -20,7 +20,8 @@ namespace patchcensus {
 class TimeAccount;
 
 // If this is a pool's thread, it ends after its present work, which frees its scratch buffers.
-void retire_this_thread();
+// Unless it `must_trim` the heap, they stay in the process for as long as other work goes on.
+void retire_this_thread(bool must_trim = true);
 
 // Runs brief `work` on a thread of ordinary priority that lasts as long as the process, and waits.
 void on_lasting_thread(const std::function<void()>& work);

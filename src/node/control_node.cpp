@@ -66,6 +66,7 @@ DriverSettings driver_settings(const Config& config, size_t node) {
 void keep_heaps_small() {
   mallopt(M_MMAP_THRESHOLD, 8 << 20);
   mallopt(M_TRIM_THRESHOLD, 1 << 20);
+  mallopt(M_MXFAST, 0);  // As on a worker.
 }
 
 void report_crashes(const Config& config, Surroundings& surroundings) {

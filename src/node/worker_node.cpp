@@ -65,7 +65,7 @@ void set_up_heap(uint32_t cores) {
   // Indexing one pack takes about 50 MB, and faulting that in afresh cost a tenth of an import.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  // Sorting these lists of small blocks back into the heap took a twentieth of a small query.
+  // Sorting these lists of small blocks back into the heap took 2% of a small query.
   mallopt(M_MXFAST, 0);
   // With an arena for each thread, each kept its own peak, and together they passed 1 GB a core.
   mallopt(M_ARENA_MAX, static_cast<int>(cores));

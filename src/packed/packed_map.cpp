@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "base/side_by_side.h"
 #include "grid/transpose.h"
 #include "index/chips/pack_chips.h"
 #include "index/load.h"
+#include "net/side_by_side.h"
 #include "packed/build_index.h"
 #include "packed/chores.h"
 #include "store/promised.h"

@@ -168,7 +168,7 @@ struct BytesRead {
 // What this thread has read of any map so far.
 [[nodiscard]] BytesRead& bytes_read_by_thread();
 
-// As side_by_side (base/side_by_side.h), but all that is read counts as this thread's.
+// As side_by_side (net/side_by_side.h), but all that is read counts as this thread's.
 void read_side_by_side(size_t count, const std::function<void(size_t)>& read);
 
 // A ReadAt for a file of the cache, which adds to that. Requires: `file` outlives it.

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "base/side_by_side.h"
+#include "net/side_by_side.h"
 #include "packed/overview.h"
 #include "packed/pack.h"
 #include "packed/shrink.h"

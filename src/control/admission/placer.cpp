@@ -3,13 +3,13 @@
 #include <malloc.h>
 
 #include "analyses/regions/region_batches.h"
-#include "base/side_by_side.h"
 #include "census/fit_to_map.h"
 #include "census/imported_map.h"
 #include "census/region_job.h"
 #include "census/region_rows.h"
 #include "control/admission/request_changes.h"
 #include "control/region_sets.h"
+#include "net/side_by_side.h"
 #include "raster/sandboxed/placing.h"
 #include "regions/geojson.h"
 
