@@ -14,8 +14,8 @@ namespace {
 
 constexpr uint64_t least_cells = 1 << 18;
 
-// A summary that is remembered never gets here, so two popular reclasses do not reach this.
-constexpr uint32_t least_askings_before = 3;
+// Building a fold takes as long as labeling its cells seven times, or longer.
+constexpr uint32_t least_askings_before = 7;
 
 // A chore holds its spans while it waits.
 constexpr size_t most_spans = 4 * pack_side;

@@ -1,5 +1,6 @@
 #include "census/region_summarizer.h"
 
+#include "base/block_cache.h"
 #include "base/memory_meter.h"
 #include "census/halve.h"
 #include "regions/masked_source.h"
@@ -54,6 +55,8 @@ Result<RegionSummary> RegionSummarizer::summarize(
                summarize(halves->second, placed_polygons_near(halves->second, placed_polygons)));
     return join(std::move(first), std::move(second));
   }
+  std::optional<BlockCache> small_blocks;  // A small region spends much of its time in malloc.
+  if (!BlockCache::is_open()) small_blocks.emplace();
   RegionSummary all{rect};
   for (auto begin = placed_polygons.begin(); begin != placed_polygons.end();) {
     const uint32_t region = begin->region;

@@ -207,7 +207,7 @@ TEST_F(Remembered, AShapeThatKeepsComingGetsFoldsForAnyReclassAndDamagedOnesAreD
       }
       return cells;
     };
-    for (int i = 0; i < 4; ++i) EXPECT_EQ(reused(regions), 0);
+    for (int i = 0; i < 8; ++i) EXPECT_EQ(reused(regions), 0);
     for (int i = 0; i < 6; ++i) EXPECT_GT(reused(regions), 0);
     std::vector pierced = regions;
     pierced[0].polygons[0].push_back(region_in({500, 500, 1, 1}, 1, dice).polygons[0][0]);
@@ -219,7 +219,7 @@ TEST_F(Remembered, AShapeThatKeepsComingGetsFoldsForAnyReclassAndDamagedOnesAreD
       const int byte = file.seekg(20).peek();
       file.seekp(20).put(static_cast<char>(byte ^ 1));
     }
-    for (int i = 0; i < 4; ++i) EXPECT_EQ(reused(regions), 0);
+    for (int i = 0; i < 8; ++i) EXPECT_EQ(reused(regions), 0);
     EXPECT_GT(reused(regions), 0);
   }
 }
