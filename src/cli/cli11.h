@@ -20,7 +20,5 @@ PATCHCENSUS_READ_AS_DECIMAL(int64_t)
 PATCHCENSUS_READ_AS_DECIMAL(uint64_t)
 #undef PATCHCENSUS_READ_AS_DECIMAL
 
-// These use the conversions above, and so must come after them.
-#include <CLI/App.hpp>
-#include <CLI/Config.hpp>
-#include <CLI/Formatter.hpp>
+// This uses the conversions above, and so must come after them.
+#include <CLI/CLI.hpp>

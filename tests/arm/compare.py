@@ -12,11 +12,13 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from osgeo import gdal
+
 SAMPLES = Path(__file__).resolve().parents[2] / "build-samples"
 # The vectors of Graviton 2, 3 and 4, and the widest that are sold.
 PROCESSORS = {"NEON": "neoverse-n1", "SVE, 256 bits": "a64fx,sve256=on", "SVE2, 128 bits": "max,sve128=on,pauth-impdef=on",
               "SVE, 512 bits": "a64fx"}
-EVERYTHING = "--metrics everything --radius 5 --max-classes 50 --patches patches.csv --patch-metrics all"
+EVERYTHING = "--metrics everything --radius 300m --max-classes 50 --patches patches.csv --patch-metrics all"
 COMMANDS = [
     "synth made.tif --size 700x500 --seed 7",
     "run {land} --patches patches.csv",
@@ -41,14 +43,19 @@ def leaves(value, path=""):
     return {place: leaf for name, member in members if name != "run" for place, leaf in leaves(member, f"{path}/{name}").items()}
 
 
+def hash_of(file):
+    """The rows of a table and the tiles of a map come in the order in which the threads finish."""
+    content = gdal.Open(str(file)).ReadRaster() if file.suffix == ".tif" else file.read_bytes()
+    return hashlib.sha256(b"\n".join(sorted(content.splitlines())) if file.suffix == ".csv" else content).hexdigest()
+
+
 def outcome(program, words):
     """Each number that the command prints, as text, and the hash of each file that it writes."""
     as_json = [] if words[0] in ("synth", "import") else ["--format", "json"]
     with tempfile.TemporaryDirectory() as folder:
         done = subprocess.run([*program, *words, *as_json], cwd=folder, capture_output=True, text=True)
         assert done.returncode == 0, f"{done.args}: {done.stderr}"
-        files = {str(file.relative_to(folder)): hashlib.sha256(file.read_bytes()).hexdigest()
-                 for file in Path(folder).rglob("*") if file.is_file()}
+        files = {str(file.relative_to(folder)): hash_of(file) for file in Path(folder).rglob("*") if file.is_file()}
     return files | (leaves(json.loads(done.stdout, parse_float=str)) if as_json else {})
 
 
