@@ -142,9 +142,8 @@ struct Request {
   Instant arrived;
 
   [[nodiscard]] Call call_by(const Caller& caller, Services& services) const {
-    const SharedExchange inner =
-        route.is_change() ? std::make_shared<ConfirmedExchange>(exchange, services.control.context)
-                          : exchange;
+    const auto inner = std::make_shared<ConfirmedExchange>(exchange, services.control.context,
+                                                           caller.user, route.is_change());
     Usage* const usage = caller.user.empty() ? nullptr : &services.control.context.usage;
     return {services, std::make_shared<MeteredExchange>(inner, services.memory, caller.user, usage),
             target, parts, caller};

@@ -25,6 +25,10 @@ constexpr int64_t max_shards = 1 << 20;
 // With more, a leaf would be smaller than the margins that it reads.
 constexpr double max_leaves_per_shard = 32;
 
+// With patch metrics, merging 64 parts of so many cells takes one thread about half a second. The
+// seams of 4 parts are a seventh as long.
+constexpr uint64_t most_cells_of_one_costly_merge = 2'000'000'000;
+
 Shape grains_in(const Rect& rect, Shape grain) {
   return {divide_up(rect.cols, grain.cols), divide_up(rect.rows, grain.rows)};
 }
@@ -248,6 +252,12 @@ void Plan::split(std::vector<Part>& parts, size_t at) const {
   const auto covered = [&](const Part& part) {
     return !intersect(part.branch.rect, work_area_.bounds).empty();
   };
+  for (Part* half : {&first, &second}) {
+    Branch& branch = half->branch;
+    half->is_idle = work_area_.has_work_in && !work_area_.has_work_in(branch.rect);
+    if (half->is_idle || (work_area_.is_sparse && branch.leaves <= numbers_per_shard_))
+      branch.leaves = 1;
+  }
   const bool both = covered(first) && covered(second);
   Part last = covered(second) ? second : first;
   last.merges_after = parts[at].merges_after + (both ? 1 : 0);
@@ -275,9 +285,10 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
     const Rect& rect = part.branch.rect;
     if (part.branch.is_leaf()) return 0.0;
     // A costly shard counts as a usual one, so it gets a lead of its own if this one has no room.
+    const uint32_t each = work_area_.is_sparse ? 1 : leaves_per_shard_;
     const uint32_t leaves = part.branch.leaves > numbers_per_shard_
-                                ? part.branch.leaves / numbers_per_shard_ * leaves_per_shard_
-                                : std::min(part.branch.leaves, leaves_per_shard_);
+                                ? part.branch.leaves / numbers_per_shard_ * each
+                                : std::min(part.branch.leaves, each);
     return leaves * static_cast<double>(intersect(rect, work_area_.bounds).cell_count()) /
            static_cast<double>(rect.cell_count());
   };
@@ -286,7 +297,10 @@ std::vector<Part> Plan::parts_of(const Branch& branch) const {
       leaves_of(parts[0]) <= settings_.fan_in
           ? 0
           : std::min<double>(settings_.fan_in, 1.5 * std::sqrt(leaves_of(parts[0])));
-  while (parts.size() < settings_.fan_in) {
+  const bool shares_merges =
+      work_area_.has_costly_merges &&
+      intersect(branch.rect, work_area_.bounds).cell_count() > most_cells_of_one_costly_merge;
+  while (parts.size() < (shares_merges ? std::min(settings_.fan_in, 4U) : settings_.fan_in)) {
     const auto largest = std::ranges::max_element(parts, {}, leaves_of);
     if (leaves_of(*largest) <= enough) break;
     split(parts, largest - parts.begin());

@@ -55,11 +55,12 @@ class Placer {
 
   // For a job with a table of regions, whose polygons place() leaves to the workers. Those that are
   // not in pages yet are written to `folder`. `map` is the first.
-  [[nodiscard]] Result<PagedSet> pages_for(const Placing& placing, MapInfo map,
+  [[nodiscard]] Result<PagedSet> pages_for(const Placing& placing, MapInfo map, Store& store,
                                            const std::string& folder, const Reserve& reserve);
 
  private:
   Result<std::shared_ptr<const PagedSet>> directory_for(const Placing& placing);
+  std::optional<RegionLayer> pick_beside_geojson(const Placing& placing, const Reserve& reserve);
   Result<RegionLayer> layer_for(const Placing& placing, const Reserve& reserve);
   Result<RegionSet> place_on(const MapFacts& map, const MapRecord& record, const Job& job,
                              const Placing& placing, const Reserve& reserve);
