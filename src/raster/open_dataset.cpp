@@ -36,7 +36,7 @@ std::string with_its_notes(const std::string& name) {
 // We check the text as libtiff parsed it, because a file can store the same text in several ways.
 bool cites_a_file(GDALDatasetH dataset) {
   constexpr uint32_t geo_ascii_params_tag = 34737;
-  auto* tiff = static_cast<TIFF*>(GDAL(GDALGetInternalHandle)(dataset, nullptr));
+  auto* tiff = static_cast<TIFF*>(GDAL(GDALGetInternalHandle)(dataset, "TIFF_HANDLE"));
   const char* citations = nullptr;
   return GDAL(TIFFGetField)(tiff, geo_ascii_params_tag, &citations) != 0 && citations != nullptr &&
          crs_names_a_file(citations);

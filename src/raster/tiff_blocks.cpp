@@ -7,7 +7,8 @@
 namespace patchcensus {
 
 TIFF* tiff_of(GDALRasterBandH band) {
-  return static_cast<TIFF*>(GDAL(GDALGetInternalHandle)(GDAL(GDALGetBandDataset)(band), nullptr));
+  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
+  return static_cast<TIFF*>(GDAL(GDALGetInternalHandle)(dataset, "TIFF_HANDLE"));
 }
 
 uint32_t block_index(GDALRasterBandH band, int64_t across, int64_t down) {
