@@ -26,6 +26,7 @@
 #include "node/store_watch.h"
 #include "sandbox/sandbox.h"
 #include "sandbox/sandbox_process.h"
+#include "store/deadlines.h"
 
 namespace patchcensus {
 namespace {
@@ -66,6 +67,7 @@ DriverSettings driver_settings(const Config& config, size_t node) {
 void keep_heaps_small() {
   mallopt(M_MMAP_THRESHOLD, 8 << 20);
   mallopt(M_TRIM_THRESHOLD, 1 << 20);
+  mallopt(M_MXFAST, 0);  // As on a worker.
 }
 
 void report_crashes(const Config& config, Surroundings& surroundings) {
@@ -75,6 +77,16 @@ void report_crashes(const Config& config, Surroundings& surroundings) {
   surroundings.on_crash_counted = last_words_are_heard;
   hold_until_heard(time_to_report_a_crash);
   allow_last_words_on_jobs(time_to_log_a_crash);
+}
+
+void report_health(const Config& config, const std::shared_ptr<ClusterStore>& store,
+                   ControlServers& servers, Surroundings& surroundings) {
+  surroundings.was_stopped_cleanly = !read_note(config).empty();
+  surroundings.memory_bytes = memory_with_sandboxes_bytes;
+  surroundings.store_refusal = [store] { return store->refusal(); };
+  surroundings.is_store_away = [store] { return store->is_away(); };
+  surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
+  surroundings.store_silence = [store] { return store->silence(); };
 }
 
 }  // namespace
@@ -110,13 +122,14 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   lanes.control = true;
   lanes.own_lanes = {static_cast<Lane>(node)};
   TRY_ASSIGN(const auto engine, open_nats_engine(loop, lanes));
-  Workloads workloads(store, {}, config.store, config.settings.memory.root_bytes());
+  Workloads workloads(store, {}, s3_sources_of(config), config.settings.memory.root_bytes());
   limit_memory_of_all_tasks(config.settings.memory.all_roots_bytes());
   trim_heap_as_it_grows(loop, config.settings.memory.root_bytes() / 4);
   Runtime runtime{loop, *engine, workloads, lanes.address};
   Driver driver(runtime, driver_settings(config, node));
   Surroundings surroundings = real_surroundings();
-  Prover prover({loop, *engine, driver, *store, servers, surroundings.random},
+  const auto timely_store = with_deadlines_if_folder(store);
+  Prover prover({loop, *engine, driver, *store, *timely_store, servers, surroundings.random},
                 {.node = static_cast<uint32_t>(node),
                  .nodes = static_cast<uint32_t>(config.control.size()),
                  .secret = sha256_of("proof " + config.credentials.key)});
@@ -126,13 +139,8 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
 
   surroundings.proof = &prover;
   report_crashes(config, surroundings);
-  surroundings.was_stopped_cleanly = !read_note(config).empty();
-  surroundings.memory_bytes = memory_with_sandboxes_bytes;
-  surroundings.store_refusal = [store] { return store->refusal(); };
-  surroundings.is_store_away = [store] { return store->is_away(); };
-  surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
-  surroundings.store_silence = [store] { return store->silence(); };
-  Control control(loop, prover.ledger(), *store, driver, control_settings(config),
+  report_health(config, store, servers, surroundings);
+  Control control(loop, prover.ledger(), *timely_store, driver, control_settings(config),
                   std::move(surroundings));
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };
   stop = [&, at_once = stop] {

@@ -65,6 +65,8 @@ void set_up_heap(uint32_t cores) {
   // Indexing one pack takes about 50 MB, and faulting that in afresh cost a tenth of an import.
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  // Sorting these lists of small blocks back into the heap took 2% of a small query.
+  mallopt(M_MXFAST, 0);
   // With an arena for each thread, each kept its own peak, and together they passed 1 GB a core.
   mallopt(M_ARENA_MAX, static_cast<int>(cores));
 }
@@ -79,7 +81,8 @@ Result<> run_worker_node(const Config& config) {
   start_logging(config.name, LogWriter::caller);
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   allow_last_words(400ms);
-  Workloads workloads(store, cache_of(config), config.store, config.settings.memory.task_bytes);
+  Workloads workloads(store, cache_of(config), s3_sources_of(config),
+                      config.settings.memory.task_bytes);
 
   const uint32_t cores = cores_of(config);
   set_up_heap(cores);

@@ -4,12 +4,16 @@ import json
 import re
 from pathlib import Path
 
+import geopandas
+import patchcensus
 import pytest
 import requests
+import shapely.geometry
 from api_checks import accepted, bearer, new_user, problem, start_workers, stop_workers
 from local_cluster import eventually
 
 PORTAL = "https://maps.example.org"
+OVER_RATE = "may send 0.001 queries a second"
 DESCRIPTION = json.loads((Path(__file__).parents[2] / "docs/openapi.json").read_text())
 USES_OF_A_SET = [{"regions": "NAME"}, {"regions": "NAME", "region": "plot"}, {"regions": "NAME", "region": "plo"},
                  {"edits": "NAME"}, {"barriers": "NAME"}, {"kind": "rank", "candidates": "NAME", "to_class": 10},
@@ -39,10 +43,10 @@ def token(cluster, *words):
 
 
 def answer(cluster, method, path, who, via="control-0", **more):
-    """A 503 is no answer."""
+    """Sits out an outage or an overload."""
     def answered():
         response = cluster.request(method, path, via, who, **more)
-        return response.status_code != 503 and [response]
+        return (response.status_code not in (429, 503) or OVER_RATE in response.text) and [response]
 
     return eventually(answered)[0]
 
@@ -166,11 +170,11 @@ def test_what_an_account_has_asked_changes_nothing_but_the_times_in_anothers_run
 
 def test_a_rate_binds_only_its_own_token(cluster):
     slow, other = (token(cluster, "portal", "--role", "query", "--rate", 0.001) for _ in range(2))
-    eventually(lambda: ask(cluster, cluster.portal).ok)
-    assert cluster.request("POST", "/v1/query", headers=slow, json={"raster": "land_1"}).status_code != 429
-    refusal = ask(cluster, slow)
-    assert "0.001 queries a second" in problem(refusal, 429) and 500 < int(refusal.headers["Retry-After"]) <= 1000
-    assert cluster.request("POST", "/v1/query", headers=other, json={"raster": "land_1"}).status_code != 429
+    for who in slow, other:
+        assert answer(cluster, "GET", "/v1/me", who).ok
+        assert OVER_RATE not in cluster.request("POST", "/v1/query", headers=who, json={"raster": "land_1"}).text
+        refusal = ask(cluster, who)
+        assert OVER_RATE in problem(refusal, 429) and 500 < int(refusal.headers["Retry-After"]) <= 1000
 
 
 def test_a_token_that_has_expired_on_one_node_has_on_all(cluster):
@@ -219,3 +223,15 @@ def test_only_the_named_sites_pages_may_read_answers(cluster, origin):
 @pytest.mark.parametrize("origin", ["*", PORTAL + "/", "maps.example.org"])
 def test_an_origin_that_no_browser_would_send_is_refused(new_cluster, origin):
     assert "Set cors_origins to" in new_cluster(up=False).up("--set", f'cors_origins=["{origin}"]', check=False).stderr
+
+
+def test_python_keeps_private_sets_and_reads_its_usage(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("PATCHCENSUS", str(cluster.program))
+    client = patchcensus.Client(cluster.roster["servers"], cluster.run("tokens", "create", "buyer").stdout.strip())
+    plots = geopandas.GeoDataFrame({"name": ["a"]}, geometry=[shapely.geometry.box(0, 0, 1, 1)], crs=4326)
+    plots.to_file(tmp_path / "plots.gpkg")
+    client.add_regions(plots, "from_frame", private=True)
+    client.add_regions(tmp_path / "plots.gpkg", "from_file", private=True)
+    client.add_shapes(plots, "fences", use="barriers", private=True)
+    assert list(client.region_sets().query("private").index) == ["fences", "from_file", "from_frame"]
+    assert list(client.usage().index) == ["buyer"]

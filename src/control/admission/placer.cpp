@@ -3,13 +3,13 @@
 #include <malloc.h>
 
 #include "analyses/regions/region_batches.h"
-#include "base/side_by_side.h"
 #include "census/fit_to_map.h"
 #include "census/imported_map.h"
 #include "census/region_job.h"
 #include "census/region_rows.h"
 #include "control/admission/request_changes.h"
 #include "control/region_sets.h"
+#include "net/side_by_side.h"
 #include "raster/sandboxed/placing.h"
 #include "regions/geojson.h"
 
@@ -75,8 +75,8 @@ Result<std::shared_ptr<const PagedSet>> Placer::directory_for(const Placing& pla
   return fail(Problem::bad_input, "The set {} has polygons; leave out --radii.", placing.set.name);
 }
 
-Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, const std::string& folder,
-                                   const Reserve& reserve) {
+Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, Store& store,
+                                   const std::string& folder, const Reserve& reserve) {
   Job job = placing.resolved.job;
   TRY(fit_to_map(job, map));
   TRY(check_job(job, map));
@@ -90,7 +90,7 @@ Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, const st
   TRY(reserve(usual_bytes));
   TRY(check_and_reproject(layer, map, flawed_regions_of(job),
                           [&](uint64_t bytes) { return reserve(usual_bytes + bytes); }));
-  TRY_ASSIGN(PagedSet set, write_pages(store_, folder, layer, /*field=*/"", job.features()));
+  TRY_ASSIGN(PagedSet set, write_pages(store, folder, layer, /*field=*/"", job.features()));
   return pages_on_the_map(std::move(set), job, map);
 }
 
