@@ -35,7 +35,7 @@ void add_missing(const std::shared_ptr<const PackedMap>& map, std::span<const Re
     }
   }
   for (auto& [pack, parts] : parts_of) {
-    const auto is_cached = [&](const Rect& part) {
+    const auto is_cached = [&, pack = pack](const Rect& part) {
       return map->has_cached(pack, map->file_for(pack, part));
     };
     const bool is_small = map->manifest().packs[pack].size_bytes <= most_bytes_of_a_pack;

@@ -18,14 +18,15 @@ Candidates::Workers strangers_to(const LivePools& pools, std::optional<uint32_t>
   return strangers;
 }
 
-enum class Holding { nothing, cells, all };
+enum class Holding { nothing, soon, cells, all };
 
 // Less than a pack has no use for an index.
 Holding holding_of(const LiveWorker& worker, const Part& part, uint64_t map) {
   const auto warmth = std::ranges::find(worker.warmth, map, &MapWarmth::map);
   const uint64_t bit = MapWarmth::bit_of(part.shard);
-  if (warmth == worker.warmth.end() || (warmth->shards_with_cells & bit) == 0)
-    return Holding::nothing;
+  if (warmth == worker.warmth.end()) return Holding::nothing;
+  if ((warmth->shards_with_cells & bit) == 0)
+    return (warmth->first_copies & bit) != 0 ? Holding::soon : Holding::nothing;
   const bool needs_index = part.branch.rect.cell_count() >= pack_side * pack_side;
   return needs_index && (warmth->shards_with_indexes & bit) == 0 ? Holding::cells : Holding::all;
 }

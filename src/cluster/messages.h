@@ -38,6 +38,7 @@ struct MapWarmth {
   // The shards that it has, whoever owns them now. Zero if the map has too many for a bit each.
   uint64_t shards_with_cells = 0;
   uint64_t shards_with_indexes = 0;  // And cells.
+  uint64_t first_copies = 0;         // The shards that it keeps, whether or not it has them yet.
 
   [[nodiscard]] static uint64_t bit_of(uint32_t shard) { return uint64_t{1} << shard % 64; }
 
@@ -185,7 +186,7 @@ struct PoolShare {
 
 inline constexpr uint32_t max_worker_cores = 1024;
 
-// Another worker in one of a worker's pools.
+// Another worker, as a member of one pool.
 struct Partner {
   uint32_t pool = 0;
   std::string name;

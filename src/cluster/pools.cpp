@@ -48,7 +48,7 @@ uint64_t keepers_rank(std::string_view name, uint32_t seats, uint32_t pools, uin
   seats = std::min(seats, pools);
   const uint64_t block = uint64_t{number_of_worker(name)} * seats / pools;
   const bool has_turn = block % 4 == (shard % seats + shard / pools * seats) % 4;
-  return rank_of(name, shard) >> 1 | uint64_t{!has_turn} << 63;
+  return rank_of(name, shard) >> 1 | (has_turn ? 0 : first_rank_out_of_turn);
 }
 
 // One round of moves. A step that returns true has moved a seat.
@@ -216,8 +216,9 @@ LivePools Pools::live(const std::function<bool(const std::string&)>& is_heard) c
 
 std::vector<std::string> Pools::members_of(uint32_t pool) const {
   std::vector<std::string> addresses;
-  for (Partner& member : partners_of("", {count_, {pool}}))
-    addresses.push_back(std::move(member.address));
+  for (Partner& member : partners_of("", {count_, {pool}})) {
+    if (member.pool == pool) addresses.push_back(std::move(member.address));
+  }
   return addresses;
 }
 
@@ -225,9 +226,12 @@ std::vector<Partner> Pools::partners_of(const std::string& address, const PoolSh
   std::vector<Partner> partners;
   const std::set<uint32_t> pools = share.own_pools();
   for (const auto& [name, member] : members_) {
-    for (const uint32_t pool : pools) {
-      const bool is_in = std::ranges::count(member.share.seats, pool) > 0;
-      if (is_in && member.share.pools == share.pools && member.address != address) {
+    if (member.share.pools != share.pools || member.address == address) continue;
+    const std::vector<uint32_t>& seats = member.share.seats;
+    for (auto seat = seats.begin(); seat != seats.end(); ++seat) {
+      const uint32_t pool = *seat;
+      const bool is_wanted = members_.size() <= most_workers_who_know_all || pools.contains(pool);
+      if (is_wanted && std::find(seats.begin(), seat, pool) == seat) {
         partners.push_back({pool, name, member.address, seats_for(member.cores)});
       }
     }

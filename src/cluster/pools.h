@@ -30,6 +30,10 @@ namespace patchcensus {
 // numbers get equally many first copies, from all over the map.
 [[nodiscard]] uint64_t keepers_rank(std::string_view name, uint32_t seats, uint32_t pools,
                                     uint32_t shard);
+inline constexpr uint64_t first_rank_out_of_turn = uint64_t{1} << 63;
+
+// In a cluster of up to so many, each worker is told the members of all pools (keepers.h).
+inline constexpr size_t most_workers_who_know_all = 64;
 
 // A cluster takes no more. Whoever has the workers' password can announce any number.
 inline constexpr size_t max_workers = 10'000;
@@ -67,7 +71,8 @@ class Pools {
   // Their addresses.
   [[nodiscard]] std::vector<std::string> members_of(uint32_t pool) const;
 
-  // The other members of the pools in `share`, in the order of their names.
+  // The other members of the pools in `share`, or of all in a small cluster, in the order of their
+  // names.
   [[nodiscard]] std::vector<Partner> partners_of(const std::string& address,
                                                  const PoolShare& share) const;
 

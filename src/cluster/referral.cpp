@@ -1,7 +1,6 @@
 #include "cluster/referral.h"
 
 #include "base/working_for.h"
-#include "cluster/pools.h"
 
 namespace patchcensus {
 namespace {
@@ -59,13 +58,13 @@ void Referrals::on_task(Lane lane, Queue queue, Task task) {
 
 // The address of the partner that keeps the first copy of the task's shard, unless we do.
 std::string Referrals::keeper_of(const Task& task, Queue queue) const {
-  std::pair<uint64_t, std::string> best;
-  if (share_.pools > 0)
-    best.first = keepers_rank(loader_.worker(), share_.seats.size(), share_.pools, task.shard);
+  const auto wanted = loader_.wanted();
+  if (!wanted) return "";
+  const Partner self{.name = loader_.worker(), .seats = static_cast<uint32_t>(share_.seats.size())};
+  std::pair<uint64_t, std::string> best{wanted->rank_of_member(self, task.shard), ""};
   for (const Partner& partner : partners_) {
     if (queue != queue_of_pool(partner.pool, task.order.flow)) continue;
-    best = std::min(best, {keepers_rank(partner.name, partner.seats, share_.pools, task.shard),
-                           partner.address});
+    best = std::min(best, {wanted->rank_of_member(partner, task.shard), partner.address});
   }
   return best.second;
 }

@@ -4,6 +4,7 @@
 
 #include "analyses/census/census_workload.h"
 #include "analyses/even_shards.h"
+#include "cluster/keepers.h"
 #include "cluster/pools.h"
 #include "grid/margin.h"
 #include "label/cores.h"
@@ -14,13 +15,19 @@ namespace {
 
 constexpr int least_maps_of_a_series = 3;  // As in LiveMaps::is_cut_by_cost.
 
-uint32_t copy_kept_by(const std::string& worker, const Assignment& assignment, const Part& shard) {
-  const uint32_t pools = assignment.share.pools;
-  const uint64_t own = keepers_rank(worker, assignment.share.seats.size(), pools, shard.shard);
-  return std::ranges::count_if(assignment.partners, [&](const Partner& partner) {
-    return partner.pool == shard.pool &&
-           keepers_rank(partner.name, partner.seats, pools, shard.shard) < own;
-  });
+bool is_in_series(const PackedMap& map, const LiveMaps& live) {
+  return std::ranges::count(live.newest, map.info().rect(), &NewMap::rect) >=
+         least_maps_of_a_series;
+}
+
+// With the folds. One takes about 20 bytes for a patch in farmland, and 40 in a city.
+double likely_bytes(const Manifest& map, const Rect& rect) {
+  uint64_t bytes = 0;
+  for (const size_t pack : map.grid().touching(rect)) {
+    const uint64_t patches = std::min<uint64_t>(map.packs[pack].estimated_patches, 700'000);
+    bytes += map.packs[pack].size_bytes + patches * (300'000 + patches) / 20'000;
+  }
+  return static_cast<double>(bytes);
 }
 
 bool has_all(const WantedFiles::Contents& cached, const PackedMap& map, const Rect& rect,
@@ -50,32 +57,38 @@ std::vector<std::string> new_maps_to_load(const Assignment& assignment, bool is_
 // A shared cache needs only one copy, but of every pool's shards.
 WantedFiles::WantedFiles(std::vector<Map> maps, const Assignment& assignment,
                          const std::string& worker, bool is_cache_shared)
-    : maps_(std::move(maps)) {
+    : maps_(std::move(maps)), pools_(assignment.share.pools) {
   cut_into_shards(assignment, is_cache_shared);
   const std::set<uint32_t> own_pools = assignment.share.own_pools();
-  const auto is_in_series = [&](uint32_t map) {
-    return std::ranges::count(assignment.maps.newest, maps_[map].packed->info().rect(),
-                              &NewMap::rect) >= least_maps_of_a_series;
-  };
+  even_out_series(assignment, worker);
+  const Partner self{.name = worker, .seats = static_cast<uint32_t>(assignment.share.seats.size())};
   for (uint32_t map = 0; map < maps_.size(); ++map) {
     // Any member may pull a job's leaf, so each should have it. Queries go where the copies are.
     const RankedMap& rank = maps_[map].rank;
-    const uint32_t copies = rank.is_idle                              ? 1
-                            : is_in_series(map) && !rank.has_had_jobs ? 2
-                                                                      : MapWarmth::all_copies;
+    const uint32_t copies =
+        rank.is_idle ? 1
+        : is_in_series(*maps_[map].packed, assignment.maps) && !rank.has_had_jobs
+            ? 2
+            : MapWarmth::all_copies;
     most_copies_.push_back(is_cache_shared ? MapWarmth::all_copies : copies);
     for (const Part& shard : all_shards_[map]) {
       const bool is_member = own_pools.contains(shard.pool);
-      const uint32_t copy = is_member ? copy_kept_by(worker, assignment, shard) : 0;
+      const uint32_t copy = std::ranges::count_if(assignment.partners, [&](const Partner& other) {
+        return is_member && other.pool == shard.pool &&
+               rank_of_member(other, shard.shard) < rank_of_member(self, shard.shard);
+      });
       if (is_cache_shared) {
-        shards_.push_back({map, shard.branch.rect, 0, is_member && copy == 0});
+        shards_.push_back({map, shard.branch.rect, 0, is_member && copy == 0, shard.shard});
       } else if (is_member && copy < copies) {
-        shards_.push_back({map, shard.branch.rect, copy, true});
+        shards_.push_back({map, shard.branch.rect, copy, true, shard.shard});
       }
     }
   }
   std::ranges::stable_sort(shards_, {}, &Shard::copy);
+  list_files(assignment.maps);
+}
 
+void WantedFiles::list_files(const LiveMaps& live) {
   // While no map is in use, all are alike.
   const auto tier_of = [&](const Shard& shard) {
     return std::pair(shard.copy,
@@ -104,7 +117,7 @@ WantedFiles::WantedFiles(std::vector<Map> maps, const Assignment& assignment,
     first += std::ssize(tier);
     if (tier.front().copy > 0 || (first != shards_.end() && first->copy == 0)) continue;
     for (const Shard& shard : std::span(shards_.begin(), first)) {
-      if (is_in_series(shard.map) && !maps_[shard.map].rank.is_idle)
+      if (is_in_series(*maps_[shard.map].packed, live) && !maps_[shard.map].rank.is_idle)
         add_margin(shard, own_packs, /*whole_packs=*/true);
     }
   }
@@ -139,6 +152,42 @@ void WantedFiles::cut_into_shards(const Assignment& assignment, bool is_cache_sh
       for (const Rect& rect : plan.shards_of(pool)) shards.push_back(plan.leaf_for(rect));
     }
   }
+}
+
+// Each series is weighed by its oldest map, so nothing moves while further years come.
+void WantedFiles::even_out_series(const Assignment& assignment, const std::string& worker) {
+  std::vector<Partner> members = assignment.partners;
+  for (const uint32_t pool : assignment.share.own_pools()) {
+    members.push_back({pool, worker, "", static_cast<uint32_t>(assignment.share.seats.size())});
+  }
+  std::set<uint32_t> known_pools;
+  for (const Partner& member : members) known_pools.insert(member.pool);
+  if (known_pools.size() < pools_) return;
+  const std::vector<NewMap>& newest = assignment.maps.newest;
+  for (auto each = newest.begin(); each != newest.end(); ++each) {
+    if (std::ranges::count(each, newest.end(), each->rect, &NewMap::rect) > 1) continue;
+    const auto map =
+        std::ranges::find(maps_, each->folder, [](const Map& any) { return any.rank.folder; });
+    if (map == maps_.end() || !is_in_series(*map->packed, assignment.maps) ||
+        !has_few_shards(map - maps_.begin()))
+      continue;
+    std::vector<Part> shards = all_shards_[map - maps_.begin()];
+    for (Part& shard : shards)
+      shard.cost = likely_bytes(map->packed->manifest(), shard.branch.rect);
+    keepers_.merge(choose_keepers(shards, members, pools_));
+  }
+}
+
+// Then a MapWarmth has a bit for each.
+bool WantedFiles::has_few_shards(size_t map) const {
+  return all_shards_[map].size() <= 64 &&
+         maps_[map].packed->manifest().packs.size() < least_packs_of_a_planet;
+}
+
+uint64_t WantedFiles::rank_of_member(const Partner& member, uint32_t shard) const {
+  const auto keeper = keepers_.find(shard);
+  if (keeper != keepers_.end() && keeper->second == member.name) return 0;
+  return keepers_rank(member.name, member.seats, pools_, shard);
 }
 
 // The margins of a further copy can wait until somebody uses the map.
@@ -207,7 +256,7 @@ std::vector<MapWarmth> WantedFiles::count(const Contents& cached) const {
     MapWarmth& warmth =
         counts.emplace_back(MapWarmth{checksum(map->folder()), map->stored_packs()});
     warmth.whole_copies = most_copies_[counts.size() - 1];
-    if (shards.size() > 64 || map->manifest().packs.size() >= least_packs_of_a_planet) continue;
+    if (!has_few_shards(counts.size() - 1)) continue;
     for (const Part& shard : shards) {
       if (!has_all(cached, *map, shard.branch.rect, PackFile::cells)) continue;
       warmth.shards_with_cells |= MapWarmth::bit_of(shard.shard);
@@ -229,6 +278,13 @@ std::vector<MapWarmth> WantedFiles::count(const Contents& cached) const {
     } else {
       warmth.whole_copies = std::min(warmth.whole_copies, file.copy);
     }
+  }
+  // Others cannot tell which copy of an evened series is ours, so they must go by the bits.
+  for (const Shard& shard : shards_) {
+    if (!keepers_.contains(shard.number)) continue;
+    MapWarmth& warmth = counts[shard.map];
+    if (warmth.whole_copies != MapWarmth::all_copies) warmth.whole_copies = 0;
+    if (shard.copy == 0) warmth.first_copies |= MapWarmth::bit_of(shard.number);
   }
   return counts;
 }

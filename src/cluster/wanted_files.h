@@ -1,7 +1,7 @@
 // The files that a worker wants in its cache, the most important first. This one list decides what
 // is loaded (shard_loader.h) and what is evicted (store/disk_cache.h).
 //
-// The members of a pool rank each other for each shard (keepers_rank in pools.h). The first keeps
+// The members of a pool rank each other for each shard (keepers.h). The first keeps
 // the shard's *first copy*, the next its second copy, and so on. Every worker lists:
 //
 //     1. the cells of its first copies, of the maps in use; from then on no job waits for the store
@@ -61,6 +61,9 @@ class WantedFiles {
   [[nodiscard]] std::optional<uint32_t> copy_at(const std::string& map_folder,
                                                 const Rect& rect) const;
 
+  // As keepers_rank (pools.h), but with the moves that even out a series.
+  [[nodiscard]] uint64_t rank_of_member(const Partner& member, uint32_t shard) const;
+
   [[nodiscard]] bool is_among(const Contents& cached, const WantedFile& file) const;
 
   // How much of each map is cached.
@@ -72,15 +75,21 @@ class WantedFiles {
     Rect rect;
     uint32_t copy = 0;
     bool is_ours = false;
+    uint32_t number = 0;  // As Part::shard.
   };
   using Packs = std::set<std::pair<uint32_t, size_t>>;  // With the numbers of their maps.
 
   void cut_into_shards(const Assignment& assignment, bool is_cache_shared);
+  void even_out_series(const Assignment& assignment, const std::string& worker);
+  [[nodiscard]] bool has_few_shards(size_t map) const;
+  void list_files(const LiveMaps& live);
   void add_all_of(std::span<const Shard> shards, const Packs& own_packs);
   void add(const Shard& shard, const Rect& rect, PackFile kind);
   void add_margin(const Shard& shard, const Packs& own_packs, bool whole_packs);
 
   std::vector<Map> maps_;
+  uint32_t pools_;
+  std::map<uint32_t, std::string> keepers_;    // Of the shards of series.
   std::vector<uint32_t> most_copies_;          // By map.
   std::vector<std::vector<Part>> all_shards_;  // By map.
   std::vector<Shard> shards_;                  // Those of the list: by copy, and then by map.

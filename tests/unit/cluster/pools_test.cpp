@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/keepers.h"
+
 namespace patchcensus {
 namespace {
 
@@ -131,6 +133,31 @@ TEST_F(Fleet, WorkersKeepEquallyManyFirstCopiesAndThoseWhoSurviveHalfKeepTheirs)
       const uint32_t earlier = before[shard++];
       EXPECT_TRUE(earlier >= 4 || keeper == earlier) << cores;
     }
+  }
+}
+
+// The shards of a country with a belt of cities, in tenths of a GB.
+TEST_F(Fleet, TheBytesOfASeriesAreEvenedOut) {
+  const std::array bytes{0,  0,  0,   2,  0,  25, 1,  24, 0,  24, 1,  32, 37, 28, 21, 24,
+                         1,  0,  43,  31, 0,  4,  0,  0,  24, 44, 29, 26, 27, 0,  31, 8,
+                         1,  37, 0,   40, 42, 49, 28, 55, 0,  5,  0,  0,  30, 80, 0,  4,
+                         26, 28, 119, 48, 32, 30, 6,  1,  71, 98, 8,  1,  6,  0,  0,  0};
+  cores = 8;
+  start(0, 8);
+  settle();
+  for (uint32_t offset = 0; offset < 16; ++offset) {
+    std::vector<Part> shards;
+    for (uint32_t i = 0; i < bytes.size(); ++i) {
+      const uint32_t turn = (i ^ i >> 1 ^ i >> 3) + offset;
+      shards.push_back({.cost = 1.0 * bytes[i], .pool = turn % 8, .shard = turn});
+    }
+    std::vector<Partner> members = pools.partners_of("", workers[0]);
+    const auto keepers = choose_keepers(shards, members, 8);
+    std::ranges::reverse(members);
+    EXPECT_EQ(choose_keepers(shards, members, 8), keepers);
+    std::vector<double> loads(8);
+    for (const Part& shard : shards) loads[std::stoul(keepers.at(shard.shard))] += shard.cost;
+    EXPECT_THAT(loads, Each(Le(185)));  // The mean is 166.
   }
 }
 
