@@ -5,7 +5,7 @@ Found by [the eighth check of the promises](promise-check-8.md#what-broke), whos
 **How it showed.** A piece of an upload got its 204, and its import failed. A job failed when its parts strayed twice. A read got 500 for an object that the store had.
 
 **Cause.** [The proof](two-step-proof.md) shows where a node's stamp went, and we took that for where its other calls went. Some callers looked for their data afterwards, and each in its own way:
-uploads not at all, and a job's polygons only for the first of their objects. Even a full look was the writer's own, which the model fools with three swaps.
+a job's polygons only for the first of their objects, and uploads, a map's pictures and a result's outlines not at all. Even a full look was the writer's own, which the model fools with three swaps.
 
 **Fix.** One rule replaces those: *a majority of the control nodes says whether an object is in the store* (`control/proof/confirming.h`).
 

@@ -1,9 +1,11 @@
 #include "control/whole.h"
 
+#include "analyses/regions/region_attachments.h"
 #include "base/text.h"
 #include "control/garbage/tripwire.h"
 #include "control/region_sets.h"
 #include "control/store_layout.h"
+#include "packed/overview.h"
 #include "store/promised.h"
 #include "store/s3_store.h"
 #include "store/stamps.h"
@@ -16,10 +18,14 @@ const std::string notices_folder = "removing/";
 
 }  // namespace
 
-Result<Manifest> read_whole_map(Store& store, const std::string& folder) {
+Result<Manifest> read_whole_map(Store& store, const std::string& folder, bool with_pictures) {
   TRY_ASSIGN(Manifest manifest,
              read_promised(store, folder + manifest_name, import_again, decode_manifest));
   std::vector<std::string> keys = objects_of(manifest);
+  if (with_pictures) keys.emplace_back(overview_name);
+  for (size_t index = 0; with_pictures && index < manifest.packs.size(); ++index) {
+    if (!manifest.packs[index].uniform) keys.push_back(view_name(index, manifest.packs[index]));
+  }
   for (std::string& key : keys) key.insert(0, folder);
   TRY(check_present(store, folder, keys));
   return manifest;
@@ -50,11 +56,13 @@ Result<> check_stored(Store& store, const std::vector<std::string>& keys) {
   if (keys.size() > most_reads)
     return check_present(store, keys.front().substr(0, keys.front().rfind('/') + 1), keys);
   for (const std::string& key : keys) {
-    if (!key.ends_with('/')) {
+    if (key.starts_with(results_area) && key.ends_with(".regions")) {
+      TRY(check_slices_are_present(store, key));
+    } else if (!key.ends_with('/')) {
       TRY(get_promised(store, key,
                        "check that every node has the store itself and not a copy of it", 1));
     } else if (key.starts_with(maps_area)) {
-      TRY(read_whole_map(store, key));
+      TRY(read_whole_map(store, key, /*with_pictures=*/true));
     } else {
       TRY_ASSIGN(const ResultFile result, read_result(store, key));
       TRY(check_whole(store, key, result.outputs, result.entries));

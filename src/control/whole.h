@@ -9,7 +9,9 @@
 
 namespace patchcensus {
 
-[[nodiscard]] Result<Manifest> read_whole_map(Store& store, const std::string& folder);
+// A map that has lost only its pictures can still be counted.
+[[nodiscard]] Result<Manifest> read_whole_map(Store& store, const std::string& folder,
+                                              bool with_pictures = false);
 
 [[nodiscard]] Result<> check_whole(Store& store, const TrashRecord& item);
 
@@ -19,6 +21,7 @@ namespace patchcensus {
                                    const RegionEntries& entries);
 
 // Each key is an object's, or is the folder of a map or a result and stands for all of that.
+// That of a result's polygons stands for all their slices.
 // Requires: if there are many, they are objects of one folder.
 [[nodiscard]] Result<> check_stored(Store& store, const std::vector<std::string>& keys);
 

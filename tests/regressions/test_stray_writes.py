@@ -1,5 +1,6 @@
 """Writes that reach a copy of the bucket, in place of the bucket or as well."""
 
+import re
 import threading
 from collections import Counter
 
@@ -93,6 +94,18 @@ def test_v86_parts_that_stray_again_and_again_cost_a_job_only_time(new_cluster, 
     divert(bucket, fork, strays)
     assert cluster.wait(cluster.submit_synth("land"))["state"] == "done" and len(attempts) > 4
     assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
+
+
+def test_pictures_and_outlines_are_in_the_store_before_their_jobs_are_done(new_cluster, bucket, fork):
+    cluster = new_cluster(*bucket.options, workers=1)
+    once = {pattern: threading.Lock() for pattern in (r"\.view$", "/overview$", r"/results/.*\.regions$")}
+    divert(bucket, fork, lambda method, address, _: method == "PUT" and any(
+        re.search(pattern, address) and lock.acquire(False) for pattern, lock in once.items()))
+    fork.answer = lambda *_: (200, b"<CopyObjectResult></CopyObjectResult>")
+    assert cluster.wait(cluster.submit_synth("land"))["state"] == "done"
+    assert cluster.wait(cluster.submit({"raster": "land", "regions": rectangles(3, 50, 50)}))["state"] == "done"
+    assert all(lock.locked() for lock in once.values())
+    cluster.run("store", "check", "--config", cluster.config_file(A))
 
 
 def test_a_job_whose_parts_always_stray_fails_at_its_deadline(new_cluster, bucket, fork):

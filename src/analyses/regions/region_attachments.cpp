@@ -140,6 +140,16 @@ std::string key_of_copy(const std::string& key, const std::string& folder) {
   return folder + key.substr(key.rfind('/') + 1);
 }
 
+Result<> check_slices_are_present(Store& store, const std::string& key) {
+  TRY_ASSIGN(const auto objects, store.list(key.substr(0, key.rfind('/') + 1)));
+  for (size_t slice = 0;; ++slice) {
+    const ObjectInfo* found = find_promised(objects, key_of_slice(key, slice));
+    if (found == nullptr)
+      return damaged_object(key_of_slice(key, slice), "is missing", submit_again);
+    if (found->size_bytes < slice_bytes) return {};
+  }
+}
+
 Result<> check_region_set(Store& store, const std::string& key) {
   return fetch(store, key, [](std::string_view sealed) -> Result<> {
     if (is_intact(sealed)) return {};

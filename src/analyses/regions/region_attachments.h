@@ -31,6 +31,9 @@ namespace patchcensus {
                                        const std::string& folder);
 [[nodiscard]] std::string key_of_copy(const std::string& key, const std::string& folder);
 
+// By one listing.
+[[nodiscard]] Result<> check_slices_are_present(Store& store, const std::string& key);
+
 // Reads them, and compares their checksum.
 [[nodiscard]] Result<> check_region_set(Store& store, const std::string& key);
 

@@ -1,6 +1,7 @@
 #include "control/scheduling/attempt.h"
 
 #include <spdlog/spdlog.h>
+#include "analyses/regions/region_attachments.h"
 #include "analyses/workloads.h"
 
 #include "analyses/request_tail.h"
@@ -42,7 +43,12 @@ Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::st
                   name);
     }
   }
-  return check_whole(store, folder, outcome.outputs, outcome.entries);
+  TRY(check_whole(store, folder, outcome.outputs, outcome.entries));
+  if (job.regions_key.empty()) return {};
+  auto has_polygons = check_slices_are_present(store, key_of_copy(job.regions_key, folder));
+  if (has_polygons || is_outage(has_polygons.error())) return has_polygons;
+  TRY(copy_region_set(store, job.regions_key, folder));
+  return fail(Problem::unavailable, "The job's polygons had to be stored again.");
 }
 
 std::string document_of(const JobRecord& job, const Outcome& outcome) {
@@ -263,8 +269,10 @@ void Attempt::prove_saved() {
   const auto on_outcome = [this](const Result<>& stored) {
     on_saved(stored.map([] { return Manifest{}; }));
   };
-  prove_stored(context_, {has_parts(*result_) ? folder : result_key(folder)}, while_alive(look),
-               while_alive(on_outcome));
+  std::vector keys{has_parts(*result_) ? folder : result_key(folder)};
+  if (const std::string& polygons = job_.record.regions_key; !polygons.empty())
+    keys.push_back(key_of_copy(polygons, folder));
+  prove_stored(context_, keys, while_alive(look), while_alive(on_outcome));
 }
 
 // A look at a map can take long, so each of these steps waits until the last has succeeded.
@@ -284,7 +292,7 @@ void Attempt::prove_map_saved() {
     const auto look = [&store = context_.store, folder, job = job_.record, name = name_,
                        result = result_] {
       return check_result_is_whole(store, job, result_folder(job.id, name), *result).and_then([&] {
-        return read_whole_map(store, folder);
+        return read_whole_map(store, folder, /*with_pictures=*/true);
       });
     };
     call_store(look, on_read);

@@ -146,7 +146,8 @@ class ControlTest : public testing::Test {
     const HeldOrders::Held held = node.runner.orders.extract(id).mapped();
     if (held.order.kind == "import") {
       const auto land = open_synthetic({.shape = {2000, 2000}}).value();
-      ASSERT_TRUE(write_packed_map(*land, {*store, held.order.output_folder}, 1));
+      ASSERT_TRUE(write_packed_map(
+          *land, {.store = *store, .folder = held.order.output_folder, .with_overviews = true}, 1));
     }
     Outcome outcome{{{"by", node.control.context.settings.node_name}}};
     if (makes_outputs && Json::parse(held.order.request).contains("patches")) {
