@@ -34,6 +34,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [Packs that a border cuts](cut-packs.md) | Quicker cells, small folds and chips, raced. Chips came back, for the maps that get small regions. |
 | [A pyramid of summaries](pyramid.md) | What is remembered for a reclass, when, and under which key. Chips were raced again, and stay. |
 | [Folds for parts of packs](part-folds.md) | An index for districts that keep coming, named by a hash of their cells. |
+| [Totals for each class that a job leaves alone](prepared-totals.md) | A hundredth more index, which halves a census under a new legend. |
+| [Following a place's patches](following-patches.md) | `mesh_cbc` under a new legend, from the rims of the folds and only as far as the patches reach. |
 | [Landmarks](landmarks.md) | `mesh_cbc` for a farm from a few blocks, on workers that hold only some shards. |
 | [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
 | [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |

@@ -1,6 +1,7 @@
 # Landmarks
 
-`mesh_cbc` for a farm takes 1 to 2 ms of a worker, from a few blocks of its own shard. The first query with a map and a reclass costs one census from folds.
+`mesh_cbc` for a farm takes 1 to 2 ms of a worker, from a few blocks of its own shard. The first query with a map and a reclass cost one census from folds.
+[It no longer does](following-patches.md), and the two sizes of square below have become one.
 
 ## The problem
 
@@ -43,7 +44,3 @@ The method and the maps are those of [the pyramid](pyramid.md#measured), with ev
 | Urban | 1.7 (2.2) | 27 (32) | 56; 59 | 18 |
 
 That is about 2 kB for each pack of land. They cost no more than the census that the first query needs anyway, so the second query repays them.
-
-## Left
-
-A small query under a new reclass waits for its censuses in the queue of large queries.

@@ -27,3 +27,27 @@ that, the root would have labeled every pack along its seams.
 
 Looking up a neighbour happens inside a read, and looking up a whole area inside the labeler's own callback. Both keep their buffers for each thread, so the lookup overwrote its caller's.
 The property tests found the first at once. The second showed only in a tile of over 65,536 patches, which a test now has. The tree therefore works on a thread of its own, while its caller waits.
+
+## Less of the tree
+
+Three changes followed, each for another question. `bench/edits.py --workers 4` took turns with 4d01c3b1, three times, on 32 quiet cores and 2.5 G cells.
+The figures are the ranges of all runs. The machine's host was busy during the third.
+
+| Change | Question | Target, s | Before, s | After | Core-seconds |
+|---|---|--:|--:|--:|--:|
+| Below a pack, no tree is built for a cell. Its piece is followed from tile to tile, to the pack's rim (`patch_finder.h`). | 10,000 points, `run` | 0.3, **missed** | 1.66 to 1.77 | 1.33 to 1.42 | 32, then 13 |
+| | On a cluster | **missed** | 0.97 to 1.13 | 0.65 to 0.79 | 14, then 4.4 |
+| The same, and small patches find their neighbours in one sweep over the runs | `--mmu-fill neighbour` | 3, **missed** | 10.9 to 11.9 | 3.4 to 3.9 | 230, then 54 |
+| A candidate's merges above its pack hold only the patches on that pack's rim. All others are counted once for the pack. | 2,000 candidates, `run` | 2 | 1.11 to 1.42 | 1.19 to 1.27 | 23, then 23 |
+| | On a cluster | 2 | 1.17 to 2.01 | 0.90 to 1.08 | 15, then 13 |
+| | Scattered over 24 G cells | 5 | 2.2 to 2.8 | 2.0 to 3.0 | 55, then 49 |
+| None | Mesh size with roads, on a cluster | 2 | 1.34 to 2.29 | 1.34 to 1.70 | 20 |
+| None | 200 parcels, `run` | 0.1, **missed** | 0.30 to 0.34 | 0.32 to 0.39 | 4.3 to 5.5 |
+| | On a cluster | **missed** | 0.25 to 0.48 | 0.25 to 0.40 | 2.9 |
+
+- **The cluster's earlier misses were the benchmark's.** Its four workers had one core each. They now divide the machine's cores.
+- **We had expected candidates to become ten times cheaper.** But the merges were not the most of it. Each pack with a candidate is labeled, and each thread or task decodes the top of the tree for itself.
+- That also holds back the points in `run`, where the kernel's page faults take about a third. One tree for all threads would be the next step. Loading GDAL and reading the points take about 0.25 s by themselves.
+- The parcels are labeling: they touch most packs, and a fold cannot say where its patches lie. Loading GDAL alone takes their 0.1 s.
+
+Only new nodes of the tree are still made on a thread of their own. The tiles are labeled with buffers that belong to the finder.

@@ -62,3 +62,14 @@ A job's crashes are counted in its record, but a query has none.
 All that looks at a request now runs on an offloaded thread. If that crashes, it is held for a second, as a job's is. The loop notices, and answers 500,
 which no client retries. The note of the crash names the account and a checksum of the body, so the node's next life refuses the query for ten minutes.
 So does a node whose query has crashed workers. A client that insists on asking each node can still crash each, once in ten minutes.
+
+## Large work yields on the workers
+
+A user's large leaves gave way only to that user's own small ones. So a planner's state and the agency's country could each start a leaf on every core, beside the portal's farms.
+Now they give way to anybody's: on a full worker they keep a quarter of the cores, and one for each user. We have not timed this by itself.
+
+A plan cannot know what workers remember. It costs a state at 67 ms a year, which takes 15 when remembered and 300 when not.
+The queue of large queries therefore scales its estimates by what pieces have lately taken, down to an eighth. Slower pieces already show in the measured pace.
+
+A large set that was sent as GeoJSON [was parsed again and again](observatory-tuned.md#two-causes-at-24-g-cells), and small queries were refused while cores were idle. It now gets pages when it is stored, from the same size as with `regions add`.
+Its text stays, since a job may name any field, and `GET` gives it back as it was sent. So the pages serve only the default field, and losing them costs only time.

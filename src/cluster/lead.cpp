@@ -15,6 +15,9 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
+// A small query's later pass may follow a river across the map. That is large work.
+constexpr uint64_t most_cells_of_urgent_pass = 40 * pack_side * pack_side;
+
 // An address is a name, a dash and something random.
 std::string name_in(const std::string& address) {
   return address.substr(0, address.rfind('-'));
@@ -161,6 +164,8 @@ void Lead::publish_parts(Layout layout) {
   }
   bytes_before_merging_ = meter_->held_bytes;
   layout_ = std::move(layout);
+  if (passes_so_far && layout_.bounds.cell_count() > most_cells_of_urgent_pass)
+    order_.urgent = false;
   started_ = tick_due_ = runtime_.loop.now();
   answers_ = std::make_shared<std::vector<std::string>>(layout_.parts.size());
   for (Part& part : layout_.parts) {
