@@ -16,7 +16,18 @@ A hash of the names chose the keeper of each of 64 shards, of which half are sea
 At 1.66, the fullest worker needs 23 GB of its 22. We tried all 651 codes of two parities, and the one that pools already use was as good as any. It needs consecutive numbers in the workers' names;
 others get about what the hash gave. The hash still orders the remaining members, so a lost worker's shards spread out, and nobody else's move.
 
-We did not build a greedy split by the shards' true bytes. It would need weights on which all years, the import and the control nodes agree.
+**That was not enough, since the model had no cities.** On real machines, 21 of 40 maps still stayed 80% indexed. A belt of cities has folds of 25 MB a pack, beside the usual 3,
+so one shard weighed 12 GB of 133. We had thought a split by bytes too hard, because all years, the import and the control nodes must agree on it. But they need not:
+
+- The workers weigh a series by its oldest map's manifest, and all run the same greedy moves from the dealing above (`cluster/keepers.h`). For that they are told the members of all pools, up to 64 workers.
+- They report the shards that they keep, so a control node needs no weights.
+- An import's leaf goes where the earlier years of its shard are.
+
+With that country's true sizes, the fullest worker has at most 1.11 times the mean. If half of the workers die, 0 to 10% of the survivors' first copies move.
+Spreading each shard's folds over the pool by year would need no weights at all. But a state needs the cells beside the folds, and that second copy of the cells would not fit.
+
+Three years of 24 G cells, on eight workers with as much room as 20 GB would be for forty, were then wholly indexed. The workers built 7.6 GB of folds and evicted 0.01.
+That run still guessed a fold's size 5.5 times too low, and one worker had 1.26 times its share of the folds. We had taken the manifest's estimate of patches for their number.
 
 Pools also used to halve when half of the workers died. Each survivor then met two new rivals, and lost a third of its first copies to them. Pools now halve only below two members.
 If the dead happen to leave a pool with one member, a seat still moves.
@@ -31,6 +42,7 @@ If the dead happen to leave a pool with one member, a seat still moves.
 | Spare files are not fetched while earlier folds are unbuilt | Fetching is quicker, so it filled the room that the folds then took back. On empty caches, 491 of 1,219 MB of cells went that way. |
 | Further copies wait while imports go on | The first years got four copies, which the later years evicted. |
 | A series gets two copies, until a large job uses it | A query goes where the copies are, so the third and fourth served nobody. |
+| In a series, the folds of cities come after the others | They save about 3 ms for each MB, and others 8, by a rough estimate. With half of the workers, only some folds fit. |
 | Chips come last, and only after a job | They make a town 1.45 times as fast and a farm no faster, for twice the bytes of all else. |
 | A series gets the whole packs round its shards, before any second copy | At 24 G cells, 2.6% of the places up to a town reach beyond their shard's margin, and 0.9% do so for the first time in a minute. That is the p99. A second copy helps only in a fault, where the target is eight times as lax. |
 
@@ -56,7 +68,7 @@ MB are what the workers fetched, and the indexes of all kinds that they built. T
 | Half of the workers die | 782 | 291 | 242 | 227 | 0.72 | 0.39 |
 | All return with empty caches | 1,535 | 1,091 | 931 | 1,052 | 1.09 | 0.54 |
 
-That build lacked the fourth rule and the last three. The next had all but the fourth:
+That build lacked the fourth rule and the last four. The next had all but the fourth and the one on cities. Neither moved shards by their bytes:
 
 | 4 maps of 2.4 G cells | Fetched: before | After | Built: before | After | p99: before | After |
 |---|--:|--:|--:|--:|--:|--:|
@@ -71,6 +83,7 @@ So few shards cannot be dealt out evenly, and one worker overflowed in both vers
 
 ## What is left
 
-- A fold that its keeper has no room for is built elsewhere only as an ordinary second copy.
+- Shares follow the workers' cores, and not their disks. A fold that its keeper has no room for is built elsewhere only as an ordinary second copy.
 - With half of the workers, the first copies alone exceed the caches. The folds of the least used maps are then left out, and nothing is left for busy foreign packs.
+- One query makes a map count as in use for an hour, and its cells then go before the folds of far busier maps.
 - A small query is sent by what its first map's homes hold, and not by all its maps.

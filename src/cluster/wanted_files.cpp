@@ -20,12 +20,16 @@ bool is_in_series(const PackedMap& map, const LiveMaps& live) {
          least_maps_of_a_series;
 }
 
-// With the folds. One takes about 20 bytes for a patch in farmland, and 40 in a city.
+// Fitted to the synthetic country. It is within 15% for Ecuador and Rhode Island too.
+uint64_t likely_bytes_of_fold(const PackEntry& pack) {
+  const uint64_t patches = std::min<uint64_t>(pack.estimated_patches, 250'000);
+  return patches * (300'000 + patches) / 3'750;
+}
+
 double likely_bytes(const Manifest& map, const Rect& rect) {
   uint64_t bytes = 0;
   for (const size_t pack : map.grid().touching(rect)) {
-    const uint64_t patches = std::min<uint64_t>(map.packs[pack].estimated_patches, 700'000);
-    bytes += map.packs[pack].size_bytes + patches * (300'000 + patches) / 20'000;
+    bytes += map.packs[pack].size_bytes + likely_bytes_of_fold(map.packs[pack]);
   }
   return static_cast<double>(bytes);
 }
@@ -193,7 +197,20 @@ uint64_t WantedFiles::rank_of_member(const Partner& member, uint32_t shard) cons
 // The margins of a further copy can wait until somebody uses the map.
 void WantedFiles::add_all_of(std::span<const Shard> shards, const Packs& own_packs) {
   for (const Shard& shard : shards) add(shard, shard.rect, PackFile::cells);
-  for (const Shard& shard : shards) add(shard, shard.rect, PackFile::index);
+  // For its bytes, a city's fold saves a third of what others do. A series has those last.
+  std::vector<WantedFile> cities;
+  for (const Shard& shard : shards) {
+    const auto before = std::ssize(files_);
+    add(shard, shard.rect, PackFile::index);
+    if (!keepers_.contains(shard.number)) continue;
+    const auto first_city =
+        std::stable_partition(files_.begin() + before, files_.end(), [&](const WantedFile& file) {
+          return likely_bytes_of_fold(map_of(file).manifest().packs[file.pack]) < 10'000'000;
+        });
+    cities.insert(cities.end(), first_city, files_.end());
+    files_.erase(first_city, files_.end());
+  }
+  files_.insert(files_.end(), cities.begin(), cities.end());
   for (const Shard& shard : shards) {
     if (shard.copy == 0 || maps_[shard.map].rank.is_used)
       add_margin(shard, own_packs, /*whole_packs=*/false);

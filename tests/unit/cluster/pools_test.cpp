@@ -158,6 +158,15 @@ TEST_F(Fleet, TheBytesOfASeriesAreEvenedOut) {
     std::vector<double> loads(8);
     for (const Part& shard : shards) loads[std::stoul(keepers.at(shard.shard))] += shard.cost;
     EXPECT_THAT(loads, Each(Le(185)));  // The mean is 166.
+
+    std::erase_if(members, [](const Partner& each) { return each.name >= "4"; });
+    const auto survivors = choose_keepers(shards, members, 8);
+    double moved = 0;
+    for (const Part& shard : shards) {
+      const std::string& keeper = keepers.at(shard.shard);
+      moved += keeper < "4" && keeper != survivors.at(shard.shard) ? shard.cost : 0;
+    }
+    EXPECT_LE(moved, 70);  // A tenth of what they hold.
   }
 }
 
