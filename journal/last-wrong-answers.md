@@ -78,7 +78,7 @@ Dynamic World dropped the water as that product's no-data, with only a warning. 
 
 **A map remembers its reclass.** Without that record, a tile in the original codes cannot be told from one in the new codes, as after `1=2,2=1`.
 Applying the stored rules to every tile would spoil tiles that are already recoded, so the import asks, and prints both answers.
-For maps without a record, any class that is new to the map needs a rule.
+For maps without a record, we first asked about every new class. But adding one, such as burnt land, is an ordinary correction, so only a second needs a rule.
 
 **Kilometres in world projections** are now asked about. Such a map lies within 20 km of a point in the Gulf of Guinea, where only made-up maps do, and those mostly have a side on an axis.
 R converts only where the evidence is strong, and asks here. **An edge depth** under a tenth of distortion stays on the map, like every other length there, and a warning now gives its error.

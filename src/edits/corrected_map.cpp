@@ -40,8 +40,10 @@ class Corrections final : public CellSource {
       if (part.empty()) continue;
       TRY(tile->read({part.col - place.col, part.row - place.row, part.cols, part.rows}, piece));
       piece.move_to(part.col, part.row);
+      int new_classes = 0;
       for (size_t byte = 0; const bool is_used : bytes_in_use(piece, part)) {
-        if (const Code code = piece.palette[byte++]; is_used) TRY(check_class(code, confirmed));
+        if (const Code code = piece.palette[byte++]; is_used)
+          TRY(check_class(code, confirmed, new_classes));
       }
       TRY(paste.add(piece));
     }
@@ -50,7 +52,8 @@ class Corrections final : public CellSource {
 
  private:
   // An import's fill, legend and groups are applied once, and a tile may still have the old codes.
-  [[nodiscard]] Result<> check_class(Code code, const std::set<Code>& confirmed) const {
+  [[nodiscard]] Result<> check_class(Code code, const std::set<Code>& confirmed,
+                                     int& new_classes) const {
     if (code == unchanged_code) return corrections_hold_unchanged_code();
     if (!is_class(code) || confirmed.contains(code)) return {};
     if (reclassed(recoding_, code) != code) {
@@ -71,10 +74,9 @@ class Corrections final : public CellSource {
           Problem::bad_input,
           "A tile holds {0}, which is no-data in the old map; leave it out with --fill {0}.", code);
     }
-    // Earlier versions left the names of the classes that a reclass had joined to others.
-    const bool was_joined =
-        info_.recoding.rules.empty() && !std::ranges::all_of(classes_, is_named);
-    if (classes_.empty() || (is_named(code) && !was_joined)) return {};
+    // A correction may add a class. Several are rather those from before an unrecorded reclass.
+    const bool fits_the_names = is_named(code) || !std::ranges::all_of(classes_, is_named);
+    if (classes_.empty() || (fits_the_names && ++new_classes == 1)) return {};
     return fail(Problem::bad_input,
                 "A tile holds the class {0}, which the old map does not have; give the --reclass "
                 "that leads to the old map's codes, or to add the class, a rule {0}={0} in it.",

@@ -67,6 +67,7 @@ DriverSettings driver_settings(const Config& config, size_t node) {
 void keep_heaps_small() {
   mallopt(M_MMAP_THRESHOLD, 8 << 20);
   mallopt(M_TRIM_THRESHOLD, 1 << 20);
+  mallopt(M_MXFAST, 0);  // As on a worker.
 }
 
 void report_crashes(const Config& config, Surroundings& surroundings) {
@@ -76,6 +77,16 @@ void report_crashes(const Config& config, Surroundings& surroundings) {
   surroundings.on_crash_counted = last_words_are_heard;
   hold_until_heard(time_to_report_a_crash);
   allow_last_words_on_jobs(time_to_log_a_crash);
+}
+
+void report_health(const Config& config, const std::shared_ptr<ClusterStore>& store,
+                   ControlServers& servers, Surroundings& surroundings) {
+  surroundings.was_stopped_cleanly = !read_note(config).empty();
+  surroundings.memory_bytes = memory_with_sandboxes_bytes;
+  surroundings.store_refusal = [store] { return store->refusal(); };
+  surroundings.is_store_away = [store] { return store->is_away(); };
+  surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
+  surroundings.store_silence = [store] { return store->silence(); };
 }
 
 }  // namespace
@@ -128,12 +139,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
 
   surroundings.proof = &prover;
   report_crashes(config, surroundings);
-  surroundings.was_stopped_cleanly = !read_note(config).empty();
-  surroundings.memory_bytes = memory_with_sandboxes_bytes;
-  surroundings.store_refusal = [store] { return store->refusal(); };
-  surroundings.is_store_away = [store] { return store->is_away(); };
-  surroundings.ledger_space = [&servers] { return servers.ledger_space(); };
-  surroundings.store_silence = [store] { return store->silence(); };
+  report_health(config, store, servers, surroundings);
   Control control(loop, prover.ledger(), *timely_store, driver, control_settings(config),
                   std::move(surroundings));
   control.context.meters.votes = [&state] { return state.waiting_for().empty(); };

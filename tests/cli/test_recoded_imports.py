@@ -31,12 +31,12 @@ def test_a_tile_may_have_either_codes_so_the_import_asks(cli, options, new_codes
     assert cli.refusal("import", "original.tif", "--from", "recoded.tif.new", "--to", "newer") == refusal
 
 
-def test_a_tile_adds_a_class_only_by_a_rule(cli):
+def test_a_tile_adds_several_classes_only_by_a_rule(cli):
     cli("import", save("before.tif", squares([1, 2])), "--to", "old")
-    words = "import", save("tile.tif", squares([1, 7], 40)), "--from", "old", "--to", "new"
-    assert "a rule 7=7" in cli.refusal(*words)
-    cli(*words, "--reclass", "7=7")
-    assert cells_by_class(cli, "new").keys() == {1, 2, 7}
+    words = "import", save("tile.tif", squares([1, 7, 8], 40)), "--from", "old", "--to", "new"
+    assert "a rule 8=8" in cli.refusal(*words)
+    cli(*words, "--reclass", "8=8")
+    assert cells_by_class(cli, "new").keys() == {1, 2, 7, 8}
 
 
 @pytest.mark.parametrize("code, words", [(48, "or write nodata"), (24, "turned the class 24 into 23")])
