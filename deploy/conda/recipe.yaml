@@ -50,7 +50,10 @@ tests:
   - script:
       - patchcensus synth land.tif --size 900x700
       - patchcensus run land.tif --grid 300 --patches patches.csv
-      - patchcensus verify land.tif
+      - zip land.zip land.tif
+      - patchcensus verify /vsizip/land.zip/land.tif
+    requirements:
+      run: [zip]
 
 about:
   summary: Exact landscape metrics of land-cover maps of any size

@@ -148,8 +148,9 @@ def page_of(protocol, names, sizes, is_last):
         return {}, (f"<EnumerationResults><Prefix>tiles/</Prefix><Blobs>{blobs}</Blobs>"
                     f"<NextMarker>{marker}</NextMarker></EnumerationResults>")
     keys = "".join(f"<Contents><Key>{name}</Key><Size>{sizes[name]}</Size></Contents>" for name in names)
+    token = marker and f"<NextContinuationToken>{marker}</NextContinuationToken>"  # Newer versions of GDAL go by it.
     return {}, (f"<ListBucketResult><Prefix>tiles/</Prefix><IsTruncated>{str(not is_last).lower()}</IsTruncated>"
-                f"{keys}</ListBucketResult>")
+                f"{keys}{token}</ListBucketResult>")
 
 
 @pytest.mark.parametrize("protocol", ["/vsis3/", "/vsigs/", "/vsiaz/", "/vsiadls/"])
@@ -165,7 +166,8 @@ def test_a_listing_has_all_its_pages(program, site, protocol):
         def do_GET(self):
             if not (query := parse_qs(urlsplit(self.path).query)):
                 return super().do_GET()
-            left = [name for name in sizes if name > query.get("marker", query.get("continuation", [""]))[0]]
+            after = max(query.get(word, [""])[0] for word in ("marker", "continuation", "continuation-token"))
+            left = [name for name in sizes if name > after]
             status, (headers, text) = 200, page_of(protocol, left[:2], sizes, len(left) <= 2)
             if faults and len(left) == 1:
                 headers, (status, text) = {}, faults[0]

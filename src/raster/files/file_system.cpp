@@ -314,7 +314,10 @@ void set_calls_on_handles(VSIFilesystemPluginCallbacksStruct& calls) {
   calls.eof = [](void* handle) -> int { return handle_of(handle).at_end; };
   calls.flush = [](void* handle) { return handle_of(handle).flush(); };
   calls.truncate = [](void* handle, vsi_l_offset size) { return handle_of(handle).truncate(size); };
-  calls.close = [](void* handle) { return std::unique_ptr<Handle>(&handle_of(handle))->flush(); };
+  // GDAL 3.13 closes a zip archive a second time, with null.
+  calls.close = [](void* handle) {
+    return handle == nullptr ? 0 : std::unique_ptr<Handle>(&handle_of(handle))->flush();
+  };
 }
 
 // GDAL keeps the pointers to these.
