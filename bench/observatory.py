@@ -196,6 +196,8 @@ def measure(arguments: argparse.Namespace, programs: Programs, cluster: Cluster,
     report.print_failures(asked)
     if mode in AT_A_RATE:
         report.print_load(asked, phases_of(arguments)[-1].end)
+    if mode == "mix" and has_queries:
+        report.print_costs(asked, phases_of(arguments)[-1].end)
     if arguments.timeline:
         report.print_timeline(asked, arguments.timeline)
     report.print_usage(before, after, load.cpu_seconds, len(questions))

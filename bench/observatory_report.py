@@ -4,17 +4,19 @@ import itertools
 import json
 import math
 import os
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
+from statistics import fmean
 
 from harness import percentile
 from observatory_check import group_of
 from observatory_cluster import Usage
 from observatory_load import Outcome
-from observatory_mix import KINDS, UP_TO_A_TOWN, Phase, Question
+from observatory_mix import KINDS, OFFICIAL_RECLASS, UP_TO_A_TOWN, Phase, Question
 
 Asked = Sequence[tuple[Question, Outcome]]
 REFUSALS = ("429", "503")
+COSTS = ("core_seconds", "tasks", "retries", "store_bytes_read")
 
 
 def seconds(waits: Sequence[float], share: float) -> str:
@@ -93,6 +95,27 @@ def print_load(asked: Asked, duration: float) -> None:
         f"The senders were late by {seconds(lateness, 0.5)} s in the median, {seconds(lateness, 0.99)} s at p99 "
         f"and {seconds(lateness, 1)} s at worst."
     )
+
+
+def print_costs(asked: Asked, duration: float) -> None:
+    """From what the sample's answers say of themselves, which leaves out work that was called off."""
+    groups = defaultdict(list)
+    for question, outcome in asked:
+        is_own = question.options.get("reclass", OFFICIAL_RECLASS) != OFFICIAL_RECLASS
+        has_mesh = group_of(question) == "mesh_cbc"
+        kind = "up to a town" if (is_own or has_mesh) and question.kind in UP_TO_A_TOWN else question.kind
+        if not outcome.failure:
+            groups[kind + ", own legend" * is_own + ", mesh_cbc" * has_mesh].append(outcome)
+    print(f"{'':36}{'answered':>9}{'p99':>8}{'cores':>7}{'core-ms':>9}{'tasks':>7}{'retries':>8}{'MB fetched':>11}")
+    for name, outcomes in sorted(groups.items()):
+        texts = [outcome.texts[0] for outcome in outcomes if outcome.texts]
+        runs = [json.JSONDecoder().raw_decode(text.rpartition(b'"run":')[2].decode().strip())[0] for text in texts]
+        if runs:
+            work, tasks, retries, fetched = (fmean(run.get(key, 0) for run in runs) for key in COSTS)
+            print(
+                f"{name:36}{len(outcomes):9}{seconds([each.wait for each in outcomes], 0.99):>8}"
+                f"{work * len(outcomes) / duration:7.1f}{1000 * work:9.0f}{tasks:7.0f}{retries:8.1f}{fetched / 1e6:11.2f}"
+            )
 
 
 def print_timeline(asked: Asked, step: float) -> None:

@@ -68,6 +68,7 @@ Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map
   for (const auto& [rank, member] : members) {
     if (std::ranges::count(found.homes, member) == 0) found.partners.push_back(member);
   }
+  found.have_homes_all = needs_cache && most == Holding::all;
   return found;
 }
 
@@ -134,8 +135,12 @@ std::shared_ptr<Dispatcher::Credit> Dispatcher::choose(const Wish& wish) {
                   : nullptr;
   };
   const auto& [homes, partners, strangers] = wish.candidates;
+  const auto has_it = [&](const LiveWorker* home) { return !wish.setbacks_of(home->address); };
   bool has_fit_worker = false;
   for (const Candidates::Workers* workers : {&homes, &partners, &strangers}) {
+    if (wish.stays_home && workers != &homes &&
+        (has_fit_worker || std::ranges::any_of(homes, has_it)))
+      return nullptr;
     if (!wish.may_spill && (has_fit_worker || workers == &strangers)) break;
     const bool is_spare = wish.is_spare || has_fit_worker;
     if (const LiveWorker* worker = least_loaded(*workers, wish, is_spare, has_fit_worker))
@@ -167,7 +172,7 @@ const LiveWorker* Dispatcher::least_loaded(const Candidates::Workers& workers, c
   double least = 0;
   for (const LiveWorker* worker : workers) {
     const Peer& peer = peer_of(*worker);
-    if (is_aside(peer) || wish.setbacks_of(worker->address) != 0U) continue;
+    if (!is_fit(*worker, peer, wish)) continue;
     has_fit_worker = true;
     const double load =
         static_cast<double>(wish.is_leaf ? load_of(peer, wish.order.urgent) : peer.tasks) /
@@ -222,8 +227,10 @@ bool Dispatcher::has_credit(const Peer& peer, const Share& share) const {
   return own->second * (users + (load > peer.loads[urgent].ours ? 1 : 0)) < enough;
 }
 
-bool Dispatcher::is_aside(const Peer& peer) const {
-  return now_ < peer.aside_until || (peer.strikes > 1 && peer.tasks > 0);
+bool Dispatcher::is_fit(const LiveWorker& worker, const Peer& peer, const Wish& wish) const {
+  const bool is_aside = now_ < peer.aside_until || (peer.strikes > 1 && peer.tasks > 0);
+  const bool is_excused = wish.stays_home && peer.strikes < timing::strikes_for_silence;
+  return (!is_aside || is_excused) && wish.setbacks_of(worker.address) == 0U;
 }
 
 bool Dispatcher::wait(const Wish& wish, const Ticket& ticket, const Offer& offer) {
@@ -232,7 +239,7 @@ bool Dispatcher::wait(const Wish& wish, const Ticket& ticket, const Offer& offer
     if (is_in_line || wish.is_spare) break;
     for (const LiveWorker* worker : *workers) {
       Peer& peer = peer_of(*worker);
-      if (is_aside(peer) || wish.setbacks_of(worker->address) != 0U) continue;
+      if (!is_fit(*worker, peer, wish) || has_credit(peer, wish.share())) continue;
       peer.lines[wish.share()].try_emplace({ticket.lead, ticket.part}, offer);
       is_in_line = true;
     }

@@ -5,6 +5,8 @@
 //
 //     Homes       A leaf goes to a member of its pool that has its shard cached. One that has
 //                 waited long enough for those *spills* to any worker with a free core.
+//                 A large query's leaf waits much longer, since it takes ten times the work
+//                 without its index.
 //     Credits     A worker gets only a few more of a user's leaves than it has cores. The rest wait
 //                 with their leads, for whichever worker has room first. Workers say how many
 //                 leaves they hold, so those of other processes count too.
@@ -28,8 +30,9 @@ namespace patchcensus {
 struct Candidates {
   using Workers = std::vector<const LiveWorker*>;
   Workers homes;
-  Workers partners;   // The rest of its pool.
-  Workers strangers;  // A few from other pools.
+  Workers partners;             // The rest of its pool.
+  Workers strangers;            // A few from other pools.
+  bool have_homes_all = false;  // The cells, and any index that it can use.
 };
 
 // `map` is the checksum of its folder. Each `turn` gives other strangers.
@@ -74,7 +77,8 @@ class Dispatcher {
     const Candidates& candidates;
     bool is_leaf = true;
     bool may_spill = false;
-    bool is_spare = false;  // Only a free core will do.
+    bool is_spare = false;    // Only a free core will do.
+    bool stays_home = false;  // It waits for a home that is merely busy or slow.
 
     // How often a worker has let this task down. Nothing if it has the task now.
     std::function<std::optional<uint32_t>(const std::string& worker)> setbacks_of;
@@ -121,7 +125,7 @@ class Dispatcher {
   [[nodiscard]] Peer& peer_of(const LiveWorker& worker);
   [[nodiscard]] uint32_t load_of(const Peer& peer, bool urgent) const;
   [[nodiscard]] bool has_credit(const Peer& peer, const Share& share) const;
-  [[nodiscard]] bool is_aside(const Peer& peer) const;
+  [[nodiscard]] bool is_fit(const LiveWorker& worker, const Peer& peer, const Wish& wish) const;
   [[nodiscard]] const LiveWorker* least_loaded(const Candidates::Workers& workers, const Wish& wish,
                                                bool is_spare, bool& has_fit_worker);
   [[nodiscard]] const LiveWorker* least_bad(const Wish& wish);

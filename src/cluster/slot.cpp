@@ -92,6 +92,14 @@ bool Slot::waits_in_a_worker() const {
                              [](const auto& entry) { return entry.second.latest.is_waiting; });
 }
 
+bool Slot::is_with_a_sick_worker(Instant now) const {
+  return std::ranges::any_of(holders_, [&](const auto& entry) {
+    const Holder& holder = entry.second;
+    return holder.latest.is_stalled || holder.latest.lacks_store ||
+           now - holder.advanced >= timing::stuck_limit_after_a_hang;
+  });
+}
+
 // A leaf that waits may do so behind one that hangs. It takes no thread, so it does not count.
 bool Slot::is_worth_a_hedge(Instant not_since, bool even_if_alive) const {
   const auto has_begun = [](const auto& entry) { return !entry.second.latest.is_waiting; };
@@ -229,14 +237,16 @@ bool Slot::missed_heartbeats(const Holder& holder, const Review& at) {
 }
 
 // A leaf is compared with its siblings, or until half of them are done, with its own progress.
+// A query's leaves are too unequal for the first, since some are remembered.
 // A lead is never a straggler, because it asks for backups of its own slow parts.
 bool Slot::is_straggler(const Holder& holder, const Review& at) const {
   if (!is_leaf_) return false;
   const Duration held = at.now - holder.since;
   const Duration limit =
       seems_to_hang_ ? timing::stuck_limit_after_a_hang + at.slack : timing::stuck_limit;
-  return at.siblings ? held > timing::straggler_after(at.siblings->usual_run) + at.slack
-                     : std::min(held, at.now - advanced_) > limit;
+  return at.siblings && !is_direct_
+             ? held > timing::straggler_after(at.siblings->usual_run) + at.slack
+             : std::min(held, at.now - advanced_) > limit;
 }
 
 void Slot::retry_at(Instant when) {

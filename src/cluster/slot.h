@@ -37,11 +37,12 @@ class Slot {
   [[nodiscard]] Publish review(Instant now, const std::optional<SiblingTimes>& siblings,
                                Duration lag = {});
 
-  // These four are for a task that goes direct. It wants a worker while is_in_queue().
+  // These five are for a task that goes direct. It wants a worker while is_in_queue().
   void on_sent(std::shared_ptr<Dispatcher::Credit> credit, Instant now);
   [[nodiscard]] std::optional<uint32_t> setbacks_of(const std::string& worker) const;
   [[nodiscard]] bool avoids_its_pool() const { return spare_copies_ > 0; }
   [[nodiscard]] bool waits_in_a_worker() const;
+  [[nodiscard]] bool is_with_a_sick_worker(Instant now) const;
 
   // Whether none of its workers has shown life since then, or with the flag, got it since then.
   [[nodiscard]] bool is_worth_a_hedge(Instant not_since, bool even_if_alive) const;

@@ -97,6 +97,10 @@ inline constexpr Duration send_body_again_after = 1s;
   return needs_cache ? spare_copy_of_cached_leaf_after : spare_copy_after;
 }
 
+// Such leaves spilled after 1.5 s, or got backups. Without their index, those kept workers busy, so
+// that yet more spilled [observatory-on-machines].
+inline constexpr Duration spill_of_indexed_leaf_after = 5s;
+
 // A leaf that stands in line looks this often for a free core elsewhere. When all did so at every
 // review and every answer, that filled the thread of each worker [observatory-on-machines].
 [[nodiscard]] constexpr Duration choose_again_after(bool urgent) {
