@@ -43,7 +43,8 @@ auto fields_of(T& v) {
   }
   if constexpr (is_same_v<Plain, Task>) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,
-                    v.may_be_referred, v.owners, v.reply_lanes, v.lacks_body, v.is_spare, v.pools);
+                    v.may_be_referred, v.owners, v.reply_lanes, v.lacks_body, v.is_spare, v.pools,
+                    v.shard);
   }
   if constexpr (is_same_v<Plain, Heartbeat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,
@@ -189,7 +190,7 @@ std::optional<Message> decode_message(std::string_view sealed) {
   std::visit([&](auto& chosen) { bound_texts(in, chosen); }, message);
   if (const auto* task = std::get_if<Task>(&message)) in.require(is_usable(*task));
   if (const auto* referral = std::get_if<Referral>(&message)) {
-    in.require(is_usable(referral->task) && !referral->task.order.map_folders.empty());
+    in.require(is_usable(referral->task));
   }
   if (const auto* presence = std::get_if<Presence>(&message)) {
     in.require(presence->cores > 0 && presence->cores <= max_worker_cores);
