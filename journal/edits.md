@@ -70,3 +70,8 @@ The run reached its time limit before the cluster's last three rows.
 
 Some 1,100 random jobs, with mixes of these options on thin, rotated and world-wide maps, gave the same from `verify`, a GeoTIFF and an imported folder.
 Saving the files of shapes as people do found one silent loss: in CSV and GeoJSON, GDAL takes a geometry that it cannot parse for none at all. Such a feature is now refused.
+
+## Zones from an imported map
+
+The control node traces each class with the code that outlines patches, and keeps the polygons for the next request. A rectangle for each run would be simpler, but
+in another CRS their shared sides part, and cells fall between them. At first a bare name meant a map if no set had it. Any analyst could then change everybody's zones by storing a set of that name, so maps are written `map:NAME`.

@@ -8,6 +8,9 @@
 
 namespace patchcensus {
 
+// Before a map's name in "regions". Without it, anyone's set of that name would take its place.
+inline constexpr std::string_view zones_prefix = "map:";
+
 // One thread reads all of the map, which for this many cells takes some seconds.
 inline constexpr uint64_t max_cells_of_zones = 4'000'000'000;
 inline constexpr size_t max_corners_of_zones = 10'000'000;

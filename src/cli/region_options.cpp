@@ -7,6 +7,7 @@
 #include "census/region_job.h"
 #include "census/region_package.h"
 #include "census/region_rows.h"
+#include "census/zones.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
@@ -19,13 +20,14 @@ void RegionOptions::add_to(CLI::App& command, bool on_a_cluster) {
                    "Polygons in any OGR format and CRS; each region is a landscape of its own. Or "
                    "points, with --radii");
   if (on_a_cluster) {
-    add("--region-set", set_name_, "NAME", "Or a set that `regions` lists, or a map of zones")
+    add("--region-set", set_name_, "NAME", "Or a set that `regions` lists, or map:NAME for zones")
         ->excludes(file);
-    // A name that no file has is one of the cluster's.
+    // A name that no file has is that of a map of zones.
     file->each([this](const std::string& name) {
       std::error_code ignored;
       const bool is_plain = name.find_first_of("./:{") == std::string::npos;
-      if (is_plain && !std::filesystem::exists(name, ignored)) set_name_ = name;
+      if (is_plain && !std::filesystem::exists(name, ignored))
+        set_name_ = std::string(zones_prefix) + name;
     });
   }
   add("--region-layer", layer_, "NAME", "If the file has several")->needs(file);

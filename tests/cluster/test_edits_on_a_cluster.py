@@ -161,6 +161,8 @@ def test_tables_of_whole_patches_are_those_of_one_machine(cluster, cli, folder, 
 
 @pytest.mark.parametrize("epsg", [3035, 4326])
 def test_an_imported_map_serves_as_zones_and_may_be_replaced(cluster, cli, tmp_path, epsg):
+    namesake = save_shapes(tmp_path / "set.geojson", "land.tif", [box(0, 0, 5, 5, name="300")])
+    cluster.run("regions", "add", "zones", namesake, "--overwrite")
     for seed in 1, 2:
         zones = str(tmp_path / f"{seed}.tif")
         drawn = save(str(tmp_path / "drawn.tif"), land(40, 1100, (7, 5, 300, 9), seed, np.uint16), nodata=9, cell=(45, 45))

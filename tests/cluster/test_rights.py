@@ -19,7 +19,7 @@ USES_OF_A_SET = [{"regions": "NAME"}, {"regions": "NAME", "region": "plot"}, {"r
                  {"edits": "NAME"}, {"barriers": "NAME"}, {"kind": "rank", "candidates": "NAME", "to_class": 10},
                  {"at": "NAME", "patches": True}]
 USES_OF_A_MAP = [{"raster": "NAME"}, {"raster": "NAME*"}, {"raster": ["land_1", "NAME"]}, {"mask": "NAME:10"},
-                 {"kind": "change", "raster": ["land_1", "NAME"]}, {"regions": "NAME"}]
+                 {"kind": "change", "raster": ["land_1", "NAME"]}, {"regions": "map:NAME"}]
 
 
 @pytest.fixture(scope="module")

@@ -67,12 +67,17 @@ Result<Placing> placing_for(const Visible& live, Json request, SharedGeoJson geo
   const Job& job = placing.resolved.job;
   if (placing.has_polygons() || job.region_field.empty()) return placing;
   if (job.region_set.empty()) return lacks_regions();
-  if (!live.region_set(job.region_set) && live.map(job.region_set)) {
+  if (job.region_set.starts_with(zones_prefix)) {
     if (!job.radii.empty())
       return fail(Problem::bad_input, "Zones are no points; leave out --radii.");
-    TRY_ASSIGN(const auto zones, find_map(live, job.region_set));
+    TRY_ASSIGN(const auto zones, find_map(live, job.region_set.substr(zones_prefix.size())));
     placing.zones = zones.record;
     return placing;
+  }
+  if (!live.region_set(job.region_set) && live.map(job.region_set)) {
+    return fail(Problem::not_found,
+                "There are no regions named {0}; for the zones of that map, write map:{0}.",
+                job.region_set);
   }
   TRY_ASSIGN(const auto set, live.region_set(job.region_set));
   placing.set = set.record;

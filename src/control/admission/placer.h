@@ -21,7 +21,7 @@ struct Placing {
   SharedGeoJson geojson;
   std::optional<JobRecord> earlier;  // The job whose regions the request names.
   RegionSetRecord set;
-  std::optional<MapRecord> zones;  // If no set has the name, but a map does.
+  std::optional<MapRecord> zones;
   SentShapes shapes;
 
   [[nodiscard]] bool has_polygons() const {

@@ -200,10 +200,13 @@ bool may_be_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
     return false;
   }
   double west = 0;
+  double south = 0;
   double east = 0;
-  const bool has_area = GDAL(OSRGetAreaOfUse)(crs, &west, nullptr, &east, nullptr, nullptr) != 0 &&
-                        std::abs(west) <= 180;
-  if (has_area) return east - west > 359;
+  double north = 0;
+  if (GDAL(OSRGetAreaOfUse)(crs, &west, &south, &east, &north, nullptr) != 0 &&
+      std::abs(west) <= 180) {
+    return east - west > 359 && south < 0 && north > 0;
+  }
   // A projection that was made for one site has its origin on the map, and on land.
   const auto origin = Globe(crs).degrees_at(0, 0);
   const auto [col, row] = transformed(inverse_of(map.transform), 0, 0);
