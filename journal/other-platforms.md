@@ -22,5 +22,18 @@ Clouds sell ARM cores for less, and this field gets its GDAL from conda-forge. 0
 | CLI11 2.7 | `IsMember` moved to a header of its own. |
 | GCC 16 | One file lacked `<algorithm>`. |
 
+**Compiling proved little.** The first package crashed on every GeoTIFF, since GDAL now gives libtiff's handle only to those who ask for it by name. About 900 of the command line's tests were then run with it:
+
+| Found | Outcome |
+|---|---|
+| Every zip archive crashed it, since GDAL closes our handle a second time. | Mended, and the recipe's test reads one. |
+| GDAL lists S3 with continuation tokens, which the tests' server lacked. | The server has them now. |
+| The pixel function `diff` keeps no-data, so such a VRT is counted and not refused. | Its counts are right. |
+| PROJ puts the rows of an equidistant cylindrical map elsewhere than we do, so it is not measured on the ground. | Open. The file does not say which formula made it. |
+| KML does not give back the column `id`, so writing it is refused. | Open. |
+| `--fill ""` is taken for no option, and libtiff prints a line of its own on a full disk. | Open. |
+
+The tests of netCDF could not run, for want of a plug-in for that GDAL.
+
 conda-forge has neither NATS nor its library. Splitting the cluster's layers off the command line would give a smaller program, but a second list of commands to keep working.
 All that we use of libnats is in one file, so the recipe replaces that file with one that refuses to connect.
