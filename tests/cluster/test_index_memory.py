@@ -34,3 +34,20 @@ def test_a_worker_with_a_shared_cache_gives_up_an_index_that_is_too_large_to_bui
     result = cluster.request("GET", f"/v1/jobs/{job}/result").json()
     expected = json.loads(cluster.run("run", bricks, "--format", "json").stdout)
     assert {**result, "run": None} == {**expected, "run": None}
+
+
+def test_a_job_that_fits_from_cells_still_passes_once_its_map_is_indexed(new_cluster, tmp_path):
+    # Its fold has a quarter of a million nodes at once, where a strip of its cells has a sixteenth of that.
+    cells = np.random.default_rng(1).integers(0, 20, (512, 512), np.uint8).repeat(8, 0).repeat(8, 1)
+    raster = gdal.GetDriverByName("GTiff").Create(str(tmp_path / "squares.tif"), 4096, 4096, options=["TILED=YES"])
+    raster.WriteArray(cells)
+    del raster
+    cluster = new_cluster("--control-nodes", 1, "--set", f"task_memory_bytes={16 << 20}", "--set", "worker_cores=4", workers=1)
+    cluster.run("import", tmp_path / "squares.tif", "--name", "squares")
+    eventually(lambda: any(index.stat().st_size > 1 << 20 for index in cluster.dir.rglob("*.index?")))
+
+    job = cluster.submit({"raster": "squares"})
+    assert cluster.wait(job)["state"] == "done"
+    result = cluster.request("GET", f"/v1/jobs/{job}/result").json()
+    expected = json.loads(cluster.run("run", tmp_path / "squares.tif", "--format", "json").stdout)
+    assert result["digest"] == expected["digest"]
