@@ -65,7 +65,7 @@ bool would_chips_pay(const Rect& part, const MapInfo& map) {
   thread_local std::pair<const MapInfo*, Rect> last_pack;
   const std::pair pack(&map, pack_at(part, map));
   const bool follows_a_neighbour = std::exchange(last_pack, pack) == pack;
-  return part.cols > (follows_a_neighbour ? chip_side : pack_side / 8);
+  return 8 * part.cols > pack.second.cols || (follows_a_neighbour && part.cols > chip_side);
 }
 
 // Only a worker's bad answer can lead to a value that the totals cannot hold.

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/memory_meter.h"
+#include "base/process_memory.h"
 #include "census/reuse.h"
 #include "net/new_thread.h"
 #include "net/offload_pool.h"
@@ -85,8 +86,7 @@ Result<Product> within_memory(uint64_t limit_bytes, const std::function<Result<P
   const bool has_fitted = is_within_limit();
   const auto answer_bytes = static_cast<int64_t>(product ? product->bytes.capacity() : 0);
   if (!leftovers.end_task(meter.held_bytes - answer_bytes)) {
-    retire_this_thread(/*must_trim=*/leftovers.bytes() > most_bytes_left_in_a_thread ||
-                       !has_room_for_more_tasks());
+    retire_this_thread(/*must_trim=*/private_memory_bytes() > limit_of_all_tasks_bytes());
   }
   const bool blames_caches =
       !product && has_task_used_caches && is_past_task_limit(product.error());
