@@ -39,7 +39,7 @@ def test_the_steps_lead_from_an_empty_bucket_to_the_right_answer(ceph, patchcens
         site, givers = stack.enter_context(serving(Site())), {}
         for role, policy in zip(("control", "worker"), blocks("json"), strict=True):
             ceph.add_role(role, json.loads(on_this_machine(policy, ceph, site)))
-            givers[role] = stack.enter_context(serving(KeyGiver(lambda role=role: ceph.temporary_keys(role))))
+            givers[role] = stack.enter_context(serving(KeyGiver(ceph.temporary_keys(role).copy)))
         init, nodes, first_query = (on_this_machine(code, ceph, site) for code in blocks("sh"))
         output_of("patchcensus", "synth", "plain.tif", "--size", "3000x3000")
         output_of("gdal_translate", "-a_srs", "EPSG:4326", "-a_ullr", "9", "54", "12", "51", "-of", "COG", "plain.tif", "tile.tif")

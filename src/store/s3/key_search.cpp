@@ -161,7 +161,6 @@ Result<FoundKeys> ask_instance(const KeySearch& search) {
   HttpRequest request{.method = "PUT",
                       .url = endpoint + "latest/api/token",
                       .headers = {"X-aws-ec2-metadata-token-ttl-seconds: 60"},
-                      .answer_timeout = 3s,
                       .skips_proxy = true};
   const auto token = ask(request);
   if (!token) {
