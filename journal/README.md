@@ -28,12 +28,15 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | The census | |
 |---|---|
 | [Fill, and background](fill.md) | One rule for undeclared padding, tried on 277 outlines. Land that is in no patch. |
+| [Many plots from Python and R](many-plots.md) | Shapes and results as columns, and files read by the program. |
 | [Small landscapes](small-landscapes.md) | A report as text, and true sizes inside the scan. |
 | [One folded index](folds.md) | What can become of each small patch, worked out once. It replaced graphs and chips. |
 | [Cheaper folds](cheap-folds.md) | Flat lists, one heap for an import, and jobs that touch fewer pages. Legends of 26 and 44 classes. |
 | [Packs that a border cuts](cut-packs.md) | Quicker cells, small folds and chips, raced. Chips came back, for the maps that get small regions. |
 | [A pyramid of summaries](pyramid.md) | What is remembered for a reclass, when, and under which key. Chips were raced again, and stay. |
 | [Folds for parts of packs](part-folds.md) | An index for districts that keep coming, named by a hash of their cells. |
+| [Totals for each class that a job leaves alone](prepared-totals.md) | A hundredth more index, which halves a census under a new legend. |
+| [Following a place's patches](following-patches.md) | `mesh_cbc` under a new legend, from the rims of the folds and only as far as the patches reach. |
 | [Landmarks](landmarks.md) | `mesh_cbc` for a farm from a few blocks, on workers that hold only some shards. |
 | [The census from graphs](graph-census.md) | Exact sums in vectors, and links that do not wait for each other. |
 | [One index](one-index.md) | Chips against graphs of small blocks, and against no index. |
@@ -74,6 +77,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The engine](engine-lanes.md) | Independent NATS servers. |
 | [Overload](overload.md) | Timers that ate a slow cluster, and rates that yield. |
 | [Bounded queues](bounded-queues.md) | A crowd of impatient clients, and what a long queue cost the ledger. |
+| [Small caches](small-caches.md) | Why caches that could hold one copy of everything still thrashed, and what they keep now. |
+| [Corrected imports](corrected-imports.md) | `import --from` copies the unchanged packs, and shares no object. |
 | [Cold caches](cold-caches.md) | Workers that were too busy to become quick, the first question, and building an index once. |
 | [One cache](one-cache.md) | What the memory keeps, reading single blocks, and any number of maps. |
 | [Shared shards](shared-shards.md) | One home for a place in all its years. |

@@ -39,10 +39,11 @@ void Referrals::on_task(Lane lane, Queue queue, Task task) {
   std::erase(partners, runtime_.address);
   const WorkerCache& cache = runtime_.workloads.cache();
   const bool has_own_cache = cache.files && !cache.is_shared;
-  if (task.order.kind == import_kind && !partners.empty() && has_own_cache &&
+  if (task.order.kind == import_kind && !task.is_copy && has_own_cache &&
       runtime_.workloads.store().is_remote()) {
-    return send(lane, partners.front(), {std::move(task), queue, {}, partners.front()},
-                /*is_from_queue=*/true);
+    if (const std::string keeper = keeper_of(task, queue); !keeper.empty()) {
+      return send(lane, keeper, {std::move(task), queue, {}, keeper}, /*is_from_queue=*/true);
+    }
   }
   std::ranges::sort(partners, {},
                     [&](const std::string& owner) { return checksum(runtime_.address + owner); });
@@ -55,10 +56,23 @@ void Referrals::on_task(Lane lane, Queue queue, Task task) {
   on_referral(lane, {.task = std::move(task), .queue = queue, .to_ask = std::move(partners)});
 }
 
+// The address of the partner that keeps the first copy of the task's shard, unless we do.
+std::string Referrals::keeper_of(const Task& task, Queue queue) const {
+  const auto wanted = loader_.wanted();
+  if (!wanted) return "";
+  const Partner self{.name = loader_.worker(), .seats = static_cast<uint32_t>(share_.seats.size())};
+  std::pair<uint64_t, std::string> best{wanted->rank_of_member(self, task.shard), ""};
+  for (const Partner& partner : partners_) {
+    if (queue != queue_of_pool(partner.pool, task.order.flow)) continue;
+    best = std::min(best, {wanted->rank_of_member(partner, task.shard), partner.address});
+  }
+  return best.second;
+}
+
 void Referrals::on_referral(Lane lane, Referral referral) {
   const std::vector<std::string> folders = folders_of_pass(referral.task.order);
   if (!runtime_.workloads.cache().files) return pass_on(lane, std::move(referral), UINT64_MAX - 1);
-  if (referral.best_worker == runtime_.address) {
+  if (referral.best_worker == runtime_.address || folders.empty()) {
     return worker_.take(lane, referral.queue, std::move(referral.task));
   }
   if (worker_.keeps_away(referral.task.order))
