@@ -66,6 +66,8 @@ Those ten farms were lucky. Two other samples, of 60 and of 6 on a busy machine,
 - **A question whose years had landmarks only in part got an error.** The pieces without them were sent an empty list of landmarks, which their workers could not read.
   Our tests had one map at a time. A run on many machines found it, in a quarter of the questions with `mesh_cbc`.
 - **Wide passes ran as urgent work.** Where folds are missing they label cells, so one town could hold up all small questions. A pass over more than 40 packs is now ordinary work.
+- **Labeling a state's cut packs without measuring or remembering anything** ([the patch](rivals/weighing-without-totals.patch), against 3f3d9703) gained nothing.
+  In turns, a state took 1,122, 1,154 and 1,203 core-ms, against 1,166, 1,141 and 1,178. The time is in the scan.
 
 ## Left
 
