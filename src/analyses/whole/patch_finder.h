@@ -16,8 +16,8 @@ namespace patchcensus {
 class PatchFinder {
  public:
   // As for the tree.
-  PatchFinder(const Inputs& inputs, std::string name)
-      : tree_(inputs, std::move(name)), frame_(tree_.inputs().frame()) {}
+  PatchFinder(const Inputs& inputs, std::string name, std::shared_ptr<PatchTree::Top> shared)
+      : tree_(inputs, std::move(name), std::move(shared)), frame_(tree_.inputs().frame()) {}
 
   [[nodiscard]] PatchTree& tree() { return tree_; }
 

@@ -162,6 +162,7 @@ struct PatchTree::Node {
   std::vector<Node> children;                // None, or two.
   std::optional<std::vector<Patch>> wholes;  // Of its open patches, once they are known.
   Findings on_seam;                          // Between its children, once theirs are.
+  std::unique_ptr<std::mutex> mutex = std::make_unique<std::mutex>();  // For making those.
 
   [[nodiscard]] const Rect& rect() const { return kept.summary.rect; }
   [[nodiscard]] bool is_tile() const {
@@ -183,7 +184,7 @@ struct PatchTree::Outside {
   std::vector<Sibling> siblings;  // Its own, and then those of its ancestors.
 };
 
-PatchTree::PatchTree(const Inputs& inputs, std::string name)
+PatchTree::PatchTree(const Inputs& inputs, std::string name, std::shared_ptr<Top> shared)
     : inputs_{.job = inputs.job,
               .map = inputs.map,
               .store = inputs.store,
@@ -194,12 +195,14 @@ PatchTree::PatchTree(const Inputs& inputs, std::string name)
       chunks_(*inputs_.map),
       source_(inputs_.map->index() != nullptr ? *inputs_.map : chunks_),
       summarizer_(source_, inputs_.job, {.progress = [](uint64_t /*cells*/) { show_life(); }}),
-      expected_{frame_.bounds} {}
+      expected_{frame_.bounds},
+      top_(shared ? std::move(shared) : std::make_shared<Top>()) {}
 
 PatchTree::~PatchTree() = default;
 
 Result<PatchTree::Node*> PatchTree::root() {
-  if (root_) return root_.get();
+  const std::lock_guard lock(top_->mutex);
+  if (top_->root) return top_->root.get();
   TRY_ASSIGN(const std::string bytes, load(inputs_, name_ + ".tree"));
   Reader in(bytes);
   Node top{.kept = read_kept(in, frame_, measures_), .wholes = std::vector<Patch>()};
@@ -210,8 +213,8 @@ Result<PatchTree::Node*> PatchTree::root() {
     for (const uint32_t patch : joined.patch_of_piece)
       top.wholes->push_back(findings.closed[patch]);
   }
-  root_ = std::make_unique<Node>(std::move(top));
-  return root_.get();
+  top_->root = std::make_shared<Node>(std::move(top));
+  return top_->root.get();
 }
 
 void PatchTree::note_use(Node& pack) {
@@ -250,8 +253,11 @@ Result<> PatchTree::build(Node& node, const Rect& rect, std::vector<Rect> wanted
   TRY(build(node.children[1], halves->second, std::move(wanted), is_in_pack || is_pack));
   TRY_ASSIGN(Summary summary,
              summarizer_.join(node.children[0].kept.summary, node.children[1].kept.summary));
-  if (node.rect() == rect && summary.open != node.kept.summary.open) return patches_changed(rect);
-  node.kept = {std::move(summary), summarizer_.take_totals()};
+  Totals totals = summarizer_.take_totals();
+  if (node.rect() == rect) {
+    return summary.open == node.kept.summary.open ? Result<>() : patches_changed(rect);
+  }
+  node.kept = {std::move(summary), std::move(totals)};
   for (const Node& child : node.children) node.kept.totals += child.kept.totals;
   return {};
 }
@@ -289,18 +295,19 @@ Result<> PatchTree::hand_down_wholes(Node& node, const Rect& towards) {
 Result<PatchTree::Pack> PatchTree::pack_at(int64_t col, int64_t row) {
   const Rect cell{col, row, 1, 1};
   TRY_ASSIGN(Node * node, root());
-  const auto go_down = [&] {
-    while (!node->is_in_pack() && !node->children.empty() && node->children[0].wholes) {
-      node = &node->children[node->children[0].rect().contains(cell) ? 0 : 1];
-    }
-    return node->is_in_pack();
-  };
-  const auto go_further = [&, pulse = Pulse::of_this_thread()]() -> Result<> {
+  const auto hand_down = [&, pulse = Pulse::of_this_thread()] {
     const Pulse::Scope same_pulse(pulse);
-    while (!go_down()) TRY(hand_down_wholes(*node, cell));
-    return {};
+    Result<> done = hand_down_wholes(*node, cell);
+    if (!done) node->children.clear();
+    return done;
   };
-  if (!go_down()) TRY(std::async(std::launch::async, go_further).get());
+  while (!node->is_in_pack()) {
+    const std::lock_guard lock(*node->mutex);
+    if (node->children.empty() || !node->children[0].wholes) {
+      TRY(std::async(std::launch::async, hand_down).get());
+    }
+    node = &node->children[node->children[0].rect().contains(cell) ? 0 : 1];
+  }
   return Pack{&node->kept.summary, node->wholes.value()};
 }
 

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <deque>
+#include <mutex>
 
 #include "analyses/analysis.h"
 #include "grid/chunk_cache.h"
@@ -23,9 +24,17 @@ inline constexpr Shape tree_tile_shape{256, 256};
 
 // For one thread.
 class PatchTree {
+  struct Node;
+
  public:
+  // The nodes that have been read. Trees that are asked only pack_at may share them.
+  struct Top {
+    std::mutex mutex;
+    std::shared_ptr<Node> root;
+  };
+
   // The inputs and the name are those of that pass.
-  PatchTree(const Inputs& inputs, std::string name);
+  PatchTree(const Inputs& inputs, std::string name, std::shared_ptr<Top> shared = nullptr);
   PatchTree(const PatchTree&) = delete;
   PatchTree& operator=(const PatchTree&) = delete;
   ~PatchTree();
@@ -49,7 +58,6 @@ class PatchTree {
   [[nodiscard]] Result<Totals> totals_of(const CellSource& changed, const Rect& box);
 
  private:
-  struct Node;
   struct Outside;
 
   Result<Node*> root();
@@ -70,7 +78,7 @@ class PatchTree {
   const CellSource& source_;
   Summarizer summarizer_;
   std::vector<Rect> expected_;
-  std::unique_ptr<Node> root_;
+  std::shared_ptr<Top> top_;
   std::deque<Node*> open_packs_;  // The latest first. Older ones lose their children.
   std::vector<Outside> path_;     // From the root to the node of the last change.
 };

@@ -19,7 +19,7 @@ class Asker final : public Reducer<Answers> {
   Asker(const TreeQuestions& asked, LeafWatch& watch)
       : asked_(asked),
         watch_(watch),
-        finder_(asked.inputs, asked.tree),
+        finder_(asked.inputs, asked.tree, asked.shared_top),
         entries_(asked.are_regions ? asked.inputs.entry_writer() : EntryWriter()) {}
 
   Result<std::monostate> leaf(const Rect& rect) override {

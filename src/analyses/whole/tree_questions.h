@@ -13,8 +13,9 @@ struct TreeQuestions {
   // If so, the answers are the entries of the job's regions, and all polygons go to every task.
   bool are_regions = false;
 
-  std::function<Result<std::string>(PatchFinder& tree, uint32_t question)> answer;
+  std::function<Result<std::string>(PatchFinder& finder, uint32_t question)> answer;
   std::function<Result<Outcome>(RegionEntries answers)> finish;
+  std::shared_ptr<PatchTree::Top> shared_top;  // By all threads. May be null.
 };
 
 [[nodiscard]] PassPointer questions_pass(TreeQuestions questions);

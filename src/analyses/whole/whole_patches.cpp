@@ -25,9 +25,10 @@ Inputs bare_inputs(Inputs inputs) {
 WithPatches patches_in(const Inputs& inputs, const char* name) {
   const auto finders =
       std::make_shared<tbb::enumerable_thread_specific<std::unique_ptr<PatchFinder>>>();
-  return [finders, name, of_tree = std::make_shared<Inputs>(inputs)](const auto& use) {
+  return [finders, name, top = std::make_shared<PatchTree::Top>(),
+          of_tree = std::make_shared<Inputs>(inputs)](const auto& use) {
     auto& finder = finders->local();
-    if (!finder) finder = std::make_unique<PatchFinder>(*of_tree, name);
+    if (!finder) finder = std::make_unique<PatchFinder>(*of_tree, name, top);
     return use([&](Place cell) { return finder->patch_at(col_of(cell), row_of(cell)); });
   };
 }
@@ -80,6 +81,7 @@ PassPointer points_pass(const Inputs& inputs) {
     write_patch(out, patch);
     return out.take();
   };
+  asked.shared_top = std::make_shared<PatchTree::Top>();
   asked.finish = std::bind_front(finish_points, inputs);
   return questions_pass(std::move(asked));
 }
