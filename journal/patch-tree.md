@@ -47,7 +47,17 @@ The figures are the ranges of all runs. The machine's host was busy during the t
 
 - **The cluster's earlier misses were the benchmark's.** Its four workers had one core each. They now divide the machine's cores.
 - **We had expected candidates to become ten times cheaper.** But the merges were not the most of it. Each pack with a candidate is labeled, and each thread or task decodes the top of the tree for itself.
-- That also holds back the points in `run`, where the kernel's page faults take about a third. One tree for all threads would be the next step. Loading GDAL and reading the points take about 0.25 s by themselves.
+- That also held back the points in `run`, where the kernel's page faults took about a third. Loading GDAL and reading the points take about 0.25 s by themselves.
 - The parcels are labeling: they touch most packs, and a fold cannot say where its patches lie. Loading GDAL alone takes their 0.1 s.
 
 Only new nodes of the tree are still made on a thread of their own. The tiles are labeled with buffers that belong to the finder.
+
+After that table, all threads came to share one tree for points and neighbours. These ran in turns, with 32 threads on five busy cores, so there are no waits:
+
+| | Core-seconds | Peak, GB |
+|---|--:|--:|
+| The points, with a tree for each thread | 6.6, 6.9, 6.8 | 2.7 |
+| With one tree | 5.2, 4.9, 5.1 | 1.3 |
+| Neighbours, in single runs | 38, then 33 | 6.2, then 3.2 |
+
+Keeping 8 MB of tiles in place of 32 saved another 0.5 GB. But neighbours then took a quarter longer, so we left it.
