@@ -28,7 +28,10 @@ class RegionFile:
         self.warnings: list[str] = [each.replace("--region-field", "region_field") for each in self._table["warnings"]]
         place = self._table["named_by"]
         kind = "integer" if place is None else self._table["columns"][place]["type"]
-        self.name_type: type = {"integer": int, "boolean": int, "real": float}.get(kind, str)
+        self.name_type: type = {"integer": int, "real": float}.get(kind, str)
+        if kind == "boolean":  # As those of a GeoDataFrame are named.
+            self._table["names"] = [str(name == "1") for name in self._table["names"]]
+            self.geojson = Encoded(geojson.replace(b':"1"}', b':"True"}').replace(b':"0"}', b':"False"}'))
 
     def features(self) -> Any:
         """A GeoDataFrame with a row for each region."""
@@ -45,6 +48,8 @@ class RegionFile:
 
 def _values_of(column: dict[str, Any]) -> Any:
     values = pd.Series(column["values"], dtype=float if column["type"] == "real" else None)
+    if column["type"] == "boolean":
+        return values.astype("boolean" if values.hasnans else "bool")
     if column["type"] == "date":
         return values.map(lambda date: date and date.replace("/", "-"))
     return pd.to_datetime(values, errors="coerce") if column["type"] == "time" else values

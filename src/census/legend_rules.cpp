@@ -103,7 +103,8 @@ Result<> check_may_hold(const std::set<Code>& codes, const MapInfo& map) {
   for (const Code code : codes) {
     if (!is_class(code) || made.contains(code)) continue;
     const Code now = reclassed(replaced, code);
-    if (now == no_data || std::ranges::count(map.nodata.values, code) > 0) {
+    const bool is_named_so = map.legend.contains(code) && names_no_data(map.legend.at(code).name);
+    if (now == no_data || is_named_so || std::ranges::count(map.nodata.values, code) > 0) {
       return fail(Problem::bad_input,
                   "The map cannot hold the class {}, which is its no-data value; choose another "
                   "class, or write nodata.",

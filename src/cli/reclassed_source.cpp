@@ -1,5 +1,7 @@
 #include "cli/reclassed_source.h"
 
+#include "packed/packed_map.h"
+
 namespace patchcensus {
 namespace {
 
@@ -33,6 +35,18 @@ class ReclassedSource final : public CellSource {
   MapInfo info_;
 };
 
+// A folder may be imported again with another reclass. This leads from the codes before both.
+Reclass after(Reclass first, const Reclass& second, std::span<const Code> classes) {
+  for (auto& [from, to] : first.singles) to = reclassed(second, to);
+  for (Reclass::Range& range : first.ranges) range.to = reclassed(second, range.to);
+  if (first.others) first.others = reclassed(second, *first.others);
+  for (const Code code : classes) {
+    const Code to = reclassed(second, code);
+    if (to != code && !first.target_of(code)) first.singles[code] = to;
+  }
+  return first;
+}
+
 }  // namespace
 
 std::shared_ptr<const CellSource> reclassed_source(std::shared_ptr<const CellSource> source,
@@ -40,7 +54,11 @@ std::shared_ptr<const CellSource> reclassed_source(std::shared_ptr<const CellSou
   Reclass remaining = was_read_with(reclass, *source) ? Reclass() : reclass;
   MapInfo info = source->info();
   info.legend = std::move(legend);
-  if (std::string rules = to_string(reclass); !rules.empty()) info.recoding = {std::move(rules)};
+  const auto earlier = parse_reclass(info.recoding.rules);
+  const PackedMap* const folder = source->imported();
+  info.recoding.rules = to_string(earlier && !earlier->empty() && folder != nullptr
+                                      ? after(*earlier, reclass, folder->manifest().classes)
+                                      : reclass);
   const std::set<Code> made = reclass.merged_into();
   for (const auto& [code, to] : reclass.of_legend) {
     if (reclassed(reclass, code) == no_data && !made.contains(code))

@@ -48,3 +48,11 @@ def test_an_edit_cannot_bring_back_a_code_that_the_import_removed(cli, code, wor
     assert words in cli.refusal("import", "--from", "old", "--edits", edits, "--to", "new")
     save_shapes("edits.geojson", "map.tif", [box(0, 0, 9, 9, code=60)])
     assert cells_by_class(cli, "old", "--edits", edits)[60] == 81
+
+
+def test_a_map_that_is_imported_twice_remembers_both_times(cli):
+    cli("import", save("map.tif", squares([2, 12, 23])), "--legend", "corine", "--reclass", "12=2", "--to", "first")
+    cli("import", "first", "--reclass", "2=1,23=5", "--to", "second")
+    assert "--reclass '2=1,12=1,23=5'" in cli.refusal("import", "map.tif", "--from", "second", "--to", "new")
+    edits = save_shapes("edits.geojson", "map.tif", [box(0, 0, 9, 9, code=48)])
+    assert "or write nodata" in cli.refusal("run", "second", "--edits", edits)

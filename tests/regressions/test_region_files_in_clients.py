@@ -95,3 +95,11 @@ def test_a72_regions_join_their_classes_whatever_their_columns(in_python, column
         result = patchcensus.run("land.tif", regions=geopandas.read_file("plots.geojson").assign({column}="north"))
         answer = len(result.regions.join(result.classes, rsuffix="_of_class")) == len(result.classes)
     """)
+
+
+def test_the_booleans_of_a_file_stay_booleans_and_name_regions_as_text(in_python):
+    Path("plots.geojson").write_text(json.dumps(collection([(True, plot(0)), (False, plot(1))])).replace('"properties": {', '"properties": {"ok": true, '))
+    assert in_python("""
+        regions = patchcensus.run("land.tif", regions="plots.geojson").regions
+        answer = [*regions.index, str(regions["ok"].dtype)]
+    """) == ["True", "False", "bool"]
