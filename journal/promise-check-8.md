@@ -2,7 +2,7 @@
 
 Somebody who wrote none of the program added [ten promises](../tests/promises/README.md#added-in-04) to the list, a trial of what is remembered, and trials on a bucket.
 No run gave a wrong number. One answer had a wrong form, and was mended. [Four breaches](#what-broke) are older than this round's changes. Two were mended, one of which could lose confirmed data.
-The other two remain, so `copy --bucket` fails in most runs.
+The other two were [mended later](bug-v86-stray-writes.md).
 The machine's load average was 70 to 250 on 32 cores, so the waits say nothing about speed.
 
 ## What was added
@@ -22,8 +22,8 @@ The machine's load average was 70 to 250 on 32 cores, so the waits say nothing a
 | 30 | A query of `rank` had `regions` where a job has `candidates`. The command line hid it. | This round. Mended in e28a4b40 |
 | 22, U3 | **A late stamp makes an old copy pass for the store.** See below. | 8e20cdbb has it too. Mended in 9c6c2efd |
 | O1 | A control node that is cut off and gets SIGTERM may end by its own alarm after 5 s, with signal 14. Of 9 tries, 2 did at 8e20cdbb and 1 at 4c6b52d1. | 8e20cdbb has it too. Mended in 9c6c2efd, where none of 10 did |
-| 11 | A piece of an upload gets its 204 without a proof. If it went to a fresh copy, its import fails. A job also fails if its workers' parts go to a copy twice. Both name the missing object. | 8e20cdbb has both too. **Open** |
-| 14 | A node that has just been shown a copy answers 500 for an object that the copy lacks, and not 503. | 8e20cdbb has it too. **Open** |
+| 11 | A piece of an upload gets its 204 without a proof. If it went to a fresh copy, its import fails. A job also fails if its workers' parts go to a copy twice. Both name the missing object. | 8e20cdbb has both too |
+| 14 | A node that has just been shown a copy answers 500 for an object that the copy lacks, and not 503. | 8e20cdbb has it too |
 
 **The late stamp** was found by reading, and then staged. Copy the bucket. Hold the first PUT of each stamp, and let its repeat through. Store a set of regions, and get the 200.
 Kill all nodes, swap the bucket for the copy, and let the held PUTs land there. The copy now has every stamp that the ledger names, but not the set.
@@ -116,4 +116,16 @@ These eight ran side by side on the program of d4943280.
 
 **3** was broken by ten readings of results on one set of polygons, which the judge holds to today's `verify`. Where both versions answered the same question, 0.3.0's result differs only in `left_out`, by one cell in each region.
 Those cells lie within 0.03 cells of an edge, where the judge's maps have no-data. That fits the new placing of polygons, which the changelog lists among the numbers that change.
-The judge is unchanged, so this trial can fail until it holds an earlier release's results to that release's `verify`.
+The same seed gave it again, and so do the two releases' own `verify`, with no cluster. The nearest centres lie 1 and 3 mm from an edge.
+
+So the judge was wrong, and was replaced. **This awaits a second reader.** A result of 0.3.0 must now equal 0.3.0's `verify`, bit for bit, and may come only from a job that was sent before the control nodes were upgraded.
+A job that 0.3.0 accepted and this release computed must equal today's `verify`, with 0.3.0's `left_out`. The trial also wants a job to end in each mix of releases, which that of 0.3.0 did not ask.
+The test of V82 in 0.3.0 lives on as `test_v85_`, which no longer accepts a refusal. That of G20 was expected to fail, and now pins the limit.
+
+| After V86's fix | Seed | Calls | Faults | Broken |
+|---|--:|--:|--:|---|
+| `upgrade` | 80406 | 2,187 | 1 | none |
+| `copy`, on a bucket | 90101 | 1,227 | 2 | none |
+| The same, with only the two flickers | 90102 | 2,375 | 7 | none |
+| `hard` | 90103 | 5,901 | 7 | none |
+| `main`, `copy` | 90104 | 2,992 | 6 | none |

@@ -55,7 +55,27 @@ Seven are left. `bench/durable_jobs.py` ran on a quiet machine, three times in t
 | On 32 cores | 229 to 230 | 498 to 548 | 1,000: missed |
 
 The rates include two more changes, which were not timed apart. The scheduler keeps a queue for each user, where each commit went over all pending jobs three times. And small jobs get 32 calls to the store at once, in place of 12.
-By count, 96 slots held for 0.18 s allow the 530 a second that were seen. So a small job that is ending now needs no slot. That has not been timed.
+By count, 96 slots held for 0.18 s allow the 530 a second that were seen. So a small job that is ending now needs no slot.
+
+## Asking only as many nodes as needed
+
+A majority now [looks for the data](bug-v86-stray-writes.md), which would make 36 calls. So in a bucket a round first asks only those who settled the last one. It asks all after 100 ms, and every 5 s.
+We had feared that a slow node would hold up half of the rounds. But it holds up one, and is then no longer asked. By count that saves six calls, of which one is the new look.
+
+The first three rows are from three runs in turns on a quiet machine of 32 cores. The others ran once, on four cores of a busy one.
+
+| | 0.3.0 | Now | Target |
+|---|--:|--:|--:|
+| Acknowledged, and result held, ms | 160 to 163, 388 to 394 | 54 to 55, 180 to 184 | 100, 200 |
+| Calls for a job each second | 66 to 68 | 31 | 25: missed |
+| Jobs a second, from 480 clients | 236 to 242 | 959, 963 and 1,021 | 1,000: missed in two runs |
+| A month at rest with 1,000 results | $741 | $7.75 | $10 |
+| Result held with 200 tokens, and with 9,000, ms | not comparable: the load hid it | 205, 267 | the same: missed |
+
+With 100,000 results, the longer hourly listing would make it $8.82, which was not run. The rate's gain over 530 was not timed apart, but under load the calls are 4.5 a job as before, so we put it down to the freed slots.
+A job costs 16 ms of processor time, nearly half of it in etcd, and no function of ours has over 3% of a control node's.
+
+Each poll makes etcd walk all live keys, tokens too, and a node's own write calls for a poll. A mirror could take its own write as a poll if the revision has risen by one. That was not built.
 
 ## What was left out
 
@@ -63,5 +83,6 @@ By count, 96 slots held for 0.18 s allow the 530 a second that were seen. So a s
   Under load a job makes 4.5 calls either way.
 - **Small results inside the ending transaction.** A prototype cut 504 ms to 326 on the old rounds, and now it would save about 80. But a result is 26 KB and a job's record 1.4, so the ledger would fill many times sooner.
   The trash, the quotas and the check of the store would each need a second path. Whoever needs those 80 ms can send a [query](queries.md).
-- **Asking only one other node.** It saves five calls, but a slow node would then hold up half of the rounds.
+- **No stamp in a round that covers no data.** It would save six calls, and so reach 25. But all nodes could then confirm on a fresh copy and return to the original, which lacks those marks.
+- **One listing for stamps and marks.** It would save four, but `ledger/` also holds the retired stamps, which grow with each restart.
 - **A job on an old stamp, with no proof at all.** A node whose store had become a copy would write results there until its next proof. So a start still asks for a round.
