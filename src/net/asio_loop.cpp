@@ -87,7 +87,7 @@ int AsioLoop::lost_threads() const {
 void AsioLoop::run() {
   while (!parts_->io.stopped()) {
     BlockCache for_a_while;  // Blocks kept for longer would cut the free memory into pieces.
-    for (int left = 10'000; left > 0 && parts_->io.run_one() > 0;) --left;
+    parts_->io.run_for(std::chrono::milliseconds(200));
   }
   parts_->io.restart();
 }
