@@ -16,7 +16,6 @@ from observatory_mix import KINDS, OFFICIAL_RECLASS, UP_TO_A_TOWN, Phase, Questi
 
 Asked = Sequence[tuple[Question, Outcome]]
 REFUSALS = ("429", "503")
-COSTS = ("core_seconds", "tasks", "retries", "store_bytes_read")
 
 
 def seconds(waits: Sequence[float], share: float) -> str:
@@ -106,15 +105,15 @@ def print_costs(asked: Asked, duration: float) -> None:
         kind = "up to a town" if (is_own or has_mesh) and question.kind in UP_TO_A_TOWN else question.kind
         if not outcome.failure:
             groups[kind + ", own legend" * is_own + ", mesh_cbc" * has_mesh].append(outcome)
-    print(f"{'':36}{'answered':>9}{'p99':>8}{'cores':>7}{'core-ms':>9}{'tasks':>7}{'retries':>8}{'MB fetched':>11}")
+    print(f"{'':36}{'answered':>9}{'p99':>8}{'cores':>7}{'core-ms':>9}{'retries':>8}")
     for name, outcomes in sorted(groups.items()):
         texts = [outcome.texts[0] for outcome in outcomes if outcome.texts]
         runs = [json.JSONDecoder().raw_decode(text.rpartition(b'"run":')[2].decode().strip())[0] for text in texts]
         if runs:
-            work, tasks, retries, fetched = (fmean(run.get(key, 0) for run in runs) for key in COSTS)
+            work, retries = (fmean(run.get(key, 0) for run in runs) for key in ("core_seconds", "retries"))
             print(
                 f"{name:36}{len(outcomes):9}{seconds([each.wait for each in outcomes], 0.99):>8}"
-                f"{work * len(outcomes) / duration:7.1f}{1000 * work:9.0f}{tasks:7.0f}{retries:8.1f}{fetched / 1e6:11.2f}"
+                f"{work * len(outcomes) / duration:7.1f}{1000 * work:9.0f}{retries:8.1f}"
             )
 
 
