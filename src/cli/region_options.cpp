@@ -1,10 +1,13 @@
 #include "cli/region_options.h"
 
+#include <filesystem>
+
 #include "census/grid_raster.h"
 #include "census/picked_regions.h"
 #include "census/region_job.h"
 #include "census/region_package.h"
 #include "census/region_rows.h"
+#include "census/zones.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
@@ -17,7 +20,15 @@ void RegionOptions::add_to(CLI::App& command, bool on_a_cluster) {
                    "Polygons in any OGR format and CRS; each region is a landscape of its own. Or "
                    "points, with --radii");
   if (on_a_cluster) {
-    add("--region-set", set_name_, "NAME", "Or a set that `regions` lists")->excludes(file);
+    add("--region-set", set_name_, "NAME", "Or a set that `regions` lists, or map:NAME for zones")
+        ->excludes(file);
+    // A name that no file has is that of a map of zones.
+    file->each([this](const std::string& name) {
+      std::error_code ignored;
+      const bool is_plain = name.find_first_of("./:{") == std::string::npos;
+      if (is_plain && !std::filesystem::exists(name, ignored))
+        set_name_ = std::string(zones_prefix) + name;
+    });
   }
   add("--region-layer", layer_, "NAME", "If the file has several")->needs(file);
   // For the clients, which write the file themselves. Its driver may guess at another CRS.

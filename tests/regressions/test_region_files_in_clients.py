@@ -73,7 +73,7 @@ def test_z74_regions_with_a_column_named_region_can_be_saved(in_python, column, 
         answer = []
         for table in result.regions, result.for_class(1):
             table.to_file("out.gpkg")
-            answer += [*table.index, *geopandas.read_file("out.gpkg")[{column!r}]]
+            answer += [*table.index, *geopandas.read_file("out.gpkg")["{column}_"]]
     """) == ["north"] * 4
 
 
@@ -95,3 +95,11 @@ def test_a72_regions_join_their_classes_whatever_their_columns(in_python, column
         result = patchcensus.run("land.tif", regions=geopandas.read_file("plots.geojson").assign({column}="north"))
         answer = len(result.regions.join(result.classes, rsuffix="_of_class")) == len(result.classes)
     """)
+
+
+def test_the_booleans_of_a_file_stay_booleans_and_name_regions_as_text(in_python):
+    Path("plots.geojson").write_text(json.dumps(collection([(True, plot(0)), (False, plot(1))])).replace('"properties": {', '"properties": {"ok": true, '))
+    assert in_python("""
+        regions = patchcensus.run("land.tif", regions="plots.geojson").regions
+        answer = [*regions.index, str(regions["ok"].dtype)]
+    """) == ["True", "False", "bool"]

@@ -7,7 +7,9 @@
 #include "census/imported_map.h"
 #include "census/region_job.h"
 #include "census/region_rows.h"
+#include "census/zones.h"
 #include "control/admission/request_changes.h"
+#include "control/maps.h"
 #include "control/region_sets.h"
 #include "net/side_by_side.h"
 #include "raster/sandboxed/placing.h"
@@ -39,6 +41,10 @@ Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::stri
 }  // namespace
 
 bool Placing::is_current(const LiveRecords& live) const {
+  if (zones) {
+    const auto* map = find_in(live.maps, zones->name);
+    if (map == nullptr || map->record.version != zones->version) return false;
+  }
   const auto* now = find_in(live.region_sets, set.name);
   return resolved.is_current(live) &&
          (set.name.empty() || (now != nullptr && now->record.upload_id == set.upload_id));
@@ -61,6 +67,18 @@ Result<Placing> placing_for(const Visible& live, Json request, SharedGeoJson geo
   const Job& job = placing.resolved.job;
   if (placing.has_polygons() || job.region_field.empty()) return placing;
   if (job.region_set.empty()) return lacks_regions();
+  if (job.region_set.starts_with(zones_prefix)) {
+    if (!job.radii.empty())
+      return fail(Problem::bad_input, "Zones are no points; leave out --radii.");
+    TRY_ASSIGN(const auto zones, find_map(live, job.region_set.substr(zones_prefix.size())));
+    placing.zones = zones.record;
+    return placing;
+  }
+  if (!live.region_set(job.region_set) && live.map(job.region_set)) {
+    return fail(Problem::not_found,
+                "There are no regions named {0}; for the zones of that map, write map:{0}.",
+                job.region_set);
+  }
   TRY_ASSIGN(const auto set, live.region_set(job.region_set));
   placing.set = set.record;
   return placing;
@@ -124,6 +142,17 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
   };
   if (placing.geojson) {
     return parse(*placing.geojson).and_then(std::bind_front(regions_picked_by, std::cref(job)));
+  }
+  if (const auto& zones = placing.zones) {
+    TRY_ASSIGN(const auto all, zones_.get(zones->folder, [&] {
+      return open_imported_map(borrowed(store_), zones->folder)
+          .and_then([&](const auto& map) { return zones_of(*map, reserve); })
+          .map([](RegionLayer layer) {
+            return std::make_shared<const RegionLayer>(std::move(layer));
+          });
+    }));
+    TRY(reserve(memory_bytes_of(all->regions)));
+    return regions_picked_by(job, *all);
   }
   if (placing.set.is_paged) {
     TRY_ASSIGN(const auto set, directory_for(placing));

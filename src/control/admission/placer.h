@@ -21,9 +21,12 @@ struct Placing {
   SharedGeoJson geojson;
   std::optional<JobRecord> earlier;  // The job whose regions the request names.
   RegionSetRecord set;
+  std::optional<MapRecord> zones;
   SentShapes shapes;
 
-  [[nodiscard]] bool has_polygons() const { return geojson || earlier || !set.name.empty(); }
+  [[nodiscard]] bool has_polygons() const {
+    return geojson || earlier || zones || !set.name.empty();
+  }
 
   // Whether any of its shapes come from a private set.
   [[nodiscard]] bool is_private() const;
@@ -68,6 +71,7 @@ class Placer {
   Store& store_;
   Recent<MapFacts> maps_{2 * max_layers, 32 << 20};
   Recent<RegionsByName> sets_{256, 256 << 20};  // Those that requests have picked from.
+  Recent<RegionLayer> zones_{16, 128 << 20};
   Memo pages_{256 << 20};  // Of the sets that are in pages, with their directories.
   std::timed_mutex parsing_a_set_;
 };
