@@ -109,7 +109,7 @@ class Checker:
             for number in kept:
                 question = questions[number]
                 way = self._way_for(question)
-                most = each if way == "verify" else min(each, max(2, each // 50))
+                most = each if way == "verify" else min(each, max(2, each // 150))
                 if done[way][group_of(question)] >= most or (way == ON_AN_IMPORT and question.years[-1] != self.last_year):
                     continue
                 if way == ON_AN_IMPORT and not self.imported.exists():

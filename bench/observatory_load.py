@@ -1,10 +1,11 @@
 """Sends questions from several processes, each at its planned time, whatever has become of the earlier ones.
 
 A wait runs from that planned time, so a late sender can only make the figures worse. Nothing is asked twice:
-a refusal counts as one.
+a refusal counts as one. Only if a connection fails does a question turn to the next node, as our clients do.
 """
 
 import asyncio
+import contextlib
 import gc
 import json
 import multiprocessing
@@ -101,7 +102,15 @@ class Sender:
         return accepted(await node.ask("GET", f"/v1/jobs/{job}/result", headers, wants_body=is_kept))
 
     async def _replies(self, number: int, outcome: Outcome) -> list[Reply]:
-        question, node = self.questions[number], self.nodes[len(self.outcomes) % len(self.nodes)]
+        first = len(self.outcomes) % len(self.nodes)
+        *others, last = self.nodes[first:] + self.nodes[:first]
+        for node in others:
+            with contextlib.suppress(ConnectionError):
+                return await self._replies_of(node, number, outcome)
+        return await self._replies_of(last, number, outcome)
+
+    async def _replies_of(self, node: Connections, number: int, outcome: Outcome) -> list[Reply]:
+        question = self.questions[number]
         headers = f"Authorization: Bearer {self.target.tokens[question.account]}\r\n"
         if question.visitor:
             headers += f"Patchcensus-Visitor: {question.visitor}\r\n"
