@@ -50,7 +50,7 @@ class KnownShapes {
   }
 
  private:
-  static constexpr size_t most_slots = 4096;
+  static constexpr size_t most_slots = 1 << 15;
 
   size_t misses_ = 0;
   std::vector<SmallShape> shapes_;

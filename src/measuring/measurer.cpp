@@ -78,10 +78,11 @@ Result<> Measurer::measure_tile(const LabeledTile& tile, Summary& summary) const
     held.push_back({pieces.piece_at(open.first), &open, /*is_open=*/true,
                     needs_.whole_patches ? &tile.rim[i++] : nullptr});
   }
+  std::array<uint32_t, 256> last_pieces{};  // Each class's patches come nearly in order.
   // A scout has no use for a patch that lies within one tile.
-  for (uint32_t piece = 0;
-       const Patch& patch : measures_.is_scouting() ? std::span<const Patch>() : tile.closed) {
-    piece = pieces.piece_after(piece, patch.first);
+  for (const Patch& patch : measures_.is_scouting() ? std::span<const Patch>() : tile.closed) {
+    uint32_t& last = last_pieces[patch.code & 0xff];
+    const uint32_t piece = last = pieces.piece_after(last, patch.first);
     const Rect box = pieces.box_of(piece, patch.first);
     const Nearest own = needs_.nearest ? nearest[piece] : Nearest();
     if (needs_.neighbours || needs_.outlines ||

@@ -49,20 +49,25 @@ class PatchSearch {
   }
 
  private:
-  // For each row from `row` on, how many columns lie from these cells to the nearest set bit, or
-  // `reach` if it is further.
-  [[nodiscard]] HWY_INLINE Reals cols_to_nearest(int64_t row, int64_t col, int cols) const {
+  // For each row from `row` on, the bits round these cells. Bit `reach` stands for all their own
+  // columns, so that every run looks like one cell, and the rows of many can be ORed.
+  [[nodiscard]] HWY_INLINE Bits bits_round(int64_t row, int64_t col, int cols) const {
     const uint32_t* const words = plane_.word_at(col - reach, row);
     const int shift = plane_.bit_at(col - reach);
     const Bits next = hn::ShiftLeft<1>(hn::LoadU(bits, words + plane_.stride()));
     const Bits window = hn::Or(hn::ShiftRightSame(hn::LoadU(bits, words), shift),
                                hn::ShiftLeftSame(next, 31 - shift));
-    const Bits west = hn::Or(hn::And(window, hn::Set(bits, (1 << reach) - 1)), hn::Set(bits, 1));
     // Any bit in the columns of the cells carries into that of the last cell.
     const Bits before_last = hn::Set(bits, ((1U << (cols - 1)) - 1) << reach);
     const Bits carried = hn::Or(window, hn::Add(hn::And(window, before_last), before_last));
-    const Bits east =
-        hn::Or(hn::ShiftRightSame(carried, reach + cols - 1), hn::Set(bits, 1 << reach));
+    const Bits west = hn::Set(bits, (1 << reach) - 1);
+    return hn::Or(hn::And(west, window), hn::AndNot(west, hn::ShiftRightSame(carried, cols - 1)));
+  }
+
+  // How many columns away the nearest of those bits is, or `reach` if it is further.
+  [[nodiscard]] static HWY_INLINE Reals cols_to_nearest(Bits round) {
+    const Bits west = hn::Or(hn::And(round, hn::Set(bits, (1 << reach) - 1)), hn::Set(bits, 1));
+    const Bits east = hn::Or(hn::ShiftRight<reach>(round), hn::Set(bits, 1 << reach));
     return hn::ConvertTo(real, hn::Min(hn::Sub(hn::Set(whole, reach), highest_bit(west)),
                                        highest_bit(hn::And(east, hn::Sub(hn::Zero(bits), east)))));
   }
@@ -81,13 +86,14 @@ class PatchSearch {
     std::array<float, window_rows> fewest_cols;  // NOLINT(*-member-init)
     Reals least = hn::Set(real, close_.beyond);
     for (int lane = 0; lane < window_rows; lane += lanes) {
-      Reals cols = hn::Set(real, reach);
+      Bits round = hn::Zero(bits);
       for (const CellRun& run : runs) {
         for (int64_t col = run.col; col < run.end_col; col += most_cols) {
           const int64_t row = int64_t{run.row} - reach + lane;
-          cols = hn::Min(cols, cols_to_nearest(row, col, cols_of_part(run, col)));
+          round = hn::Or(round, bits_round(row, col, cols_of_part(run, col)));
         }
       }
+      const Reals cols = cols_to_nearest(round);
       hn::StoreU(cols, real, &fewest_cols[lane]);
       least = hn::Min(least, bounds_of(cols, lane));
     }
@@ -118,7 +124,7 @@ class PatchSearch {
     for (const CellRun& run : runs) {
       const int64_t top = int64_t{run.row} - reach + lane;
       for (int64_t col = run.col; col < run.end_col; col += most_cols) {
-        const Reals cols = cols_to_nearest(top, col, cols_of_part(run, col));
+        const Reals cols = cols_to_nearest(bits_round(top, col, cols_of_part(run, col)));
         hn::StoreU(cols, real, apart.data());
         for (uint64_t found = lanes_within(limit, cols, lane); found != 0; found &= found - 1) {
           const int64_t row = top + std::countr_zero(found);
@@ -209,17 +215,49 @@ class PatchSearch {
   LabelledRuns own_;
 };
 
+// Whether one cell parts a run of the piece from another patch to the east.
+bool has_neighbour_two_cols_east(const TilePieces& pieces, uint32_t piece,
+                                 const ClassPlane& plane) {
+  const std::span<const CellRun> runs = pieces.runs_of(piece);
+  for (size_t i = 0; i + 1 < runs.size(); ++i) {
+    const int64_t col = runs[i].end_col + int64_t{1};
+    const uint32_t cell = *plane.word_at(col, runs[i].row) >> plane.bit_at(col);
+    if ((cell & uint32_t{runs[i + 1].col != col}) != 0 &&
+        pieces.patch_of(pieces.piece_at(place_of(col, runs[i].row))) != pieces.patch_of(piece)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void nearest_on_target(const TilePieces& pieces, const TilePieces::Class& all, ClassPlane& plane,
-                       const CloseDistances& close, const Ruler& ruler, bool names_them,
+                       const CloseDistances& close, const MeasureContext& job, bool names_them,
                        std::span<Nearest> nearest) {
-  PatchSearch search(pieces, plane, close, ruler, names_them);
+  PatchSearch search(pieces, plane, close, job.ruler, names_them);
+  // Most large patches have a neighbour as near as any can be, and a few of their runs show that.
+  constexpr size_t many_runs = 24;
+  const double two_cols = job.ruler.is_flat() ? job.ruler.squared(0, 0, 2) : 0;
+  const bool two_cols_settle_it = two_cols > 0 && two_cols <= job.ruler.squared(0, 2, 0) &&
+                                  !names_them && close.beyond > 0 &&
+                                  job.frame.rule == Connectivity::eight;
   std::vector<CellRun> gathered;
   for (uint32_t last = all.begin; last < all.end; ++last) {
     const uint32_t first = pieces.next_of_patch(last);
     if (first > last) continue;
     std::span<const CellRun> runs = pieces.runs_of(last);
+    if (two_cols_settle_it && (first != last || runs.size() >= many_runs)) {
+      uint32_t piece = first;
+      bool is_settled = has_neighbour_two_cols_east(pieces, last, plane);
+      for (; !is_settled && piece != last; piece = pieces.next_of_patch(piece)) {
+        is_settled = has_neighbour_two_cols_east(pieces, piece, plane);
+      }
+      if (is_settled) {
+        nearest[last].squared = two_cols;
+        continue;
+      }
+    }
     if (first != last) {
       gathered.assign(runs.begin(), runs.end());
       for (uint32_t piece = first; piece != last; piece = pieces.next_of_patch(piece)) {
@@ -271,9 +309,9 @@ CloseDistances::CloseDistances(const Rect& tile, const Ruler& ruler) {
 }
 
 void find_nearest_in_tile(const TilePieces& pieces, const TilePieces::Class& all, ClassPlane& plane,
-                          const CloseDistances& close, const Ruler& ruler, bool names_them,
+                          const CloseDistances& close, const MeasureContext& job, bool names_them,
                           std::span<Nearest> nearest) {
-  HWY_DYNAMIC_DISPATCH(nearest_on_target)(pieces, all, plane, close, ruler, names_them, nearest);
+  HWY_DYNAMIC_DISPATCH(nearest_on_target)(pieces, all, plane, close, job, names_them, nearest);
 }
 
 }  // namespace patchcensus

@@ -31,7 +31,7 @@ struct CloseDistances {
 // `names_them` it finds only the distances.
 // Requires: `plane` holds the class.
 void find_nearest_in_tile(const TilePieces& pieces, const TilePieces::Class& all, ClassPlane& plane,
-                          const CloseDistances& close, const Ruler& ruler, bool names_them,
+                          const CloseDistances& close, const MeasureContext& job, bool names_them,
                           std::span<Nearest> nearest);
 
 }  // namespace patchcensus

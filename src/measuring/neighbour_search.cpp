@@ -40,7 +40,7 @@ Halo NeighbourSearch::search_tile(const TilePieces& pieces) const {
   for (const TilePieces::Class& each : pieces.classes()) {
     plane.reset(tile);
     plane.flip(pieces.runs_of(each));
-    find_nearest_in_tile(pieces, each, plane, close, job_.ruler, names_nearest_, nearest_);
+    find_nearest_in_tile(pieces, each, plane, close, job_, names_nearest_, nearest_);
     if (tile == job_.frame.bounds) continue;  // Its own search goes round the Earth too.
     auto& sides = halo.outermost[each.code] = outermost_in_tile(pieces.runs_of(each), plane, tile);
     for (const Side side : all_sides) {

@@ -60,7 +60,7 @@ class TilePieces {
 
   // The closed piece that starts at this cell. It is quick for one that comes soon after `earlier`.
   [[nodiscard]] uint32_t piece_after(uint32_t earlier, Place first) const {
-    for (uint32_t piece = earlier + 1; piece < std::min(earlier + 8, no_piece_); ++piece) {
+    for (uint32_t piece = earlier + 1; piece < std::min(earlier + 32, no_piece_); ++piece) {
       if (names_[piece] == first) return piece;
     }
     return piece_at(first);

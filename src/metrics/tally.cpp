@@ -33,6 +33,55 @@ size_t slot_of(std::pair<Code, Code> codes) {
   return key * 0x9e3779b1U >> 22;
 }
 
+// It looks up each class once, as a tile has thousands of cores.
+void add_cores(const Findings& findings, bool keeps_counts, Totals& totals) {
+  const auto has_cores = [](const Patch& patch) { return patch.cores != 0; };
+  if (findings.closed_cores.empty() && std::ranges::none_of(findings.closed, has_cores)) return;
+  std::array<std::pair<Code, CoreTotals*>, 128> known{};
+  const auto of_class = [&](Code code) {
+    auto& slot = known[static_cast<size_t>(code) % known.size()];
+    if (slot.first != code || slot.second == nullptr) slot = {code, &totals.cores[code]};
+    return slot.second;
+  };
+  for (const Patch& patch : findings.closed) {
+    if (has_cores(patch)) of_class(patch.code)->add_patch(patch, keeps_counts);
+  }
+  for (const Patch& core : findings.closed_cores) of_class(core.code)->add_core(core, keeps_counts);
+}
+
+// Adds the patches from `first` on, while they are of its class and all their numbers fit 59 bits.
+// Those are nearly all, and their sums can stay in registers. Returns where it stopped.
+size_t add_narrow_values(const PatchList& patches, size_t first, size_t column, double scale,
+                         MeasureTotals& totals) {
+  constexpr size_t most_without_overflow = 256;
+  Uint128 sum = 0;
+  Uint128 weighted = 0;
+  Uint128 squares = 0;
+  Uint128 sizes = 0;
+  uint64_t least = UINT64_MAX;
+  uint64_t most = 0;
+  size_t i = first;
+  for (const size_t end = std::min(patches.size(), first + most_without_overflow); i < end; ++i) {
+    const double real = patches.row(i)[column];
+    const bool fits = real >= 0 && real * scale < 0x1p59 && patches[i].size() >> 59 == 0;
+    if (!fits || patches[i].code != patches[first].code) break;
+    const auto value = static_cast<uint64_t>(to_fixed_point(real, scale));
+    const auto size = static_cast<uint64_t>(patches[i].size());
+    sum += value;
+    weighted += Uint128{value} * size;
+    squares += Uint128{value} * value;
+    sizes += size;
+    least = std::min(least, value);
+    most = std::max(most, value);
+  }
+  if (i == first) return i;
+  totals.patches += i - first;
+  totals.size += sizes;
+  totals.spread += {static_cast<Int128>(sum), WideSum::of(static_cast<Int128>(weighted)),
+                    WideSum::of(static_cast<Int128>(squares)), least, most};
+  return i;
+}
+
 }  // namespace
 
 Tally::Tally(const SizeMetrics& size_metrics, bool for_medians, const MedianSearch* search)
@@ -51,9 +100,7 @@ void Tally::absorb(Findings& findings) {
   for (const Edge& edge : findings.edges) {
     edge_of({edge.low, edge.high}) += {edge.faces, edge.upright_faces, edge.ground_length};
   }
-  for (const Patch& core : findings.closed_cores) {
-    rest_.cores[core.code].add_core(core, for_core_medians_);
-  }
+  add_cores(findings, for_core_medians_, rest_);
   if (values_) count_core_values();
   rest_.no_data_cells += findings.no_data_cells;
   findings.clear();
@@ -74,6 +121,11 @@ void Tally::absorb(const PatchList& patches, size_t column, size_t measure, bool
     OfClass& tally = class_of(patches[i].code);
     if (tally.measured.size() <= measure) tally.measured.resize(measure + 1);
     MeasureTotals& totals = tally.measured[measure];
+    if (const size_t end = for_median ? i : add_narrow_values(patches, i, column, scale, totals);
+        end > i) {
+      i = end - 1;
+      continue;
+    }
     const double real = patches.row(i)[column];
     if (std::isnan(real)) {
       ++totals.nulls;
@@ -82,9 +134,7 @@ void Tally::absorb(const PatchList& patches, size_t column, size_t measure, bool
     const Int128 value = to_fixed_point(real, scale);
     ++totals.patches;
     totals.size += patches[i].size();
-    if (((value | patches[i].size()) >> 64) == 0) {  // Then the compiler drops most products.
-      totals.spread.add(static_cast<uint64_t>(value), 1, static_cast<uint64_t>(patches[i].size()));
-    } else if (value < least_huge_value) {
+    if (value < least_huge_value) {
       totals.spread.add(value, 1, patches[i].size());
     } else {
       add_huge(value, patches[i].size(), totals.huge);
@@ -164,7 +214,6 @@ void Tally::add_patch(const Patch& patch) {
   add_to_digest(patch.code,
                 digest_of(patch.first, patch.area_cells, patch.perimeter_faces, patch.code));
   OfClass& tally = class_of(patch.code);
-  if (patch.cores != 0) rest_.cores[patch.code].add_patch(patch, for_core_medians_);
   if (patch.size() >= tally.totals.size_to_rank()) tally.totals.consider_for_largest(patch);
 
   // The table knows nothing of upright faces, so it serves square cells alone.

@@ -135,6 +135,22 @@ TEST(Measures, ScatteredPatchesFindTheirNearestNeighboursAcrossSeams) {
   }
 }
 
+// Without a table, the search stops as soon as it knows the distance.
+TEST(Measures, DistancesWithoutNamesMatchThePlainTwins) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 dice(seed);
+    const std::vector<Code> codes{1, 1, 1, 2, static_cast<Code>(1 + seed % 3), no_data};
+    DrawnMap map =
+        DrawnMap::blocky({60, 50}, 1 + static_cast<int64_t>(dice() % 6), 30, codes, dice);
+    map.about.cell = {30, 10.0 * static_cast<double>(2 + dice() % 3)};
+    const Job job = job_from_json({{"tile", 20 + dice() % 50}, {"metrics", {"enn"}}}).value();
+    ASSERT_EQ(Json::diff(run_locally(inputs_of(map, job), 1).value().json,
+                         report(run_reference(map, job, {}).value(), job, map.info())),
+              Json::array())
+        << "seed " << seed;
+  }
+}
+
 TEST(Measures, EachRegionMatchesThePlainTwins) {
   for (uint64_t seed = 0; seed < 1'200; ++seed) {
     std::mt19937_64 dice(seed);
