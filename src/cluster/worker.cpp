@@ -12,7 +12,17 @@ namespace patchcensus {
 
 using namespace std::chrono_literals;
 
+namespace {
+
 constexpr Queue no_queue = UINT32_MAX;
+
+// A user's small queries have an account of processor time to themselves. Otherwise the farms of a
+// portal would run at a low priority because of its states.
+std::string payer_of(const Order& order) {
+  return order.urgent && order.form != OrderForm::job ? order.user + "\nsmall" : order.user;
+}
+
+}  // namespace
 
 Worker::Worker(Runtime& runtime, WorkerSettings settings)
     : runtime_(runtime),
@@ -115,7 +125,7 @@ void Worker::on_message(Lane lane, std::string bytes) {
   }
   leads_.deliver(lane, *message);
   update_death_note();
-  plan_tick();
+  if (tick_due_ > runtime_.loop.now() + timing::look_for_a_crash_every) plan_tick();
 }
 
 void Worker::on_assignment(const Assignment& assignment) {
@@ -269,8 +279,8 @@ void Worker::note_jobs_computing() {
 
 // The note must be on the disk before a job that begins to compute can kill the worker.
 void Worker::update_death_note() {
-  note_jobs_computing();
   if (!is_over_budget_ && death_note_.empty()) return;
+  note_jobs_computing();
   const Error error = killed_over_budget(settings_.name);
   std::vector<UnsentMessage> failures;
   for (const Held& held : held_) {
@@ -341,7 +351,9 @@ void Worker::drop_tasks_of_dead_leads() {
 // We wake only when a heartbeat is due, or to see whether what we compute has crashed.
 void Worker::plan_tick() {
   const Instant now = runtime_.loop.now();
-  Instant due = jobs_computing_.empty() ? Instant::max() : now + timing::look_for_a_crash_every;
+  const auto computes = [](const Held& held) { return held.lead && held.lead->is_computing(); };
+  const bool is_idle = running_leaves_.empty() && std::ranges::none_of(held_, computes);
+  Instant due = is_idle ? Instant::max() : now + timing::look_for_a_crash_every;
   for (const Held& held : held_) due = std::min(due, held.heartbeat_due);
   if (due >= tick_due_) return;
   tick_due_ = due;
@@ -549,7 +561,9 @@ std::vector<Queue> Worker::queues_to_pull(Lane lane, const HeldLeaves& leaves) c
 }
 
 void Worker::pull_what_we_can() {
-  if (leaving_) return;
+  const size_t queue_count = 2 + flows * (1 + share_.own_pools().size());
+  const auto pulls_all = [&](const auto& lane) { return lane.second.size() >= queue_count; };
+  if (leaving_ || std::ranges::all_of(pulls_, pulls_all)) return;
   const Instant now = runtime_.loop.now();
   std::erase_if(paused_until_, [&](const auto& pause) { return pause.second <= now; });
   const HeldLeaves leaves = held_leaves();
@@ -562,10 +576,11 @@ void Worker::pull_what_we_can() {
 }
 
 void Worker::run_leaf(Held& held) {
+  const auto task = std::make_shared<const Task>(held.task);
   // It has no place while it hangs.
   const auto place = std::make_shared<std::optional<std::list<Order>::iterator>>();
-  const auto take_place = [this, place, order = held.task.order] {
-    *place = running_leaves_.insert(running_leaves_.end(), order);
+  const auto take_place = [this, place, task] {
+    *place = running_leaves_.insert(running_leaves_.end(), task->order);
     loader_.on_leaves_running(running_leaves_.size());
   };
   const auto leave_place = [this, place] {
@@ -580,37 +595,36 @@ void Worker::run_leaf(Held& held) {
     return began_alone && leaves_begun_ == number;
   };
   held.watch = std::make_shared<LeafWatch>();
-  const auto work = [&workloads = runtime_.workloads, task = held.task, watch = held.watch] {
-    const WorkingFor working(task.order.job_id);
+  const auto work = [&workloads = runtime_.workloads, task, watch = held.watch] {
+    const WorkingFor working(task->order.job_id);
     return metered([&] {
-      return workloads.run_leaf(task.order, task.plan, {task.branch.rect, task.attachment}, *watch);
+      return workloads.run_leaf(task->order, task->plan, {task->branch.rect, task->attachment},
+                                *watch);
     });
   };
-  const auto on_end = [this, leave_place, has_run_alone, number, task = held.task,
-                       watch = held.watch,
+  const auto on_end = [this, leave_place, has_run_alone, number, task, watch = held.watch,
                        refusals = refusals_by_data_limit()](Result<Product> outcome) {
     leave_place();
-    if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task.order.job_id);
+    if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task->order.job_id);
     hung_leaves_.on_life(number);
     if (outcome) hung_leaves_.on_success();
-    if (outcome) stopped_jobs_.erase(task.order.job_id);
+    if (outcome) stopped_jobs_.erase(task->order.job_id);
     if (!outcome && is_short_of_room(outcome.error())) {
       outcome =
-          on_leaf_stopped(task.order.job_id, has_run_alone(), refusals_by_data_limit() > refusals);
+          on_leaf_stopped(task->order.job_id, has_run_alone(), refusals_by_data_limit() > refusals);
     }
-    if (outcome && task.order.form != OrderForm::job)
+    if (outcome && task->order.form != OrderForm::job)
       loader_.on_query_leaf(Duration(outcome->effort.cpu_microseconds));
-    loader_.on_use(task.order, outcome && outcome->effort.cache_misses > 0);
+    loader_.on_use(task->order, outcome && outcome->effort.cache_misses > 0);
     const auto still_held = std::ranges::find(held_, watch, &Held::watch);
     if (still_held != held_.end()) report(*still_held, std::move(outcome));
     release_if([&](const Held& other) { return other.watch == watch; });
     loader_.on_leaves_running(running_leaves_.size());
   };
-  const auto on_hang = [this, leave_place, number, limit, order = held.task.order,
-                        rect = held.task.branch.rect] {
-    spdlog::warn("Job {}, region {}: The task seems to hang; check the store.", order.job_id,
-                 to_string(rect));
-    hung_leaves_.on_hang(number, order, limit, runtime_.loop.now());
+  const auto on_hang = [this, leave_place, number, limit, task] {
+    spdlog::warn("Job {}, region {}: The task seems to hang; check the store.", task->order.job_id,
+                 to_string(task->branch.rect));
+    hung_leaves_.on_hang(number, task->order, limit, runtime_.loop.now());
     leave_place();
     carry_on();
     loader_.on_leaves_running(running_leaves_.size());
@@ -620,7 +634,7 @@ void Worker::run_leaf(Held& held) {
     take_place();
   };
   held.step = HangWatch::while_wanted(
-      runtime_.steps.offload(held.task.order.user, work, on_end, on_hang, on_revival));
+      runtime_.steps.offload(payer_of(task->order), work, on_end, on_hang, on_revival));
   held.step->limit = limit;
 }
 

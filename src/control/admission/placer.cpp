@@ -75,8 +75,8 @@ Result<std::shared_ptr<const PagedSet>> Placer::directory_for(const Placing& pla
   return fail(Problem::bad_input, "The set {} has polygons; leave out --radii.", placing.set.name);
 }
 
-Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, const std::string& folder,
-                                   const Reserve& reserve) {
+Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, Store& store,
+                                   const std::string& folder, const Reserve& reserve) {
   Job job = placing.resolved.job;
   TRY(fit_to_map(job, map));
   TRY(check_job(job, map));
@@ -90,8 +90,24 @@ Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, const st
   TRY(reserve(usual_bytes));
   TRY(check_and_reproject(layer, map, flawed_regions_of(job),
                           [&](uint64_t bytes) { return reserve(usual_bytes + bytes); }));
-  TRY_ASSIGN(PagedSet set, write_pages(store_, folder, layer, /*field=*/"", job.features()));
+  TRY_ASSIGN(PagedSet set, write_pages(store, folder, layer, /*field=*/"", job.features()));
   return pages_on_the_map(std::move(set), job, map);
+}
+
+// Nothing if the set has no such pages, or one cannot be read.
+std::optional<RegionLayer> Placer::pick_beside_geojson(const Placing& placing,
+                                                       const Reserve& reserve) {
+  const Job& job = placing.resolved.job;
+  if (placing.set.features <= most_regions_without_pages) return std::nullopt;
+  const auto set = pages_.get<PagedSet>(placing.set.upload_id, [&]() -> Result<PagedSet> {
+    auto directory = read_directory_beside_geojson(store_, placing.set);
+    return directory || directory.error().problem == Problem::unavailable ? directory : PagedSet();
+  });
+  if (!set || (*set)->names.empty() || (*set)->field != job.region_field ||
+      (*set)->kind != job.features())
+    return std::nullopt;
+  auto found = pick_from_pages(store_, pages_, **set, names_picked_by(job), reserve);
+  return found ? std::optional(std::move(*found)) : std::nullopt;
 }
 
 // A set's upload never changes, so what was parsed of it stays true.
@@ -116,6 +132,8 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
     return regions_picked_by(job, std::move(found));
   }
   if (!picks_regions(job)) return read_set();
+  if (auto found = pick_beside_geojson(placing, reserve))
+    return regions_picked_by(job, std::move(*found));
   const std::string key =
       fmt::format("{} {} {}", placing.set.upload_id, job.radii.empty(), job.region_field);
   const auto index_set = [&] {
