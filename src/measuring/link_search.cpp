@@ -32,6 +32,76 @@ void keep_shortest(std::vector<PatchLink>& links) {
   links.erase(std::unique(links.begin(), links.end(), is_same_pair), links.end());
 }
 
+// Finds the runs in a window by one bisection in each of its rows.
+class RunsByRow {
+ public:
+  // Requires: they are in row-major order.
+  RunsByRow(LabelledRuns runs, const MeasureContext& job) : runs_(std::move(runs)), job_(job) {
+    for (size_t i = 0; i < runs_.size(); ++i) {
+      if (i == 0 || runs_[i].row != runs_[i - 1].row) rows_.push_back({runs_[i].row, i});
+      ++rows_.back().count;
+      end_cols_.push_back(runs_[i].end_col);
+    }
+    next_patch_.assign(runs_.size(), runs_.size());
+    for (size_t i = runs_.size(); i-- > 1;) {
+      next_patch_[i - 1] = runs_[i].entry != runs_[i - 1].entry ? i : next_patch_[i];
+    }
+  }
+
+  // `window` is as Ruler::reach gives it. It leaves out the entry `own`, and some runs may come
+  // twice.
+  void for_each_in(const Rect& window, uint32_t own, auto visit) const {
+    const Rect& bounds = job_.frame.bounds;
+    if (window.cols >= job_.ruler.rounded_turn_cols()) {
+      return look_in({bounds.col, window.row, bounds.cols, window.rows}, own, visit);
+    }
+    const auto [first, last] =
+        job_.ruler.turns_near(bounds.col - window.end_col(), bounds.end_col() - window.col);
+    for (int64_t turns = first; turns <= last; ++turns) {
+      const int64_t col = window.col + job_.ruler.cols_of_turns(turns);
+      const Rect part = intersect({col, window.row, window.cols, window.rows}, bounds);
+      if (!part.empty()) look_in(part, own, visit);
+    }
+  }
+
+ private:
+  struct Row {
+    int64_t number = 0;
+    size_t first = 0;
+    size_t count = 0;
+  };
+
+  void look_in(const Rect& window, uint32_t own, auto& visit) const {
+    for (auto row = std::ranges::lower_bound(rows_, window.row, {}, &Row::number);
+         row != rows_.end() && row->number < window.end_row(); ++row) {
+      // A coast may have thousands of rows within reach that hold nothing but itself.
+      if (const size_t next = next_patch_[row->first];
+          next >= row->first + row->count && runs_[row->first].entry == own) {
+        if (next == runs_.size() || runs_[next].row >= window.end_row()) return;
+        row = std::ranges::lower_bound(row, rows_.end(), runs_[next].row, {}, &Row::number);
+      }
+      size_t i = row->first;
+      for (size_t left = row->count; left > 1; left -= left / 2) {  // It has no branch on the runs.
+        i += left / 2 & (0 - size_t{end_cols_[i + left / 2 - 1] <= window.col});
+      }
+      i += end_cols_[i] <= window.col ? 1 : 0;
+      while (i < row->first + row->count && runs_[i].col < window.end_col()) {
+        if (runs_[i].entry == own) {
+          i = next_patch_[i];
+        } else {
+          visit(runs_[i++]);
+        }
+      }
+    }
+  }
+
+  LabelledRuns runs_;
+  const MeasureContext& job_;
+  std::vector<Row> rows_;
+  std::vector<int32_t> end_cols_;
+  std::vector<uint32_t> next_patch_;  // For each run, the next that is of another patch.
+};
+
 class LinkSearch {
  public:
   LinkSearch(Halo& halo, const std::vector<bool>& has_all_links, const MeasureSet& measures,
@@ -48,14 +118,13 @@ class LinkSearch {
 
   // `near` are of the same band as `leaving`, and include those.
   Result<> search(LabelledRuns leaving, LabelledRuns near) {
-    put_in_tree_order(near);
-    const RunTree tree(near, job_.ruler);
+    const RunsByRow others(std::move(near), job_);
     std::ranges::stable_sort(leaving, {}, [&](const LabelledRun& run) { return turn(run.entry); });
     for (auto first = leaving.begin(); first != leaving.end();) {
       const uint32_t entry = first->entry;
       const auto end = std::find_if(first, leaving.end(),
                                     [&](const LabelledRun& run) { return run.entry != entry; });
-      TRY(take_turn(entry, {first, end}, tree));
+      TRY(take_turn(entry, {first, end}, others));
       first = end;
     }
     return {};
@@ -63,7 +132,7 @@ class LinkSearch {
 
   // A patch may have links from earlier merges, and no run that leaves in this one.
   Result<> finish() {
-    const RunTree no_runs({}, job_.ruler);
+    const RunsByRow no_runs({}, job_);
     for (const PatchLink& link : earlier_) {
       if (!has_had_turn_[first_end(link)]) TRY(take_turn(first_end(link), {}, no_runs));
     }
@@ -80,19 +149,35 @@ class LinkSearch {
     return std::min(turn(link.low), turn(link.high)).second;
   }
 
-  Result<> take_turn(uint32_t entry, std::span<const LabelledRun> runs, const RunTree& tree) {
+  // Runs of a patch that lie close together share one search.
+  void look_round(std::span<LabelledRun> runs, const RunsByRow& others) {
+    constexpr int32_t side = 16;
+    const auto square_of = [](const CellRun& run) {
+      return place_of(run.col / side, run.row / side);
+    };
+    const bool is_small = runs.size() <= side;
+    if (!is_small) std::ranges::sort(runs, {}, square_of);
+    for (auto first = runs.begin(), end = first; first != runs.end(); first = end) {
+      Rect box = rect_of(*first);
+      for (; end != runs.end() && (is_small || square_of(*end) == square_of(*first)); ++end) {
+        box = box_around(box, rect_of(*end));
+      }
+      others.for_each_in(
+          job_.ruler.reach(box, job_.squared_radius), first->entry, [&](const LabelledRun& other) {
+            const bool is_done = has_had_turn_[other.entry] && has_all_links_[other.entry];
+            if (!is_done) links_.add({first, end}, box, other);
+          });
+    }
+  }
+
+  Result<> take_turn(uint32_t entry, std::span<LabelledRun> runs, const RunsByRow& others) {
     links_.begin(entry);
     const auto owner = [&](const PatchLink& link) { return first_end(link); };
     for (auto link = std::ranges::lower_bound(earlier_, entry, {}, owner);
          link != earlier_.end() && owner(*link) == entry; ++link) {
       links_.add(*link);
     }
-    for (const LabelledRun& own : runs) {
-      tree.for_each_near(own, job_.squared_radius, [&](const LabelledRun& other) {
-        const bool is_done = has_had_turn_[other.entry] && has_all_links_[other.entry];
-        if (other.entry != entry && !is_done) links_.add(own, other);
-      });
-    }
+    look_round(runs, others);
     has_had_turn_[entry] = true;
     show_life();
     if (has_all_links_[entry]) return take_(links_.all());

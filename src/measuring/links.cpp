@@ -41,16 +41,25 @@ void LinksOfPatch::add(const PatchLink& link) {
 }
 
 // A long geodesic takes time, so it is worked out only if it may shorten the link.
-void LinksOfPatch::add(const LabelledRun& own, const LabelledRun& other) {
+void LinksOfPatch::add(std::span<const LabelledRun> runs, const Rect& box,
+                       const LabelledRun& other) {
   const Ruler& ruler = job_.ruler;
   const uint32_t place = place_of_entry_[other.entry];
-  const double longest = place == no_patch ? job_.squared_radius : links_[place].squared;
-  const double squared =
-      ruler.squared(own.row, other.row, cols_between(own, other, ruler), longest);
-  if (squared > longest) return;
-  const LabelledRun& low = own.entry < other.entry ? own : other;
-  const LabelledRun& high = own.entry < other.entry ? other : own;
-  add({low.entry, high.entry, squared, keeps_ends_ ? nearest_cells(low, high, ruler) : LinkEnds()});
+  double longest = place == no_patch ? job_.squared_radius : links_[place].squared;
+  if (least_squared(other, box, ruler) > longest) return;
+  double least = std::numeric_limits<double>::infinity();
+  for (const LabelledRun& own : runs) {
+    const double squared =
+        ruler.squared(own.row, other.row, cols_between(own, other, ruler), longest);
+    least = std::min(least, squared);
+    if (!keeps_ends_ || squared > longest) continue;
+    longest = squared;
+    const auto& [low, high] = std::ranges::minmax(own, other, {}, &LabelledRun::entry);
+    add({low.entry, high.entry, squared, nearest_cells(low, high, ruler)});
+  }
+  if (!keeps_ends_ && least <= longest) {
+    add({std::min(entry_, other.entry), std::max(entry_, other.entry), least});
+  }
 }
 
 }  // namespace patchcensus

@@ -30,8 +30,9 @@ class LinksOfPatch {
   // Requires: one end is this patch.
   void add(const PatchLink& link);
 
-  // Of a run of this patch and one of another, unless they are farther apart than the job's radius.
-  void add(const LabelledRun& own, const LabelledRun& other);
+  // Of some runs of this patch, which lie in `box`, and one of another, unless they are farther
+  // apart than the job's radius.
+  void add(std::span<const LabelledRun> runs, const Rect& box, const LabelledRun& other);
 
   [[nodiscard]] std::span<const PatchLink> all() const { return links_; }
 

@@ -112,9 +112,7 @@ void NeighbourSearch::improve_across(const Halo& first, const Halo& second, Side
 void NeighbourSearch::improve_from_all_sides(const Halo& from, const Halo& to,
                                              const Rect& from_rect, const Rect& to_rect) const {
   const auto least_to = [&](const CellRun& run, const Rect& rect) {
-    const CellRun top{static_cast<int32_t>(rect.row), static_cast<int32_t>(rect.col),
-                      static_cast<int32_t>(rect.end_col())};
-    return least_squared(run, top, rect.end_row() - 1, job_.ruler);
+    return least_squared(run, rect, job_.ruler);
   };
   // The facing sides have settled any patch whose neighbour is nearer than this.
   const Rect both = box_around(from_rect, to_rect);

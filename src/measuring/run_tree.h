@@ -1,4 +1,4 @@
-// A packed R-tree of runs, which finds the nearest of another patch, or all that are near.
+// A packed R-tree of runs, which finds the nearest of another patch.
 #pragma once
 
 #include "grid/summary.h"
@@ -30,6 +30,14 @@ using LabelledRuns = std::vector<LabelledRun>;
          (1 - 1e-9);
 }
 
+// The same to any cell of a rectangle within the map.
+[[nodiscard]] inline double least_squared(const CellRun& run, const Rect& rect,
+                                          const Ruler& ruler) {
+  const CellRun top{static_cast<int32_t>(rect.row), static_cast<int32_t>(rect.col),
+                    static_cast<int32_t>(rect.end_col())};
+  return least_squared(run, top, rect.end_row() - 1, ruler);
+}
+
 [[nodiscard]] inline Rect rect_of(const CellRun& run) {
   return {run.col, run.row, run.length(), 1};
 }
@@ -45,11 +53,6 @@ class RunTree {
 
   // Replaces `nearest` if a run of another patch is nearer to `from`.
   void improve(const LabelledRun& from, Nearest& nearest) const;
-
-  // Visits every run within that distance of `from` that is of another patch, and some other runs.
-  void for_each_near(const LabelledRun& from, double squared, auto visit) const {
-    if (!nodes_.empty()) visit_near(nodes_[0], from, squared, visit);
-  }
 
  private:
   static constexpr Place several_patches = UINT64_MAX;
@@ -68,15 +71,6 @@ class RunTree {
     return least_squared(from, node.top, node.last_row, ruler_);
   }
   void search(const Node& node, const LabelledRun& from, Nearest& nearest) const;
-  void visit_near(const Node& node, const LabelledRun& from, double squared, auto& visit) const {
-    if (node.patch == from.patch || least_to(node, from) > squared) return;
-    if (node.children == 0) {
-      for (const LabelledRun& run : runs_.subspan(node.begin, node.end - node.begin)) visit(run);
-      return;
-    }
-    visit_near(nodes_[node.children], from, squared, visit);
-    visit_near(nodes_[node.children + 1], from, squared, visit);
-  }
 
   std::span<const LabelledRun> runs_;
   const Ruler& ruler_;
