@@ -3,7 +3,6 @@
 // That circle depends only on the convex hull of the cells' corners, and the hull of a patch is the
 // hull of its pieces' hulls. A hull within a box of side n has about n^(2/3) corners at most.
 #include <numeric>
-#include <ranges>
 
 #include "metrics/measure_of.h"
 
@@ -25,7 +24,7 @@ Int128 bend(Corner a, Corner b, Corner c) {
 
 // One half of Andrew's monotone chain. It appends all corners of that half but the last, and none
 // that lies on a straight side. A hull starts at its least corner.
-void add_half(const auto& corners, std::vector<Corner>& hull) {
+void add_half(std::span<const Corner> corners, std::vector<Corner>& hull) {
   const size_t start = hull.size();
   for (const Corner next : corners) {
     while (hull.size() >= start + 2 && bend(hull.end()[-2], hull.back(), next) <= 0) {
@@ -139,8 +138,8 @@ struct Circle {
     corners.resize(std::max(corners.size(), 2 * lines));
     const auto down_the_west = std::span(corners).first(lines);
     const auto up_the_east = std::span(corners).subspan(lines, lines);
-    for (const CellRun& run : piece.runs | std::views::reverse) {
-      down_the_west[run.row - box.row] = {run.row, run.col};
+    for (auto run = piece.runs.rbegin(); run != piece.runs.rend(); ++run) {
+      down_the_west[run->row - box.row] = {run->row, run->col};
     }
     for (const CellRun& run : piece.runs) {
       up_the_east[box.end_row() - 1 - run.row] = {run.row + 1, run.end_col};
@@ -188,7 +187,8 @@ struct Circle {
     std::ranges::sort(corners);
     state.hull.clear();
     add_half(corners, state.hull);
-    add_half(corners | std::views::reverse, state.hull);
+    std::ranges::reverse(corners);
+    add_half(corners, state.hull);
   }
 
   [[nodiscard]] bool is_sound(const State& state) const {
