@@ -2,39 +2,68 @@
 
 # A list, since making a tibble for each of many layers takes longer than a query.
 metric_columns <- function(result) {
-  landscapes <- if (is.null(result[["regions"]])) list(result) else with_absent_classes(result)
-  # Each class is a subject, and so is each landscape, which has no class.
-  subjects_of <- lapply(landscapes, function(each) c(each[["classes"]], each["landscape"]))
-  subjects <- unname(do.call(c, subjects_of))
-  metrics <- lapply(subjects, `[[`, "metrics")
-  rows <- lengths(metrics)
-  classes <- rep(numbers(lapply(subjects, `[[`, "class")), rows)
-  values <- do.call(c, metrics)
-  table <- list(
-    level = c("class", "landscape")[1 + is.na(classes)], class = as.integer(classes),
-    id = rep(NA_integer_, length(classes)), metric = as.character(names(values)), value = numbers(values)
-  )
-  if (!is.null(result[["regions"]])) {
-    table$region <- rep(rep(vapply(landscapes, `[[`, "", "region"), lengths(subjects_of)), rows)
+  columns <- result[["columns"]]
+  if (is.null(columns)) columns <- columns_of(if (is.null(result[["regions"]])) list(result) else result[["regions"]])
+  counts <- as.integer(unlist(columns[["class_count"]]))
+  own_codes <- as.integer(unlist(columns[["class.class"]]))
+  codes <- sort(unique(own_codes))
+  metrics_of <- function(prefix) {
+    found <- columns[startsWith(names(columns), prefix)]
+    structure(lapply(found, numbers), names = substring(names(found), nchar(prefix) + 1))
   }
+  of_classes <- metrics_of("class.metrics.")
+  of_landscapes <- metrics_of("landscape.metrics.")
+  # A column for each landscape. As in the program's CSV, each that has cells gets every class that any has.
+  classes <- c(rep(codes, each = length(of_classes)), rep(NA_integer_, length(of_landscapes)))
+  metrics <- as.character(c(rep(names(of_classes), length(codes)), names(of_landscapes)))
+  absent <- as.list(result[["run"]][["absent_class"]][["metrics"]])
+  values <- matrix(numbers(absent[metrics]), length(metrics), length(counts))
+  before <- rep(seq_along(counts) - 1, counts) * nrow(values) + (match(own_codes, codes) - 1) * length(of_classes)
+  for (i in seq_along(of_classes)) values[before + i] <- of_classes[[i]]
+  for (i in seq_along(of_landscapes)) values[sum(!is.na(classes)) + i, ] <- of_landscapes[[i]]
+  sizes <- ifelse(counts > 0, nrow(values), length(of_landscapes))
+  rows <- sequence(sizes, nrow(values) - sizes + 1L)
+  table <- list(
+    level = c("class", "landscape")[1 + is.na(classes)][rows], class = classes[rows], id = rep(NA_integer_, length(rows)),
+    metric = metrics[rows], value = values[rows + rep((seq_along(counts) - 1) * nrow(values), sizes)]
+  )
+  if (!is.null(result[["regions"]])) table$region <- rep(unlist(columns[["region"]]), sizes)
   table
 }
 
-# As in the program's CSV, each region that has cells gets every class that any region has.
-with_absent_classes <- function(result) {
-  codes_in <- function(region) vapply(region[["classes"]], `[[`, 0L, "class")
-  codes <- sort(unique(unlist(lapply(result[["regions"]], codes_in))))
-  absent <- lapply(codes, function(code) c(class = code, result[["run"]][["absent_class"]]))
-  lapply(result[["regions"]], function(region) {
-    if (length(region[["classes"]]) == 0) return(region)
-    region$classes <- replace(absent, match(codes_in(region), codes), region[["classes"]])
-    region
-  })
+# As `patchcensus columns` prints them.
+columns_of <- function(entries) {
+  entry <- members_of(entries)
+  classes <- members_of(unlist(entry("classes"), recursive = FALSE))
+  metrics_in <- function(prefix, subjects) {
+    keys <- names(unlist(utils::head(subjects("metrics"), 1), recursive = FALSE))
+    values <- unlist(subjects("metrics"), recursive = FALSE, use.names = FALSE)
+    if (length(keys) > 0) structure(split(values, seq_along(keys)), names = paste0(prefix, keys))
+  }
+  counts <- lengths(entry("classes")[seq_along(entries)])
+  c(list(region = entry("region"), class_count = counts, class.class = classes("class")),
+    metrics_in("class.metrics.", classes), metrics_in("landscape.metrics.", members_of(entry("landscape"))))
+}
+
+# The program turns a census of many regions into columns, if this machine has it.
+read_answer <- function(file) {
+  start <- readBin(file, "raw", 2000)
+  is_large <- file.size(file) >= 2^21 && length(grepRaw('^[{]"regions":.*,"digest":', start)) > 0
+  if (!is_large || !nzchar(find_program())) return(jsonlite::read_json(file))
+  jsonlite::parse_json(call_program(c("columns", file)))
+}
+
+# A function that gives one member of each object, without a call for each.
+members_of <- function(objects) {
+  all <- unlist(unname(objects), recursive = FALSE)
+  keys <- names(all)
+  names(all) <- NULL
+  function(name) all[keys == name]
 }
 
 numbers <- function(values) {
-  values[lengths(values) == 0] <- NA
-  as.numeric(unlist(values, use.names = FALSE))
+  found <- as.numeric(unlist(values, use.names = FALSE))
+  if (length(found) == length(values)) found else replace(rep(NA_real_, length(values)), lengths(values) > 0, found)
 }
 
 read_rows <- function(file) {
@@ -61,15 +90,15 @@ with_outlines <- function(table, crs) {
 }
 
 # Names come back as text. Turning them into the user's own values lets the table join to theirs.
-with_region_values <- function(table, values) {
-  if (is.null(values)) return(table)
-  rows <- match(table$region, names_of(values))
-  rows[is.na(rows)] <- match(table$region[is.na(rows)], if (anyNA(rows)) printable(names_of(values)))
+with_region_values <- function(table, regions) {
+  if (is.null(regions)) return(table)
+  rows <- match(table$region, regions$names)
+  if (anyNA(rows)) rows[is.na(rows)] <- match(table$region[is.na(rows)], printable(regions$names))
   if (anyNA(rows)) {
     refuse("The result's region '", table$region[is.na(rows)][1], "' is none of yours; ",
            "name the regions by plain text or by numbers.")
   }
-  table$region <- values[rows]
+  table$region <- regions$values[rows]
   table
 }
 

@@ -159,6 +159,19 @@ def test_tables_of_whole_patches_are_those_of_one_machine(cluster, cli, folder, 
     assert sorted(Path("there.csv").read_text().splitlines()) == sorted(Path("here.csv").read_text().splitlines())
 
 
+@pytest.mark.parametrize("epsg", [3035, 4326])
+def test_an_imported_map_serves_as_zones_and_may_be_replaced(cluster, cli, tmp_path, epsg):
+    namesake = save_shapes(tmp_path / "set.geojson", "land.tif", [box(0, 0, 5, 5, name="300")])
+    cluster.run("regions", "add", "zones", namesake, "--overwrite")
+    for seed in 1, 2:
+        zones = str(tmp_path / f"{seed}.tif")
+        drawn = save(str(tmp_path / "drawn.tif"), land(40, 1100, (7, 5, 300, 9), seed, np.uint16), nodata=9, cell=(45, 45))
+        gdal.Warp(zones, drawn, dstSRS=f"EPSG:{epsg}")
+        cluster.run("import", zones, "--name", "zones", "--overwrite")
+        for picked in [], ["--region", 300]:
+            assert both_ways(cluster, "land", "--regions", "zones", *picked) == cli.census("land.tif", "--regions", zones, *picked)
+
+
 def test_a_new_map_is_an_old_one_with_corrected_tiles_and_edits(cluster, cli, folder):
     cells = gdal.Open("land.tif").ReadAsArray()
     for name, col, codes in ("west", 10, (5, 200)), ("east", 60, (1, 6)):
@@ -184,7 +197,7 @@ def test_a_new_map_is_an_old_one_with_corrected_tiles_and_edits(cluster, cli, fo
 @pytest.mark.parametrize("options, words", [
     (["--fill", 48], "no-data in the old map"),
     (["--legend", "legend.csv"], "no-data in the old map"),
-    (["--group", "wood=1,48", "--group", "other=*"], "neither the old map nor its legend"),
+    (["--group", "wood=1,48", "--group", "other=*"], "which the old map's import reclassed"),
 ])
 def test_a_tile_in_the_codes_from_before_the_import_is_refused(cluster, cli, tmp_path, options, words):
     Path("legend.csv").write_text("class,name\n1,Wood\n48,No data\n")
