@@ -123,6 +123,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The observatory before any tuning](observatory-baseline.md) | Queries against 0.3.0's jobs, with the targets that they miss, and the plain census. |
 | [The observatory after the first tuning](observatory-tuned.md) | The targets met and missed, the workers' profiles, and a wrong guess at the headline's miss. |
 | [Measuring the peers](peers.md) | scikit-image, GRASS and Dask, run by run. |
+| [Nearest neighbours on bits](measures-on-bits.md) | Planes of bits, a cache of shapes, and what each gained. |
+| [The halo on the globe](halo-on-the-globe.md) | Which cells a map in degrees can forget, and who does the upper merges. |
 | [Racing landschaft](racing-landschaft.md) | Where the time of every metric went, and what took a third of it away. |
 | [Reading it again](reading-it-again.md) | What a read of the whole tree found, with every test green. |
 | [The first check of the promises](promise-check-1.md) | The fixes after 0.2.0 under load and faults: seeds, verdicts and five new bugs. |

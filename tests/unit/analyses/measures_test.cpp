@@ -255,27 +255,26 @@ TEST(Measures, NeighboursAndLinksOnTheRoundEarthMatchThePlainTwins) {
 // A cell can be nearest to the middle of a far-off upright bar, which has other cells on all four
 // sides. The cells are fine enough here for a halo to drop most of its outermost ones.
 TEST(Measures, NearestNeighboursOnAFineGlobeMatchThePlainTwins) {
-  for (uint64_t seed = 0; seed < 60; ++seed) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
     std::mt19937_64 dice(seed);
     const auto up_to = [&](int64_t most) { return static_cast<int64_t>(dice() % most); };
-    const Rect all{0, 0, 500, 48};
+    constexpr int64_t seam = 256;  // The row of the last merge.
+    const Rect all{0, 0, 500, seam + 20};
     std::vector<Code> codes(all.cell_count(), no_data);
     for (Code code = 1; code <= 20; ++code) {
       for (int64_t left = code == 1 ? 300 : 4 + up_to(6); left > 0; --left) {
-        const bool is_bar = code > 1 && left > 1;
-        const Rect box{up_to(all.cols), up_to(is_bar ? 4 : all.rows), 1 + up_to(2),
-                       is_bar ? 20 + up_to(10) : 1 + up_to(3)};
+        const int64_t col = up_to(all.cols);
+        Rect box = left > 1 ? Rect{col, seam - 30, 1 + up_to(2), 30} : Rect{col, seam, 1, 1};
+        if (code == 1) box = {col, seam - 30 + up_to(50), 1 + up_to(2), 1 + up_to(3)};
         for (const Rect& cell : tiles_of(intersect(box, all), {1, 1})) {
           codes[cell.row * all.cols + cell.col] = code;
         }
       }
     }
     DrawnMap map({all.cols, all.rows}, codes);
-    const double step_deg = std::array{0.05, 0.2, 0.5}[seed % 3];
-    map.about.lay_on(on_earth(static_cast<double>(90 - up_to(50)), -step_deg, step_deg));
-    const Json request{{"tile", seed % 4 == 0 ? 256 : 4 + up_to(40)},
-                       {"patches", true},
-                       {"patch_metrics", {"enn"}}};
+    const double step_deg = std::array{0.05, 0.15, 0.2}[seed % 3];
+    map.about.lay_on(on_earth(static_cast<double>(90 - up_to(10)), -step_deg, step_deg));
+    const Json request{{"tile", 8 << up_to(6)}, {"patches", true}, {"patch_metrics", {"enn"}}};
     const Inputs inputs = inputs_of(map, job_from_json(request).value());
     ASSERT_EQ(tables_of(inputs, false), tables_of(inputs, true)) << "seed " << seed;
   }
