@@ -72,8 +72,11 @@ Result<Terms> terms_of(const Call& call) {
 Reply<Revision> replying_with(const Call& call, const RegionSetRecord& set) {
   return call.replying([&context = call.context(), set](Revision revision) {
     Stored<RegionSetRecord> entered{set, revision};
-    if (const auto* now = find_in(context.live().region_sets, set.name))
-      entered.record.is_private |= now->record.is_private;
+    const auto* now = find_in(context.live().region_sets, set.name);
+    if (now && now->record.is_private && now->record.checksum == set.checksum) {
+      entered.record.is_private = true;
+      entered.record.owner = now->record.owner;
+    }
     return json_response(document_of(entered));
   });
 }

@@ -169,7 +169,10 @@ void enter_region_set(Context& context, const NameChange& change, const RegionSe
     Transaction entering = removal_of(keys::uploads + set.upload_id, upload.revision);
     entering.conditions.push_back({key, revision});
     RegionSetRecord entered = set;
-    entered.is_private |= old && old->record.is_private;
+    if (old && old->record.is_private) {
+      entered.is_private = true;
+      entered.owner = old->record.owner;
+    }
     entered.generation = context.live().generation;
     entering.puts.push_back({key, encode_record(entered)});
     if (old) entering.puts.push_back(tombstone_of(context, old->record));

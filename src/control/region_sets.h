@@ -30,7 +30,7 @@ namespace patchcensus {
 [[nodiscard]] Result<uint64_t> write_directory(Store& store, const std::string& upload_id,
                                                std::string_view directory);
 
-// A set that replaces a private one is private too.
+// A set that replaces a private one is private too, and keeps its owner.
 // Requires: the set has been written to its upload, which is the caller's.
 void enter_region_set(Context& context, const NameChange& change, const RegionSetRecord& set,
                       bool overwrite, const Reply<Revision>& reply);

@@ -9,6 +9,9 @@ namespace patchcensus {
 // A missing field takes its default and an unknown one is ignored, so adding one needs no new tag.
 constexpr FormatTag record_tag = "PCrec002";
 
+// But a field that withholds a right must not be ignored. Releases up to 0.3.0 refuse this tag.
+constexpr FormatTag restricted_tag = "PCrec003";
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Error, problem, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shape, cols, rows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroundUnits, area_m2, length_m,
@@ -85,18 +88,40 @@ bool has_float_for_integer(const nlohmann::json& given, const nlohmann::json& us
   return false;
 }
 
+bool is_restricted(const auto& /*record*/) {
+  return false;
+}
+
+bool is_restricted(const TokenRecord& token) {
+  return token.role == Role::query || token.expires_ms != 0 || token.limits.queries_per_second > 0;
+}
+
+bool is_restricted(const JobRecord& job) {
+  return job.is_private;
+}
+
+bool is_restricted(const RegionSetRecord& set) {
+  return set.is_private;
+}
+
+bool is_restricted(const TrashRecord& item) {
+  return item.region_set.is_private;
+}
+
 }  // namespace
 
 template <class Record>
 std::string encode_record(const Record& record) {
   // An error's sentence may quote bytes from a damaged file.
   const auto invalid_text = nlohmann::json::error_handler_t::replace;
-  return seal(record_tag, nlohmann::json(record).dump(-1, ' ', false, invalid_text));
+  return seal(is_restricted(record) ? restricted_tag : record_tag,
+              nlohmann::json(record).dump(-1, ' ', false, invalid_text));
 }
 
 template <class Record>
 Result<Stored<Record>> decode_record(const Entry& entry) {
-  const auto body = unseal(record_tag, entry.value);
+  const auto body =
+      unseal(entry.value.starts_with(restricted_tag) ? restricted_tag : record_tag, entry.value);
   if (!body) {
     return fail(Problem::damaged, "The ledger's record {} {}; restore a backup.", entry.key,
                 body.error().message);

@@ -153,6 +153,15 @@ def test_a_private_set_stays_so_when_it_is_replaced_or_restored(cluster, tmp_pat
     assert {"mills", "old_mills"} <= set(names(cluster, "regions", None)) - set(names(cluster, "regions", cluster.rival))
 
 
+def test_a_private_set_keeps_its_owner_and_is_hidden_in_the_trash(cluster):
+    put_set(cluster, "wells?private=true", cluster.lender)
+    assert put_set(cluster, "wells?overwrite=true", None)["owner"] == "lender"
+    assert "wells" in names(cluster, "regions", cluster.lender)
+    old = next(each["id"] for each in answer(cluster, "GET", "/v1/trash", None).json()["trash"] if each["name"] == "wells")
+    assert_seems_absent(lambda name: answer(cluster, "POST", f"/v1/trash/{name}/restore", cluster.rival), old)
+    assert_seems_absent(lambda name: answer(cluster, "DELETE", f"/v1/trash/{name}", cluster.rival), old)
+
+
 def test_what_an_account_has_asked_changes_nothing_but_the_times_in_anothers_run(cluster):
     def run(who, body):
         return {key: value for key, value in ask(cluster, who, body).json()["run"].items() if key not in ("seconds", "core_seconds", "retries")}

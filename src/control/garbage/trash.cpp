@@ -43,9 +43,15 @@ Revision revision_of(const Stored<TrashRecord>& item) {
   return shown_revision(item.created, item.record.generation);
 }
 
+const Stored<TrashRecord>* visible_item(const LiveRecords& live, const Caller& caller,
+                                        const std::string& id) {
+  const auto* item = find_in(live.trash, id);
+  return item && may_see(caller, item->record.region_set) ? item : nullptr;
+}
+
 Result<Stored<TrashRecord>> find_item(const LiveRecords& live, const Caller& caller,
                                       const std::string& id, Revision if_revision) {
-  const auto* item = find_in(live.trash, id);
+  const auto* item = visible_item(live, caller, id);
   if (!item) return not_in_trash(id);
   TRY(check_restorable(live, caller, id, item->record.owner(), item->record.due_clock_ms));
   TRY(check_revision(item->record.name(), revision_of(*item), if_revision));
@@ -105,7 +111,7 @@ Result<JobRecord> job_to_restore(const LiveRecords& live, const Caller& caller,
   TRY_ASSIGN(const auto stored, decode_record<JobRecord>(*ended));
   const JobRecord& job = stored.record;
   // An import's id stands for its map, which restoring the import's report would not bring back.
-  if (!job.expired || job.kind == JobKind::import) return not_in_trash(id);
+  if (!job.expired || job.kind == JobKind::import || !may_see(caller, job)) return not_in_trash(id);
   TRY(check_restorable(live, caller, id, job.user, job.due_clock_ms));
   return job;
 }
@@ -219,7 +225,7 @@ Result<Transaction> purging_result(const LiveRecords& live, const NameChange& ch
   JobRecord& job = stored.record;
   const bool has_result = job.state == JobState::done && job.kind != JobKind::import;
   const std::vector<std::string> uploads = uploads_of(job);
-  if (!has_result && uploads.empty()) return not_in_trash(id);
+  if ((!has_result && uploads.empty()) || !may_see(change.caller, job)) return not_in_trash(id);
   if (!change.caller.may_act_for(job.user)) {
     return fail(Problem::denied, "{} belongs to {}; ask them or an admin.", id, job.user);
   }
@@ -308,7 +314,7 @@ std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller)
 void restore_from_trash(Context& context, const NameChange& change, const std::string& id,
                         const std::string& name, const Reply<>& reply) {
   const Caller caller = change.caller;
-  const auto* listed = find_in(context.live().trash, id);
+  const auto* listed = visible_item(context.live(), caller, id);
   const std::string key = listed ? freed_key(listed->record, name) : keys::freed + id;
   const auto plan = [=, &context](const Copy& copy,
                                   const std::optional<Entry>& freed) -> Result<Transaction> {
@@ -353,7 +359,7 @@ void purge_from_trash(Context& context, const NameChange& change, const std::str
   }
   // A map has the id of its import, whose upload may still be there. With the revision `absent`,
   // only the job is meant.
-  const auto* listed = find_in(context.live().trash, id);
+  const auto* listed = visible_item(context.live(), caller, id);
   const bool is_listed = listed && time_left_ms(context.live(), listed->record.due_clock_ms) > 0;
   if (!is_listed && change.if_revision <= absent) return purge_result(context, change, id, reply);
   if (change.if_revision == absent) {
