@@ -193,7 +193,7 @@ def test_c17_the_first_client_after_a_restore_is_offered_only_what_is_whole(new_
     for name in "land", "sea":
         cluster.run("maps", "delete", name)
     backup = back_up(cluster, tmp_path / "ledger.db")
-    del bucket.objects[next(name for name in bucket.objects.copy() if name.startswith(f"maps/{gone}/"))]
+    del bucket.objects[next(name for name in bucket.objects.copy() if name.startswith(f"maps/{gone}/") and name.endswith(".cells"))]
     cluster.down()
     ledger(cluster, "restore", backup)
     ledger(cluster, "take-over")
