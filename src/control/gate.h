@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <set>
+#include <utility>
 
 #include "base/loop.h"
 
@@ -17,13 +19,14 @@ class Gate {
   Gate(Loop& loop, size_t width, size_t spare = 0)
       : loop_(loop), free_(width), most_per_user_(width - spare) {}
 
+  // The gate in which a call holds its place, or null once it has ended.
+  using Place = std::shared_ptr<Gate*>;
+
   // Like offload_for. Those that must wait go in the order of their coming.
   template <class Work, class Then>
-  void offload(const std::string& user, Work work, Then then) {
-    auto end = [this, user, then = std::move(then)](auto&& value) mutable {
-      ++free_;
-      inside_.erase(inside_.find(user));
-      let_in();
+  void offload(const std::string& user, Work work, Then then, const Place& place = nullptr) {
+    auto end = [this, user, place, then = std::move(then)](auto&& value) mutable {
+      (place ? std::exchange(*place, nullptr) : this)->let_out(user);
       then(std::forward<decltype(value)>(value));
     };
     auto begin = [this, user, work = std::move(work), end = std::move(end)]() mutable {
@@ -33,7 +36,23 @@ class Gate {
     let_in();
   }
 
+  // Takes over a call that is under way in another gate, if there is room for it here.
+  [[nodiscard]] bool adopt(const std::string& user, const Place& place) {
+    if (*place == nullptr || *place == this || free_ == 0 || inside_.count(user) >= most_per_user_)
+      return false;
+    --free_;
+    inside_.insert(user);
+    std::exchange(*place, this)->let_out(user);
+    return true;
+  }
+
  private:
+  void let_out(const std::string& user) {
+    ++free_;
+    inside_.erase(inside_.find(user));
+    let_in();
+  }
+
   void let_in() {
     if (free_ == 0) return;
     const auto next = std::ranges::find_if(

@@ -13,8 +13,8 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag directory_tag = "PCset001";
-constexpr FormatTag page_tag = "PCpag001";
+constexpr FormatTag directory_tag = "PCset002";
+constexpr FormatTag page_tag = "PCpag002";
 constexpr std::string_view page_ending = ".page";
 constexpr std::string_view upload_again = "upload the regions again";
 
@@ -31,7 +31,8 @@ enum class Form : uint8_t { plain, merged, flawed };
 struct Spot {
   Vertex place;
   uint32_t region = 0;
-  uint64_t size_bytes = 0;
+  uint32_t offset = 0;      // In its page's body, once that is written.
+  uint64_t size_bytes = 0;  // Until then, of its vertices alone.
 };
 
 // Halves them across their longer side until each part makes a page.
@@ -78,6 +79,14 @@ std::string shape_of(const Region& region) {
   return out.take();
 }
 
+std::string record_of(uint64_t number, const Region& region) {
+  Writer out;
+  out.number(number);
+  out.text(region.name);
+  out.text(shape_of(region));
+  return out.take();
+}
+
 // One region of a page.
 template <class Text>
 struct Record {
@@ -97,6 +106,7 @@ Result<> add_records(std::string_view body, const SetPage& page, const std::stri
   Reader in(body);
   for (size_t left = page.regions; left > 0; --left) {
     const auto [number, name, shape] = Record<std::string_view>{in.number(), in.text(), in.text()};
+    std::ignore = in.fixed<uint64_t>();  // Its own checksum, for those who read it alone.
     if (wanted == nullptr || name == *wanted)
       records.push_back({number, std::string(name), std::string(shape)});
   }
@@ -140,22 +150,42 @@ Result<RegionLayer> layer_of(const PagedSet& set, size_t count,
   return RegionLayer{set.crs, gatherer.finish().value_or(std::vector<Region>())};
 }
 
-// The low half of a name's hash chooses its list. An entry has the high half, and then the page.
+// The low half of a name's hash chooses its list, which is sorted by the high half.
 constexpr uint64_t low_half = UINT32_MAX;
 
-std::vector<size_t> pages_listed_for(uint64_t hash, std::string_view list) {
-  const auto entry = [&](size_t i) { return Reader(list.substr(8 * i)).fixed<uint64_t>(); };
-  const size_t count = list.size() / 8;
+uint32_t high_half(uint64_t hash) {
+  return hash >> 32;
+}
+
+// An entry of such a list. All lists of 7.5 million names take 90 MB, so a node can keep them.
+struct Listed {
+  uint32_t hash = 0;
+  uint32_t page = 0;
+  uint32_t extent = 0;
+
+  [[nodiscard]] uint64_t offset() const { return extent / 32; }
+  [[nodiscard]] uint64_t most_bytes() const { return uint64_t{1} << extent % 32; }
+};
+
+uint32_t extent_of(const Spot& spot) {
+  return spot.offset * 32 + std::bit_width(spot.size_bytes - 1);
+}
+
+std::vector<Listed> listed_for(uint64_t hash, std::string_view list) {
+  const auto entry = [&](size_t i) {
+    return Reader(list.substr(sizeof(Listed) * i)).fixed<Listed>();
+  };
+  const size_t count = list.size() / sizeof(Listed);
   size_t first = 0;
   for (size_t step = std::bit_floor(count); step > 0; step /= 2) {
-    if (first + step <= count && entry(first + step - 1) < (hash & ~low_half)) first += step;
+    if (first + step <= count && entry(first + step - 1).hash < high_half(hash)) first += step;
   }
   constexpr size_t most = 8;  // By chance, even three are unheard of.
-  std::vector<size_t> pages;
-  for (; first < count && (entry(first) ^ hash) <= low_half && pages.size() < most; ++first) {
-    pages.push_back(entry(first) & low_half);
+  std::vector<Listed> found;
+  for (; first < count && entry(first).hash == high_half(hash) && found.size() < most; ++first) {
+    found.push_back(entry(first));
   }
-  return pages;
+  return found;
 }
 
 Result<> put_page(Store& store, const std::string& folder, std::string_view body, SetPage& page) {
@@ -172,23 +202,94 @@ Result<> put_page(Store& store, const std::string& folder, std::string_view body
 
 Result<> write_names(Store& store, const std::vector<Region>& regions,
                      const std::vector<std::span<Spot>>& pages, size_t threads, PagedSet& set) {
-  set.names.resize(1 + regions.size() * sizeof(uint64_t) / usual_page_bytes);
-  std::vector<std::vector<uint64_t>> lists(set.names.size());
-  for (size_t page = 0; page < pages.size(); ++page) {
+  set.names.resize(1 + regions.size() * sizeof(Listed) / usual_page_bytes);
+  std::vector<std::vector<Listed>> lists(set.names.size());
+  for (uint32_t page = 0; page < pages.size(); ++page) {
     for (const Spot& spot : pages[page]) {
       const uint64_t hash = checksum(regions[spot.region].name);
-      lists[(hash & low_half) % lists.size()].push_back((hash & ~low_half) | page);
+      lists[(hash & low_half) % lists.size()].push_back({high_half(hash), page, extent_of(spot)});
     }
   }
   return for_each_object(threads, lists.size(), [&](size_t i) {
-    std::vector<uint64_t>& list = lists[i];
-    std::ranges::sort(list);
-    list.erase(std::unique(list.begin(), list.end()), list.end());
+    std::ranges::stable_sort(lists[i], {}, &Listed::hash);
     Writer out;
-    for (const uint64_t entry : list) out.fixed(entry);
+    for (const Listed& entry : lists[i]) out.fixed(entry);
     return put_page(store, set.folder, out.take(), set.names[i]);
   });
 }
+
+// Finds the records of one name after another, for many threads at once.
+struct Picker {
+  Store& store;
+  PageCache& cache;
+  const PagedSet& set;
+  const Reserve& reserve;
+  const std::function<void()>& before_reading;
+  size_t picked_together;
+  std::atomic<uint64_t> held_bytes = 0;
+
+  Result<> hold(uint64_t bytes) {
+    constexpr uint64_t copies = 3;  // Of a page as it is read, and of a shape as it is decoded.
+    return reserve(held_bytes += copies * bytes);
+  }
+
+  Result<> prepare_to_read(uint64_t bytes) {
+    if (before_reading) before_reading();
+    return bytes > 2 * usual_page_bytes ? hold(bytes) : Result<>();
+  }
+
+  Result<Memo::Shared<std::string>> body_of(const SetPage& page) {
+    const std::string key = set.folder + page.name();
+    if (auto known = cache.pages.find<std::string>(key)) return known;
+    TRY(prepare_to_read(page.size_bytes));
+    return cache.pages.get<std::string>(key, [&] { return read_page(store, set.folder, page); });
+  }
+
+  // None if it is not there, intact. The whole page then tells what is wrong, or has a spare.
+  Result<Records> read_alone(const Listed& listed, const std::string& name) {
+    const SetPage& page = set.pages[listed.page];
+    const uint64_t begin = page_tag.size() + listed.offset();
+    if (begin >= page.size_bytes) return {};
+    const uint64_t size_bytes = std::min(listed.most_bytes(), page.size_bytes - begin);
+    TRY(prepare_to_read(size_bytes));
+    const auto range = store.get_range(set.folder + page.name(), begin, size_bytes);
+    if (!range && range.error().problem == Problem::unavailable) return fail(range.error());
+    if (!range) return {};
+    Reader in(*range);
+    const Record<std::string_view> found{in.number(), in.text(), in.text()};
+    const auto bytes = std::string_view(*range).substr(0, range->size() - in.rest().size());
+    const bool is_intact = in.fixed<uint64_t>() == checksum(bytes) && in.ok();
+    if (!is_intact || found.name != name) return {};
+    Records records{{found.number, name, std::string(found.shape)}};
+    cache.regions.put(set.folder + name, records, /*took=*/std::chrono::milliseconds(1));
+    return records;
+  }
+
+  // A whole page brings a region's neighbours too. That pays while there is room to spare, or if
+  // so many regions are picked together that they may well be neighbours.
+  [[nodiscard]] bool is_worth_whole(const SetPage& page) const {
+    return picked_together > 4 * pages_at_once ||
+           cache.pages.held_bytes() < cache.pages.budget_bytes() / 4 ||
+           cache.pages.find<std::string>(set.folder + page.name());
+  }
+
+  Result<Records> records_of(const std::string& name) {
+    if (const auto known = cache.regions.find<Records>(set.folder + name)) return *known;
+    const uint64_t hash = checksum(name);
+    TRY_ASSIGN(const auto list, body_of(set.names[(hash & low_half) % set.names.size()]));
+    for (const Listed& listed : listed_for(hash, *list)) {
+      if (listed.page >= set.pages.size()) return malformed_page();
+      const SetPage& page = set.pages[listed.page];
+      TRY_ASSIGN(Records records, is_worth_whole(page) ? Records() : read_alone(listed, name));
+      if (records.empty()) {
+        TRY_ASSIGN(const auto body, body_of(page));
+        TRY(add_records(*body, page, &name, records));
+      }
+      if (!records.empty()) return records;
+    }
+    return {};
+  }
+};
 
 }  // namespace
 
@@ -259,10 +360,12 @@ Result<PagedSet> write_pages(Store& store, const std::string& folder, const Regi
   set.pages.resize(pages.size());
   TRY(for_each_object(threads, pages.size(), [&](size_t i) {
     Writer out;
-    for (const Spot& spot : pages[i]) {
-      out.number(spot.region);
-      out.text(layer.regions[spot.region].name);
-      out.text(shape_of(layer.regions[spot.region]));
+    for (Spot& spot : pages[i]) {
+      const std::string record = record_of(spot.region, layer.regions[spot.region]);
+      spot.offset = out.size();
+      out.raw(record);
+      out.fixed(checksum(record));
+      spot.size_bytes = out.size() - spot.offset;
     }
     set.pages[i] = {.regions = pages[i].size(), .middle = pages[i][pages[i].size() / 2].place};
     return put_page(store, folder, out.take(), set.pages[i]);
@@ -304,26 +407,13 @@ Result<RegionLayer> read_pages(Store& store, const PagedSet& set, std::span<cons
   });
 }
 
-Result<RegionLayer> pick_from_pages(Store& store, Memo& memo, const PagedSet& set,
-                                    std::span<const std::string> names, const Reserve& reserve) {
-  constexpr uint64_t copies = 3;  // Of a page as it is read, and of a shape as it is decoded.
-  std::atomic<uint64_t> held_bytes = 0;
-  const auto body_of = [&](const SetPage& page) {
-    return memo.get<std::string>(set.folder + page.name(), [&]() -> Result<std::string> {
-      if (page.size_bytes > 2 * usual_page_bytes)
-        TRY(reserve(held_bytes += copies * page.size_bytes));
-      return read_page(store, set.folder, page);
-    });
-  };
+Result<RegionLayer> pick_from_pages(Store& store, PageCache& cache, const PagedSet& set,
+                                    std::span<const std::string> names, const Reserve& reserve,
+                                    const std::function<void()>& before_reading) {
+  Picker picker{store, cache, set, reserve, before_reading, names.size()};
   return layer_of(set, names.size(), [&](size_t i, Records& records) -> Result<> {
-    const uint64_t hash = checksum(names[i]);
-    TRY_ASSIGN(const auto list, body_of(set.names[(hash & low_half) % set.names.size()]));
-    for (const size_t page : pages_listed_for(hash, *list)) {
-      if (page >= set.pages.size()) return malformed_page();
-      TRY_ASSIGN(const auto body, body_of(set.pages[page]));
-      TRY(add_records(*body, set.pages[page], &names[i], records));
-    }
-    for (const auto& record : records) TRY(reserve(held_bytes += copies * record.shape.size()));
+    TRY_ASSIGN(records, picker.records_of(names[i]));
+    for (const auto& record : records) TRY(picker.hold(record.shape.size()));
     return {};
   });
 }

@@ -1,11 +1,11 @@
 // A set of regions that is too large to read at once, such as a register of ten million farms.
 //
-//     directory --> names 0, 1, ...   for each name's hash, the page that has that region
+//     directory --> names 0, 1, ...   for each name's hash, where in which page that region is
 //               \-> pages 0, 1, ...   each with some hundred regions that lie close together
 //
-// So one region takes two small reads, and a worker reads only the pages of its part of the map.
-// The polygons stay as they were drawn. A client writes all of it, so it is read as a stranger's
-// bytes. docs/internals/formats.md gives the layout.
+// So one region takes two small reads at most, and a worker reads only the pages of its part of the
+// map. The polygons stay as they were drawn. A client writes all of it, so it is read as a
+// stranger's bytes. docs/internals/formats.md gives the layout.
 #pragma once
 
 #include <span>
@@ -71,10 +71,18 @@ struct PagedSet {
 [[nodiscard]] Result<RegionLayer> read_pages(Store& store, const PagedSet& set,
                                              std::span<const SetPage> pages);
 
-// The same for the regions with those names. Names that the set lacks are passed over. It needs no
-// store while `memo` has their pages.
-[[nodiscard]] Result<RegionLayer> pick_from_pages(Store& store, Memo& memo, const PagedSet& set,
+// What has been read of any sets.
+struct PageCache {
+  Memo pages{256 << 20};   // Of both kinds, and directories.
+  Memo regions{64 << 20};  // Single ones, once there is no room for more whole pages.
+};
+
+// The regions with those names, in the order of the file. Names that the set lacks are passed over.
+// `before_reading` is called, on any thread, whenever it is about to wait for the store.
+[[nodiscard]] Result<RegionLayer> pick_from_pages(Store& store, PageCache& cache,
+                                                  const PagedSet& set,
                                                   std::span<const std::string> names,
-                                                  const Reserve& reserve);
+                                                  const Reserve& reserve,
+                                                  const std::function<void()>& before_reading = {});
 
 }  // namespace patchcensus

@@ -10,6 +10,7 @@
 
 #include "base/pulse.h"
 #include "store/file_creation.h"
+#include "store/file_reader.h"
 #include "store/files.h"
 #include "store/keys.h"
 
@@ -83,8 +84,14 @@ class FolderStore final : public Store {
 
   Result<std::string> get_range(const std::string& key, uint64_t offset,
                                 uint64_t size_bytes) override {
-    if (offset > 0) return Store::get_range(key, offset, size_bytes);  // Readers use file_of.
     TRY(check_key(key));
+    if (offset > 0) {
+      constexpr uint64_t most_bytes_alone = 1 << 20;
+      std::string range(std::min(size_bytes, most_bytes_alone), '\0');
+      if (range.size() == size_bytes && FileReader(root_ / key).read_at(offset, range))
+        return range;
+      return Store::get_range(key, offset, size_bytes);
+    }
     auto bytes = read_file(root_ / key, size_bytes);
     if (!is_not_found(bytes)) return naming(known_as_, root_, std::move(bytes));
     // The root may have been away for that moment, so an absence must be seen twice around it.

@@ -86,8 +86,9 @@ Result<Placing> placing_for(const Visible& live, Json request, SharedGeoJson geo
 
 Result<std::shared_ptr<const PagedSet>> Placer::directory_for(const Placing& placing) {
   const Job& job = placing.resolved.job;
-  TRY_ASSIGN(auto set, pages_.get<PagedSet>(placing.set.upload_id,
-                                            [&] { return read_directory(store_, placing.set); }));
+  TRY_ASSIGN(auto set, paged_.pages.get<PagedSet>(placing.set.upload_id, [&] {
+    return read_directory(store_, placing.set);
+  }));
   if (set->field != job.region_field) return unnamed_feature(1, job.region_field, {set->field});
   if (set->kind == job.features()) return set;
   return fail(Problem::bad_input, "The set {} has polygons; leave out --radii.", placing.set.name);
@@ -117,14 +118,15 @@ std::optional<RegionLayer> Placer::pick_beside_geojson(const Placing& placing,
                                                        const Reserve& reserve) {
   const Job& job = placing.resolved.job;
   if (placing.set.features <= most_regions_without_pages) return std::nullopt;
-  const auto set = pages_.get<PagedSet>(placing.set.upload_id, [&]() -> Result<PagedSet> {
+  const auto set = paged_.pages.get<PagedSet>(placing.set.upload_id, [&]() -> Result<PagedSet> {
     auto directory = read_directory_beside_geojson(store_, placing.set);
     return directory || directory.error().problem == Problem::unavailable ? directory : PagedSet();
   });
   if (!set || (*set)->names.empty() || (*set)->field != job.region_field ||
       (*set)->kind != job.features())
     return std::nullopt;
-  auto found = pick_from_pages(store_, pages_, **set, names_picked_by(job), reserve);
+  auto found =
+      pick_from_pages(store_, paged_, **set, names_picked_by(job), reserve, placing.before_reading);
   return found ? std::optional(std::move(*found)) : std::nullopt;
 }
 
@@ -157,7 +159,8 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
   if (placing.set.is_paged) {
     TRY_ASSIGN(const auto set, directory_for(placing));
     if (!picks_regions(job)) return read_all_pages(store_, placing.set, reserve);
-    TRY_ASSIGN(auto found, pick_from_pages(store_, pages_, *set, names_picked_by(job), reserve));
+    TRY_ASSIGN(auto found, pick_from_pages(store_, paged_, *set, names_picked_by(job), reserve,
+                                           placing.before_reading));
     return regions_picked_by(job, std::move(found));
   }
   if (!picks_regions(job)) return read_set();

@@ -23,6 +23,7 @@ struct Placing {
   RegionSetRecord set;
   std::optional<MapRecord> zones;
   SentShapes shapes;
+  std::function<void()> before_reading;  // If set, a pick calls it before it waits for the store.
 
   [[nodiscard]] bool has_polygons() const {
     return geojson || earlier || zones || !set.name.empty();
@@ -72,7 +73,7 @@ class Placer {
   Recent<MapFacts> maps_{2 * max_layers, 32 << 20};
   Recent<RegionsByName> sets_{256, 256 << 20};  // Those that requests have picked from.
   Recent<RegionLayer> zones_{16, 128 << 20};
-  Memo pages_{256 << 20};  // Of the sets that are in pages, with their directories.
+  PageCache paged_;
   std::timed_mutex parsing_a_set_;
 };
 

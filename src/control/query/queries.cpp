@@ -63,6 +63,7 @@ struct Queries::Preparation {
   Reserve reserve;
   std::shared_ptr<const LiveRecords> names;
   std::optional<JobRecord> earlier;
+  std::function<void()> step_aside;
 
   // As far as it has got. Without an error or a plan, it needs the job that the request names.
   std::shared_ptr<const JobBody> body;
@@ -80,6 +81,10 @@ struct Queries::Preparation {
                placing_for({*names, caller}, body->request, body->geojson, std::move(earlier)));
     TRY(check_is_a_query(found.resolved.job));
     found.shapes = body->shapes;
+    // Many regions take much computing too, once they are read.
+    const Job& job = found.resolved.job;
+    if (picks_regions(job) && names_picked_by(job).size() <= pages_at_once)
+      found.before_reading = step_aside;
     placing = std::make_shared<const Placing>(std::move(found));
     TRY_ASSIGN(const auto placed, placer.place(*placing, reserve));
     TRY_ASSIGN(QueryPlan made, plan_query(caller.user, placing, placed, tiny_cells));
@@ -157,7 +162,7 @@ Result<> Queries::check_is_welcome(const Asked& asked) {
   if (const auto own = preparing_.find(asked.caller.user);
       own != preparing_.end() && unanswered_.size() >= fewest_for_an_overload) {
     // One that has a thread may take long by itself.
-    const size_t with_threads = offload_threads / preparing_.size();
+    const size_t with_threads = computing_threads / preparing_.size();
     if (own->second.size() > with_threads) {
       wait += asked.came - *std::next(own->second.begin(), static_cast<ptrdiff_t>(with_threads));
     }
@@ -192,13 +197,25 @@ void Queries::on_ledger_read(Asked& asked, const Result<>& read) {
   }
 }
 
+// A query that waits for the store leaves its place to those that need not (journal/far-picks.md).
+std::function<void()> Queries::way_to_step_aside(const Asked& asked, const Gate::Place& place) {
+  const auto stop_counting =
+      for_this_try(asked, [](Asked& same) { same.place_while_preparing.reset(); });
+  return [=, this, &loop = context_.loop, user = asked.caller.user] {
+    loop.after({}, [=, this] {
+      if (reading_gate_.adopt(user, place)) stop_counting();
+    });
+  };
+}
+
 void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
   ++asked.tries;
   asked.names = context_.live().names();
   asked.place_while_preparing = count_as_preparing(asked.caller.user);
+  const auto place = std::make_shared<Gate*>(&gate_);
   asked.preparation = std::make_shared<Preparation>(
       Preparation{asked.caller, std::exchange(asked.parse, nullptr), asked.reserve, asked.names,
-                  std::move(earlier), asked.body});
+                  std::move(earlier), way_to_step_aside(asked, place), asked.body});
   // A query that is called off must not keep its body in the gate's queue.
   const auto prepare = [wanted = std::weak_ptr(asked.preparation), placer = placer_,
                         tiny_cells = context_.settings.tiny_job_cells] {
@@ -206,9 +223,11 @@ void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
     return Result<>();
   };
   gate_.offload(asked.caller.user, for_job(asked.name(), prepare),
-                for_this_try(asked, [this](Asked& same, const Result<>& returned) {
-                  returned ? on_prepared(same) : end(same, fail(returned.error()));
-                }));
+                for_this_try(asked,
+                             [this](Asked& same, const Result<>& returned) {
+                               returned ? on_prepared(same) : end(same, fail(returned.error()));
+                             }),
+                place);
 }
 
 void Queries::on_prepared(Asked& asked) {

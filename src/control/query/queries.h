@@ -32,11 +32,14 @@ struct Query {
   uint64_t body_checksum = 0;              // By which one that has crashed a node is known again.
   Reserve reserve = reserve_nothing;
   Duration waited{};  // For the loop's thread, before it was asked.
+  bool accepts_zstd = false;
 };
 
 class Queries {
  public:
-  static constexpr size_t offload_threads = 8;
+  static constexpr size_t computing_threads = 8;
+  static constexpr size_t reading_threads = 96;  // For 300 picks a second from a store 0.2 s away.
+  static constexpr size_t offload_threads = computing_threads + reading_threads;
 
   Queries(Context& context, Jobs& jobs, std::shared_ptr<Placer> placer);
   Queries(const Queries&) = delete;
@@ -60,6 +63,8 @@ class Queries {
   [[nodiscard]] std::shared_ptr<void> count_as_preparing(const std::string& account);
   void on_ledger_read(Asked& asked, const Result<>& read);
   void begin(Asked& asked, std::optional<JobRecord> earlier = std::nullopt);
+  [[nodiscard]] std::function<void()> way_to_step_aside(const Asked& asked,
+                                                        const Gate::Place& place);
   void on_prepared(Asked& asked);
   void write_answer(Asked& asked);
   void fail_or_begin_again(Asked& asked, const Error& error);
@@ -77,7 +82,8 @@ class Queries {
   Context& context_;
   Jobs& jobs_;
   std::shared_ptr<Placer> placer_;
-  Gate gate_{context_.loop, offload_threads, /*spare=*/2};
+  Gate gate_{context_.loop, computing_threads, /*spare=*/2};
+  Gate reading_gate_{context_.loop, reading_threads, /*spare=*/32};
   Answers answers_{context_};
   WaitLimit wait_to_prepare_;
   std::map<std::string, std::list<Instant>> preparing_;  // By account: since when each has been.

@@ -28,11 +28,33 @@ TEST(PagedSet, EachRegionComesBackWholeAndByItsName) {
   const PagedSet set = decode_paged_set(encode(written.value())).value();
   ASSERT_GT(set.names.size(), 1);
   EXPECT_TRUE(read_pages(store, set, set.pages).value().regions == layer.regions);
-  Memo memo(64 << 20);
+  PageCache cache;
   for (const Region& region : layer.regions) {
-    const auto picked = pick_from_pages(store, memo, set, {&region.name, 1}, reserve_nothing);
+    const auto picked = pick_from_pages(store, cache, set, {&region.name, 1}, reserve_nothing);
     ASSERT_THAT(picked.value().regions, testing::ElementsAre(region));
   }
+}
+
+TEST(PagedSet, OfASetTooLargeToKeepAPickReadsOnlyItsOwnBytesAndChecksThem) {
+  const RegionLayer layer = farms(3'000);
+  MemoryStore store;
+  const PagedSet set = write_pages(store, "", layer, "name", Features::polygons, 1).value();
+  for (const SetPage& page : set.pages) store.contents[page.name()].front() = '?';
+  PageCache cache{Memo(100 << 10)};
+  size_t reads = 0;
+  const auto pick = [&](const std::string& name) {
+    return pick_from_pages(store, cache, set, {&name, 1}, reserve_nothing, [&] { ++reads; });
+  };
+  for (int round = 0; round < 2; ++round) {
+    for (const Region& region : layer.regions)
+      ASSERT_THAT(pick(region.name).value().regions, testing::ElementsAre(region));
+  }
+  EXPECT_EQ(reads, set.names.size() + layer.regions.size());
+
+  cache.regions.set_budget(0);
+  for (const SetPage& page : set.pages) store.contents[page.name()][page.size_bytes / 2] ^= 1;
+  const auto is_refused = [&](const Region& region) { return !pick(region.name); };
+  EXPECT_EQ(std::ranges::count_if(layer.regions, is_refused), set.pages.size());
 }
 
 TEST(PagedSet, AForgedPageGivesNoRingThatPlacingCannotTake) {
@@ -44,7 +66,7 @@ TEST(PagedSet, AForgedPageGivesNoRingThatPlacingCannotTake) {
     SetPage page = set.pages[dice() % set.pages.size()];
     std::string body = read_page(store, "", page).value();
     body[dice() % body.size()] = static_cast<char>(round % 2 == 0 ? round / 2 : 0);
-    const std::string sealed = seal("PCpag001", body);
+    const std::string sealed = seal("PCpag002", body);
     page.checksum = seal_of(sealed);
     store.contents[page.name()] = sealed;
     const auto layer = read_pages(store, set, {&page, 1});
