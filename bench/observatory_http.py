@@ -1,6 +1,7 @@
 """Just enough HTTP/1.1 to send thousands of requests a second from one process, and an empty server to prove it."""
 
 import asyncio
+import ctypes
 import functools
 import re
 import socket
@@ -9,6 +10,8 @@ from typing import NamedTuple, cast
 
 LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)", re.IGNORECASE)
 END_OF_HEAD = re.compile(rb"\r\n\r\n")
+TEXT_BYTES = re.compile(rb"\r\nfile-bytes: *(\d+)", re.IGNORECASE)
+ZSTD = ctypes.CDLL("libzstd.so.1")
 LAYER_BYTES = 26_000  # The answer for a window in one year. A farm's is smaller.
 
 # Every connection reads into this, so a body that nobody wants is never copied.
@@ -33,6 +36,15 @@ def without_chunks(body: bytearray) -> bytes | None:
         start = end_of_line + 2 + size + 2
         chunks.append(body[end_of_line + 2 : start - 2])
     return None
+
+
+def decoded(head: bytes, body: bytes) -> bytes:
+    if not body or b"\r\ncontent-encoding: zstd" not in head.lower():
+        return body
+    text = ctypes.create_string_buffer(int(TEXT_BYTES.findall(head)[0]))
+    if ZSTD.ZSTD_decompress(text, ctypes.c_size_t(len(text)), body, ctypes.c_size_t(len(body))) != len(text):
+        raise SystemExit("An answer cannot be decompressed.")
+    return text.raw
 
 
 class Peer(asyncio.BufferedProtocol):
@@ -89,7 +101,7 @@ class Connection(Peer):
         if b"\r\nconnection: close" in self.head.lower():
             self.transport.close()
         if not self.reply.done():
-            self.reply.set_result(Reply(int(self.head[9:12]), self.size, body))
+            self.reply.set_result(Reply(int(self.head[9:12]), self.size, decoded(self.head, body)))
 
     def connection_lost(self, exc: Exception | None) -> None:
         if hasattr(self, "reply") and not self.reply.done():
@@ -109,7 +121,7 @@ class Connections:
 
     async def ask(self, method: str, path: str, headers: str, body: bytes = b"", wants_body: bool = True) -> Reply:
         head = (
-            f"{method} {path} HTTP/1.1\r\nHost: {self.address.netloc}\r\n{headers}"
+            f"{method} {path} HTTP/1.1\r\nHost: {self.address.netloc}\r\nAccept-Encoding: zstd\r\n{headers}"
             f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n"
         )
         async with self.room:

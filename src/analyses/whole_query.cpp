@@ -4,15 +4,20 @@
 #include "analyses/census/census_workload.h"
 #include "analyses/inline_patches.h"
 #include "analyses/regions/region_attachments.h"
+#include "census/whole_layer.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag answer_tag = "PCqry001";
+constexpr FormatTag answer_tag = "PCqry002";
 
-void write_layer(Writer& out, const LayerResult& layer, std::span<const std::string> entries) {
-  out.text(layer.document);
-  out.text(layer.run);
+// A `run` is a third as long as a compressed layer, and seldom differs from the one before.
+void write_layer(Writer& out, const LayerResult& layer, std::span<const std::string> entries,
+                 std::string_view run_before = "") {
+  const std::string frame = frame_of_layer(layer, entries);
+  if (!frame.empty()) entries = {};
+  out.text(frame.empty() ? layer.document : frame);
+  out.text(layer.run == run_before ? std::string_view() : layer.run);
   out.number(entries.size());
   for (const std::string& entry : entries) out.text(entry);
 }
@@ -35,6 +40,8 @@ class WholeQuery final : public Workload {
 
   Result<Product> run_leaf(const Rect& /*rect*/, LeafWatch& watch) const override {
     Writer out;
+    uint64_t text_bytes = 0;
+    std::string run_before;
     for (size_t layer = 0; layer < layers_; ++layer) {
       TRY_ASSIGN(Inputs inputs, layer == 0 ? first_ : open_layer_(layer));
       std::string numbers;
@@ -42,9 +49,12 @@ class WholeQuery final : public Workload {
         inputs.sinks.numbers = [&](std::string text) { numbers = std::move(text); };
       }
       TRY_ASSIGN(ResultDocument result, run_with_inline_patches(std::move(inputs), watch));
-      write_layer(out, as_layer(std::move(result.json), result.regions.size(), std::move(numbers)),
-                  result.regions);
-      TRY(check_query_result_bytes(out.size()));
+      const WholeLayer whole{
+          as_layer(std::move(result.json), result.regions.size(), std::move(numbers)),
+          std::move(result.regions)};
+      TRY(check_query_result_bytes(text_bytes += whole.text_bytes()));
+      write_layer(out, whole.result, whole.entries, run_before);
+      run_before = whole.result.run;
     }
     return Product{seal(answer_tag, out.take())};
   }
@@ -91,8 +101,9 @@ Result<Outcome> outcome_of_query(size_t layers, std::string_view answer) {
   Reader in(unseal(answer_tag, answer).value_or(""));
   Outcome outcome;
   for (size_t layer = 0; layer < layers && in.ok(); ++layer) {
-    const LayerResult& result = outcome.layers.emplace_back(
+    LayerResult& result = outcome.layers.emplace_back(
         LayerResult{std::string(in.text()), std::string(in.text()), in.count()});
+    if (layer > 0 && result.run.empty()) result.run = outcome.layers[layer - 1].run;
     for (size_t left = result.regions; left > 0 && in.ok(); --left) {
       outcome.entry_texts.emplace_back(in.text());
     }

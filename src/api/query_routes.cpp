@@ -1,4 +1,5 @@
 // POST /v1/query.
+#include "api/content_coding.h"
 #include "api/job_body.h"
 #include "api/routes.h"
 #include "regions/geojson.h"
@@ -11,7 +12,13 @@ constexpr uint64_t max_query_bytes = uint64_t{32} << 20;
 constexpr size_t max_visitor_bytes = 200;
 
 Response response_to(Result<std::string> answer) {
-  if (answer) return {200, {{"Content-Type", "application/json"}}, std::move(*answer)};
+  if (answer) {
+    Response response{200, {{"Content-Type", "application/json"}}, std::move(*answer)};
+    if (response.body.starts_with('{')) return response;
+    response.headers["Content-Encoding"] = name_of(Coding::zstd);
+    response.headers["File-Bytes"] = std::to_string(text_bytes_of_frames(response.body));
+    return response;
+  }
   Response refusal = refusal_of_job(answer.error());
   if (refusal.status == 429) refusal.headers["Retry-After"] = "1";  // No queue is longer.
   return refusal;
@@ -31,7 +38,8 @@ void ask(Control& control, Caller caller, const std::shared_ptr<MeteredExchange>
               .visitor = exchange->head().visitor,
               .body_checksum = checksum(body),
               .reserve = std::bind_front(&MeteredExchange::reserve_in_all, exchange),
-              .waited = waited};
+              .waited = waited,
+              .accepts_zstd = choose_coding(exchange->head().accept_encoding) == Coding::zstd};
   query.parse = [text = std::move(body)]() mutable { return parse_query(std::move(text)); };
   const auto call_off =
       control.queries.ask(std::move(query), [exchange](Result<std::string> answer) {

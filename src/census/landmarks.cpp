@@ -20,6 +20,38 @@ std::string encode_pack(std::span<const Landmark> landmarks) {
   return out.take();
 }
 
+// The list of packs comes before all their bytes, so that picking a few reads little memory.
+class PackWriter {
+ public:
+  void add(uint64_t pack, std::string_view bytes) {
+    list_.number(pack);
+    list_.number(bytes.size());
+    bytes_ += bytes;
+  }
+
+  [[nodiscard]] std::string take() {
+    Writer out;
+    if (list_.size() > 0) out.text(list_.take());
+    out.raw(bytes_);
+    return out.take();
+  }
+
+ private:
+  Writer list_;
+  std::string bytes_;
+};
+
+// False if the bytes are malformed.
+bool for_each_pack(std::string_view landmarks, const auto& visit) {
+  Reader bytes(landmarks);
+  Reader list(landmarks.empty() ? "" : bytes.text());
+  while (!list.at_end()) {
+    const uint64_t pack = list.number_up_to(most_packs_across * most_packs_across);
+    visit(pack, bytes.raw(list.number()));
+  }
+  return list.ok() && bytes.finished();
+}
+
 const Landmark* landmark_at(uint64_t at, const std::vector<Landmark>& landmarks) {
   const auto next = std::ranges::upper_bound(landmarks, at, {}, &Landmark::at);
   return next != landmarks.begin() && at < next[-1].at + next[-1].length_cells ? &next[-1]
@@ -50,23 +82,22 @@ bool is_worth_a_landmark(const Mark& mark, const Patch& whole, const Frame& fram
 
 std::string encode_landmarks(std::vector<Landmark> landmarks) {
   std::ranges::sort(landmarks, {}, &Landmark::at);
-  Writer out;
+  PackWriter out;
   for (auto begin = landmarks.begin(); begin != landmarks.end();) {
     const uint64_t pack = begin->at / rim_cells;
     const auto end = std::find_if(
         begin, landmarks.end(), [&](const Landmark& each) { return each.at / rim_cells != pack; });
-    out.number(pack);
-    out.text(encode_pack({std::exchange(begin, end), end}));
+    out.add(pack, encode_pack({std::exchange(begin, end), end}));
   }
   return out.take();
 }
 
 Result<std::vector<Landmark>> decode_landmarks(std::string_view bytes) {
-  Reader packs(bytes);
+  bool is_sound = true;
   std::vector<Landmark> landmarks;
-  while (!packs.at_end()) {
-    uint64_t at = packs.number() * rim_cells;
-    Reader in(packs.text());
+  const auto decode_pack = [&](uint64_t pack, std::string_view of_pack) {
+    uint64_t at = pack * rim_cells;
+    Reader in(of_pack);
     for (std::vector<Uint128> sizes; !in.at_end();) {
       at += in.number_up_to(rim_cells);
       const auto length_cells = static_cast<uint32_t>(in.number_up_to(pack_side));
@@ -74,23 +105,18 @@ Result<std::vector<Landmark>> decode_landmarks(std::string_view bytes) {
       if (number == sizes.size()) sizes.push_back(in.wide_number());
       landmarks.push_back({std::exchange(at, at + length_cells), length_cells, sizes[number]});
     }
-    packs.require(in.ok());
-  }
-  if (packs.ok()) return landmarks;
+    is_sound &= in.ok();
+  };
+  if (for_each_pack(bytes, decode_pack) && is_sound) return landmarks;
   return fail(Problem::failed, "The landmarks cannot be read; please report this as a bug.");
 }
 
 // A patch cannot leave the packs that the region lies in without meeting their rims.
 std::string landmarks_for(const Rect& place, std::string_view landmarks) {
-  Reader in(landmarks);
-  Writer out;
-  while (!in.at_end()) {
-    const uint64_t pack = in.number_up_to(most_packs_across * most_packs_across);
-    const std::string_view of_pack = in.text();
-    if (intersect(pack_of_place(pack * rim_cells), place).empty()) continue;
-    out.number(pack);
-    out.text(of_pack);
-  }
+  PackWriter out;
+  for_each_pack(landmarks, [&](uint64_t pack, std::string_view of_pack) {
+    if (!intersect(pack_of_place(pack * rim_cells), place).empty()) out.add(pack, of_pack);
+  });
   return out.take();
 }
 

@@ -1,5 +1,6 @@
 #include "census/layers.h"
 
+#include "base/compression.h"
 #include "census/whole_layer.h"
 
 namespace patchcensus {
@@ -27,6 +28,30 @@ void append_regions(std::string& text, std::span<const std::string> entries) {
   std::string_view before = ranks ? "\"candidates\":[\n" : "\"regions\":[\n";
   for (const std::string& entry : entries) text.append(std::exchange(before, ",\n")).append(entry);
   text += "\n]";
+}
+
+void append_layer(std::string& text, const LayerResult& result,
+                  std::span<const std::string> entries) {
+  if (!entries.empty()) append_regions(text += ',', entries);
+  append_members(text, result.document);
+}
+
+uint64_t bytes_of(const LayerResult& result, std::span<const std::string> entries) {
+  uint64_t bytes = result.document.size();
+  for (const std::string& entry : entries) bytes += entry.size();
+  return bytes;
+}
+
+std::string_view frame_of(std::string_view text) {
+  thread_local Compressor compressor(/*level=*/1, {{ZSTD_c_checksumFlag, 1}});
+  return compressor.compress(text.data(), text.size());
+}
+
+Result<> append_decompressed(std::string& text, std::string_view frame) {
+  const size_t start = text.size();
+  text.resize(start + text_bytes_of_frames(frame));
+  if (decompress(frame, &text[start], text.size() - start)) return {};
+  return fail(Problem::failed, "A layer cannot be decompressed; please report this as a bug.");
 }
 
 constexpr std::string_view between_layers_and_run = R"(}],"run":)";
@@ -89,39 +114,63 @@ std::string document_of_layers(std::span<const LayerName> names,
 }
 
 uint64_t WholeLayer::text_bytes() const {
-  uint64_t bytes = result.document.size() + result.run.size();
-  for (const std::string& entry : entries) bytes += entry.size();
+  return result.run.size() +
+         (is_compressed() ? text_bytes_of_frames(result.document) : bytes_of(result, entries));
+}
+
+std::string frame_of_layer(const LayerResult& result, std::span<const std::string> entries) {
+  // A shorter one fits a packet or two. A longer one would keep its client waiting for one core.
+  constexpr uint64_t least_bytes = 2 << 10;
+  constexpr uint64_t most_bytes = 1 << 20;
+  const uint64_t bytes = bytes_of(result, entries);
+  if (result.run.empty() || bytes < least_bytes || bytes > most_bytes) return {};
+  std::string members;
+  append_layer(members, result, entries);
+  return std::string(frame_of(std::string_view(members).substr(1)));
+}
+
+// A malformed frame counts as far too long.
+uint64_t text_bytes_of_frames(std::string_view frames) {
+  uint64_t bytes = 0;
+  while (!frames.empty()) {
+    bytes += std::min<uint64_t>(ZSTD_getFrameContentSize(frames.data(), frames.size()), UINT32_MAX);
+    frames.remove_prefix(
+        std::min(ZSTD_findFrameCompressedSize(frames.data(), frames.size()), frames.size()));
+  }
   return bytes;
 }
 
-std::string text_of_layers(std::span<const LayerName> names, const WholeLayers& layers,
-                           const Json& more_run) {
+Result<std::string> answer_of(std::span<const LayerName> names, const WholeLayers& layers,
+                              const Json& more_run, AnswerForm form) {
   constexpr size_t most_bytes_round_a_layer = 256;
   std::vector<std::string_view> runs;
   size_t bytes = 0;
   for (const auto& layer : layers) {
-    bytes += layer->text_bytes() + 2 * layer->entries.size() + most_bytes_round_a_layer;
-    bytes -= runs.emplace_back(layer->result.run).size();
+    const size_t of_run = runs.emplace_back(layer->result.run).size();
+    bytes += form.in_frames ? layer->result.document.size() : layer->text_bytes() - of_run;
+    bytes += 2 * layer->entries.size() + most_bytes_round_a_layer;
   }
   const std::string run = run_of(names, runs, more_run);
-  std::string text;
-  text.reserve(bytes + run.size());
+  std::string frames;
+  std::string text;  // What follows those.
+  (form.in_frames ? frames : text).reserve(bytes + run.size());
   for (size_t i = 0; i < layers.size(); ++i) {
-    open_layer(text, names, i);
-    if (!layers[i]->entries.empty()) append_regions(text += ',', layers[i]->entries);
-    append_members(text, layers[i]->result.document);
+    const WholeLayer& layer = *layers[i];
+    if (form.has_layers) open_layer(text, names, i);
+    layer.is_compressed() ? text.push_back(',') : append_layer(text, layer.result, layer.entries);
+    if (!form.has_layers) text.replace(0, 1, 1, '{');
+    if (!layer.is_compressed()) continue;
+    if (form.in_frames) {
+      frames.append(frame_of(text)).append(layer.result.document);
+      text.clear();
+    } else {
+      TRY(append_decompressed(text, layer.result.document));
+    }
   }
-  text.append(between_layers_and_run).append(run).append("}");
-  return text;
-}
-
-std::string text_of_one(std::span<const LayerName> names, const WholeLayer& layer,
-                        const Json& more_run) {
-  const std::string_view run = layer.result.run;
-  std::string text;
-  append_members(text, layer.result.document);
-  text.append(R"(,"run":)").append(run_of(names, {&run, 1}, more_run));
-  return with_entries(as_object(std::move(text)), layer.entries);
+  text.append(form.has_layers ? between_layers_and_run : R"(,"run":)").append(run).append("}\n");
+  if (!form.in_frames) return text;
+  frames += frame_of(text);
+  return frames;
 }
 
 Error about_layer(const std::string& name, Error error) {

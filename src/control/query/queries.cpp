@@ -24,19 +24,17 @@ constexpr Duration length_of_ban = 10min;
 
 constexpr int most_tries = 3;
 
-std::string text_of(const Resolved& resolved, const WholeLayers& layers, const Json& more_run) {
-  std::vector<LayerName> names;
-  names.reserve(resolved.maps.size());
-  for (const auto& map : resolved.maps) names.push_back({map.record.name, map.record.version});
-  std::string text = resolved.has_layers ? text_of_layers(names, layers, more_run)
-                                         : text_of_one(names, *layers.front(), more_run);
-  text += '\n';
-  return text;
+// Whether little is left for this node to compress.
+bool is_mostly_compressed(const WholeLayers& layers) {
+  uint64_t plain_bytes = 0;
+  for (const auto& layer : layers) plain_bytes += layer->is_compressed() ? 0 : layer->text_bytes();
+  return plain_bytes <= 64 << 10 && std::ranges::any_of(layers, &WholeLayer::is_compressed);
 }
 
-// Copying a short text takes less time than handing it to another thread.
-bool is_quick_to_write(const Answers::Gathering& all) {
-  return all.text_bytes <= 1 << 20 && std::ranges::all_of(all.layers, [&](const auto& layer) {
+// Copying or decompressing a short text takes less time than handing it to another thread.
+bool is_quick_to_write(const Answers::Gathering& all, AnswerForm form) {
+  return all.text_bytes <= (form.in_frames ? 4 << 20 : 128 << 10) &&
+         std::ranges::all_of(all.layers, [&](const auto& layer) {
            return layer->result.run == all.layers.front()->result.run;
          });
 }
@@ -271,15 +269,21 @@ void Queries::write_answer(Asked& asked) {
     hide_use_of_caches(all.run, asked.body->request);
     all.run.erase("tasks");  // They are fewer once any account has had the landmarks found.
   }
-  if (is_quick_to_write(all)) {
-    return conclude(asked, text_of(asked.placing->resolved, all.layers, all.run));
-  }
+  const Resolved& resolved = asked.placing->resolved;
+  const AnswerForm form{resolved.has_layers,
+                        asked.accepts_zstd && is_mostly_compressed(all.layers)};
+  std::vector<LayerName> names;
+  names.reserve(resolved.maps.size());
+  for (const auto& map : resolved.maps) names.push_back({map.record.name, map.record.version});
+  if (is_quick_to_write(all, form))
+    return conclude(asked, answer_of(names, all.layers, all.run, form));
   gate_.offload(
       asked.caller.user,
-      for_job(asked.name(), [placing = asked.placing, layers = all.layers,
-                             run = all.run] { return text_of(placing->resolved, layers, run); }),
-      for_this_try(asked,
-                   [this](Asked& same, std::string text) { conclude(same, std::move(text)); }));
+      for_job(asked.name(), [names, form, layers = all.layers,
+                             run = all.run] { return answer_of(names, layers, run, form); }),
+      for_this_try(asked, [this](Asked& same, Result<std::string> answer) {
+        conclude(same, std::move(answer));
+      }));
 }
 
 // A purge can remove a map before this node has heard that it was deleted.

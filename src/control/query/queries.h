@@ -32,7 +32,8 @@ struct Query {
   uint64_t body_checksum = 0;              // By which one that has crashed a node is known again.
   Reserve reserve = reserve_nothing;
   Duration waited{};  // For the loop's thread, before it was asked.
-  bool accepts_zstd = false;
+  bool accepts_zstd =
+      false;  // If so, an answer that does not begin with a brace is in zstd frames.
 };
 
 class Queries {
