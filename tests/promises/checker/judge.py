@@ -12,6 +12,7 @@ from checker.client import is_final
 from checker.hostile import HOSTILE_USER
 from checker.layers import layers_are_right
 from checker.rig import RESULT_EXPIRY
+from checker.rights_judge import Rights, count_rights, expiries_hold, rights_hold, usage_adds_up
 from checker.variant_judge import count_reuse, no_reuse_is_obeyed, variants_are_right
 
 NEVER = float("inf")
@@ -47,6 +48,7 @@ class Record:
         self.acks = {}
         for ack in sorted(self.all["ack"], key=lambda ack: ack["received"]):
             self.acks.setdefault(ack["job"], ack)
+        self.rights = Rights(self)
         self.eras = [Era(self, {"era": 0, "runs_jobs": True}), *(Era(self, era) for era in self.all["era"])]
 
     def faults_during(self, start, end):
@@ -61,7 +63,7 @@ class Era:
             answer = call.get("answer", {})
             for job in [answer] if "state" in answer else answer.get("jobs", []):
                 self.sightings[job["id"]].append((call, job))
-            if named := JOB_PATH.match(call["path"]):
+            if (named := JOB_PATH.match(call["path"])) and not record.rights.refusal_of(call):
                 self.calls_on[named[2]].append((f"{call['method']} {named[1]} {named[3] or ''}".strip(), call))
         self.acks = {ack["job"]: record.acks[ack["job"]] for ack in self.known("ack")}
         self.endings = {job: ending for job, seen in self.sightings.items()
@@ -80,7 +82,7 @@ class Era:
         """The states that a name may have had during an event. None if its owner lost track."""
         start, end = self.as_of if event["era"] else (event["sent"], event["received"])
         states = [{"now": None, "trash": []}]
-        for change in self.record.changes.get((kind, name), []):
+        for change in self.record.changes.get((kind, name), []) if self.record.rights.sees(event["user"], kind, name) else ():
             # An import that failed may have been pending at the backup, and then runs again.
             if change["time"] > end or change["refused"] and not (event["era"] and change["ended"] > start):
                 continue
@@ -257,6 +259,8 @@ def refusals_are_explicit(era):
             yield promise, call["sent"], f"nobody damaged the store, but {told(call)}"
         elif call["status"] == 400 and call["user"] == HOSTILE_USER:
             continue
+        elif call["status"] == 403 == era.record.rights.refusal_of(call):
+            continue
         elif call["status"] not in (200, 201, 202, 204, 206, 401, 404, 409, 410, 429, 503):
             yield "14", call["sent"], told(call)
 
@@ -368,7 +372,8 @@ def answers_are_right(era, answers):
 
 
 CHECKS = (jobs_survive, jobs_never_move_back, one_key_is_one_job, failures_are_true, downloads_are_whole, names_hold,
-          refusals_are_explicit, tokens_hold, tools_tell_the_truth, nodes_behave, one_ledger_owns_the_store)
+          refusals_are_explicit, tokens_hold, tools_tell_the_truth, nodes_behave, one_ledger_owns_the_store,
+          rights_hold, expiries_hold, usage_adds_up)
 
 
 def judge(events, answers):
@@ -405,4 +410,6 @@ def _counts(record):
     counts.update("requests held over a revocation" for _ in events["held"])
     counts.update("hostile requests" for call in events["call"] if call["user"] == HOSTILE_USER and call["key"] and is_final(call))
     counts.update("changes that a former owner acknowledged" for _ in late_acknowledgements(record))
+    for each in (count_rights(first), *(event["counts"] for event in events["bucket"])):
+        counts.update(each)
     return dict(sorted(counts.items()))

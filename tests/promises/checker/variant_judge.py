@@ -14,7 +14,7 @@ from typing import Any
 from checker.answers import _without
 from checker.variants import DISTRICTS, LANDS, ROADS, SHAPE_OPTIONS, STORED, Options, write_variants
 
-TABLES = ("patches",)
+TABLES = ("patches", "region_table")
 Verified = tuple[Options, list[str]]
 
 
@@ -85,7 +85,7 @@ class Variant:
         ignored = ["run", "layer", "warnings", "patches_csv"]
         if not {"group", "legend"} & options.keys():  # The names are then those of the map's own legend.
             ignored += ["name", "colour", "from_name", "to_name"]
-            is_named = "kind" not in options and 10 not in options.get("reclass", {}).values()
+            is_named = not {"kind", "region_table"} & options.keys() and 10 not in options.get("reclass", {}).values()
             classes = layer.get("regions", [layer])[0]["classes"] if is_named else []
             if any(
                 each["class"] == 10 and maps[0].get("legend", each.get("name")) != each.get("name") for each in classes
@@ -136,6 +136,7 @@ def variants_are_right(era: Any, answers: Any) -> list[tuple[str, float, str]]:
         variant = Variant(era, event, verify)
         if event["status"] != 200:
             is_true = event["status"] == 404 and variant.may_lack_a_name()
+            is_true |= event["status"] == 401  # The checks of tokens judge that.
             return None if is_true else f"it got {event['status']} {event['detail']}"
         text = answers.read(event["blob"]).decode()
         if event.get("output") in TABLES:

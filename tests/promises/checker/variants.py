@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from osgeo import gdal
 
 from checker.truth import CELL, EPSG, NO_DATA, NORTH, WEST, _land, write_tiff
 
@@ -12,11 +13,13 @@ Options = dict[str, Any]
 
 ROWS, COLS = 1100, 5200
 LANDS = ("w0", "w1", "wide", "corrected")  # The last differs from the one before it in one tile.
+VAST = "vast"  # Nearly all no-data. A query on plots at its far ends is cut by place.
 DISTRICTS = ("d0", "d1")  # These differ in one vertex, as each pair below does.
 REGISTERS = ("r0", "r1")  # The districts, a bow tie, and enough farms for a set in pages.
 ROADS = ("s0", "s1")
 SHAPE_OPTIONS = ("regions", "edits", "barriers", "at")  # Each names a drawing, or is STORED.
 STORED = "stored"
+_ISLANDS = (0, 0), (12288, 3740), (4096, 7830), (12288, 16030)  # The left and top of each in the vast map.
 
 PLACES: dict[str, Options] = {
     "whole": {},
@@ -100,6 +103,11 @@ def _drawings() -> dict[str, Options]:
     for n in range(2):
         plots = [_box(f"plot {each}", each % 200 * 25.0, each // 200 * 20.0, 20, 15, 5 * n) for each in range(10_050)]
         found[f"r{n}"] = [*found[f"d{n}"], bow_tie, *plots]
+        found[f"plots{n}"] = [
+            _box(f"plot {top} {col}", left + col + 0.2, top + 330.2 + col % 7, 70, 60, 5 * n)
+            for col in (10, 230, 4050, 4080)
+            for left, top in _ISLANDS
+        ]
         found[f"a{n}"] = [_feature("Point", [(col + 0.5, 520.5 + 40 * n)], name=str(col)) for col in (300, 4095, 4096)]
         found[f"s{n}"] = [
             _feature("LineString", [(3700.3, 300.3), (4100.3, 515.3 + 4 * n), (4500.3, 600.3)], **{"class": 50}),
@@ -125,5 +133,16 @@ def write_variants(folder: Path, seed: int) -> None:
     for name, cells in zip(LANDS, (*lands, wide, corrected), strict=True):
         write_tiff(folder / f"{name}.tif", cells)
     write_tiff(folder / "correction.tif", corrected[:600, 4000:4200], 4000)
+    vast = gdal.Translate(
+        str(folder / f"{VAST}.tif"),
+        str(folder / f"{LANDS[0]}.tif"),
+        srcWin=[0, 0, _ISLANDS[-1][0] + COLS, _ISLANDS[-1][1] + ROWS],
+        creationOptions=["TILED=YES", "COMPRESS=PACKBITS", "SPARSE_OK=YES"],
+    )
+    for number, corner in enumerate(_ISLANDS):
+        cells = lands[number % 2][:: 1 if number < 2 else -1].copy()
+        cells[random.random(cells.shape, np.float32) < 0.02] = 50  # Only large packs are read by the block.
+        vast.GetRasterBand(1).WriteArray(cells, *corner)
+    del vast
     for name, drawing in DRAWINGS.items():
         (folder / f"{name}.geojson").write_text(json.dumps(drawing))
