@@ -34,7 +34,7 @@ def names_sent(request, venv_bin):
         import json, sys, patchcensus.regions
         def names(file):
             try:
-                return [each["properties"]["name"] for each in patchcensus.regions.geojson_of(file)["features"]]
+                return [each["properties"]["name"] for each in json.loads(patchcensus.regions.Regions(file).geojson())["features"]]
             except patchcensus.BadInput:
                 return None
         print(json.dumps([names(file) for file in sys.argv[1:]]))
@@ -61,12 +61,12 @@ def names_of_a_sequence(text, url):
 @pytest.mark.parametrize("cut_bytes", [pytest.param(0, marks=control), 4, 90])
 def test_t26_a_cut_shapefile_is_refused_under_any_name(names_sent, cut_bytes):
     os.mkdir("plots")
-    gdal.VectorTranslate("plots/plots.shp", json.dumps(collection([("a", plot(i)) for i in range(4)])))
+    gdal.VectorTranslate("plots/plots.shp", json.dumps(collection([(name, plot(i)) for i, name in enumerate("abcd")])))
     os.truncate("plots/plots.shp", os.path.getsize("plots/plots.shp") - cut_bytes)
     archive, tar = (here(shutil.make_archive("plots", kind, "plots")) for kind in ("zip", "tar"))
     files = [archive, f"zip://{archive}", f"zip://{archive}!plots.shp", f"/vsizip/{archive}/plots.shp",
              f"/vsitar/{tar}/plots.shp", "plots"]
-    assert names_sent(files) == [None if cut_bytes else ["a"] * 4] * len(files)
+    assert names_sent(files) == [None if cut_bytes else list("abcd")] * len(files)
 
 
 @pytest.mark.parametrize("text, names", [(SEQUENCES["marked.geojsonl"], NAMES), (f"{A},\n{B}", None), (f"{A}\n{B[:-9]}", None)],
@@ -95,13 +95,13 @@ def test_t24_no_client_passes_over_a_member_that_is_no_feature(names_sent, in_r)
         files += [f"{i}.geojsonl", f"{i}.geojson"]
         Path(files[-2]).write_text("\n".join([A, member, C]))
         Path(files[-1]).write_text(f'{{"features": [{A}, {member}, {C}], "type": "FeatureCollection", "about": {{}}}}')
-    whole = [list("abc")] * 2
-    assert names_sent(files) == whole + [None] * 6
+    whole = [list("abc")] * 6
+    assert names_sent(files) == whole + [None] * 2
     write_map("land.tif")
     assert in_r(f"""
         answer <- lapply(c({json.dumps(files)[1:-1]}), function(file) tryCatch(
           census("land.tif", regions = file, metrics = "ta")$region, patchcensus_error = function(...) "refused"))
-    """) == whole + [["refused"]] * 6
+    """) == whole + [["refused"]] * 2
     for file in files:
         result = census_or_none("land.tif", f"--regions={file}")
         assert (result and len(result["regions"])) == (3 if file in files[:-2] else None), file
