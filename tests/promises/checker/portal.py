@@ -27,6 +27,11 @@ LEGENDS: list[Options] = [{}, {"connectivity": 4}, *({"reclass": {"30": to}} for
 
 
 class PortalTrial(RememberingTrial):
+    @property
+    def more_settings(self) -> list[tuple[str, int]]:
+        """With every fourth seed, the caches are too small for the maps."""
+        return [*super().more_settings, *([] if self._seed % 4 else [("cache_bytes", 2 << 20)])]
+
     def run(self, *words: Any, **more: Any) -> None:
         if self.bucket:
             self.bucket.give_temporary_keys(self.rig)
