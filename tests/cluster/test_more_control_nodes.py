@@ -34,9 +34,10 @@ def test_a_cluster_gains_control_nodes_and_then_bears_more_faults(new_cluster, t
     job = cluster.submit({"raster": "land"})
     grow(cluster, after, tmp_path / "secrets")
     assert len(cluster.names("control")) == after
-    for node in cluster.names("control"):
-        eventually(lambda node=node: cluster.request("POST", "/v1/query", node, json={"raster": "land"}).ok)
     cluster.kill(*cluster.names("control")[: after // 2])
     newest = cluster.names("control")[-1]
     assert cluster.wait(job, newest)["state"] == "done"
     assert cluster.wait(cluster.submit({"raster": "land"}, via=newest), newest)["state"] == "done"
+    cluster.start(*cluster.names("control")[: after // 2])
+    for node in cluster.names("control"):
+        eventually(lambda node=node: cluster.request("POST", "/v1/query", node, json={"raster": "land"}).ok)

@@ -116,6 +116,21 @@ def test_a_token_for_queries_sees_a_private_set_only_if_it_is_its_users_and_was_
     assert statuses == [404, 404, 200]
 
 
+def test_a_map_of_zones_and_a_set_of_one_name_never_stand_for_each_other(cluster):
+    def regions(who, name):
+        response = ask(cluster, who, {"regions": name, "metrics": ["ta"]})
+        return [each["region"] for each in response.json()["regions"]] if response.ok else response.status_code
+
+    cluster.wait(cluster.submit_synth("zones", size=(100, 100)))
+    zones = regions(None, "map:zones")
+    assert len(zones) > 1 and regions(None, "zones") == 404
+    put_set(cluster, "zones?private=true", cluster.lender)
+    for who, expected in ((None, [zones, ["plot"]]), (cluster.rival, [zones, 404]), (cluster.portal, [404, 404]),
+                          (token(cluster, "lender", "--role", "query", "--maps", "land_1", "--region-sets", "zones"), [404, ["plot"]]),
+                          (token(cluster, "lender", "--role", "query", "--maps", "land_1,zones", "--region-sets", "towns"), [zones, 404])):
+        assert [regions(who, name) for name in ("map:zones", "zones")] == expected
+
+
 def assert_job_is_hidden(cluster, job):
     for tail in "", "?wait=5", "/request", "/result", "/regions", "/patches", "/labels", "/outputs/patches", "/cancel":
         method = "POST" if tail == "/cancel" else "GET"
