@@ -19,7 +19,7 @@ REGISTERS = ("r0", "r1")  # The districts, a bow tie, and enough farms for a set
 ROADS = ("s0", "s1")
 SHAPE_OPTIONS = ("regions", "edits", "barriers", "at")  # Each names a drawing, or is STORED.
 STORED = "stored"
-_ISLANDS = (0, 0), (12288, 3740), (4096, 7830), (12288, 16030)  # The left and top of each in the vast map.
+_ISLANDS = (0, 0), (12288, 3740), (4096, 7830), (12288, 17030)  # The left and top of each in the vast map.
 
 PLACES: dict[str, Options] = {
     "whole": {},
