@@ -125,6 +125,7 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
   Maps maps;
   for (const std::string& folder : order.map_folders) {
     TRY_ASSIGN(maps.emplace_back(), open_map(folder));
+    if (!is_query && !order.urgent) maps.back()->imported()->note_job();
   }
   const auto regions_for = [&](const Job& fitted, const CellSource& map) {
     auto kept =

@@ -126,7 +126,8 @@ void WantedFiles::list_files(const LiveMaps& live) {
     }
   }
   for (const Shard& shard : shards_) {
-    if (maps_[shard.map].packed->wants_chips()) add(shard, shard.rect, PackFile::chips);
+    if (maps_[shard.map].rank.has_had_jobs && maps_[shard.map].packed->wants_chips())
+      add(shard, shard.rect, PackFile::chips);
   }
   drop_repeats();
 }

@@ -137,7 +137,7 @@ const PackChips* PackedMap::chips_of(const Rect& rect) const {
     }
     cache_->remove(key);
   }
-  bytes_read_by_thread().cache_misses += wants_chips() ? 1 : 0;
+  bytes_read_by_thread().cache_misses += has_had_jobs_ && wants_chips() ? 1 : 0;
   return nullptr;
 }
 

@@ -105,6 +105,9 @@ class PackedMap final : public CellSource,
   // and grids. For countries, chips would save too little to be worth their room.
   [[nodiscard]] bool wants_chips() const;
 
+  // Workers build chips only for jobs, so until this is called, their absence is no cache miss.
+  void note_job() const { has_had_jobs_ = true; }
+
   // How many packs are not uniform.
   [[nodiscard]] size_t stored_packs() const { return stored_packs_; }
 
@@ -152,7 +155,8 @@ class PackedMap final : public CellSource,
   size_t stored_packs_;
   mutable std::atomic<MissingIndex> missing_index_;
   mutable std::atomic<int64_t> cut_less_whole_cells_ = 0;  // Of the packs under regions.
-  mutable std::atomic<bool> lacks_tables_ = false;         // As a map from before release 0.4 does.
+  mutable std::atomic<bool> has_had_jobs_ = false;
+  mutable std::atomic<bool> lacks_tables_ = false;  // As a map from before release 0.4 does.
   uint64_t serial_;  // Unique in this process, for what threads hold of the map.
 };
 
