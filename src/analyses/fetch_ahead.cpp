@@ -1,6 +1,8 @@
 #include "analyses/fetch_ahead.h"
 
+#include "census/pack_rims.h"
 #include "net/side_by_side.h"
+#include "store/store_wait.h"
 
 namespace patchcensus {
 namespace {
@@ -63,7 +65,12 @@ std::vector<Rect> places_of(const Inputs& inputs, const Rect& leaf) {
     if (const Rect part = intersect(box, leaf); !part.empty())
       places.push_back(grown(part, margin));
   };
-  if (inputs.regions && inputs.regions->placed_polygons().size() <= most_places) {
+  // Patches are followed beyond a region's border, mostly as far as the rim of its pack.
+  const Rect within = intersect(inputs.bounds(), leaf);
+  if (inputs.job.crosses_borders() && !within.empty() &&
+      rounded_out(within, pack_side).cell_count() <= most_cells) {
+    places.push_back(rounded_out(within, pack_side));
+  } else if (inputs.regions && inputs.regions->placed_polygons().size() <= most_places) {
     for (const PlacedPolygon& polygon : inputs.regions->placed_polygons()) add(polygon.box);
   } else {
     add(inputs.bounds());
@@ -81,6 +88,7 @@ void fetch_ahead(Workloads& workloads, const Order& order, std::span<const Rect>
     if (const auto map = workloads.find_map(folder)) add_missing(map, places, missing);
   }
   if (missing.empty()) return;
+  const StoreWait wait;
   read_side_by_side(std::min(missing.size(), most_packs), [&](size_t i) {
     std::ignore = missing[i].map->fetch_parts(missing[i].pack, missing[i].parts);
   });

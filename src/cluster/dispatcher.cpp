@@ -69,7 +69,7 @@ Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map
   for (const auto& [rank, member] : members) {
     if (std::ranges::count(found.homes, member) == 0) found.partners.push_back(member);
   }
-  found.have_homes_all = needs_cache && most == Holding::all;
+  found.have_homes_cells = needs_cache && most > Holding::nothing;
   return found;
 }
 
@@ -135,7 +135,7 @@ std::shared_ptr<Dispatcher::Credit> Dispatcher::choose(const Wish& wish) {
     return worker ? std::make_shared<Credit>(*this, *worker, wish.order, wish.is_leaf, is_spare)
                   : nullptr;
   };
-  const auto& [homes, partners, strangers, have_homes_all] = wish.candidates;
+  const auto& [homes, partners, strangers, have_homes_cells] = wish.candidates;
   const auto has_it = [&](const LiveWorker* home) { return !wish.setbacks_of(home->address); };
   bool has_fit_worker = false;
   for (const Candidates::Workers* workers : {&homes, &partners, &strangers}) {
@@ -190,7 +190,7 @@ const LiveWorker* Dispatcher::least_loaded(const Candidates::Workers& workers, c
 const LiveWorker* Dispatcher::least_bad(const Wish& wish) {
   const LiveWorker* best = nullptr;
   std::pair<uint32_t, uint32_t> least{UINT32_MAX, 0};
-  const auto& [homes, partners, strangers, have_homes_all] = wish.candidates;
+  const auto& [homes, partners, strangers, have_homes_cells] = wish.candidates;
   for (const Candidates::Workers* workers : {&homes, &partners, &strangers}) {
     if (!wish.may_spill && workers == &strangers) break;
     for (const LiveWorker* worker : *workers) {

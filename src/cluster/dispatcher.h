@@ -30,9 +30,9 @@ namespace patchcensus {
 struct Candidates {
   using Workers = std::vector<const LiveWorker*>;
   Workers homes;
-  Workers partners;             // The rest of its pool.
-  Workers strangers;            // A few from other pools.
-  bool have_homes_all = false;  // The cells, and any index that it can use.
+  Workers partners;               // The rest of its pool.
+  Workers strangers;              // A few from other pools.
+  bool have_homes_cells = false;  // Or they are about to load the shard.
 };
 
 // `map` is the checksum of its folder. Each `turn` gives other strangers.

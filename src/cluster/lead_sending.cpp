@@ -73,7 +73,7 @@ Dispatcher::Wish Lead::wish_for(uint32_t part) {
           .may_spill = slot.avoids_its_pool() ||
                        waited >= timing::spill_after(order_.urgent, layout_.needs_cache),
           .is_spare = slot.waits_in_a_worker(),
-          .stays_home = goes_direct(order_) && !order_.urgent && known->second.have_homes_all &&
+          .stays_home = goes_direct(order_) && !order_.urgent && known->second.have_homes_cells &&
                         waited < timing::spill_of_indexed_leaf_after && !slot.avoids_its_pool() &&
                         !slot.is_with_a_sick_worker(runtime_.loop.now()),
           .setbacks_of = [&slot](const std::string& worker) { return slot.setbacks_of(worker); }};

@@ -134,6 +134,7 @@ struct Heartbeat {
   bool lacks_body = false;    // "Send me its TaskBody."
   uint64_t stored_bytes = 0;  // As in Effort.
   uint32_t load = 0;          // The worker's leaves that are as urgent as this task, or as little.
+  bool is_fetching = false;   // "It waits for the store, and takes no core meanwhile."
 };
 
 struct PartAnswer {

@@ -108,6 +108,8 @@ bool Slot::is_worth_a_hedge(Instant not_since, bool even_if_alive) const {
       holders_.size() >= 2 * timing::most_workers_per_task)
     return false;
   return (is_leaf_ || even_if_alive) && std::ranges::all_of(holders_, [&](const auto& entry) {
+           if (entry.second.latest.is_fetching)
+             return entry.second.since + timing::later_hedge_for_a_fetch < not_since;
            return (even_if_alive || !has_begun(entry) ? entry.second.since
                                                       : entry.second.advanced) < not_since;
          });
@@ -286,7 +288,8 @@ bool Slot::on_heartbeat(const Heartbeat& heartbeat, Instant now) {
   holder.latest = heartbeat;
   if (holder.credit) {
     holder.credit->on_load(heartbeat.load);
-    if (heartbeat.is_stalled || now - holder.advanced > timing::stuck_limit)
+    if (heartbeat.is_stalled || heartbeat.is_fetching ||
+        now - holder.advanced > timing::stuck_limit)
       holder.credit->stop_counting();
   }
   pool_lacks_store_ |= heartbeat.lacks_store;

@@ -119,6 +119,8 @@ inline constexpr size_t most_body_bytes_with_task = 1 << 20;
 [[nodiscard]] constexpr Duration hedge_after(bool urgent, Duration usual_time) {
   return (urgent ? 40ms : 1s) + 3 * usual_time;
 }
+// Another worker would most likely have to fetch the same blocks.
+inline constexpr Duration later_hedge_for_a_fetch = 500ms;
 inline constexpr int time_per_hedge_time = 10;
 inline constexpr Duration most_hedge_budget = 3s;
 

@@ -7,6 +7,7 @@
 #include "cluster/lead_room.h"
 #include "cluster/pools.h"
 #include "store/circuit_breaker.h"
+#include "store/store_wait.h"
 
 namespace patchcensus {
 
@@ -312,6 +313,7 @@ void Worker::send_heartbeat(Held& held) {
   heartbeat.load = load_like(held.task.order);
   heartbeat.next_in_ms = static_cast<uint16_t>(period / 1ms);
   if (held.watch) {
+    heartbeat.is_fetching = held.place->is_fetching;
     heartbeat.cells_done = held.watch->cells_done;
     heartbeat.stored_bytes = held.watch->stored_bytes;
     const Instant life = runtime_.steps.last_life_of(*held.step);
@@ -577,16 +579,8 @@ void Worker::pull_what_we_can() {
 
 void Worker::run_leaf(Held& held) {
   const auto task = std::make_shared<const Task>(held.task);
-  // It has no place while it hangs.
-  const auto place = std::make_shared<std::optional<std::list<Order>::iterator>>();
-  const auto take_place = [this, place, task] {
-    *place = running_leaves_.insert(running_leaves_.end(), task->order);
-    loader_.on_leaves_running(running_leaves_.size());
-  };
-  const auto leave_place = [this, place] {
-    if (const auto running = std::exchange(*place, std::nullopt)) free_place_of(*running);
-  };
-  take_place();
+  const auto place = held.place = std::make_shared<LeafPlace>();
+  take_place(*place, task->order);
   const uint64_t number = ++leaves_begun_;
   const Duration limit = held.hangs > 0
                              ? timing::stuck_limit
@@ -595,16 +589,24 @@ void Worker::run_leaf(Held& held) {
     return began_alone && leaves_begun_ == number;
   };
   held.watch = std::make_shared<LeafWatch>();
-  const auto work = [&workloads = runtime_.workloads, task, watch = held.watch] {
+  const auto work = [this, &workloads = runtime_.workloads, task, place, watch = held.watch] {
+    const StoreWait::Listener on_wait = [&](bool is_waiting) {
+      MemoryMeter unlimited;
+      const MeteredMemory not_the_tasks(unlimited);
+      runtime_.loop.after(
+          {}, [this, task, place, is_waiting] { on_store_wait(*place, task->order, is_waiting); });
+    };
+    const StoreWait::Listening listening(goes_direct(task->order) && task->order.urgent ? &on_wait
+                                                                                        : nullptr);
     const WorkingFor working(task->order.job_id);
     return metered([&] {
       return workloads.run_leaf(task->order, task->plan, {task->branch.rect, task->attachment},
                                 *watch);
     });
   };
-  const auto on_end = [this, leave_place, has_run_alone, number, task, watch = held.watch,
+  const auto on_end = [this, place, has_run_alone, number, task, watch = held.watch,
                        refusals = refusals_by_data_limit()](Result<Product> outcome) {
-    leave_place();
+    leave_place(*place, task->order);
     if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task->order.job_id);
     hung_leaves_.on_life(number);
     if (outcome) hung_leaves_.on_success();
@@ -621,29 +623,52 @@ void Worker::run_leaf(Held& held) {
     release_if([&](const Held& other) { return other.watch == watch; });
     loader_.on_leaves_running(running_leaves_.size());
   };
-  const auto on_hang = [this, leave_place, number, limit, task] {
+  const auto on_hang = [this, place, number, limit, task] {
     spdlog::warn("Job {}, region {}: The task seems to hang; check the store.", task->order.job_id,
                  to_string(task->branch.rect));
     hung_leaves_.on_hang(number, task->order, limit, runtime_.loop.now());
-    leave_place();
+    leave_place(*place, task->order);
     carry_on();
     loader_.on_leaves_running(running_leaves_.size());
   };
-  const auto on_revival = [this, take_place, number] {
+  const auto on_revival = [this, place, task, number] {
     hung_leaves_.on_life(number);
-    take_place();
+    take_place(*place, task->order);
   };
   held.step = HangWatch::while_wanted(
       runtime_.steps.offload(payer_of(task->order), work, on_end, on_hang, on_revival));
   held.step->limit = limit;
 }
 
-void Worker::free_place_of(std::list<Order>::iterator leaf) {
+void Worker::on_store_wait(LeafPlace& place, const Order& order, bool is_waiting) {
+  if (!is_waiting && place.is_fetching) take_place(place, order);
+  if (!is_waiting || !place.running || fetching_leaves_ >= most_leaves_per_core * settings_.cores)
+    return;
+  leave_place(place, order);
+  place.is_fetching = true;
+  ++fetching_leaves_;
+  settings_.count_waiting_thread(payer_of(order), 1);
+  carry_on();
+}
+
+void Worker::take_place(LeafPlace& place, const Order& order) {
+  leave_place(place, order);
+  place.running = running_leaves_.insert(running_leaves_.end(), order);
+  loader_.on_leaves_running(running_leaves_.size());
+}
+
+void Worker::leave_place(LeafPlace& place, const Order& order) {
+  if (std::exchange(place.is_fetching, false)) {
+    --fetching_leaves_;
+    settings_.count_waiting_thread(payer_of(order), -1);
+  }
+  const auto leaf = std::exchange(place.running, std::nullopt);
+  if (!leaf) return;
   if (!is_mostly_idle(running_leaves_.size())) {
     idle_since_ = runtime_.loop.now();
     carry_on_after(timing::pull_spare_queue_after);
   }
-  running_leaves_.erase(leaf);
+  running_leaves_.erase(*leaf);
 }
 
 // The answers of one job can be more than a control node passes on in a second, so long ones take

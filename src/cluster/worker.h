@@ -38,6 +38,9 @@ struct WorkerSettings {
   std::function<uint64_t()> memory_bytes = [] { return 0; };  // What this process has in use.
   MemoryBudget memory;
 
+  // With 1, a thread of that user's no longer counts against any limit. With -1, it does again.
+  std::function<void(const std::string&, int)> count_waiting_thread = [](const auto&, int) {};
+
   // While this is true it starts no leaf, since earlier answers take too much of its memory.
   std::function<bool()> is_behind_with_sending = [] { return false; };
 
@@ -74,6 +77,13 @@ class Worker final : public EngineListener {
   void on_task(Lane lane, Delivery delivery) override;
 
  private:
+  // A leaf has no place among running_leaves_ while it hangs. Nor has that of a small query while
+  // it waits for the store, or cold pieces would keep warm ones from idle cores.
+  struct LeafPlace {
+    std::optional<std::list<Order>::iterator> running;
+    bool is_fetching = false;
+  };
+
   struct Held {
     Lane lane = 0;
     Queue queue = 0;
@@ -91,6 +101,7 @@ class Worker final : public EngineListener {
     uint64_t lead_bytes = 0;    // The most that its lead is known to have held while it waited.
     std::shared_ptr<const Outcome> passes_so_far;  // As in Lead.
     Effort effort_so_far;
+    std::shared_ptr<LeafPlace> place;
 
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;
@@ -143,7 +154,9 @@ class Worker final : public EngineListener {
   bool put_leads_aside();
   void resume_leads();
   void run_leaf(Held& held);
-  void free_place_of(std::list<Order>::iterator leaf);
+  void take_place(LeafPlace& place, const Order& order);
+  void leave_place(LeafPlace& place, const Order& order);
+  void on_store_wait(LeafPlace& place, const Order& order, bool is_waiting);
   [[nodiscard]] Lane lane_for_answer(const Held& held, size_t size_bytes) const;
   void report(const Held& held, Result<Product> outcome);
   void release_if(const std::function<bool(const Held&)>& condition);
@@ -160,6 +173,7 @@ class Worker final : public EngineListener {
   Holdings held_;
   std::list<Order>
       running_leaves_;  // Even those that have been called off, but none that has hung.
+  uint32_t fetching_leaves_ = 0;
   uint64_t leaves_begun_ = 0;
   HungLeaves hung_leaves_;
   std::set<std::string> jobs_computing_;

@@ -77,6 +77,10 @@ void AsioLoop::offload_as(const std::string& user, std::function<void()> work,
 
 void AsioLoop::count_lost_thread(const std::string& user, int change) {
   parts_->lost_threads += change;
+  count_waiting_thread(user, change);
+}
+
+void AsioLoop::count_waiting_thread(const std::string& user, int change) {
   parts_->pool.count_lost_thread(user, change);
 }
 

@@ -29,6 +29,9 @@ class AsioLoop final : public Loop {
   // On the logic's thread.
   [[nodiscard]] int lost_threads() const;
 
+  // The same for a thread that does not hang, but only waits.
+  void count_waiting_thread(const std::string& user, int change);
+
   // Returns only after stop(), and may then be called again.
   void run();
 

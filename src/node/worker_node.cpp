@@ -109,6 +109,7 @@ Result<> run_worker_node(const Config& config) {
                  .job_that_crashed = job_that_crashed,
                  .memory_bytes = memory_with_sandboxes_bytes,
                  .memory = config.settings.memory,
+                 .count_waiting_thread = std::bind_front(&AsioLoop::count_waiting_thread, &loop),
                  .is_behind_with_sending = is_behind_with_sending,
                  .on_heap_in_pieces = on_heap_in_pieces,
                  .last_lifes_note = take_note(config),

@@ -19,6 +19,7 @@
 #include "packed/pack.h"
 #include "packed/packed_map.h"
 #include "store/promised.h"
+#include "store/store_wait.h"
 
 namespace patchcensus {
 namespace {
@@ -366,6 +367,8 @@ Result<bool> PackedMap::PackReader::fetch(Pack& into) const {
 // the memory may keep a pack for which the disk has no room.
 Result<> PackedMap::PackReader::read_whole(Pack& into, bool may_share) const {
   bool is_read = read_whole_file(into);
+  std::optional<StoreWait> wait;
+  if (!is_read && map_.is_remote()) wait.emplace();
   if (!is_read && may_share && memory_ != nullptr) {
     const auto fetch_for_all = [&]() -> Result<FetchedPack> {
       TRY_ASSIGN(const bool is_on_disk, fetch(into));
