@@ -335,6 +335,7 @@ void ShardLoader::on_loaded(size_t place, const Result<bool>& had_room) {
     survey_after(timing::survey_again_after);
   } else if (!*had_room) {
     is_full_ = true;
+    survey_after(timing::survey_a_full_cache_after);
     work_.fetches.erase(work_.fetches.upper_bound(place), work_.fetches.end());
     work_.builds.erase(work_.builds.upper_bound(place), work_.builds.end());
     std::erase_if(work_.build_after_fetch, [&](const auto& both) { return both.second > place; });

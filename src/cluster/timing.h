@@ -321,6 +321,9 @@ inline constexpr Duration longest_gap_between_imports = 20s;
 // After the store did not answer, or a task missed a cache that is full or still being filled.
 inline constexpr Duration survey_again_after = 10s;
 
+// The files that were in the way may no longer be in use by then.
+inline constexpr Duration survey_a_full_cache_after = 1min;
+
 // Every control node answers a presence within this time.
 inline constexpr Duration remove_dead_maps_after = presence_timeout;
 
