@@ -21,6 +21,7 @@ from kinds_land import Land
 from observatory_cluster import cpu_ticks, local_cluster, run
 from observatory_places import ring_around
 from osgeo import gdal
+
 from regions import save
 
 SIDE = 16_000
