@@ -119,6 +119,8 @@ inline constexpr size_t most_body_bytes_with_task = 1 << 20;
 [[nodiscard]] constexpr Duration hedge_after(bool urgent, Duration usual_time) {
   return (urgent ? 40ms : 1s) + 3 * usual_time;
 }
+// Another worker would most likely have to fetch the same blocks.
+inline constexpr Duration later_hedge_for_a_fetch = 500ms;
 inline constexpr int time_per_hedge_time = 10;
 inline constexpr Duration most_hedge_budget = 3s;
 
@@ -318,6 +320,9 @@ inline constexpr Duration longest_gap_between_imports = 20s;
 
 // After the store did not answer, or a task missed a cache that is full or still being filled.
 inline constexpr Duration survey_again_after = 10s;
+
+// The files that were in the way may no longer be in use by then.
+inline constexpr Duration survey_a_full_cache_after = 1min;
 
 // Every control node answers a presence within this time.
 inline constexpr Duration remove_dead_maps_after = presence_timeout;
