@@ -17,3 +17,7 @@ Noticed by a tester of the clients.
 **Attacked.** A tester gave 12 files, seven of them in Krovak, to Python and R, locally and on a cluster. No count was wrong. R still heeds the case of a field, and lists the right names.
 
 **Mended since.** A FlatGeobuf file in UTM feet, R's case, and a field named `region` ([Z72 to Z74](bug-z72-regions-in-python-and-r.md)).
+
+**Without the program.** Once the program read the clients' files, a machine without it trusted geopandas or sf, which pass over damage: a FlatGeobuf
+that is cut between two features, or a sequence with commas, lost regions in silence. The 390 lines that had hooked GDAL's errors and scanned the JSON did not come back.
+The clients now compare the table with the number of features that the file states, and parse JSON with their own library first. A count alone failed in R, because sf fills its table up with empty rows.

@@ -14,6 +14,7 @@ from .options import JobOptions, regions_in
 from .program import find_program
 from .region_file import RegionFile
 from .shapes import import_geopandas, one_row_each
+from .without_the_program import read_with_geopandas
 
 
 class Regions:
@@ -33,7 +34,7 @@ class Regions:
             self._file = file = RegionFile(self.path, self._field, layer, are_points)
             self._given, self._name_type, self.warnings = file.features, file.name_type, file.warnings
         elif self.path is not None:
-            self._given = _read_without_the_program(self.path, self._field, layer)
+            self._given = read_with_geopandas(self.path, self._field, layer)
 
     @staticmethod
     def of_job(options: JobOptions) -> "Regions | None":
@@ -136,25 +137,3 @@ def geojson_to_keep(regions: Regions) -> dict[str, Any]:
     code = table.crs and table.crs.to_epsg(min_confidence=100)
     crs = f"EPSG:{code}" if code else table.crs.to_wkt() if table.crs else "map"
     return dict(json.loads(table.to_json())) | {"crs": crs_member(crs)}
-
-
-def _read_without_the_program(path: str, field: str, layer: str | None) -> Any:
-    """For a machine that only talks to a cluster."""
-    geopandas = import_geopandas()
-    try:
-        if hasattr(geopandas, "list_layers"):
-            layers = list(geopandas.list_layers(path).dropna()["name"])
-        else:
-            import fiona
-
-            layers = fiona.listlayers(f"zip://{path}" if path.lower().endswith(".zip") and os.path.exists(path) else path)
-        as_text = {"DATE_AS_STRING": "YES"} if path.lower().endswith("json") else {}
-        table = geopandas.read_file(path, layer=layer or layers[0], **as_text)
-    except Exception as error:  # Each of geopandas's engines has exceptions of its own.
-        raise BadInput(f"{path} cannot be read as polygons ({error}).") from error
-    if not layer and len(layers) > 1:
-        raise BadInput(f"Choose a layer of {path} with region_layer, among: {', '.join(layers)}.")
-    if getattr(table, "crs", None) is None:
-        raise BadInput(f"{path} has no CRS that geopandas can read; install the program, or pass a GeoDataFrame.")
-    alike = [name for name in table.columns if name.lower() == field.lower()]
-    return table.rename(columns={alike[0]: field}) if alike and field not in alike else table

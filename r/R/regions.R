@@ -59,7 +59,7 @@ read_without_the_program <- function(file, field) {
   restore <- set_for_gdal("OGR_GEOJSON_DATE_AS_STRING", "YES")
   on.exit(restore())
   # sf only warns of a second layer, and of a shape that GDAL cannot read.
-  table <- tryCatch(sf::read_sf(file), warning = conditionMessage, error = conditionMessage)
+  table <- tryCatch(read_every_feature(file), warning = conditionMessage, error = conditionMessage)
   if (!inherits(table, "sf") || is.na(sf::st_crs(table))) {
     refuse(file, " cannot be read as polygons with a CRS", if (is.character(table)) paste0(" (", table, ")"),
            "; install the program, or read it with sf::read_sf and pass that.")
@@ -67,4 +67,40 @@ read_without_the_program <- function(file, field) {
   alike <- Filter(function(name) any(has_text(table[[name]])), names(table)[tolower(names(table)) == tolower(field)])
   if (!field %in% names(table)) names(table)[names(table) %in% alike[1]] <- field
   table
+}
+
+# GDAL passes over some damage without a word, so the table must have as many features as the file states.
+read_every_feature <- function(file) {
+  layers <- sf::st_layers(file)
+  with_shapes <- which(!vapply(layers$geomtype, function(type) all(is.na(type)), NA))
+  if (length(with_shapes) != 1) stop("it has ", length(with_shapes), " layers of shapes")
+  layer <- layers$name[with_shapes]
+  stated <- layers$features[with_shapes]
+  if (grepl("JSON", layers$driver[1])) {
+    lines <- trimws(gsub("\u001e|^\ufeff", "", readLines(file, warn = FALSE, encoding = "UTF-8")))
+    text <- paste(lines, collapse = "\n")
+    # A sequence of features becomes a collection, since GDAL may stop after its first.
+    if (layers$driver[1] == "GeoJSONSeq" || !jsonlite::validate(text)) {
+      text <- paste0('{"type":"FeatureCollection","features":[', paste(lines[nzchar(lines)], collapse = ","), "]}")
+      layer <- sf::st_layers(file <- text)$name
+    }
+    document <- jsonlite::parse_json(text)
+    if (has_a_key_twice(document)) stop("it has a key twice in one object")
+    if (!all(vapply(document[["features"]], function(each) "geometry" %in% names(each), NA))) stop("a member is no feature")
+    stated <- length(document[["features"]])
+  }
+  table <- sf::read_sf(file, layer)
+  # A double cannot hold every 64-bit id.
+  is_rounded <- function(column) is.double(column) && any(abs(unclass(column)) >= 2^53, na.rm = TRUE)
+  if (any(vapply(table, is_rounded, NA))) table <- sf::read_sf(file, layer, int64_as_string = TRUE)
+  # sf fills the table up to that number with empty rows.
+  if (isTRUE(nrow(table) < stated) || sum(lengths(utils::tail(sf::st_geometry(table), 1))) == 0) {
+    stop("its last features are missing, or have no shape")
+  }
+  table
+}
+
+has_a_key_twice <- function(value) {
+  if (!is.list(value)) return(FALSE)
+  anyDuplicated(names(value)) > 0 || any(vapply(replace(value, "coordinates", NULL), has_a_key_twice, NA))
 }
