@@ -29,9 +29,10 @@ Clouds sell ARM cores for less, and this field gets its GDAL from conda-forge. 0
 | Every zip archive crashed it, since GDAL closes our handle a second time. | Mended, and the recipe's test reads one. |
 | GDAL lists S3 with continuation tokens, which the tests' server lacked. | The server has them now. |
 | The pixel function `diff` keeps no-data, so such a VRT is counted and not refused. | Its counts are right. |
-| PROJ puts the rows of an equidistant cylindrical map elsewhere than we do, so it is not measured on the ground. | Open. The file does not say which formula made it. |
+| PROJ puts the rows of an equidistant cylindrical map elsewhere than we do, on the ellipsoid, so it was not measured on the ground. | The rule for other projections then applied: areas were 8% too large at 22 degrees, with a warning, and empty at 62. The file does not say which formula made it, and the two differ by under 1%, so ours now serves with either PROJ. |
 | KML does not give back the column `id`, so writing it is refused. | Open. |
-| `--fill ""` is taken for no option, and libtiff prints a line of its own on a full disk. | Open. |
+| CLI11 takes `--fill ""` for no option. | A callback now keeps the empty value, which is then refused. |
+| libtiff prints a line of its own on a full disk. | Open. |
 
 The tests of netCDF could not run, for want of a plug-in for that GDAL.
 

@@ -104,20 +104,25 @@ bool RasterArgument::is_imported() const {
   return patchcensus::is_imported(path);
 }
 
+CLI::Option* add_text_option(CLI::App& command, const std::string& flag,
+                             std::optional<std::string>& value, const std::string& help) {
+  return command.add_option_function<std::string>(
+      flag, [&value](const std::string& text) { value = text; }, help);
+}
+
 void RasterArgument::add_to(CLI::App& command) {
   command
       .add_option("raster", path,
                   "Anything that GDAL reads, a folder of GeoTIFF tiles, or an imported folder")
       ->type_name("RASTER")
       ->required();
-  command
-      .add_option("--band", band,
+  add_text_option(command, "--band", band,
                   "Which band holds the classes: its number, from 1, or its name. With all, each "
                   "band is a map")
       ->type_name("N|NAME|all");
-  command.add_option("--nodata", nodata, "In place of the file's no-data value")
+  add_text_option(command, "--nodata", nodata, "In place of the file's no-data value")
       ->type_name("VALUE|none");
-  command.add_option("--fill", fill, "Padding, which is left out beside the no-data value")
+  add_text_option(command, "--fill", fill, "Padding, which is left out beside the no-data value")
       ->type_name("VALUE|none");
 }
 

@@ -27,6 +27,10 @@ struct RasterArgument {
       Job& job, const std::vector<std::string>& outputs = {}) const;
 };
 
+// Unlike add_option, it keeps an empty value, which newer versions of CLI11 take for no option.
+CLI::Option* add_text_option(CLI::App& command, const std::string& flag,
+                             std::optional<std::string>& value, const std::string& help);
+
 // --threads, which starts out as the number of cores that this process may use.
 void add_threads_option(CLI::App& command, int& threads);
 

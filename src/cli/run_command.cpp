@@ -230,13 +230,13 @@ void add_options_of_each_map(CLI::App& command, const Analysis& analysis, const 
   for (size_t i = 0; i < analysis.maps.size(); ++i) {
     const std::string flag = flag_named(analysis.maps[i]);
     RasterArgument& own = options.of_each_map[i];
-    command.add_option(flag + "-band", own.band, "As --band, for that map alone")
+    add_text_option(command, flag + "-band", own.band, "As --band, for that map alone")
         ->type_name("N")
         ->group(group);
-    command.add_option(flag + "-nodata", own.nodata, "As --nodata, for that map alone")
+    add_text_option(command, flag + "-nodata", own.nodata, "As --nodata, for that map alone")
         ->type_name("VALUE|none")
         ->group(group);
-    command.add_option(flag + "-fill", own.fill, "As --fill, for that map alone")
+    add_text_option(command, flag + "-fill", own.fill, "As --fill, for that map alone")
         ->type_name("VALUE|none")
         ->group(group);
   }

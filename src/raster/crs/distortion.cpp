@@ -139,6 +139,9 @@ bool confirms_ground(const MapInfo& map, OGRSpatialReferenceH crs) {
   const Globe globe(crs);
   const LonLatGrid& grid = map.ground->grid();
   const double cols = 1 / grid.col_step_deg;  // To a degree.
+  // Older versions of PROJ lay the equidistant cylinder on a sphere, and newer ones on the
+  // ellipsoid. A file does not say which made it, and sizes differ by under 1%, so both will do.
+  const double leeway = map.ground->spacing() == RowSpacing::even ? grid.flattening : 0;
   for (const double share : {0.1, 0.5, 0.9}) {
     const double line = share * static_cast<double>(map.shape.rows);
     const double y = map.transform[3] + line * map.transform[5];
@@ -148,7 +151,8 @@ bool confirms_ground(const MapInfo& map, OGRSpatialReferenceH crs) {
         map.ground->spacing(), grid.top_deg + line * grid.row_step_deg, grid.flattening);
     if (!west || !east) return false;
     const double apart = std::abs(std::remainder(east->x - west->x, 360));
-    if (!(std::abs(west->y - latitude) < 1e-3 && std::abs(apart - 1) < 1e-5)) return false;
+    if (!(std::abs(west->y - latitude) < 1e-3 + 200 * leeway)) return false;
+    if (!(std::abs(apart - 1) < 1e-5 + leeway)) return false;
   }
   return true;
 }
