@@ -4,6 +4,7 @@ from qgis.core import QgsApplication, QgsProcessingProvider
 from .census import Census
 from .change import Change
 from .metrics_by_polygon import MetricsByPolygon
+from .metrics_by_zone import MetricsByZone
 from .patch_map import PatchMap
 from .program import PROGRAM_SETTING
 from .rank import Rank
@@ -30,7 +31,7 @@ class Provider(QgsProcessingProvider):
         ProcessingConfig.removeSetting(PROGRAM_SETTING)
 
     def loadAlgorithms(self):
-        for algorithm in (Census, MetricsByPolygon, PatchMap, Density, Focal, Morphology, Change, Rank, UpdateMap):
+        for algorithm in (Census, MetricsByPolygon, MetricsByZone, PatchMap, Density, Focal, Morphology, Change, Rank, UpdateMap):
             self.addAlgorithm(algorithm())
 
     def supportedOutputRasterLayerExtensions(self):
