@@ -73,7 +73,7 @@ def _json_in(path: str) -> Any:
     while (gap := _BETWEEN_RECORDS.match(text, end)) and gap.end() < len(text):
         record, end = decoder.raw_decode(text, gap.end())
         records.append(record)
-    is_sequence = len(records) > 1 or records[0].get("type") == "Feature" and "crs" not in records[0]
+    is_sequence = len(records) > 1 or (records[0].get("type") == "Feature" and "crs" not in records[0])
     return {"type": "FeatureCollection", "features": records} if is_sequence else records[0]
 
 

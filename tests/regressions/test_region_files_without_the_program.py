@@ -54,7 +54,7 @@ def expected(monkeypatch):
     like_dates = [write(name, text) for name, text in SEQUENCES.items() if name != "glued.json"]
     ids = [2**53 + 1, 2**53 + 3]
     long_ids = {write("ids.geojson", json.dumps(collection([(each, plot(0)) for each in ids]))): list(map(str, ids))}
-    return dict.fromkeys(whole, list("abcé")) | dict.fromkeys(like_dates, NAMES) | dict.fromkeys(damaged) | long_ids
+    return {file: list("abcé") for file in whole} | dict.fromkeys(like_dates, NAMES) | dict.fromkeys(damaged) | long_ids
 
 
 def in_order(found, files):
@@ -62,11 +62,11 @@ def in_order(found, files):
     return {file: names and sorted(names) for file, names in zip(files, found, strict=True)}
 
 
-def test_python(names_sent, expected):  # noqa: F811
+def test_python(names_sent, expected):
     assert in_order(names_sent(expected), expected) == expected
 
 
-def test_r(in_r, expected):  # noqa: F811
+def test_r(in_r, expected):
     expected["too_low.gpkg"] = None
     assert in_order(in_r(f"""
         answer <- lapply(c({json.dumps(list(expected))[1:-1]}), function(file) tryCatch(
