@@ -15,8 +15,8 @@ The counts are from `strace` on one worker of five cores, for 15 s of the mix at
 
 | Change, on top of those above | `madvise` | New threads | Page faults |
 |---|--:|--:|--:|
-| Only idle threads' buffers count against the quarter. A busy thread's count as its task's memory does. | 68,536 | 113 | not counted |
-| No trim when an idle thread ends during other work. This run and the next also had more of other changes. | 71,606 | 390 | 552,000 |
+| Only idle threads' buffers count against the quarter. A busy thread's count as its task's memory does. An idle thread ends without a trim while its pool is busy. | 68,536 | 113 | not counted |
+| Or while any pool works for a user. This run and the next also had more of other changes. | 71,606 | 390 | 552,000 |
 | Nor when a thread is retired, and [fewer folds of parts](part-folds.md) | **81** | 71 | **46,000** |
 
 **Our wrong guess** was that ending the retirements would do. After a burst, fourteen idle threads of 45 MB still filled the quarter. But without the trim a retirement
