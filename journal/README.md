@@ -137,6 +137,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The sixth check of the promises](promise-check-6.md) | The same again, with 1,000 workers and the simulator, part of a sweep, and no new bug. |
 | [The seventh check of the promises](promise-check-7.md) | Queries and several maps under load and faults, and a second reading of the fault tests that changed for 0.4. |
 | [The eighth check of the promises](promise-check-8.md) | What is remembered, under load and faults; copies of a bucket against the two-step proof; and a second reading of the fault tests. |
+| [The ninth check of the promises](promise-check-9.md) | A portal's rights, expiries, usage, temporary keys, cold queries and straying uploads, under load and faults. |
 
 | Further questions | |
 |---|---|
