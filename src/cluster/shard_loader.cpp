@@ -91,8 +91,6 @@ void ShardLoader::on_use(const Order& order, bool has_missed_cache) {
   }
   if (assignment_.share.pools == 0 || order.map_folders.empty()) return;
   if (has_missed_cache) note_miss(order.job_id);
-  if (has_missed_cache && goes_direct(order) && order.urgent)
-    small_queries_miss_until_ = in_demand_until_;
   const std::vector<std::string> folders = folders_of_pass(order);
   for (auto folder = folders.rbegin(); folder != folders.rend(); ++folder) {
     is_order_new_ |=
@@ -121,12 +119,6 @@ size_t ShardLoader::cores_beside_queries() const {
 }
 
 bool ShardLoader::holds_back(const Order& leaf, const std::list<Order>& running) const {
-  if (goes_direct(leaf) && !leaf.urgent) {
-    const bool lacks_cells = !work_.fetches.empty() && is_in_demand(*work_.fetches.begin()) &&
-                             wanted_->files()[*work_.fetches.begin()].kind == PackFile::cells;
-    return lacks_cells && runtime_.loop.now() < small_queries_miss_until_ &&
-           static_cast<size_t>(std::ranges::count(running, false, &Order::urgent)) * 4 >= cores_;
-  }
   if (leaf.kind != import_kind || cores_beside_queries() == cores_) return false;
   const size_t imports = std::ranges::count(running, leaf.kind, &Order::kind);
   return imports >= cores_beside_queries();

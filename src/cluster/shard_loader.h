@@ -55,8 +55,7 @@ class ShardLoader {
   // For each leaf of a query, with its processor time.
   void on_query_leaf(Duration took);
 
-  // An import yields to queries too, but keeps a quarter of the cores. Large queries get no more
-  // while small ones miss cells that are yet to be loaded, since each of their leaves fetches too.
+  // An import yields to queries too, but keeps a quarter of the cores.
   [[nodiscard]] bool holds_back(const Order& leaf, const std::list<Order>& running) const;
 
   [[nodiscard]] const std::string& worker() const { return worker_; }
@@ -121,7 +120,6 @@ class ShardLoader {
   std::string last_job_to_miss_;
   Instant last_miss_;
   Instant in_demand_until_;
-  Instant small_queries_miss_until_;
   Instant jobs_until_;  // The latest spell of large jobs. It has no end while one is held.
   Instant patience_ends_ = runtime_.loop.now() + timing::longest_wait_for_jobs;  // For that spell.
   bool is_waiting_for_jobs_ = false;

@@ -33,7 +33,9 @@ bool has_turn(const Order& order, const std::list<Order>& running, uint32_t core
   if (!order.urgent && yields && running.size() >= cores && 4 * ordinary >= cores && alike > 0) {
     return false;
   }
-  return alike < cores && own + running.size() < size_t{most_leaves_per_core} * cores;
+  // On a cold cache, the leaves of a portal's large queries would keep out its small ones.
+  const size_t held = order.urgent && order.form != OrderForm::job ? alike : own;
+  return alike < cores && held + running.size() < size_t{most_leaves_per_core} * cores;
 }
 
 }  // namespace patchcensus

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 namespace {
 
 constexpr Queue no_queue = UINT32_MAX;
+constexpr uint32_t most_fetching_leaves_per_core = 8;
 
 // A user's small queries have an account of processor time to themselves. Otherwise the farms of a
 // portal would run at a low priority because of its states.
@@ -395,6 +396,7 @@ void Worker::carry_on() {
       if (awaits_memory(held.task.order)) continue;
       if (settings_.is_behind_with_sending()) continue;  // We look again at its next heartbeat.
       if (loader_.holds_back(held.task.order, running_leaves_)) continue;
+      if (yields_the_store(held.task.order)) continue;
       if (has_turn(held.task.order, running_leaves_, settings_.cores)) run_leaf(held);
       continue;
     }
@@ -640,9 +642,16 @@ void Worker::run_leaf(Held& held) {
   held.step->limit = limit;
 }
 
+// While many small queries wait for the store, large ones would fill the line with whole packs.
+bool Worker::yields_the_store(const Order& order) const {
+  if (!goes_direct(order) || order.urgent || 2 * fetching_leaves_ < settings_.cores) return false;
+  return 4 * std::ranges::count(running_leaves_, false, &Order::urgent) >= settings_.cores;
+}
+
 void Worker::on_store_wait(LeafPlace& place, const Order& order, bool is_waiting) {
   if (!is_waiting && place.is_fetching) take_place(place, order);
-  if (!is_waiting || !place.running || fetching_leaves_ >= most_leaves_per_core * settings_.cores)
+  if (!is_waiting || !place.running ||
+      fetching_leaves_ >= most_fetching_leaves_per_core * settings_.cores)
     return;
   leave_place(place, order);
   place.is_fetching = true;

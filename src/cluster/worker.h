@@ -156,6 +156,7 @@ class Worker final : public EngineListener {
   void run_leaf(Held& held);
   void take_place(LeafPlace& place, const Order& order);
   void leave_place(LeafPlace& place, const Order& order);
+  [[nodiscard]] bool yields_the_store(const Order& order) const;
   void on_store_wait(LeafPlace& place, const Order& order, bool is_waiting);
   [[nodiscard]] Lane lane_for_answer(const Held& held, size_t size_bytes) const;
   void report(const Held& held, Result<Product> outcome);

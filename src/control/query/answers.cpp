@@ -51,9 +51,11 @@ QueryQueue::Limits limits_of_large(uint32_t live_cores) {
 }
 
 // Two pieces for each core keep it busy while an answer and the next task are on their way.
-QueryQueue::Limits limits_of_small(uint32_t cores) {
+// A piece that reads the store stays many times as long, and takes no core meanwhile.
+QueryQueue::Limits limits_of_small(uint32_t cores, double cold_share) {
   QueryQueue::Limits limits = limits_of_large(cores);
-  limits.room = 2 * cost_of_piece * (2 * cores + 1);
+  const auto cold_pieces = static_cast<uint64_t>(cores * std::min(32 * cold_share, 8.0));
+  limits.room = 2 * cost_of_piece * (2 * cores + 1 + cold_pieces);
   limits.least_weight = least_weight_of_piece;
   limits.most_weight = cost_of_piece;
   return limits;
@@ -140,7 +142,7 @@ struct Answers::Piece : QueryPiece, std::enable_shared_from_this<Piece> {
 Answers::Answers(Context& context)
     : context_(context),
       small_(context.loop, {1s, 150ms},
-             [this] { return limits_of_small(context_.runner.cores()); }),
+             [this] { return limits_of_small(context_.runner.cores(), cold_share_); }),
       large_(context.loop, {5s, 2s}, [this] { return present_limits_of_large(); }),
       remembered_(context.settings.request_memory_bytes / 8) {}
 
@@ -348,6 +350,10 @@ void Answers::on_outcome(const Piece& piece, Outcome outcome) {
     const double ratio = took.count() * cells_per_core_second / static_cast<double>(piece.cost + 1);
     large_cost_over_estimate_ =
         std::lerp(large_cost_over_estimate_, std::min(ratio, 2.0), 1.0 / 64);
+  }
+  if (piece.plan->is_small) {
+    cold_share_ =
+        std::lerp(cold_share_, effort.value("store_bytes_read", 0.0) > 0 ? 1.0 : 0.0, 1.0 / 32);
   }
   WholeLayers layers;
   auto entry = std::make_move_iterator(outcome.entry_texts.begin());

@@ -90,6 +90,7 @@ class Answers {
   Context& context_;
   QueryQueue small_;
   QueryQueue large_;
+  double cold_share_ = 0;  // Of the latest small pieces, those that read the store.
   Memo remembered_;
   std::unordered_map<std::string, LayerInFlight> in_flight_;  // By key.
   size_t pieces_ = 0;
