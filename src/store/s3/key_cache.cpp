@@ -14,6 +14,9 @@ constexpr seconds least_between_searches = 2s;
 constexpr seconds most_after_a_failure = 30s;
 constexpr seconds files_are_read_every = 5min;  // Their keys state no expiry, yet may be replaced.
 
+// Callers that waited much longer for a renewal would be given up, and would blame the store.
+constexpr seconds usual_search = 3s;
+
 // A request takes time to arrive, and the server's clock may be ahead of ours.
 constexpr seconds widest_margin = 1min;
 
@@ -32,14 +35,23 @@ std::shared_ptr<KeyCache> KeyCache::shared(const KeySearch& search) {
 }
 
 Result<FoundKeys> KeyCache::keys() {
-  {
-    const std::lock_guard lock(mutex_);
-    if (has_valid_keys()) {
-      if (now_() >= renewal_) begin_search();
-      return *keys_;
-    }
+  std::unique_lock lock(mutex_);
+  if (has_valid_keys()) {
+    if (now_() >= renewal_) begin_search();
+    return *keys_;
   }
-  return fresh_keys();
+  if (!keys_) {
+    lock.unlock();
+    return fresh_keys();
+  }
+  begin_search();
+  if (search_has_ended_.wait_until(lock, search_is_late_, [&] { return !is_searching_; })) {
+    return outcome();
+  }
+  return fail(Problem::unavailable,
+              "The keys for S3 from {} have expired, and it is slow to give new ones; check that "
+              "it does not hang.",
+              keys_->origin);
 }
 
 Result<FoundKeys> KeyCache::fresh_keys() {
@@ -68,6 +80,7 @@ void KeyCache::begin_search() {
     self->end_search(std::move(found));
   }).detach();
   is_searching_ = true;
+  search_is_late_ = std::chrono::steady_clock::now() + usual_search;
 }
 
 void KeyCache::end_search(Result<FoundKeys> found) {

@@ -42,6 +42,7 @@ class KeyCache : public std::enable_shared_from_this<KeyCache> {
   std::mutex mutex_;
   std::condition_variable search_has_ended_;
   bool is_searching_ = false;
+  std::chrono::steady_clock::time_point search_is_late_;
   std::optional<FoundKeys> keys_;
   std::optional<Error> failure_;  // Of the last search.
   Time searched_;

@@ -164,10 +164,11 @@ Result<FoundKeys> ask_instance(const KeySearch& search) {
                       .skips_proxy = true};
   const auto token = ask(request);
   if (!token) {
-    return fail(token.error().problem,
-                "{} A container needs a hop limit of 2. Nor are there keys in the environment or "
+    const auto& [problem, reason] = token.error();
+    return fail(problem,
+                "{}{} A container needs a hop limit of 2. Nor are there keys in the environment or "
                 "in a profile.",
-                token.error().message);
+                reason, reason.ends_with('.') ? "" : ".");
   }
   request.method = "GET";
   request.url = endpoint + "latest/meta-data/iam/security-credentials/";

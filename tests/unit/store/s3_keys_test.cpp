@@ -19,7 +19,7 @@ struct KeyRenewal : testing::Test {
       [this]() -> Result<FoundKeys> {
         const int number = ++searches;
         TRY(before_each());
-        return FoundKeys{{std::to_string(number)}, "", now.load() + 1h};
+        return FoundKeys{{std::to_string(number)}, "a profile", now.load() + 1h};
       },
       [this] { return now.load(); });
 
@@ -63,6 +63,21 @@ TEST_F(KeyRenewal, OldKeysServeThroughAnOutageButNotBeyondTheirExpiry) {
   before_each = [] { return Result<>(); };
   pass(2s);
   EXPECT_EQ(key(), "4");
+}
+
+TEST_F(KeyRenewal, OneThatHangsBeyondTheExpiryIsNamed) {
+  EXPECT_EQ(key(), "1");
+  std::latch may_end(1);
+  before_each = [&] {
+    may_end.wait();
+    return Result<>();
+  };
+  pass(1h);
+  const Error error = cache->keys().error();
+  EXPECT_EQ(error.problem, Problem::unavailable);
+  EXPECT_TRUE(error.message.starts_with("The keys for S3 from a profile have expired"));
+  may_end.count_down();
+  EXPECT_EQ(cache->fresh_keys().value().keys.access_key, "2");
 }
 
 }  // namespace
