@@ -1,6 +1,7 @@
 """What the algorithms share: a raster, the options of a census, and tables of metrics."""
 
 import os
+from typing import Any
 
 from osgeo import gdal
 from qgis.core import (
@@ -8,11 +9,13 @@ from qgis.core import (
     QgsFeature,
     QgsField,
     QgsFields,
+    QgsProcessing,
     QgsProcessingAlgorithm,
     QgsProcessingException,
     QgsProcessingParameterBand,
     QgsProcessingParameterFile,
     QgsProcessingParameterRasterLayer,
+    QgsProcessingParameterVectorDestination,
     QgsProcessingUtils,
 )
 from qgis.PyQt.QtCore import QVariant
@@ -82,6 +85,17 @@ class Algorithm(QgsProcessingAlgorithm):
         self.options = [OPTIONS[name] for name in OPTIONS if name not in SET_APART | but]
         for option in self.options:
             self.addParameter(parameter_for(option))
+
+    def add_patches_by_region(self) -> None:
+        points = QgsProcessing.TypeVectorPoint
+        self.addParameter(
+            QgsProcessingParameterVectorDestination("PATCHES", "Patches", points, optional=True, createByDefault=False)
+        )
+
+    def stage_patches(self, parameters: Any, context: Any, publication: Any) -> tuple[list[str], dict[str, str]]:
+        """The program's flags and the algorithm's outputs, which are empty unless that table is asked for."""
+        path = self.parameterDefinition("PATCHES") and self.parameterAsOutputLayer(parameters, "PATCHES", context)
+        return ([f"--patches={publication.stage(path)}"], {"PATCHES": path}) if path else ([], {})
 
     def take_census(self, more_flags, parameters, context, feedback, publication=None):
         flags = [flag for each in [*self.options, FILL] for flag in flags_for(each, self, parameters, context)]

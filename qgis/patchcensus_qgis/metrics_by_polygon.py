@@ -11,7 +11,7 @@ from qgis.core import (
     QgsWkbTypes,
 )
 
-from .algorithm import OF_PATCH_TABLE, Algorithm, fields_for
+from .algorithm import Algorithm, fields_for
 from .options import whole_number
 from .publication import Publication
 from .sinks import Sink
@@ -20,7 +20,7 @@ from .sinks import Sink
 class MetricsByPolygon(Algorithm):
     """Treats each polygon as a landscape of its own, made of the cells whose centres lie inside it, and
     adds its metrics to the polygon's attributes. Name a class to get that class's metrics instead. The
-    polygons may overlap, and be in any CRS."""
+    polygons may overlap, and be in any CRS. The table of patches numbers them from 1, in the layer's order."""
 
     NAME, TITLE = "metricsbypolygon", "Metrics by polygon"
 
@@ -29,25 +29,27 @@ class MetricsByPolygon(Algorithm):
         polygons = QgsProcessing.TypeVectorPolygon
         self.addParameter(QgsProcessingParameterFeatureSource("POLYGONS", "Polygons", [polygons]))
         self.addParameter(QgsProcessingParameterNumber("CLASS", "Class, after any reclass", optional=True))
-        self.add_options(but=OF_PATCH_TABLE)
+        self.add_options(but={"at"})
         self.addParameter(QgsProcessingParameterFeatureSink("OUTPUT", "Metrics by polygon", polygons))
+        self.add_patches_by_region()
 
     def processAlgorithm(self, parameters, context, feedback):
         with Publication() as publication:
             sink = Sink(self, "OUTPUT", parameters, context, publication)
-            return {"OUTPUT": sink.write(*self.measured_polygons(parameters, context, feedback))}
+            flags, outputs = self.stage_patches(parameters, context, publication)
+            return {"OUTPUT": sink.write(*self.measured_polygons(flags, parameters, context, feedback, publication))} | outputs
 
-    def measured_polygons(self, parameters, context, feedback):
+    def measured_polygons(self, flags, parameters, context, feedback, publication):
         """The features, their fields, and the source that they came from."""
         code = whole_number("CLASS", parameters, context)
         source = self.parameterAsSource(parameters, "POLYGONS", context)
         # By their places, since the ids in a GeoJSON file or a virtual layer may repeat.
         features = {f"feature {place}": each for place, each in enumerate(source.getFeatures(), 1)}
         file = _write_regions(features, source.sourceCrs(), context)
-        flags = [f"--regions={file}"]
+        flags = [*flags, f"--regions={file}"]
         if source.sourceCrs().isValid():  # The file's driver may have guessed at another.
             flags.append(f"--region-crs={source.sourceCrs().toWkt(QgsCoordinateReferenceSystem.WKT_PREFERRED_GDAL)}")
-        result = self.take_census(flags, parameters, context, feedback)
+        result = self.take_census(flags, parameters, context, feedback, publication)
         regions = result["regions"]
         for region in regions:
             for sentence in region.get("warnings", []):

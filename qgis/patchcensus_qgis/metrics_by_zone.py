@@ -7,8 +7,9 @@ from qgis.core import (
     QgsProcessingParameterRasterLayer,
 )
 
-from .algorithm import OF_PATCH_TABLE, Algorithm
+from .algorithm import Algorithm
 from .options import OPTIONS, parameter_for
+from .publication import Publication
 
 
 class MetricsByZone(Algorithm):
@@ -24,9 +25,10 @@ class MetricsByZone(Algorithm):
         for option in of_grid:
             self.addParameter(parameter_for(option, is_common=True))
         self.addParameter(QgsProcessingParameterRasterLayer("ZONES", "Or a raster of zones", optional=True))
-        self.add_options(but=OF_PATCH_TABLE)
+        self.add_options(but={"at"})
         self.options += of_grid
         self.addParameter(QgsProcessingParameterFileDestination("OUTPUT", self.TITLE, "GeoPackage (*.gpkg);;GeoTIFF (*.tif)"))
+        self.add_patches_by_region()
 
     def processAlgorithm(self, parameters: Any, context: Any, feedback: Any) -> dict[str, str]:
         flags = []
@@ -36,7 +38,9 @@ class MetricsByZone(Algorithm):
                 raise QgsProcessingException("The zones are read as their file has them; turn on its no-data value.")
             flags.append(f"--regions={zones}")
         path = self.parameterAsFileOutput(parameters, "OUTPUT", context)
-        self.take_census([*flags, f"--regions-out={path}"], parameters, context, feedback)
+        with Publication() as publication:
+            of_patches, outputs = self.stage_patches(parameters, context, publication)
+            self.take_census([*flags, *of_patches, f"--regions-out={path}"], parameters, context, feedback, publication)
         if context.project():
             context.addLayerToLoadOnCompletion(path, QgsProcessingContext.LayerDetails(self.TITLE, context.project(), "OUTPUT"))
-        return {"OUTPUT": path}
+        return {"OUTPUT": path} | outputs
