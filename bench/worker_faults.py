@@ -181,7 +181,8 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     print(f"Seed {arguments.seed}")
     country, programs, dice = Country(arguments.side), Programs(arguments.program, arguments.program), random.Random(arguments.seed)
-    years = Askers(country, arguments.years, dice).years
+    askers = Askers(country, arguments.years, dice)
+    years = askers.years
     with tempfile.TemporaryDirectory() as name:
         scratch = Path(name)
         arguments.dir = (arguments.dir or scratch / "cluster").resolve()
@@ -191,7 +192,7 @@ def main() -> None:
             cluster.add_maps(programs, country, years, scratch)
             cluster.add_places(country, programs, scratch)
             for scenario in arguments.scenarios:
-                measure(arguments, cluster, Checker(programs, country, scratch, dice), digest, scenario)
+                measure(arguments, cluster, Checker(programs, askers, scratch, scratch / "imported"), digest, scenario)
 
 
 if __name__ == "__main__":
