@@ -241,7 +241,7 @@ bool Dispatcher::wait(const Wish& wish, const Ticket& ticket, const Offer& offer
     for (const LiveWorker* worker : *workers) {
       Peer& peer = peer_of(*worker);
       if (!is_fit(*worker, peer, wish) || has_credit(peer, wish.share())) continue;
-      peer.lines[wish.share()].try_emplace({ticket.lead, ticket.part}, offer);
+      peer.lines[wish.share()].try_emplace({ticket.lead, ticket.part}, Waiting{offer, wish.due});
       is_in_line = true;
     }
   }
@@ -253,16 +253,23 @@ void Dispatcher::offer_room_of(const std::string& worker) {
   Peer& peer = peers_[worker];
   for (;;) {
     peer.used = now_ = loop_.now();
-    auto first = peer.lines.end();
+    auto its_line = peer.lines.end();
+    Line::iterator first;
+    const auto rank_of = [](Line::iterator task) {
+      return std::pair(*task->second.due, task->first);
+    };
     for (auto line = peer.lines.begin(); line != peer.lines.end(); ++line) {
-      const bool is_older =
-          first == peer.lines.end() || line->second.begin()->first < first->second.begin()->first;
-      if (is_older && has_credit(peer, line->first)) first = line;
+      if (!has_credit(peer, line->first)) continue;
+      for (auto task = line->second.begin(); task != line->second.end();
+           task = line->second.upper_bound({task->first.first, UINT32_MAX})) {
+        if (its_line == peer.lines.end() || rank_of(task) < rank_of(first))
+          std::tie(its_line, first) = std::pair(line, task);
+      }
     }
-    if (first == peer.lines.end()) return;
-    const auto entry = first->second.extract(first->second.begin());
-    if (first->second.empty()) peer.lines.erase(first);
-    entry.mapped()();
+    if (its_line == peer.lines.end()) return;
+    const auto entry = its_line->second.extract(first);
+    if (its_line->second.empty()) peer.lines.erase(its_line);
+    entry.mapped().offer();
   }
 }
 

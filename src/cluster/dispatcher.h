@@ -77,8 +77,9 @@ class Dispatcher {
     const Candidates& candidates;
     bool is_leaf = true;
     bool may_spill = false;
-    bool is_spare = false;    // Only a free core will do.
-    bool stays_home = false;  // It waits for a home that is merely busy or slow.
+    bool is_spare = false;               // Only a free core will do.
+    bool stays_home = false;             // It waits for a home that is merely busy or slow.
+    std::shared_ptr<const Instant> due;  // Its lead's place in the lines, which may yet change.
 
     // How often a worker has let this task down. Nothing if it has the task now.
     std::function<std::optional<uint32_t>(const std::string& worker)> setbacks_of;
@@ -99,7 +100,7 @@ class Dispatcher {
   void on_task_done(bool urgent, Duration took);
 
   // A task that got no worker stands in line at each one for which it lacks only a credit. When one
-  // has room, the oldest lead's task is told to choose again. False if there is no such worker.
+  // has room, the task that is due first chooses again. False if there is no such worker.
   using Offer = std::function<void()>;
   [[nodiscard]] bool wait(const Wish& wish, const Ticket& ticket, const Offer& offer);
 
@@ -110,7 +111,11 @@ class Dispatcher {
     uint32_t theirs = 0;  // Of other processes.
     Instant known_until;
   };
-  using Line = std::map<std::pair<uint64_t, uint32_t>, Offer>;  // By lead and part.
+  struct Waiting {
+    Offer offer;
+    std::shared_ptr<const Instant> due;
+  };
+  using Line = std::map<std::pair<uint64_t, uint32_t>, Waiting>;  // By lead and part.
   struct Peer {
     uint32_t cores = 1;
     uint32_t tasks = 0;  // With the branches.
@@ -136,7 +141,6 @@ class Dispatcher {
   Instant now_;                                  // As of the call that is under way.
   std::unordered_map<std::string, Peer> peers_;  // By address.
   Instant forget_at_;
-  std::map<uint64_t, Offer> waiting_;
   std::array<Duration, 2> usual_time_{};
   std::array<Duration, 2> hedge_budget_{timing::most_hedge_budget, timing::most_hedge_budget};
 };

@@ -166,7 +166,7 @@ void Lead::publish_parts(Layout layout) {
   layout_ = std::move(layout);
   if (passes_so_far && layout_.bounds.cell_count() > most_cells_of_urgent_pass)
     order_.urgent = false;
-  started_ = tick_due_ = runtime_.loop.now();
+  started_ = tick_due_ = *due_ = runtime_.loop.now();
   answers_ = std::make_shared<std::vector<std::string>>(layout_.parts.size());
   for (Part& part : layout_.parts) {
     part.pool = pools_->heir_of(part.pool);
@@ -278,6 +278,11 @@ void Lead::on_answer(PartAnswer& answer) {
   record.retries = answer.effort.retries + slot.retries();
   effort_ += answer.effort;
   effort_ += {.tasks = 1, .retries = slot.retries(), .largest_answer_bytes = answer.bytes.size()};
+  if (goes_direct(order_) && !order_.urgent) {
+    likely_time_ =
+        Duration(std::min<uint64_t>(effort_.cpu_microseconds / run_times_.size(), UINT32_MAX));
+    *due_ = started_ + timing::gives_way_for(likely_time_);
+  }
   (*answers_)[answer.ticket.part] = std::move(answer.bytes);
   if (stops_for_lack_of_room()) return;
 

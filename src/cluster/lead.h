@@ -167,7 +167,9 @@ class Lead : public std::enable_shared_from_this<Lead> {
 
   Instant started_;
   Instant tick_due_;
-  std::vector<Duration> run_times_;  // One for each answer so far.
+  Duration likely_time_{};                                      // As in Task.
+  std::shared_ptr<Instant> due_ = std::make_shared<Instant>();  // As in Dispatcher::Wish.
+  std::vector<Duration> run_times_;                             // One for each answer so far.
   std::optional<SiblingTimes> sibling_times_;
 };
 

@@ -49,6 +49,7 @@ void Lead::send_if_wanted(uint32_t part) {
                 task.branch.first_leaf, task.branch.leaves, credit->worker,
                 is_hedge ? " as a hedge" : "", slot.retries());
   task.is_spare = credit->is_spare;
+  task.likely_microseconds = static_cast<uint32_t>(likely_time_.count());
   task.pools = pools_for(part);
   runtime_.engine.send(is_hedge ? lane_for_hedge() : lane_, credit->worker,
                        encode(std::move(task)));
@@ -76,6 +77,7 @@ Dispatcher::Wish Lead::wish_for(uint32_t part) {
           .stays_home = goes_direct(order_) && !order_.urgent && known->second.have_homes_all &&
                         waited < timing::spill_of_indexed_leaf_after && !slot.avoids_its_pool() &&
                         !slot.is_with_a_sick_worker(runtime_.loop.now()),
+          .due = due_,
           .setbacks_of = [&slot](const std::string& worker) { return slot.setbacks_of(worker); }};
 }
 

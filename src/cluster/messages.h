@@ -91,14 +91,15 @@ struct Task {
   PlanSettings plan;
   Branch branch;
   bool is_copy = false;  // Of one published before. It may well be stale, so the worker asks first.
-  std::string attachment;           // From Workload::attachments.
-  bool may_be_referred = true;      // See referral.h.
-  std::vector<std::string> owners;  // Of an urgent leaf's shard, since its queue is no pool's.
-  std::vector<Lane> reply_lanes;    // For a long answer. If empty, the lane that the task came on.
-  bool lacks_body = false;          // Its request and attachment are left out. See TaskBody.
-  bool is_spare = false;            // A worker without a free core hands it back.
-  LivePools pools;                  // For a branch that goes direct.
-  uint32_t shard = 0;               // As in Part, for a leaf in a queue.
+  std::string attachment;            // From Workload::attachments.
+  bool may_be_referred = true;       // See referral.h.
+  std::vector<std::string> owners;   // Of an urgent leaf's shard, since its queue is no pool's.
+  std::vector<Lane> reply_lanes;     // For a long answer. If empty, the lane that the task came on.
+  bool lacks_body = false;           // Its request and attachment are left out. See TaskBody.
+  bool is_spare = false;             // A worker without a free core hands it back.
+  LivePools pools;                   // For a branch that goes direct.
+  uint32_t shard = 0;                // As in Part, for a leaf in a queue.
+  uint32_t likely_microseconds = 0;  // What the answered leaves of a large query took on average.
 };
 
 // The parts of a task that a user can make large. All users' queues share one lane's memory, so

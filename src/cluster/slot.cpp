@@ -101,6 +101,7 @@ bool Slot::is_with_a_sick_worker(Instant now) const {
 }
 
 // A leaf that waits may do so behind one that hangs. It takes no thread, so it does not count.
+// A lead that shows life hedges its own parts, and a second one would repeat them all.
 bool Slot::is_worth_a_hedge(Instant not_since, bool even_if_alive) const {
   const auto has_begun = [](const auto& entry) { return !entry.second.latest.is_waiting; };
   const size_t begun = std::ranges::count_if(holders_, has_begun);
@@ -108,8 +109,9 @@ bool Slot::is_worth_a_hedge(Instant not_since, bool even_if_alive) const {
       holders_.size() >= 2 * timing::most_workers_per_task)
     return false;
   return (is_leaf_ || even_if_alive) && std::ranges::all_of(holders_, [&](const auto& entry) {
-           return (even_if_alive || !has_begun(entry) ? entry.second.since
-                                                      : entry.second.advanced) < not_since;
+           return ((even_if_alive && is_leaf_) || !has_begun(entry)
+                       ? entry.second.since
+                       : entry.second.advanced) < not_since;
          });
 }
 

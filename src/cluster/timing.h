@@ -101,6 +101,13 @@ inline constexpr Duration send_body_again_after = 1s;
 // that yet more spilled [observatory-on-machines].
 inline constexpr Duration spill_of_indexed_leaf_after = 5s;
 
+// The leaves of large queries start as if they had come this much later. So a remembered state, or
+// the country's few folds on one worker, pass a state whose border is being labeled
+// [large-queries].
+[[nodiscard]] constexpr Duration gives_way_for(Duration likely_time) {
+  return std::min<Duration>(32 * likely_time, 800ms);
+}
+
 // A leaf that stands in line looks this often for a free core elsewhere. When all did so at every
 // review and every answer, that filled the thread of each worker [observatory-on-machines].
 [[nodiscard]] constexpr Duration choose_again_after(bool urgent) {

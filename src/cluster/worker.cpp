@@ -212,9 +212,14 @@ void Worker::on_direct_task(Lane lane, Task task) {
   }
   if (task.lacks_body || !task.branch.is_leaf() || task.order.form == OrderForm::job)
     return take(lane, no_queue, std::move(task));
-  Held& held = held_.emplace_back(
-      Held{lane, no_queue, std::move(task), runtime_.loop.now(), /*may_start=*/true});
+  Held held{lane, no_queue, std::move(task), runtime_.loop.now(), /*may_start=*/true};
   held.heartbeat_due = held.came + timing::young_heartbeat_every;
+  const auto due_of = [](const Held& any) {
+    return any.came + timing::gives_way_for(Duration(any.task.likely_microseconds));
+  };
+  const auto next = std::ranges::find_if(
+      held_, [&, due = due_of(held)](const Held& other) { return due_of(other) > due; });
+  held_.insert(next, std::move(held));
   carry_on();
 }
 
@@ -328,6 +333,7 @@ void Worker::send_heartbeat(Held& held) {
     heartbeat.cells_done = held.lead->cells_done();
     heartbeat.stored_bytes = held.lead->stored_bytes();
     heartbeat.waiting_for = held.lead->waiting_for();
+    heartbeat.shows_life = held.task.order.form != OrderForm::job && held.lead->silence() < period;
     heartbeat.is_stalled = held.lead->is_computing() && (hangs(held) || all_hang);
   }
   heartbeat.lacks_store =

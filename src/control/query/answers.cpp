@@ -23,9 +23,6 @@ constexpr uint64_t cost_of_piece_when_idle = cost_of(6500us);
 // A tiny piece spends most of its time on the way.
 constexpr uint64_t least_weight_of_piece = cost_of(3ms);
 
-// Each piece of a large query fills many cores by itself.
-constexpr uint64_t places_for_large = 16;
-
 // While small queries are refused, large ones get a quarter of the cores. Each account has a share
 // of the workers, so a few dozen that ask about states would otherwise take nearly all.
 constexpr int64_t cores_per_core_for_large = 4;
@@ -43,16 +40,23 @@ constexpr Duration longest_unawaited_work = 60s;
 constexpr std::array counts_of_effort{"cache_misses", "reused_cells",     "tasks",
                                       "retries",      "store_bytes_read", "cache_bytes_read"};
 
-QueryQueue::Limits limits_of_large(uint32_t live_cores) {
+QueryQueue::Limits limits_of_any(uint32_t live_cores) {
   const uint64_t cores = std::max(live_cores, 1U);
-  return {.per_second = cores * cells_per_core_second,
-          .room = places_for_large,
-          .turn = cores * cost_of(8ms)};
+  return {.per_second = cores * cells_per_core_second, .turn = cores * cost_of(8ms)};
+}
+
+// Each piece of a large query fills many cores, but only of the few workers that hold its place. So
+// more of its own pieces gain nothing, while those of other queries do (journal/large-queries.md).
+QueryQueue::Limits limits_of_large(uint32_t cores) {
+  QueryQueue::Limits limits = limits_of_any(cores);
+  limits.room = std::clamp<uint64_t>(uint64_t{cores} * 3 / 2, 16, 256);
+  limits.pieces_of_a_query = std::clamp(cores / 5, 6U, 32U);
+  return limits;
 }
 
 // Two pieces for each core keep it busy while an answer and the next task are on their way.
 QueryQueue::Limits limits_of_small(uint32_t cores) {
-  QueryQueue::Limits limits = limits_of_large(cores);
+  QueryQueue::Limits limits = limits_of_any(cores);
   limits.room = 2 * cost_of_piece * (2 * cores + 1);
   limits.least_weight = least_weight_of_piece;
   limits.most_weight = cost_of_piece;
@@ -284,6 +288,7 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
   QueryQueue& queue = gathering->plan->is_small ? small_ : large_;
   TRY(queue.check_room(gathering->asker));
   const uint64_t most_cost = pieces_ <= cores / 4 ? cost_of_piece_when_idle : cost_of_piece;
+  ++queries_ordered_;
   for (QueryPiece& part : gathering->plan->pieces_of(layers, most_cost)) {
     const auto piece = std::make_shared<Piece>(*this, std::move(part), gathering->plan);
     Waiter& waiter = piece->waiters.emplace_back(Waiter{gathering});
@@ -295,9 +300,10 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
     if (!piece->layer(0).landscape.empty()) {
       piece->landmarks = landmarks_of(*piece, gathering->landmarks.get());
     }
-    piece->ticket = queue.enter(gathering->asker, piece->cost, [this, weak = std::weak_ptr(piece)] {
-      if (const auto wanted = weak.lock()) start(wanted);
-    });
+    piece->ticket = queue.enter(gathering->asker, queries_ordered_, piece->cost,
+                                [this, weak = std::weak_ptr(piece)] {
+                                  if (const auto wanted = weak.lock()) start(wanted);
+                                });
     gathering->pieces.push_back(piece);
   }
   return {};

@@ -93,6 +93,7 @@ class Answers {
   Memo remembered_;
   std::unordered_map<std::string, LayerInFlight> in_flight_;  // By key.
   size_t pieces_ = 0;
+  uint64_t queries_ordered_ = 0;
   double large_cost_over_estimate_ = 1;  // Lately. A plan does not know what workers remember.
   Instant large_ones_pause_until_ = Instant::min();
   std::unordered_map<Gathering*, std::shared_ptr<Gathering>> unawaited_;  // Those of landmarks.

@@ -76,14 +76,14 @@ double QueryQueue::seconds_to_wait(const Asker& asker, const Limits& limits) con
                    static_cast<double>(in_all) / static_cast<double>(limits.per_second)});
 }
 
-QueryQueue::Ticket QueryQueue::enter(const Asker& asker, uint64_t cost,
+QueryQueue::Ticket QueryQueue::enter(const Asker& asker, uint64_t query, uint64_t cost,
                                      std::function<void()> start) {
   Account& account = accounts_[asker.account];
   if (account.turns.empty()) account.served_at = ++events_;
   auto visitor = std::ranges::find(account.turns, asker.visitor, &Visitor::name);
   if (visitor == account.turns.end()) visitor = account.turns.insert(visitor, {asker.visitor});
-  const auto piece = std::make_shared<Piece>(Piece{asker, cost, std::move(start)});
-  visitor->waiting.push_back(piece);
+  const auto piece = std::make_shared<Piece>(Piece{asker, query, cost, std::move(start)});
+  visitor->waiting[query].push_back(piece);
   visitor->waiting_cost += cost;
   account.waiting_cost += cost;
   waiting_cost_ += cost;
@@ -95,7 +95,9 @@ void QueryQueue::leave(const std::shared_ptr<Piece>& piece) {
   Account& account = accounts_.at(piece->asker.account);
   if (piece->start) {
     const auto visitor = std::ranges::find(account.turns, piece->asker.visitor, &Visitor::name);
-    std::erase(visitor->waiting, piece);
+    const auto query = visitor->waiting.find(piece->query);
+    std::erase(query->second, piece);
+    if (query->second.empty()) visitor->waiting.erase(query);
     visitor->waiting_cost -= piece->cost;
     account.waiting_cost -= piece->cost;
     waiting_cost_ -= piece->cost;
@@ -103,6 +105,7 @@ void QueryQueue::leave(const std::shared_ptr<Piece>& piece) {
   } else {
     account.running.remove(*piece, loop_.now());
     running_.remove(*piece, loop_.now());
+    if (--running_pieces_[piece->query] == 0) running_pieces_.erase(piece->query);
   }
   if (account.turns.empty() && account.running.weight == 0) accounts_.erase(piece->asker.account);
   if (waiting_cost_ > 0) start_pieces_later();
@@ -118,38 +121,55 @@ void QueryQueue::start_pieces() {
   is_start_due_ = false;
   const Limits limits = limits_();
   std::vector<std::function<void()>> starts;
-  while (Account* const next = next_account()) {
-    if (next->running.weight + running_.weight >= limits.room) break;
+  while (const auto next = next_turn(limits)) {
+    if (next->account->running.weight + running_.weight >= limits.room) break;
     starts.push_back(give_place(*next, limits));
   }
   for (const auto& start : starts) start();
 }
 
 // Of those that wait, the one that has least with the workers, and then has waited longest.
-QueryQueue::Account* QueryQueue::next_account() {
-  Account* next = nullptr;
+std::optional<QueryQueue::Turn> QueryQueue::next_turn(const Limits& limits) {
+  std::optional<Turn> next;
   if (waiting_cost_ == 0) return next;
   const auto rank_of = [](const Account& each) {
     return std::pair(each.running.weight, each.served_at);
   };
   for (auto& [name, account] : accounts_) {
-    if (!account.turns.empty() && (!next || rank_of(account) < rank_of(*next))) next = &account;
+    if (next && rank_of(account) >= rank_of(*next->account)) continue;
+    if (const auto turn = next_turn_in(account, limits)) next = turn;
   }
   return next;
 }
 
-std::function<void()> QueryQueue::give_place(Account& account, const Limits& limits) {
-  Visitor& visitor = account.turns.front();
-  const auto piece = std::move(visitor.waiting.front());
-  visitor.waiting.pop_front();
+std::optional<QueryQueue::Turn> QueryQueue::next_turn_in(Account& account,
+                                                         const Limits& limits) const {
+  for (auto visitor = account.turns.begin(); visitor != account.turns.end(); ++visitor) {
+    for (const auto& [query, pieces] : visitor->waiting) {
+      const auto running = running_pieces_.find(query);
+      if (running == running_pieces_.end() || running->second < limits.pieces_of_a_query)
+        return Turn{&account, visitor, query};
+    }
+  }
+  return std::nullopt;
+}
+
+std::function<void()> QueryQueue::give_place(const Turn& turn, const Limits& limits) {
+  Account& account = *turn.account;
+  Visitor& visitor = *turn.visitor;
+  auto& pieces = visitor.waiting.at(turn.query);
+  const auto piece = std::move(pieces.front());
+  pieces.pop_front();
+  if (pieces.empty()) visitor.waiting.erase(turn.query);
   visitor.waiting_cost -= piece->cost;
   visitor.cost_in_this_turn += piece->cost;
   if (visitor.waiting.empty()) {
-    account.turns.pop_front();
+    account.turns.erase(turn.visitor);
   } else if (visitor.cost_in_this_turn >= limits.turn) {
     visitor.cost_in_this_turn = 0;
-    account.turns.splice(account.turns.end(), account.turns, account.turns.begin());
+    account.turns.splice(account.turns.end(), account.turns, turn.visitor);
   }
+  ++running_pieces_[turn.query];
   piece->started = loop_.now();
   piece->weight = std::clamp(piece->cost, limits.least_weight, limits.most_weight);
   account.waiting_cost -= piece->cost;

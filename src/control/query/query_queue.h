@@ -11,6 +11,7 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <optional>
 
 #include "base/result.h"
 #include "control/query/wait_limit.h"
@@ -33,6 +34,7 @@ class QueryQueue {
     uint64_t least_weight = 1;  // A piece takes up its cost there, within these bounds.
     uint64_t most_weight = 1;
     uint64_t turn = 1;  // A visitor's turn ends once it has started this much.
+    uint64_t pieces_of_a_query = UINT64_MAX;  // With the workers. Later queries pass the rest.
   };
 
   // A piece waits and then holds its place for as long as this lives.
@@ -44,8 +46,10 @@ class QueryQueue {
   // Problem::overloaded if a further piece of this asker would wait too long.
   [[nodiscard]] Result<> check_room(const Asker& asker);
 
-  // Calls `start` later, in the piece's turn, unless the ticket has gone by then.
-  [[nodiscard]] Ticket enter(const Asker& asker, uint64_t cost, std::function<void()> start);
+  // Calls `start` later, in the piece's turn, unless the ticket has gone by then. The pieces of
+  // one query share its number.
+  [[nodiscard]] Ticket enter(const Asker& asker, uint64_t query, uint64_t cost,
+                             std::function<void()> start);
 
   [[nodiscard]] bool is_overloaded() const { return wait_limit_.is_overloaded(loop_.now()); }
 
@@ -55,6 +59,7 @@ class QueryQueue {
  private:
   struct Piece {
     Asker asker;
+    uint64_t query = 0;
     uint64_t cost = 0;
     std::function<void()> start;  // Null once it has its place.
     Instant started;
@@ -62,7 +67,7 @@ class QueryQueue {
   };
   struct Visitor {
     std::string name;
-    std::deque<std::shared_ptr<Piece>> waiting;
+    std::map<uint64_t, std::deque<std::shared_ptr<Piece>>> waiting;  // By query.
     uint64_t waiting_cost = 0;
     uint64_t cost_in_this_turn = 0;
   };
@@ -86,12 +91,18 @@ class QueryQueue {
     Running running;
     uint64_t served_at = 0;  // By `events_`.
   };
+  struct Turn {
+    Account* account = nullptr;
+    std::list<Visitor>::iterator visitor;
+    uint64_t query = 0;
+  };
 
   [[nodiscard]] double seconds_to_wait(const Asker& asker, const Limits& limits) const;
   void leave(const std::shared_ptr<Piece>& piece);
   void start_pieces();
-  [[nodiscard]] Account* next_account();
-  [[nodiscard]] std::function<void()> give_place(Account& account, const Limits& limits);
+  [[nodiscard]] std::optional<Turn> next_turn(const Limits& limits);
+  [[nodiscard]] std::optional<Turn> next_turn_in(Account& account, const Limits& limits) const;
+  [[nodiscard]] std::function<void()> give_place(const Turn& turn, const Limits& limits);
 
   Loop& loop_;
   WaitLimit wait_limit_;
@@ -99,6 +110,7 @@ class QueryQueue {
   std::map<std::string, Account> accounts_;  // Those with unfinished pieces.
   uint64_t waiting_cost_ = 0;
   Running running_;
+  std::map<uint64_t, uint64_t> running_pieces_;  // By query.
   uint64_t events_ = 0;
   bool is_start_due_ = false;
 };

@@ -11,7 +11,8 @@
 //     take PART WORKER [every=MS] [FLAG...]   The worker sends heartbeats until it is turned away.
 //     silence WORKER                          It stops sending them.
 //     die PART COUNT                          So many workers in turn take the part and vanish.
-//     answer PART WORKER
+//     answer PART WORKER [cpu=MICROSECONDS]
+//     keep                                    This lead goes on beside the next.
 //     fail PART WORKER [unavailable|damaged] [final] [death]
 //     hand-back PART WORKER [busy]
 //     referred PART WORKER                    It has passed the part on to a partner.
@@ -34,12 +35,15 @@ class LeadStage final : public Stage {
     commands["workers"] = [this](const Arguments& in) { set_workers(in); };
     commands["take"] = [this](const Arguments& in) { take(in); };
     commands["silence"] = [this](const Arguments& in) { holders_.erase(in[0]); };
+    commands["keep"] = [this](const Arguments&) { kept_ = lead_; };
     commands["die"] = [this](const Arguments& in) { die_in_turn(in); };
     commands["answer"] = [this](const Arguments& in) {
       const Task& task = tasks_.at(in.number(0));
-      report(in,
-             PartAnswer{
-                 in[1], task.ticket, {.stored_bytes = in.option("stored", 0)}, answer_to(task)});
+      report(in, PartAnswer{in[1],
+                            task.ticket,
+                            {.cpu_microseconds = in.option("cpu", 0),
+                             .stored_bytes = in.option("stored", 0)},
+                            answer_to(task)});
     };
     commands["fail"] = [this](const Arguments& in) {
       const Problem problem = in.has("unavailable") ? Problem::unavailable
@@ -170,6 +174,7 @@ class LeadStage final : public Stage {
   Leads leads_{runtime};
   std::shared_ptr<LivePools> pools_;
   std::shared_ptr<Lead> lead_;
+  std::shared_ptr<Lead> kept_;
   std::map<uint32_t, Task> tasks_;
   std::map<std::string, uint64_t> holders_;  // The number of each worker's latest "take".
   uint64_t turns_ = 0;

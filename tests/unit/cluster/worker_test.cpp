@@ -5,7 +5,7 @@
 //                               Its lane comes up, and it is given a pool and these maps.
 //     task ID [job=N] [lead=N] [user=N] [flow=N] [map=new] [urgent] [copy] [backup] [repeat]
 //             [branch] [outside] [owners=N] [change [second|matrix]] [import shard=N]
-//     send ID [spare] [OPTION...]
+//     send ID [spare] [likely=MICROSECONDS] [OPTION...]
 //                               Such a task comes straight from a query's lead.
 //     referred ID [to-ask=N] [shortfall=N] [final]
 //                               A partner that lacks so much refers such a task to it.
@@ -33,6 +33,7 @@ class WorkerStage final : public Stage {
       Task task = task_for(in);
       task.order.form = OrderForm::query_in_parts;
       task.is_spare = in.has("spare");
+      task.likely_microseconds = in.option("likely", 0);
       worker_.on_message(0, encode(task));
     };
     commands["drain"] = [this](const Arguments&) { worker_.drain([this] { record("exit"); }); };

@@ -23,7 +23,7 @@ class QueryQueueTest : public testing::Test, Loop {
   void enter(const std::string& visitor, const std::string& piece, uint64_t cost = 1,
              const std::string& account = "portal") {
     tickets_[piece] =
-        queue_.enter({account, visitor}, cost, [=, this] { started_.push_back(piece); });
+        queue_.enter({account, visitor}, query_, cost, [=, this] { started_.push_back(piece); });
   }
 
   void finish(const std::string& piece) {
@@ -36,6 +36,7 @@ class QueryQueueTest : public testing::Test, Loop {
   }
 
   Instant now_;
+  uint64_t query_ = 0;
   std::vector<std::function<void()>> due_;
   QueryQueue::Limits limits_{.per_second = 100};
   QueryQueue queue_{*this, {1s, 200ms}, [this] { return limits_; }};
@@ -51,6 +52,18 @@ TEST_F(QueryQueueTest, VisitorsTakeTurnsAndAccountsDoNotWaitForEachOther) {
   EXPECT_THAT(started_, ElementsAre("a1", "lender's"));
   for (const char* piece : {"a1", "b1", "a2"}) finish(piece);
   EXPECT_THAT(started_, ElementsAre("a1", "lender's", "b1", "a2", "a3"));
+}
+
+TEST_F(QueryQueueTest, ALaterQueryOfTheSameVisitorPassesOneThatHasEnoughPlaces) {
+  limits_.room = 8;
+  limits_.pieces_of_a_query = 2;
+  for (const char* piece : {"a1", "a2", "a3", "a4"}) enter("ann", piece);
+  ++query_;
+  for (const char* piece : {"b1", "b2", "b3"}) enter("ann", piece);
+  settle();
+  EXPECT_THAT(started_, ElementsAre("a1", "a2", "b1", "b2"));
+  for (const char* piece : {"b1", "a3", "a1"}) finish(piece);
+  EXPECT_THAT(started_, ElementsAre("a1", "a2", "b1", "b2", "b3", "a4"));
 }
 
 TEST_F(QueryQueueTest, APieceThatIsCalledOffNeverStarts) {
