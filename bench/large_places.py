@@ -49,6 +49,7 @@ def questions(askers: Askers) -> dict[str, Callable[[], Job]]:
         "state, new legend": lambda: askers.own_legend() | within([dice.choice(country.states)]),
         "state, known legend": lambda: known | within(country.states[:1]) | {"max_classes": dice.randrange(20, 10**6)},
         "state, mesh_cbc": lambda: known | mesh | within([dice.choice(country.states)]),
+        "state, known legend, mesh_cbc": lambda: known | mesh | within(country.states[:1]) | {"max_classes": dice.randrange(20, 10**6)},
         "farm, mesh_cbc, new legend": lambda: askers.own_legend() | mesh | within(farms(1)),
         "town, mesh_cbc, new legend": lambda: askers.own_legend() | mesh | within([dice.choice(country.towns).place]),
         "edit": lambda: known | edit(),

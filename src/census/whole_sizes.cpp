@@ -1,12 +1,17 @@
 #include "census/whole_sizes.h"
 
+#include "base/check.h"
+#include "base/memo.h"
 #include "base/memory_meter.h"
 #include "census/descent.h"
 #include "census/halve.h"
+#include "census/reuse.h"
 #include "grid/grid_bytes.h"
 #include "index/label_fold.h"
+#include "merge/summary_bytes.h"
 #include "packed/block.h"
-#include "regions/mask.h"
+#include "packed/packed_map.h"
+#include "regions/masked_source.h"
 
 namespace patchcensus {
 namespace {
@@ -46,6 +51,67 @@ void for_runs_in(const RowSpan& span, const Labeler& labeler, const Rect& tile, 
 
 void extend_over(Rect& box, const Rect& more) {
   if (!more.empty()) box = box.empty() ? more : box_around(box, more);
+}
+
+std::vector<RowSpan> spans_on_side(const Mask& mask, bool outside) {
+  const Rect& rect = mask.rect();
+  const auto inside = mask.spans_of_rows(rect.row, rect.end_row());
+  if (!outside) return {inside.begin(), inside.end()};
+  std::vector<RowSpan> gaps;
+  auto next = inside.begin();
+  for (auto row = static_cast<int32_t>(rect.row); row < rect.end_row(); ++row) {
+    auto col = static_cast<int32_t>(rect.col);
+    for (; next != inside.end() && next->row == row; ++next) {
+      if (col < next->col) gaps.push_back({row, col, next->col});
+      col = next->end_col;
+    }
+    if (col < rect.end_col()) gaps.push_back({row, col, static_cast<int32_t>(rect.end_col())});
+  }
+  return gaps;
+}
+
+Rect blocks_on_side(const Mask& mask, bool outside) {
+  Rect box;
+  for (const RowSpan& span : spans_on_side(mask, outside)) {
+    extend_over(box, {span.col, span.row, span.end_col - span.col, 1});
+  }
+  return intersect(rounded_out(box, block_side), mask.rect());
+}
+
+struct RememberedBorder {
+  std::string bytes;
+};
+
+// These two leave out the number of the one region, which differs from set to set.
+std::string encode_border(const WeighedSummary& pack, const SumsAcrossBorders& sums) {
+  Writer out;
+  write(out, static_cast<const Summary&>(pack));
+  out.number(pack.shares.size());
+  for (const Share& share : pack.shares) {
+    out.number(share.patch);
+    out.wide_number(share.size);
+  }
+  write(out, WholeSums{{0, sums}});
+  return out.take();
+}
+
+WeighedSummary decode_border(std::string_view bytes, const Frame& frame, uint32_t region,
+                             WholeSums& sums) {
+  Reader in(bytes);
+  WeighedSummary pack{read_summary(in, frame)};
+  pack.shares.resize(in.count());
+  for (Share& share : pack.shares)
+    share = {static_cast<uint32_t>(in.number()), region, in.wide_number()};
+  WholeSums own = read_whole_sums(in);
+  CHECK(in.finished(), "the remembered shares of {} cannot be read", to_string(pack.rect));
+  for (const auto& [code, sum] : own[0]) sums[region][code] += sum;
+  return pack;
+}
+
+WideSum negative_of(const WideSum& sum) {
+  WideSum negative{~sum.low, ~sum.high};
+  negative += WideSum::of(1);
+  return negative;
 }
 
 void add_up_alike(std::vector<Share>& shares) {
@@ -98,8 +164,14 @@ Result<WeighedSummary> Weigher::weigh(const Rect& rect, std::span<const PlacedPo
     add_anchors(hooks_.anchors, frame_.bounds, part);
     return part;
   }
-  std::vector<PlacedPolygon> near;
-  if (!polygons.empty()) near = set_->placed_polygons_for(rect, rect, polygons);
+  std::vector<PlacedPolygon> near = polygons_near(rect, polygons);
+  if (!halves && has_one_large_region(rect, near)) {
+    const Mask mask(*set_, near, rect, &ruler_);
+    const Coverage coverage = mask.coverage_of(rect);
+    if (coverage == Coverage::some) return recall_border(rect, mask, near);
+    if (coverage == Coverage::all) return weigh_uncut(rect, {near.front().region});
+    near.clear();
+  }
   if (!halves) {
     Rect box;
     for (const PlacedPolygon& each : near) {
@@ -122,6 +194,73 @@ Result<WeighedSummary> Weigher::weigh(const Rect& rect, std::span<const PlacedPo
   TRY(source_.read(rect, cells));
   regroup(cells, job_.reclass);
   return weigh_cells(cells, rect, near);
+}
+
+std::vector<PlacedPolygon> Weigher::polygons_near(const Rect& rect,
+                                                  std::span<const PlacedPolygon> polygons) const {
+  if (polygons.empty() || takes_outside_) return {polygons.begin(), polygons.end()};
+  return set_->placed_polygons_for(rect, rect, polygons);
+}
+
+// False unless `rect` is a whole pack.
+bool Weigher::has_one_large_region(const Rect& rect, std::span<const PlacedPolygon> near) const {
+  if (near.empty() || near.front().region != near.back().region || is_for_one_border_ ||
+      source_.index() == nullptr || must_task_label_cells || rect != pack_at(rect, source_.info()))
+    return false;
+  const Rect& box = set_->box_of(near.front().region);
+  return std::max(box.cols, box.rows) >= pack_side;
+}
+
+Result<WeighedSummary> Weigher::recall_border(const Rect& pack, const Mask& mask,
+                                              std::span<const PlacedPolygon> own) {
+  const uint32_t region = own.front().region;
+  const MaskedSource masked(source_, mask, job_.reclass);
+  std::string key;
+  if (may_reuse(job_))
+    key = SummaryPyramid(masked, job_, source_.info()).key_of(pack, /*may_be_cut=*/true);
+  has_task_used_caches = true;
+  if (const auto known = key.empty() ? nullptr : process_memo().find<RememberedBorder>(key)) {
+    count_reused_cells(pack.cell_count());
+    return decode_border(known->bytes, frame_, region, sums);
+  }
+  const auto began = std::chrono::steady_clock::now();
+  Weigher alone(source_, job_, set_, {.abandoned = hooks_.abandoned});
+  alone.is_for_one_border_ = true;
+  TRY_ASSIGN(WeighedSummary weighed, alone.weigh_smaller_side(pack, mask, own));
+  for (const auto& [code, sum] : alone.sums[region]) sums[region][code] += sum;
+  if (!key.empty() && (is_task_within_limit == nullptr || (*is_task_within_limit)())) {
+    process_memo().put(key, RememberedBorder{encode_border(weighed, alone.sums[region])},
+                       duration_cast<Duration>(std::chrono::steady_clock::now() - began));
+  }
+  return weighed;
+}
+
+// Shares and sums are linear, so those of the inside are those of the pack less those of the
+// outside.
+Result<WeighedSummary> Weigher::weigh_smaller_side(const Rect& pack, const Mask& mask,
+                                                   std::span<const PlacedPolygon> own) {
+  const Rect inside = blocks_on_side(mask, /*outside=*/false);
+  const Rect outside = blocks_on_side(mask, /*outside=*/true);
+  const Rect box = std::ranges::min(inside, outside, {}, &Rect::cell_count);
+  auto rim = 4 * box.cell_count() < 3 * pack.cell_count() ? rim_from_fold(pack) : std::nullopt;
+  if (!rim) return weigh(pack, own);
+  if (box == inside) return weigh_by_fold(std::move(*rim), box, own);
+
+  const uint32_t region = own.front().region;
+  takes_outside_ = true;
+  std::vector<Anchor> anchors;
+  TRY(follow(box, own, pack, [&](WeighedSummary& part) {
+    std::ranges::copy(take_anchors(frame_.bounds, part), std::back_inserter(anchors));
+  }));
+  for (Anchor& anchor : anchors) anchor.size = -anchor.size;
+  for (auto& [code, sum] : sums[region]) sum = negative_of(sum);
+  TRY_ASSIGN(WeighedSummary weighed, weigh_uncut(pack, {region}));
+  std::ranges::sort(anchors, {}, &Anchor::at);
+  add_anchors(anchors, frame_.bounds, weighed);
+  add_up_alike(weighed.shares);
+  std::erase_if(weighed.shares, [](const Share& share) { return share.size == 0; });
+  std::erase_if(sums[region], [](const auto& sum) { return sum.second == WideSum{}; });
+  return weighed;
 }
 
 std::optional<Summary> Weigher::rim_from_fold(const Rect& pack) const {
@@ -195,7 +334,7 @@ Result<WeighedSummary> Weigher::weigh_uncut(const Rect& rect,
 
 Result<WeighedSummary> Weigher::weigh_cells(const Cells& cells, const Rect& rect,
                                             std::span<const PlacedPolygon> polygons) {
-  const std::vector<PlacedPolygon> near = set_->placed_polygons_for(rect, rect, polygons);
+  const std::vector<PlacedPolygon> near = polygons_near(rect, polygons);
   if (const auto halves = halve(rect, tile_shape)) {
     TRY_ASSIGN(WeighedSummary first, weigh_cells(cells, halves->first, near));
     TRY_ASSIGN(const WeighedSummary second, weigh_cells(cells, halves->second, near));
@@ -213,8 +352,9 @@ Result<WeighedSummary> Weigher::weigh_cells(const Cells& cells, const Rect& rect
   for (const auto own : by_region(near)) {
     if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
     const uint32_t region = own.front().region;
-    const Mask mask(*set_, own, intersect(rect, set_->box_of(region)), &ruler_);
-    for (const RowSpan& span : mask.spans_of_rows(rect.row, rect.end_row())) {
+    const Mask mask(*set_, own, takes_outside_ ? rect : intersect(rect, set_->box_of(region)),
+                    &ruler_);
+    for (const RowSpan& span : spans_on_side(mask, takes_outside_)) {
       for_runs_in(span, labeler, rect, frame_, [&](uint32_t patch, uint64_t size) {
         if (inside[patch] == 0) met.push_back(patch);
         inside[patch] += size;

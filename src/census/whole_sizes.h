@@ -5,13 +5,14 @@
 //     +-------+       climb the tree, until the patch closes or its whole size is learnt.
 //
 // Where no region lies, only the patches on a pack's rim matter, which are a small part of its
-// fold.
+// fold. Where a large region's border cuts a pack, only the smaller side is labeled, and a worker
+// remembers the outcome (journal/large-queries.md).
 #pragma once
 
 #include "census/pack_rims.h"
 #include "census/summarizer.h"
 #include "metrics/ruler.h"
-#include "regions/region_set.h"
+#include "regions/mask.h"
 
 namespace patchcensus {
 
@@ -60,7 +61,15 @@ class Weigher {
                                bool is_within_pack);
   [[nodiscard]] std::optional<std::vector<uint32_t>> regions_that_fill(
       const Rect& rect, std::span<const PlacedPolygon> near) const;
+  [[nodiscard]] std::vector<PlacedPolygon> polygons_near(
+      const Rect& rect, std::span<const PlacedPolygon> polygons) const;
+  [[nodiscard]] bool has_one_large_region(const Rect& rect,
+                                          std::span<const PlacedPolygon> near) const;
   [[nodiscard]] std::optional<Summary> rim_from_fold(const Rect& pack) const;
+  Result<WeighedSummary> recall_border(const Rect& pack, const Mask& mask,
+                                       std::span<const PlacedPolygon> own);
+  Result<WeighedSummary> weigh_smaller_side(const Rect& pack, const Mask& mask,
+                                            std::span<const PlacedPolygon> own);
   Result<WeighedSummary> weigh_by_fold(Summary rim, const Rect& box,
                                        std::span<const PlacedPolygon> polygons);
   Result<WeighedSummary> weigh_uncut(const Rect& rect, const std::vector<uint32_t>& regions);
@@ -77,6 +86,8 @@ class Weigher {
   std::vector<Code> sought_;  // and these are their classes.
   Ruler ruler_;
   Summarizer summarizer_;
+  bool is_for_one_border_ = false;  // It weighs one region's part of one pack,
+  bool takes_outside_ = false;      // or else all the rest of that pack.
 };
 
 void write(Writer& out, const WholeSums& sums);

@@ -259,6 +259,44 @@ TEST_F(Remembered, WholeSizesAreTheSameByEveryWay) {
   }
 }
 
+TEST_F(Remembered, ALargeRegionsBorderIsWeighedFromEitherSideAndThenRemembered) {
+  for (uint64_t seed = 0; seed < 8 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    dice.seed(seed);
+    const auto turned = [&](const Rect& r) {
+      return seed / 4 == 1 ? Rect{r.row, r.col, r.rows, r.cols} : r;
+    };
+    const Rect all = turned({0, 0, 3 * pack_side, 140});
+    import({all.cols, all.rows}, static_cast<Grid>(seed % 4));
+    for (const Rect& box : {Rect{500, -99, 11'000, 400}, Rect{3000, -99, 4500, 400},
+                            Rect{-99, -99, 9000, 400}, Rect{10, 10, 5000, 120}}) {
+      Job job = like_jobs()[dice() % 7];
+      job.metrics = {"mesh_cbc"};
+      job.names_mesh_cbc = true;
+      job.region_field = "name";
+      std::vector regions{region_in(turned(box), 50, dice)};
+      regions[0].polygons[0].push_back(
+          region_in(turned({3500, 62, 90, 16}), 3, dice).polygons[0][0]);
+      std::vector<uint64_t> reused;
+      for (int times = 0; times < 2; ++times) {
+        const RegionSet set(regions, all);
+        const Inputs inputs = query(job, set);
+        Weigher weigher(*map, job, &set, {});
+        const Rect cut = turned({box.col < 0 ? 2 * pack_side : 0, 0, pack_side, 140});
+        const uint64_t before = cells_reused_by_process;
+        ASSERT_TRUE(weigher.weigh(cut, set.placed_polygons()));
+        reused.push_back(cells_reused_by_process - before);
+        const auto right = run_regions_by_reference(*land, job, regions, {}).value().regions;
+        EXPECT_THAT(in_parts(inputs).entries.inline_texts().value(),
+                    testing::UnorderedElementsAreArray(right));
+        EXPECT_EQ(run_regions(*map, job, set, 2).value().regions, right);
+        regions.insert(regions.begin(), region_in({-90, -90, 9, 9}, 1, dice));  // Renumbers it.
+      }
+      EXPECT_EQ(reused.back(), pack_side * 140);
+    }
+  }
+}
+
 TEST_F(Remembered, WithoutLandmarksPatchesAreFollowedOnlyAsFarAsTheyReach) {
   import({30 * pack_side, 130}, Grid::degrees);
   const auto job_with = [](const char* reclass) {
