@@ -333,7 +333,8 @@ void Worker::send_heartbeat(Held& held) {
     heartbeat.cells_done = held.lead->cells_done();
     heartbeat.stored_bytes = held.lead->stored_bytes();
     heartbeat.waiting_for = held.lead->waiting_for();
-    heartbeat.shows_life = held.task.order.form != OrderForm::job && held.lead->silence() < period;
+    heartbeat.shows_life = held.task.order.form != OrderForm::job &&
+                           held.lead->silence() < period && !held.lead->stuck_since();
     heartbeat.is_stalled = held.lead->is_computing() && (hangs(held) || all_hang);
   }
   heartbeat.lacks_store =
