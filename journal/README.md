@@ -70,6 +70,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The Helm chart](kubernetes.md) | Why it is thin, when a pod is ready, and what workers scale by. |
 | [Usage](usage.md) | Each user's counts, in one bounded record for each day. |
 | [Admitting queries](query-admission.md) | A backlog that is bounded by its measured time, and what becomes of a query that crashes nodes. |
+| [Large queries under load](large-queries.md) | Cheap states pass costly ones, and `mesh_cbc` labels the smaller side of a border. |
 | [Direct dispatch](direct-dispatch.md) | Queries go straight to workers, with credits and hedges. The race against JetStream's queues for jobs. |
 | [Dispatch](dispatch.md) | Pools, the number of leaves, and when to ask twice. The baseline's figures. |
 | [Caches](caches.md) | The first jobs on a map in release 0.1, and finding the worker that had a leaf. |
@@ -122,6 +123,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [What the fixes cost](cost-of-the-fixes.md) | 0.3.0 against 0.2.0: a census, an import, polygons and a burst. |
 | [The observatory before any tuning](observatory-baseline.md) | Queries against 0.3.0's jobs, with the targets that they miss, and the plain census. |
 | [The observatory after the first tuning](observatory-tuned.md) | The targets met and missed, the workers' profiles, and a wrong guess at the headline's miss. |
+| [A busy worker keeps its heap](busy-heaps.md) | How `malloc_trim` stalled small questions, and a race of three allocators. |
+| [What a place costs a worker](small-places.md) | Farms to towns beside their floors, and the caches against 0.3.0. |
 | [Measuring the peers](peers.md) | scikit-image, GRASS and Dask, run by run. |
 | [Nearest neighbours on bits](measures-on-bits.md) | Planes of bits, a cache of shapes, and what each gained. |
 | [The halo on the globe](halo-on-the-globe.md) | Which cells a map in degrees can forget, and who does the upper merges. |
