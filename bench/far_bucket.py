@@ -18,6 +18,7 @@ class FarBucket:
         self.delay_seconds = delay_seconds
         self.has_tail = multiprocessing.RawValue("b")  # Then a call takes 20 to 100 ms, and one in 100 takes 1 to 2 s.
         self._counts = multiprocessing.RawArray("q", len(KINDS))
+        self.further_seconds = multiprocessing.RawValue("d")  # Of delay, which may change at any time.
         self.bytes_sent = multiprocessing.RawValue("q")
         self._objects: dict[str, bytes] = {}
         self._keys: list[str] = []
@@ -50,7 +51,7 @@ class FarBucket:
 
     def _delay(self) -> float:
         if not self.has_tail.value:
-            return self.delay_seconds
+            return self.delay_seconds + float(self.further_seconds.value)
         return random.uniform(1, 2) if random.random() < 0.01 else random.uniform(0.02, 0.1)
 
     def _answer(self, method: str, target: str, headers: dict[str, str], body: bytes) -> tuple[int, bytes]:

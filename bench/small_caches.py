@@ -130,15 +130,16 @@ def main() -> None:
     for name, default in {"side": 49000, "years": 4, "workers": 8, "cores": 2, "rate": 20, "seconds": 30, "seed": 1}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--room", type=float, default=1, help="a factor for the size of the caches")
-    parser.add_argument("--delay", type=float, default=0.06, help="of the bucket, in seconds")
+    parser.add_argument("--delay", type=float, default=0.06, help="of the bucket during the steps, in seconds")
     options = parser.parse_args()
     cache_bytes = int(options.room * CACHE_BYTES_PER_CELL * options.years * options.side**2 / options.workers)
-    bucket = FarBucket(options.delay)
+    bucket = FarBucket(0)
     settings = ["--set", f"worker_cores={options.cores}", "--set", f"cache_bytes={cache_bytes}", "--control-nodes", 1]
     with tempfile.TemporaryDirectory() as folder, LocalCluster(f"{folder}/c", options.workers, *bucket.options, *settings) as cluster:
         rehearsal = Rehearsal(cluster, bucket, options)
         rehearsal.observatory("prepare")
         rehearsal.settle()
+        bucket.further_seconds.value = options.delay
         for step in options.steps:
             print(f"\n== {step}", flush=True)
             getattr(rehearsal, step)()

@@ -24,14 +24,14 @@ def _cached_files(episode, version=""):
             if version in file.name]
 
 
-def _empty_caches(episode, version=""):
+def empty_caches(episode, version=""):
     for file in _cached_files(episode, version):
         file.unlink(missing_ok=True)
 
 
 @fault("full-worker-disks", needs="disks", survivable=True)
 def leave_no_room_for_caches(episode):
-    _empty_caches(episode)
+    empty_caches(episode)
     for name in {"workers", "shared cache"} & episode.rig.disks.keys():
         _fill(episode, name)
 
@@ -172,7 +172,7 @@ def _register_damage(name, spoil):
         files = (episode.rig.store / "maps" / episode.job["version"]).rglob("*")
         kind = episode.random.choice(["cells", "cells", "manifest"])
         _damage_store(episode, [file for file in files if file.name.endswith(kind)], spoil)
-        _empty_caches(episode, episode.job["version"])
+        empty_caches(episode, episode.job["version"])
         # The target, which has a tile size, reads no index.
         episode.analyst.submit_and_forget({"raster": episode.job["raster"]})
 
@@ -185,7 +185,7 @@ def _register_damage(name, spoil):
     def damage_what_the_index_is_built_from(episode):
         version = episode.job["version"]
         _damage_store(episode, (episode.rig.store / "maps" / version).rglob("*.cells"), spoil)
-        _empty_caches(episode, version)
+        empty_caches(episode, version)
         _ask_for_grids(episode)
 
     @fault(f"stored-results-{name}", needs="folder", group="store")

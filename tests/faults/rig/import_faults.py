@@ -38,6 +38,7 @@ def _aim_at_the_first_census(episode):
     analyst, name = episode.analyst, episode.job["raster"]
     analyst.target.deadline = now() + PATIENCE_SECONDS
     analyst.wait(episode.job)
+    disk_faults.empty_caches(episode, episode.job["version"])  # The import has left each pack where the census runs.
     episode.job = analyst.wait_for_start(analyst.submit({"raster": name}))
     analyst.target.deadline = float("inf")
     episode.driver = episode.cluster.control_named(episode.job.get("driver")) or episode.leader
