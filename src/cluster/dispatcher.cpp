@@ -69,7 +69,7 @@ Candidates candidates_for(const LivePools& pools, const Part& part, uint64_t map
   for (const auto& [rank, member] : members) {
     if (std::ranges::count(found.homes, member) == 0) found.partners.push_back(member);
   }
-  found.have_homes_all = needs_cache && most == Holding::all;
+  found.have_homes_cells = needs_cache && most > Holding::nothing;
   return found;
 }
 
@@ -135,7 +135,7 @@ std::shared_ptr<Dispatcher::Credit> Dispatcher::choose(const Wish& wish) {
     return worker ? std::make_shared<Credit>(*this, *worker, wish.order, wish.is_leaf, is_spare)
                   : nullptr;
   };
-  const auto& [homes, partners, strangers, have_homes_all] = wish.candidates;
+  const auto& [homes, partners, strangers, have_homes_cells] = wish.candidates;
   const auto has_it = [&](const LiveWorker* home) { return !wish.setbacks_of(home->address); };
   bool has_fit_worker = false;
   for (const Candidates::Workers* workers : {&homes, &partners, &strangers}) {
@@ -190,7 +190,7 @@ const LiveWorker* Dispatcher::least_loaded(const Candidates::Workers& workers, c
 const LiveWorker* Dispatcher::least_bad(const Wish& wish) {
   const LiveWorker* best = nullptr;
   std::pair<uint32_t, uint32_t> least{UINT32_MAX, 0};
-  const auto& [homes, partners, strangers, have_homes_all] = wish.candidates;
+  const auto& [homes, partners, strangers, have_homes_cells] = wish.candidates;
   for (const Candidates::Workers* workers : {&homes, &partners, &strangers}) {
     if (!wish.may_spill && workers == &strangers) break;
     for (const LiveWorker* worker : *workers) {
@@ -241,7 +241,7 @@ bool Dispatcher::wait(const Wish& wish, const Ticket& ticket, const Offer& offer
     for (const LiveWorker* worker : *workers) {
       Peer& peer = peer_of(*worker);
       if (!is_fit(*worker, peer, wish) || has_credit(peer, wish.share())) continue;
-      peer.lines[wish.share()].try_emplace({ticket.lead, ticket.part}, offer);
+      peer.lines[wish.share()].try_emplace({ticket.lead, ticket.part}, Waiting{offer, wish.due});
       is_in_line = true;
     }
   }
@@ -253,16 +253,23 @@ void Dispatcher::offer_room_of(const std::string& worker) {
   Peer& peer = peers_[worker];
   for (;;) {
     peer.used = now_ = loop_.now();
-    auto first = peer.lines.end();
+    auto its_line = peer.lines.end();
+    Line::iterator first;
+    const auto rank_of = [](Line::iterator task) {
+      return std::pair(*task->second.due, task->first);
+    };
     for (auto line = peer.lines.begin(); line != peer.lines.end(); ++line) {
-      const bool is_older =
-          first == peer.lines.end() || line->second.begin()->first < first->second.begin()->first;
-      if (is_older && has_credit(peer, line->first)) first = line;
+      if (!has_credit(peer, line->first)) continue;
+      for (auto task = line->second.begin(); task != line->second.end();
+           task = line->second.upper_bound({task->first.first, UINT32_MAX})) {
+        if (its_line == peer.lines.end() || rank_of(task) < rank_of(first))
+          std::tie(its_line, first) = std::pair(line, task);
+      }
     }
-    if (first == peer.lines.end()) return;
-    const auto entry = first->second.extract(first->second.begin());
-    if (first->second.empty()) peer.lines.erase(first);
-    entry.mapped()();
+    if (its_line == peer.lines.end()) return;
+    const auto entry = its_line->second.extract(first);
+    if (its_line->second.empty()) peer.lines.erase(its_line);
+    entry.mapped().offer();
   }
 }
 

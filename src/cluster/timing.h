@@ -101,6 +101,13 @@ inline constexpr Duration send_body_again_after = 1s;
 // that yet more spilled [observatory-on-machines].
 inline constexpr Duration spill_of_indexed_leaf_after = 5s;
 
+// The leaves of large queries start as if they had come this much later. So a remembered state, or
+// the country's few folds on one worker, pass a state whose border is being labeled
+// [large-queries].
+[[nodiscard]] constexpr Duration gives_way_for(Duration likely_time) {
+  return std::min<Duration>(32 * likely_time, 800ms);
+}
+
 // A leaf that stands in line looks this often for a free core elsewhere. When all did so at every
 // review and every answer, that filled the thread of each worker [observatory-on-machines].
 [[nodiscard]] constexpr Duration choose_again_after(bool urgent) {
@@ -119,6 +126,8 @@ inline constexpr size_t most_body_bytes_with_task = 1 << 20;
 [[nodiscard]] constexpr Duration hedge_after(bool urgent, Duration usual_time) {
   return (urgent ? 40ms : 1s) + 3 * usual_time;
 }
+// Another worker would most likely have to fetch the same blocks.
+inline constexpr Duration later_hedge_for_a_fetch = 500ms;
 inline constexpr int time_per_hedge_time = 10;
 inline constexpr Duration most_hedge_budget = 3s;
 
@@ -318,6 +327,9 @@ inline constexpr Duration longest_gap_between_imports = 20s;
 
 // After the store did not answer, or a task missed a cache that is full or still being filled.
 inline constexpr Duration survey_again_after = 10s;
+
+// The files that were in the way may no longer be in use by then.
+inline constexpr Duration survey_a_full_cache_after = 1min;
 
 // Every control node answers a presence within this time.
 inline constexpr Duration remove_dead_maps_after = presence_timeout;

@@ -90,9 +90,11 @@ class Answers {
   Context& context_;
   QueryQueue small_;
   QueryQueue large_;
+  double cold_share_ = 0;  // Of the latest small pieces, those that read the store.
   Memo remembered_;
   std::unordered_map<std::string, LayerInFlight> in_flight_;  // By key.
   size_t pieces_ = 0;
+  uint64_t queries_ordered_ = 0;
   double large_cost_over_estimate_ = 1;  // Lately. A plan does not know what workers remember.
   Instant large_ones_pause_until_ = Instant::min();
   std::unordered_map<Gathering*, std::shared_ptr<Gathering>> unawaited_;  // Those of landmarks.
