@@ -4,6 +4,7 @@ geopandas passes over what GDAL cannot read, or leaves it without a shape. So th
 for each feature that the file states or, in JSON, that Python finds there.
 """
 
+import ctypes
 import json
 import os
 import re
@@ -42,7 +43,28 @@ def _whole_layer(geopandas: Any, path: str, layer: str | None) -> Any:
         raise ValueError(f"only {shapes} of its {features} features have a shape")
     if table.crs is None:
         raise ValueError("it has no CRS")
+    # If a CRS has no code, pyogrio guesses one for a UTM zone or a polar projection, whatever its unit.
+    # Any other comes in old WKT, which has only the Krovak that runs south and west.
+    if hasattr(geopandas, "list_layers") and table.crs.is_projected and re.search("^EPSG:|Krovak", table.crs.srs):
+        own = _crs_by_pyogrios_gdal(path, options["layer"])
+        return table if table.crs.equals(own, ignore_axis_order=True) else table.set_crs(own, allow_override=True)
     return table
+
+
+def _crs_by_pyogrios_gdal(path: str, layer: Any) -> str:
+    import pyogrio.util
+
+    gdal, wkt, pointer, as_vector = ctypes.CDLL(pyogrio._io.__file__), ctypes.c_char_p(), ctypes.c_void_p, 4
+    for function in gdal.GDALOpenEx, gdal.GDALDatasetGetLayer, gdal.GDALDatasetGetLayerByName, gdal.OGR_L_GetSpatialRef:
+        function.restype = pointer
+    file = pointer(gdal.GDALOpenEx(os.fsencode(pyogrio.util.vsi_path(path)), as_vector, None, None, None))
+    rows = gdal.GDALDatasetGetLayerByName(file, layer.encode()) if layer else gdal.GDALDatasetGetLayer(file, 0)
+    crs = pointer(gdal.OGR_L_GetSpatialRef(pointer(rows)))
+    gdal.OSRExportToWktEx(crs, ctypes.byref(wkt), (ctypes.c_char_p * 2)(b"FORMAT=WKT2_2019", None))
+    text = (wkt.value or b"").decode(errors="replace")
+    gdal.VSIFree(wkt)
+    gdal.GDALClose(file)
+    return text
 
 
 def _about_layer(geopandas: Any, path: str, layer: str | None) -> tuple[str, int, Any]:

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from osgeo import gdal
 
-from .small_maps import collection, plot
+from .small_maps import ROOT, collection, last_line_as_json, plot
 from .test_json_inputs import NAMES, PLOTS_WITH_REPEATS, SEQUENCES
 from .test_r_and_qgis import in_r  # noqa: F401
 from .test_region_files_by_any_name import UNTYPED, A, B, C, names_sent  # noqa: F401
@@ -72,3 +72,12 @@ def test_r(in_r, expected):
         answer <- lapply(c({json.dumps(list(expected))[1:-1]}), function(file) tryCatch(
           patchcensus:::named_polygons(file, NULL)$names, patchcensus_error = function(...) NULL))
     """, LC_ALL="C.UTF-8"), expected) == expected
+
+
+@pytest.mark.parametrize("file, crs", [("feet.fgb", "+proj=utm +zone=32 +datum=WGS84 +units=us-ft"),
+                                       ("krovak.shp", "+proj=krovak +ellps=bessel"), ("plots.geojson", "EPSG:3035")])
+def test_python_keeps_a_crs_that_pyogrio_misreads(venv_bin, file, crs):
+    gdal.VectorTranslate(file, FOUR, dstSRS=crs)
+    script = f"from patchcensus.regions import Regions; print(Regions({file!r}).named_polygons().to_crs(32632).total_bounds[0])"
+    west = last_line_as_json([venv_bin / "python", "-c", script], PYTHONPATH=str(ROOT / "python"), PATCHCENSUS="no-such-program")
+    assert west == pytest.approx(500_000, abs=1)
