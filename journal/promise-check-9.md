@@ -62,17 +62,27 @@ Each ran once, and none is left out. "Queries" counts those that were answered. 
 | 6a7b12aa | `portal --bucket`, four kinds | 90124 | 15 | 97 | 3,404 | none |
 | 6a7b12aa | `copy --bucket` | 90126 | 9 | 439 | | none |
 | 4d01c3b1 | `uploads`, as a control before V86's fix | 90128 | 8 | 820 | | **11**, eleven times, as it should. Also CLI1, falsely: today's Python package met the older program |
+| 2acad6a1 | `main restore copy`. This and the next eight ran side by side | 90301 | 10 | 480 | | none |
+| 2acad6a1 | `remembered --bucket` | 90302 | 9 | 74 | 1,718 | none |
+| 2acad6a1 | `remembered` | 90303 | 8 | 76 | 1,396 | none |
+| 2acad6a1 | `portal --bucket` | 90304 | 10 | 45 | 1,184 | none |
+| 2acad6a1 | `hard` | 90305 | 7 | 1,014 | | none |
+| 2acad6a1 | `portal` | 90306 | 11 | 55 | 1,405 | none |
+| 2acad6a1 | `queries` | 90307 | 12 | 299 | 530 | none |
+| 2acad6a1 | `requests blind put-back upgrade` | 90308 | 8 | 603 | | none |
+| 2acad6a1 | `copy uploads`, on a bucket | 90310 | 11 | 503 | | none |
 
 In seeds 90110, 90111 and 90116, the longest that a token outlived its date was 1.4 s.
 
 **The judge can fail.** The record of seed 90111 was spoiled in ten new ways, and the judge named the right promise each time: three leaks, a guest's change, three wrong expiries and three wrong counts.
 
 **Not checked here:** expiry under wrong clocks, rates, CORS and zones under faults, `s3_sources`, a sweep of `tests/faults`, the hostile user, and the simulator.
+Four changes came after these runs: picks that read only their own bytes, leaves that wait for the store without a core, `mesh_cbc` from the smaller side of a border, and compressed answers. Two accounts now ask for those with zstd.
 Small results [stay in the store](two-step-proof.md#what-was-left-out), so there was no second path to check.
 
 ## A second reading of the tests that changed
 
-It covers 4d01c3b1 itself, and all changes up to 11452307.
+It covers 4d01c3b1 itself, and all changes up to 86f40ac0.
 
 | Where | Change | As strict? |
 |---|---|---|
@@ -92,4 +102,5 @@ It covers 4d01c3b1 itself, and all changes up to 11452307.
 | `test_t24_`, `test_t26_`, `test_z74_` | The clients read what the program reads; a clashing column gets a `_` | Yes. Each pins one outcome |
 | `test_c17_` | It deletes a map's first pack, and no longer its first object | Yes. That object is now often a picture, without which a map still counts as whole |
 | `measures_test`, the fine globe | 24 seeds of a taller map, with patches on the last seam, for 60 of a low one | Another test, and itself new in this round. It still compares whole tables |
+| `faults/rig/import_faults.py` | The caches are emptied before the first census of a new map | Yes. Imports now leave their packs there, so that census could end before the blow. It needs the store again, but a blow to a census on those first copies is not staged |
 | The stand-ins for S3, and the unit tests of control, leads, keys and sources | New signatures, ranges and pages | Yes |
