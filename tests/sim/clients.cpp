@@ -2,8 +2,10 @@
 
 #include "control/garbage/trash.h"
 #include "control/maps.h"
+#include "control/proof/confirming.h"
 #include "control/store_layout.h"
 #include "packed/write_map.h"
+#include "store/promised.h"
 
 namespace patchcensus::sim {
 namespace {
@@ -205,8 +207,16 @@ void Clients::query() {
         [=, this, &request, began = judge_.namings()](const Result<std::string>& answer) {
           world_.require(std::exchange(*is_open, false), "every call is answered",
                          "a query got a second reply");
-          judge_.on_query_ended(request, answer, began);
-          call.close(answer || !is_passing(answer.error()) || ++*refusals >= 3);
+          const auto end = [=, this, &request](const Result<std::string>& told) {
+            judge_.on_query_ended(request, told, began);
+            call.close(told || !is_passing(told.error()) || ++*refusals >= 3);
+          };
+          const std::string missing = answer ? "" : missing_object_of(answer.error());
+          if (missing.empty()) return end(answer);
+          // As api/confirmed_exchange.h does.
+          prove_missing(
+              call.control.context, {call.caller.user, {missing}},
+              [=](const Result<>& proven) { end(proven ? answer : fail(proven.error())); });
         });
     if (!dice_.chance(0.1)) return;
     call.control.context.loop.after(dice_.any_scale(200ms), [=, this] {
