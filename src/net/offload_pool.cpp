@@ -21,6 +21,15 @@ using Clock = std::chrono::steady_clock;
 // When any pool last ended work for a user.
 std::atomic<Clock::time_point> last_work_for_a_user;
 
+// A trim locks each heap in turn. When hundreds of threads ended together, and each trimmed a heap
+// of 6 GB, a worker stood still for 30 s. So a thread that finds one under way only asks for
+// another to follow it.
+void trim_or_have_it_done() {
+  static std::atomic<int> wishes = 0;
+  if (wishes++ > 0) return;
+  for (int served = 1; served > 0; served = wishes -= served) malloc_trim(0);
+}
+
 // The first of a thread's own objects, and so the last to go.
 class TrimAtThreadEnd {
  public:
@@ -31,7 +40,7 @@ class TrimAtThreadEnd {
     std::call_once(first, malloc_trim, 0);
   }
   ~TrimAtThreadEnd() {
-    if (is_needed) malloc_trim(0);
+    if (is_needed) trim_or_have_it_done();
     has_ended_ = true;  // Only now, so that nobody who joins the thread has to wait for the trim.
   }
 
