@@ -69,13 +69,35 @@ A leaf fetches the tables, and then the ranges, for all its maps and polygons at
 
 With `bench/caches.py farms`, in turns, a farm's 40 years on an empty cache took 0.54, 0.36 and 0.33 s, against 0.73, 0.59 and 0.48 with whole packs. That bucket has no limit on its bandwidth.
 
+## Losing half of the workers
+
+On real machines, that left 30 to 95% of the small questions refused for a minute, with cores idle. Half of all pieces were cold, and each held a core's place for 0.2 s. Now:
+
+- A small query's leaf gives up its place and its credit while it waits for the store, and its thread does not count. That holds for eight leaves a core. It is hedged 0.5 s later.
+- A control node lets more pieces out, in proportion to the share that lately read the store.
+- Meanwhile large queries get a quarter of the cores, and stay with the keeper, which needs their packs anyway.
+- A question with `mesh_cbc` fetches its whole packs side by side.
+
+`bench/small_caches.py half --cores 1 --delay 0.25 --rate 40 --years 3 --room 0.8` asks 1,182 small questions in the 30 s after the loss. These ran in turns, on four cores of a machine with a load of 85 to 140:
+
+| | Refused | Median wait, s | p99 of the answered, s |
+|---|--:|--:|--:|
+| Before | 312, 346, 343 | 0.52, 0.59, 0.63 | 5.1, 4.8, 5.5 |
+| **After** | 46, 0, 53 | 0.03, 0.04, 0.06 | 5.7, 5.8, 7.1 |
+
+**The p99 of 2 s is still missed, and is longer than before.** In one traced run, the stall came 5 to 8 s after the loss, when the dead were forgotten and a backlog of large queries reached the survivors. We did not find its whole cause.
+
+The changes were not measured one by one. Without the second, one run refused 759 after the loss; but on empty caches it answered all with a p99 of 0.9 s, where 163 had gone unanswered.
+A further run of the final version, with a fault test on the same cores, left 380 unanswered.
+
 ## The first job after an import
 
 With [shards of equal area](shared-shards.md), an import writes each pack in the right pool. That alone hardly helped: the first job read 48% of the map from the store, against 58% before.
 Any member could take a leaf, and the census cuts a shard differently from the import. When both went to the keeper of the shard's first copy, it read 10% (`bench/caches.py import`, once each).
 But [that patch](rivals/import-to-first-copies.patch) applies on top of `rivals/no-queues.patch`, and jobs still use the queues.
 
-So now the worker that pulls an import's leaf refers it to the keeper. One that waits there for 250 ms is offered to others, as any leaf is. The first job now reads 4% of the map, with workers of one core or of four, once each.
+So now the worker that pulls an import's leaf refers it to the keeper. One that waits there for 250 ms is offered to others, as any leaf is. In three turns with 0.3.0, the first job read 2, 8 and 10% of the map, against 60, 58 and 60.
+It waited 1.64, 1.46 and 1.48 s, against 2.67, 3.09 and 3.14. That is half, and **the target was a quarter:** the job still labels every cell, on a busy machine.
 Two versions before this gained nothing, and passed every test: a job's lead does not know the workers at first, and then the decoder dropped referrals without a map. With 16 pools or more, a map outside a series is cut by cost, and misses this gain.
 
 ## Building an index once

@@ -79,11 +79,13 @@ That build lacked the fourth rule and the last four. The next had all but the fo
 | Two workers become eight | 792 | 944 | 1,262 | 964 | 0.37 | 0.23 |
 | Four more maps are imported | 951 | 304 | 398 | 84 | 0.62 | 0.39 |
 
-So few shards cannot be dealt out evenly, and one worker overflowed in both versions.
+So few shards cannot be dealt out evenly, and in both versions one map was never wholly indexed. With the moves by bytes and the fourth rule, all four were.
+The six steps then fetched 96, 90, 520, 953, 738 and 230 MB. Tests ran on the same cores, so those waits say nothing.
 
 ## What is left
 
 - Shares follow the workers' cores, and not their disks. A fold that its keeper has no room for is built elsewhere only as an ordinary second copy.
 - With half of the workers, the first copies alone exceed the caches. The folds of the least used maps are then left out, and nothing is left for busy foreign packs.
+- The survivors of such a loss also evict folds of their own, to build those of maps that are hardly busier.
 - One query makes a map count as in use for an hour, and its cells then go before the folds of far busier maps.
 - A small query is sent by what its first map's homes hold, and not by all its maps.
