@@ -49,7 +49,8 @@ QueryQueue::Limits limits_of_any(uint32_t live_cores) {
 // more of its own pieces gain nothing, while those of other queries do (journal/large-queries.md).
 QueryQueue::Limits limits_of_large(uint32_t cores) {
   QueryQueue::Limits limits = limits_of_any(cores);
-  limits.room = std::clamp<uint64_t>(uint64_t{cores} * 3 / 2, 16, 256);
+  limits.room = 16;
+  limits.more_room = std::clamp<uint64_t>(uint64_t{cores} * 3 / 2, limits.room, 256) - limits.room;
   limits.pieces_of_a_query = std::clamp(cores / 5, 6U, 32U);
   return limits;
 }
@@ -157,6 +158,7 @@ QueryQueue::Limits Answers::present_limits_of_large() const {
   if (!small_.is_overloaded()) return limits;
   limits.per_second /= cores_per_core_for_large * context_.settings.control_nodes;
   limits.room = context_.loop.now() < large_ones_pause_until_ ? 0 : 1;
+  limits.more_room = 0;
   return limits;
 }
 

@@ -10,6 +10,9 @@ using Seconds = std::chrono::duration<double>;
 // With each piece that ends, so the pace is that of about the last 64.
 constexpr double fading = 63.0 / 64;
 
+// A piece that stays this long shows a backlog at the workers, where no limit sees it.
+constexpr Duration slow_stay = std::chrono::seconds(2);
+
 }  // namespace
 
 tl::unexpected<Error> too_much_waiting() {
@@ -44,9 +47,16 @@ double QueryQueue::Running::seconds_for(uint64_t more_cost, uint64_t free_weight
   return stay * fullness * static_cast<double>(more_cost) / static_cast<double>(cost);
 }
 
+QueryQueue::Limits QueryQueue::present_limits() {
+  Limits limits = limits_();
+  earned_room_ = std::min(earned_room_, static_cast<double>(limits.more_room));
+  limits.room += static_cast<uint64_t>(earned_room_);
+  return limits;
+}
+
 Result<> QueryQueue::check_room(const Asker& asker) {
   if (waiting_cost_ == 0) return {};
-  const auto wait = duration_cast<Duration>(Seconds(seconds_to_wait(asker, limits_())));
+  const auto wait = duration_cast<Duration>(Seconds(seconds_to_wait(asker, present_limits())));
   return wait_limit_.refuses(wait, loop_.now()) ? too_much_waiting() : Result<>();
 }
 
@@ -105,6 +115,8 @@ void QueryQueue::leave(const std::shared_ptr<Piece>& piece) {
   } else {
     account.running.remove(*piece, loop_.now());
     running_.remove(*piece, loop_.now());
+    earned_room_ =
+        loop_.now() - piece->started < slow_stay ? earned_room_ + 0.25 : earned_room_ * 0.875;
     if (--running_pieces_[piece->query] == 0) running_pieces_.erase(piece->query);
   }
   if (account.turns.empty() && account.running.weight == 0) accounts_.erase(piece->asker.account);
@@ -119,7 +131,7 @@ void QueryQueue::start_pieces_later() {
 
 void QueryQueue::start_pieces() {
   is_start_due_ = false;
-  const Limits limits = limits_();
+  const Limits limits = present_limits();
   std::vector<std::function<void()>> starts;
   while (const auto next = next_turn(limits)) {
     if (next->account->running.weight + running_.weight >= limits.room) break;

@@ -31,6 +31,7 @@ class QueryQueue {
   struct Limits {
     uint64_t per_second = 1;    // What the whole cluster does at best.
     uint64_t room = 2;          // For the pieces that are with the workers. One account gets half.
+    uint64_t more_room = 0;     // Quick pieces earn up to this much more, and slow ones lose it.
     uint64_t least_weight = 1;  // A piece takes up its cost there, within these bounds.
     uint64_t most_weight = 1;
     uint64_t turn = 1;  // A visitor's turn ends once it has started this much.
@@ -98,6 +99,7 @@ class QueryQueue {
   };
 
   [[nodiscard]] double seconds_to_wait(const Asker& asker, const Limits& limits) const;
+  [[nodiscard]] Limits present_limits();
   void leave(const std::shared_ptr<Piece>& piece);
   void start_pieces();
   [[nodiscard]] std::optional<Turn> next_turn(const Limits& limits);
@@ -111,6 +113,7 @@ class QueryQueue {
   uint64_t waiting_cost_ = 0;
   Running running_;
   std::map<uint64_t, uint64_t> running_pieces_;  // By query.
+  double earned_room_ = 0;
   uint64_t events_ = 0;
   bool is_start_due_ = false;
 };

@@ -66,6 +66,19 @@ TEST_F(QueryQueueTest, ALaterQueryOfTheSameVisitorPassesOneThatHasEnoughPlaces) 
   EXPECT_THAT(started_, ElementsAre("a1", "a2", "b1", "b2", "b3", "a4"));
 }
 
+TEST_F(QueryQueueTest, QuickPiecesEarnMoreRoomAndSlowOnesLoseIt) {
+  limits_.more_room = 4;
+  for (int i = 0; i < 100; ++i) enter("ann", std::to_string(i));
+  settle();
+  for (int i = 0; i < 40; ++i) finish(std::to_string(i));
+  EXPECT_EQ(started_.size(), 43);
+  for (int i = 40; i < 60; ++i) {
+    now_ += 3s;
+    finish(std::to_string(i));
+  }
+  EXPECT_EQ(started_.size(), 61);
+}
+
 TEST_F(QueryQueueTest, APieceThatIsCalledOffNeverStarts) {
   for (const char* visitor : {"ann", "bob", "cy"}) enter(visitor, visitor);
   settle();
