@@ -31,7 +31,7 @@ We had hoped for a tenth in the second row. We suppose that the rest is the late
 ## What failed: more places, always
 
 At first the further places were not earned. `bench/large_under_load.sh FOLDER mix --seconds 40 --patience 10` ran that in turns with ce1e1149, on 32 quiet cores.
-Each run began with workers that remembered nothing, so nearly every state was costly, and 200 questions a second overloaded both.
+It had all the other changes of this page too. 200 questions a second overloaded both, we suppose because each run began with workers that remembered no state.
 
 | Of about 400 large questions | 16 places | 36 places |
 |---|--:|--:|
@@ -40,6 +40,12 @@ Each run began with workers that remembered nothing, so nearly every state was c
 | The p99 of questions up to a town, s | 0.68, 1.00, 0.86 | 0.96, 1.01, 1.15 |
 
 So it turned refusals into timeouts. Now a node begins with 16 places, each quick piece earns a quarter of one, and each slow piece loses an eighth of what was earned.
+That version has not been timed.
+
+## Not shown: what passing gains
+
+Seven clients kept asking for one state under new legends, while an eighth asked for it under a remembered one. That one's median wait was 0.39, 0.35 and 0.37 s before, and 0.25, 0.37 and 0.44 s after.
+So this shows no gain. It is a poor test: four workers of two cores shared five busy cores and one cache, and a state had only about nine leaves, none of which is interrupted.
 
 ## Left
 
