@@ -104,7 +104,7 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
       });
     };
     if (!upload) return go_on(fail(upload.error()));
-    const auto written = std::make_shared<Objects>(submission.caller.user);
+    const auto written = std::make_shared<Objects>(Objects{submission.caller.user});
     gate_.offload(
         submission.caller.user,
         [=, &store = context_.store, placer = placer_, reserve = submission.reserve] {
