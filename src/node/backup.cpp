@@ -55,11 +55,23 @@ Result<> publish_backup(const fs::path& checked, const fs::path& file) {
   return sync_folder(file.has_parent_path() ? file.parent_path() : ".");
 }
 
+// An election or a compaction can spoil one comparison.
+Comparison compare_until_most_agree(const std::vector<EtcdGateway>& members) {
+  const auto give_up = std::chrono::steady_clock::now() + 5s;
+  for (;; std::this_thread::sleep_for(200ms)) {
+    Comparison comparison = compare_members(members);
+    for (size_t member = 0; member < members.size(); ++member) {
+      if (comparison.is_in_majority(member)) return comparison;
+    }
+    if (std::chrono::steady_clock::now() > give_up) return comparison;
+  }
+}
+
 // A member that a majority agrees with has applied every earlier write. The file is replaced only
 // by a copy that has passed the check.
 Result<> save_snapshot(const Config& config, const TlsFiles& tls, const fs::path& file) {
   const std::vector<EtcdGateway> members = ledger_members(config, tls);
-  const Comparison comparison = compare_members(members);
+  const Comparison comparison = compare_until_most_agree(members);
   // A name of its own, since another backup may be writing the same file.
   const fs::path unchecked =
       file.parent_path() / fmt::format("{}.{}.unchecked", random_hex(4), file.filename().string());
