@@ -123,6 +123,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [What the fixes cost](cost-of-the-fixes.md) | 0.3.0 against 0.2.0: a census, an import, polygons and a burst. |
 | [The observatory before any tuning](observatory-baseline.md) | Queries against 0.3.0's jobs, with the targets that they miss, and the plain census. |
 | [The observatory after the first tuning](observatory-tuned.md) | The targets met and missed, the workers' profiles, and a wrong guess at the headline's miss. |
+| [The observatory on real machines](observatory-on-machines.md) | Five bottlenecks that one machine hid, and every row of the target. |
+| [The continent on 800 workers](eight-hundred-machines.md) | Bursts, districts and empty caches all miss their targets, on noisy machines. |
 | [A busy worker keeps its heap](busy-heaps.md) | How `malloc_trim` stalled small questions, and a race of three allocators. |
 | [What a place costs a worker](small-places.md) | Farms to towns beside their floors, and the caches against 0.3.0. |
 | [Measuring the peers](peers.md) | scikit-image, GRASS and Dask, run by run. |
