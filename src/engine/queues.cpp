@@ -22,6 +22,10 @@ std::string stream_of(uint32_t format_version, Queue queue) {
   return fmt::format("v{}q{}", format_version, queue);
 }
 
+std::string question_about_open_queue(uint32_t format_version) {
+  return fmt::format("$JS.API.CONSUMER.INFO.{}.workers", stream_of(format_version, open_queue));
+}
+
 // When a queue is full its oldest tasks go, which are likely those of abandoned attempts. The
 // ceiling on bytes is the server's, for all queues together.
 std::string stream_request(uint32_t format_version, Queue queue) {
@@ -84,9 +88,7 @@ Instant QueueSetup::advance(Instant now) {
   if (is_maker_) {
     make_queues();
   } else {
-    ask(fmt::format("$JS.API.CONSUMER.INFO.{}.workers",
-                    stream_of(settings_.format_version, open_queue)),
-        "");
+    ask(question_about_open_queue(settings_.format_version), "");
   }
   return next_round_at_ = now + answer_timeout;
 }
@@ -133,12 +135,29 @@ void Pulls::wish(Queue queue, Instant now) {
   ask_again_at_[queue].push_back(request(queue, now));
 }
 
+Duration Pulls::expiry() const {
+  constexpr uint64_t few_workers = 32;
+  return least_expiry_ * static_cast<int>(std::clamp<uint64_t>(workers_ / few_workers, 1, 30));
+}
+
+void Pulls::count_workers(const std::string& reply, Instant now) {
+  if (now < count_again_at_) return;
+  count_again_at_ = now + expiry() / 2;
+  connection_.publish({question_about_open_queue(format_version_), reply, ""});
+}
+
+void Pulls::take_count(std::string_view answer) {
+  const Json body = Json::parse(answer, nullptr, /*allow_exceptions=*/false);
+  const auto count = body.find("num_waiting");
+  if (count != body.end() && count->is_number_unsigned()) workers_ = count->get<uint64_t>();
+}
+
 Instant Pulls::request(Queue queue, Instant now) {
   connection_.publish(
       {fmt::format("$JS.API.CONSUMER.MSG.NEXT.{}.workers", stream_of(format_version_, queue)),
        inbox_ + std::to_string(queue),
-       fmt::format(R"({{"batch":1,"expires":{}}})", Nanoseconds(expiry_).count())});
-  return now + expiry_ + answer_timeout;
+       fmt::format(R"({{"batch":1,"expires":{}}})", Nanoseconds(expiry()).count())});
+  return now + expiry() + answer_timeout;
 }
 
 bool Pulls::take_task(Queue queue, std::string_view reply) {

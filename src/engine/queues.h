@@ -55,6 +55,10 @@ class QueueSetup {
 //
 // Requests expire and are made again, so one that the server drops without a word is not lost for
 // ever. That may, rarely, bring a task too many, and it is handed back.
+//
+// For each renewal the server goes through all of a queue's requests. So the more workers there
+// are, the longer a request lasts; one that is lost then matters less too
+// (journal/direct-dispatch.md).
 class Pulls {
  public:
   // Refusals come to subjects that begin with `inbox`.
@@ -62,7 +66,7 @@ class Pulls {
       : connection_(connection),
         format_version_(format_version),
         inbox_(std::move(inbox)),
-        expiry_(expiry) {}
+        least_expiry_(expiry) {}
 
   void wish(Queue queue, Instant now);
 
@@ -73,16 +77,23 @@ class Pulls {
   [[nodiscard]] bool take_task(Queue queue, std::string_view reply);
   void take_refusal(const Incoming& refusal, Instant now);
 
+  // Asks, if that is due, how many workers pull. The answer comes to `reply`.
+  void count_workers(const std::string& reply, Instant now);
+  void take_count(std::string_view answer);
+
   // Sends what is due, and returns when to be called again.
   Instant advance(Instant now);
 
  private:
   [[nodiscard]] Instant request(Queue queue, Instant now);
+  [[nodiscard]] Duration expiry() const;
 
   NatsConnection& connection_;
   const uint32_t format_version_;
   const std::string inbox_;
-  const Duration expiry_;
+  const Duration least_expiry_;
+  uint64_t workers_ = 0;  // As far as they pull the open queue.
+  Instant count_again_at_;
   std::map<Queue, std::deque<Instant>> ask_again_at_;  // One for each wish, oldest request first.
 };
 

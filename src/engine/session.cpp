@@ -32,6 +32,7 @@ Session::Session(NatsConnection& connection, const NatsSettings& settings, Lane 
     : connection_(connection),
       format_version_(settings.format_version),
       inbox_(inbox_of(name)),
+      count_inbox_(inbox_ + "count"),
       setup_(connection, settings, lane, inbox_ + "setup."),
       pulls_(connection, format_version_, inbox_ + "pull.", pull_expiry),
       sender_(connection, inbox_ + "part.", settings.largest_message_bytes),
@@ -81,6 +82,8 @@ void Session::take_answer(const Incoming& answer, Instant now, std::vector<LaneE
     sender_.take_answer(answer, now);
   } else if (kind.starts_with("pull.")) {
     pulls_.take_refusal(answer, now);
+  } else if (answer.subject == count_inbox_) {
+    pulls_.take_count(answer.bytes);
   } else if (kind == "farewell") {
     heard_farewell_ = true;
   } else if (kind.starts_with("setup.") && !setup_.done()) {
@@ -93,6 +96,7 @@ Instant Session::advance(Instant now) {
   sender_.forget_stalled(now);
   receiver_.forget_stalled(now);
   receiver_.give_turns(now);
+  pulls_.count_workers(count_inbox_, now);
   return std::min(setup_.advance(now), pulls_.advance(now));
 }
 

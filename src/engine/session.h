@@ -61,6 +61,7 @@ class Session {
   NatsConnection& connection_;
   const uint32_t format_version_;
   const std::string inbox_;
+  const std::string count_inbox_;
   QueueSetup setup_;
   Pulls pulls_;
   ChunkSender sender_;

@@ -217,6 +217,26 @@ TEST_F(Queues, AWishOutlivesItsRequests) {
   EXPECT_EQ(pull_bare(50ms, enqueue_at_the_third), "late");
 }
 
+TEST_F(Queues, RequestsLastLongerWhereManyWorkersPull) {
+  join("control-0");
+  const auto dialer = make_nats_dialer(settings_of("bare"), servers[0].url()).value();
+  std::unique_ptr<NatsConnection> connection;
+  ASSERT_TRUE(eventually([&] { return connection || (connection = dial(*dialer)); }));
+  const Instant start = loop.now();
+  Pulls others(*connection, 0, "in.bare.others.", 10min);
+  for (int worker = 0; worker < 96; ++worker) others.wish(open_queue, start);
+  Pulls pulls(*connection, 0, "in.bare.", 1min);
+  Instant now = start;
+  EXPECT_TRUE(eventually([&] {
+    pulls.count_workers("in.bare.count", now += 1h);
+    EXPECT_TRUE(connection->write());
+    EXPECT_TRUE(connection->read([&](const Incoming& count) { pulls.take_count(count.bytes); }));
+    pulls.forget_wishes(1);
+    pulls.wish(1, now);
+    return floor<std::chrono::minutes>(pulls.advance(now) - now) == 3min;
+  }));
+}
+
 TEST_F(Queues, AWishOutlivesTheAbsenceOfItsQueue) {
   NatsSettings too_few = settings_of("control-0");
   too_few.queues = 1;
