@@ -69,6 +69,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [A portal's tokens](portal-tokens.md) | One view through which names are found, an expiry by majority, and what `run` gave away. |
 | [The Helm chart](kubernetes.md) | Why it is thin, when a pod is ready, and what workers scale by. |
 | [Usage](usage.md) | Each user's counts, in one bounded record for each day. |
+| [Compressed answers](compressed-answers.md) | Workers compress each layer, and control nodes pass it on as it is. |
 | [Admitting queries](query-admission.md) | A backlog that is bounded by its measured time, and what becomes of a query that crashes nodes. |
 | [Large queries under load](large-queries.md) | Cheap states pass costly ones, and `mesh_cbc` labels the smaller side of a border. |
 | [Direct dispatch](direct-dispatch.md) | Queries go straight to workers, with credits and hedges. The race against JetStream's queues for jobs. |
@@ -151,6 +152,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The round Earth](round-earth.md) | Polygons in any pair of CRSs, with no rule for any one projection. |
 | [Placing a polygon](placing.md) | Each by itself, and without a sandbox if it is in the map's CRS. |
 | [Registers](registers.md) | Ten million polygons in pages, picked by name or counted into one table. |
+| [Picks from a distant store](far-picks.md) | A pick reads only its own bytes, and holds up no other query. |
 | [A million vertices](many-polygons.md) | Reading polygons quickly, and sending each task only its own. |
 | [Regions in a second](regions-in-a-second.md) | The wait was bytes on one link: compressed results, shared vertices and early merges. |
 | [Chips](chips.md) | Small graphs for the inside of a region, and why districts still miss their target. |

@@ -90,6 +90,10 @@ Four users sent small jobs for 20 s on a busy machine. The worst waits of two ru
 A one-core worker has room for one leaf, so we suppose that most leaves are handed back at least once, and that the core idles meanwhile. Room for a second leaf is the next thing to try.
 Neither way meets the target of 0.2 cores at rest. What is left is presences and pings, which would have to slow down as the cluster grows.
 
+For each pull request that expires, the server goes through all of that queue's. So a request now lasts about a minute for every 32 workers, up to 30 minutes.
+With 1,000 workers, 30 s into the rest and in one run each, a control node then used 0.91 cores in place of 1.80, of which NATS took 0.65 in place of 1.53. A tiny job took 0.04 s in place of 0.09.
+The workers that started first still had short requests then.
+
 The rival passed 2,000 seeds of the simulator, and 16 of the 18 tests of `test_faults.py` in their short form for four cores. `imports` and `caches` failed with "A healthy cluster did not start a job".
 Eight clusters shared those cores, and submissions were timing out, but we have not shown that this was the cause. Of 172 cluster and regression tests about workers, four new ones of `test_caches.py` failed.
 Three sent a request that was refused. The fourth found a place's cells on more workers than it allows. We did not run the other cluster tests.
