@@ -80,6 +80,13 @@ In seeds 90110, 90111 and 90116, the longest that a token outlived its date was 
 Four changes came after these runs: picks that read only their own bytes, leaves that wait for the store without a core, `mesh_cbc` from the smaller side of a border, and compressed answers. Two accounts now ask for those with zstd.
 Small results [stay in the store](two-step-proof.md#what-was-left-out), so there was no second path to check.
 
+## After those four changes
+
+Nine runs on 8b349c76, with seeds from 90400, covered every trial. Eight held. `remembered`, with the seed 90403, **broke promise 11:** a job failed with "A job's edits cannot be read".
+
+Its map was replaced in the millisecond between the placing of its edits and its entry in the ledger. The job was bound to the new version, and its edits lay on the old one. No number was wrong, since edits are filed under their map's folder.
+A job with polygons already compared the versions there, and was placed again. Now one with only edits, barriers or a mask does too. The test is `EditsThatWerePlacedOnAReplacedMapAreOutdated`.
+
 ## A second reading of the tests that changed
 
 It covers 4d01c3b1 itself, and all changes up to 86f40ac0.

@@ -27,9 +27,9 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
   placed.stored.is_private = placing.is_private();
   placed.stored.request_tail = maps.front().request_tail;
   placed.stored.versions_in_tail = request.substr(json_of_request(request).size());
-  if (!placing.has_polygons()) return placed;
   for (const auto& map : placing.resolved.maps)
     placed.stored.map_versions.push_back(map.record.version);
+  if (!placing.has_polygons()) return placed;
   if (has_region_table(placing.resolved.job)) {
     const std::string folder = upload_folder(upload_id);
     TRY_ASSIGN(const auto pages,

@@ -76,13 +76,16 @@ Result<> hand_over_upload(const LiveRecords& live, const Caller& caller, Json& s
   return {};
 }
 
+bool lie_on_its_maps(const StoredRegions& placed, const JobRecord& job) {
+  return std::ranges::equal(placed.map_versions, job.maps, {}, {}, &BoundMap::version);
+}
+
 Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions,
                            Proposal& proposal) {
   if (regions.layers.empty()) return lacks_regions();
   JobRecord& job = proposal.job;
   const auto* upload = find_in(live.uploads, regions.upload_id);
-  if (!upload || !std::ranges::equal(regions.map_versions, job.maps, {}, {}, &BoundMap::version))
-    return outdated_regions();
+  if (!upload || !lie_on_its_maps(regions, job)) return outdated_regions();
   if (regions.paged_set.is_paged) {
     const auto* set = find_in(live.region_sets, regions.paged_set.name);
     job.paged_set = regions.paged_set.upload_id;
@@ -108,6 +111,7 @@ void bind_beside_maps(const Stored<MapRecord>& map, Proposal& proposal) {
 Result<> add_changes(const Resolved& asked, const StoredRegions& placed, Proposal& proposal) {
   const std::string versions = asked.request.substr(json_of_request(asked.request).size());
   if (!placed.request_tail || versions != placed.versions_in_tail) return outdated_regions();
+  if (!lie_on_its_maps(placed, proposal.job)) return outdated_regions();
   proposal.job.request = with_tail(proposal.job.request, placed.request_tail);
   if (asked.mask) bind_beside_maps(*asked.mask, proposal);
   return {};

@@ -1,3 +1,4 @@
+#include "control/admission/requests.h"
 #include "control/maps.h"
 #include "ledger/keys.h"
 #include "net/sha256.h"
@@ -17,6 +18,24 @@ TEST_F(AdmissionTest, ACommitWhoseAnswerIsLostMakesOneJobEvenWithoutAKey) {
 
   node.line.answers_to_lose = 1;
   EXPECT_EQ(finish(node, id).state, JobState::done);
+}
+
+TEST_F(AdmissionTest, EditsThatWerePlacedOnAReplacedMapAreOutdated) {
+  Node& node = add_node();
+  const std::string version = finish(node, submit_import(node)).id;
+  const Context& context = node.control.context;
+  run_until([&] { return context.live().maps.contains("land"); });
+  const Json request = Json::parse(R"({"raster": "land", "edits": {"type": "FeatureCollection",
+      "features": [{"type": "Feature", "properties": {"class": 10},
+                    "geometry": {"type": "LineString", "coordinates": [[0, 0], [1, 1]]}}]}})");
+  StoredRegions placed{.map_versions = {version},
+                       .request_tail = std::make_shared<const std::string>("\nedits")};
+  EXPECT_TRUE(propose_census(context, admin, request, placed));
+
+  placed.map_versions = {"an earlier one"};
+  const auto refused = propose_census(context, admin, request, placed);
+  ASSERT_FALSE(refused);
+  EXPECT_TRUE(is_about_outdated_regions(refused.error()));
 }
 
 TEST_F(AdmissionTest, ABurstOfLongRequestsIsAcceptedInBatchesApartFromItsOneBadJob) {
