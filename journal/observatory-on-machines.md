@@ -65,3 +65,33 @@ Threads that end together now share their trims. In a small program with 200 suc
 
 - That small questions waited for cores behind large ones. Lowering the large ones' priority was planned and dropped, since the threads' waits for a core were short.
 - That `task_memory_bytes` had brought the gain of the first run without trims. The second had the default, and the same p99.
+
+## Every row
+
+These had `task_memory_bytes` at 1.25 GiB, as [the settings](../docs/operations/settings.md) advise for 4 GB a core. They are of 8b349c76, unless marked † for a657e454 or ‡ for a53effcc. Each ran once.
+Questions that went one at a time had one answer checked.
+
+| | Goal | Measured | |
+|---|--:|---|---|
+| Up to a town, at 200 a second | p99 0.25 s | 0.175 s, with none unanswered. In the first 90 s after the import, 0.35 s | Met once warm |
+| The same at 1,000, for 40 s | p99 1 s | 3.8% unanswered, and 2.3 s for the rest. In the last 10 s, 0.36 s | **Missed** |
+| A state or the country, at 200 | p99 3 s | 1.7% unanswered, and 8.2 and 7.6 s. In the first 90 s, 39% unanswered | **Missed** |
+| A farm in 40 years on empty caches ‡ | 1 s | 0.22 s in the median of 20, and 0.45 at worst | Met |
+| A control node is killed, and back 20 s later | p99 2 s | 0.25 and 0.41 s | Met |
+| The store has round trips of 100 to 200 ms and loses 1% of its packets, for 20 s | p99 2 s | 0.55 s. Before [picks read only their own bytes](far-picks.md), about 5 s ‡ | Met |
+| Half of the workers are killed in the peak, with 81 maps | p99 2 s | 40% unanswered in the first 20 s and 18% in the next, with 9.8 s | **Missed** |
+| A lender's 10,000 plots in three years † | 2 s | 0.66 s in the median of three | Met |
+| Every farm in every year, under the mix † | 10 min | 303 s, for 984 M rows, which we did not check. The p99 of each 30 s was 0.20 to 0.27 s, but 2.1 in the first | Met, but the first row wavered |
+| 41 new maps, under the mix | 15 min | 261 s. The p99 of each 20 s was 0.14 to 0.27 s. Workers synthesized them, so no source was read | Met, likewise |
+| The country after a road † | 0.3 s | 0.11 s in the median of 10 | Met |
+| 2,000 candidates † | 5 s | 4.8 and 5.2 s | Met once of two |
+| Steady load | For ever | The ledger moved by -25 to 0 bytes a question. The longest run took 7 minutes | Not shown |
+
+The dead node, the slow store, the import and the lost workers followed each other in one run of 400 s. Its first 20 s had no fault, and a p99 of 0.30 s. So the first row has little room.
+
+## What is left
+
+- **States.** A state lies on two to four workers, with one copy, and under an own legend costs 8 core-seconds. Over half of all cores were idle meanwhile.
+- **1,000 a second.** [Compressed answers](compressed-answers.md) took the control nodes' traffic to under a half. Refusals fell from 8% to 3.8%, but the p99 rose from 1.4 s to 2.3, on other VMs.
+  Workers fetched 30 to 120 MB a second, probably for leaves that had spilled.
+- **Half of the workers.** Four caches hold 88 GB, and the cells and folds take about 110. Half of all places are cold at once, since there is no room for second copies.
