@@ -1,7 +1,7 @@
 # The bugs that were found after 0.2.0
 
 Each page tells how the bug showed, its cause, the fix, its test and its cost. A hole in a fix is often told on that fix's page.
-[The manual](../docs/reference/known-issues.md) lists those that are still open. The letter of an id says only which review found it.
+[The README](../README.md#known-issues) lists those that are still open. The letter of an id says only which review found it.
 
 ## Reading a raster: damage, formats and no-data
 

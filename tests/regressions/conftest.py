@@ -1,6 +1,7 @@
 """The fixtures of these tests, and the rule by which those of an open bug are expected to fail."""
 
 import contextlib
+import os
 import resource
 import shutil
 import subprocess
@@ -12,12 +13,15 @@ from cluster.conftest import cluster, new_cluster, new_module_cluster  # noqa: F
 from program import Program
 
 from .census_maps import printed_result
+from .ceph_buckets import ceph_bucket, gateway  # noqa: F401
 from .known_issues import bug_of, open_bugs
 from .servers import Bucket, Site, serving
 from .small_maps import ROOT, last_line_as_json, write_map
 
-# The test of U80 must hit a window of one second, and can miss it on a busy machine.
-MAY_NOT_SHOW = {"U80"}
+# These bugs show only within a span of time, which their tests can miss on a busy machine.
+MAY_NOT_SHOW = {"H105", "O104", "S102", "S103", "S104", "S106"}
+# On a busy machine, a race could hide these.
+NEED_IDLE_CORES = {"B80", "G20", "H8", "J61", "V75", "V81"}
 
 
 def pytest_collection_modifyitems(items):
@@ -27,8 +31,16 @@ def pytest_collection_modifyitems(items):
         if item.path.parent == Path(__file__).parent and (bug := bug_of(item.name)) in still_open:
             if not item.get_closest_marker("control"):
                 item.add_marker(pytest.mark.xfail(reason=f"{bug} is a known issue", strict=bug not in MAY_NOT_SHOW))
-                if not {"new_cluster", "new_module_cluster"}.isdisjoint(item.fixturenames):
-                    item.add_marker(pytest.mark.quiet)  # On a busy machine, a race could hide the bug.
+                if bug in NEED_IDLE_CORES:
+                    item.add_marker(pytest.mark.quiet)
+
+
+@pytest.fixture(scope="session")
+def program_of_0_3_0():
+    path = Path(os.environ.get("PATCHCENSUS_0_3_0", ROOT / "build-0.3.0" / "patchcensus"))
+    if not path.is_file():
+        pytest.skip("it needs the program that `tools/build_release.sh 0.3.0` builds")
+    return path
 
 
 @pytest.fixture

@@ -1,9 +1,9 @@
-"""The bugs that are still open. The manual's page "Known issues" is the only list of them."""
+"""The bugs that are still open. The README's section "Known issues" is the only list of them."""
 
 import re
 from pathlib import Path
 
-PAGE = Path(__file__).resolve().parents[2] / "docs/reference/known-issues.md"
+PAGE = Path(__file__).resolve().parents[2] / "README.md"
 
 
 def open_bugs():
