@@ -300,7 +300,7 @@ Result<WeighedSummary> Weigher::follow(const Rect& box, std::span<const PlacedPo
   return known;
 }
 
-// Nothing if a border may cut the rectangle.
+// Those whose weighed side holds all of the rectangle. Nothing if a border may cut it.
 std::optional<std::vector<uint32_t>> Weigher::regions_that_fill(
     const Rect& rect, std::span<const PlacedPolygon> near) const {
   const auto holds_it = [&](const PlacedPolygon& each) { return each.box.contains(rect); };
@@ -310,7 +310,7 @@ std::optional<std::vector<uint32_t>> Weigher::regions_that_fill(
   for (const auto own : by_region(near)) {
     const Coverage coverage = Mask(*set_, own, rect, &ruler_).coverage_of(rect);
     if (coverage == Coverage::some) return std::nullopt;
-    if (coverage == Coverage::all) regions.push_back(own.front().region);
+    if (coverage == (takes_outside_ ? Coverage::none : Coverage::all)) regions.push_back(own.front().region);
   }
   return regions;
 }
