@@ -63,6 +63,7 @@ ChosenRows::ChosenRows(const Inputs& inputs, std::string output, Outputs& output
       output_(std::move(output)),
       outputs_(outputs),
       largest_(inputs.job.request.value("largest", size_t{0})),
+      measured_columns_(inputs.job.measures.table_columns().size()),
       has_whole_areas_(wants_whole_areas(inputs.job)),
       at_points_(inputs.patch_of_point.begin(), inputs.patch_of_point.end()),
       table_(form_of(inputs, output_), [this](const TableBatch& batch) {
@@ -81,9 +82,10 @@ Result<> ChosenRows::add(const std::string& region, const PatchList& patches,
                          std::span<const std::string> outlines) {
   for (size_t i = 0; i < patches.size(); ++i) {
     if (!may_stay(region, patches[i])) continue;
+    const auto values = patches.row(i).first(measured_columns_);
     waiting_.push_back({region,
                         patches[i],
-                        {patches.row(i).begin(), patches.row(i).end()},
+                        {values.begin(), values.end()},
                         i < outlines.size() ? outlines[i] : ""});
     if (!has_whole_areas_ || waiting_.size() >= most_waiting_rows) TRY(settle_waiting());
   }

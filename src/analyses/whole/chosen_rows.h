@@ -63,6 +63,7 @@ class ChosenRows {
   std::string output_;
   Outputs& outputs_;
   size_t largest_;  // Zero for all.
+  size_t measured_columns_;  // A patch's further values serve only metrics or a labelled map.
   bool has_whole_areas_;
   std::unordered_set<Place> at_points_;
   PatchRows table_;
