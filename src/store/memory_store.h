@@ -1,8 +1,11 @@
-// A store that lasts only as long as the process. Many threads may read it, while none writes.
+// A store that lasts only as long as the process. For many threads at once, but for `contents`.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <memory>
+#include <mutex>
+#include <shared_mutex>
 
 #include "store/store.h"
 
@@ -11,22 +14,28 @@ namespace patchcensus {
 class MemoryStore final : public Store {
  public:
   Result<> put(const std::string& key, std::string_view bytes) override {
+    const std::lock_guard lock(*mutex_);
     contents[key] = bytes;
     return {};
   }
 
   Result<std::string> get(const std::string& key) override {
+    const std::shared_lock lock(*mutex_);
     const auto found = contents.find(key);
     if (found == contents.end()) return fail(Problem::not_found, "There is no object {}.", key);
     return found->second;
   }
 
   Result<> remove(const std::string& key) override {
-    if (contents.erase(key) > 0 && on_remove) on_remove(key);
+    std::unique_lock lock(*mutex_);
+    const bool was_there = contents.erase(key) > 0;
+    lock.unlock();
+    if (was_there && on_remove) on_remove(key);
     return {};
   }
 
   Result<std::vector<ObjectInfo>> list(const std::string& folder) override {
+    const std::shared_lock lock(*mutex_);
     std::vector<ObjectInfo> found;
     for (auto at = contents.lower_bound(folder);
          at != contents.end() && at->first.starts_with(folder); ++at) {
@@ -49,6 +58,9 @@ class MemoryStore final : public Store {
 
   std::map<std::string, std::string> contents;
   std::function<void(const std::string& key)> on_remove;  // If set.
+
+ private:
+  std::shared_ptr<std::shared_mutex> mutex_ = std::make_shared<std::shared_mutex>();
 };
 
 }  // namespace patchcensus
