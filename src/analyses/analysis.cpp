@@ -9,24 +9,9 @@
 #include "census/region_rows.h"
 #include "raster/crs/same_crs.h"
 #include "raster/qgis_style.h"
+#include "census/same_place.h"
 
 namespace patchcensus {
-namespace {
-
-// Cell sizes are often computed from a map's corners, and then differ in their last digits.
-bool share_a_grid(const MapInfo& a, const MapInfo& b) {
-  constexpr double tolerance_cells = 1e-3;
-  const auto cols = static_cast<double>(a.shape.cols);
-  const auto rows = static_cast<double>(a.shape.rows);
-  const auto agree_at = [&](double col, double row) {
-    const auto [x, y] = transformed(b.transform, col, row);
-    const auto [own_col, own_row] = transformed(inverse_of(a.transform), x, y);
-    return std::hypot(own_col - col, own_row - row) < tolerance_cells;
-  };
-  return a.rect() == b.rect() && agree_at(0, 0) && agree_at(cols, 0) && agree_at(0, rows);
-}
-
-}  // namespace
 
 Result<const Analysis*> analysis_named_in(const Json& request) {
   const Json kind = request.is_object() ? request.value("kind", Json()) : Json();
@@ -81,7 +66,7 @@ Result<Job> read_job(Json request) {
 
 Result<> check_same_grid(const MapInfo& map, const MapInfo& other) {
   TRY_ASSIGN(const bool share_a_crs, is_same_crs(map.crs_wkt, other.crs_wkt));
-  if (share_a_crs && share_a_grid(map, other)) return {};
+  if (share_a_crs && map.rect() == other.rect() && agree_on(map.rect(), map.transform, other.transform)) return {};
   return fail(Problem::bad_input,
               "The maps do not lie on the same grid of cells; warp one onto the other's with "
               "gdalwarp -r near, giving the other's CRS as -t_srs, its extent as -te and its "

@@ -16,6 +16,15 @@ Response acknowledgement(const JobStatus& status) {
   return response;
 }
 
+// Whether the job's maps must be read before it is accepted: to place shapes on them, or to compare
+// them with each other.
+bool needs_its_maps(const Json& request) {
+  const Json raster = request.value("raster", Json());
+  const bool is_pattern = raster.is_string() && raster.get<std::string>().find('*') != std::string::npos;
+  return needs_placing(request) || !request.value("regions", Json()).is_null() || is_pattern ||
+         (raster.is_array() && raster.size() > 1);
+}
+
 void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) {
   const SharedGeoJson& geojson = polygons.geojson;
   const auto key = call.idempotency_key();
@@ -35,7 +44,7 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
     call.refuse(status.error());
   };
   if (!is_import &&
-      (geojson || needs_placing(*call.body) || !call.body->value("regions", Json()).is_null())) {
+      (geojson || needs_its_maps(*call.body))) {
     return call.run_in_turn(call.services.region_throttle, [=] {
       call.control().region_admission.submit(submission, geojson, reply);
     });

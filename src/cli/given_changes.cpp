@@ -10,6 +10,7 @@
 #include "edits/shape_text.h"
 #include "raster/vector/place_changes.h"
 #include "raster/vector/read_shapes.h"
+#include "census/same_place.h"
 
 namespace patchcensus {
 namespace {
@@ -51,6 +52,8 @@ Result<LocalChanges> LocalChanges::load(const Job& job, const std::vector<std::s
 Result<OpenChanges> LocalChanges::on(const MapInfo& map, bool for_verify) {
   TRY(check_changes(given_, map));
   if (last_grid_ == grid_key(map)) return last_;
+  if (!first_crs_) first_crs_ = map.crs_wkt;
+  TRY(check_same_place(given_, *first_crs_, map.crs_wkt));
   TRY_ASSIGN(PlacedChanges placed, place_changes(given_, map));
   if (for_verify) last_.plain = std::make_shared<PlacedChanges>(placed);
   TRY_ASSIGN(IndexedChanges ready, indexed(std::move(placed), map));

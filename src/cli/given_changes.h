@@ -21,6 +21,7 @@ class LocalChanges {
   GivenChanges given_;
   OpenChanges last_;
   std::string last_grid_;
+  std::optional<std::string> first_crs_;
 };
 
 // --as, for a command that otherwise reads its file as regions.

@@ -7,6 +7,7 @@
 #include "cli/table.h"
 #include "raster/vector/region_geometry.h"
 #include "store/memory_store.h"
+#include "census/same_place.h"
 
 namespace patchcensus {
 
@@ -19,6 +20,9 @@ Result<ResultDocument> write_region_table(LocalRegionTable table, const JobOptio
     TRY_ASSIGN(GivenRegions given, options.regions.load(first.job, map, options.output_paths()));
     print_warnings(given.layer.warnings);
     if (map.crs_wkt.empty()) given.layer.crs.clear();
+    for (const auto& other : table.maps) {
+      TRY(check_same_place("regions", given.layer.crs, map.crs_wkt, other->info().crs_wkt));
+    }
     TRY(check_layer(given.layer, flawed_regions_of(first.job)));
     TRY_ASSIGN(PagedSet set, write_pages(*first.store, "pages/", given.layer, /*field=*/"",
                                          first.job.features(), /*threads=*/1));

@@ -7,8 +7,8 @@ namespace {
 
 class ReclassedSource final : public CellSource {
  public:
-  ReclassedSource(std::shared_ptr<const CellSource> source, Reclass reclass, MapInfo info)
-      : source_(std::move(source)), reclass_(std::move(reclass)), info_(std::move(info)) {}
+  ReclassedSource(std::shared_ptr<const CellSource> source, const Reclass& reclass, MapInfo info)
+      : source_(std::move(source)), reclass_(was_read_with(reclass, *source_) ? Reclass() : reclass), info_(std::move(info)) {}
 
   [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return source_->chunk_shape(); }
@@ -49,9 +49,14 @@ Reclass after(Reclass first, const Reclass& second, std::span<const Code> classe
 
 }  // namespace
 
+std::shared_ptr<const CellSource> with_reclass_applied(std::shared_ptr<const CellSource> source,
+                                                       const Reclass& reclass) {
+  MapInfo info = source->info();
+  return std::make_shared<ReclassedSource>(std::move(source), reclass, std::move(info));
+}
+
 std::shared_ptr<const CellSource> reclassed_source(std::shared_ptr<const CellSource> source,
                                                    const Reclass& reclass, Legend legend) {
-  Reclass remaining = was_read_with(reclass, *source) ? Reclass() : reclass;
   MapInfo info = source->info();
   info.legend = std::move(legend);
   const auto earlier = parse_reclass(info.recoding.rules);
@@ -64,7 +69,7 @@ std::shared_ptr<const CellSource> reclassed_source(std::shared_ptr<const CellSou
     if (reclassed(reclass, code) == no_data && !made.contains(code))
       info.recoding.left_out.push_back(code);
   }
-  return std::make_shared<ReclassedSource>(std::move(source), std::move(remaining),
+  return std::make_shared<ReclassedSource>(std::move(source), reclass,
                                            std::move(info));
 }
 

@@ -10,7 +10,12 @@ namespace patchcensus {
   return source.info().has_wide_values && reclass.covers_fractions();
 }
 
-// The map after the reclass, and with another legend. Requires: it was opened with that reclass.
+// The map after a job's reclass. Its info stays, since the job's options name the codes before it.
+// Requires: it was opened with that reclass.
+[[nodiscard]] std::shared_ptr<const CellSource> with_reclass_applied(
+    std::shared_ptr<const CellSource> source, const Reclass& reclass);
+
+// The same for an import, which records the reclass and has another legend.
 [[nodiscard]] std::shared_ptr<const CellSource> reclassed_source(
     std::shared_ptr<const CellSource> source, const Reclass& reclass, Legend legend);
 

@@ -17,6 +17,7 @@
 #include "cli/progress_bar.h"
 #include "cli/reclassed_source.h"
 #include "raster/publishing/output_names.h"
+#include "census/same_place.h"
 
 namespace patchcensus {
 namespace {
@@ -42,12 +43,20 @@ struct PlacedRegions {
 struct CommonInputs {
   std::map<std::string, PlacedRegions> regions_by_grid;
   LocalChanges changes;
+  std::optional<MapInfo> first_map;
+
+  Result<> add_layer(const Job& job, const MapInfo& map) {
+    if (first_map) return check_same_place(job, *first_map, map);
+    first_map = map;
+    return {};
+  }
 };
 
-Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job) {
+Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job, const MapInfo& first_map) {
   PlacedRegions placed;
   TRY_ASSIGN(placed.given, options.job.regions.load(job, map, options.job.output_paths()));
   const auto place_polygons = [&]() -> Result<RegionSet> {
+    TRY(check_same_place("regions", placed.given.layer.crs, first_map.crs_wkt, map.crs_wkt));
     TRY_ASSIGN(auto moved, regions_on_the_map(placed.given.layer, job, map));
     std::set<std::string> skipped;
     for (const SkippedRegion& each : moved.skipped) skipped.insert(each.name);
@@ -73,11 +82,12 @@ void add_late_warnings(const Job& job, const Maps& maps, Json& document) {
 
 Result<ResultDocument> take_census(const RunOptions& options, Job asked, const Maps& maps,
                                    CommonInputs& known) {
+  TRY(known.add_layer(asked, maps.front()->info()));
   PlacedRegions& placed = known.regions_by_grid[grid_key(maps.front()->info())];
   const auto regions_for = [&](const Job& job,
                                const CellSource& map) -> Result<std::shared_ptr<const RegionSet>> {
     if (!placed.set) {
-      TRY_ASSIGN(placed, place_regions(options, map.info(), job));
+      TRY_ASSIGN(placed, place_regions(options, map.info(), job, *known.first_map));
     }
     return placed.set;
   };
@@ -134,7 +144,7 @@ Result<Maps> open_maps(const RunOptions& options, std::span<const RasterArgument
     is_applied |= was_read_with(job.reclass, *maps.back());
   }
   if (!is_applied) return maps;
-  for (auto& map : maps) map = reclassed_source(map, job.reclass, map->info().legend);
+  for (auto& map : maps) map = with_reclass_applied(map, job.reclass);
   job.reclass_on_reading = std::exchange(job.reclass, {});
   return maps;
 }
@@ -166,7 +176,8 @@ Result<ResultDocument> count_layers(const RunOptions& options,
 }
 
 Result<ResultDocument> count_into_table(const RunOptions& options, const LocalLayers& named,
-                                        const Job& asked, LocalChanges& changes) {
+                                        const Job& asked, CommonInputs& known) {
+  LocalChanges& changes = known.changes;
   const auto changes_for = [&](const Job& /*job*/, const MapInfo& map) {
     return changes.on(map, options.reference);
   };
@@ -174,6 +185,7 @@ Result<ResultDocument> count_into_table(const RunOptions& options, const LocalLa
   for (const RasterArgument& raster : named.rasters) {
     Job job = asked;
     TRY_ASSIGN(const Maps maps, open_maps(options, {&raster, 1}, job));
+    TRY(known.add_layer(job, maps.front()->info()));
     table.maps.push_back(maps.front());
     TRY_ASSIGN(table.job.layers.emplace_back(),
                open_inputs(std::move(job), maps, {}, changes_for, options.reference));
@@ -192,7 +204,7 @@ Result<ResultDocument> count(const RunOptions& options, const std::vector<Raster
       (rasters.size() > 1 || takes_all_bands(options.raster)) && analysis_of(job).maps.size() == 1;
   if (has_region_table(job)) {
     TRY_ASSIGN(const LocalLayers named, has_layers ? layers_in(rasters) : LocalLayers{rasters});
-    return count_into_table(options, named, job, known.changes);
+    return count_into_table(options, named, job, known);
   }
   return has_layers ? count_layers(options, rasters, job, known)
                     : count_maps(options, rasters, job, known);

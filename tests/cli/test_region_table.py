@@ -1,6 +1,7 @@
 """--region-table holds what the result's regions would."""
 
 import json
+import re
 from pathlib import Path
 
 import pandas as pd
@@ -35,6 +36,8 @@ def maps(cli):
     "--grid 25 --mask m3.tif:10,30 --metrics np --threads 4",
 ])
 def test_the_table_has_the_rows_of_the_result(cli, maps, job):
+    if re.search(r"--(window|grid) \d+\b", job):  # Those count cells, so they need one grid.
+        maps = maps[:2]
     expected = table_of(cli.census(*maps, *job.split()))
     for verb in "run", "verify":
         result = cli.census(*maps, *job.split(), "--region-table", f"{verb}.parquet", verb=verb)
@@ -71,6 +74,6 @@ def test_what_a_table_cannot_have_is_refused(cli, more, words):
 
 def test_python_reads_the_table_of_several_files(cli, maps, monkeypatch):
     monkeypatch.setenv("PATCHCENSUS", str(cli.path))
-    result = patchcensus.run(maps, grid=100, metrics=["np"], region_table=True)
-    assert_same_rows(result.table("region_table"), table_of(cli.census(*maps, "--grid", "100", "--metrics", "np")))
+    result = patchcensus.run(maps, grid="1km", metrics=["np"], region_table=True)
+    assert_same_rows(result.table("region_table"), table_of(cli.census(*maps, "--grid", "1km", "--metrics", "np")))
     assert "region_table" in repr(result.layers["m1"])

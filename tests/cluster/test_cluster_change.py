@@ -72,5 +72,4 @@ def test_refusals(cluster, globes, tmp_path):
         gdal.Translate(str(tmp_path / f"{name}.tif"), str(globes[1]), **other)
         cluster.run("import", tmp_path / f"{name}.tif", "--name", name)
     assert "gdalwarp" in refusal(["before", "cut"], 400)
-    # The ledger does not hold a map's CRS, so the job itself finds that they differ.
-    assert "gdalwarp" in cluster.wait(cluster.submit({"raster": ["before", "nad83"], "kind": "change"}))["reason"]
+    assert "gdalwarp" in refusal(["before", "nad83"], 400)

@@ -60,9 +60,10 @@ JOBS = [
 @pytest.mark.parametrize("job", JOBS, ids=" ".join)
 def test_a_query_a_job_and_one_machine_give_the_same(cluster, job):
     job = [cluster.regions if word == "REGIONS" else word for word in job]
-    expected = census(cluster, "run", *cluster.files, *job)
-    assert census(cluster, "query", "land_*", *job) == expected
-    assert census(cluster, "submit", *YEARS, *job, "--wait") == expected
+    count = 2 if {"--window", "--grid"} & set(job) else 3  # Those count cells, so they need one grid.
+    expected = census(cluster, "run", *cluster.files[:count], *job)
+    assert census(cluster, "query", *(["land_*"] if count == 3 else YEARS[:count]), *job) == expected
+    assert census(cluster, "submit", *YEARS[:count], *job, "--wait") == expected
     assert {"layer": YEARS[1], **census(cluster, "query", YEARS[1], *job)} == expected["layers"][1]
 
 

@@ -6,6 +6,7 @@ import pytest
 from api_checks import census, let_the_collector_pass, new_user, problem, start_workers, stop_workers, stored_files
 from ground_truth import Sheet
 from local_cluster import eventually, sandboxes_of
+from osgeo import gdal
 from region_tables import assert_same_rows, read_table, table_of
 from sample_regions import FLAWED, geojson_of
 from shapely.geometry import box
@@ -75,10 +76,15 @@ def test_a_set_in_pages_can_still_be_used_whole(shared):
 def test_the_workers_table_has_the_rows_of_one_machines_result(shared, way):
     local = ["--grid", "7"] if way == "grid" else ["--regions", shared.farms, "--invalid", "skip"]
     remote = ["--region-set", "farms", "--invalid", "skip"] if way == "set" else local
-    job = shared.run("submit", "a", "b", *remote, "--metrics", "np,pland,ed", "--keep-region-table").stdout.strip()
+    files = shared.files
+    if way == "grid":  # It counts cells, so it needs two maps on one grid.
+        files = [files[0], shared.folder / "cut.tif"]
+        gdal.Translate(str(files[1]), str(files[0]), srcWin=[0, 0, 280, 333])
+        shared.run("import", files[1], "--name", "cut")
+    job = shared.run("submit", *(file.stem for file in files), *remote, "--metrics", "np,pland,ed", "--keep-region-table").stdout.strip()
     result = census(shared, "result", job, "--wait")
     shared.run("download", job, "region_table", file := shared.folder / f"{way}.parquet")
-    assert_same_rows(read_table(file), table_of(census(shared, "run", *shared.files, *local, "--metrics", "np,pland,ed")))
+    assert_same_rows(read_table(file), table_of(census(shared, "run", *files, *local, "--metrics", "np,pland,ed")))
     assert [layer["region_table"]["invalid"] for layer in result["layers"]] == [0 if way == "grid" else len(FLAWED)] * 2
     shared.run("store", "check", "--config", shared.config_file("control-0"))
 

@@ -14,6 +14,7 @@
 #include "net/side_by_side.h"
 #include "raster/sandboxed/placing.h"
 #include "regions/geojson.h"
+#include "census/same_place.h"
 
 namespace patchcensus {
 namespace {
@@ -36,6 +37,16 @@ Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::stri
   TRY_ASSIGN(const auto map, open_imported_map(borrowed(store), folder));
   return std::make_shared<const MapFacts>(
       MapFacts{map->info(), map->manifest().classes, map->is_transposed(), grid_key(map->info())});
+}
+
+Result<> check_is_one_place(const Resolved& resolved, std::span<const PlacedMap> maps) {
+  for (size_t layer = 1; layer < resolved.layer_count(); ++layer) {
+    const MapFacts& map = *maps[layer].facts;
+    if (map.grid_key == maps[layer - 1].facts->grid_key) continue;
+    const Result<> same = check_same_place(resolved.job, maps.front().facts->info, map.info);
+    if (!same) return fail(about_layer(resolved, layer, same.error()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -182,7 +193,7 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
 }
 
 Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record, const Job& job,
-                                   const Placing& placing, const Reserve& reserve) {
+ const MapInfo& first_map, const Placing& placing, const Reserve& reserve) {
   const uint64_t text_bytes = placing.geojson ? placing.geojson->size() : 0;
   const auto reserve_for = [&](const std::vector<Region>& regions) {
     return reserve(text_bytes + copies_of_polygons * memory_bytes_of(regions));
@@ -196,6 +207,7 @@ Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record,
     return RegionSet(std::move(picked.regions), job.frame(map.info).bounds);
   }
   TRY_ASSIGN(RegionLayer layer, layer_for(placing, reserve));
+  TRY(check_same_place("regions", layer.crs, first_map.crs_wkt, map.info.crs_wkt));
   const uint64_t copies = layer.crs.empty() ? copies_of_polygons : copies_while_moving;
   const uint64_t usual_bytes = text_bytes + copies * memory_bytes_of(layer.regions);
   const auto reserve_extra = [&](uint64_t bytes) { return reserve(usual_bytes + bytes); };
@@ -225,6 +237,7 @@ Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reser
     side_by_side(rest.size(), [&](size_t i) { std::ignore = facts_of(rest[i].record.folder); });
     manifests_read = 0;
   }
+  TRY(check_is_one_place(resolved, placed));
   if (!placing.has_polygons() || (has_region_table(resolved.job) && !placing.earlier))
     return placed;
 
@@ -244,7 +257,7 @@ Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reser
       TRY(fit_to_map(job, measured.info));
       TRY(check_job(job, measured.info));
       TRY_ASSIGN(RegionSet set,
-                 place_on(measured, resolved.maps[layer].record, job, placing,
+                 place_on(measured, resolved.maps[layer].record, job, placed.front().facts->info, placing,
                           [&](uint64_t more) { return reserve(held_bytes + more); }));
       TRY(check_regions(set, job, map.info));
       TRY(check_largest_result(set, job, map.classes));

@@ -7,6 +7,7 @@
 #include "control/proof/confirming.h"
 #include "control/store_layout.h"
 #include "store/recording_store.h"
+#include "census/same_place.h"
 
 namespace patchcensus {
 namespace {
@@ -19,9 +20,23 @@ struct Placed {
   std::shared_ptr<const RegionSet> set;  // Of the first map.
 };
 
+// The ledger's records lack a map's CRS, its legend and more, so admission alone would accept jobs
+// that can only fail.
+Result<> check_fits(const Resolved& resolved, std::span<const PlacedMap> placed) {
+  for (size_t layer = 0; layer < resolved.layer_count(); ++layer) {
+    std::vector<MapInfo> maps;
+    for (const PlacedMap& each : placed.subspan(layer, resolved.maps_per_layer()))
+      maps.push_back(each.facts->info);
+    Job job = resolved.job;
+    if (const auto cost = fit_job(job, maps); !cost) return fail(about_layer(resolved, layer, cost.error()));
+  }
+  return {};
+}
+
 Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& placing,
                                const std::string& upload_id, const Reserve& reserve) {
   TRY_ASSIGN(const auto maps, placer.place(placing, reserve));
+  TRY(check_fits(placing.resolved, maps));
   Placed placed{{upload_id}, maps.front().regions};
   const std::string& request = placing.resolved.request;
   placed.stored.is_private = placing.is_private();
@@ -37,6 +52,7 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
     TRY_ASSIGN(const std::string key, store_directory(store, folder, pages));
     if (pages.folder != folder) placed.stored.paged_set = placing.set;
     for (const PlacedMap& map : maps) {
+      TRY(check_same_place("regions", pages.crs, maps[0].facts->info.crs_wkt, map.facts->info.crs_wkt));
       placed.stored.layers.push_back(
           {key, {pages.region_count(), map.facts->info.rect().cell_count()}});
     }

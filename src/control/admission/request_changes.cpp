@@ -7,6 +7,7 @@
 #include "edits/shape_text.h"
 #include "raster/vector/place_changes.h"
 #include "regions/geojson.h"
+#include "census/same_place.h"
 
 namespace patchcensus {
 namespace {
@@ -65,6 +66,7 @@ Result<std::shared_ptr<const std::string>> place_changes_of(const Placing& placi
     given.mask = mask->info;
   }
   std::map<std::string, size_t> grids;
+  TRY_ASSIGN(const auto first, facts_of(resolved.maps.front().record.folder));
   for (const auto& each : resolved.maps) {
     TRY_ASSIGN(const auto facts, facts_of(each.record.folder));
     Job job = resolved.job;
@@ -74,6 +76,7 @@ Result<std::shared_ptr<const std::string>> place_changes_of(const Placing& placi
     const auto [grid, is_new] = grids.try_emplace(facts->grid_key, grids.size());
     changes.grid_of_folder[each.record.folder] = grid->second;
     if (!is_new) continue;
+    TRY(check_same_place(given, first->info.crs_wkt, map.crs_wkt));
     if (grids.size() > max_grids) {
       return fail(Problem::bad_input,
                   "A request that changes cells may have maps on {} grids at most; send several.",

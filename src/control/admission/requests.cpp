@@ -85,7 +85,7 @@ Result<> hand_over_regions(const LiveRecords& live, const StoredRegions& regions
   if (regions.layers.empty()) return lacks_regions();
   JobRecord& job = proposal.job;
   const auto* upload = find_in(live.uploads, regions.upload_id);
-  if (!upload || !lie_on_its_maps(regions, job)) return outdated_regions();
+  if (!upload) return outdated_regions();
   if (regions.paged_set.is_paged) {
     const auto* set = find_in(live.region_sets, regions.paged_set.name);
     job.paged_set = regions.paged_set.upload_id;
@@ -111,7 +111,6 @@ void bind_beside_maps(const Stored<MapRecord>& map, Proposal& proposal) {
 Result<> add_changes(const Resolved& asked, const StoredRegions& placed, Proposal& proposal) {
   const std::string versions = asked.request.substr(json_of_request(asked.request).size());
   if (!placed.request_tail || versions != placed.versions_in_tail) return outdated_regions();
-  if (!lie_on_its_maps(placed, proposal.job)) return outdated_regions();
   proposal.job.request = with_tail(proposal.job.request, placed.request_tail);
   if (asked.mask) bind_beside_maps(*asked.mask, proposal);
   return {};
@@ -155,6 +154,7 @@ Result<Proposal> propose_census(const Context& context, const Caller& caller, Js
       proposal.job.kind = JobKind::census;
     if (!asked.has_layers) proposal.job.request = job.request.dump();
   }
+  if (!regions->map_versions.empty() && !lie_on_its_maps(*regions, proposal.job)) return outdated_regions();
   if (needs_placing(asked.job.request)) TRY(add_changes(asked, *regions, proposal));
   for (const auto& [name, kind] : outputs_asked_for(asked.job))
     proposal.job.outputs[name] = name_of(kind);

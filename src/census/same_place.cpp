@@ -1,0 +1,85 @@
+#include "census/same_place.h"
+
+#include "census/fit_to_map.h"
+#include "census/square_grid.h"
+#include "raster/crs/same_crs.h"
+#include "regions/box.h"
+
+namespace patchcensus {
+namespace {
+
+Result<SquareGrid> fitted_grid(Job job, MapInfo map) {
+  TRY(fit_to_map(job, map));
+  return square_grid(job, map);
+}
+
+// Cell sizes are often computed from a map's corners, and then differ in their last digits.
+bool agree_in_cells_of(const Geotransform& cells, const Rect& rect, const Geotransform& a, const Geotransform& b) {
+  constexpr double tolerance_cells = 1e-3;
+  const auto cell_at = [to_cells = inverse_of(cells)](const Geotransform& t, const Vertex& corner) {
+    const auto [x, y] = transformed(t, corner.x, corner.y);
+    return transformed(to_cells, x, y);
+  };
+  return a == b || std::ranges::all_of(box_of(rect).outline(), [&](const Vertex& corner) {
+    const auto [col, row] = cell_at(a, corner);
+    const auto [other_col, other_row] = cell_at(b, corner);
+    return std::hypot(col - other_col, row - other_row) < tolerance_cells;
+  });
+}
+
+bool have_same_squares(const SquareGrid& a, const SquareGrid& b, const MapInfo& map) {
+  return agree_in_cells_of(map.transform, {0, 0, std::ssize(a.cols) - 1, std::ssize(a.rows) - 1}, a.transform, b.transform);
+}
+
+}  // namespace
+
+bool agree_on(const Rect& rect, const Geotransform& a, const Geotransform& b) {
+  return agree_in_cells_of(a, rect, a, b);
+}
+
+Result<> check_same_place(const Job& job, const MapInfo& first, const MapInfo& other) {
+  const bool has_bbox = job.request.contains("bbox");
+  if (!job.window && !has_bbox && !job.grid) return {};
+  TRY_ASSIGN(const bool share_a_crs, is_same_crs(first.crs_wkt, other.crs_wkt));
+  if (!share_a_crs) {
+    return fail(Problem::bad_input,
+                "The {} would be another place here than on the first map, whose CRS differs; give "
+                "the place as --regions with a CRS.",
+                job.window ? "window" : has_bbox ? "bbox" : "grid");
+  }
+  if (job.window && !agree_on(*job.window, first.transform, other.transform)) {
+    return fail(Problem::bad_input,
+                "The window counts cells, and so would be another place here than on the first "
+                "map, whose grid differs; use --bbox or --regions.");
+  }
+  if (!job.grid) return {};
+  const auto of_first = fitted_grid(job, first);
+  const auto of_other = fitted_grid(job, other);
+  // If the job does not fit one of them, that map's own check says so.
+  if (!of_first || !of_other || have_same_squares(*of_first, *of_other, first)) return {};
+  return fail(Problem::bad_input,
+              "The grid's squares would be other places here than on the first map, whose cells or "
+              "extent differ; give a side in metres, a --grid-origin and a --bbox within all the "
+              "maps, or give the squares as --regions.");
+}
+
+Result<> check_same_place(std::string_view what, const std::string& crs,
+                          const std::string& first_crs, const std::string& other_crs) {
+  if (!crs.empty()) return {};
+  TRY_ASSIGN(const bool share_a_crs, is_same_crs(first_crs, other_crs));
+  if (share_a_crs) return {};
+  return fail(Problem::bad_input,
+              "The {} are in a map's own coordinates, but the maps differ in their CRS; give the "
+              "shapes their CRS.",
+              what);
+}
+
+Result<> check_same_place(const GivenChanges& given, const std::string& first_crs,
+                          const std::string& other_crs) {
+  for (const auto& [what, shapes] : {std::pair("edits", &given.edits), {"barriers", &given.barriers}, {"points", &given.at}}) {
+    if (!shapes->empty()) TRY(check_same_place(what, shapes->crs, first_crs, other_crs));
+  }
+  return {};
+}
+
+}  // namespace patchcensus

@@ -1,0 +1,87 @@
+"""A request on several maps counts one place in all of them, or is refused by every route."""
+
+import json
+
+import numpy as np
+import pytest
+from api_checks import census
+from osgeo import gdal
+from sample_maps import land, save
+from sample_shapes import box, geojson_on, line
+
+CELLS = land(120, 160, codes=(3, 7, 20))
+BBOX = "4001200,2997600,4003600,2999400"
+ANCHORED = "--grid 600m --grid-origin 4000000,3000000"
+
+
+@pytest.fixture(scope="module")
+def cluster(new_module_cluster):
+    """All its maps show the same land."""
+    cluster = new_module_cluster(workers=1)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.chdir(cluster.dir.parent)
+        save("first.tif", CELLS)
+        save("cut.tif", CELLS[11:, 23:], at=(4e6 + 23 * 30, 3e6 - 11 * 30))
+        save("short.tif", CELLS[:100, :140])
+        save("fine.tif", np.kron(CELLS, np.ones((2, 2), np.uint8)), cell=(15, 15))
+        gdal.Translate("moved.tif", "first.tif", outputBounds=[4_000_300, 3e6, 4_005_100, 2_996_400],
+                       outputSRS="+proj=laea +lat_0=52 +lon_0=10 +x_0=4321300 +y_0=3210000 +ellps=GRS80")
+        for name in "first", "cut", "short", "fine", "moved":
+            cluster.run("import", f"{name}.tif", "--name", name)
+        for name, shape in ("plot", box(40, 30, 50, 40, name="plot", code=7)), ("road", line((60.3, 20.3), (60.3, 90.3))):
+            geojson = geojson_on("first.tif", [shape])
+            (cluster.dir.parent / f"{name}.geojson").write_text(json.dumps(geojson))
+            gdal.VectorTranslate(f"bare-{name}.shp", f"{name}.geojson")
+            (cluster.dir.parent / f"bare-{name}.prj").unlink()
+        yield cluster
+
+
+def routes(other, job):
+    """`submit` does not wait, so it fails only if its job is not accepted."""
+    files, names = ["first.tif", f"{other}.tif"], ["first", other]
+    if job.endswith("TABLE"):
+        words = job.split()[:-1]
+        return [["run", *files, *words, "--region-table", "table.csv"], ["submit", *names, *words, "--keep-region-table"]]
+    return [[verb, *maps, *job.split()] for verb, maps in (("run", files), ("verify", files), ("query", names), ("submit", names))]
+
+
+@pytest.mark.parametrize(("other", "job", "advice"), [
+    ("cut", "--window 40,30,50,40", "--bbox or --regions"),
+    ("fine", "--window 40,30,50,40", "--bbox or --regions"),
+    ("fine", "--window 40,30,50,40 --kind morphology --forest 7", "--bbox or --regions"),
+    ("cut", "--grid 20", "--grid-origin"),
+    ("cut", "--grid 600m", "--grid-origin"),
+    ("cut", ANCHORED, "--bbox"),
+    ("fine", "--grid 20", "in metres"),
+    ("fine", "--grid 20 TABLE", "in metres"),
+    ("moved", "--window 40,30,50,40", "--regions with a CRS"),
+    ("moved", f"--bbox {BBOX}", "--regions with a CRS"),
+    ("moved", ANCHORED, "--regions with a CRS"),
+    ("moved", "--regions bare-plot.shp", "their CRS"),
+    ("moved", "--regions bare-plot.shp TABLE", "their CRS"),
+    ("moved", "--edits bare-plot.shp", "their CRS"),
+    ("moved", "--barriers bare-road.shp", "their CRS"),
+])
+def test_what_would_be_another_place_is_refused(cluster, other, job, advice):
+    for words in routes(other, job):
+        done = cluster.run(*words, check=False)
+        assert (done.returncode, done.stdout) == (2, "") and advice in done.stderr, words
+
+
+@pytest.mark.parametrize(("other", "job"), [
+    ("short", "--window 40,30,50,40"),
+    ("cut", f"--bbox {BBOX}"),
+    ("cut", f"--bbox {BBOX} {ANCHORED}"),
+    ("fine", "--grid 600m"),
+    ("cut", "--regions bare-plot.shp"),
+    ("fine", "--edits bare-plot.shp"),
+    ("moved", "--regions plot.geojson --barriers road.geojson"),
+])
+def test_one_place_has_the_same_shares_in_each_map(cluster, other, job):
+    for words in routes(other, job):
+        layers = census(cluster, *words, "--metrics", "pland", *["--wait"] * (words[0] == "submit"))["layers"]
+        first, second = (
+            {(place.get("region"), each["class"]): each["metrics"]["pland"] for place in layer.get("regions", [layer]) for each in place["classes"]}
+            for layer in layers
+        )
+        assert len(first) >= 3 and second == pytest.approx(first), words
