@@ -7,9 +7,9 @@
 #include "census/fit_to_map.h"
 #include "census/legend_rules.h"
 #include "census/region_rows.h"
+#include "census/same_place.h"
 #include "raster/crs/same_crs.h"
 #include "raster/qgis_style.h"
-#include "census/same_place.h"
 
 namespace patchcensus {
 
@@ -66,7 +66,9 @@ Result<Job> read_job(Json request) {
 
 Result<> check_same_grid(const MapInfo& map, const MapInfo& other) {
   TRY_ASSIGN(const bool share_a_crs, is_same_crs(map.crs_wkt, other.crs_wkt));
-  if (share_a_crs && map.rect() == other.rect() && agree_on(map.rect(), map.transform, other.transform)) return {};
+  if (share_a_crs && map.rect() == other.rect() &&
+      agree_on(map.rect(), map.transform, other.transform))
+    return {};
   return fail(Problem::bad_input,
               "The maps do not lie on the same grid of cells; warp one onto the other's with "
               "gdalwarp -r near, giving the other's CRS as -t_srs, its extent as -te and its "

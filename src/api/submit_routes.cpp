@@ -20,7 +20,8 @@ Response acknowledgement(const JobStatus& status) {
 // them with each other.
 bool needs_its_maps(const Json& request) {
   const Json raster = request.value("raster", Json());
-  const bool is_pattern = raster.is_string() && raster.get<std::string>().find('*') != std::string::npos;
+  const bool is_pattern =
+      raster.is_string() && raster.get<std::string>().find('*') != std::string::npos;
   return needs_placing(request) || !request.value("regions", Json()).is_null() || is_pattern ||
          (raster.is_array() && raster.size() > 1);
 }
@@ -43,8 +44,7 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
     if (!caller) return call.exchange->respond(problem_response(401, caller.error().message));
     call.refuse(status.error());
   };
-  if (!is_import &&
-      (geojson || needs_its_maps(*call.body))) {
+  if (!is_import && (geojson || needs_its_maps(*call.body))) {
     return call.run_in_turn(call.services.region_throttle, [=] {
       call.control().region_admission.submit(submission, geojson, reply);
     });

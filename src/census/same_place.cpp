@@ -14,21 +14,23 @@ Result<SquareGrid> fitted_grid(Job job, MapInfo map) {
 }
 
 // Cell sizes are often computed from a map's corners, and then differ in their last digits.
-bool agree_in_cells_of(const Geotransform& cells, const Rect& rect, const Geotransform& a, const Geotransform& b) {
+bool agree_in_cells_of(const Geotransform& cells, const Rect& rect, const Geotransform& a,
+                       const Geotransform& b) {
   constexpr double tolerance_cells = 1e-3;
   const auto cell_at = [to_cells = inverse_of(cells)](const Geotransform& t, const Vertex& corner) {
     const auto [x, y] = transformed(t, corner.x, corner.y);
     return transformed(to_cells, x, y);
   };
   return a == b || std::ranges::all_of(box_of(rect).outline(), [&](const Vertex& corner) {
-    const auto [col, row] = cell_at(a, corner);
-    const auto [other_col, other_row] = cell_at(b, corner);
-    return std::hypot(col - other_col, row - other_row) < tolerance_cells;
-  });
+           const auto [col, row] = cell_at(a, corner);
+           const auto [other_col, other_row] = cell_at(b, corner);
+           return std::hypot(col - other_col, row - other_row) < tolerance_cells;
+         });
 }
 
 bool have_same_squares(const SquareGrid& a, const SquareGrid& b, const MapInfo& map) {
-  return agree_in_cells_of(map.transform, {0, 0, std::ssize(a.cols) - 1, std::ssize(a.rows) - 1}, a.transform, b.transform);
+  return agree_in_cells_of(map.transform, {0, 0, std::ssize(a.cols) - 1, std::ssize(a.rows) - 1},
+                           a.transform, b.transform);
 }
 
 }  // namespace
@@ -45,7 +47,9 @@ Result<> check_same_place(const Job& job, const MapInfo& first, const MapInfo& o
     return fail(Problem::bad_input,
                 "The {} would be another place here than on the first map, whose CRS differs; give "
                 "the place as --regions with a CRS.",
-                job.window ? "window" : has_bbox ? "bbox" : "grid");
+                job.window ? "window"
+                : has_bbox ? "bbox"
+                           : "grid");
   }
   if (job.window && !agree_on(*job.window, first.transform, other.transform)) {
     return fail(Problem::bad_input,
@@ -76,7 +80,8 @@ Result<> check_same_place(std::string_view what, const std::string& crs,
 
 Result<> check_same_place(const GivenChanges& given, const std::string& first_crs,
                           const std::string& other_crs) {
-  for (const auto& [what, shapes] : {std::pair("edits", &given.edits), {"barriers", &given.barriers}, {"points", &given.at}}) {
+  for (const auto& [what, shapes] :
+       {std::pair("edits", &given.edits), {"barriers", &given.barriers}, {"points", &given.at}}) {
     if (!shapes->empty()) TRY(check_same_place(what, shapes->crs, first_crs, other_crs));
   }
   return {};

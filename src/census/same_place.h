@@ -16,7 +16,8 @@ namespace patchcensus {
 // Requires: the job has not been fitted to either.
 [[nodiscard]] Result<> check_same_place(const Job& job, const MapInfo& first, const MapInfo& other);
 
-// The same for shapes in `crs`, and two maps with those CRSs. `what` is a plural, such as "regions".
+// The same for shapes in `crs`, and two maps with those CRSs. `what` is a plural, such as
+// "regions".
 [[nodiscard]] Result<> check_same_place(std::string_view what, const std::string& crs,
                                         const std::string& first_crs, const std::string& other_crs);
 [[nodiscard]] Result<> check_same_place(const GivenChanges& given, const std::string& first_crs,

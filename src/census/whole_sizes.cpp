@@ -310,7 +310,8 @@ std::optional<std::vector<uint32_t>> Weigher::regions_that_fill(
   for (const auto own : by_region(near)) {
     const Coverage coverage = Mask(*set_, own, rect, &ruler_).coverage_of(rect);
     if (coverage == Coverage::some) return std::nullopt;
-    if (coverage == (takes_outside_ ? Coverage::none : Coverage::all)) regions.push_back(own.front().region);
+    if (coverage == (takes_outside_ ? Coverage::none : Coverage::all))
+      regions.push_back(own.front().region);
   }
   return regions;
 }

@@ -4,13 +4,13 @@
 
 #include "census/edit_options.h"
 #include "census/region_job.h"
+#include "census/same_place.h"
 #include "cli/raster_options.h"
 #include "cli/reclassed_source.h"
 #include "control/names.h"
 #include "edits/shape_text.h"
 #include "raster/vector/place_changes.h"
 #include "raster/vector/read_shapes.h"
-#include "census/same_place.h"
 
 namespace patchcensus {
 namespace {

@@ -2,12 +2,12 @@
 
 #include "census/region_job.h"
 #include "census/region_rows.h"
+#include "census/same_place.h"
 #include "cli/output_files.h"
 #include "cli/progress_bar.h"
 #include "cli/table.h"
 #include "raster/vector/region_geometry.h"
 #include "store/memory_store.h"
-#include "census/same_place.h"
 
 namespace patchcensus {
 

@@ -8,7 +8,9 @@ namespace {
 class ReclassedSource final : public CellSource {
  public:
   ReclassedSource(std::shared_ptr<const CellSource> source, const Reclass& reclass, MapInfo info)
-      : source_(std::move(source)), reclass_(was_read_with(reclass, *source_) ? Reclass() : reclass), info_(std::move(info)) {}
+      : source_(std::move(source)),
+        reclass_(was_read_with(reclass, *source_) ? Reclass() : reclass),
+        info_(std::move(info)) {}
 
   [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return source_->chunk_shape(); }
@@ -69,8 +71,7 @@ std::shared_ptr<const CellSource> reclassed_source(std::shared_ptr<const CellSou
     if (reclassed(reclass, code) == no_data && !made.contains(code))
       info.recoding.left_out.push_back(code);
   }
-  return std::make_shared<ReclassedSource>(std::move(source), reclass,
-                                           std::move(info));
+  return std::make_shared<ReclassedSource>(std::move(source), reclass, std::move(info));
 }
 
 }  // namespace patchcensus

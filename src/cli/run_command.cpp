@@ -7,6 +7,7 @@
 #include "census/region_rows.h"
 #include "census/report.h"
 #include "census/reuse.h"
+#include "census/same_place.h"
 #include "cli/given_changes.h"
 #include "cli/job_options.h"
 #include "cli/keep_freed_memory.h"
@@ -17,7 +18,6 @@
 #include "cli/progress_bar.h"
 #include "cli/reclassed_source.h"
 #include "raster/publishing/output_names.h"
-#include "census/same_place.h"
 
 namespace patchcensus {
 namespace {
@@ -52,7 +52,8 @@ struct CommonInputs {
   }
 };
 
-Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job, const MapInfo& first_map) {
+Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& map, const Job& job,
+                                    const MapInfo& first_map) {
   PlacedRegions placed;
   TRY_ASSIGN(placed.given, options.job.regions.load(job, map, options.job.output_paths()));
   const auto place_polygons = [&]() -> Result<RegionSet> {

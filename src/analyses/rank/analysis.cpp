@@ -2,6 +2,7 @@
 //
 // The candidates travel as a job's regions do. One pass keeps the landscape's merge tree, and each
 // candidate then labels its own tiles and merges their path to the root (journal/patch-tree.md).
+#include "analyses/rank/candidates.h"
 #include "analyses/regions/region_workload.h"
 #include "analyses/whole/tree_questions.h"
 #include "census/edit_options.h"
@@ -13,9 +14,6 @@ namespace patchcensus {
 namespace {
 
 constexpr const char* tree_name = "unchanged";
-
-// Each task gets all the candidates.
-constexpr size_t max_candidate_bytes = 16 << 20;
 
 const Option to_class{.name = "to_class",
                       .type = whole_number(min_code, max_code),
@@ -71,12 +69,7 @@ Result<Json> document_of(const Inputs& inputs, const Totals& unchanged) {
 }
 
 Result<PassPointer> open_pass(const Inputs& given, std::string_view carried) {
-  if (memory_bytes_of(given.regions->regions()) > max_candidate_bytes) {
-    return fail(Problem::bad_input,
-                "The candidates may take {} MiB, or about a million vertices; simplify them, or "
-                "rank them in several jobs.",
-                max_candidate_bytes >> 20);
-  }
+  TRY(check_candidates(given.job, *given.regions));
   if (carried.empty()) return patch_tree_pass(given, tree_name);
   const auto inputs = std::make_shared<const Inputs>(given);
   TreeQuestions asked{.inputs = given, .tree = tree_name, .are_regions = true};

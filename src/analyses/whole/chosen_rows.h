@@ -62,7 +62,7 @@ class ChosenRows {
   const Inputs& inputs_;
   std::string output_;
   Outputs& outputs_;
-  size_t largest_;  // Zero for all.
+  size_t largest_;           // Zero for all.
   size_t measured_columns_;  // A patch's further values serve only metrics or a labelled map.
   bool has_whole_areas_;
   std::unordered_set<Place> at_points_;

@@ -2,11 +2,13 @@
 
 #include <malloc.h>
 
+#include "analyses/rank/candidates.h"
 #include "analyses/regions/region_batches.h"
 #include "census/fit_to_map.h"
 #include "census/imported_map.h"
 #include "census/region_job.h"
 #include "census/region_rows.h"
+#include "census/same_place.h"
 #include "census/zones.h"
 #include "control/admission/request_changes.h"
 #include "control/maps.h"
@@ -14,7 +16,6 @@
 #include "net/side_by_side.h"
 #include "raster/sandboxed/placing.h"
 #include "regions/geojson.h"
-#include "census/same_place.h"
 
 namespace patchcensus {
 namespace {
@@ -193,7 +194,8 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
 }
 
 Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record, const Job& job,
- const MapInfo& first_map, const Placing& placing, const Reserve& reserve) {
+                                   const MapInfo& first_map, const Placing& placing,
+                                   const Reserve& reserve) {
   const uint64_t text_bytes = placing.geojson ? placing.geojson->size() : 0;
   const auto reserve_for = [&](const std::vector<Region>& regions) {
     return reserve(text_bytes + copies_of_polygons * memory_bytes_of(regions));
@@ -257,9 +259,10 @@ Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reser
       TRY(fit_to_map(job, measured.info));
       TRY(check_job(job, measured.info));
       TRY_ASSIGN(RegionSet set,
-                 place_on(measured, resolved.maps[layer].record, job, placed.front().facts->info, placing,
-                          [&](uint64_t more) { return reserve(held_bytes + more); }));
+                 place_on(measured, resolved.maps[layer].record, job, placed.front().facts->info,
+                          placing, [&](uint64_t more) { return reserve(held_bytes + more); }));
       TRY(check_regions(set, job, map.info));
+      TRY(check_candidates(job, set));
       TRY(check_largest_result(set, job, map.classes));
       held_bytes += set.memory_bytes();
       regions = std::make_shared<const RegionSet>(std::move(set));

@@ -67,7 +67,8 @@ class Placer {
   std::optional<RegionLayer> pick_beside_geojson(const Placing& placing, const Reserve& reserve);
   Result<RegionLayer> layer_for(const Placing& placing, const Reserve& reserve);
   Result<RegionSet> place_on(const MapFacts& map, const MapRecord& record, const Job& job,
- const MapInfo& first_map, const Placing& placing, const Reserve& reserve);
+                             const MapInfo& first_map, const Placing& placing,
+                             const Reserve& reserve);
 
   Store& store_;
   Recent<MapFacts> maps_{2 * max_layers, 32 << 20};

@@ -3,11 +3,11 @@
 #include "analyses/regions/region_attachments.h"
 #include "analyses/request_tail.h"
 #include "census/region_rows.h"
+#include "census/same_place.h"
 #include "control/maps.h"
 #include "control/proof/confirming.h"
 #include "control/store_layout.h"
 #include "store/recording_store.h"
-#include "census/same_place.h"
 
 namespace patchcensus {
 namespace {
@@ -28,7 +28,8 @@ Result<> check_fits(const Resolved& resolved, std::span<const PlacedMap> placed)
     for (const PlacedMap& each : placed.subspan(layer, resolved.maps_per_layer()))
       maps.push_back(each.facts->info);
     Job job = resolved.job;
-    if (const auto cost = fit_job(job, maps); !cost) return fail(about_layer(resolved, layer, cost.error()));
+    if (const auto cost = fit_job(job, maps); !cost)
+      return fail(about_layer(resolved, layer, cost.error()));
   }
   return {};
 }
@@ -52,7 +53,8 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
     TRY_ASSIGN(const std::string key, store_directory(store, folder, pages));
     if (pages.folder != folder) placed.stored.paged_set = placing.set;
     for (const PlacedMap& map : maps) {
-      TRY(check_same_place("regions", pages.crs, maps[0].facts->info.crs_wkt, map.facts->info.crs_wkt));
+      TRY(check_same_place("regions", pages.crs, maps[0].facts->info.crs_wkt,
+                           map.facts->info.crs_wkt));
       placed.stored.layers.push_back(
           {key, {pages.region_count(), map.facts->info.rect().cell_count()}});
     }

@@ -3,11 +3,11 @@
 #include "analyses/request_tail.h"
 #include "census/edit_options.h"
 #include "census/fit_to_map.h"
+#include "census/same_place.h"
 #include "control/region_sets.h"
 #include "edits/shape_text.h"
 #include "raster/vector/place_changes.h"
 #include "regions/geojson.h"
-#include "census/same_place.h"
 
 namespace patchcensus {
 namespace {

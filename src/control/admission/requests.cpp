@@ -154,7 +154,8 @@ Result<Proposal> propose_census(const Context& context, const Caller& caller, Js
       proposal.job.kind = JobKind::census;
     if (!asked.has_layers) proposal.job.request = job.request.dump();
   }
-  if (!regions->map_versions.empty() && !lie_on_its_maps(*regions, proposal.job)) return outdated_regions();
+  if (!regions->map_versions.empty() && !lie_on_its_maps(*regions, proposal.job))
+    return outdated_regions();
   if (needs_placing(asked.job.request)) TRY(add_changes(asked, *regions, proposal));
   for (const auto& [name, kind] : outputs_asked_for(asked.job))
     proposal.job.outputs[name] = name_of(kind);
