@@ -46,13 +46,14 @@ TEST_F(SharedLimit, TheBuffersThatThreadsKeepHaveAQuarterOfItTogether) {
   const auto finds_its_buffer = [](OffloadPool& pool) {
     const auto found = std::make_shared<std::promise<bool>>();
     pool.post([found] {
+      bool is_there = false;
       std::ignore = within_memory(400 * mib, [&]() -> Result<Product> {
         thread_local std::vector<char> buffer;
-        const bool is_there = buffer.capacity() > 0;
+        is_there = buffer.capacity() > 0;
         buffer.reserve(70 * mib);
-        found->set_value(is_there);
         return Product{};
       });
+      found->set_value(is_there);  // Its buffer counts as an idle thread's only now.
     });
     return found->get_future().get();
   };
