@@ -48,7 +48,7 @@ class PlainEtcd:
                      f"--listen-client-urls={client}", f"--advertise-client-urls={client}",
                      f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}",
                      "--heartbeat-interval=25", "--election-timeout=250"]  # fmt: skip
-            self.processes[name] = subprocess.Popen(["etcd", *flags], stderr=subprocess.DEVNULL)
+            self.processes[name] = subprocess.Popen(["etcd", *flags])  # pytest shows its log if the test fails.
 
     def kill(self, *names):
         for name in names:

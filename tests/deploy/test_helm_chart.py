@@ -46,18 +46,32 @@ class Kubernetes:
             "clusters": [{"name": "it", "cluster": {"server": self.url, "certificate-authority": str(self.ca)}}],
             "users": [{"name": "it", "user": {"token": token}}], "current-context": "it",
             "contexts": [{"name": "it", "context": {"cluster": "it", "user": "it", "namespace": "census"}}]}))
-        self.start = lambda *words: stack.enter_context(running(folder / "kubernetes.log", *words, env=self.environment))
+        self.log, self.stack, self.daemons = folder / "kubernetes.log", stack, []
         self.start(shutil.which("etcd"), f"--data-dir={folder}/etcd", f"--listen-client-urls={ledger}", f"--advertise-client-urls={ledger}",
                    f"--listen-peer-urls={peers}", f"--initial-advertise-peer-urls={peers}", f"--initial-cluster=default={peers}",
                    "--unsafe-no-fsync")
-        eventually(lambda: requests.get(f"{ledger}/health", timeout=5))
+        self.wait_until(lambda: requests.get(f"{ledger}/health", timeout=5), 60)
         self.start(TOOLS / "kube-apiserver", f"--etcd-servers={ledger}", "--bind-address=127.0.0.1", "--advertise-address=127.0.0.1",
                    f"--secure-port={port}", "--endpoint-reconciler-type=none", f"--tls-cert-file={self.ca}", f"--tls-private-key-file={key}",
                    f"--token-auth-file={folder}/tokens", "--anonymous-auth=false", "--service-cluster-ip-range=10.0.0.0/24",
                    f"--service-account-issuer={self.url}", f"--service-account-key-file={key}", f"--service-account-signing-key-file={key}")
-        eventually(lambda: self.request("GET", "/readyz"), 300)
+        self.wait_until(lambda: self.request("GET", "/readyz"), 300)
         self.start(TOOLS / "kube-controller-manager", f"--kubeconfig={self.config}", "--controllers=statefulset,disruption",
                    "--secure-port=0", "--leader-elect=false")
+
+    def start(self, *words):
+        self.daemons.append(self.stack.enter_context(running(self.log, *words, env=self.environment)))
+
+    def wait_until(self, probe, seconds):
+        def while_all_run():
+            assert [daemon.args[0] for daemon in self.daemons if daemon.poll() is not None] == [], "These have ended."
+            return probe()
+
+        try:
+            eventually(while_all_run, seconds)
+        except AssertionError:
+            print(*self.log.read_text().splitlines()[-60:], sep="\n")
+            raise
 
     def request(self, method, path, **more):
         headers = self.headers | ({"Content-Type": "application/merge-patch+json"} if method == "PATCH" else {})
@@ -82,7 +96,7 @@ def kubernetes(tmp_path_factory):
         namespace = {"metadata": {"name": "census", "labels": {"pod-security.kubernetes.io/enforce": "restricted"}}}
         assert kubernetes.request("POST", "/api/v1/namespaces", json=namespace).ok
         kubernetes.notes = kubernetes.run("helm", "install", "census", CHART, *VALUES)
-        eventually(lambda: [len(kubernetes.pods(each)) for each in ("control", "worker")] == [3, 2], 300)
+        kubernetes.wait_until(lambda: [len(kubernetes.pods(each)) for each in ("control", "worker")] == [3, 2], 300)
         kubernetes.controls, kubernetes.workers = kubernetes.pods("control"), kubernetes.pods("worker")
         yield kubernetes
     shutil.rmtree(folder / "etcd")

@@ -6,8 +6,11 @@
 #include <sys/wait.h>
 #include <unistd.h>
 #include <array>
+#include <chrono>
 #include <csignal>
+#include <functional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/check.h"
@@ -45,6 +48,22 @@ class ChildProcess {
 
   [[nodiscard]] pid_t pid() const { return pid_; }
   void signal(int number) const { kill(pid_, number); }
+
+  [[nodiscard]] bool has_ended() const {
+    siginfo_t change{};
+    waitid(P_PID, pid_, &change, WEXITED | WNOHANG | WNOWAIT);
+    return change.si_pid != 0;
+  }
+
+  // Waits for a server's start. False as soon as it has ended, or after two minutes.
+  [[nodiscard]] bool becomes_ready(const std::function<bool()>& is_ready) const {
+    const auto give_up = std::chrono::steady_clock::now() + std::chrono::minutes(2);
+    while (!is_ready()) {
+      if (has_ended() || std::chrono::steady_clock::now() > give_up) return false;
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    return true;
+  }
 
   // Returns once every thread has stopped. On a busy machine, some run on well after the signal.
   void freeze() const {

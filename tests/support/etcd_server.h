@@ -23,9 +23,9 @@ class EtcdServer {
         "--advertise-client-urls=" + url_, "--listen-peer-urls=" + peer_url_,
         "--heartbeat-interval=10", "--election-timeout=50", "--logger=zap", "--log-level=error",
         "--log-outputs=stderr", fmt::format("--max-txn-ops={}", max_transaction_steps)});
-    while (!gateway().reach_quorum() || !knows_its_version()) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    }
+    const auto serves = [&] { return gateway().reach_quorum() && knows_its_version(); };
+    CHECK(process_->becomes_ready(serves), "etcd at {} {}; its errors are above", url_,
+          process_->has_ended() ? "ended" : "did not begin to serve");
   }
   void kill() { process_.reset(); }
   void freeze() { process_->freeze(); }

@@ -27,10 +27,14 @@ class NatsServer {
     start();
   }
 
+  // Returns once it listens.
   void start() {
     process_.emplace(std::vector<std::string>{"/usr/sbin/nats-server", "--config",
                                               folder_.path() / "nats.conf", "--log",
                                               folder_.path() / "nats.log"});
+    CHECK(process_->becomes_ready([&] { return LoopbackSocket().connect(port_); }),
+          "nats-server {}; its log says:\n{}", process_->has_ended() ? "ended" : "did not listen",
+          log());
   }
   void kill() { process_.reset(); }
   void freeze() { process_->freeze(); }
@@ -41,6 +45,12 @@ class NatsServer {
   [[nodiscard]] std::string url() const { return fmt::format("nats://127.0.0.1:{}", port_); }
 
  private:
+  [[nodiscard]] std::string log() const {
+    std::string text;
+    std::getline(std::ifstream(folder_.path() / "nats.log"), text, '\0');
+    return text;
+  }
+
   ScratchFolder folder_;
   LoopbackSocket reservation_;
   uint16_t port_;

@@ -11,6 +11,7 @@ import contextlib
 import ctypes
 import json
 import secrets
+import shutil
 import signal
 import subprocess
 import sys
@@ -25,6 +26,7 @@ else:
     from loopback_ports import reserved_port
 
 START_SECONDS = 180
+STORAGE_STEP_SECONDS = 60  # Each takes under 3 s on an idle machine.
 PR_SET_PDEATHSIG = 1
 LIBC = ctypes.CDLL(None)
 
@@ -71,6 +73,10 @@ def die_with_parent(last_signal=signal.SIGKILL):
     LIBC.prctl(PR_SET_PDEATHSIG, int(last_signal))
 
 
+class CephFailed(RuntimeError):
+    """Says which step failed, how each daemon is, and how each log ends."""
+
+
 class S3Server(contextlib.AbstractContextManager):
     """Starts on entering and stops on leaving. `folder` must be new or empty."""
 
@@ -90,10 +96,13 @@ class S3Server(contextlib.AbstractContextManager):
 
     def __enter__(self):
         try:
-            self._write_config()
-            self._start_storage()
-            self.access_key, self.secret_key = self.add_user("tester")
-            self.start_gateway()
+            try:
+                self._start()
+            except CephFailed as failure:  # No test has used it yet, so this hides no fault of the program's.
+                print(f"{failure}\nCeph starts once more, from nothing.", file=sys.stderr)
+                self.__exit__()
+                shutil.rmtree(self.folder)
+                self._start()
         except BaseException:
             self.__exit__()
             raise
@@ -103,6 +112,7 @@ class S3Server(contextlib.AbstractContextManager):
         for daemon in reversed(self._daemons):
             daemon.kill()
             daemon.wait()
+        self._daemons.clear()
 
     def store_settings(self, prefix):
         """The `store` section of a node's configuration."""
@@ -127,8 +137,7 @@ class S3Server(contextlib.AbstractContextManager):
         self.gateway = self._spawn("radosgw", "--name=client.gateway")
         deadline = time.monotonic() + START_SECONDS
         while self.status_of("PUT") != 200:
-            if self.gateway.poll() is not None or time.monotonic() > deadline:
-                raise RuntimeError(f"radosgw did not start; read the logs in {self.folder}.")
+            self._watch("The start of radosgw", deadline, self.gateway)
             time.sleep(0.1)
 
     def add_user(self, name):
@@ -160,6 +169,12 @@ class S3Server(contextlib.AbstractContextManager):
         names = ("endpoint", "region", "access_key", "secret_key")
         return {name: getattr(self, name) for name in names}
 
+    def _start(self):
+        self._write_config()
+        self._start_storage()
+        self.access_key, self.secret_key = self.add_user("tester")
+        self.start_gateway()
+
     def _write_config(self):
         for name in ("mon", "osd"):
             (self.folder / name).mkdir(parents=True)
@@ -177,19 +192,45 @@ class S3Server(contextlib.AbstractContextManager):
         self._run("ceph-mon", "--id=a", "--mkfs", f"--monmap={monitors}")
         self._spawn("ceph-mon", "--id=a")
         disk = str(uuid.uuid4())
-        self._run("ceph", "osd", "new", disk)
-        self._run("ceph-osd", "--id=0", "--mkfs", f"--osd-uuid={disk}")
+        self._run("ceph", "osd", "new", disk, seconds=STORAGE_STEP_SECONDS)
+        self._run("ceph-osd", "--id=0", "--mkfs", f"--osd-uuid={disk}", seconds=STORAGE_STEP_SECONDS)
         self._spawn("ceph-osd", "--id=0")
 
     def _command(self, program, *words):
         return [f"/usr/bin/{program}", "--conf", str(self.folder / "ceph.conf"), *words]
 
-    def _run(self, *words):
-        done = subprocess.run(self._command(*words), capture_output=True, text=True, check=False,
-                              timeout=START_SECONDS, preexec_fn=die_with_parent)
-        if done.returncode != 0:
-            raise RuntimeError(f"{words[0]} failed: {done.stderr}")
-        return done.stdout
+    def _run(self, *words, seconds=START_SECONDS):
+        step, deadline = f"`{' '.join(words[:3])}`", time.monotonic() + seconds
+        with open(self.folder / "commands.out", "ab") as errors, subprocess.Popen(
+                self._command(*words), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=errors,
+                text=True, preexec_fn=die_with_parent) as command:
+            try:
+                while True:
+                    with contextlib.suppress(subprocess.TimeoutExpired):
+                        output, _ = command.communicate(timeout=0.5)
+                        break
+                    self._watch(step, deadline)
+            finally:
+                command.kill()
+        if command.returncode != 0:
+            raise self._failure(f"{step} ended with the status {command.returncode}.")
+        return output
+
+    def _watch(self, step, deadline, *more_daemons):
+        """The first two daemons are the monitor and the OSD. Tests may have killed earlier gateways."""
+        if any(daemon.poll() is not None for daemon in (*self._daemons[:2], *more_daemons)):
+            raise self._failure(f"{step} cannot finish, since a daemon has ended.")
+        if time.monotonic() > deadline:
+            raise self._failure(f"{step} took too long.")
+
+    def _failure(self, what):
+        lines = [what]
+        for daemon in self._daemons:
+            state = "runs" if daemon.poll() is None else f"ended with the status {daemon.returncode}"
+            lines.append(f"{Path(daemon.args[0]).name} {state}.")
+        for log in sorted([*self.folder.glob("*.out"), *self.folder.glob("*.log")]):
+            lines += [f"== The end of {log}", *log.read_text(errors="replace").splitlines()[-30:]]
+        return CephFailed("\n".join(lines))
 
     def _spawn(self, program, *words):
         with open(self.folder / f"{program}.out", "ab") as output:
