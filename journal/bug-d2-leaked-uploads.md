@@ -13,3 +13,7 @@ Found by a tester of the fixes.
 **Cost.** One more proof for each upload.
 
 **Second reader.** With a node frozen and 0.3 s for each call to the store, six imports left no upload open.
+
+**It came back.** The test once found room for 63 uploads of 64. With eight copies of it on four cores of an overloaded machine, 3 runs of 24 did, and each time an upload was really left open.
+An opening can get 503 after its commit: the ledger's answer or the second proof comes too late. The client then opens another, and never learns the first one's id. We did not tell the two apart in those runs.
+In both cases the node now closes that upload itself, and keeps looking for a late commit for a quarter of an hour. If the node dies first, or its answer is lost, the upload still waits for its expiry.

@@ -19,6 +19,7 @@ void ConfirmedExchange::respond(Response response) {
                        held](const Result<>& proven) {
     if (proven && context.proof().generation() == generation)
       return inner->respond(std::move(*held));
+    if (held->if_unconfirmed) held->if_unconfirmed();
     inner->respond(problem_response(
         503, fmt::format("The change is not confirmed, and may or may not take effect; send it "
                          "again, with the same Idempotency-Key if it had one. {}",

@@ -35,6 +35,7 @@ struct Response {
   // What it says of the store, which must be proven before it is sent (confirmed_exchange.h).
   std::vector<std::string> stored_keys;
   std::string missing_key;
+  std::function<void()> if_unconfirmed;  // Called on the loop, if a 503 goes in its place.
 };
 
 // Every method may be called from any thread, and the callbacks run on the server's. The

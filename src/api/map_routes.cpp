@@ -94,9 +94,14 @@ void put_legend(const Call& call) {
 }
 
 void open_upload(const Call& call) {
-  begin_upload(call.context(), call.caller, call.replying([](const std::string& id) {
-    return json_response({{"id", id}}, 201);
-  }));
+  const auto opened = [&context = call.context(), caller = call.caller](const std::string& id) {
+    Response response = json_response({{"id", id}}, 201);
+    response.if_unconfirmed = [&context, caller, id] {
+      abandon_untold_upload(context, caller, id);
+    };
+    return response;
+  };
+  begin_upload(call.context(), call.caller, call.replying(opened));
 }
 
 void put_upload_object(const Call& call) {

@@ -44,11 +44,13 @@ void enter_upload(Context& context, const Caller& caller, const UploadRecord& up
     return Transaction{.conditions = {clock_is_unmoved(live)},
                        .puts = {{keys::uploads + id, encode_record(begun)}}};
   };
-  const auto answer = [id, reply](const Result<>& stored) {
+  const auto answer = [=, &context](const Result<>& stored) {
+    if (!stored && stored.error().problem == Problem::unavailable)
+      abandon_untold_upload(context, caller, id);
     stored ? reply(id) : reply(fail(stored.error()));
   };
   context.ledger_quota.prepare(upload.user, [=, &context](const Result<>& prepared) {
-    prepared ? update_for(context, caller, plan, answer) : answer(prepared);
+    prepared ? update_for(context, caller, plan, answer) : reply(fail(prepared.error()));
   });
 }
 
@@ -218,6 +220,15 @@ void abandon_upload(Context& context, const Caller& caller, const std::string& u
 void abandon_if_open(Context& context, const Caller& caller, const std::string& upload_id) {
   context.ledger.update([=, &context] { return abandoning(context.live(), caller, upload_id); },
                         [](const Result<>& /*or_it_expires*/) {});
+}
+
+// Its record may yet be committed, and the ledger may be away for a while.
+void abandon_untold_upload(Context& context, const Caller& caller, const std::string& upload_id,
+                           Duration pause) {
+  if (context.live().uploads.contains(upload_id)) abandon_if_open(context, caller, upload_id);
+  if (pause > std::chrono::minutes(10)) return;
+  context.loop.after(
+      pause, [=, &context] { abandon_untold_upload(context, caller, upload_id, 2 * pause); });
 }
 
 Result<Stored<UploadRecord>> find_upload(const LiveRecords& live, const Caller& caller,

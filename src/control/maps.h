@@ -50,6 +50,10 @@ void begin_brief_upload(Context& context, const Caller& caller, const Reply<std:
 // Tidies up after one, unless something has taken it over.
 void abandon_if_open(Context& context, const Caller& caller, const std::string& upload_id);
 
+// For one whose client got an error in place of its id, and so cannot close it.
+void abandon_untold_upload(Context& context, const Caller& caller, const std::string& upload_id,
+                           Duration pause = std::chrono::milliseconds(100));
+
 // Sets what the record says of the map's grid.
 void describe_grid(MapRecord& record, const MapInfo& map);
 

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from .operator_steps import within
+from .operator_steps import answer, within
 from .small_maps import write_map
 
 
@@ -30,6 +30,30 @@ def test_d2_repeated_openings_do_not_use_up_a_users_uploads(new_cluster, bucket,
     cluster.wait(cluster.submit_synth("sea"))
     room = sum(cluster.request("POST", "/v1/uploads").ok for _ in range(64))
     assert ([end.stderr for end in ends if end.returncode], room) == ([], 64)
+
+
+def test_d2_an_opening_that_is_not_confirmed_leaves_no_upload(new_cluster, bucket):
+    """The proof before the opening succeeds, and the one after it fails."""
+    cluster = new_cluster(*bucket.options, "--control-nodes", 1, workers=0)
+    assert answer(cluster, "POST", "/v1/uploads").ok
+    stamps = []
+
+    def fail_after_one_stamp(method, name, _):
+        if method == "PUT" and name.startswith("ledger/stamps/"):
+            stamps.append(name)
+            return len(stamps) > 1 and (503, "ServiceUnavailable")
+        return None
+
+    def open_unconfirmed():
+        stamps.clear()
+        reply = cluster.request("POST", "/v1/uploads")
+        assert reply.status_code == 503
+        return "is not confirmed" in reply.text
+
+    bucket.fault = fail_after_one_stamp
+    assert within(30, open_unconfirmed)
+    bucket.fault = lambda *_: None
+    assert [answer(cluster, "POST", "/v1/uploads").status_code for _ in range(64)] == [201] * 63 + [429]
 
 
 def test_d3_a_refused_tokens_create_leaves_no_tokens(new_cluster, bucket):
