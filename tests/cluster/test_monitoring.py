@@ -30,7 +30,7 @@ def test_the_figures_are_those_of_the_results_and_the_log_follows_each_job(clust
 
     def census_reads_from_the_cache():
         via = f"control-{len(runs) % 3}"
-        job = cluster.wait(cluster.submit({"raster": "land"}, via=via), via)["id"]
+        job = cluster.wait(cluster.submit({"raster": "land", "no_reuse": True}, via=via), via)["id"]
         runs[job] = cluster.request("GET", f"/v1/jobs/{job}/result").json()["run"]
         return len(runs) >= 3 and runs[job]["cache_bytes_read"] > 0
 

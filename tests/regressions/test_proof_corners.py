@@ -154,7 +154,8 @@ def test_g7_one_call_of_a_proof_that_hangs_does_not_stop_the_node(new_cluster, b
         bucket.fault = lambda method, name, _: method == "PUT" and "stamps/" in name and once.acquire(False) and over.wait(100) and None
         cluster.request("POST", "/v1/jobs", json={"raster": "land"})
     else:
-        (stamp,) = (cluster.dir / "store/ledger/stamps").iterdir()
+        stamps = cluster.dir / "store/ledger/stamps"
+        (stamp,) = within(60, lambda: len(found := list(stamps.iterdir())) == 1 and found)  # Older ones are removed later.
         stamp.unlink()
         os.mkfifo(stamp)
         cluster.request("POST", "/v1/jobs", json={"raster": "land"})
