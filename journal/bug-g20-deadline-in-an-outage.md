@@ -12,4 +12,4 @@ The only way out is not to show the failure. Then a client would wait for as lon
 
 **A second opinion.** Another developer agrees. Only the workers and the clients could remember the failure besides. Workers keep nothing that must last, and may have lost power too.
 
-**Test.** `test_a_failure_at_the_deadline_` in `tests/regressions/test_shown_ends.py` pins both outcomes. The manual has this among [its limits](../docs/reference/limits.md#on-a-cluster).
+**Test.** `test_g20_` in `tests/regressions/test_shown_ends.py` asserts the promise, and is expected to fail. Its control, with the store there, passes.

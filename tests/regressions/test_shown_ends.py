@@ -102,8 +102,7 @@ def test_g2_after_a_restart_on_a_store_that_takes_nothing_the_maps_are_listed(ne
 
 
 @with_and_without_the_store
-def test_a_failure_at_the_deadline_outlasts_two_old_disks_only_if_the_store_has_heard_of_it(new_cluster, bucket, store_is_away):
-    """Otherwise the job runs again, which is a known limit: see journal/bug-g20-deadline-in-an-outage.md."""
+def test_g20_a_job_that_passed_its_deadline_stays_failed_after_two_old_disks(new_cluster, bucket, store_is_away):
     cluster = new_cluster(*bucket.options, "--set", "cache_bytes=0", "--set", "job_stall_seconds=5", workers=1)
     cluster.wait(cluster.submit_synth("land"))
     cluster.freeze("worker-0")
@@ -115,4 +114,4 @@ def test_a_failure_at_the_deadline_outlasts_two_old_disks_only_if_the_store_has_
     time.sleep(2)
     come_back_on(copies, cluster, bucket)
     start_workers(cluster)
-    assert cluster.wait(job)["state"] == ("done" if store_is_away else "failed")
+    assert cluster.wait(job)["state"] == "failed"
