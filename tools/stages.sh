@@ -11,7 +11,7 @@ step() {
 begin_stages() {
   rm -rf $logs
   mkdir -p $logs
-  touch $logs/outcomes $logs/tests.tsv
+  touch $logs/outcomes $logs/tests.tsv $logs/skipped
   trap interrupt_background EXIT
 }
 
@@ -62,10 +62,21 @@ wait_for_background() {
   background=()
 }
 
+# pytest notes its own in $logs/skipped, and ctest lists them at the end of its log.
+name_skipped_tests() {
+  local name
+  sed 's/.* s  //' $logs/outcomes | while read -r name; do
+    sed -En "s/^\s+[0-9]+ - (.*) \((Skipped|Disabled)\).*/\1: \2 in the stage \"${name//[\/&]/ }\"/p" "$(log_of "$name")"
+  done >>$logs/skipped
+  step "Skipped tests: $(wc -l <$logs/skipped)"
+  sort $logs/skipped
+}
+
 # Whoever sees only the end of the output still learns which tests failed.
 end_stages() {
   local name
   wait_for_background
+  name_skipped_tests
   step "Done"
   cat $logs/outcomes
   sed -n 's/^FAILED.* s  //p' $logs/outcomes | while read -r name; do

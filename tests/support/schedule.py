@@ -54,7 +54,9 @@ def put_longest_first(items):
 
 
 class Stopwatch:
-    """A plug-in that appends a line to `file` as each test ends: its seconds with its fixtures, and its name."""
+    """A plug-in that appends a line to `file` as each test ends: its seconds with its fixtures, and its name.
+
+    The file `skipped` beside it gets the name and the reason of each test that was skipped."""
 
     def __init__(self, file):
         self.file = Path(file).resolve()
@@ -62,7 +64,10 @@ class Stopwatch:
 
     def pytest_runtest_logreport(self, report):
         self.seconds[report.nodeid] += report.duration
+        name = report.nodeid.removesuffix(f"@{Path(report.fspath).stem}")  # xdist adds the group.
+        if report.skipped and not hasattr(report, "wasxfail"):
+            with self.file.with_name("skipped").open("a") as record:
+                record.write(f"{name}: {report.longrepr[2].removeprefix('Skipped: ')}\n")
         if report.when == "teardown":
-            name = report.nodeid.removesuffix(f"@{Path(report.fspath).stem}")  # xdist adds the group.
             with self.file.open("a") as record:
                 record.write(f"{self.seconds.pop(report.nodeid):.1f}\t{name}\n")
