@@ -19,7 +19,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration first_pause = 20ms;
 constexpr Duration longest_pause = 400ms;
-constexpr Duration typical_pull_expiry = 60s;
 
 // The loop handles events in the order of their coming, so a user's request waits behind these.
 // The costliest messages take it 25 ms for each MiB. Further ones wait in the lane's server, which

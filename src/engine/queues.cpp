@@ -22,8 +22,13 @@ std::string stream_of(uint32_t format_version, Queue queue) {
   return fmt::format("v{}q{}", format_version, queue);
 }
 
-std::string question_about_open_queue(uint32_t format_version) {
-  return fmt::format("$JS.API.CONSUMER.INFO.{}.workers", stream_of(format_version, open_queue));
+std::string question_about(uint32_t format_version, Queue queue) {
+  return fmt::format("$JS.API.CONSUMER.INFO.{}.workers", stream_of(format_version, queue));
+}
+
+uint64_t count_in(const Json& answer, const char* name) {
+  const auto count = answer.find(name);
+  return count != answer.end() && count->is_number_unsigned() ? count->get<uint64_t>() : 0;
 }
 
 // When a queue is full its oldest tasks go, which are likely those of abandoned attempts. The
@@ -79,6 +84,10 @@ std::string prefix_for_making_queues(const std::string& control_password) {
   return fmt::format("queues.make.{}.", sha256_of("queues " + control_password));
 }
 
+std::string subject_for_unpulled_queues(uint32_t format_version) {
+  return fmt::format("in.unpulled.{}", format_version);
+}
+
 Instant QueueSetup::advance(Instant now) {
   if (done_) return Instant::max();
   if (now < next_round_at_) return next_round_at_;
@@ -88,7 +97,7 @@ Instant QueueSetup::advance(Instant now) {
   if (is_maker_) {
     make_queues();
   } else {
-    ask(question_about_open_queue(settings_.format_version), "");
+    ask(question_about(settings_.format_version, open_queue), "");
   }
   return next_round_at_ = now + answer_timeout;
 }
@@ -131,33 +140,49 @@ void QueueSetup::take_answer(const Incoming& answer, Instant now) {
   next_round_at_ = now + (unanswered_ > 0 ? answer_timeout : 25ms * std::min(round_, 20U));
 }
 
+Instant QueueWatch::advance(Instant now) {
+  if (now < next_look_at_) return next_look_at_;
+  connection_.publish({prefix_for_making_queues(settings_.password) + "usage", inbox_ + "all", ""});
+  return next_look_at_ = now + (is_own_lane_ ? 2s : 10s);
+}
+
+void QueueWatch::take_answer(const Incoming& answer) {
+  const uint32_t version = settings_.format_version;
+  const Json body = Json::parse(answer.bytes, nullptr, /*allow_exceptions=*/false);
+  if (const auto queue = number_after(inbox_, answer.subject); queue && unanswered_ > 0) {
+    const bool has_tasks = count_in(body, "num_pending") + count_in(body, "num_ack_pending") > 0;
+    if (has_tasks && count_in(body, "num_waiting") == 0) unpulled_.push_back(*queue);
+    if (--unanswered_ > 0 || unpulled_.empty()) return;
+    connection_.publish({subject_for_unpulled_queues(version), "", Json(unpulled_).dump()});
+  } else if (count_in(body, "memory") > 0) {
+    unpulled_.clear();
+    unanswered_ = settings_.queues;
+    for (Queue each = 0; each < settings_.queues; ++each)
+      connection_.publish({question_about(version, each), inbox_ + std::to_string(each), ""});
+  }
+}
+
 void Pulls::wish(Queue queue, Instant now) {
   ask_again_at_[queue].push_back(request(queue, now));
 }
 
-Duration Pulls::expiry() const {
-  constexpr uint64_t few_workers = 32;
-  return least_expiry_ * static_cast<int>(std::clamp<uint64_t>(workers_ / few_workers, 1, 30));
-}
-
-void Pulls::count_workers(const std::string& reply, Instant now) {
-  if (now < count_again_at_) return;
-  count_again_at_ = now + expiry() / 2;
-  connection_.publish({question_about_open_queue(format_version_), reply, ""});
-}
-
-void Pulls::take_count(std::string_view answer) {
-  const Json body = Json::parse(answer, nullptr, /*allow_exceptions=*/false);
-  const auto count = body.find("num_waiting");
-  if (count != body.end() && count->is_number_unsigned()) workers_ = count->get<uint64_t>();
+// A young request may have been on its way when the server was asked.
+void Pulls::take_unpulled_queues(std::string_view list, Instant now) {
+  const Json queues = Json::parse(list, nullptr, /*allow_exceptions=*/false);
+  for (auto& [queue, times] : ask_again_at_) {
+    if (std::find(queues.begin(), queues.end(), Json(queue)) == queues.end()) continue;
+    for (Instant& time : times) {
+      if (time - expiry_ <= now) time = now;
+    }
+  }
 }
 
 Instant Pulls::request(Queue queue, Instant now) {
   connection_.publish(
       {fmt::format("$JS.API.CONSUMER.MSG.NEXT.{}.workers", stream_of(format_version_, queue)),
        inbox_ + std::to_string(queue),
-       fmt::format(R"({{"batch":1,"expires":{}}})", Nanoseconds(expiry()).count())});
-  return now + expiry() + answer_timeout;
+       fmt::format(R"({{"batch":1,"expires":{}}})", Nanoseconds(expiry_).count())});
+  return now + expiry_ + answer_timeout;
 }
 
 bool Pulls::take_task(Queue queue, std::string_view reply) {

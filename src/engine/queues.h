@@ -20,6 +20,13 @@ namespace patchcensus {
 // permission keeps a worker from naming a subject as the one for its replies.
 [[nodiscard]] std::string prefix_for_making_queues(const std::string& control_password);
 
+// Where a control node names the queues that have tasks, and no request for them.
+[[nodiscard]] std::string subject_for_unpulled_queues(uint32_t format_version);
+
+// For each request that expires, the server goes through all of that queue's. With a minute, that
+// took each server a core beside 1,000 idle workers (journal/direct-dispatch.md).
+inline constexpr std::chrono::minutes typical_pull_expiry{20};
+
 // Makes the queues, on a lane of our own, or else waits for them.
 class QueueSetup {
  public:
@@ -51,14 +58,34 @@ class QueueSetup {
   Instant next_round_at_;
 };
 
+// Finds the queues of a lane whose tasks nobody asks for, and tells the workers. They are usually
+// just busy. While no queue holds a task, a look costs one question. A control node also watches
+// the others' lanes, less often, since a server may outlive its node.
+class QueueWatch {
+ public:
+  QueueWatch(NatsConnection& connection, const NatsSettings& settings, Lane lane, std::string inbox)
+      : connection_(connection), settings_(settings), is_own_lane_(settings.own_lanes.contains(lane)), inbox_(std::move(inbox)) {}
+
+  void take_answer(const Incoming& answer);
+
+  // Sends what is due, and returns when to be called again.
+  Instant advance(Instant now);
+
+ private:
+  NatsConnection& connection_;
+  const NatsSettings& settings_;
+  const bool is_own_lane_;
+  const std::string inbox_;
+  Instant next_look_at_;
+  uint32_t unanswered_ = 0;
+  std::vector<Queue> unpulled_;
+};
+
 // Keeps one pull request standing at the server for each wish for a task.
 //
-// Requests expire and are made again, so one that the server drops without a word is not lost for
-// ever. That may, rarely, bring a task too many, and it is handed back.
-//
-// For each renewal the server goes through all of a queue's requests. So the more workers there
-// are, the longer a request lasts; one that is lost then matters less too
-// (journal/direct-dispatch.md).
+// The server may drop a request without a word. So it is made again when it should have expired,
+// or as soon as QueueWatch misses it. That may, rarely, bring a task too many, which is handed
+// back.
 class Pulls {
  public:
   // Refusals come to subjects that begin with `inbox`.
@@ -66,7 +93,7 @@ class Pulls {
       : connection_(connection),
         format_version_(format_version),
         inbox_(std::move(inbox)),
-        least_expiry_(expiry) {}
+        expiry_(expiry) {}
 
   void wish(Queue queue, Instant now);
 
@@ -76,24 +103,18 @@ class Pulls {
   // Whether the task answers a wish.
   [[nodiscard]] bool take_task(Queue queue, std::string_view reply);
   void take_refusal(const Incoming& refusal, Instant now);
-
-  // Asks, if that is due, how many workers pull. The answer comes to `reply`.
-  void count_workers(const std::string& reply, Instant now);
-  void take_count(std::string_view answer);
+  void take_unpulled_queues(std::string_view list, Instant now);
 
   // Sends what is due, and returns when to be called again.
   Instant advance(Instant now);
 
  private:
   [[nodiscard]] Instant request(Queue queue, Instant now);
-  [[nodiscard]] Duration expiry() const;
 
   NatsConnection& connection_;
   const uint32_t format_version_;
   const std::string inbox_;
-  const Duration least_expiry_;
-  uint64_t workers_ = 0;  // As far as they pull the open queue.
-  Instant count_again_at_;
+  const Duration expiry_;
   std::map<Queue, std::deque<Instant>> ask_again_at_;  // One for each wish, oldest request first.
 };
 

@@ -49,9 +49,13 @@ Json accounts_section(const NatsServerSettings& settings) {
                               "$JS.API.CONSUMER.MSG.NEXT.*.workers"}) {
     offer(subject, subject);
   }
+  // By default the server forgets after two minutes whom an answer is for. An old pull request then
+  // swallows a task, and its worker hears nothing (journal/bug-h102-lost-pulls.md).
+  exports.back()["response_threshold"] = fmt::format("{}m", 2 * typical_pull_expiry.count());
   // Unless all of $JS.API leads somewhere, the server also answers that the nodes have no queues.
   offer("nowhere.>", "$JS.API.>");
   const std::string maker = prefix_for_making_queues(settings.control_password);
+  offer("$JS.API.INFO", maker + "usage");
   offer("$JS.API.STREAM.CREATE.*", maker + "stream.$1");
   offer("$JS.API.CONSUMER.DURABLE.CREATE.*.workers", maker + "consumer.$1");
   return {{"queues", {{"jetstream", "enabled"}, {"exports", exports}}},

@@ -22,7 +22,8 @@ std::string inbox_of(const std::string& session_name) {
 // the pulls that it left standing. So each session also receives what is meant for earlier ones.
 std::vector<std::string> Session::subjects(const NatsSettings& settings, const std::string& name) {
   std::vector<std::string> subjects{inbox_of(name.substr(0, name.find('.'))) + ">",
-                                    subject_of_address(settings.address)};
+                                    subject_of_address(settings.address),
+                                    subject_for_unpulled_queues(settings.format_version)};
   if (settings.control) subjects.push_back(subject_of_address(control_address));
   return subjects;
 }
@@ -32,11 +33,13 @@ Session::Session(NatsConnection& connection, const NatsSettings& settings, Lane 
     : connection_(connection),
       format_version_(settings.format_version),
       inbox_(inbox_of(name)),
-      count_inbox_(inbox_ + "count"),
+      unpulled_subject_(subject_for_unpulled_queues(format_version_)),
       setup_(connection, settings, lane, inbox_ + "setup."),
       pulls_(connection, format_version_, inbox_ + "pull.", pull_expiry),
       sender_(connection, inbox_ + "part.", settings.largest_message_bytes),
-      receiver_(connection, settings.largest_message_bytes) {}
+      receiver_(connection, settings.largest_message_bytes) {
+  if (settings.control) watch_.emplace(connection, settings, lane, inbox_ + "watch.");
+}
 
 void Session::obey(LaneCommand&& command, Instant now) {
   switch (command.kind) {
@@ -62,6 +65,8 @@ void Session::obey(LaneCommand&& command, Instant now) {
 
 void Session::take(const Incoming& incoming, Instant now, std::vector<LaneEvent>& events) {
   if (incoming.subject.starts_with(inbox_)) return take_answer(incoming, now, events);
+  if (incoming.subject == unpulled_subject_)
+    return pulls_.take_unpulled_queues(incoming.bytes, now);
   if (!setup_.done() || incoming.subject.starts_with(inbox_prefix)) return;
   if (const auto queue = queue_of_subject(incoming.subject)) {
     if (!pulls_.take_task(*queue, incoming.reply)) return;
@@ -82,8 +87,8 @@ void Session::take_answer(const Incoming& answer, Instant now, std::vector<LaneE
     sender_.take_answer(answer, now);
   } else if (kind.starts_with("pull.")) {
     pulls_.take_refusal(answer, now);
-  } else if (answer.subject == count_inbox_) {
-    pulls_.take_count(answer.bytes);
+  } else if (kind.starts_with("watch.") && watch_) {
+    watch_->take_answer(answer);
   } else if (kind == "farewell") {
     heard_farewell_ = true;
   } else if (kind.starts_with("setup.") && !setup_.done()) {
@@ -96,8 +101,8 @@ Instant Session::advance(Instant now) {
   sender_.forget_stalled(now);
   receiver_.forget_stalled(now);
   receiver_.give_turns(now);
-  pulls_.count_workers(count_inbox_, now);
-  return std::min(setup_.advance(now), pulls_.advance(now));
+  const Instant due = watch_ && setup_.done() ? watch_->advance(now) : setup_.advance(now);
+  return std::min(due, pulls_.advance(now));
 }
 
 void Session::ping() {

@@ -61,8 +61,9 @@ class Session {
   NatsConnection& connection_;
   const uint32_t format_version_;
   const std::string inbox_;
-  const std::string count_inbox_;
+  const std::string unpulled_subject_;
   QueueSetup setup_;
+  std::optional<QueueWatch> watch_;  // On a lane of our own.
   Pulls pulls_;
   ChunkSender sender_;
   ChunkReceiver receiver_;

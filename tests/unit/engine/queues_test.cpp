@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "engine/session.h"
 #include "unit/engine/lanes_fixture.h"
 
 namespace patchcensus {
@@ -217,24 +218,62 @@ TEST_F(Queues, AWishOutlivesItsRequests) {
   EXPECT_EQ(pull_bare(50ms, enqueue_at_the_third), "late");
 }
 
-TEST_F(Queues, RequestsLastLongerWhereManyWorkersPull) {
-  join("control-0");
-  const auto dialer = make_nats_dialer(settings_of("bare"), servers[0].url()).value();
-  std::unique_ptr<NatsConnection> connection;
-  ASSERT_TRUE(eventually([&] { return connection || (connection = dial(*dialer)); }));
-  const Instant start = loop.now();
-  Pulls others(*connection, 0, "in.bare.others.", 10min);
-  for (int worker = 0; worker < 96; ++worker) others.wish(open_queue, start);
-  Pulls pulls(*connection, 0, "in.bare.", 1min);
-  Instant now = start;
-  EXPECT_TRUE(eventually([&] {
-    pulls.count_workers("in.bare.count", now += 1h);
-    EXPECT_TRUE(connection->write());
-    EXPECT_TRUE(connection->read([&](const Incoming& count) { pulls.take_count(count.bytes); }));
-    pulls.forget_wishes(1);
-    pulls.wish(1, now);
-    return floor<std::chrono::minutes>(pulls.advance(now) - now) == 3min;
-  }));
+// A real connection, on which the first pull request for each queue is lost.
+class LosingConnection final : public NatsConnection {
+ public:
+  explicit LosingConnection(std::unique_ptr<NatsConnection> real) : real_(std::move(real)) {}
+
+  void publish(Outgoing message) override {
+    const bool is_pull = message.subject.starts_with("$JS.API.CONSUMER.MSG.NEXT.");
+    if (!is_pull || ++requests[message.subject] > 1) real_->publish(std::move(message));
+  }
+  void publish_first(Outgoing message) override { real_->publish_first(std::move(message)); }
+  [[nodiscard]] bool has_unwritten() const override { return real_->has_unwritten(); }
+  [[nodiscard]] uint64_t published_bytes() const override { return real_->published_bytes(); }
+  [[nodiscard]] uint64_t departed_bytes() const override { return real_->departed_bytes(); }
+  Result<> write() override { return real_->write(); }
+  Result<> read(const std::function<void(const Incoming&)>& take) override {
+    return real_->read(take);
+  }
+  [[nodiscard]] int socket() const override { return real_->socket(); }
+
+  std::map<std::string, int> requests;  // By subject.
+
+ private:
+  std::unique_ptr<NatsConnection> real_;
+};
+
+TEST_F(Queues, ALostRequestIsMadeAgainWithinSecondsIfATaskWaitsForIt) {
+  Peer& control = join("control-0");
+  const NatsSettings settings = settings_of("worker");
+  const auto dialer = make_nats_dialer(settings, servers[0].url()).value();
+  LosingConnection connection(dialer->dial(Session::subjects(settings, "a.b")).value());
+  Session session(connection, settings, 0, "a.b", 45min);
+  for (const Queue queue : {1, 2})
+    session.obey({.kind = LaneCommand::Kind::pull, .queue = queue}, loop.now());
+  control.engine->enqueue(0, 1, "task");
+  std::vector<LaneEvent> events;
+  const auto has_task = [&] {
+    session.advance(loop.now());
+    EXPECT_TRUE(connection.write());
+    EXPECT_TRUE(connection.read([&](const Incoming& in) { session.take(in, loop.now(), events); }));
+    return !events.empty() && events.back().delivery.task == "task";
+  };
+  EXPECT_TRUE(eventually(has_task, 15s));
+  EXPECT_EQ(connection.requests["$JS.API.CONSUMER.MSG.NEXT.v0q1.workers"], 2);
+  EXPECT_EQ(connection.requests["$JS.API.CONSUMER.MSG.NEXT.v0q2.workers"], 1);
+}
+
+// It takes over four minutes, so it runs only with --gtest_also_run_disabled_tests. Run it for a
+// new release of the server, or a change to its accounts (journal/bug-h102-lost-pulls.md).
+TEST_F(Queues, DISABLED_AnOldRequestStillBringsItsTaskAtOnce) {
+  Peer& control = join("control-0");
+  Peer& worker = join("worker");
+  worker.engine->pull(0, 1);
+  run_for(250s);
+  control.engine->enqueue(0, 1, "task");
+  ASSERT_TRUE(eventually([&] { return !worker.tasks.empty(); }));
+  EXPECT_FALSE(worker.tasks[0].is_repeat);
 }
 
 TEST_F(Queues, AWishOutlivesTheAbsenceOfItsQueue) {
