@@ -1,7 +1,9 @@
 #include "analyses/request_tail.h"
 
+#include "base/memory_ceiling.h"
 #include "base/recent.h"
 #include "census/edit_options.h"
+#include "census/region_job.h"
 #include "net/sha256.h"
 #include "store/promised.h"
 
@@ -61,6 +63,30 @@ Result<PlacedChanges> load(const Tail& tail, const std::string& folder, Store& s
 using SharedChanges = std::shared_ptr<const IndexedChanges>;
 using MakeChanges = std::function<Result<SharedChanges>()>;
 
+// Whichever thread frees them, that is no gain for its own task.
+struct ChargedChanges {
+  IndexedChanges changes;
+  MemoryMeter meter;
+
+  ~ChargedChanges() {
+    const MeteredMemory metered(meter);
+    const IndexedChanges freed = std::move(changes);
+  }
+};
+
+// Requires: this thread's meter is that of Recent::get, which so learns their size.
+Result<SharedChanges> charged(MemoryMeter* of_task,
+                              const std::function<Result<IndexedChanges>()>& make) {
+  const auto kept = std::make_shared<ChargedChanges>();
+  Result<IndexedChanges> made;
+  const int64_t bytes = make_for_all_tasks(of_task, [&] { made = make(); });
+  TRY_ASSIGN(kept->changes, std::move(made));
+  kept->changes.memory_bytes = std::max<int64_t>(bytes, 0);
+  kept->meter.part.set(bytes);
+  meter_of_this_thread()->held_bytes += bytes;
+  return SharedChanges(kept, &kept->changes);
+}
+
 // Every task of a job needs them, so the latest are kept whatever their size, unlike in a Memo.
 Recent<IndexedChanges>& recent_changes() {
   static auto& recent = *new Recent<IndexedChanges>(64, 128 << 20);
@@ -108,6 +134,17 @@ std::string with_tail_left_in_store(std::string request, const std::string& key)
   return std::string(json_of_request(request)) + tail.text();
 }
 
+// While the last grid's are indexed, the shapes of all are there once more as they were stored.
+Result<> check_room_for(const IndexedChanges& changes, size_t grids) {
+  const uint64_t bytes = (grids > 1 ? 2 * grids : 1) * changes.memory_bytes;
+  if (bytes <= limit_of_all_tasks_bytes()) return {};
+  return fail(Problem::bad_input,
+              "The edits and barriers need {} MiB of memory, and a node has {} for its tasks; {}, or "
+              "ask an admin to raise task_memory_bytes.",
+              bytes >> 20, limit_of_all_tasks_bytes() >> 20,
+              grids > 1 ? "send a job for the maps of each grid" : "simplify them");
+}
+
 void drop_idle_changes(int rounds) {
   recent_changes().drop_idle("", rounds);
 }
@@ -116,17 +153,21 @@ Result<OpenChanges> changes_in(const Order& order, const Job& job, const MapInfo
                                const OpenMap& open_map, bool is_root) {
   const Tail tail(order.request);
   const std::string& folder = order.map_folders.front();
-  const std::string key = fmt::format("{} {} {}", tail.hash, job.map_units, folder);
-  const MakeChanges index = [&]() -> Result<SharedChanges> {
-    TRY_ASSIGN(PlacedChanges placed, load(tail, folder, store));
-    TRY_ASSIGN(IndexedChanges ready, indexed(std::move(placed), map));
-    return std::make_shared<const IndexedChanges>(std::move(ready));
+  TRY_ASSIGN(const auto as_imported, open_map(folder));
+  const std::string key =
+      fmt::format("{} {} {}", tail.hash, job.map_units, grid_key(as_imported->info()));
+  const MakeChanges index = [&, of_task = meter_of_this_thread()] {
+    return charged(of_task, [&]() -> Result<IndexedChanges> {
+      TRY_ASSIGN(PlacedChanges placed, load(tail, folder, store));
+      return indexed(std::move(placed), map);
+    });
   };
   const bool is_small = tail.key.empty() && tail.body.size() <= most_bytes_sent;
   OpenChanges changes;
   TRY_ASSIGN(changes.indexed,
              recent_changes().get(key, [&] { return is_small ? index() : only_copy(key, index); }));
   if (is_root && !is_small) std::ignore = recent_changes().take(key);
+  TRY(check_room_for(*changes.indexed, /*grids=*/1));
   if (auto mask = mask_of(job)) {
     TRY_ASSIGN(changes.mask, open_map(std::string(tail.mask_folder)));
     changes.mask_rule = std::move(mask->rule);

@@ -41,10 +41,14 @@ struct ChangesOnMaps {
 
 using OpenMap = std::function<Result<std::shared_ptr<const PackedMap>>(const std::string& folder)>;
 
-// Those on the order's first map, which the job measures as `map`. Its tasks share them. The
-// root needs them only once in a pass, so it does not keep them.
+// Those on the order's first map, which the job measures as `map`. Its tasks share them, for all
+// maps on that grid, and they count once towards the memory of all tasks. The root needs them only
+// once in a pass, so it does not keep them.
 [[nodiscard]] Result<OpenChanges> changes_in(const Order& order, const Job& job, const MapInfo& map,
                                              Store& store, const OpenMap& open_map, bool is_root);
+
+// Refuses a job whose tasks could not hold changes like these for so many grids at once.
+[[nodiscard]] Result<> check_room_for(const IndexedChanges& changes, size_t grids);
 
 // Frees those that no task has used during the last `rounds` calls.
 void drop_idle_changes(int rounds);

@@ -10,7 +10,9 @@
 #include "analyses/regions/region_workload.h"
 #include "analyses/request_tail.h"
 #include "analyses/whole_query.h"
+#include "census/edit_options.h"
 #include "census/imported_map.h"
+#include "census/region_job.h"
 #include "census/region_rows.h"
 #include "exec/within_memory.h"
 
@@ -24,6 +26,21 @@ namespace {
 bool is_for_a_region_table(const Order& order) {
   return order.form == OrderForm::job &&
          json_of_request(order.request).find(R"("region_table":true)") != std::string_view::npos;
+}
+
+Result<> check_room_for_all_layers(Workloads& workloads, const Order& order, const Inputs& first,
+                                   const TaskScope* scope) {
+  if (!needs_placing(first.job.request)) return {};
+  const OpenMap open_map = std::bind_front(&Workloads::open_map, &workloads);
+  std::set<std::string> grids;
+  for (const std::string& folder : order.map_folders) {
+    TRY_ASSIGN(const auto map, open_map(folder));
+    grids.insert(grid_key(map->info()));
+  }
+  if (grids.size() == 1) return {};
+  TRY_ASSIGN(const OpenChanges changes, changes_in(order, first.job, first.map->info(),
+                                                   workloads.store(), open_map, scope == nullptr));
+  return check_room_for(*changes.indexed, grids.size());
 }
 
 }  // namespace
@@ -96,6 +113,7 @@ Result<std::shared_ptr<const Workload>> Workloads::open_region_table(const Order
     TRY_ASSIGN(table.layers.emplace_back(), order.layers.empty()
                                                 ? inputs_of(order, scope)
                                                 : inputs_of_layer(order, layer, scope));
+    if (layer == 0) TRY(check_room_for_all_layers(*this, order, table.layers.front(), scope));
   }
   for (const OrderedLayer& layer : order.layers) table.names.push_back(layer.name);
   Inputs& first = table.layers.front();

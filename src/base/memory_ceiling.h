@@ -13,12 +13,21 @@
 
 namespace patchcensus {
 
+struct MemoryMeter;
+
 // Runs `work`, which this thread's meter counts. After a refusal, the error is as that of a check.
 [[nodiscard]] Result<> below_memory_ceiling(const std::function<void()>& work);
 
 // The same for work that never asks its meter. It is refused any block, however small, that would
 // take it past `limit_bytes`. Requires: this thread has no meter.
 [[nodiscard]] Result<> within_hard_limit(uint64_t limit_bytes, const std::function<void()>& work);
+
+// Runs `make`, whose product is kept for many tasks. This thread's task pays while it is made, and
+// can be refused. What is left afterwards leaves that task's meter, and its size is returned.
+[[nodiscard]] int64_t make_for_all_tasks(MemoryMeter* of_task, const std::function<void()>& make);
+
+// Null if it has none.
+[[nodiscard]] MemoryMeter* meter_of_this_thread();
 
 // Whether all tasks together may hold so much.
 [[nodiscard]] bool is_below_ceiling(uint64_t bytes);

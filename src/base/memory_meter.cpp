@@ -147,6 +147,20 @@ Result<> within_hard_limit(uint64_t limit_bytes, const std::function<void()>& wo
   });
 }
 
+int64_t make_for_all_tasks(MemoryMeter* of_task, const std::function<void()>& make) {
+  MemoryMeter unlimited;
+  MemoryMeter& meter = of_task != nullptr ? *of_task : unlimited;
+  const MeteredMemory metered(meter);
+  const int64_t bytes_before = meter.held_bytes;
+  make();
+  meter.part.set(bytes_before);
+  return std::exchange(meter.held_bytes, bytes_before) - bytes_before;
+}
+
+MemoryMeter* meter_of_this_thread() {
+  return current_meter;
+}
+
 bool is_below_ceiling(uint64_t bytes) {
   return bytes / 5 <= limit_of_all_bytes / 4;
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "analyses/request_tail.h"
 #include "base/memory_ceiling.h"
 #include "base/working_for.h"
 #include "cluster/lead_room.h"
@@ -430,6 +431,7 @@ tl::unexpected<Error> Worker::on_leaf_stopped(const std::string& job_id, bool ha
                                               bool has_met_data_limit) {
   StoppedJob& job = stopped_jobs_[job_id];
   job.when = runtime_.loop.now();
+  drop_idle_changes(/*rounds=*/0);
   if (put_leads_aside()) return short_of_room();
   if (has_run_alone) {
     if (has_met_data_limit) settings_.on_heap_in_pieces();

@@ -43,6 +43,7 @@ struct IndexedChanges {
   Sampling mask;
   Shapes at;
   std::set<Code> classes;  // Of the edits.
+  uint64_t memory_bytes = 0;  // If a node has measured it.
 };
 
 [[nodiscard]] Result<IndexedChanges> indexed(PlacedChanges changes, const MapInfo& map);

@@ -49,6 +49,16 @@ Result<> check_line(const std::string& name, std::span<const Vertex> line) {
               line.size() > 1 ? "a vertex that is no place" : "a line of one vertex");
 }
 
+// A vector that grew line by line would take up to three times their size.
+size_t vertices_of_lines(Reader ahead) {
+  size_t bytes = 0;
+  for (size_t left = ahead.count(); left > 0 && ahead.ok(); --left) {
+    ahead.number();
+    bytes += ahead.raw(ahead.count() * sizeof(Vertex)).size();
+  }
+  return bytes / sizeof(Vertex);
+}
+
 }  // namespace
 
 void Shapes::add_line(uint32_t pen, std::span<const Vertex> line) {
@@ -210,6 +220,7 @@ Shapes read_shapes(Reader& in) {
       in.require(!polygon.empty());
     });
   });
+  shapes.vertices.reserve(vertices_of_lines(in));
   repeat([&] {
     const uint32_t pen = read_pen();
     shapes.add_line(pen, read_vertices(in));

@@ -5,6 +5,7 @@
 #include <tbb/info.h>
 #include <unistd.h>
 
+#include "analyses/request_tail.h"
 #include "base/bytes.h"
 #include "base/memo.h"
 #include "base/text.h"
@@ -53,10 +54,13 @@ RenewalSettings renewal_settings(const Config& config) {
           .most_process_bytes = budget_bytes + cores * (uint64_t{320} << 20)};
 }
 
-// After 10 s. If a further task of the import comes then, it opens the source again.
-std::jthread keep_closing_idle_imports(Workloads& workloads) {
+// An import's source and a job's edits, after 10 s. If a further task comes, it opens them again.
+std::jthread keep_closing_idle_inputs(Workloads& workloads) {
   return std::jthread([&workloads](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); rest(stop, 2s)) workloads.close_idle_imports(/*rounds=*/5);
+    for (; !stop.stop_requested(); rest(stop, 2s)) {
+      workloads.close_idle_imports(/*rounds=*/5);
+      drop_idle_changes(/*rounds=*/5);
+    }
   });
 }
 
@@ -123,7 +127,7 @@ Result<> run_worker_node(const Config& config) {
   const std::jthread store_watch =
       watch_store(store, config, on_change, [&] { return worker.has_tasks(); });
   const std::jthread trimming = keep_trimming(workloads.cache().files);
-  const std::jthread closing = keep_closing_idle_imports(workloads);
+  const std::jthread closing = keep_closing_idle_inputs(workloads);
   loop.on_stop_signal([&] { worker.drain([&] { loop.stop(); }); });
   bool must_renew = false;
   renew = [&] {
