@@ -19,7 +19,9 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
   hooks.heartbeat = [=, this] { return lacks_store() ? std::nullopt : scheduler.heartbeat(); };
   hooks.is_awaited = [this] { return jobs.awaits_other_nodes(); };
   hooks.on_poll = [=, this] {
-    if (context.surroundings.refusal_of_changes || lacks_store()) return jobs.on_poll();
+    if (context.surroundings.refusal_of_changes) return jobs.on_poll();
+    if (check_founded(context.live())) scheduler.tell_runner_of_maps();
+    if (lacks_store()) return jobs.on_poll();
     tokens.on_poll();
     spare_clock.on_poll();
     context.result_usage.on_poll(context.live());
@@ -40,7 +42,10 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
     scheduler.on_commit(transaction);
     context.meters.on_commit(transaction);
   };
-  hooks.on_lost = [this](const Error& error) { jobs.on_lost(error); };
+  hooks.on_lost = [this](const Error& error) {
+    scheduler.tell_runner_of_maps();
+    jobs.on_lost(error);
+  };
   context.ledger.start(std::move(hooks));
 }
 

@@ -11,3 +11,6 @@ endif()
 # On every core, it would upset the tests that watch a real clock. It is the longest, so it goes first.
 add_test(NAME Simulation.KeepsEveryPromise COMMAND simulate --seeds ${seeds} --threads 4)
 set_tests_properties(Simulation.KeepsEveryPromise PROPERTIES PROCESSORS 4 COST 1000 TIMEOUT 900)
+
+# Of 1,000 workers, each was told of other maps by a control node that had lost its store.
+add_test(NAME Simulation.ControlNodesAgreeOnTheMaps COMMAND simulate --first 73098000 --seeds 1 --threads 1)

@@ -222,6 +222,13 @@ std::optional<Put> Scheduler::heartbeat() {
   return Put{keys::heartbeats + context_.settings.node_name, encode_record(heartbeat)};
 }
 
+// A node that kept an old list would contradict the others at each worker's every presence.
+void Scheduler::tell_runner_of_maps() {
+  const Revision known = context_.ledger.is_lost() ? absent : context_.ledger.revision();
+  if (std::exchange(maps_told_at_, known) == known) return;
+  context_.runner.expect_jobs_on(known == absent ? LiveMaps() : live_maps(context_.live()));
+}
+
 void Scheduler::on_poll() {
   notice_crash();
   drop_moot_attempts();
@@ -231,9 +238,6 @@ void Scheduler::on_poll() {
   start_announced_jobs();
   note_setbacks();
   fail_convicted_jobs();
-  const Revision polled = context_.ledger.revision();
-  if (std::exchange(maps_told_at_, polled) != polled)
-    context_.runner.expect_jobs_on(live_maps(context_.live()));
   if (is_fit()) {
     silence_.observe(context_.live(), context_.loop.now());
   } else {

@@ -38,6 +38,9 @@ class Scheduler {
   void on_poll();
   void on_commit(const Transaction& transaction);
 
+  // Call it after each poll, even if the node runs no jobs, and when the ledger is lost.
+  void tell_runner_of_maps();
+
   [[nodiscard]] JobStatus status_of(const Stored<JobRecord>& job) const;
 
   // Empty unless it is running, and on another node also unless that node's heartbeat has them.

@@ -32,7 +32,9 @@ class HeldOrders final : public Runner {
   std::string waiting_for(const std::string& /*job_id*/) const override { return ""; }
   Duration silent_for(const std::string& /*job_id*/) const override { return step_time; }
   std::vector<std::string> live_workers() const override { return workers; }
+  void expect_jobs_on(const LiveMaps& live) override { maps = live; }
 
+  LiveMaps maps;
   std::map<std::string, Held> orders;
   int starts = 0;
   std::vector<std::string> workers{"worker"};
@@ -84,12 +86,14 @@ class ControlTest : public testing::Test {
                    .life_id = real_surroundings().random_id(),
                    .last_crash = test.last_crash}) {
       control.context.surroundings.store_silence = [this] { return store_silence; };
+      control.context.surroundings.store_refusal = [this] { return why_store_is_away; };
     }
 
     int64_t wall_clock_ms = 1'700'000'000'000;
     std::optional<std::string> job_that_crashed;
     uint64_t memory_bytes = 0;
     Duration store_silence{};
+    std::string why_store_is_away;
     HeldOrders runner;
     FaultyLine line;
     Control control;

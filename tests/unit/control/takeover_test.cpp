@@ -42,6 +42,21 @@ class TakeoverTest : public ControlTest {
   std::string id;
 };
 
+TEST_F(TakeoverTest, ANodeWithoutItsStoreOrTheLedgerTellsWorkersOfNoOutdatedMaps) {
+  Node& second = add_node();
+  const auto both_agree = [&] { return first->runner.maps == second.runner.maps; };
+  const LiveMaps before = second.runner.maps;
+  first->why_store_is_away = "The folder is not mounted.";
+  finish(second, submit_import(second, /*overwrite=*/true));
+  run_until([&] { return second.runner.maps.newest != before.newest && both_agree(); });
+
+  first->line.cut = true;
+  run_until([&] { return first->control.context.ledger.is_lost(); });
+  EXPECT_FALSE(first->runner.maps.is_known);
+  first->line.cut = false;
+  run_until(both_agree);
+}
+
 TEST_F(TakeoverTest, AReplacedDriverThatWakesChangesNothing) {
   first->line.polls_cut = true;
   Node& heir = add_watchful_node();
