@@ -137,12 +137,13 @@ std::string with_tail_left_in_store(std::string request, const std::string& key)
 // While the last grid's are indexed, the shapes of all are there once more as they were stored.
 Result<> check_room_for(const IndexedChanges& changes, size_t grids) {
   const uint64_t bytes = (grids > 1 ? 2 * grids : 1) * changes.memory_bytes;
-  if (bytes <= limit_of_all_tasks_bytes()) return {};
-  return fail(Problem::bad_input,
-              "The edits and barriers need {} MiB of memory, and a node has {} for its tasks; {}, or "
-              "ask an admin to raise task_memory_bytes.",
-              bytes >> 20, limit_of_all_tasks_bytes() >> 20,
-              grids > 1 ? "send a job for the maps of each grid" : "simplify them");
+  if (grids > 1 ? is_below_ceiling(bytes) : bytes <= limit_of_all_tasks_bytes()) return {};
+  return fail(
+      Problem::bad_input,
+      "The edits and barriers need {} MiB of memory, and a node has {} for its tasks; {}, or "
+      "ask an admin to raise task_memory_bytes.",
+      bytes >> 20, limit_of_all_tasks_bytes() >> 20,
+      grids > 1 ? "send a job for the maps of each grid" : "simplify them");
 }
 
 void drop_idle_changes(int rounds) {

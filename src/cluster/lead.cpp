@@ -220,7 +220,7 @@ void Lead::tick() {
 void Lead::review(uint32_t part, Instant now, Duration lag) {
   Slot& slot = slots_[part];
   if (!done_ || slot.is_filled()) return;
-  const Slot::Publish where = slot.review(now, sibling_times_, lag);
+  const Slot::Publish where = slot.review(now, sibling_times_, lag, pools_->has_idle_workers);
   if (slot.hopeless()) return finish(fail(*slot.hopeless()));
   if (where != Slot::Publish::no)
     goes_direct(order_) ? void(candidates_.erase(part)) : publish(part, where);

@@ -156,7 +156,7 @@ void Lead::set_pools(std::shared_ptr<const LivePools> pools) {
 
 LivePools Lead::pools_for(uint32_t part) const {
   if (part >= slots_.size() || layout_.parts[part].branch.is_leaf()) return {};
-  LivePools pools{pools_->count, pools_->empty};
+  LivePools pools{pools_->count, pools_->empty, {}, pools_->has_idle_workers};
   const std::vector<LiveWorker>& all = pools_->workers;
   const uint64_t map = map_of(order_);
   const uint64_t first = all.size() > most_workers_of_a_branch

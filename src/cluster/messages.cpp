@@ -58,14 +58,15 @@ auto fields_of(T& v) {
     return std::tie(v.lead_address, v.ticket, v.is_wanted, v.pools);
   if constexpr (is_same_v<Plain, TaskBody>)
     return std::tie(v.lead_address, v.ticket, v.request, v.attachment);
-  if constexpr (is_same_v<Plain, LivePools>) return std::tie(v.count, v.empty, v.workers);
+  if constexpr (is_same_v<Plain, LivePools>)
+    return std::tie(v.count, v.empty, v.workers, v.has_idle_workers);
   if constexpr (is_same_v<Plain, LiveWorker>)
     return std::tie(v.name, v.address, v.cores, v.seats, v.warmth);
   if constexpr (is_same_v<Plain, Referred>) return std::tie(v.worker, v.ticket);
   if constexpr (is_same_v<Plain, PoolShare>) return std::tie(v.pools, v.seats);
   if constexpr (is_same_v<Plain, Presence>) {
     return std::tie(v.name, v.leaving, v.address, v.number, v.share, v.news_checksum, v.cores,
-                    v.warmth);
+                    v.warmth, v.is_idle);
   }
   if constexpr (is_same_v<Plain, MapWarmth>)
     return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.whole_copies,

@@ -66,6 +66,7 @@ struct LivePools {
   uint32_t count = 0;           // Zero if it is not known.
   std::vector<uint32_t> empty;  // Ascending.
   std::vector<LiveWorker> workers;
+  bool has_idle_workers = false;  // As in Presence.
 
   // `pool` itself if it is alive. When the pools halve, its shards go to the one that this gives.
   [[nodiscard]] uint32_t heir_of(uint32_t pool) const {
@@ -206,6 +207,7 @@ struct Presence {
   uint64_t news_checksum = 0;  // Of the maps and partners that it was last told of.
   uint32_t cores = 1;
   std::vector<MapWarmth> warmth;
+  bool is_idle = false;  // It has asked for tasks for some seconds, and has had none.
 };
 
 // From a control node to a worker whose presence was out of date.

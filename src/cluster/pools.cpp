@@ -181,7 +181,8 @@ bool Pools::hear(const Presence& worker) {
                worker.cores,
                is_sound ? worker.share : PoolShare(),
                {worker.warmth.begin(),
-                worker.warmth.begin() + std::min(std::ssize(worker.warmth), most_warm_maps)}};
+                worker.warmth.begin() + std::min(std::ssize(worker.warmth), most_warm_maps)},
+               worker.is_idle};
   Member& member = members_[worker.name];
   if (member.address != heard.address || member.share != heard.share) {
     checksums_of_partners_.clear();
@@ -208,6 +209,7 @@ LivePools Pools::live(const std::function<bool(const std::string&)>& is_heard) c
   LivePools live{count_, empty_pools()};
   for (const auto& [name, member] : members_) {
     if (!is_heard(name)) continue;
+    live.has_idle_workers |= member.is_idle;
     live.workers.push_back({name, member.address, member.cores, member.share.seats, member.warmth});
     if (member.share.pools != count_) live.workers.back().seats.clear();
   }

@@ -88,6 +88,7 @@ class Pools {
     uint32_t cores = 1;
     PoolShare share;
     std::vector<MapWarmth> warmth;
+    bool is_idle = false;
   };
   class Seating;
 

@@ -6,13 +6,15 @@
 
 namespace patchcensus {
 
-Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& siblings, Duration lag) {
+Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& siblings, Duration lag,
+                           bool has_idle_workers) {
   if (filled_) return Publish::no;
-  const Review at{now, siblings, timing::slack_for(lag)};
+  const Review at{now, siblings, timing::slack_for(lag), has_idle_workers};
   drop_unheard_holders(at);
   replace_dead_holders(at);
   seems_to_hang_ = seems_to_hang(now);
   fault_lasts_ = fault_lasts(now);
+  seems_lost_ = waits_beside_idle_workers(at);
   if (is_direct_ && !needs_backup(at)) holders_wanted_ = holders_.size();
   if (holders_.size() >= holders_wanted_) {
     if (!allows_another_worker(at) || !needs_backup(at)) return Publish::no;
@@ -68,10 +70,16 @@ bool Slot::is_late_in_queue(const Review& at) const {
 // One that hangs does not wait to be later than its siblings, which may have hung as long.
 bool Slot::is_spare_copy_due(const Review& at) const {
   const Duration waited = at.now - published_ - at.slack;
+  if (seems_lost_) return waited >= timing::longest_wait_beside_idle_workers;
   if (spare_copies_ > 0) return waited >= timing::next_spare_copy_after(spare_copies_);
   if (!needs_cache_) return waited >= timing::spare_copy_after || is_late_in_queue(at);
   return waited >= timing::spare_copy_of_cached_leaf_after &&
          (!at.siblings || is_late_in_queue(at) || seems_to_hang_);
+}
+
+bool Slot::waits_beside_idle_workers(const Review& at) const {
+  return at.has_idle_workers && is_in_queue() && holders_.empty() &&
+         spare_copies_ > timing::copies_for_idle_workers_only;
 }
 
 void Slot::on_sent(std::shared_ptr<Dispatcher::Credit> credit, Instant now) {
@@ -201,6 +209,10 @@ bool Slot::fault_lasts(Instant now) const {
 }
 
 std::string Slot::waiting_for() const {
+  if (seems_lost_ && !filled_) {
+    return "A task of this job does not reach the idle workers, and is being sent again; check the "
+           "NATS servers and the network.";
+  }
   if (!seems_to_hang_) return fault_lasts_ ? fault_ : "";
   return "The workers that have one task of this job seem to hang; check the store and their "
          "disks.";

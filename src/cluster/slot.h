@@ -35,7 +35,7 @@ class Slot {
 
   // Where the task should be published now, if anywhere. Call it often.
   [[nodiscard]] Publish review(Instant now, const std::optional<SiblingTimes>& siblings,
-                               Duration lag = {});
+                               Duration lag = {}, bool has_idle_workers = false);
 
   // These five are for a task that goes direct. It wants a worker while is_in_queue().
   void on_sent(std::shared_ptr<Dispatcher::Credit> credit, Instant now);
@@ -85,8 +85,8 @@ class Slot {
   [[nodiscard]] Duration longest_gap() const { return longest_gap_; }
   [[nodiscard]] uint64_t retries() const { return retries_ + times_unheard_ + hedges_; }
 
-  // What is wrong with the task, if anything. A wait in a queue is not, nor is a fault that is
-  // over.
+  // What is wrong with the task, if anything. A wait for busy workers is not, nor is a fault that
+  // is over.
   [[nodiscard]] std::string waiting_for() const;
 
  private:
@@ -111,12 +111,14 @@ class Slot {
     Instant now;
     std::optional<SiblingTimes> siblings;
     Duration slack{};  // Added to every wait for a message.
+    bool has_idle_workers = false;
   };
 
   [[nodiscard]] Publish publish_attempt(Instant now);
   [[nodiscard]] Publish publish_copy_if_due(const Review& at);
   [[nodiscard]] bool is_late_in_queue(const Review& at) const;
   [[nodiscard]] bool is_spare_copy_due(const Review& at) const;
+  [[nodiscard]] bool waits_beside_idle_workers(const Review& at) const;
 
   void drop_unheard_holders(const Review& at);
   bool drop_for_setback(const std::string& worker, uint32_t strikes);
@@ -164,6 +166,7 @@ class Slot {
   uint64_t stored_bytes_ = 0;  // All holders write the same objects.
   Instant advanced_;  // When any holder last did, showed life, or was only waiting its turn.
   bool seems_to_hang_ = false;
+  bool seems_lost_ = false;
   std::string fault_;  // The latest.
   Instant fault_counts_until_;
   bool fault_lasts_ = false;

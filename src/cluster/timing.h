@@ -61,6 +61,10 @@ inline constexpr Duration spare_copy_of_cached_leaf_after = 1500ms;
   return std::min<Duration>(500ms * (int64_t{1} << std::min(2 * copies, 20U)), 20min);
 }
 
+// An idle worker would have taken a spare copy at once, so beside one the copies do not pile up:
+// they are being lost [bug-h102-lost-pulls].
+inline constexpr Duration longest_wait_beside_idle_workers = 10s;
+
 // Only idle workers pull the spare queue, and a busy cluster has none. So from the third copy on,
 // about 11 s after the task, one also goes to a queue that busy workers pull.
 inline constexpr uint32_t copies_for_idle_workers_only = 2;

@@ -50,9 +50,13 @@ void Worker::announce() {
 }
 
 void Worker::send_presence(Lane lane) {
-  runtime_.engine.send(lane, control_address,
-                       encode(Presence{settings_.name, leaving_, runtime_.address, settings_.number,
-                                       share_, news_checksum_, settings_.cores, loader_.warmth()}));
+  const Instant now = runtime_.loop.now();
+  if (leaving_ || has_tasks() || !running_leaves_.empty()) without_tasks_since_ = now;
+  const bool is_idle = now - without_tasks_since_ > timing::presence_every;
+  runtime_.engine.send(
+      lane, control_address,
+      encode(Presence{settings_.name, leaving_, runtime_.address, settings_.number, share_,
+                      news_checksum_, settings_.cores, loader_.warmth(), is_idle}));
 }
 
 void Worker::leave() {
@@ -93,6 +97,7 @@ void Worker::come_back() {
 
 void Worker::on_lane_up(Lane lane) {
   pulls_[lane] = {};
+  without_tasks_since_ = runtime_.loop.now();
   runtime_.lanes_up.insert(lane);
   pull_what_we_can();
   send_presence(lane);

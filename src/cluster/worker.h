@@ -198,6 +198,7 @@ class Worker final : public EngineListener {
   std::string death_note_;
   std::vector<UnsentMessage> unsent_;  // From its last life, until their lanes are up.
   Instant idle_since_;
+  Instant without_tasks_since_;  // Or since it could first have got one.
   std::atomic<Instant> has_tasks_until_{Instant::min()};
   std::map<Queue, Instant> paused_until_;
 };

@@ -42,7 +42,7 @@ struct IndexedChanges {
   ShapeIndex barriers;
   Sampling mask;
   Shapes at;
-  std::set<Code> classes;  // Of the edits.
+  std::set<Code> classes;     // Of the edits.
   uint64_t memory_bytes = 0;  // If a node has measured it.
 };
 

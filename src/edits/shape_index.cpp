@@ -24,12 +24,14 @@ struct Item {
   uint32_t segments = 0;  // None for a polygon.
 };
 
-using Corner = geometry::model::point<double, 2, geometry::cs::cartesian>;
+using Corner = geometry::model::point<float, 2, geometry::cs::cartesian>;
 using Bounds = geometry::model::box<Corner>;
 using Leaf = std::pair<Bounds, Item>;
 
+// Floats nearly halve the tree. They are rounded outwards, so it misses nothing.
 Bounds bounds_of(const Box& box) {
-  return {{box.min.x, box.min.y}, {box.max.x, box.max.y}};
+  const auto below = [](double x) { return std::nextafter(static_cast<float>(x), -HUGE_VALF); };
+  return {{below(box.min.x), below(box.min.y)}, {-below(-box.max.x), -below(-box.max.y)}};
 }
 
 Box box_of(std::span<const Vertex> line) {
@@ -102,6 +104,10 @@ Result<ShapeIndex> ShapeIndex::of(Shapes shapes, const MapInfo& map) {
   TRY_ASSIGN(RegionSet areas, RegionSet::place(std::exchange(shapes.areas, {}), map, map.rect()));
   const auto tree = std::make_shared<Tree>(Tree{map, std::move(shapes), std::move(areas)});
   std::vector<Leaf> leaves;
+  size_t items = tree->areas.placed_polygons().size();
+  for (const Shapes::Line& line : tree->shapes.lines)
+    items += (line.count + segments_per_item - 2) / segments_per_item;
+  leaves.reserve(items);
   double length_cells = 0;
   const Box whole = box_of(map.rect());
   const auto add = [&](const Box& box, const Item& item) {

@@ -64,7 +64,10 @@ class QueueSetup {
 class QueueWatch {
  public:
   QueueWatch(NatsConnection& connection, const NatsSettings& settings, Lane lane, std::string inbox)
-      : connection_(connection), settings_(settings), is_own_lane_(settings.own_lanes.contains(lane)), inbox_(std::move(inbox)) {}
+      : connection_(connection),
+        settings_(settings),
+        is_own_lane_(settings.own_lanes.contains(lane)),
+        inbox_(std::move(inbox)) {}
 
   void take_answer(const Incoming& answer);
 

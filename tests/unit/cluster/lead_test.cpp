@@ -17,6 +17,7 @@
 //     hand-back PART WORKER [busy]
 //     referred PART WORKER                    It has passed the part on to a partner.
 //     pools COUNT [EMPTY...]                  The pools that there are now.
+//     idle-workers                            Some workers have had no task for seconds.
 //     status                                  What the lead is waiting for.
 #include "analyses/even_shards.h"
 #include "cluster/death_note.h"
@@ -63,6 +64,10 @@ class LeadStage final : public Stage {
       LivePools pools{in.number(0)};
       for (size_t i = 1; i < in.words.size(); ++i) pools.empty.push_back(in.number(i));
       lead_->set_pools(std::make_shared<LivePools>(pools));
+    };
+    commands["idle-workers"] = [this](const Arguments&) {
+      lead_->set_pools(
+          std::make_shared<LivePools>(LivePools{.count = 1, .has_idle_workers = true}));
     };
     commands["hand-back"] = [this](const Arguments& in) {
       report(in, HandBack{in[1], ticket_of(in), in.has("busy")});

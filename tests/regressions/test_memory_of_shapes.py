@@ -1,0 +1,57 @@
+"""Edits and barriers take memory once for each grid, and are charged for it."""
+
+import csv
+from pathlib import Path
+
+from local_cluster import eventually, peak_bytes_of
+
+from .heavy_shapes import add_maps, store_roads
+
+MIB = 1 << 20
+TABLE = {"grid": "1km", "metrics": ["mesh"], "region_table": True, "barriers": "roads"}
+
+
+def peak(cluster, node):
+    return peak_bytes_of(cluster.pids(node)[0])
+
+
+def rows_of(cluster, request):
+    job = cluster.submit(request)
+    status = cluster.wait(job)
+    assert status["state"] == "done", status
+    return list(csv.DictReader(cluster.request("GET", f"/v1/jobs/{job}/outputs/region_table.csv").text.splitlines()))
+
+
+def test_a103_a_table_of_forty_years_holds_its_roads_once(small):
+    cluster = small()
+    add_maps(cluster, [(200, 200)] * 39 + [(230, 170)])
+    store_roads(cluster, 500_000, 800)
+    alone = {name: rows_of(cluster, TABLE | {"raster": [name]}) for name in ("y17", "y39")}
+    before = {node: peak(cluster, node) for node in ("control-0", "worker-0")}
+    rows = rows_of(cluster, TABLE | {"raster": "y*"})
+    for name, expected in alone.items():
+        assert expected and [row for row in rows if row["layer"] == name] == expected
+    for node, earlier in before.items():
+        assert peak(cluster, node) < earlier + 200 * MIB, "an index for each map takes 500 MiB"
+
+
+def test_a103_a_table_whose_grids_would_not_fit_a_worker_fails_and_says_why(small):
+    cluster = small("--set", f"task_memory_bytes={64 * MIB}")
+    add_maps(cluster, [(200 + i, 200) for i in range(8)])
+    store_roads(cluster, 700_000, 800)
+    status = cluster.wait(cluster.submit(TABLE | {"raster": "y*"}))
+    assert status["state"] == "failed" and "a job for the maps of each grid" in status["reason"]
+    assert rows_of(cluster, TABLE | {"raster": "y00"})
+
+
+def test_a107_a_worker_frees_the_barriers_of_a_job_that_has_ended(small):
+    cluster = small()
+    add_maps(cluster, [(200, 200)])
+    store_roads(cluster, 2_700_000, 900)
+
+    def heap_bytes():
+        return 1024 * int(Path(f"/proc/{cluster.pids('worker-0')[0]}/status").read_text().split("RssAnon:")[1].split()[0])
+
+    before = heap_bytes()
+    assert cluster.wait(cluster.submit({"raster": "y00", "barriers": "roads"}))["state"] == "done"
+    eventually(lambda: heap_bytes() < before + 40 * MIB)  # Their vertices alone take 41.
