@@ -5,10 +5,11 @@ from pathlib import Path
 
 from local_cluster import eventually, peak_bytes_of
 
-from .heavy_shapes import add_maps, store_roads
+from .heavy_shapes import add_maps, collection, store_roads
 
 MIB = 1 << 20
-TABLE = {"grid": "1km", "metrics": ["mesh"], "region_table": True, "barriers": "roads"}
+PLOT = collection({"type": "Polygon", "coordinates": [[[-200, -100], [200, -100], [200, 300], [-200, 300], [-200, -100]]]})
+TABLE = {"regions": PLOT, "metrics": ["mesh"], "region_table": True, "barriers": "roads"}
 
 
 def peak(cluster, node):
