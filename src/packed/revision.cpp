@@ -33,20 +33,16 @@ Result<std::vector<Code>> read_classes(const PackedMap& map, size_t pack, Pack& 
   return std::vector(codes.begin(), codes.end());
 }
 
+// A bucket could copy the bytes by itself, but then nobody would compare their checksum.
 Result<PackList> copy_pack(const PackedMap& map, size_t pack, const MapDestination& to) {
   const PackEntry& entry = map.manifest().packs[pack];
   const std::string key = to.folder + pack_name(pack, entry.checksum);
   PackList list{.entries = {{pack, entry}}};
-  if (to.with_tables && gets_a_table(entry)) {
-    TRY(to.store.copy(map.key_of(pack) + table_ending, key + table_ending));
-  }
-  if (to.copies_unread) {
-    TRY(to.store.copy(map.key_of(pack), key));
-  } else {
-    Pack whole;
-    TRY_ASSIGN(list.classes, read_classes(map, pack, whole));
-    TRY(to.store.put(key, whole.bytes));
-  }
+  Pack whole;
+  TRY_ASSIGN(list.classes, read_classes(map, pack, whole));
+  TRY(to.store.put(key, whole.bytes));
+  if (to.with_tables && gets_a_table(entry))
+    TRY(to.store.put(key + table_ending, encode_table(whole.table(), entry)));
   if (to.with_overviews) {
     const Rect rect = shrunk(map.manifest().grid().rect_of(pack), view_level);
     TRY_ASSIGN(const std::string bytes, map.store().get(map.folder() + view_name(pack, entry)));
