@@ -44,3 +44,6 @@ MinIO was tried by hand, with a signed web identity for the store, an assumed ro
 - **A folder behind a redirect still took 25 s to fail,** on a worker of one core, once the redirect counted as final. All 32 tasks of the survey listed it, several times each. Now their lead lists it first.
 - **`init` wrote a stray object if the endpoint named the bucket.** The listing came back as `NoSuchKey`, which passed for "nobody owns this store".
   Judging by the endpoint's text would refuse a bucket `maps` at `maps.example.org`, so that answer decides.
+- **A process that hung at a node's first search blamed the mount.** A call to the store is given up after 15 s of silence, but the process has a minute.
+  Cutting the wait short would have failed `init` with a process that takes 20 s. So the wait now shows life, and the search's own error comes after 60 s.
+  Later callers get that error within 3 s. In a trial on MinIO, the node went to work by itself once the process gave keys again.

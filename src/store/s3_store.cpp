@@ -10,6 +10,7 @@
 #include "store/keys.h"
 #include "store/s3/bucket.h"
 #include "store/s3/endpoint.h"
+#include "store/s3/refusal.h"
 #include "store/s3_xml.h"
 #include "store/stamps.h"
 
@@ -31,10 +32,6 @@ constexpr auto stall_timeout = 10s;
 constexpr auto request_timeout = 10min;
 
 constexpr const char* of_bytes = "Content-Type: application/octet-stream";
-constexpr std::string_view advice_if_full = "free some space in it";
-constexpr std::string_view advice_if_named_twice =
-    "if the endpoint names the bucket, leave that out";
-constexpr std::string_view advice_if_busy = "try again when it is less busy or has recovered";
 
 void pause_before(int attempt) {
   std::random_device random;
@@ -42,51 +39,18 @@ void pause_before(int attempt) {
   std::this_thread::sleep_for(typical * std::uniform_real_distribution(0.5, 1.5)(random));
 }
 
-enum class Use { store, source };
-
-Result<std::string> body_of(const Bucket& bucket, Use use, const HttpRequest& request,
+Result<std::string> body_of(const Bucket& bucket, BucketUse use, const HttpRequest& request,
                             HttpResponse response) {
   if (response.status / 100 == 2) return std::move(response.body);
-  const std::string code = s3_error_code(response.body);
-  const auto because = [&](Problem problem, std::string_view advice) {
-    return fail(problem, "The {} answered {} {}{} with {}; {}.",
-                use == Use::store ? "store" : "source", request.method, bucket.url(), request.url,
-                describe_refusal(response), advice);
-  };
-  const Problem wrong_address = use == Use::store ? Problem::unavailable : Problem::bad_input;
-  if (code == "NoSuchKey" && request.url.starts_with('?')) {
-    return because(wrong_address, advice_if_named_twice);
-  }
   // Our ranges begin at the first byte, so this one was asked of an empty object.
-  if (code == "InvalidRange") return std::string();
-  if (code == "NoSuchKey") return because(Problem::not_found, "it has no such object");
-  if (code == "QuotaExceeded" || response.status == 507)
-    return because(Problem::unavailable, advice_if_full);
-  if (code == "RequestTimeTooSkewed") {
-    return because(Problem::unavailable, "set this machine's clock");
-  }
-  if (response.status == 401 || response.status == 403) {
-    const std::string keys = bucket.describe_keys();
-    return because(Problem::denied, keys.empty()
-                                        ? "no keys were sent, so configure some"
-                                        : "check that " + keys + " are valid and have that right");
-  }
-  if (response.status == 429 || response.status == 503)
-    return because(Problem::unavailable, advice_if_busy);
-  if (response.status / 100 == 3) {
-    return because(wrong_address, "redirects are not followed, so give the bucket's own endpoint");
-  }
-  if (response.status < 500) {
-    const bool is_final = code == "NoSuchBucket" || code == "InvalidBucketName";
-    return because(is_final ? wrong_address : Problem::unavailable,
-                   "check the endpoint, the region and the bucket's name");
-  }
-  return because(Problem::unavailable, "try again when it has recovered");
+  if (s3_error_code(response.body) == "InvalidRange") return std::string();
+  return fail(error_of_refusal(bucket, use, request, response));
 }
 
 // A failed request may still land, unless the store has turned it away. That does no harm, but for
 // a stamp: once its repeat is proven, it would make an old copy pass for the store (stamps.h).
-Result<std::string> call_with_retries(const Bucket& bucket, Use use, const HttpRequest& request) {
+Result<std::string> call_with_retries(const Bucket& bucket, BucketUse use,
+                                      const HttpRequest& request) {
   const auto start = std::chrono::steady_clock::now();
   for (int attempt = 1;; ++attempt) {
     auto response = bucket.call(request);
@@ -105,7 +69,7 @@ Result<std::string> call_with_retries(const Bucket& bucket, Use use, const HttpR
 
 class S3Store final : public Store {
  public:
-  S3Store(Bucket bucket, std::string prefix, Use use)
+  S3Store(Bucket bucket, std::string prefix, BucketUse use)
       : bucket_(std::move(bucket)), prefix_(std::move(prefix)), use_(use) {}
 
   [[nodiscard]] size_t puts_at_once() const override { return 8; }
@@ -132,14 +96,16 @@ class S3Store final : public Store {
   }
 
   // S3 sends the status before it copies, so only the body tells whether that went well.
+  // Servers have many ways to say that they cannot copy. Reading and writing needs none of them
+  // understood, and fails in its turn if the store is in trouble.
   Result<> copy(const std::string& from, const std::string& to) override {
     TRY(check_key(from));
     TRY(check_key(to));
     const std::string source = "/" + percent_encode(bucket_.name()) + path_of(from);
-    TRY_ASSIGN(const std::string xml, call("PUT", path_of(to), {}, "x-amz-copy-source:" + source));
-    if (xml.find("</CopyObjectResult>") != xml.npos) return {};
-    return fail(Problem::unavailable, "The store did not copy {} ({}); try again later.", source,
-                s3_error_code(xml));
+    const auto xml = call("PUT", path_of(to), {}, "x-amz-copy-source:" + source,
+                          /*is_sent_once=*/true);
+    if (xml && xml->find("</CopyObjectResult>") != xml->npos) return {};
+    return Store::copy(from, to);
   }
 
   Result<> remove(const std::string& key) override {
@@ -173,7 +139,7 @@ class S3Store final : public Store {
 
  private:
   Result<std::string> call(std::string method, const std::string& target, std::string_view body,
-                           std::string header = of_bytes, bool must_land_once = false) {
+                           std::string header = of_bytes, bool is_sent_once = false) {
     return call_with_retries(bucket_, use_,
                              {.method = std::move(method),
                               .url = target,
@@ -183,7 +149,7 @@ class S3Store final : public Store {
                               .timeout = request_timeout,
                               .stall_timeout = stall_timeout,
                               .gives_up_on_lost_packets = true,
-                              .is_sent_once = must_land_once});
+                              .is_sent_once = is_sent_once});
   }
 
   Result<std::string> call_on_object(std::string method, const std::string& key,
@@ -227,10 +193,10 @@ class S3Store final : public Store {
 
   const Bucket bucket_;
   const std::string prefix_;  // Empty, or ending in a slash.
-  const Use use_;
+  const BucketUse use_;
 };
 
-Result<std::shared_ptr<Store>> open_as(Use use, const StoreSettings& settings) {
+Result<std::shared_ptr<Store>> open_as(BucketUse use, const StoreSettings& settings) {
   TRY(check_s3_address(settings));
   auto [bucket, prefix] = bucket_and_key(settings.location);
   if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
@@ -256,11 +222,11 @@ bool says_object_is_archived(const Error& error) {
 }
 
 Result<std::shared_ptr<Store>> open_s3_store(const StoreSettings& settings) {
-  return open_as(Use::store, settings);
+  return open_as(BucketUse::store, settings);
 }
 
 Result<std::shared_ptr<Store>> open_s3_source(const StoreSettings& settings) {
-  return open_as(Use::source, settings);
+  return open_as(BucketUse::source, settings);
 }
 
 Result<StoreSettings> settings_for(const std::string& url, const S3Sources& sources) {

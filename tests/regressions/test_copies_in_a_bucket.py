@@ -84,3 +84,21 @@ def test_s110_a_ceph_that_encrypts_serves_as_well_as_one_that_does_not(new_clust
         cluster = new_cluster(*CephBucket(server).as_store(), *ONE_NODE, "--set", "job_stall_seconds=10", workers=1)
         cluster.run("import", geotiff(tmp_path, noise()), "--name", "land")
         use(cluster, tmp_path)
+
+
+@pytest.mark.parametrize("status, code", [(200, "InternalError"), (400, "InvalidRequest"), (403, "AccessDenied"), (405, "")])
+def test_s110_a_bucket_may_refuse_to_copy_in_any_words(new_cluster, bucket, tmp_path, status, code):
+    usual, refused = bucket.answer, []
+
+    def answer(method, url, headers, body):
+        if not headers["x-amz-copy-source"]:
+            return usual(method, url, headers, body)
+        refused.append(url)
+        return s3_error(status, code)
+
+    bucket.answer = answer
+    cluster = new_cluster(*bucket.options, *ONE_NODE, workers=1)
+    cluster.run("import", geotiff(tmp_path, noise(600)), "--name", "land")
+    count_by_region(cluster, tmp_path)
+    undo_a_delete_after_a_restore(cluster, tmp_path)
+    assert refused and store_check(cluster).returncode == 0

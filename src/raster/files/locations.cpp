@@ -9,6 +9,7 @@
 #include "raster/vrt/vrt_xml.h"
 #include "store/s3/bucket.h"
 #include "store/s3/endpoint.h"
+#include "store/s3/refusal.h"
 #include "store/s3_store.h"
 
 namespace patchcensus {
@@ -116,6 +117,11 @@ OpenedFile open_in_bucket(const HttpRequest& whole, const S3Sources& sources) {
     if (!response && response.error().problem != Problem::unavailable) {
       response.error().problem = Problem::bad_input;
     }
+    // The status alone tells these apart: the end of the file, its absence and a denial.
+    if (!response || response->status < 300 || response->status == 416) return response;
+    const Refusal refusal = refusal_in(request, *response);
+    if (refusal != Refusal::absent && refusal != Refusal::denied)
+      response = fail(error_of_refusal(bucket, BucketUse::source, request, *response));
     return response;
   });
 }

@@ -4,6 +4,8 @@
 #include <map>
 #include <thread>
 
+#include "base/pulse.h"
+
 namespace patchcensus {
 namespace {
 
@@ -40,7 +42,7 @@ Result<FoundKeys> KeyCache::keys() {
     if (now_() >= renewal_) begin_search();
     return *keys_;
   }
-  if (!keys_) {
+  if (!keys_ && !failure_) {
     lock.unlock();
     return fresh_keys();
   }
@@ -48,6 +50,7 @@ Result<FoundKeys> KeyCache::keys() {
   if (search_has_ended_.wait_until(lock, search_is_late_, [&] { return !is_searching_; })) {
     return outcome();
   }
+  if (!keys_) return outcome();
   return fail(Problem::unavailable,
               "The keys for S3 from {} have expired, and it is slow to give new ones; check that "
               "it does not hang.",
@@ -57,7 +60,8 @@ Result<FoundKeys> KeyCache::keys() {
 Result<FoundKeys> KeyCache::fresh_keys() {
   std::unique_lock lock(mutex_);
   begin_search();
-  search_has_ended_.wait(lock, [&] { return !is_searching_; });
+  // A search has time limits of its own, and its error names the cause. That of a hang would not.
+  while (!search_has_ended_.wait_for(lock, 100ms, [&] { return !is_searching_; })) show_life();
   return outcome();
 }
 

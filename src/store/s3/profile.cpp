@@ -71,7 +71,10 @@ Result<> run_in_shell(std::string command, int output) {
     std::this_thread::sleep_for(10ms);
   }
   if (status == 0) return {};
-  if (WIFSIGNALED(status)) return fail(Problem::unavailable, "it was killed, or took a minute");
+  if (WIFSIGNALED(status)) {
+    return fail(Problem::unavailable,
+                "its credential_process was killed, or took a minute; run it by hand to see why");
+  }
   return fail(Problem::denied, "it ended with status {}; run it by hand to see why",
               WEXITSTATUS(status));
 }

@@ -3,6 +3,7 @@
 #include <latch>
 #include <thread>
 
+#include "base/pulse.h"
 #include "store/s3/key_cache.h"
 
 namespace patchcensus {
@@ -76,6 +77,27 @@ TEST_F(KeyRenewal, OneThatHangsBeyondTheExpiryIsNamed) {
   const Error error = cache->keys().error();
   EXPECT_EQ(error.problem, Problem::unavailable);
   EXPECT_TRUE(error.message.starts_with("The keys for S3 from a profile have expired"));
+  may_end.count_down();
+  EXPECT_EQ(cache->fresh_keys().value().keys.access_key, "2");
+}
+
+TEST_F(KeyRenewal, ASlowFirstSearchIsNoHangOfTheStoreAndOnlyItIsAwaited) {
+  Pulse pulse;
+  const Pulse::Scope watched(&pulse);
+  before_each = [&]() -> Result<> {
+    for (int i = 0; i < 1000 && pulse.signs() == 0; ++i) std::this_thread::sleep_for(10ms);
+    return fail(Problem::unavailable, "It took a minute.");
+  };
+  EXPECT_EQ(cache->keys().error().message, "It took a minute.");
+  ASSERT_GT(pulse.signs(), 0U);
+
+  std::latch may_end(1);
+  before_each = [&] {
+    may_end.wait();
+    return Result<>();
+  };
+  pass(2s);
+  EXPECT_EQ(cache->keys().error().message, "It took a minute.");
   may_end.count_down();
   EXPECT_EQ(cache->fresh_keys().value().keys.access_key, "2");
 }
