@@ -22,14 +22,14 @@ std::string id_of(const Suspect& suspect) {
 // The collector does not remove these soon, so nobody must wait for that.
 bool is_spared(const Suspect& suspect, const Inventory& inventory) {
   const auto kept = inventory.kept_folders.lower_bound(suspect.folder());
-  return inventory.held_folders.contains(suspect.area + suspect.id + suspect.ending) ||
+  return inventory.held_folders.contains(suspect.name()) ||
          (kept != inventory.kept_folders.end() && kept->starts_with(suspect.folder()));
 }
 
-Result<Charge> charge_for_failure(const Entry& import) {
+Result<Charge> charge_for_failure(const Entry& import, const Suspect& map) {
   TRY_ASSIGN(const auto job, decode_record<JobRecord>(import));
   if (job.record.state != JobState::failed) return Charge{};
-  return Charge{job.record.user, maps_area + job.record.id + "/"};
+  return Charge{job.record.user, map.folder()};
 }
 
 Result<Charge> charge_for(const Entry& entry) {
@@ -148,7 +148,8 @@ Result<ResultUsage::Usage> ResultUsage::measure(const Suspect& suspect) const {
   TRY_ASSIGN(const auto entry, ledger_.get(prefix + suspect.id));
   if (!entry) return Usage{};
   const bool is_map = suspect.area == maps_area;
-  TRY_ASSIGN(const Charge charge, is_map ? charge_for_failure(*entry) : charge_for(*entry));
+  TRY_ASSIGN(const Charge charge,
+             is_map ? charge_for_failure(*entry, suspect) : charge_for(*entry));
   Usage usage{charge.user};
   if (charge.folder.empty()) return usage;
   TRY_ASSIGN(const auto objects, store_.list(charge.folder));

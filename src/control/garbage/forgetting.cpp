@@ -102,7 +102,8 @@ Result<> forget_old_tombstones(KeyValue& ledger, const Inventory& inventory) {
     if (suspect.area != results_area) with_folders.insert(suspect.id);
   }
   for (const auto& [id, item] : inventory.due_trash) {
-    if (!with_folders.contains(id) &&
+    // An upload that a job still reads is no suspect, though its folder is there.
+    if (!with_folders.contains(id) && !inventory.folders_in_use.contains(item.record.folder) &&
         has_passed(late_writes_end_after, item.record.due_clock_ms, inventory.clock_ms)) {
       TRY(ledger.transact(removal_of(keys::trash + id, item.revision)));
     }

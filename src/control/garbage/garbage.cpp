@@ -119,7 +119,7 @@ Result<> read_reports(KeyValue& ledger, const std::string& own_name, Inventory& 
 }
 
 bool is_held(const Suspect& suspect, const Inventory& inventory) {
-  return inventory.held_folders.contains(suspect.area + suspect.id + suspect.ending);
+  return inventory.held_folders.contains(suspect.name());
 }
 
 Result<Finding> closed_upload(const Suspect& suspect, const Inventory& inventory,
@@ -148,13 +148,10 @@ Result<Finding> dead_attempts(const Suspect& suspect, const Inventory& inventory
   if (is_held(suspect, inventory) && !job.is_purged()) return Finding{.due_clock_ms = 0};
   const bool winner_is_dead = is_result && job.expired && inventory.clock_ms >= job.due_clock_ms;
 
-  const std::string folder = suspect.folder();
-  TRY_ASSIGN(const auto attempts, store.list_folders(folder));
+  const std::string winner = suspect.folder() + job.attempt + "/";
   Finding found;
-  for (const std::string& attempt : attempts) {
-    if (attempt != job.attempt || winner_is_dead)
-      found.dead_folders.push_back(folder + attempt + "/");
-  }
+  TRY_ASSIGN(found.dead_folders, list_attempt_folders(store, suspect));
+  if (!winner_is_dead) std::erase(found.dead_folders, winner);
   if (is_result && job.state == JobState::done && !winner_is_dead)
     found.due_clock_ms = job.expired ? job.due_clock_ms : expiry_of(job, settings);
   return found;
@@ -186,13 +183,7 @@ bool has_passed(Duration span, uint64_t since_clock_ms, uint64_t clock_ms) {
 
 Result<Inventory> take_inventory(KeyValue& ledger, Store& store, const ControlSettings& settings) {
   Inventory found;
-  for (const std::string& area : {results_area, uploads_area, maps_area}) {
-    TRY_ASSIGN(const auto ids, store.list_folders(area));
-    for (const std::string& id : ids) {
-      const size_t end = id.size() - (id.ends_with(apart_ending) ? apart_ending.size() : 0);
-      found.suspects.push_back({area, id.substr(0, end), id.substr(end)});
-    }
-  }
+  TRY_ASSIGN(found.suspects, list_suspects(store));
   TRY_ASSIGN(found.kept_folders, read_kept_folders(store));
   TRY_ASSIGN(found.held_folders, folders_on_hold(ledger, store, settings));
   return add_the_ledgers_part(std::move(found), ledger, settings);

@@ -19,19 +19,12 @@
 #include <string>
 #include <vector>
 
+#include "control/garbage/suspects.h"
 #include "control/settings.h"
 #include "ledger/live_records.h"
 #include "store/store.h"
 
 namespace patchcensus {
-
-struct Suspect {
-  std::string area;
-  std::string id;      // Of a job or an upload.
-  std::string ending;  // Empty, or apart_ending (control/store_layout.h).
-
-  [[nodiscard]] std::string folder() const { return area + id + ending + "/"; }
-};
 
 struct Inventory {
   std::vector<Suspect> suspects;

@@ -63,10 +63,8 @@ Result<bool> is_in_force(const std::string& take_over_id, KeyValue& ledger, Stor
 
 Result<> hold_present_folders(Store& store, const std::string& take_over_id) {
   std::string lines = take_over_id + "\n";
-  for (const std::string& area : {results_area, uploads_area, maps_area}) {
-    TRY_ASSIGN(const auto ids, store.list_folders(area));
-    for (const std::string& id : ids) lines += area + id + "\n";
-  }
+  TRY_ASSIGN(const auto suspects, list_suspects(store));
+  for (const Suspect& suspect : suspects) lines += suspect.name() + "\n";
   return store.put(held_key, seal(held_tag, lines));
 }
 

@@ -1,6 +1,7 @@
 // Nothing is removed without proof that it is dead, and what was deleted can be brought back.
 #include "control/garbage/trash.h"
 
+#include "base/bytes.h"
 #include "control/garbage/kept_folders.h"
 #include "control/maps.h"
 #include "control/scheduling/ending.h"
@@ -245,6 +246,27 @@ TEST_F(TrashTest, AMapThatIsNewerThanARestoredLedgerOutlivesItsJob) {
   ASSERT_TRUE(await<JobStatus>([&](auto reply) { node.control.jobs.cancel(admin, id, reply); }));
   run_until([&] { return !stored(map_folder(id, "after-the-restore")); });
   EXPECT_TRUE(stored(map_folder(id, "before-the-restore")));
+}
+
+TEST_F(TrashTest, AMapThatLiesApartIsKeptWhicheverReleaseTookOver) {
+  const std::set<std::string> folders{map_folder("job", "won" + apart_ending)};
+  ASSERT_TRUE(store->put(*folders.begin() + "manifest", ""));
+  ASSERT_TRUE(keep_present_folders(*store));
+  EXPECT_EQ(read_kept_folders(*store).value(), folders);
+  ASSERT_TRUE(store->put("kept", seal("PCkep001", "maps/job_apart_apart/won_apart/\n")));
+  EXPECT_EQ(read_kept_folders(*store).value(), folders);
+}
+
+TEST_F(TrashTest, APurgedSetKeepsItsTombstoneWhileAJobReadsIt) {
+  const TrashRecord item{.folder = upload_folder("set"), .region_set = {.upload_id = "set"}};
+  const JobRecord job{.id = "job", .paged_set = "set"};
+  ASSERT_TRUE(store->put(geojson_key("set"), ""));
+  ASSERT_TRUE(etcd.transact({.puts = {{keys::trash + "set", encode_record(item)},
+                                      {keys::pending + "job", encode_record(job)}}}));
+  Inventory found = take_inventory(etcd, *store, settings).value();
+  found.clock_ms = 60min / 1ms;
+  ASSERT_TRUE(forget_old_tombstones(etcd, found));
+  EXPECT_EQ(etcd.list(keys::trash).value().size(), 1U);
 }
 
 TEST_F(TrashTest, TombstonesAreForgottenOnlyAfterTheirFolders) {

@@ -1,0 +1,28 @@
+// The folders of jobs and uploads that a listing of the store shows. The collector, a take-over and
+// the count of each user's bytes all name them through this, so that they mean the same ones.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "store/store.h"
+
+namespace patchcensus {
+
+struct Suspect {
+  std::string area;
+  std::string id;      // Of a job or an upload.
+  std::string ending;  // Empty, or apart_ending (ledger/records.h).
+
+  [[nodiscard]] std::string name() const { return area + id + ending; }  // As hold.h has it.
+  [[nodiscard]] std::string folder() const { return name() + "/"; }
+};
+
+// Of all areas.
+[[nodiscard]] Result<std::vector<Suspect>> list_suspects(Store& store);
+
+// The folders of a job's attempts, as map_folder() and result_folder() name them.
+[[nodiscard]] Result<std::vector<std::string>> list_attempt_folders(Store& store,
+                                                                    const Suspect& job);
+
+}  // namespace patchcensus
