@@ -23,8 +23,9 @@ In the model, "the store has the data" now holds for up to four swaps, which is 
 
 **What we got wrong.** At first a driver whose own reads strayed computed its job again until the deadline. From the third time it now offers the job to the others.
 
-## Two gaps beside it
+## Three gaps beside it
 
+- **An import failed if its listing of a GeoTIFF's pieces strayed twice,** or its read of one. A piece's key holds its checksum, so the driver had no key to ask a majority about. It now asks about the files, by name and size.
 - **A folder's look and its stamp** were two calls, and one swap between them put the stamp into an old copy. Both now go through one descriptor of the folder. Naming the last stamp, as in a bucket, would also do, but writes to the copy.
 - **libcurl sends a request again** if a kept connection ends without an answer. A test that hangs up on a stamp saw it arrive twice. The client now refuses that second sending.
 
@@ -36,8 +37,20 @@ A copy gives the same answers as the store, and nothing in an answer says which 
 - Send to the copy only the calls that touch the data. Again the answers are the same. Only one call that shows both the data and a stamp would tell, and a later stamp can be split from it in the same way.
 - `store check` reads each object once. If just that read reaches a replica that has the object, all answers are those of a whole store. Reading the place more often only shortens the window, which is 3 s.
 
+So **a majority that flickers can still confirm data that only a copy has.** The second case is the whole argument. Let the copy be a replica that the store feeds, so that it has every stamp and mark.
+Send it the data's put and every read whose answer depends on the data. Each node then gets, byte for byte, the answers of a run without a fault. A program that refuses here refuses there too, and never confirms anything.
+
+| Considered again | Why it does not help |
+|---|---|
+| More looks, or looks by all nodes | Each is one more read that depends on the data. It makes the accident rarer, and a job dearer. |
+| A stamp in the data's own folder, so that one listing shows both | The replica has both. |
+| Comparing versions or tags of objects | Replication can keep them, and the data has only those that the replica gave it. |
+| One kept connection, or one open descriptor of a folder | A balancer chooses for each request, and a file server can fail over under its mount. |
+
+The loss does not stay hidden: the ledger names the object, so `store check` and the background check report it, and a job that needs it fails with its name.
+
 The same goes for a proxy that repeats a stamp into an old copy. The manual lists these among [its limits](../docs/reference/limits.md#on-a-cluster).
 
-**What is left.** An import whose *listing* of its pieces reaches an older copy in two attempts, with a fresh proof between them, still fails. A download that has begun breaks off at a part that seems missing.
+**What is left.** A download that has begun breaks off at a part that seems missing.
 
 **Tests.** `tests/regressions/test_stray_writes.py`.

@@ -1,5 +1,6 @@
 #include "control/whole.h"
 
+#include "analyses/import/uploaded_geotiff.h"
 #include "analyses/regions/region_attachments.h"
 #include "base/text.h"
 #include "control/garbage/tripwire.h"
@@ -53,6 +54,8 @@ Result<> check_whole(Store& store, const std::string& folder,
 
 Result<> check_stored(Store& store, const std::vector<std::string>& keys) {
   constexpr size_t most_reads = 4;  // For more, a listing is cheaper.
+  if (!keys.empty() && is_pattern_of_pieces(keys.front()))
+    return check_pieces_are_present(store, keys);
   if (keys.size() > most_reads)
     return check_present(store, keys.front().substr(0, keys.front().rfind('/') + 1), keys);
   for (const std::string& key : keys) {

@@ -3,12 +3,14 @@
 import re
 import threading
 from collections import Counter
+from pathlib import Path
 
 import pytest
 from api_checks import problem
 
 from .busy_cluster import NO_CACHES, rectangles
 from .operator_steps import CONTROL, A, answer
+from .small_maps import write_map
 from .test_proof import cluster_with_a_stray, fork, set_store  # noqa: F401
 from .test_unfinished_restores import control
 
@@ -132,3 +134,21 @@ def test_v86_an_object_counts_as_missing_only_if_a_majority_misses_it(new_cluste
     assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
     del bucket.objects[next(name for name in bucket.objects.copy() if name.startswith(f"results/{job}/"))]
     assert "is missing" in problem(answer(cluster, "GET", f"/v1/jobs/{job}/result"), 500)
+
+
+@pytest.mark.parametrize("call", ["prefix=uploads", ".piece"])
+def test_k106_an_import_whose_reads_of_its_upload_stray_again_and_again_only_waits(new_cluster, bucket, fork, tmp_path, call):
+    cluster = new_cluster(*bucket.options, workers=1)
+    cluster.kill("worker-0")
+    set_store(cluster, "worker", access_key="worker")
+    cluster.start("worker-0")
+
+    def tries():
+        return sum(cluster.log(node).count("is computed again") for node in CONTROL)
+
+    divert(bucket, fork, lambda _, address, caller: caller == "worker" and call in address and tries() < 3)
+    upload, content = answer(cluster, "POST", "/v1/uploads").json()["id"], Path(write_map(tmp_path / "map.tif")).read_bytes()
+    assert answer(cluster, "PUT", f"/v1/uploads/{upload}/map.tif/0", data=content).ok
+    request = {"name": "land", "upload": upload, "files": [{"name": "map.tif", "bytes": len(content)}]}
+    ending = cluster.wait(answer(cluster, "POST", "/v1/maps", json=request).json()["id"])
+    assert ending["state"] == "done" and tries() >= 3, ending

@@ -75,7 +75,7 @@ class UploadedFile final : public SourceFile {
 
  private:
   [[nodiscard]] static tl::unexpected<Error> missing(uint64_t number) {
-    return fail(Problem::bad_input, "its piece {} is missing or damaged", number);
+    return fail(Problem::bad_input, "its piece {} is missing", number);
   }
 
   [[nodiscard]] Result<> hold(uint64_t number) {
@@ -83,11 +83,13 @@ class UploadedFile final : public SourceFile {
     const auto key = keys_->find(place_of(path_, number));
     if (key == keys_->end()) return missing(number);
     const auto sealed = store_->get(key->second.key);
-    if (!sealed && sealed.error().problem != Problem::not_found) return fail(sealed.error());
-    const auto body = sealed.and_then([](const auto& bytes) { return unseal(piece_tag, bytes); });
+    if (!sealed && sealed.error().problem == Problem::not_found) return missing(number);
+    if (!sealed) return fail(sealed.error());
+    const auto body = unseal(piece_tag, *sealed);
     const uint64_t size =
         std::min(upload_piece_bytes, facts.size_bytes - number * upload_piece_bytes);
-    if (!body || body->size() != size) return missing(number);
+    if (!body || body->size() != size)
+      return fail(Problem::bad_input, "its piece {} is damaged or has the wrong size", number);
     piece_ = *body;
     held_ = number;
     return {};
@@ -107,6 +109,32 @@ Result<> put_upload_piece(Store& store, const std::string& folder, const std::st
   return store.put(
       fmt::format("{}.{:016x}{}", place_of(folder + file, number), checksum(bytes), piece_ending),
       seal(piece_tag, bytes));
+}
+
+std::vector<std::string> patterns_of_uploaded_files(const Json& source) {
+  std::vector<std::string> patterns;
+  if (!source.contains("files")) return patterns;
+  for (const Json& file : source["files"]) {
+    patterns.push_back(fmt::format("{}{}//{}", source.value("upload", ""), file.value("name", ""),
+                                   file.value("bytes", uint64_t{0})));
+  }
+  return patterns;
+}
+
+bool is_pattern_of_pieces(const std::string& key) {
+  return key.find("//") != std::string::npos;
+}
+
+Result<> check_pieces_are_present(Store& store, const std::vector<std::string>& patterns) {
+  const std::string first = patterns.front().substr(0, patterns.front().find("//"));
+  TRY_ASSIGN(const PiecesByPlace pieces, list_pieces(store, first.substr(0, first.rfind('/') + 1)));
+  for (const std::string& pattern : patterns) {
+    const std::string path = pattern.substr(0, pattern.find("//"));
+    const auto size_bytes = parse_number<uint64_t>(pattern.substr(pattern.rfind('/') + 1));
+    if (const auto whole = check_is_whole(pieces, "", path, size_bytes.value_or(0)); !whole)
+      return fail(Error{Problem::damaged, whole.error().message});
+  }
+  return {};
 }
 
 Result<std::shared_ptr<const CellSource>> open_uploaded_geotiff(const Json& source,

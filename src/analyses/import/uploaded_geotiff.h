@@ -23,4 +23,14 @@ inline constexpr uint64_t upload_piece_bytes = 4 << 20;
     const Json& source, const std::shared_ptr<Store>& store, uint64_t memory_bytes,
     uint64_t spool_bytes);
 
+// Only a listing tells the keys of a file's pieces. So where the control nodes ask each other about
+// keys, a *pattern* stands for them: "<the file's path>//<its size>", which no key can be.
+// Empty unless `source` is as above.
+[[nodiscard]] std::vector<std::string> patterns_of_uploaded_files(const Json& source);
+[[nodiscard]] bool is_pattern_of_pieces(const std::string& key);
+
+// Problem::damaged if one is not. Requires: the patterns are of one upload, and at least one.
+[[nodiscard]] Result<> check_pieces_are_present(Store& store,
+                                                const std::vector<std::string>& patterns);
+
 }  // namespace patchcensus

@@ -1,6 +1,7 @@
 #include "control/scheduling/attempt.h"
 
 #include <spdlog/spdlog.h>
+#include "analyses/import/uploaded_geotiff.h"
 #include "analyses/regions/region_attachments.h"
 #include "analyses/workloads.h"
 
@@ -376,9 +377,12 @@ void Attempt::on_failure(const Error& error) {
   const std::string missing = missing_object_of(error);
   if (!name_.empty() && missing.find("/" + name_ + "/") != std::string::npos)
     return on_stray(error);
-  const bool lacks_a_piece =
-      !job_.record.input_folder.empty() && error.message.find(" is missing") != std::string::npos;
-  const bool is_damage = error.problem == Problem::damaged || lacks_a_piece;
+  const auto says_of_upload = [&](std::string_view words) {
+    return !job_.record.input_folder.empty() && error.message.find(words) != std::string::npos;
+  };
+  const bool lacks_a_piece = says_of_upload("its piece ") && says_of_upload(" is missing");
+  const bool is_damage = error.problem == Problem::damaged || says_of_upload("its piece ") ||
+                         says_of_upload(" is missing");
   const bool may_pass =
       (is_damage && (has_old_stamp_ || !std::exchange(has_met_damage_, true))) ||
       (error.problem == Problem::overloaded && !std::exchange(needs_usual_leaves_, true));
@@ -387,11 +391,14 @@ void Attempt::on_failure(const Error& error) {
     doubts_workers_ |= is_damage && !has_old_stamp_;
     return begin();
   }
-  if (missing.empty()) return end_as_failed(error);
+  std::vector<std::string> keys;
+  if (!missing.empty()) keys = {missing};
+  if (lacks_a_piece) keys = patterns_of_uploaded_files(Json::parse(request_, nullptr, false));
+  if (keys.empty()) return end_as_failed(error);
   const auto on_outcome = [this, error](const Result<>& proven) {
     proven ? end_as_failed(error) : on_stray(proven.error());
   };
-  prove_missing(context_, {job_.record.user, {missing}}, while_alive(on_outcome));
+  prove_missing(context_, {job_.record.user, keys}, while_alive(on_outcome));
 }
 
 void Attempt::end_as_failed(const Error& error) {
