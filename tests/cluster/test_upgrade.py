@@ -9,26 +9,31 @@ for the old one.
 import hashlib
 import json
 import shutil
+import subprocess
 import sys
 import tarfile
 import tempfile
 from pathlib import Path
 
 import pytest
-from local_cluster import Cluster
+from local_cluster import Cluster, eventually
 
 RELEASES = sorted((Path(__file__).parents[1] / "data").glob("kept-by-*.tar.xz"))
 
 # The first has cells in metres, and the second in degrees.
 MAPS = {"land": ("typical", (300, 200)), "globe": ("planet", (360, 144))}
-SQUARE = {"type": "Polygon", "coordinates": [[[0, 0], [500, 0], [500, 500], [0, 500], [0, 0]]]}
-WARDS = {"type": "FeatureCollection", "crs": {"type": "name", "properties": {"name": "EPSG:3035"}},
-         "features": [{"type": "Feature", "properties": {"name": "east"}, "geometry": SQUARE}]}
+SQUARE = {"type": "Polygon", "coordinates": [[[-125, -45], [-124.99, -45], [-124.99, -44.995], [-125, -44.995], [-125, -45]]]}
+WARDS = {"type": "FeatureCollection", "features": [{"type": "Feature", "properties": {"name": "east"}, "geometry": SQUARE}]}
+PLANTING = {**WARDS, "features": [{"type": "Feature", "properties": {"class": 10}, "geometry": SQUARE}]}
 JOBS = [
     {"raster": "land", "regions": "wards"},
     {"raster": "land", "group": {"forest": 10, "other": "*"}, "patches": True, "labels": "id"},
     {"raster": "land", "grid": 100, "edge_depth": 2},
     {"raster": "globe", "connectivity": 4},
+    {"raster": ["derived", "filled", "mercator"]},
+    {"raster": "land", "regions": "farms", "region": "farm-7"},
+    {"raster": "land", "regions": "homes"},
+    {"raster": "land", "edits": PLANTING},  # The last one is also kept as a pending job.
 ]
 LEGEND = {"10": {"name": "Forest"}}
 
@@ -41,7 +46,7 @@ def get(cluster, path):
 
 def counts(result):
     """The part of a result that no later release may find differently."""
-    landscapes = result.get("regions", [result])
+    landscapes = [each for layer in result.get("layers", [result]) for each in layer.get("regions", [layer])]
     return [[each["digest"], [one["metrics"]["np"] for one in each["classes"]]] for each in landscapes]
 
 
@@ -83,6 +88,44 @@ def restart_on(cluster, kept, token, only=()):
         cluster.up()
 
 
+def add_maps_from_files(cluster, scratch):
+    cluster.run("synth", scratch / "land.tif", "--size", "300x200")
+    cluster.run("import", scratch / "land.tif", "--fill", 10, "--name", "filled")
+    subprocess.run(["gdalwarp", "-q", "-t_srs", "EPSG:3857", "land.tif", "mercator.tif"], cwd=scratch, check=True)
+    cluster.run("import", scratch / "mercator.tif", "--fill", "none", "--name", "mercator")
+    (scratch / "planting.geojson").write_text(json.dumps(PLANTING))
+    cluster.run("import", "--from", "land", "--edits", scratch / "planting.geojson", "--name", "derived")
+
+
+def add_paged_and_private_sets(cluster, scratch):
+    """The farms have over 500,000 vertices, and are all alike so that the archive stays small."""
+    ring = [[-125 + x / 100_000, -45] for x in range(1000)] + SQUARE["coordinates"][0][1:]
+    shape = {"type": "Polygon", "coordinates": [ring]}
+    farms = [{"type": "Feature", "properties": {"name": f"farm-{n}"}, "geometry": shape} for n in range(501)]
+    (scratch / "farms.geojson").write_text(json.dumps({**WARDS, "features": farms}))
+    cluster.run("regions", "add", "farms", scratch / "farms.geojson")
+    assert any(cluster.dir.glob("store/uploads/*/*.page"))
+    assert cluster.request("PUT", "/v1/regions/homes?private=true", json=WARDS).ok
+
+
+def add_tokens(cluster):
+    limits = {"ann": [], "late": ["--expires", "1s"],
+              "portal": ["--role", "query", "--maps", "la*", "--region-sets", "farms", "--rate", 100, "--expires", "36000d"]}
+    tokens = [cluster.run("tokens", "create", user, *words).stdout.strip() for user, words in limits.items()]
+    eventually(lambda: rights_of(cluster, tokens[1]) == [401] * 4)
+    rights = {token: rights_of(cluster, token) for token in tokens}
+    assert list(rights.values()) == [[200, 404, 200, 200], [401] * 4, [200, 404, 404, 403]], rights
+    return rights
+
+
+def rights_of(cluster, token):
+    bearer = {"Authorization": f"Bearer {token}"}
+    queries = [{"raster": "land", "regions": "farms", "region": "farm-500"}, {"raster": "land", "regions": "homes"},
+               {"raster": "globe"}]
+    answers = [cluster.request("POST", "/v1/query", headers=bearer, json=query) for query in queries]
+    return [answer.status_code for answer in (*answers, cluster.request("GET", "/v1/jobs", headers=bearer))]
+
+
 def keep_release(cluster, folder):
     for name, (preset, size) in {**MAPS, "marsh": MAPS["land"]}.items():
         cluster.wait(cluster.submit_synth(name, size, preset))
@@ -90,15 +133,23 @@ def keep_release(cluster, folder):
     assert cluster.request("DELETE", "/v1/maps/marsh").ok
     assert cluster.request("PUT", "/v1/regions/wards", json=WARDS).ok
     assert cluster.request("PUT", "/v1/maps/land/legend", json={"legend": LEGEND}).ok
+    add_maps_from_files(cluster, folder.parent)
+    add_paged_and_private_sets(cluster, folder.parent)
+    rights = add_tokens(cluster)
     answers = {}
     for request in JOBS:
         job = cluster.submit(request)
         cluster.wait(job)
         answers[job] = {"request": request, "stored": stored_answers(cluster, job, request)}
+        assert all(patches for _, patches in answers[job]["stored"]["counts"]), "its regions miss the map"
+    eventually(lambda: "portal" in cluster.run("usage").stdout, seconds=120)
+    cluster.kill(*cluster.names("worker"))
+    pending = {cluster.submit(request): answers[job]["stored"]["counts"]}
     ledger(cluster, "backup", folder / "ledger.db")
     shutil.copytree(cluster.dir / "store", folder / "store")
     cluster.run("synth", "--size", "300x200", "--to", folder / "imported")
     expected = {"jobs": answers, "imported": count_folder(cluster, folder / "imported"), "trashed": trashed,
+                "pending": pending, "rights": rights,
                 "token": cluster.roster["token"]}  # It opens nothing but this ledger.
     (folder / "expected.json").write_text(json.dumps(expected))
 
@@ -125,6 +176,13 @@ def test_a_releases_store_and_backup_are_read(cluster, tmp_path, release):
         again = cluster.submit(kept["request"])
         cluster.wait(again)
         assert counts(get(cluster, f"/v1/jobs/{again}/result").json()) == kept["stored"]["counts"]
+    # The samples of 0.2.0 and 0.3.0 have neither of these.
+    for job, kept in expected.get("pending", {}).items():
+        assert cluster.wait(job)["state"] == "done"
+        assert counts(get(cluster, f"/v1/jobs/{job}/result").json()) == kept
+    for token, rights in expected.get("rights", {}).items():
+        assert rights_of(cluster, token) == rights
+    cluster.run("store", "check", "--config", cluster.config_file("control-0"))
 
 
 def main(program, archive):
