@@ -76,7 +76,7 @@ void turn_away(Services& services, const SharedExchange& exchange, Response resp
 // Each identification waits for a poll of the ledger. Those that may come in floods are batched.
 void identify(Control& control, Access access, const std::string& secret,
               const Reply<Caller>& reply) {
-  const auto at_last_poll = caller_with(control.context.live(), sha256_of(secret));
+  const auto at_last_poll = control.tokens.at_last_poll(sha256_of(secret));
   if (access == Access::picture || !at_last_poll) {
     return control.tokens.identify_unhurried(secret, reply);
   }

@@ -41,6 +41,29 @@ Result<> list_tokens(ApiClient& client, const Options& options) {
   return print_list(document, rows, "lllll", options.format);
 }
 
+Result<> revoke_token(ApiClient& client, const std::string& id) {
+  TRY_ASSIGN(const Json document, client.ask({.path = "/v1/tokens"}));
+  const auto has_the_id = [&](const Json& token) { return token.at("id") == id; };
+  const Json& tokens = document.at("tokens");
+  return client.remove("/v1/tokens/" + percent_encode(id),
+                       std::any_of(tokens.begin(), tokens.end(), has_the_id));
+}
+
+// Control nodes of 0.3.0 ignore the limits that they do not know.
+Result<> revoke_unless_limited(ApiClient& client, const Json& wanted, const Json& token) {
+  for (const auto& [name, value] : wanted.items()) {
+    if (token.contains(name)) continue;
+    const std::string id = token.value("id", "");
+    const std::string rest =
+        revoke_token(client, id) ? "" : fmt::format("revoke the unused token {}, ", id);
+    return fail(Problem::failed,
+                "The cluster ignored the token's limit \"{}\", so no token is given; {}upgrade its "
+                "control nodes and try again.",
+                name, rest);
+  }
+  return {};
+}
+
 Result<> create_token(ApiClient& client, const Options& options) {
   Json wanted{{"user", options.user}, {"role", options.role}};
   if (!options.maps.empty()) wanted["maps"] = options.maps;
@@ -49,17 +72,10 @@ Result<> create_token(ApiClient& client, const Options& options) {
   if (!options.expires.empty()) wanted["expires"] = options.expires.front();
   const std::string body = wanted.dump(-1, ' ', false, Json::error_handler_t::replace);
   TRY_ASSIGN(const Json token, client.create("/v1/tokens", body));
+  TRY(revoke_unless_limited(client, wanted, token));
   if (options.format == "json") return print_to_stdout(token.dump(1) + '\n');
   fmt::print(stderr, "This is token {}. It cannot be shown again.\n", token.value("id", ""));
   return print_to_stdout(token.value("token", "") + '\n');
-}
-
-Result<> revoke_token(ApiClient& client, const std::string& id) {
-  TRY_ASSIGN(const Json document, client.ask({.path = "/v1/tokens"}));
-  const auto has_the_id = [&](const Json& token) { return token.at("id") == id; };
-  const Json& tokens = document.at("tokens");
-  return client.remove("/v1/tokens/" + percent_encode(id),
-                       std::any_of(tokens.begin(), tokens.end(), has_the_id));
 }
 
 }  // namespace

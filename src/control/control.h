@@ -36,8 +36,8 @@ struct Control {
 
   LedgerWhileFit ledger_while_fit;
   Context context;
-  Tokens tokens{context};
   TokenExpiry token_expiry{context};
+  Tokens tokens{context, token_expiry};
   SpareClock spare_clock{context};
   Scheduler scheduler{context};
   MarkedChanges marked_changes{context};

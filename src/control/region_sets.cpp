@@ -145,7 +145,8 @@ Result<std::string> read_region_set(Store& store, const RegionSetRecord& set,
                                     const Reserve& reserve) {
   if (!set.is_paged) {
     TRY(reserve(2 * set.size_bytes));  // For the object, and the text that is copied out of it.
-    return read_head(store, set);
+    TRY_ASSIGN(std::string head, read_head(store, set));
+    if (!decode_paged_set(head)) return head;  // If 0.3.0 rewrote its record, `is_paged` is lost.
   }
   TRY_ASSIGN(const RegionLayer layer, read_all_pages(store, set, reserve));
   TRY_ASSIGN(const PagedSet pages, read_directory(store, set));

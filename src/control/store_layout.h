@@ -14,18 +14,14 @@
 
 #include <string>
 
+#include "ledger/records.h"
+
 namespace patchcensus {
 
 inline const std::string maps_area = "maps/";
 inline const std::string results_area = "results/";
 inline const std::string uploads_area = "uploads/";
 inline const std::string geojson_name = "geojson";
-
-// A collector of version 0.2.0 that was paused through a take-over may wake, and remove every
-// attempt in the folder of a job that its own ledger has ended (garbage/out_of_reach.h). So for a
-// job of an earlier release, the names of the attempt and of the job's folder both have this
-// ending.
-inline const std::string apart_ending = "_apart";
 
 [[nodiscard]] inline std::string path_of_attempt(const std::string& job_id,
                                                  const std::string& attempt) {

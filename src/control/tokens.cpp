@@ -44,6 +44,11 @@ Result<Transaction> revoking(const LiveRecords& live, const std::string& token_i
   return transaction;
 }
 
+tl::unexpected<Error> has_expired(const TokenRecord& token) {
+  return fail(Problem::denied, "{} ({}, at {}); ask an admin for a new one.", expired_token,
+              token.id, rfc3339(token.expires_ms));
+}
+
 }  // namespace
 
 Result<> check_founded(const LiveRecords& live) {
@@ -54,8 +59,7 @@ Result<> check_founded(const LiveRecords& live) {
 Result<const TokenRecord*> find_token(const LiveRecords& live, const std::string& token_hash) {
   if (const auto* token = find_in(live.tokens, token_hash)) {
     if (!token->record.expired) return &token->record;
-    return fail(Problem::denied, "{} ({}, at {}); ask an admin for a new one.", expired_token,
-                token->record.id, rfc3339(token->record.expires_ms));
+    return has_expired(token->record);
   }
   TRY(check_founded(live));
   return fail(Error{Problem::denied, unknown_token});
@@ -113,20 +117,31 @@ void Tokens::on_poll() {
   });
 }
 
+Result<Caller> Tokens::at_last_poll(const std::string& token_hash) const {
+  TRY_ASSIGN(Caller caller, caller_with(context_.live(), token_hash));
+  const Stored<TokenRecord>& token = context_.live().tokens.at(token_hash);
+  const TokenExpiry::Standing standing = expiry_.standing_of(token);
+  if (standing == TokenExpiry::Standing::valid) return caller;
+  if (standing == TokenExpiry::Standing::expired) return has_expired(token.record);
+  return fail(Problem::unavailable,
+              "By this control node's clock the token's date has passed, and the others have yet "
+              "to say whether they agree; try again in a moment.");
+}
+
 void Tokens::identify(const std::string& secret, const Reply<Caller>& reply) {
   context_.ledger.catch_up([this, hash = sha256_of(secret), reply](const Result<>& caught_up) {
-    reply(caught_up ? caller_with(context_.live(), hash) : fail(caught_up.error()));
+    reply(caught_up ? at_last_poll(hash) : fail(caught_up.error()));
   });
 }
 
 void Tokens::identify_unhurried(const std::string& secret, const Reply<Caller>& reply) {
   context_.ledger.catch_up_unhurried([this, hash = sha256_of(secret), reply](const Result<>& done) {
-    reply(done ? caller_with(context_.live(), hash) : fail(done.error()));
+    reply(done ? at_last_poll(hash) : fail(done.error()));
   });
 }
 
 void Tokens::identify_quickly(const std::string& secret, const Reply<Caller>& reply) {
-  const auto caller = caller_with(context_.live(), sha256_of(secret));
+  const auto caller = at_last_poll(sha256_of(secret));
   caller ? reply(caller) : identify(secret, reply);
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/context.h"
+#include "control/token_expiry.h"
 
 namespace patchcensus {
 
@@ -29,7 +30,7 @@ struct NewToken {
 
 class Tokens {
  public:
-  explicit Tokens(Context& context) : context_(context) {}
+  Tokens(Context& context, const TokenExpiry& expiry) : context_(context), expiry_(expiry) {}
 
   // Founds a new ledger with its first admin token.
   void on_poll();
@@ -42,6 +43,8 @@ class Tokens {
 
   // Trusts the last poll if that knew the token. For submissions, whose transaction checks again.
   void identify_quickly(const std::string& secret, const Reply<Caller>& reply);
+
+  [[nodiscard]] Result<Caller> at_last_poll(const std::string& token_hash) const;
 
   // Counts a query against the token's rate on this node. If that allows none now, it returns how
   // long to wait.
@@ -56,6 +59,7 @@ class Tokens {
   [[nodiscard]] TokenRecord dated(TokenRecord token) const;
 
   Context& context_;
+  const TokenExpiry& expiry_;
   bool founding_ = false;
   bool knows_cluster_ = false;  // A ledger that version 0.2.0 founded has yet to be told.
   std::map<std::string, Instant> rate_spent_until_;  // By the token's hash.

@@ -9,7 +9,8 @@ namespace patchcensus {
 // A missing field takes its default and an unknown one is ignored, so adding one needs no new tag.
 constexpr FormatTag record_tag = "PCrec002";
 
-// But a field that withholds a right must not be ignored. Releases up to 0.3.0 refuse this tag.
+// But a field must not be ignored if it withholds a right, or changes what the record means.
+// Releases up to 0.3.0 refuse this tag.
 constexpr FormatTag restricted_tag = "PCrec003";
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Error, problem, message)
@@ -52,7 +53,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegionSetRecord, name, owner, up
                                                 generation, is_private)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TokenLimits, maps, region_sets, queries_per_second)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TokenRecord, id, user, role, created_ms, limits,
-                                                expires_ms, due_on_nodes, expired, due_clock_ms)
+                                                expires_ms, due_on_nodes, is_disputed, expired,
+                                                due_clock_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Used, queries, jobs, core_microseconds, sent_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UsageRecord, users, last_batches)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UploadRecord, user, begun_clock_ms, is_brief,
@@ -97,15 +99,18 @@ bool is_restricted(const TokenRecord& token) {
 }
 
 bool is_restricted(const JobRecord& job) {
-  return job.is_private;
+  const bool reads_more =
+      !job.further_inputs.empty() || !job.paged_set.empty() || !job.further_regions_keys.empty();
+  return job.is_private || job.has_layers || job.attempt.ends_with(apart_ending) ||
+         (job.state == JobState::pending && reads_more);
 }
 
 bool is_restricted(const RegionSetRecord& set) {
-  return set.is_private;
+  return set.is_private || set.is_paged;
 }
 
 bool is_restricted(const TrashRecord& item) {
-  return item.region_set.is_private;
+  return is_restricted(item.region_set);
 }
 
 }  // namespace

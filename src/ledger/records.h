@@ -30,6 +30,12 @@ enum class Replaces { nothing, own_map, any_map };
 // Stands for the revision of a name that is to be changed whatever it means.
 inline constexpr Revision any_revision = -1;
 
+// A collector of version 0.2.0 that was paused through a take-over may wake, and remove every
+// attempt in the folder of a job that its own ledger has ended (control/garbage/out_of_reach.h). So
+// for a job of an earlier release, the names of the attempt and of the job's folder both have this
+// ending.
+inline const std::string apart_ending = "_apart";
+
 // The version that had this name when a job was submitted. It is kept while the job is pending.
 struct BoundMap {
   std::string name;
@@ -72,7 +78,7 @@ struct JobRecord {
   Revision free_since = any_revision;   // If that is `absent`. See control/freed_names.h.
 
   std::string driver;      // The control node that is to run it.
-  bool is_fenced = false;  // False if an earlier release accepted it. See control/store_layout.h.
+  bool is_fenced = false;  // False if an earlier release accepted it. See apart_ending.
   uint32_t takeovers = 0;
   uint32_t crashes = 0;                // Of control nodes, in this job's own work.
   std::vector<std::string> crash_ids;  // Of those, so that none is counted twice.
@@ -167,6 +173,7 @@ struct TokenRecord {
   // Zero for never. See control/token_expiry.h.
   int64_t expires_ms = 0;
   std::set<std::string> due_on_nodes;
+  bool is_disputed = false;  // The last node to write this saw those notes, and disagreed.
   bool expired = false;
   uint64_t due_clock_ms = 0;  // If expired: the record is removed then.
 };

@@ -14,6 +14,13 @@ class TokenExpiryTest : public ControlTest {
         .value();
   }
 
+  Node& start_at(int64_t wall_clock_ms) {
+    settings.node_name = "ahead";
+    Node& node = *nodes.emplace_back(std::make_unique<Node>(*this, settings));
+    node.wall_clock_ms = wall_clock_ms;
+    return node;
+  }
+
   size_t nodes_past_its_date(Node& node) {
     return node.control.tokens.list(admin).value().back().due_on_nodes.size();
   }
@@ -41,6 +48,27 @@ TEST_F(TokenExpiryTest, OneWrongClockEndsNoTokenAndAMajorityEndsItOnEveryNode) {
   first.wall_clock_ms = second.wall_clock_ms = date_ms - 1;
   for (Node* node : {&slow, &second, &first})
     EXPECT_THAT(identify(*node, secret).error().message, testing::HasSubstr("has expired"));
+}
+
+TEST_F(TokenExpiryTest, ANodeThatStartsPastATokensDateTakesItOnlyOnAnothersFreshWord) {
+  settings.control_nodes = 3;
+  Node& first = add_node();
+  const int64_t date_ms = first.wall_clock_ms + 1000;
+  const std::string secret = create(first, {.user = "portal", .expires_ms = date_ms}).secret;
+  Node& ahead = start_at(date_ms);
+  run_until([&] { return identify(ahead, secret).has_value(); });
+
+  // The word that the record now holds could be from an old backup.
+  for (Node* node : {&first, &ahead})
+    node->control.context.surroundings.refusal_of_changes = Error{Problem::conflict, "Silent."};
+  Node& restarted = start_at(date_ms);
+  run_until([&] {
+    const auto caller = identify(restarted, secret);
+    EXPECT_TRUE(!caller && caller.error().problem == Problem::unavailable);
+    return !restarted.control.tokens.list(admin).value().back().is_disputed;
+  });
+  first.control.context.surroundings.refusal_of_changes.reset();
+  run_until([&] { return identify(restarted, secret).has_value(); });
 }
 
 TEST_F(TokenExpiryTest, AnExpiredTokenLeavesTheLedger) {

@@ -1,0 +1,15 @@
+# O102: back on 0.3.0, a pending `import --from` was done with a wrong map
+
+Found by the independent test of the operator's tools.
+
+**How it showed.** The new map held only the tile. 0.3.0 also served a layered result without its layers, and missed a result in a folder that ends in `_apart`.
+
+**Cause.** It ignores fields that it does not know. Only records that withhold a right had the tag that it refuses.
+
+**Fix.** That tag now also marks pending jobs that read further maps or sets, jobs with layers or with a result that lies apart, and paged sets. Keeping 0.3.0 from starting at all would have been simpler, but would take the way back from clusters that use none of those.
+
+**Test.** `test_o102_` in `tests/regressions/test_across_releases.py`, with the real 0.3.0.
+
+**Cost.** Back on 0.3.0, more records are refused, and it collects no garbage while they exist. 7bab56d9 reads both tags.
+
+**What is left.** A record that 7bab56d9 wrote keeps its tag until it is written again.
