@@ -6,7 +6,7 @@ Found by the independent test of the operator's tools.
 
 **Cause.** It ignores fields that it does not know. Only records that withhold a right had the tag that it refuses.
 
-**Fix.** That tag now also marks pending jobs that read further maps or sets, jobs with layers or with a result that lies apart, and paged sets. Keeping 0.3.0 from starting at all would have been simpler, but would take the way back from clusters that use none of those.
+**Fix.** That tag now also marks pending jobs that read further maps or sets, and jobs with layers or with a result that lies apart. Keeping 0.3.0 from starting at all would have been simpler, but would take the way back from clusters that use none of those.
 
 **Test.** `test_o102_` in `tests/regressions/test_across_releases.py`, with the real 0.3.0.
 

@@ -6,7 +6,8 @@ Found by the independent test of the operator's tools.
 
 **Cause.** 0.3.0 rewrote the record without `is_paged`. The set's binary directory was then parsed as JSON that had already been checked.
 
-**Fix.** 0.3.0 [now refuses such a record](bug-o102-misread-by-0.3.0.md). For one that it has already rewritten, `read_region_set` tells a directory by its bytes, and reads its pages.
+**Fix.** `read_region_set` tells a directory by its bytes, and reads its pages.
+We first also gave such a set [the tag that 0.3.0 refuses](bug-o102-misread-by-0.3.0.md). That made it worse: when an admin deletes a record that 0.3.0 cannot read, it does not go to the trash.
 
 **Test.** `test_o103_` in `tests/regressions/test_across_releases.py`, with the real 0.3.0.
 

@@ -6,7 +6,7 @@ Found by the independent test of buckets and deployment; [the design](corrected-
 
 **Cause.** The bucket copied unchanged packs by itself, and the check before the confirmation looked only at their names.
 
-**Fix.** Each pack is read, compared with its checksum and written, as on a folder. Its table is made from those bytes, so a damaged or archived table is not inherited either. A damaged pack is written afresh from a worker's cache, or else the import fails and names it. Comparing ETags was not built: they are no checksums where a bucket encrypts.
+**Fix.** Each pack is read, compared with its checksum and written, as on a folder. Its table is made from those bytes, so a damaged or archived table is not inherited either. The import fails and names a damaged pack, unless a worker still holds its sound cells. Comparing ETags was not built: they are no checksums where a bucket encrypts.
 
 **Test.** `test_s101_` in `tests/regressions/test_copies_in_a_bucket.py`, on Ceph, and `test_damaged_packs.py`.
 

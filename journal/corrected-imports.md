@@ -10,7 +10,7 @@
 
 The manifest lists the map's classes exactly, and an unread pack does not tell its own. The old list served, unless a change had removed a class from its pack and no changed pack had it.
 Then a second pass read the unchanged packs after all. But **a pack that was damaged in the old map was damaged in the new one,** and the import was confirmed. Its owner might then have deleted the only sound source.
-So every pack is now read. A damaged one is written afresh from the worker's cache if that has it, and otherwise the import fails and names it.
+So every pack is now read. The import fails and names a damaged one, unless its worker still holds the sound cells.
 
 The worker that copies a pack is usually the keeper of its first copy, and gives its cached cells and fold a second name. Further copies are still built.
 A loader could find them all, by looking for any map with the same pack's checksum. But that checksum is not cryptographic, so one user could then forge a fold for another's map.

@@ -106,7 +106,7 @@ bool is_restricted(const JobRecord& job) {
 }
 
 bool is_restricted(const RegionSetRecord& set) {
-  return set.is_private || set.is_paged;
+  return set.is_private;
 }
 
 bool is_restricted(const TrashRecord& item) {

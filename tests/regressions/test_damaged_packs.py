@@ -25,5 +25,5 @@ def test_a_corrected_map_gets_no_copy_of_a_damaged_pack(new_cluster, bucket, tmp
 
     done = cluster.run("import", save("tile.tif", 3 - cells[:9, :9]), "--from", "land", "--name", "new", check=False)
     assert [name for name, content in bucket.objects.copy().items() if content == damaged] == [pack]
-    assert done.returncode == 0 if is_cached else pack in done.stderr, done.stderr
-    assert cluster.request("GET", "/v1/maps/new").ok == is_cached
+    assert is_cached if done.returncode == 0 else pack in done.stderr, done.stderr
+    assert cluster.request("GET", "/v1/maps/new").ok == (done.returncode == 0)
