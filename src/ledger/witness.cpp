@@ -274,7 +274,7 @@ Marks Witness::markable(Marks positions) const {
   return positions;
 }
 
-Result<> Witness::tidy(Duration budget) {
+Result<> Witness::tidy(Duration budget, Duration drafts_last) {
   TRY(refresh());
   std::unique_lock lock(mutex_);
   std::erase_if(to_remove_, [&](const std::string& name) { return !contains(names_, name); });
@@ -283,7 +283,17 @@ Result<> Witness::tidy(Duration budget) {
   std::ignore = note_release();
   lock.lock();
   to_remove_ = outdated_names();
+  spare_young_drafts(drafts_last);
   return {};
+}
+
+void Witness::spare_young_drafts(Duration drafts_last) {
+  const auto now = std::chrono::steady_clock::now();
+  std::erase_if(drafts_seen_, [&](const auto& draft) { return !contains(names_, draft.first); });
+  std::erase_if(to_remove_, [&](const std::string& name) {
+    return name.ends_with(".tmp") &&
+           now - drafts_seen_.try_emplace(name, now).first->second < drafts_last;
+  });
 }
 
 // Every node writes names and every node removes them. One at a time and all in the same order,
@@ -321,8 +331,7 @@ std::string Witness::alone_prefix(size_t node) const {
   return fmt::format("alone_{}_{}_", node, generation_of(highest(marks_)));
 }
 
-// A name is needed while it carries some node's present mark. What an interrupted put left goes
-// too, at worst making a slow put fail and be tried again.
+// A name is needed while it carries some node's present mark.
 std::vector<std::string> Witness::outdated_names() const {
   std::vector<std::string> outdated = names_;
   const bool summed_up = contains(names_, name_of(marks_));

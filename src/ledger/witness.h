@@ -18,6 +18,7 @@
 // backup skips to the next *generation* of terms, and only members of the newest may run.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -107,7 +108,9 @@ class Witness {
   // Refreshes, and removes the objects that said nothing new at the last call already. The delay
   // keeps a listing by another node from missing both an object and its successor.
   // What it cannot remove within `budget` waits for the next call. Requires: one caller.
-  [[nodiscard]] Result<> tidy(Duration budget = std::chrono::hours(1));
+  // The draft of a put may be waiting for a slow disk, so it is left alone for `drafts_last`.
+  [[nodiscard]] Result<> tidy(Duration budget = std::chrono::hours(1),
+                              Duration drafts_last = std::chrono::minutes(15));
 
  private:
   Result<Marks> read_marks();
@@ -116,6 +119,7 @@ class Witness {
   [[nodiscard]] std::string aside_name(size_t node) const;
   [[nodiscard]] std::string alone_prefix(size_t node) const;
   [[nodiscard]] std::vector<std::string> outdated_names() const;
+  void spare_young_drafts(Duration drafts_last);
 
   const std::shared_ptr<Store> store_;
   const std::string folder_;
@@ -133,6 +137,7 @@ class Witness {
   std::vector<std::string> names_;  // In the last listing, or put since.
 
   std::vector<std::string> to_remove_;
+  std::map<std::string, std::chrono::steady_clock::time_point> drafts_seen_;  // First, by name.
 };
 
 [[nodiscard]] LogPosition highest(const Marks& marks);

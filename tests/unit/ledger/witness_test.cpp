@@ -52,6 +52,9 @@ TEST_F(WitnessTest, TidyingLosesNoMark) {
   }
   ASSERT_TRUE(ann.tidy());
   ASSERT_TRUE(ann.tidy());
+  EXPECT_EQ(store->list("ledger/").value().size(), 22) << "a young draft stays";
+  ASSERT_TRUE(ann.tidy(std::chrono::hours(1), /*drafts_last=*/{}));
+  ASSERT_TRUE(ann.tidy());
   EXPECT_EQ(store->list("ledger/").value().size(), 21);
   ASSERT_TRUE(ann.record(Marks(3)));
   ASSERT_TRUE(ann.tidy());
