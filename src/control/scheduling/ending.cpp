@@ -43,6 +43,15 @@ Result<> check_not_overtaken(const Stored<MapRecord>& holder, const Stored<JobRe
               holder.record.name, holder.record.version);
 }
 
+// Under any name, or in the trash. Even a purged map's record outlasts the jobs that use it.
+const MapRecord* record_of_version(const LiveRecords& live, const std::string& version) {
+  for (const auto& [name, map] : live.maps) {
+    if (map.record.version == version) return &map.record;
+  }
+  const auto* deleted = find_in(live.trash, version);
+  return deleted != nullptr ? &deleted->record.map : nullptr;
+}
+
 }  // namespace
 
 Transaction rewriting(const Stored<JobRecord>& job) {
@@ -95,9 +104,8 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
   map.accepted = job.created;
   map.generation = live.generation;
   for (const BoundMap& corrected : job.record.further_inputs) {
-    const auto* old = find_in(live.maps, corrected.name);
-    if (old && old->record.version == corrected.version) {
-      map.legend = old->record.legend;
+    if (const MapRecord* old = record_of_version(live, corrected.version)) {
+      map.legend = old->legend;
     } else if (Json::parse(job.record.request, nullptr, false)
                    .contains(Json::json_pointer("/from/has_legend"))) {
       // A legend may leave classes out, so without it the new map would give other numbers.
