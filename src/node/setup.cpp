@@ -32,6 +32,29 @@ Result<> check(const SetupRequest& request) {
 
 // An operator may have edited these since the first `init`. With a shorter expiry than hers, or the
 // store's former path, the renewed cluster would lose data.
+// The options of the first `init` may be out of date, since the manual has operators edit the
+// files.
+Result<> check_same_way_to_bucket(const StoreSettings& given, const StoreSettings& in_use,
+                                  const fs::path& file) {
+  const auto flag = [](bool is_set) { return std::string(is_set ? "true" : "false"); };
+  const std::array<std::string, 3> settings[] = {
+      {"endpoint", given.endpoint, in_use.endpoint},
+      {"region", given.region, in_use.region},
+      {"ca-file", given.ca_file, in_use.ca_file},
+      {"profile", given.profile, in_use.profile},
+      {"find-keys", flag(given.looks_for_keys()), flag(in_use.looks_for_keys())},
+      {"virtual-hosts", flag(given.virtual_hosts), flag(in_use.virtual_hosts)}};
+  for (const auto& [name, wanted, used] : settings) {
+    if (wanted == used) continue;
+    return fail(
+        Problem::bad_input,
+        "--s3-{0} is now \"{1}\", but {2} has \"{3}\"; make the option agree. To change it, "
+        "edit the new files.",
+        name, wanted, file.string(), used);
+  }
+  return {};
+}
+
 Result<> carry_over(const SetupRequest& request, Config& common) {
   TRY_ASSIGN(const Config in_use, load_config(request.renew));
   if (!is_same_location(common.store.location, in_use.store.location)) {
@@ -41,6 +64,15 @@ Result<> carry_over(const SetupRequest& request, Config& common) {
   common.cluster_id = in_use.cluster_id;
   // A relative path starts from wherever each node has its file, and not from this copy of it.
   TRY_ASSIGN(const Config written, config_as_written(request.renew));
+  if (is_s3(common.store)) {
+    StoreSettings& store = common.store;
+    // No option says these.
+    store.requester_pays = written.store.requester_pays;
+    if (store.access_key.empty() && written.store.access_key.empty())
+      store.find_keys = written.store.find_keys;
+    if (store.ca_file == in_use.store.ca_file) store.ca_file = written.store.ca_file;
+    TRY(check_same_way_to_bucket(store, written.store, request.renew));
+  }
   common.settings = written.settings;
   Settings changed = written.settings;
   TRY(change_settings(changed, request.choices.settings));
