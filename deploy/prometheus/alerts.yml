@@ -14,7 +14,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The ledger takes no new jobs; raise max_ledger_bytes or shorten job_expiry_seconds.
+          summary: The ledger takes no new jobs; raise max_ledger_bytes or shorten the expiries of jobs, results and the trash together.
 
       # New jobs are refused from 70%.
       - alert: PatchcensusLedgerFilling
@@ -22,7 +22,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: The ledger will soon be full; raise max_ledger_bytes or shorten job_expiry_seconds.
+          summary: The ledger will soon be full; raise max_ledger_bytes or shorten the expiries of jobs, results and the trash together.
 
       - alert: PatchcensusStoreLosses
         expr: max(patchcensus_store_losses{flaw!="archived"}) > 0

@@ -33,7 +33,7 @@ start_on() {
   local until_stopped='trap : TERM; mkdir -p "${1%/*}" && own=$(mktemp -d "$1.XXXXXXXX") || exit
     "${@:2}" --dir "$own"; rm -rf "$own"'
   srun --overlap --whole --cpu-bind=none --nodes=1 --ntasks=1 --nodelist="$1" --job-name="$2" \
-    --input=none --output="$shared/logs/$2.log" \
+    --input=none --output="${shared//%/%%}/logs/$2.log" \
     bash -c "$until_stopped" - "$scratch-$2" patchcensus "${@:3}" 2>>"$shared/logs/srun.log" &
   steps+=($!)
 }

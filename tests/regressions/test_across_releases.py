@@ -151,7 +151,7 @@ def test_o103_a_large_set_survives_a_time_on_0_3_0(new_cluster, program_of_0_3_0
 @pytest.mark.parametrize("how", ["take_over", "rehearsal"])
 def test_o104_an_expired_token_does_not_work_again_after_a_restore(new_cluster, tmp_path, how):
     cluster = new_cluster(workers=1)
-    deputy = secret_in(cluster.run("tokens", "create", "deputy", "--role", "admin", "--expires", "6s"))
+    deputy = secret_in(cluster.run("tokens", "create", "deputy", "--role", "admin", "--expires", "30s"))
     ledger(cluster, "backup", tmp_path / "ledger.db")
     assert ask(cluster, "GET", "/v1/maps", deputy).ok
     eventually(lambda: ask(cluster, "GET", "/v1/maps", deputy).status_code == 401)

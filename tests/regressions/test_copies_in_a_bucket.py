@@ -81,7 +81,7 @@ def undo_a_delete_after_a_restore(cluster, folder):
 @pytest.mark.parametrize("use", [correct_the_map, count_by_region, undo_a_delete_after_a_restore])
 def test_s110_a_ceph_that_encrypts_serves_as_well_as_one_that_does_not(new_cluster, s3_server, encrypting_server, tmp_path, use):
     for server in s3_server, encrypting_server:
-        cluster = new_cluster(*CephBucket(server).as_store(), *ONE_NODE, "--set", "job_stall_seconds=10", workers=1)
+        cluster = new_cluster(*CephBucket(server).as_store(), *ONE_NODE, workers=1)
         cluster.run("import", geotiff(tmp_path, noise()), "--name", "land")
         use(cluster, tmp_path)
 

@@ -8,6 +8,10 @@
 namespace patchcensus {
 namespace {
 
+// A job's record stays for as long as its result does, in the trash too.
+constexpr std::string_view shorten_expiries =
+    "shorten job_expiry_seconds, result_expiry_seconds and trash_expiry_seconds together";
+
 using namespace std::chrono_literals;
 
 constexpr uint64_t counts_to_fill_the_room = 16;
@@ -82,8 +86,9 @@ Result<> LedgerQuota::check(const std::string& user) {
               "Your {} jobs and changes to names, with your other records, fill your share of the "
               "ledger, which is {} KiB; "
               "wait until old ones expire, or ask an admin to raise max_ledger_percent_per_user or "
-              "shorten job_expiry_seconds.",
-              account.counted_records + account.later_records, share_bytes() >> 10);
+              "{}.",
+              account.counted_records + account.later_records, share_bytes() >> 10,
+              shorten_expiries);
 }
 
 Result<> LedgerQuota::check_ledger() const {
@@ -92,8 +97,8 @@ Result<> LedgerQuota::check_ledger() const {
   return fail(
       Problem::overloaded,
       "The ledger is full, with {} of {} KiB in use, and takes nothing new; try again later, "
-      "or ask an admin to raise max_ledger_bytes or shorten job_expiry_seconds.",
-      space.used_bytes >> 10, space.quota_bytes >> 10);
+      "or ask an admin to raise max_ledger_bytes or {}.",
+      space.used_bytes >> 10, space.quota_bytes >> 10, shorten_expiries);
 }
 
 void LedgerQuota::begin_record(const std::string& user) {

@@ -34,6 +34,8 @@ std::string Loss::sentence() const {
 }
 
 Result<std::vector<Loss>> parse_losses(std::string_view lines) {
+  if (constexpr std::string_view mark = "\xef\xbb\xbf"; lines.starts_with(mark))
+    lines.remove_prefix(mark.size());
   std::vector<Loss> losses;
   size_t number = 0;
   for (const std::string_view line : split(lines, '\n')) {
