@@ -65,3 +65,27 @@ maps too, and reads nothing. A declared no-data value that the legend calls a cl
 It leaves the patches in five places: the filter of the tables, the digest, the medians, the labelled map, and `Landscape`, which turns faces towards it into boundary.
 One test compares every metric and output with those for no-data. Which formulas take it into the landscape's area follows our reading
 of FRAGSTATS's definitions; no output of FRAGSTATS with background was at hand to compare with. The other analyses have formulas of their own over cells, and refuse it.
+
+## One rule for any value
+
+Lists of values and of names missed fill in five more ways. Now each value has a *standing* among the others, and a *lie* on the map, and the further apart it stands the less its lie must show.
+The standing is the chance of so wide a gap beside *n* others, (span / (span + gap))^(*n* − 1). For the next number of a count that is at least 1/e, for 15 beside 1, 2, 3 it is 2%, and it serves amounts too.
+The ends of the types and runs of nines still count as suspects whatever their gap, since 255 beside codes up to 220 stands out in no other way.
+
+We cut random parts of 40 to 1,000 cells a side from seven real maps. They kept their codes, were renumbered from 0 or 1, or were blurred into amounts. Half got padding of five shapes and 13 values.
+The rule was tuned on one set of 800, and this is a second set from the same maps and the same generator, so it is no independent test.
+
+| | Maps | Wrong before | Wrong now |
+|---|--:|--:|--:|
+| Padded classes, not asked about | 324 | 99 | 14 |
+| Padded amounts, not asked about | 76 | 42 | 4 |
+| Sound classes, asked about | 325 | 2 | 3 |
+| Sound amounts, asked about | 75 | 13 | 14 |
+
+The sound amounts that are asked about are percentages with wide stretches of 0 on the rim, as before. The one more had a stretch of 100, which has since been exempted.
+
+What went wrong on the way: asking about a far 255 wherever it lies, beside any codes, refused scattered codes such as 0, 7, 20, 255. And on a mosaic of the world with one small tile,
+every value was "missed by the sample", which had counted as a sign of clouds.
+
+**Cost.** Processor time on one thread, five runs in turns on a busy machine, before and after: 131 to 185 ms and 132 to 181 on 20 million cells of WorldCover, and 146 to 203 and 146 to 208 on NLCD.
+A threshold on 16 million random floats took 421 to 576 ms, and now takes 479 to 767, for the tally of their values.

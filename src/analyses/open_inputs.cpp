@@ -9,6 +9,9 @@
 #include "census/measured_map.h"
 #include "census/region_rows.h"
 #include "edits/plain_sieve.h"
+#include "grid/band_scale.h"
+#include "grid/computed_cells.h"
+#include "packed/packed_map.h"
 #include "raster/vector/plain_edits.h"
 
 namespace patchcensus {
@@ -53,6 +56,28 @@ Result<> change_cells(const OpenChanges& changes, bool is_for_verify, Maps& maps
   return {};
 }
 
+// The reader of a file has asked already.
+Result<> check_thresholds(const Reclass& reclass, const CellSource& map) {
+  if (map.imported() == nullptr) return {};
+  const BandScale scale = scale_noted_in(map.info(), map.imported()->manifest().classes);
+  return check_unit_is_clear(reclass.ranges, scale, "");
+}
+
+// A mask gets the questions and the warnings of a map, but for those about the size of its cells.
+Result<> heed_the_mask(const CellSource& mask, Job& job) {
+  for (const std::string& warning : mask.info().warnings) {
+    const auto says = [&](std::string_view words) {
+      return warning.find(words) != std::string::npos;
+    };
+    if (says(note_on_computed_cells) || says(warning_about_distortion) ||
+        says("areas or lengths") || says("metres")) {
+      continue;
+    }
+    job.warnings.push_back("The mask: " + warning);
+  }
+  return check_thresholds(mask_of(job)->rule, mask);
+}
+
 // Neighbours take a pass of their own, so a census sieves by them later (whole/whole_patches.h).
 Result<> sieve_all(Sieve sieve, bool is_for_verify, Maps& maps, Job& job) {
   sieve.reclass = job.reclass;
@@ -72,6 +97,7 @@ Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
   for (const auto& map : maps) infos.push_back(map->info());
   TRY(fit_job(job, infos));
   for (const auto& map : maps) TRY(compare_legend(job, *map));
+  for (const auto& map : maps) TRY(check_thresholds(job.reclass, *map));
   for (auto& map : maps) map = as_measured_by(job, map);
 
   const auto watched = std::make_shared<Watched>(Watched{job, std::move(maps)});
@@ -82,6 +108,7 @@ Result<Inputs> open_inputs(Job job, Maps maps, const RegionsFor& regions_for,
   Inputs inputs{.job = std::move(job)};
   if (needs_placing(inputs.job.request)) {
     TRY_ASSIGN(const OpenChanges changes, changes_for(inputs.job, seen.front()->info()));
+    if (changes.mask) TRY(heed_the_mask(*changes.mask, inputs.job));
     TRY(change_cells(changes, is_for_verify, seen, inputs));
     watched->of_edits = changes.indexed->classes;
   } else if (inputs.job.request.contains("to_class")) {

@@ -6,9 +6,9 @@
 
 #include "base/text.h"
 #include "census/imported_map.h"
+#include "census/legend_rules.h"
 #include "cli/output_file.h"
-#include "cli/reclassed_source.h"
-#include "grid/fill_question.h"
+#include "grid/fill_watch.h"
 #include "packed/packed_map.h"
 #include "raster/tiles/tile_set.h"
 
@@ -35,31 +35,25 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
   return open_tile_set(folder, headers);
 }
 
-Result<std::shared_ptr<const CellSource>> open_and_ask_about_fill(const std::string& path,
+Result<std::shared_ptr<const CellSource>> open_and_ask_about_fill(const RasterArgument& raster,
                                                                   const RasterOptions& options,
-                                                                  const Legend& chosen) {
-  const FillQuestion::OpenWith open_with = [&](const Reclass& reclass) {
+                                                                  const Job& job) {
+  // The watch also serves to compare the legend with the map.
+  if (options.settles_fill() && job.legend.empty()) return open_files(raster.path, options);
+  const auto open_with = [path = raster.path, options](const Reclass& reclass, ValueSink sink) {
     RasterOptions changed = options;
     changed.reclass = reclass;
+    changed.on_values = std::move(sink);
     return open_files(path, changed);
   };
-  // The sample also serves to compare the legend with the map.
-  if (options.settles_fill() && chosen.empty()) return open_with(options.reclass);
-  TRY_ASSIGN(auto stored,
-             open_with(options.reclass.covers_fractions() ? Reclass() : options.reclass));
-  const bool is_reclassed = was_read_with(options.reclass, *stored);
-  TRY_ASSIGN(FillSample sample,
-             sample_for_fill(*stored, options.settles_fill() ? Legend() : chosen));
-  if (is_reclassed && sample.is_partial) {
-    TRY_ASSIGN(stored, open_with(ranges_for_sampling()));
-    TRY_ASSIGN(sample, sample_for_fill(*stored));
-  }
-  Fill fill = options.fill;
-  fill.is_complete = options.settles_fill();
-  const FillQuestion question(fill, options.reclass, chosen);
-  TRY(question.ask(stored->info(), sample));
-  if (is_reclassed) return question.watch_reclassed(stored->info(), sample, open_with);
-  return question.watch(stored, sample);
+  FillTerms terms{options.fill, options.reclass, job.legend};
+  terms.fill.is_complete = options.settles_fill();
+  terms.is_mask = raster.role == "mask";
+  if (!raster.role.empty()) terms.subject = fmt::format("The {} {}", raster.role, raster.path);
+  return open_watched(std::move(terms), open_with, [job](std::span<const Code> classes) {
+    return shows_own_classes(job) ? std::vector<std::string>()
+                                  : warnings_about_legend(job, classes);
+  });
 }
 
 // Tiles may come with a manifest of their own. Ours begins with the tag of its format, and even if
@@ -142,9 +136,10 @@ Result<std::shared_ptr<const CellSource>> RasterArgument::open(
       return options.settles_fill() && rule.second == no_data;
     });
     options.reclass = job.reclass;
+    options.thresholds = job.reclass.ranges;
     TRY_ASSIGN(options.patience, patience_for_outages());
     list_inputs_if_asked(options);
-    return open_and_ask_about_fill(path, options, job.legend);
+    return open_and_ask_about_fill(*this, options, job);
   }
   if (band || nodata || fill) {
     return fail(

@@ -15,6 +15,7 @@ struct RasterArgument {
   std::optional<std::string> band;  // A number or a name.
   std::optional<std::string> nodata;
   std::optional<std::string> fill;
+  std::string role;  // Such as "mask" or "tile", if a question must say which raster it is about.
 
   void add_to(CLI::App& command);
 

@@ -16,7 +16,7 @@ Result<Fill> parse_fill(std::string_view text) {
       fill.is_complete = true;
     } else if (word == "negative") {
       fill.has_negatives = true;
-    } else if (value && std::isfinite(*value) && fill.values.size() < most_values) {
+    } else if (value && !std::isnan(*value) && fill.values.size() < most_values) {
       if (std::ranges::count(fill.values, *value) == 0) fill.values.push_back(*value);
     } else {
       return fail(Problem::bad_input,

@@ -1,243 +1,252 @@
 #include "grid/fill_question.h"
 
 #include <cmath>
-#include <cstring>
-#include <utility>
-
-#include "grid/known_legends.h"
 
 namespace patchcensus {
 namespace {
 
-class WatchedSource final : public CellSource {
- public:
-  WatchedSource(std::shared_ptr<const CellSource> map, std::map<Code, Error> refused,
-                const FillSample& sample)
-      : map_(std::move(map)), info_(map_->info()), refused_(std::move(refused)) {
-    info_.sampled_classes.assign(sample.seen.begin(), sample.seen.end());
-  }
-
-  [[nodiscard]] const MapInfo& info() const override { return info_; }
-  [[nodiscard]] Shape chunk_shape() const override { return map_->chunk_shape(); }
-  [[nodiscard]] bool is_gap(const Rect& rect) const override { return map_->is_gap(rect); }
-  [[nodiscard]] Result<> check_unchanged() const override { return map_->check_unchanged(); }
-  [[nodiscard]] std::vector<std::string> late_warnings() const override {
-    return map_->late_warnings();
-  }
-
-  [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
-    TRY(map_->read(rect, cells));
-    for (int byte = 0; byte <= UINT8_MAX; ++byte) {
-      const auto found = refused_.find(cells.palette[byte]);
-      if (found != refused_.end() && std::memchr(cells.data(), byte, rect.cell_count())) {
-        return fail(found->second);
-      }
-    }
-    return {};
-  }
-
-  [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
-    const auto code = map_->uniform_code(rect);
-    return code && refused_.contains(*code) ? std::nullopt : code;
-  }
-
- private:
-  std::shared_ptr<const CellSource> map_;
-  MapInfo info_;
-  std::map<Code, Error> refused_;
-};
-
-// What a cast makes of a no-data value that the cells' type cannot hold: -1 is 255 as a byte.
-std::vector<Code> casts_of(double nodata, const MapInfo& map) {
-  const double period = map.has_wide_values ? 1 << 16 : 1 << 8;
-  if (nodata != std::floor(nodata) || std::abs(nodata) > 1e5) return {};
-  const double above_zero = nodata - period * std::floor(nodata / period);
-  std::vector<Code> casts;
-  for (const double value : {above_zero, above_zero - period}) {
-    // Maps of 32 bits hold any no-data value, and have no such casts to fear.
-    const bool is_cast = !map.has_wide_values || std::abs(value - nodata) == period;
-    if (is_cast && value != nodata && value != 0 && value >= -period / 2) {
-      casts.push_back(static_cast<Code>(value));
-    }
-  }
-  return casts;
+// As --fill takes it. Writers round the huge values, so those need not be exact.
+std::string text_of(double value) {
+  return std::abs(value) < 1e19 ? fmt::format("{}", value) : fmt::format("{:g}", value);
 }
 
-// The sample's values that a legend lacks, if it has two others and these are all usual fill.
-std::vector<Code> fill_beside(const Legend& legend, const FillSample& sample) {
-  std::vector<Code> lacking;
-  std::ranges::copy_if(sample.seen, std::back_inserter(lacking),
-                       [&](Code code) { return !legend.contains(code); });
-  // A legend's file may well leave out a true class with a small code.
-  const auto looks_like_fill = [&](Code code) {
-    return is_usual_fill(code) &&
-           (code == 0 || code >= INT8_MAX || code <= -99 || sample.surrounding.contains(code));
+// Whether a cast makes it of a no-data value that the cells' type cannot hold: -1 is 255 as a byte.
+bool is_cast_of(double nodata, double value, const MapInfo& map) {
+  if (value == nodata || value == 0 || std::abs(nodata) > 1e5) return false;
+  // Maps of 32 bits hold any no-data value, and have no such casts to fear.
+  if (map.has_wide_values) return std::abs(value - nodata) == 1 << 16 && as_code(value);
+  return std::fmod(value - nodata, 1 << 8) == 0;
+}
+
+std::string name_in(const Legend& legend, double value) {
+  const auto found = legend.find(as_code(value).value_or(no_data));
+  return found == legend.end() ? "" : found->second.name;
+}
+
+bool has(const Legend& legend, double value) {
+  return legend.contains(as_code(value).value_or(no_data));
+}
+
+bool is_of_a_product(const Legend& legend) {
+  const auto are_alike = [](const auto& a, const auto& b) {
+    return a.first == b.first && a.second.name == b.second.name;
   };
-  const bool is_fill =
-      lacking.size() + 2 <= sample.seen.size() && std::ranges::all_of(lacking, looks_like_fill);
-  return is_fill ? lacking : std::vector<Code>();
+  return std::ranges::any_of(known_legends(), [&](const KnownLegend& known) {
+    return std::ranges::equal(known.legend, legend, are_alike);
+  });
 }
 
-bool has_all(const Legend& legend, const std::set<Code>& classes) {
-  return std::ranges::all_of(classes, [&](Code code) { return legend.contains(code); });
+// Classes are often numbered 0, -1 or 99, but seldom 255 or -128.
+bool is_large_marker(double value, const Standing& standing) {
+  return standing.is_marker() && (value >= UINT8_MAX - 1 || value <= -99);
 }
 
-// The other codes are a short count, such as 1 to 9, or those of a product. Codes that are spread
-// over the whole byte, as shades of grey are, may go on to 255.
-bool is_255_beyond_the_classes(std::set<Code> classes) {
-  classes.erase(UINT8_MAX);
-  if (classes.size() < 2 || *classes.begin() < 0) return false;
-  if (*classes.rbegin() <= std::min<int64_t>(2 * std::ssize(classes), 60)) return true;
-  classes.erase(0);
-  return classes.size() >= 3 && std::ranges::any_of(known_legends(), [&](const KnownLegend& known) {
-           return has_all(known.legend, classes);
-         });
-}
-
-// Numberings that begin with a class 0, as those of MODIS do, go on with 1 or 2, and end by 20.
-const KnownLegend* product_without_0(std::set<Code> classes) {
-  classes.erase(0);
-  for (const KnownLegend* known : legends_that_fit(classes)) {
-    const bool has_gaps = *classes.rbegin() > std::max<int64_t>(20, std::ssize(classes) * 5 / 4);
-    const bool begins_late = *classes.begin() > 2;
-    if ((has_gaps || begins_late) && known->no_data_codes.contains(0)) return known;
+// Empty unless its distance from the other values shows that it is no class.
+std::string why_too_far(double value, const Standing& standing, const Lie& lie) {
+  const auto& others = standing.others();
+  if (others.size() < 2) return "";
+  bool is_too_far = standing.is_far() && standing.is_among_amounts() && lie.is_plateau;
+  if (value == 0) {
+    // Where it is most of the map it means "none", as beside the years of a loss.
+    is_too_far = standing.is_far() && (others.size() > 2 || lie.is_stray) && !lie.is_matrix &&
+                 lie.share_of_cells > 0 && lie.share_of_cells < 0.5;
+  } else if (is_large_marker(value, standing)) {
+    // Scattered codes may well go on to 255, but a count or a percentage does not.
+    const bool are_dense = standing.is_among_amounts() ||
+                           standing.span_of_others() <= 2 * static_cast<double>(others.size());
+    is_too_far |= (standing.is_far() && (lie.is_stray || (is_round_limit(value) && are_dense))) ||
+                  (is_round_limit(value) && std::abs(value) >= 999 &&
+                   standing.gap() > 3 * standing.span_of_others()) ||
+                  (lie.is_stray && standing.gap() >= 25 && others.size() < 2 * least_amounts);
   }
-  return nullptr;
+  if (!is_too_far) return "";
+  return fmt::format("lies far from its other values, such as {:g} and {:g}", others.front(),
+                     others.back());
 }
 
 }  // namespace
 
-bool FillQuestion::is_answered(Code code) const {
-  return fill_.is_complete || fill_.covers(code) || !is_class(reclassed(reclass_, code));
+bool FillQuestion::is_under_an_open_rule(double value) const {
+  const Reclass& reclass = terms_.reclass;
+  const auto bounds_it = [&](const Reclass::Range& range) {
+    return range.holds(value) &&
+           (std::isfinite(range.high - range.low) || range.low == value || range.high == value);
+  };
+  return reclass.target_of(value) && !reclass.singles.contains(as_code(value).value_or(no_data)) &&
+         std::ranges::none_of(reclass.ranges, bounds_it);
 }
 
-bool FillQuestion::is_settled(Code code, const MapInfo& map) const {
-  const auto is_named_in = [&](const Legend& legend) {
-    return legend.contains(code) && names_a_class(legend.at(code).name);
+bool FillQuestion::is_answered(double value) const {
+  return terms_.fill.is_complete || terms_.fill.covers(value) ||
+         !is_class(terms_.reclass.target_of(value).value_or(0)) ||
+         (terms_.is_mask && !is_under_an_open_rule(value));
+}
+
+// A map of two values, such as 0 and 1 for forest, needs both.
+bool FillQuestion::is_half_of_a_mask(double value, const ValueTally& all) const {
+  const auto& cells = all.cells();
+  if (cells.size() != 2) return cells.size() < 2;
+  const double other = cells.begin()->first == value ? cells.rbegin()->first : cells.begin()->first;
+  if (terms_.is_mask && !is_answered(other) && value != 0) return false;  // Its rule keeps both.
+  return other <= 0 || other == 1 || other == 100 || is_round_limit(other);
+}
+
+// Whether a legend lacks it, and has at least half of the other values.
+bool FillQuestion::is_foreign(double value, const Standing& standing) const {
+  const auto is_lacked_by = [&](const auto& knows) {
+    const auto known = static_cast<size_t>(std::ranges::count_if(standing.others(), knows));
+    return !knows(value) && known > 0 && 2 * known >= standing.others().size();
   };
-  return is_answered(code) || is_named_in(chosen_) || is_named_in(map.legend);
+  if (has(terms_.chosen, value)) return false;
+  if (is_lacked_by([&](double each) { return has(terms_.chosen, each); })) return true;
+  return is_lacked_by([&](double each) { return !name_in(map_.legend, each).empty(); }) ||
+         (standing.product_that_lacks_it() != nullptr && standing.others().size() > 2 &&
+          name_of(value).empty());
+}
+
+bool FillQuestion::is_suspect(double value, const ValueTally& all, bool holds_corners) const {
+  if (is_answered(value)) return false;
+  const Standing standing(value, all);
+  return standing.is_marker() || standing.is_apart() || is_foreign(value, standing) ||
+         (holds_corners && (standing.leaves_a_gap() || standing.others().size() < 2));
+}
+
+std::vector<double> FillQuestion::suspects_in(const ValueTally& all) const {
+  std::vector<double> suspects;
+  for (const auto& [value, cells] : all.cells()) {
+    if (is_suspect(value, all, false)) suspects.push_back(value);
+  }
+  return suspects;
+}
+
+bool FillQuestion::is_padding(double value, const Standing& standing, const Lie& lie) const {
+  if (value == 0 && lie.is_matrix) return false;  // It is the rest of the land.
+  if (value != 0 && standing.is_among_amounts() && standing.gap() == 0 &&
+      !(lie.is_plateau && (lie.pads || lie.surrounds))) {
+    return false;
+  }
+  if (lie.keeps_to_the_rim && (standing.is_marker() || standing.is_far())) return true;
+  const bool is_lone_negative = value < 0 && standing.gap() >= -value;
+  if (lie.is_only_outside && (is_lone_negative || standing.is_far())) return true;
+  const bool is_lacked = is_foreign(value, standing);
+  if (lie.pads && (is_lacked || standing.is_apart())) return true;
+  if (lie.pads && lie.is_round_a_crop && standing.leaves_a_gap()) return true;
+  // Exports give clouds and lakes the value of their padding.
+  if (!lie.surrounds) return false;
+  if (value != 0) return is_lacked || standing.is_far() || is_large_marker(value, standing);
+  // Classes that begin at 0 go on with 1 or 2.
+  const double next = standing.others().empty() ? 0 : standing.others().front();
+  return !standing.is_among_amounts() &&
+         (lie.is_scarce_within_land || (next > 2 && next <= UINT8_MAX));
+}
+
+// Empty unless it is no class wherever it lies. This continues "The map holds 255, which".
+std::string FillQuestion::why_no_class(double value, const Standing& standing,
+                                       const Lie& lie) const {
+  if (names_a_class(name_in(terms_.chosen, value)) || names_a_class(name_in(map_.legend, value))) {
+    return "";
+  }
+  for (const double nodata : map_.nodata.is_stated ? std::vector<double>() : map_.nodata.values) {
+    if (!is_cast_of(nodata, value, map_)) continue;
+    return fmt::format("is what its no-data value {} becomes in cells of its type", nodata);
+  }
+  if (names_no_data(name_in(map_.legend, value))) {
+    return "is no-data by its name, but is not declared so";
+  }
+  const bool is_huge = is_round_limit(value) && (value < -9'999 || value >= INT16_MAX);
+  if (standing.gap() > 0 && (value == -9'999 || (is_huge && is_under_an_open_rule(value)))) {
+    return "is usually no-data, but is not declared so";
+  }
+  // A legend's file may well leave out a true class with a small code.
+  const auto& others = standing.others();
+  if (standing.is_marker() && (value == 0 || value >= INT8_MAX || value <= -99) &&
+      others.size() >= 2 && !has(terms_.chosen, value) &&
+      std::ranges::all_of(others,
+                          [&](double each) { return each == 0 || has(terms_.chosen, each); })) {
+    return "looks like fill, since the legend has every other value of the map";
+  }
+  const KnownLegend* const product = standing.product_that_lacks_it();
+  const bool means_none = value == 0 && lie.is_matrix && others.size() < 4;
+  const bool is_sure = lie.is_stray || (others.size() > 2 && (value == 0 || is_round_limit(value)));
+  if (product != nullptr && is_sure && !means_none &&
+      (value == 0 || is_large_marker(value, standing))) {
+    return fmt::format("is no class in {}, whose codes its other values are", product->title);
+  }
+  return why_too_far(value, standing, lie);
+}
+
+std::string FillQuestion::name_of(double value) const {
+  const std::string chosen = name_in(terms_.chosen, value);
+  return chosen.empty() ? name_in(map_.legend, value) : chosen;
 }
 
 Error FillQuestion::question(std::string_view finding, std::string_view answer) const {
-  const std::string given = to_string(fill_);
-  return {Problem::bad_input,
-          fmt::format("{0}; give --fill {1}{2} to leave {3} out, or --fill {1}none to count {3}.",
-                      finding, given.empty() ? "" : given + ",", answer,
-                      answer == "negative" ? "them" : "it")};
+  const std::string given = to_string(terms_.fill);
+  const char* const it = answer == "negative" ? "them" : "it";
+  if (terms_.is_mask) {
+    return {Problem::bad_input,
+            fmt::format("{} {}; write the values to keep after a colon, with both ends of each "
+                        "range, as in 0..<500.",
+                        terms_.subject, finding)};
+  }
+  return {
+      Problem::bad_input,
+      fmt::format("{4} {0}; give --fill {1}{2} to leave {3} out, or --fill {1}none to count {3}.",
+                  finding, given.empty() ? "" : given + ",", answer, it, terms_.subject)};
 }
 
-std::map<Code, Error> FillQuestion::never_classes(const MapInfo& map,
-                                                  const FillSample& sample) const {
-  std::map<Code, Error> questions;
-  const auto add = [&](Code code, std::string_view why) {
-    const bool is_no_data = std::ranges::count(map.nodata.values, code) > 0;
-    const bool fits = map.has_wide_values || (code >= INT8_MIN && code <= UINT8_MAX);
-    if (is_no_data || !fits || is_settled(code, map)) return;
-    questions.emplace(
-        code, question(fmt::format("The map holds {}, which {}", code, why), std::to_string(code)));
-  };
-  for (const double nodata : map.nodata.is_stated ? std::vector<double>() : map.nodata.values) {
-    for (const Code code : casts_of(nodata, map)) {
-      add(code, fmt::format("is what its no-data value {} becomes in cells of its type", nodata));
-    }
-  }
-  for (const auto& [code, style] : map.legend) {
-    if (names_no_data(style.name)) add(code, "is no-data by its name, but is not declared so");
-  }
-  add(-9'999, "is usually no-data, but is not declared so");
-  for (const Code code : {254, 255, INT16_MIN, INT16_MAX, UINT16_MAX}) {
-    if (sample.holds_percentages()) add(code, "looks like fill among values from 0 to 100");
-  }
-  const auto is_byte = [](Code code) { return code >= 0 && code <= UINT8_MAX; };
-  const auto bytes = static_cast<size_t>(std::ranges::count_if(sample.seen, is_byte));
-  for (const Code code : {-999, 9'999, INT16_MIN, INT16_MIN + 1, INT16_MAX, UINT16_MAX}) {
-    if (bytes >= 2 && bytes + sample.seen.count(code) == sample.seen.size())
-      add(code, "looks like fill among values from 0 to 255");
-  }
-  for (const Code code : fill_beside(chosen_, sample)) {
-    add(code, "looks like fill, since the legend has every other value of the map");
-  }
-  if (sample.is_255_stray && !sample.round_the_rim.contains(UINT8_MAX)) {
-    add(UINT8_MAX, "is often no-data, and is not mixed with the other values as a class would be");
-  }
-  if (is_255_beyond_the_classes(sample.seen) && !sample.round_the_rim.contains(UINT8_MAX)) {
-    add(UINT8_MAX, "is often no-data, and lies far beyond the codes of its classes");
-  }
-  const KnownLegend* const product = product_without_0(sample.seen);
-  if (product != nullptr && !sample.round_the_rim.contains(0)) {
-    add(0, fmt::format("is no-data in {}, whose codes its other values are", product->title));
-  }
-  return questions;
-}
-
-Result<> FillQuestion::ask(const MapInfo& map, const FillSample& sample) const {
-  const auto is_open = [&](Code code) { return !is_settled(code, map); };
-  if (sample.has_negative_border &&
-      std::any_of(sample.seen.begin(), sample.seen.lower_bound(0), is_open)) {
-    return fail(
-        question("The map's negative values lie only round its rim, like the border of a "
-                 "map for FRAGSTATS",
-                 "negative"));
-  }
-  for (const auto& [code, error] : never_classes(map, sample)) {
-    if (sample.seen.contains(code)) return fail(error);
-  }
-  const auto padding = std::ranges::find_if(sample.round_the_rim, is_open);
-  const bool is_0_a_class_too =
-      (sample.is_0_round_a_crop && !is_answered(0)) ||
-      (padding != sample.round_the_rim.end() && *padding == 0 && sample.holds_percentages());
-  if (is_0_a_class_too) {
-    Error error = question(
-        "The map's value 0 lies round its rim, like the fill around a clipped "
-        "map, but may be a class too",
-        "0");
+Result<> FillQuestion::ask_about_padding(double value, const Standing& standing,
+                                         const Lie& lie) const {
+  // A product's own class, such as water, may lie round an island. Any other name may mean "no
+  // data" in words that we do not know.
+  const bool is_a_class = has(terms_.chosen, value) && is_of_a_product(terms_.chosen);
+  if (is_a_class && !(lie.is_round_a_crop && value == 0)) return {};
+  const std::string name = name_of(value);
+  const bool may_be_both = value == 0 && (names_a_class(name) || standing.is_among_amounts());
+  Error error = question(
+      fmt::format("has the value {}{} round its rim, like the fill around a clipped map, but {}",
+                  text_of(value), name.empty() ? "" : fmt::format(" ('{}')", name),
+                  may_be_both ? "that may be a class too" : "does not declare it as no-data"),
+      text_of(value));
+  if (may_be_both && !terms_.is_mask) {
     error.message.insert(error.message.size() - 1,
                          ", and if it is both, add the clip's outline as regions");
-    return fail(std::move(error));
   }
-  if (padding == sample.round_the_rim.end()) return {};
-  return fail(question(fmt::format("The map's value {} lies round its rim, like the fill "
-                                   "around a clipped map, but is not declared as no-data",
-                                   *padding),
-                       std::to_string(*padding)));
+  return fail(std::move(error));
 }
 
-std::shared_ptr<const CellSource> FillQuestion::watch(std::shared_ptr<const CellSource> map,
-                                                      const FillSample& sample) const {
-  auto refused = never_classes(map->info(), sample);
-  return std::make_shared<WatchedSource>(std::move(map), std::move(refused), sample);
+Result<> FillQuestion::ask(const ValueTally& all, const std::function<Lie(double)>& lie_of) const {
+  for (const auto& [value, cells] : all.cells()) {
+    if (is_answered(value)) continue;
+    const Standing standing(value, all);
+    const Lie lie = lie_of ? lie_of(value) : Lie{.is_matrix = true};
+    if (is_padding(value, standing, lie) && !is_half_of_a_mask(value, all)) {
+      TRY(ask_about_padding(value, standing, lie));
+    }
+    if (const std::string why = why_no_class(value, standing, lie); !why.empty()) {
+      return fail(question(fmt::format("holds {}, which {}", text_of(value), why), text_of(value)));
+    }
+  }
+  return {};
 }
 
-Result<std::shared_ptr<const CellSource>> FillQuestion::watch_reclassed(
-    const MapInfo& map, const FillSample& sample, const OpenWith& open_with) const {
-  // Each such value is read as a class of its own, which no rule makes.
-  Reclass marking = reclass_;
-  const std::set<Code> taken = reclass_.merged_into();
-  std::map<Code, Error> refused;
-  Code mark = max_code - 1'000;
-  for (const auto& [code, error] : never_classes(map, sample)) {
-    while (taken.contains(mark) || reclass_.singles.contains(mark)) --mark;
-    marking.singles[code] = mark;
-    refused[mark--] = error;
-  }
-  TRY_ASSIGN(auto marked, open_with(marking));
-  return std::make_shared<WatchedSource>(std::move(marked), std::move(refused), sample);
+Result<> FillQuestion::refuse_negative_border(const ValueTally& all) const {
+  const auto is_open = [&](const auto& each) { return each.first < 0 && !is_answered(each.first); };
+  if (std::ranges::none_of(all.cells(), is_open)) return {};
+  return fail(
+      question("has negative values only round its rim, like the border of a map for FRAGSTATS",
+               "negative"));
 }
 
-Reclass ranges_for_sampling() {
-  constexpr int steps = 100;  // On each side of 0, from 0.01 to 10,000.
-  constexpr Code first_code = 1'000;
-  Reclass reclass;
-  for (const Code code : {0, 255, 9'999, -9'999, INT16_MIN, INT16_MAX, UINT16_MAX}) {
-    reclass.singles[code] = code;
-  }
-  double low = -std::numeric_limits<double>::max();
-  for (int step = -steps; step <= steps; ++step) {
-    const double high = std::copysign(0.01 * std::pow(1e6, std::abs(step) / double{steps}), step);
-    reclass.ranges.push_back({std::exchange(low, high), high, true, first_code + steps + step});
-  }
-  reclass.ranges.push_back({low, std::numeric_limits<double>::max(), false, first_code * 2});
-  return reclass;
+Result<> FillQuestion::refuse_empty_map() const {
+  if (terms_.fill.is_complete) return {};
+  const std::string given = to_string(terms_.fill);
+  return fail(Problem::bad_input,
+              "{} has no cell with data; check the file, its band and its no-data value{}.",
+              terms_.subject,
+              terms_.is_mask ? ""
+                             : fmt::format(", or give --fill {}none to take it as it is",
+                                           given.empty() ? "" : given + ","));
 }
 
 }  // namespace patchcensus

@@ -1,53 +1,60 @@
 // Refuses a map that seems to hold fill, until the user has said what that value is.
 //
-// A value is asked about if it lies only round the rim (fill_sample.h), or if no map of this kind
-// has such a class: -9999, a stray 255, a 0 or 255 among a product's codes, a 255 among
-// percentages, a value that the map itself names "No data", usual fill that alone is missing from
-// the legend, or what a no-data value that the cells' type cannot hold became when it was stored.
+// A value is asked about if it pads the map (fill_sample.h), and a legend lacks it or it stands
+// apart from the other values (fill_standing.h). The further apart it stands, the less it matters
+// where it lies: 4 beside 1, 2, 3 is never asked about, 15 if it pads, and 255 anywhere.
 #pragma once
 
 #include <functional>
-#include <memory>
 
 #include "grid/fill.h"
-#include "grid/fill_sample.h"
+#include "grid/fill_evidence.h"
+#include "grid/fill_standing.h"
 #include "grid/reclass.h"
 
 namespace patchcensus {
 
-class FillQuestion {
- public:
-  // A value needs no question if the reclass leaves it out, or a legend names it as a class.
-  FillQuestion(Fill fill, Reclass reclass, Legend chosen)
-      : fill_(std::move(fill)), reclass_(std::move(reclass)), chosen_(std::move(chosen)) {}
-
-  // Fails with the question, if the sample of the map's own values raises one.
-  [[nodiscard]] Result<> ask(const MapInfo& map, const FillSample& sample) const;
-
-  // The sample of a large map can miss a value that is no class. This gives the same map, whose
-  // reads fail with the question if they meet one.
-  [[nodiscard]] std::shared_ptr<const CellSource> watch(std::shared_ptr<const CellSource> map,
-                                                        const FillSample& sample) const;
-
-  // The same for a map whose reader applies the reclass, and so would hide such values.
-  using OpenWith = std::function<Result<std::shared_ptr<const CellSource>>(const Reclass&)>;
-  [[nodiscard]] Result<std::shared_ptr<const CellSource>> watch_reclassed(
-      const MapInfo& map, const FillSample& sample, const OpenWith& open_with) const;
-
- private:
-  [[nodiscard]] bool is_answered(Code code) const;
-  [[nodiscard]] bool is_settled(Code code, const MapInfo& map) const;
-  [[nodiscard]] std::map<Code, Error> never_classes(const MapInfo& map,
-                                                    const FillSample& sample) const;
-  [[nodiscard]] Error question(std::string_view finding, std::string_view answer) const;
-
-  Fill fill_;
-  Reclass reclass_;
-  Legend chosen_;
+// What the user has said about the map's values.
+struct FillTerms {
+  Fill fill;
+  Reclass reclass;
+  Legend chosen;
+  std::string subject = "The map";
+  bool is_mask = false;  // A mask has no --fill. A rule that names the value is the answer.
 };
 
-// For a map of measurements, whose values are no classes. Usual values of fill stay as they are,
-// and the others fall into narrow ranges, so that the map can be sampled.
-[[nodiscard]] Reclass ranges_for_sampling();
+class FillQuestion {
+ public:
+  // Both must outlive it.
+  FillQuestion(const FillTerms& terms, const MapInfo& map) : terms_(terms), map_(map) {}
+
+  // Whether the verdict on it depends on where it lies.
+  [[nodiscard]] bool is_suspect(double value, const ValueTally& all, bool holds_corners) const;
+  [[nodiscard]] std::vector<double> suspects_in(const ValueTally& all) const;
+
+  // Fails with the question, if there is one. Without `lie_of`, it goes by the values alone.
+  [[nodiscard]] Result<> ask(const ValueTally& all,
+                             const std::function<Lie(double)>& lie_of = {}) const;
+
+  // These two fail unless the user has answered already.
+  [[nodiscard]] Result<> refuse_negative_border(const ValueTally& all) const;
+  [[nodiscard]] Result<> refuse_empty_map() const;
+
+ private:
+  [[nodiscard]] bool is_answered(double value) const;
+  [[nodiscard]] bool is_under_an_open_rule(double value) const;
+  [[nodiscard]] bool is_half_of_a_mask(double value, const ValueTally& all) const;
+  [[nodiscard]] bool is_foreign(double value, const Standing& standing) const;
+  [[nodiscard]] bool is_padding(double value, const Standing& standing, const Lie& lie) const;
+  [[nodiscard]] std::string why_no_class(double value, const Standing& standing,
+                                         const Lie& lie) const;
+  [[nodiscard]] Result<> ask_about_padding(double value, const Standing& standing,
+                                           const Lie& lie) const;
+  [[nodiscard]] std::string name_of(double value) const;
+  [[nodiscard]] Error question(std::string_view finding, std::string_view answer) const;
+
+  const FillTerms& terms_;
+  const MapInfo& map_;
+};
 
 }  // namespace patchcensus

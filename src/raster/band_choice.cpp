@@ -6,10 +6,12 @@
 
 #include "base/text.h"
 #include "base/valid_text.h"
+#include "grid/band_scale.h"
 #include "raster/advice.h"
 #include "raster/crs/coordinate_arrays.h"
 #include "raster/files/snapshot.h"
 #include "raster/lossy_lerc.h"
+#include "raster/valid_range.h"
 #include "raster/vrt/vrt_xml.h"
 
 namespace patchcensus {
@@ -45,26 +47,24 @@ Error no_bands(GDALDatasetH dataset, const std::string& file_name) {
                       file_name, shell_word(text_of(first)), shell_word(file_name))};
 }
 
-// Of a netCDF attribute, without NaN. GDAL shows a list as {1,2}.
-std::vector<double> numbers_in(GDALRasterBandH band, const char* attribute) {
-  std::string list = text_of(GDAL(GDALGetMetadataItem)(band, attribute, nullptr));
-  std::erase_if(list, [](char letter) { return letter == '{' || letter == '}'; });
-  std::vector<double> numbers;
-  for (const std::string_view text : split(list, ',')) {
-    const auto value = parse_number<double>(text);
-    if (value && !std::isnan(*value)) numbers.push_back(*value);
-  }
-  return numbers;
-}
-
 // Classic netCDF has only signed bytes, unless an attribute says otherwise. GDAL takes a file with
 // a geotransform, as rioxarray writes it, for the work of an early GDAL, which left that unsaid.
 bool has_signed_netcdf_bytes(GDALRasterBandH band) {
   GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
   if (GDAL(GDALGetRasterDataType)(band) != GDT_Byte || driver_of(dataset) != "netCDF") return false;
-  const auto is_beyond_signed = [](double end) { return end > INT8_MAX; };
-  return std::ranges::none_of(numbers_in(band, "valid_range"), is_beyond_signed) &&
-         is_stored_signed(dataset);
+  return is_stored_signed(dataset);
+}
+
+BandScale scale_of(GDALRasterBandH band) {
+  const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
+  BandScale found{GDAL(GDALGetRasterScale)(band, nullptr), GDAL(GDALGetRasterOffset)(band, nullptr),
+                  -INFINITY, INFINITY, GDAL(GDALDataTypeIsInteger)(type) != 0};
+  if (found.has_whole_numbers && found.changes_values()) {
+    const double count = std::ldexp(1, GDAL(GDALGetDataTypeSizeBits)(type));
+    found.least = is_signed(band) ? -count / 2 : 0;
+    found.greatest = found.least + count - 1;
+  }
+  return found;
 }
 
 std::string metadata_item(GDALDatasetH dataset, const char* key, const char* domain) {
@@ -116,6 +116,17 @@ Result<int> band_named(GDALDatasetH dataset, const std::string& name,
 
 }  // namespace
 
+std::vector<double> numbers_in(GDALRasterBandH band, const char* attribute) {
+  std::string list = text_of(GDAL(GDALGetMetadataItem)(band, attribute, nullptr));
+  std::erase_if(list, [](char letter) { return letter == '{' || letter == '}'; });
+  std::vector<double> numbers;
+  for (const std::string_view text : split(list, ',')) {
+    const auto value = parse_number<double>(text);
+    if (value && !std::isnan(*value)) numbers.push_back(*value);
+  }
+  return numbers;
+}
+
 int count_bands_of_classes(GDALDatasetH dataset) {
   const bool has_alpha = alpha_of(dataset) != nullptr && !alpha_is_doubtful(dataset);
   return GDAL(GDALGetRasterCount)(dataset) - (has_alpha ? 1 : 0);
@@ -165,6 +176,11 @@ Result<> check_alpha(GDALRasterBandH band, const RasterOptions& options,
       file_name, GDAL(GDALGetBandNumber)(band), shell_word(file_name));
 }
 
+Result<> check_thresholds(GDALRasterBandH band, const RasterOptions& options,
+                          const std::string& file_name) {
+  return check_unit_is_clear(options.thresholds, scale_of(band), shell_word(file_name));
+}
+
 GDALRasterBandH mask_of(GDALRasterBandH band) {
   const int flags = GDAL(GDALGetMaskFlags)(band);
   if (flags != GMF_ALL_VALID && flags != GMF_NODATA && (flags & GMF_ALPHA) == 0) {
@@ -202,6 +218,8 @@ std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& opt
   for (const double value : numbers_in(band, "missing_value")) {
     if (std::ranges::count(values, value) == 0) values.push_back(value);
   }
+  for (double& value : values) value = with_declared_sign(value, band);
+  values.erase(std::ranges::unique(values).begin(), values.end());
   return values;
 }
 
@@ -246,10 +264,13 @@ bool marks_gaps(GDALRasterBandH band) {
 }
 
 bool is_signed(GDALRasterBandH band) {
+  return !is_declared_unsigned(band) && (is_signed_for_gdal(band) || has_signed_netcdf_bytes(band));
+}
+
+bool is_signed_for_gdal(GDALRasterBandH band) {
   // Before version 3.7 GDAL has no type for signed bytes, only this note.
   return text_of(GDAL(GDALGetMetadataItem)(band, "PIXELTYPE", "IMAGE_STRUCTURE")) == "SIGNEDBYTE" ||
-         GDAL(GDALDataTypeIsSigned)(GDAL(GDALGetRasterDataType)(band)) != 0 ||
-         has_signed_netcdf_bytes(band);
+         GDAL(GDALDataTypeIsSigned)(GDAL(GDALGetRasterDataType)(band)) != 0;
 }
 
 std::string warning_of_lossy_compression(GDALDatasetH dataset) {
@@ -268,13 +289,8 @@ std::string warning_of_lossy_compression(GDALDatasetH dataset) {
 void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& options,
                                 std::vector<std::string>& warnings) {
   warn_of_the_file(GDAL(GDALGetBandDataset)(band), warnings);
-  const double scale = GDAL(GDALGetRasterScale)(band, nullptr);
-  const double offset = GDAL(GDALGetRasterOffset)(band, nullptr);
-  if (scale != 1 || offset != 0) {
-    warnings.push_back(fmt::format(
-        "The band has a scale of {} and an offset of {}, which are not applied: the classes are "
-        "the values as they are stored.",
-        scale, offset));
+  if (const BandScale scale = scale_of(band); scale.changes_values()) {
+    warnings.push_back(warning_about(scale));
   }
   if (options.nodata && options.nodata != no_data) {
     for (const double own : nodata_values(band, {})) {

@@ -22,6 +22,13 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_alpha(GDALRasterBandH band, const RasterOptions& options,
                                    const std::string& file_name);
 
+// Refuses a band with a scale, if the job's ranges may be in real units (grid/band_scale.h).
+[[nodiscard]] Result<> check_thresholds(GDALRasterBandH band, const RasterOptions& options,
+                                        const std::string& file_name);
+
+// Of a netCDF attribute, without NaN. GDAL shows a list as {1,2}.
+[[nodiscard]] std::vector<double> numbers_in(GDALRasterBandH band, const char* attribute);
+
 // The mask or alpha band that hides cells of `band`, or null.
 [[nodiscard]] GDALRasterBandH mask_of(GDALRasterBandH band);
 
@@ -44,6 +51,7 @@ namespace patchcensus {
 [[nodiscard]] bool marks_gaps(GDALRasterBandH band);
 
 [[nodiscard]] bool is_signed(GDALRasterBandH band);
+[[nodiscard]] bool is_signed_for_gdal(GDALRasterBandH band);  // It errs about netCDF.
 
 // Adds a sentence for each thing that the file says about its cells and that the census ignores.
 void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& options,

@@ -5,6 +5,7 @@
 #include <limits>
 #include <utility>
 
+#include "grid/value_tally.h"
 #include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
@@ -37,6 +38,25 @@ bool stands_for(double nodata, double cell) {
   return cell == nodata;
 }
 
+class Runs {
+ public:
+  void add(double value) {
+    if (value != value_) finish();
+    value_ = value;
+    ++cells_;
+  }
+
+  const ValueTally& finish() {
+    if (cells_ > 0) tally_.add_run(value_, std::exchange(cells_, 0));
+    return tally_;
+  }
+
+ private:
+  ValueTally tally_;
+  double value_ = 0;
+  uint64_t cells_ = 0;
+};
+
 }  // namespace
 
 Result<BandReader> BandReader::open(const std::string& name, const RasterOptions& options,
@@ -46,7 +66,8 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   TRY_ASSIGN(reader.dataset_, open_dataset(name));
   const ErrorTrap trap;
   // A VRT has placed its tiles with their rows in GDAL's order.
-  if (listed == nullptr) reader.dataset_ = with_known_row_order(std::move(reader.dataset_));
+  reader.dataset_ = listed == nullptr ? with_known_row_order(std::move(reader.dataset_))
+                                      : with_stored_values(std::move(reader.dataset_));
   if (!reader.dataset_) return unreadable(name, trap);
   // A netCDF file of several variables has no band, but its length can be checked all the same.
   if (GDAL(GDALGetRasterCount)(reader.dataset()) == 0 && driver_of(reader.dataset()) == "netCDF") {
@@ -56,15 +77,14 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
              choose_band(reader.dataset(), listed != nullptr ? listed->band : options.band, name));
   TRY(check_block_sizes(reader.band_, options, name));
   TRY(check_file_is_whole(reader.dataset()));
-  const auto stand_in = stand_in_for_invalid(reader.band_);
-  // Only in memory: the file is read-only.
-  if (stand_in) GDAL(GDALSetRasterNoDataValue)(reader.band_, *stand_in);
+  if (listed == nullptr) TRY(check_thresholds(reader.band_, options, name));
+  if (options.nodata != no_data) reader.valid_ = valid_range_of(reader.band_);
   if (reader.has_wide_values() && options.reclass.covers_fractions()) {
     const bool has_floats = GDAL(GDALGetRasterDataType)(reader.band_) == GDT_Float32;
     reader.reclass_ = has_floats ? options.reclass.with_float_ends() : options.reclass;
   }
   reader.signed_ = is_signed(reader.band_);
-  reader.is_fill_settled_ = options.settles_fill();
+  reader.on_values_ = options.on_values;
   reader.hides_negatives_ = options.fill.has_negatives;
   // This makes GDAL list a GeoTIFF's folder, which it must do before it first looks for a mask. It
   // would otherwise miss one whose name differs in case.
@@ -80,30 +100,32 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
     reader.doubts_.push_back({value, reader.doubt_about_leftover(value)});
     std::erase(reader.nodata_, value);
   }
-  if (listed != nullptr) reader.adopt(*listed, options, stand_in.has_value());
+  if (listed != nullptr) reader.adopt(*listed, options);
   reader.add_fill(options);
   if (trap.sprung()) return unreadable(name, trap);
   return reader;
 }
 
 // A VRT knows one no-data value of a tile. If it agrees with that one, the tile's others hold too.
-void BandReader::adopt(const TileReading& listed, const RasterOptions& options, bool has_stand_in) {
-  const auto is_listed = [&](double value) { return std::ranges::count(listed.nodata, value) > 0; };
-  const auto own = nodata_of(band_);
-  if (options.nodata || (own && !has_stand_in && !is_listed(*own))) {
+void BandReader::adopt(const TileReading& listed, const RasterOptions& options) {
+  std::vector<double> of_list = listed.nodata;
+  for (double& value : of_list) value = with_declared_sign(value, band_);
+  const auto is_listed = [&](double value) { return std::ranges::count(of_list, value) > 0; };
+  auto own = nodata_of(band_);
+  if (own) own = with_declared_sign(*own, band_);
+  if (options.nodata || (own && !is_listed(*own))) {
     nodata_.clear();
     doubts_.clear();
   }
   // To GDAL, a no-data value is a mask too.
-  if (own && (has_stand_in || (listed.uses_mask && options.nodata != no_data)))
-    nodata_.push_back(*own);
+  if (own && listed.uses_mask && options.nodata != no_data) nodata_.push_back(*own);
   std::erase_if(doubts_, [&](const Doubt& doubt) { return is_listed(doubt.value); });
-  std::ranges::copy(listed.nodata, std::back_inserter(nodata_));
+  std::ranges::copy(of_list, std::back_inserter(nodata_));
   std::ranges::copy(listed.doubts, std::back_inserter(doubts_));
   name_ = without_remote_prefix(name_);
   map_name_ = listed.list_name;
   hidden_ = listed.hidden;
-  signed_ |= listed.has_signed_bytes && !has_wide_values();
+  signed_ |= listed.has_signed_bytes && !has_wide_values() && !is_declared_unsigned(band_);
   reclass_ = listed.reclass;
   left_out_ = reclass_.empty() ? 0 : UINT8_MAX;
   if (!reclass_.empty()) doubts_.clear();
@@ -206,7 +228,8 @@ bool BandReader::read_validity(const Rect& rect) {
 void BandReader::name_bytes(Palette& palette) const {
   for (int byte = 0; byte < 256; ++byte) {
     const Code code = signed_ && byte > INT8_MAX ? byte - 256 : byte;
-    const bool is_hidden = std::ranges::count(nodata_, code) > 0 || (hides_negatives_ && code < 0);
+    const bool is_hidden = std::ranges::count(nodata_, code) > 0 ||
+                           (hides_negatives_ && code < 0) || valid_.excludes(code);
     palette[byte] = is_hidden ? no_data : code;
   }
 }
@@ -249,23 +272,6 @@ Error BandReader::not_a_class(Value value, const Rect& rect, size_t index) const
   return {Problem::bad_input, fmt::format("{}; {}", finding, advice)};
 }
 
-// Writers fill the gaps of a continuous raster with one of a few values, and often fail to say so.
-// A rule that names the value, or has two ends, is taken at its word.
-bool BandReader::is_undeclared_fill(double value) const {
-  if ((value > -9'999 && value < INT16_MAX) || is_fill_settled_) return false;
-  constexpr std::array<double, 12> usual{-9'999,     -99'999,   -999'999,   INT16_MIN,
-                                         -INT16_MAX, INT16_MAX, UINT16_MAX, INT32_MIN,
-                                         -INT32_MAX, INT32_MAX, UINT32_MAX, UINT32_MAX + 1.0};
-  const bool is_usual = std::ranges::count(usual, value) > 0;
-  if (std::abs(value) < 1e19 && !is_usual) return false;
-  const auto bounds_it = [&](const Reclass::Range& range) {
-    return range.holds(value) && std::isfinite(range.low) && std::isfinite(range.high);
-  };
-  const bool is_named =
-      value >= min_code && value <= max_code && reclass_.singles.contains(static_cast<Code>(value));
-  return !is_named && std::ranges::none_of(reclass_.ranges, bounds_it);
-}
-
 // Byte 0 is no-data, and the others go to the codes in the order in which they are met.
 template <class Value, bool Reclasses>
 Result<> BandReader::encode_as(Cells& cells) const {
@@ -275,7 +281,7 @@ Result<> BandReader::encode_as(Cells& cells) const {
   // Only a value that is new to the palette, or no class at all, is looked up among those that
   // mean no-data. The latest that was found there is compared first.
   const auto means_no_data = [&](double value) {
-    return (hides_negatives_ && value < 0) ||
+    return (hides_negatives_ && value < 0) || valid_.excludes(value) ||
            std::ranges::any_of(nodata_, [&](double own) { return stands_for<Value>(own, value); });
   };
   auto nodata = std::is_integral_v<Number<Value>> ? std::numeric_limits<Number<Value>>::max()
@@ -284,6 +290,7 @@ Result<> BandReader::encode_as(Cells& cells) const {
   size_t classes = 0;
   cells.palette.fill(no_data);
   uint8_t* out = cells.data();
+  Runs runs;
   for (size_t i = 0, count = cells.rect().cell_count(); i < count; ++i) {
     auto value = static_cast<Number<Value>>(+values[i]);
     if (value == nodata || std::isnan(value) || (valid != nullptr && valid[i] == 0)) {
@@ -293,18 +300,11 @@ Result<> BandReader::encode_as(Cells& cells) const {
     Code lowest = min_code;
     if constexpr (Reclasses) {
       const bool is_no_data = means_no_data(value);
+      if (!is_no_data) runs.add(value);
       const auto to = is_no_data ? no_data : reclass_.target_of(value);
       if (to == no_data) {
         out[i] = is_no_data ? 0 : left_out_;
         continue;
-      }
-      if (to && to != background_code && is_undeclared_fill(value)) [[unlikely]] {
-        return fail(Problem::bad_input,
-                    "{0} holds the value {1} at row {2}, column {3}, which looks like no-data but "
-                    "would fall under * or an open range; give --fill {1} to leave it out, or "
-                    "--fill none to count it.",
-                    name_, +values[i], cells.rect().row + i / cells.rect().cols,
-                    cells.rect().col + i % cells.rect().cols);
       }
       if (to) value = *to;
       if (to) lowest = background_code;
@@ -329,6 +329,7 @@ Result<> BandReader::encode_as(Cells& cells) const {
     }
     out[i] = byte;
   }
+  if (Reclasses && on_values_) on_values_(runs.finish());
   return {};
 }
 

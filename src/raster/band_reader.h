@@ -7,6 +7,7 @@
 #include "raster/open_dataset.h"
 #include "raster/open_raster.h"
 #include "raster/read_checks.h"
+#include "raster/valid_range.h"
 
 namespace patchcensus {
 
@@ -53,7 +54,7 @@ class BandReader {
 
  private:
   void add_fill(const RasterOptions& options);
-  void adopt(const TileReading& listed, const RasterOptions& options, bool has_stand_in);
+  void adopt(const TileReading& listed, const RasterOptions& options);
   [[nodiscard]] Error doubt_about_leftover(double value) const;
   [[nodiscard]] bool read_validity(const Rect& rect);
   [[nodiscard]] Result<> encode(Cells& cells) const;
@@ -61,7 +62,6 @@ class BandReader {
   [[nodiscard]] Result<> encode_as(Cells& cells) const;
   template <class Value>
   [[nodiscard]] Error not_a_class(Value value, const Rect& rect, size_t index) const;
-  [[nodiscard]] bool is_undeclared_fill(double value) const;
   [[nodiscard]] Result<> check_doubts(const Cells& cells) const;
   void name_bytes(Palette& palette) const;
 
@@ -72,12 +72,13 @@ class BandReader {
   GDALRasterBandH mask_ = nullptr;
   bool signed_ = false;
   bool is_nodata_stated_ = false;
-  bool is_fill_settled_ = false;
   bool hides_negatives_ = false;
   std::vector<double> nodata_;
+  ValidRange valid_;
   std::vector<Doubt> doubts_;
   std::optional<double> hidden_;
   Reclass reclass_;  // Empty unless it is applied here.
+  std::function<void(const ValueTally&)> on_values_;
 
   // The byte for the cells that `reclass_` leaves out. In a listed tile they differ from no-data,
   // since no lower tile shows through them.

@@ -107,6 +107,13 @@ Result<Dataset> open_dataset(const std::string& name) {
 }
 
 tl::unexpected<Error> unreadable(const std::string& name, const ErrorTrap& trap) {
+  if (trap.reason().find("NetCDF: Numeric conversion not representable") != std::string::npos) {
+    return fail(
+        Problem::bad_input,
+        "GDAL reads bytes that are marked _Unsigned only in netCDF's classic model, which {} "
+        "does not have; convert it with: nccopy -k nc7 INPUT fixed.nc",
+        without_remote_prefix(name));
+  }
   return fail(Problem::bad_input,
               "Part of {} is missing, truncated or corrupt ({}); fetch or export it again.",
               without_remote_prefix(name), trap.reason());

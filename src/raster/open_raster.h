@@ -19,6 +19,7 @@ namespace patchcensus {
 
 class Snapshot;
 class SourceFile;
+class ValueTally;
 
 struct FileVersion {
   std::string name;  // Relative to the source's folder.
@@ -43,6 +44,12 @@ struct RasterOptions {
   // if this has ranges or a rule for all others, it is applied to such a band's values as they are
   // read.
   Reclass reclass;
+
+  // Told, from any thread, of the values to which a read has applied that.
+  std::function<void(const ValueTally&)> on_values;
+
+  // The job's ranges, whoever applies them. On a band with a scale, their unit must be clear.
+  std::vector<Reclass::Range> thresholds;
 
   // The files that the caller means to replace. A source that is made of one of them is refused.
   std::vector<std::string> outputs;

@@ -44,7 +44,7 @@ def write_with(driver):
     return None
 
 
-def cells_or_none(cli, name, band=("--band=1",)):
+def cells_or_none(cli, name, band=("--band=1", "--fill=none")):
     done = cli.attempt("run", name, *band, "--metrics=np", "--threads=1", "--format=json")
     assert done.returncode in (0, 2), done.stderr
     if done.returncode != 0:
@@ -54,7 +54,7 @@ def cells_or_none(cli, name, band=("--band=1",)):
 
 def cells_of_import_or_none(cli, name):
     shutil.rmtree("imported", ignore_errors=True)
-    done = cli.attempt("import", name, "--band=1", "--threads=1", "--to", "imported")
+    done = cli.attempt("import", name, "--band=1", "--fill=none", "--threads=1", "--to", "imported")
     assert done.returncode in (0, 2), done.stderr
     return cells_or_none(cli, "imported", band=()) if done.returncode == 0 else None
 

@@ -165,9 +165,9 @@ def test_a_resampled_map_without_gaps_keeps_its_class_0(cli):
 def test_any_codes_are_classes(cli, dtype, codes):
     cells = land(60, 1100, codes, dtype=dtype)
     cells[0, : len(codes)] = codes
-    cli("import", save("map.tif", cells), "--to", "imported")
-    for source in "map.tif", "imported":
-        result = cli.census(source)
+    cli("import", save("map.tif", cells), "--fill", "none", "--to", "imported")
+    for source in ["map.tif", "--fill", "none"], ["imported"]:
+        result = cli.census(*source)
         assert classes_of(result) == list(codes)
         assert result["digest"] == Oracle(cells, np.ones(cells.shape, bool)).digest
 

@@ -71,10 +71,10 @@ def test_the_documented_example_gives_its_digests(cli):
 
 def test_a_map_without_data_is_an_empty_landscape(cli):
     path = save("map.tif", np.zeros((70, 70), np.uint8), 0)
-    result = cli.census(path, "--metrics", "all")
+    result = cli.census(path, "--fill", "none", "--metrics", "all")
     assert (result["digest"], result["classes"]) == ("0" * 16, [])
     assert set(result["landscape"]["metrics"].values()) == {0, None}
-    assert cli("run", path) and cli("run", path, "--format", "csv")
+    assert cli("run", path, "--fill", "none") and cli("run", path, "--fill", "none", "--format", "csv")
 
 
 def test_each_class_has_its_sums_histogram_and_largest_patches(cli):

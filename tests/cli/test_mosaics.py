@@ -238,4 +238,4 @@ def test_a_source_that_gdal_does_not_know_matters_only_in_its_own_band(cli):
 
 
 def test_a_list_without_tiles_has_no_cells(cli):
-    assert cells_of(cli.census(joined([tile("a.tif", CELLS, 0, nodata=None)], "-te 0 0 300 300"))) == {}
+    assert cells_of(cli.census(joined([tile("a.tif", CELLS, 0, nodata=None)], "-te 0 0 300 300"), "--fill", "none")) == {}

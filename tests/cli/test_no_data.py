@@ -36,7 +36,8 @@ def test_without_a_no_data_value_we_ask_what_the_fourth_band_is(cli):
     assert cells_by_class(cli, path, "--band", 2, "--nodata", "none") == {1: 100}
     assert cells_by_class(cli, path, "--band", 4) == {0: 100}
     gdal.Translate("fixed.vrt", path, options=advice.split()[:-2]).FlushCache()
-    assert cells_by_class(cli, "fixed.vrt") == {}
+    assert "no cell with data" in cli.refusal("run", "fixed.vrt")
+    assert cells_by_class(cli, "fixed.vrt", "--fill", "none") == {}
 
 
 def test_replacing_the_no_data_value_comes_with_a_warning(cli):

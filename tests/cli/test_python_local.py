@@ -54,7 +54,7 @@ def test_arrays_of_any_kind_equal_the_file():
         assert found.digest == expected.digest
         pd.testing.assert_frame_equal(found.classes, expected.classes)
     assert patchcensus.run(cells == 7).classes.loc[1, "np"] == expected.classes.loc[7, "np"]
-    assert patchcensus.run(np.full((2, 2), np.nan)).classes.empty
+    assert patchcensus.run(np.full((2, 2), np.nan), fill="none").classes.empty
 
 
 @pytest.mark.parametrize("nodata, classes", [(9, [1]), ("9", [1]), ("none", [1, 9])])

@@ -83,7 +83,7 @@ def test_a_notebook_shows_a_table_and_what_was_measured(parks):
     assert "<td>72.73</td>" in page and "100 x 100 metres; no-data value 0; no mask; 8.3%" in page
     page = patchcensus.run(CELLS, regions=parks, metrics="shdi", **PLACE)._repr_html_()
     assert "&lt;west&gt;" in page and "<west>" not in page and "Warning: " in page
-    assert "100.0% of cells" in patchcensus.run(np.full((2, 2), np.nan))._repr_html_()
+    assert "100.0% of cells" in patchcensus.run(np.full((2, 2), np.nan), fill="none")._repr_html_()
 
 
 def test_plots(parks):

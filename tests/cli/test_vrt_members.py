@@ -78,7 +78,7 @@ def test_negative_bytes_of_a_classic_netcdf_file(cli):
     gdal.Translate(here("map.vrt"), here("map.nc"))
     gdal.Warp(here("warped.vrt"), here("map.nc"), dstNodata=99)
     assert "name that file" in cli.refusal("run", "warped.vrt")
-    assert cells_of(cli.census("map.nc")) == cells_of(cli.census("map.vrt")) == counts_of(SIGNED)
+    assert cells_of(cli.census("map.nc", "--fill", "none")) == cells_of(cli.census("map.vrt", "--fill", "none")) == counts_of(SIGNED)
 
 
 def signed_vrt(name, width):

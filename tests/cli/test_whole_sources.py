@@ -93,7 +93,7 @@ def test_a_flipped_bit_in_a_zip_archive(cli, driver, name):
 @pytest.mark.parametrize("kind", ["NETCDF3_CLASSIC", "NETCDF4_CLASSIC"])
 def test_bytes_in_a_classic_netcdf_file_are_signed_unless_it_says_otherwise(cli, kind, attributes, codes):
     name = netcdf(CELLS.astype("int8") - 2, kind=kind, stored_as="i1", **attributes)
-    assert [each["class"] for each in cli.census(name)["classes"]] == codes
+    assert [each["class"] for each in cli.census(name, "--fill", "none")["classes"]] == codes
 
 
 def test_a_window_of_a_wide_raw_file_that_is_cut_short(cli):

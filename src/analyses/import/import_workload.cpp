@@ -8,7 +8,7 @@
 #include "analyses/import/url_source.h"
 #include "census/imported_map.h"
 #include "edits/corrected_map.h"
-#include "grid/fill_question.h"
+#include "grid/fill_inquiry.h"
 #include "packed/revision.h"
 #include "synth/synth.h"
 
@@ -77,24 +77,24 @@ Product product_of(const PackList& packs) {
 }
 
 // The client has asked about a map that it uploads in packs, and a synthetic map has no fill.
-Result<std::optional<FillQuestion>> fill_question_of(const Order& order) {
+Result<std::optional<FillTerms>> fill_question_of(const Order& order) {
   const Json source = Json::parse(order.request);
   if (!source.contains("url") && !source.contains("files")) return std::nullopt;
   TRY_ASSIGN(const RasterOptions options, options_for_stranger(source, 0));
   if (options.settles_fill()) return std::nullopt;
-  return FillQuestion(options.fill, {}, {});
+  return FillTerms{options.fill};
 }
 
 class Import final : public Workload {
  public:
   Import(const Order& order, std::shared_ptr<const CellSource> source, std::shared_ptr<Store> store,
-         WorkerCache cache, std::optional<FillQuestion> question)
+         WorkerCache cache, std::optional<FillTerms> terms)
       : folder_(order.output_folder),
         max_stored_bytes_(order.max_stored_bytes),
         source_(std::move(source)),
         store_(std::move(store)),
         cache_(std::move(cache)),
-        question_(std::move(question)),
+        terms_(std::move(terms)),
         copies_unread_(as_revision(*source_) != nullptr && store_->is_remote() &&
                        order.carried.empty()) {}
 
@@ -113,7 +113,7 @@ class Import final : public Workload {
 
   Result<Product> run_leaf(const Rect& rect, LeafWatch& watch) const override {
     // The leaf with the map's first cell takes the sample, since only workers read cells.
-    if (rect.col == 0 && rect.row == 0) TRY(ask_about_fill(/*has_met_255=*/false));
+    if (rect.col == 0 && rect.row == 0) TRY(ask_about_fill({}, {}));
     MapDestination to = destination();
     to.abandoned = &watch.abandoned;
     to.before_storing = [&](uint64_t bytes) -> Result<> {
@@ -123,7 +123,7 @@ class Import final : public Workload {
     TRY_ASSIGN(const PackList packs, write_packs(*source_, rect, to, 1, [&](uint64_t cells) {
                  watch.add_progress(cells);
                }));
-    if (std::ranges::count(packs.classes, UINT8_MAX) > 0) TRY(ask_about_fill(/*has_met_255=*/true));
+    TRY(ask_about_fill(packs.classes, rect));
     Product product = product_of(packs);
     product.effort.stored_bytes = watch.stored_bytes;
     return product;
@@ -148,7 +148,10 @@ class Import final : public Workload {
         return Outcome{.next_pass = "read"};
       TRY(all.add({.classes = as_revision(*source_)->earlier()->manifest().classes}));
     }
-    if (question_) TRY(question_->ask(source_->info(), {{all.classes.begin(), all.classes.end()}}));
+    if (terms_) {
+      const FillQuestion question(*terms_, source_->info());
+      TRY(all.classes.empty() ? question.refuse_empty_map() : question.ask(tally_of(all.classes)));
+    }
     const PackGrid grid(source_->info().shape);
     for (auto& [pack, entry] : all.entries) {
       entry.is_gap = entry.uniform && pack < grid.count() && is_gap(source_, grid.rect_of(pack));
@@ -159,16 +162,18 @@ class Import final : public Workload {
   }
 
  private:
-  // A leaf may meet a stray 255 that the sample misses.
-  [[nodiscard]] Result<> ask_about_fill(bool has_met_255) const {
-    if (!question_) return {};
-    const std::lock_guard lock(sample_mutex_);
-    if (!sample_) {
-      TRY_ASSIGN(sample_, sample_for_fill(*source_));
+  // With the classes that a leaf has met in `area`, since the sample may have missed some.
+  [[nodiscard]] Result<> ask_about_fill(std::span<const Code> classes, const Rect& area) const {
+    if (!terms_) return {};
+    const FillQuestion question(*terms_, source_->info());
+    if (!area.empty() && question.suspects_in(tally_of(classes)).empty()) return {};
+    std::unique_lock lock(sample_mutex_);
+    if (!inquiry_) {
+      TRY_ASSIGN(inquiry_, FillInquiry::begin(source_, question));
     }
-    FillSample sample = *sample_;
-    if (has_met_255 && sample.is_255_stray) sample.seen.insert(UINT8_MAX);
-    return question_->ask(source_->info(), sample);
+    FillInquiry own = *inquiry_;
+    lock.unlock();
+    return own.conclude(question, tally_of(classes), area);
   }
 
   [[nodiscard]] MapDestination destination() const {
@@ -185,10 +190,10 @@ class Import final : public Workload {
   std::shared_ptr<const CellSource> source_;
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
-  std::optional<FillQuestion> question_;
+  std::optional<FillTerms> terms_;
   bool copies_unread_;
   mutable std::mutex sample_mutex_;
-  mutable std::optional<FillSample> sample_;
+  mutable std::optional<FillInquiry> inquiry_;
 };
 
 }  // namespace

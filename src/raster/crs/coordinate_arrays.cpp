@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/json.h"
+#include "raster/valid_range.h"
 
 namespace patchcensus {
 namespace {
@@ -267,12 +268,12 @@ Dataset with_known_row_order(Dataset dataset) {
   if (driver_of(dataset.get()) != "netCDF") return dataset;
   const Coordinates stored = stored_coordinates(dataset.get()).value_or(Coordinates{});
   if (std::ranges::none_of(stored, &Coordinate::has_values) && was_written_by_gdal(dataset.get())) {
-    return dataset;
+    return with_stored_values(std::move(dataset));
   }
   const char* const setting = "GDAL_NETCDF_BOTTOMUP";
   GDAL(CPLSetThreadLocalConfigOption)(setting, reverses_rows(dataset.get(), stored) ? "YES" : "NO");
   Dataset again(GDAL(GDALOpenEx)(GDAL(GDALGetDescription)(dataset.get()), GDAL_OF_RASTER, nullptr,
-                                 nullptr, nullptr));
+                                 without_valid_range, nullptr));
   GDAL(CPLSetThreadLocalConfigOption)(setting, nullptr);
   return again;
 }

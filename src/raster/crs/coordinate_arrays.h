@@ -25,6 +25,7 @@ namespace patchcensus {
 // GDAL reverses the rows of some netCDF files to put north at the top, and does not say which. This
 // opens such a file again, and tells GDAL to reverse them exactly if y ascends. Without
 // coordinates, the rows stay as stored unless GDAL wrote them. Null if that fails.
+// The result has its values as they are stored (valid_range.h).
 [[nodiscard]] Dataset with_known_row_order(Dataset dataset);
 
 // Whether it is a netCDF file without coordinates, whose rows GDAL alone would reverse.

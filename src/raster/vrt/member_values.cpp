@@ -7,6 +7,7 @@
 #include "raster/files/snapshot.h"
 #include "raster/layout.h"
 #include "raster/open_dataset.h"
+#include "raster/valid_range.h"
 #include "raster/vrt/computed_vrt.h"
 #include "raster/vrt/other_mosaics.h"
 
@@ -115,13 +116,17 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
   if (into.covers_another && into.keeps_values) TRY(check_fill_is_clear(member, band));
   const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
   const std::string name = shown_name_of(member.path);
+  TRY(check_gdal_knows_sign(band, name));
+  const ValidRange valid = valid_range_of(band);
+  const bool has_one_limit = std::isinf(valid.least) != std::isinf(valid.greatest);
   const bool wraps = has_signed_bytes(band);
   const bool fits = wraps ? into.least == 0 && into.greatest == INT8_MAX
                           : into.least <= limit_of(type, -1) && limit_of(type, 1) <= into.greatest;
   const std::optional<double> invalid = stand_in_for_invalid(band);
   std::optional<double> exposed;
   if (into.exposes_nodata) exposed = member.hidden ? member.hidden : nodata_of(band);
-  if (!invalid && !exposed && (!into.keeps_values || (fits && !into.hides && !into.changes)))
+  if (!invalid && !exposed && !has_one_limit &&
+      (!into.keeps_values || (fits && !into.hides && !into.changes)))
     return {};
   if (invalid) GDAL(GDALSetRasterNoDataValue)(band, *invalid);  // Only in memory.
   const bool leaves_zeros_out =
@@ -136,6 +141,12 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
                   "0 in its VRT; name that file in place of the VRT, or give it a _FillValue and "
                   "make the VRT again.",
                   name);
+    }
+    if (has_one_limit && valid.excludes(value) && !is_same_value(read, nodata_of(band))) {
+      return fail(Problem::bad_input,
+                  "{} holds {}, which is outside its valid range, but GDAL shows it in its VRT; "
+                  "name that file in place of the VRT, or give it both valid_min and valid_max.",
+                  name, value);
     }
     if (is_same_value(read, exposed)) return fail(exposed_nodata(member));
     if (value == invalid || !into.keeps_values || is_same_value(read, member.hidden)) return {};

@@ -12,6 +12,7 @@
 #include "raster/files/locations.h"
 #include "raster/files/read_watch.h"
 #include "raster/files/snapshot.h"
+#include "raster/valid_range.h"
 #include "raster/vrt/stac_items.h"
 #include "raster/vrt/stac_pages.h"
 #include "raster/vrt/tile_index.h"
@@ -293,6 +294,10 @@ Result<Dataset> open_with_any_driver(const std::string& path) {
           Problem::bad_input,
           "The tiles beneath {} cannot be checked; name {} itself, or make one file of it first.",
           without_remote_prefix(path), without_remote_prefix(source));
+    }
+    if (inner && GDAL(GDALGetRasterCount)(inner.get()) > 0) {
+      TRY(check_gdal_knows_sign(GDAL(GDALGetRasterBand)(inner.get(), 1),
+                                without_remote_prefix(source)));
     }
     if (inner && GDAL(GDALGetRasterCount)(inner.get()) > 0 &&
         stand_in_for_invalid(GDAL(GDALGetRasterBand)(inner.get(), 1)) &&

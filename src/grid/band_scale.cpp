@@ -1,0 +1,65 @@
+#include "grid/band_scale.h"
+
+#include "base/text.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr std::string_view before_scale = "The band has a scale of ";
+constexpr std::string_view before_offset = " and an offset of ";
+
+std::optional<double> number_after(std::string_view words, std::string_view text) {
+  const size_t at = text.find(words);
+  if (at == std::string_view::npos) return std::nullopt;
+  text.remove_prefix(at + words.size());
+  return parse_number<double>(text.substr(0, text.find_first_of(" ,")));
+}
+
+}  // namespace
+
+std::string warning_about(const BandScale& band) {
+  return fmt::format(
+      "{}{}{}{}, which are not applied: the classes are the values as they are stored.",
+      before_scale, band.scale, before_offset, band.offset);
+}
+
+BandScale scale_noted_in(const MapInfo& map, std::span<const Code> classes) {
+  // The band's type is not on record. A threshold may lie beyond all values, but hardly this far.
+  double reach = UINT8_MAX;
+  for (const Code code : classes) reach = std::max(reach, 10.0 * std::abs(code));
+  for (const std::string& warning : map.warnings) {
+    const auto scale = number_after(before_scale, warning);
+    const auto offset = number_after(before_offset, warning);
+    // After a reclass, the map holds classes and no longer the band's values.
+    if (scale && offset && map.recoding.rules.find("..") == std::string::npos) {
+      return {*scale, *offset, -reach, reach};
+    }
+  }
+  return {};
+}
+
+Result<> check_unit_is_clear(std::span<const Reclass::Range> ranges, const BandScale& band,
+                             const std::string& file) {
+  for (const Reclass::Range& range : ranges) {
+    for (const double end : {range.low, range.high}) {
+      const double stored = (end - band.offset) / band.scale;
+      if (std::isinf(end) || stored == end) continue;
+      const bool may_be_stored = end >= band.least && end <= band.greatest + 1 &&
+                                 (!band.has_whole_numbers || end == std::floor(end));
+      if (may_be_stored && !(stored >= band.least && stored <= band.greatest)) continue;
+      return fail(
+          Problem::bad_input,
+          "{0} has a scale of {1} and an offset of {2}, so {3} in a rule may be a stored value, or "
+          "a real one that is stored as {4:g}; {5} the real values with gdal_translate -unscale "
+          "-ot "
+          "Float32 {6} real.tif, or the stored ones with gdal_translate -a_scale 1 -a_offset 0 {6} "
+          "stored.tif.",
+          file.empty() ? "The source of the imported map" : file, band.scale, band.offset, end,
+          stored, file.empty() ? "import it again, after you copy" : "copy",
+          file.empty() ? "INPUT" : file);
+    }
+  }
+  return {};
+}
+
+}  // namespace patchcensus

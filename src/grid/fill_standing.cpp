@@ -1,0 +1,109 @@
+#include "grid/fill_standing.h"
+
+#include <cmath>
+
+namespace patchcensus {
+
+constexpr double unlikely = 0.04;
+
+bool is_round_limit(double value) {
+  const double size = std::abs(value);
+  for (const int bits : {7, 8, 15, 16, 31, 32, 63}) {
+    const double below = std::ldexp(1, bits) - size;
+    if (below == 0 || below == 1 || (below == 2 && bits % 8 == 0)) return true;
+  }
+  for (int64_t nines = 99; nines < INT32_MAX; nines = 10 * nines + 9) {
+    if (size == static_cast<double>(nines)) return true;
+  }
+  return size >= 1e19;
+}
+
+std::optional<Code> as_code(double value) {
+  if (value < min_code || value > max_code || value != std::floor(value)) return std::nullopt;
+  return static_cast<Code>(value);
+}
+
+Standing::Standing(double value, const ValueTally& all) : value_(value) {
+  for (const auto& [other, cells] : all.cells()) {
+    if (other != value) others_.push_back(other);
+  }
+  while (!others_.empty() && is_round_limit(others_.back())) others_.pop_back();
+  others_.erase(others_.begin(), std::ranges::find_if_not(others_, is_round_limit));
+}
+
+double Standing::gap() const {
+  if (others_.empty()) return INFINITY;
+  return std::max({0.0, others_.front() - value_, value_ - others_.back()});
+}
+
+double Standing::span_of_others() const {
+  return others_.empty() ? 0 : others_.back() - others_.front();
+}
+
+double Standing::chance() const {
+  constexpr size_t most_counted = 64;  // Amounts thin out towards their ends.
+  if (others_.size() < 2) return 1;
+  if (value_ == 100 && is_among_amounts()) return 1;  // Percentages end there.
+  double width = gap();
+  if (width == 0 && is_among_amounts()) {
+    const auto next = std::ranges::upper_bound(others_, value_);
+    width = std::min(*next - value_, value_ - *std::prev(next));
+  }
+  return std::pow(span_of_others() / (span_of_others() + width),
+                  static_cast<double>(std::min(others_.size(), most_counted) - 1));
+}
+
+bool Standing::is_marker() const {
+  return value_ == 0 || is_round_limit(value_) ||
+         (value_ < 0 && (gap() > 0 || !is_among_amounts() || value_ == -1));
+}
+
+// For the next number of a count, the chance is at least 1/e.
+bool Standing::leaves_a_gap() const {
+  return chance() <= unlikely || (chance() < 0.35 && !is_class_of_a_product());
+}
+
+bool Standing::is_apart() const {
+  return chance() <= unlikely && !is_class_of_a_product();
+}
+
+bool Standing::is_far() const {
+  return is_apart() && gap() > span_of_others() / (value_ == 0 ? 1 : 2);
+}
+
+// A short count, such as 1, 2, 4, is nobody's in particular.
+std::vector<const KnownLegend*> Standing::products_of_others() const {
+  std::vector<const KnownLegend*> products;
+  if (others_.empty() || others_.back() <= 10) return products;
+  if (others_.front() <= 2 &&
+      others_.back() <= std::max(20.0, 1.25 * static_cast<double>(others_.size()))) {
+    return products;
+  }
+  for (const KnownLegend& known : known_legends()) {
+    const auto has = [&](double other) {
+      return known.legend.contains(as_code(other).value_or(no_data));
+    };
+    if (std::ranges::all_of(others_, has)) products.push_back(&known);
+  }
+  return products;
+}
+
+bool Standing::is_class_of_a_product() const {
+  return std::ranges::any_of(products_of_others(), [&](const KnownLegend* known) {
+    return known->legend.contains(as_code(value_).value_or(no_data));
+  });
+}
+
+const KnownLegend* Standing::product_that_lacks_it() const {
+  const auto products = products_of_others();
+  if (products.empty() || others_.size() < 2 || is_class_of_a_product()) return nullptr;
+  // Two small codes fit by chance, and people number three classes 0, 50 and 100.
+  const bool are_round =
+      others_.back() == 2 * others_.front() && std::fmod(others_.back(), 10) == 0;
+  if (others_.size() == 2 && (others_.back() <= 13 || are_round)) {
+    return nullptr;
+  }
+  return std::ranges::min(products, {}, [](const auto* known) { return known->legend.size(); });
+}
+
+}  // namespace patchcensus
