@@ -45,15 +45,21 @@ Result<JobBody> parse_job_body(std::string text) {
   }
   TRY_ASSIGN(const JsonView whole, JsonView::of_object(text));
   std::string_view regions;
+  bool has_regions = false;
   SentShapes shapes;
   std::string rest = "{";
   for (auto member = whole.begin(); member != whole.end(); ++member) {
-    if (regions.empty() && (*member).is_object() &&
-        (member.key().string() == "regions" || member.key().string() == "points" ||
-         member.key().string() == "candidates")) {
+    const std::string key = member.key().string();
+    const bool gives_regions =
+        (key == "regions" || key == "points" || key == "candidates") && !(*member).is_null();
+    if (gives_regions && std::exchange(has_regions, true)) {
+      return fail(
+          Problem::bad_input,
+          R"(A job has only one of "regions", "points" and "candidates"; leave the others out.)");
+    }
+    if (gives_regions && (*member).is_object()) {
       regions = (*member).text();
-    } else if (const std::string key = member.key().string();
-               (*member).is_object() && shape_use_named(key)) {
+    } else if ((*member).is_object() && shape_use_named(key)) {
       shapes[key] = std::make_shared<std::string>((*member).text());
       rest += fmt::format(R"({}"{}":{{"sha256":"{}"}})", rest.size() > 1 ? "," : "", key,
                           sha256_of(*shapes[key]));

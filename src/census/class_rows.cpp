@@ -48,7 +48,8 @@ Json ClassRows::region_from(std::string_view entry) const {
   Json region = Json::parse(entry);
   if (!region.contains("classes")) return region;  // Only a census has them.
   Json& own = region.at("classes");
-  if (own.empty()) return region;
+  if (own.empty() && region.at("landscape").value("background_cells", uint64_t{0}) == 0)
+    return region;
   Json all = Json::array();
   auto next = own.begin();
   for (const auto& [code, absent] : absent_) {

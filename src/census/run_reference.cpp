@@ -90,7 +90,7 @@ Result<> for_each_row(const CellSource& source, const Job& job,
 }
 
 Result<Totals> run_reference(const CellSource& source, const Job& job, const CensusHooks& hooks) {
-  TRY(check_job(job, source.info()));
+  TRY(check_window(job, source.info()));
   const Rect bounds = job.frame(source.info()).bounds;
   PlainCoreLabeler labeler(job.frame(source.info()));
   Summarizer bookkeeper(source, job, hooks);

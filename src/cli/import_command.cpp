@@ -76,7 +76,9 @@ Result<> import_corrected(const ImportOptions& options) {
   TRY_ASSIGN(const OldMap grid, grid_of_map(*client, old_map));
   TRY_ASSIGN(const auto corrections,
              as_bad_input(open_corrections(tiles, reclass, options.edits, grid)));
-  return import_by_upload(*client, *corrections, options.target, options.threads);
+  MapTarget target = options.target;
+  target.from_version = old_map.value("version", "");
+  return import_by_upload(*client, *corrections, target, options.threads);
 }
 
 Result<> import_map(const ImportOptions& options) {

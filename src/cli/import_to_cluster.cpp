@@ -13,7 +13,8 @@ namespace {
 Result<Json> submit_import(ApiClient& client, Json source, const MapTarget& target,
                            const SeenName& seen) {
   source["name"] = target.name;
-  if (!target.from.empty()) source["from"] = target.from;
+  if (!target.from.empty())
+    source.update({{"from", target.from}, {"from_version", target.from_version}});
   source["overwrite"] = target.overwrite;
   source["if_revision"] = seen.revision;
   if (seen.free_since) source["free_since"] = *seen.free_since;

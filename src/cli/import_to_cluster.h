@@ -11,7 +11,8 @@ namespace patchcensus {
 struct MapTarget {
   std::string name;
   bool overwrite = false;
-  std::string from;  // If set, an upload holds corrections of that map.
+  std::string from;          // If set, an upload holds corrections of that map,
+  std::string from_version;  // which were checked against this version of it.
 };
 
 // The workers make or read the map. `source` holds "synth" or "url", as POST /v1/maps takes them.

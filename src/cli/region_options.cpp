@@ -50,6 +50,11 @@ Result<> RegionOptions::put_into(Json& request) const {
 
 Result<> RegionOptions::check_output(const Job& job) const {
   if (!has_output()) return {};
+  if (!job.region_set.empty() && !has_file()) {
+    return fail(Problem::bad_input,
+                "--regions-out writes the shapes of a file on this machine, and these regions are "
+                "on the cluster; name their file, or use --format csv.");
+  }
   if (!has_file() && !job.grid) {
     return fail(Problem::bad_input, "--regions-out needs --regions or --grid; add one of them.");
   }
@@ -100,6 +105,11 @@ Result<> RegionOptions::save(const StagedOutput& output, GivenRegions given,
                              const ResultDocument& result) const {
   if (has_raster_output()) return write_grid_raster(output, result);
   if (given.layer.crs.empty()) given.layer.crs = result.json.at("run").at("map").at("crs");
+  std::set<std::string> skipped;
+  for (const Json& each : result.json.value("skipped", Json::array()))
+    skipped.insert(each.at("region"));
+  std::erase_if(given.layer.regions,
+                [&](const Region& region) { return skipped.contains(region.name); });
   return write_region_package(output, given.layer, given.attributes, result);
 }
 

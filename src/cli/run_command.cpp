@@ -59,10 +59,6 @@ Result<PlacedRegions> place_regions(const RunOptions& options, const MapInfo& ma
   const auto place_polygons = [&]() -> Result<RegionSet> {
     TRY(check_same_place("regions", placed.given.layer.crs, first_map.crs_wkt, map.crs_wkt));
     TRY_ASSIGN(auto moved, regions_on_the_map(placed.given.layer, job, map));
-    std::set<std::string> skipped;
-    for (const SkippedRegion& each : moved.skipped) skipped.insert(each.name);
-    std::erase_if(placed.given.layer.regions,
-                  [&](const Region& region) { return skipped.contains(region.name); });
     if (options.reference) placed.regions = moved.regions;
     return std::move(moved).place(job, map);
   };

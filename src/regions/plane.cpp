@@ -10,6 +10,15 @@ constexpr int max_turns = 3;
 
 }  // namespace
 
+bool Plane::has_edge_in_doubt(std::span<const Vertex> line) const {
+  constexpr double rounding = 1e-7;  // Of a turn, which is four metres.
+  return period > 0 && line.end() != std::ranges::adjacent_find(line, [&](Vertex a, Vertex b) {
+                         const double turns = std::abs(a.x - b.x) / period;
+                         return turns > 0.5 + rounding && turns < 1 - rounding &&
+                                std::abs(a.y + b.y) < 2 * (pole_y - rounding * period);
+                       });
+}
+
 double Plane::metres_between(Vertex a, Vertex b) const {
   const double narrowing = std::cos(a.y / pole_y * std::numbers::pi / 2);
   return metres_per_unit * std::hypot((unwrap(b.x, a.x) - a.x) * narrowing, b.y - a.y);

@@ -24,6 +24,10 @@ struct Plane {
     return period == 0 ? x : x + period * std::round((near - x) / period);
   }
 
+  // From 177 to -177 is 354 degrees, as GeoJSON defines it, but its author may have meant 6. There
+  // is no doubt about an edge that goes all the way round, or along a pole.
+  [[nodiscard]] bool has_edge_in_doubt(std::span<const Vertex> line) const;
+
   // Roughly, and for short distances.
   [[nodiscard]] double metres_between(Vertex a, Vertex b) const;
 
@@ -31,6 +35,12 @@ struct Plane {
   // and they meet.
   [[nodiscard]] std::vector<double> shifts_onto(const Box& box, const Box& target) const;
 };
+
+// Continues a sentence about a shape with such an edge.
+inline constexpr std::string_view about_edge_in_doubt =
+    "has an edge of over 180 degrees of longitude, which could go either way round the Earth; to "
+    "cross the antimeridian, write 183 for -177 or split it at 180, and for the long way, add a "
+    "vertex in between.";
 
 // Moves points into another CRS. A point that has no place there becomes NaN.
 using Transform = std::function<void(std::span<Vertex>)>;

@@ -169,9 +169,3 @@ def test_a_polygon_that_cannot_be_placed_is_refused_by_name(cli):
     save_shapes([box(0, 0, 1e6, 1e6), box(5e7, 5e7, 6e7, 6e7)], "ESRI:54009")
     sentence = cli.refusal("run", SHEETS["lon/lat"].save("map.tif"), "--regions", "regions.gpkg")
     assert "'shape 1' cannot be placed" in sentence
-
-
-def test_an_edge_from_177_to_minus_177_gets_a_warning(cli):
-    save_shapes([box(*WORLD), box(177, -19, -177, -15), box(177, -19, 183, -15)], "EPSG:4326")
-    result = cli.census(SHEETS["lon/lat"].save("map.tif"), "--regions", "regions.gpkg")
-    assert any("long way round the Earth in: 'shape 1';" in each for each in result["warnings"])

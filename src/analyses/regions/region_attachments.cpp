@@ -103,11 +103,20 @@ Result<std::string> store_subset(std::string_view subset, Store& store, const st
 
 }  // namespace
 
+std::string label_of_grid(const MapInfo& map) {
+  Writer out;
+  out.number(map.shape.cols);
+  out.number(map.shape.rows);
+  out.fixed(map.transform);
+  out.text(map.crs_wkt);
+  return fmt::format("grid-{:016x}-", checksum(out.take()));
+}
+
 Result<std::string> store_region_set(Store& store, const std::string& folder, const RegionSet& set,
-                                     bool is_transposed) {
+                                     bool is_transposed, const std::string& label) {
   const std::string sealed = encode(set);
   std::string key =
-      region_set_key(folder + (is_transposed ? transposed_prefix : ""), seal_of(sealed));
+      region_set_key(folder + (is_transposed ? transposed_prefix : "") + label, seal_of(sealed));
   TRY(store_sliced(store, key, sealed, slices_at_once));
   return key;
 }

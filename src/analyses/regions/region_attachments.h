@@ -16,10 +16,11 @@
 namespace patchcensus {
 
 // Returns their key, which holds their checksum, and says if they lie on a map that is read
-// transposed (packed/packed_map.h).
+// transposed (packed/packed_map.h). It also holds the `label` of that map's grid.
 [[nodiscard]] Result<std::string> store_region_set(Store& store, const std::string& folder,
-                                                   const RegionSet& set,
-                                                   bool is_transposed = false);
+                                                   const RegionSet& set, bool is_transposed = false,
+                                                   const std::string& label = "");
+[[nodiscard]] std::string label_of_grid(const MapInfo& map);
 
 // A job with a table of regions has the directory of its pages in their place.
 [[nodiscard]] Result<std::string> store_directory(Store& store, const std::string& folder,

@@ -18,7 +18,7 @@ struct Tally {
   const char* warning = nullptr;  // It follows the number of such regions.
 };
 
-constexpr std::array<Tally, 7> tallies{{
+constexpr std::array<Tally, 6> tallies{{
     {"rows"},
     {"ok"},
     {"partly_off", "lie off the map by over a tenth, and only the rest of each is measured"},
@@ -27,7 +27,6 @@ constexpr std::array<Tally, 7> tallies{{
     {"merged",
      "were merged from features that share a name; to keep those apart, choose a "
      "--region-field whose values are unique"},
-    {"long_way", "have an edge of over 180 degrees, which was taken the long way round the Earth"},
 }};
 
 // For each layer in turn, one for each of `tallies`.
@@ -114,7 +113,6 @@ class TableReducer final : public SumsReducer<Counts> {
       const Region& region = batch.set->regions()[i];
       TRY(rows_.add(name, region, result.regions[i]).map(note));
       if (region.is_merged) sums_.add(layer, "merged");
-      if (region.goes_the_long_way) sums_.add(layer, "long_way");
     }
     return {};
   }

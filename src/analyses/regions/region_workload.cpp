@@ -356,9 +356,13 @@ Result<std::vector<std::string>> polygons_for_parts(const Inputs& inputs,
                         *inputs.store, inputs.folder);
 }
 
-// Of several layers, only the first keeps its polygons.
+// Layers on one grid share their polygons.
 Result<> store_outlines(const Inputs& inputs) {
-  if (inputs.is_query || inputs.scratch != inputs.folder) return {};
+  if (inputs.is_query) return {};
+  const bool is_first_layer = inputs.scratch == inputs.folder;
+  if (!is_first_layer &&
+      check_slices_are_present(*inputs.store, key_of_copy(inputs.regions_key, inputs.folder)))
+    return {};
   return copy_region_set(*inputs.store, inputs.regions_key, inputs.folder);
 }
 

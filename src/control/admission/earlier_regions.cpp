@@ -16,18 +16,43 @@ Error unless_passing(const Error& error, std::string sentence) {
   return is_gone ? Error{Problem::not_found, std::move(sentence)} : error;
 }
 
-// Returns whether the earlier job's map is read transposed.
-Result<bool> check_same_grid(Store& store, const JobRecord& earlier, const MapInfo& map) {
-  const std::string sentence = fmt::format(
-      "The regions of job {} were placed on another map; send their file again.", earlier.id);
-  const auto theirs = open_imported_map(borrowed(store), earlier.maps.front().folder);
-  if (!theirs) return fail(unless_passing(theirs.error(), sentence));
-  const MapInfo& info = (*theirs)->info();
-  if (info.rect() == map.rect() && info.transform == map.transform) {
-    TRY_ASSIGN(const bool share_a_crs, is_same_crs(info.crs_wkt, map.crs_wkt));
-    if (share_a_crs) return (*theirs)->is_transposed();
+struct KeptRegions {
+  std::string key;
+  bool is_transposed = false;  // Whether their map is read so.
+};
+
+// Those of the earlier job that lie on the grid of `map`.
+Result<KeptRegions> find_on_grid(Store& store, const JobRecord& earlier, const MapFacts& map,
+                                 const std::string& version) {
+  const auto key_on = [&](const BoundMap& bound) {
+    const auto own = earlier.further_regions_keys.find(bound.name);
+    return own == earlier.further_regions_keys.end() ? earlier.regions_key : own->second;
+  };
+  const std::string label = label_of_grid(map.info);
+  for (const BoundMap& bound : earlier.maps) {
+    if (bound.version == version) return KeptRegions{key_on(bound), map.is_transposed};
+    if (key_on(bound).find(label) != std::string::npos) return KeptRegions{key_on(bound)};
   }
-  return fail(Error{Problem::bad_input, sentence});
+  // The keys of earlier releases have no label, and one CRS can be written in several ways.
+  Error refusal{
+      Problem::bad_input,
+      fmt::format("The regions of job {} were placed on another map; send their file again.",
+                  earlier.id)};
+  std::set<std::string> tried;
+  for (const BoundMap& bound : earlier.maps) {
+    if (!tried.insert(key_on(bound)).second) continue;
+    const auto theirs = open_imported_map(borrowed(store), bound.folder);
+    if (!theirs) {
+      refusal = unless_passing(theirs.error(), refusal.message);
+      if (refusal.problem == Problem::not_found) continue;
+      break;
+    }
+    const MapInfo& info = (*theirs)->info();
+    if (info.rect() != map.info.rect() || info.transform != map.info.transform) continue;
+    TRY_ASSIGN(const bool share_a_crs, is_same_crs(info.crs_wkt, map.info.crs_wkt));
+    if (share_a_crs) return KeptRegions{key_on(bound), (*theirs)->is_transposed()};
+  }
+  return fail(std::move(refusal));
 }
 
 }  // namespace
@@ -55,16 +80,13 @@ Result<RegionSet> read_earlier_regions(Store& store, const JobRecord& earlier, c
     return fail(Problem::bad_input,
                 "A job's regions are no longer points; leave out \"radii\", or send the points.");
   }
-  const bool is_same_map = earlier.maps.front().version == version;
-  TRY_ASSIGN(const bool is_transposed,
-             is_same_map ? map.is_transposed : check_same_grid(store, earlier, map.info));
-  const std::string key =
-      earlier.state == JobState::done
-          ? key_of_copy(earlier.regions_key, result_folder(earlier.id, earlier.attempt))
-          : earlier.regions_key;
+  TRY_ASSIGN(const KeptRegions kept, find_on_grid(store, earlier, map, version));
+  const std::string key = earlier.state == JobState::done
+                              ? key_of_copy(kept.key, result_folder(earlier.id, earlier.attempt))
+                              : kept.key;
   const Rect window = job.frame(map.info).bounds;
-  auto set = is_transposed ? fetch_transposed_region_set(store, key, map.info, window, reserve)
-                           : fetch_region_set(store, key, window, reserve);
+  auto set = kept.is_transposed ? fetch_transposed_region_set(store, key, map.info, window, reserve)
+                                : fetch_region_set(store, key, window, reserve);
   if (set) return with_buffers_measured_on(map.info, window, std::move(*set));
   return std::move(set).map_error([&](const Error& error) {
     return unless_passing(

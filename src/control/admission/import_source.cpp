@@ -153,7 +153,8 @@ Result<Json> import_source_from(const Json& fields, const ControlSettings& setti
   if (fields.contains("url")) return url_source(fields, settings.import_url_prefixes);
   if (fields.contains("upload") && fields["upload"].is_string()) {
     if (fields.contains("files")) return geotiff_source(fields, settings);
-    TRY(check_fields(fields, {"upload", "from"}));
+    TRY(fields.contains("from") ? check_fields(fields, {"upload", "from", "from_version"})
+                                : check_fields(fields, {"upload", "from"}));
     return fields;
   }
   return fail(Problem::bad_input, "An import needs one of \"synth\", \"url\" and \"upload\".");

@@ -16,6 +16,7 @@
 #include "net/side_by_side.h"
 #include "raster/sandboxed/placing.h"
 #include "regions/geojson.h"
+#include "regions/long_edges.h"
 
 namespace patchcensus {
 namespace {
@@ -162,6 +163,7 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
       return open_imported_map(borrowed(store_), zones->folder)
           .and_then([&](const auto& map) { return zones_of(*map, reserve); })
           .map([](RegionLayer layer) {
+            cut_long_edges(layer.regions);
             return std::make_shared<const RegionLayer>(std::move(layer));
           });
     }));

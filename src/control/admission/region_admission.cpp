@@ -64,8 +64,8 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
   for (const auto& [facts, set, tail] : std::span(maps).first(placing.resolved.layer_count())) {
     std::string& key = keys[{set.get(), facts->is_transposed}];
     if (key.empty()) {
-      TRY_ASSIGN(key,
-                 store_region_set(store, upload_folder(upload_id), *set, facts->is_transposed));
+      TRY_ASSIGN(key, store_region_set(store, upload_folder(upload_id), *set, facts->is_transposed,
+                                       label_of_grid(facts->info)));
     }
     placed.stored.layers.push_back(
         {key, {set->size(), static_cast<uint64_t>(set->covered_cells())}});

@@ -180,6 +180,13 @@ Result<Proposal> propose_import(const Context& context, const Caller& caller, Js
   if (source.contains("from")) {
     TRY_ASSIGN(const std::string name, take_map_name(source, "from"));
     TRY_ASSIGN(const auto old_map, find_map({context.live(), caller}, name));
+    if (source.value("from_version", Json(old_map.record.version)) != old_map.record.version) {
+      return fail(Problem::conflict,
+                  "The map {} was replaced after the corrections were checked against it; run the "
+                  "import again.",
+                  name);
+    }
+    source.erase("from_version");
     bind_beside_maps(old_map, proposal);
     source["from"] = {
         {"name", name}, {"version", old_map.record.version}, {"folder", old_map.record.folder}};

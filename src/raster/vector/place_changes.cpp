@@ -30,15 +30,51 @@ Result<> check_degrees(const Ring& vertices, const Plane& plane) {
               "large; give the file its true CRS.");
 }
 
+Result<> check_edges(const Shapes& shapes, const Plane& plane) {
+  for (const Shapes::Line& line : shapes.lines) {
+    if (!plane.has_edge_in_doubt(shapes.vertices_of(line))) continue;
+    const Vertex& start = shapes.vertices[line.first];
+    return fail(Problem::bad_input, "Among the regions, the line from {},{} {}", start.x, start.y,
+                about_edge_in_doubt);
+  }
+  return {};
+}
+
 tl::unexpected<Error> none_on_the_map() {
   return fail(Problem::bad_input, "None of the regions lies on the map; check their CRS.");
+}
+
+// A segment misses a box that its own box meets only if all four corners lie to one side of it.
+bool touches(std::span<const Vertex> line, const Box& box) {
+  const Ring corners = box.outline();
+  return line.end() != std::ranges::adjacent_find(line, [&](Vertex a, Vertex b) {
+           Box own{a, a};
+           own.add({b, b});
+           const auto has_corner_on = [&](int side) {
+             return std::ranges::any_of(corners, [&](Vertex v) {
+               return side * ((b.x - a.x) * (v.y - a.y) - (b.y - a.y) * (v.x - a.x)) >= 0;
+             });
+           };
+           return own.meets(box) && has_corner_on(1) && has_corner_on(-1);
+         });
+}
+
+// Requires: the lines are in cells.
+bool any_line_meets(const Shapes& shapes, const MapInfo& map) {
+  constexpr Vertex rounding{1e-6, 1e-6};
+  return std::ranges::any_of(shapes.lines, [&](const Shapes::Line& line) {
+    const Vertex reach =
+        reach_in_cells(shapes.pens[line.pen].width_m, map, 0, static_cast<double>(map.shape.rows));
+    return touches(shapes.vertices_of(line), grown(grown(box_of(map.rect()), reach), rounding));
+  });
 }
 
 bool any_meets(const std::vector<Region>& areas, const MapInfo& map) {
   Ring outline = box_of(map.rect()).outline();
   transform_ring(map.transform, outline);
   const auto meets = [whole = box_around(outline)](const Polygon& polygon) {
-    return box_around(polygon.front()).meets(whole);
+    const auto touches_it = [&](const Ring& ring) { return touches(ring, whole); };
+    return std::ranges::any_of(polygon, touches_it) || contains(polygon, whole.centre());
   };
   return std::ranges::any_of(
       areas, [&](const Region& area) { return std::ranges::any_of(area.polygons, meets); });
@@ -74,10 +110,11 @@ Result<Shapes> place(Shapes shapes, const MapInfo& map, const std::optional<Plan
   if (!shapes.lines.empty()) {
     TRY_ASSIGN(const CrsPair way, way_onto(map, shapes.crs, shared));
     TRY(check_degrees(shapes.vertices, way.drawn));
+    TRY(check_edges(shapes, way.drawn));
     TRY(move_lines(shapes, way.to_map, way.map, map));
   }
   shapes.crs.clear();
-  if (!shapes.lines.empty() || any_meets(shapes.areas, map)) return shapes;
+  if (any_line_meets(shapes, map) || any_meets(shapes.areas, map)) return shapes;
   return none_on_the_map();
 }
 

@@ -15,6 +15,7 @@
 #include "raster/vector/region_geometry.h"
 #include "raster/vector/zones.h"
 #include "regions/geojson.h"
+#include "regions/long_edges.h"
 
 namespace patchcensus {
 namespace {
@@ -238,6 +239,7 @@ Result<RegionLayer> read_layer(const std::string& path, const std::string& field
   TRY_ASSIGN(found.regions, gatherer.finish());
   if (std::string_view(GDAL(OGR_L_GetName)(layer)) == zones_layer) {
     for (Region& zone : found.regions) zone.is_merged = false;  // Its parts need no warning.
+    cut_long_edges(found.regions);
   }
   if (!is_utf8) found.warnings.push_back(warning_of_encoding(path));
   if (const auto fields = fields_of(layer); is_numbered && number > 1 && !fields.empty()) {

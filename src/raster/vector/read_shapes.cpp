@@ -70,6 +70,7 @@ Result<Shapes> read_layer(const std::string& path, const std::string& layer_name
       use == ShapeUse::at ? GDAL(OGR_FD_GetFieldIndex)(fields, default_region_field) : -1;
   TRY(file.check_not_rewritten(layer, of_name));
   ShapeGatherer gatherer(use);
+  const bool is_csv = file.driver() == "CSV";
   size_t count = 0;
   for (; const Feature feature{GDAL(OGR_L_GetNextFeature)(layer)}; ++count) {
     const auto text_in = [&](int field) {
@@ -77,12 +78,15 @@ Result<Shapes> read_layer(const std::string& path, const std::string& layer_name
       return matters ? GDAL(OGR_F_GetFieldAsString)(feature.get(), field) : "";
     };
     if (GDAL(OGR_F_GetGeometryRef)(feature.get()) == nullptr &&
-        (file.is_json() || (file.driver() == "CSV" && has_text(feature.get())))) {
+        (file.is_json() || (is_csv && has_text(feature.get())))) {
       return fail(Problem::bad_input,
                   "The region '{}' has no geometry that can be read; correct it, or leave it out.",
                   gatherer.next_name());
     }
     DrawnFeature drawn{text_in(of_class), text_in(of_width), text_of(text_in(of_name))};
+    const bool is_blank_row = use == ShapeUse::at && is_csv && !has_text(feature.get());
+    if (drawn.name.empty() && !is_blank_row)
+      drawn.name = gatherer.next_name();  // Or it could be dropped.
     TRY(add_geometry(GDAL(OGR_F_GetGeometryRef)(feature.get()), gatherer.next_name(), drawn));
     TRY(gatherer.add(std::move(drawn)));
   }

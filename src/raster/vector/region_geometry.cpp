@@ -1,5 +1,7 @@
 #include "raster/vector/region_geometry.h"
 
+#include <ranges>
+
 #include "raster/crs/crs_pair.h"
 #include "raster/crs/crs_text.h"
 #include "raster/crs/shared_plane.h"
@@ -10,13 +12,13 @@
 namespace patchcensus {
 namespace {
 
-// From 177 to -177 is 354 degrees, as GeoJSON defines it, but its author may have meant 6. There is
-// no doubt about an edge that goes all the way round, or along a pole.
-bool goes_the_long_way(const Ring& ring, const Plane& plane) {
-  return ring.end() != std::ranges::adjacent_find(ring, [&](Vertex a, Vertex b) {
-           const double turns = std::abs(a.x - b.x) / plane.period;
-           return turns > 0.5 && turns < 1 - 1e-9 && std::abs(a.y + b.y) < 2 * plane.pole_y;
-         });
+void mark_edges_in_doubt(std::vector<Region>& regions, const Plane& plane) {
+  if (plane.period == 0) return;
+  const auto is_in_doubt = [&](const Ring& ring) { return plane.has_edge_in_doubt(ring); };
+  for (Region& region : regions) {
+    if (std::ranges::none_of(std::views::join(region.polygons), is_in_doubt)) continue;
+    mark_as_flawed(region, fmt::format("The region '{}' {}", region.name, about_edge_in_doubt));
+  }
 }
 
 // GeoJSON that names no CRS is in degrees by definition, whatever its author meant.
@@ -28,7 +30,6 @@ void mark_flaws_of_degrees(std::vector<Region>& regions, const Plane& plane) {
   for (Region& region : regions) {
     bool strays = region.disc && is_astray(region.disc->centre);
     for (const Polygon& polygon : region.polygons) {
-      region.goes_the_long_way |= goes_the_long_way(polygon.front(), plane);
       strays |= std::ranges::any_of(polygon.front(), is_astray);
     }
     if (!strays) continue;
@@ -100,6 +101,7 @@ std::optional<std::string> code_of_crs(const std::string& wkt) {
 Result<std::vector<Region>> place_as_drawn(RegionLayer layer, const Plane& plane,
                                            const MapInfo& map, const Reserve& reserve_extra) {
   if (!layer.crs.empty()) mark_flaws_of_degrees(layer.regions, plane);
+  mark_edges_in_doubt(layer.regions, plane);
   const Transform unmoved = [](std::span<Vertex> /*points*/) {};
   mark_regions_partly_off(layer.regions, {plane, plane, unmoved, unmoved}, map);
   if (plane.period > 0) TRY(wrap_regions(layer.regions, plane, map, reserve_extra));
@@ -146,6 +148,7 @@ Result<std::vector<Region>> Reprojector::operator()(RegionLayer layer, const Map
   const ErrorTrap ignored;
   mark_flaws_of_degrees(layer.regions, pair_.drawn);
   mark_if_off_the_earth(layer.regions, unproject_);
+  mark_edges_in_doubt(layer.regions, pair_.drawn);
   for (Region& point : layer.regions) {
     if (!point.disc) continue;
     pair_.to_map({&point.disc->centre, 1});
@@ -168,7 +171,9 @@ Result<> check_layer(RegionLayer& layer, Flawed flawed) {
   TRY(load_gdal());
   const ErrorTrap ignored;
   if (const Crs crs = crs_from(layer.crs)) {
-    mark_flaws_of_degrees(layer.regions, plane_of(crs.get()));
+    const Plane plane = plane_of(crs.get());
+    mark_flaws_of_degrees(layer.regions, plane);
+    mark_edges_in_doubt(layer.regions, plane);
     if (GDAL(OSRIsProjected)(crs.get()) != 0)
       mark_if_off_the_earth(layer.regions, to_lon_lat(crs.get()));
   }
