@@ -120,7 +120,7 @@ def test_run_agrees_with_verify(cli, place, job):
     cli("import", save("map.tif", some_land(), nodata=200, **PLACES[place]), "--to", "imported")
     places = np.random.default_rng(2).uniform(0, (COLS, ROWS), (300, 2)).tolist()
     save_shapes("sites.geojson", "map.tif", [point(*each) for each in places])
-    save_shapes("road.geojson", "map.tif", [line((0, 0), (700, 290))])
+    save_shapes("road.geojson", "map.tif", [line((0, 0), (350, 145), (700, 290))])
     save_shapes("plots.geojson", "map.tif", candidates(3))
     expected = in_order(*with_table(cli, "map.tif", *job.split(), verb="verify"))
     for raster in "map.tif", "imported":
@@ -153,7 +153,7 @@ def test_the_outlines_of_the_largest_patches(cli):
 @pytest.mark.parametrize("job", ["--reclass 1=2,3=1,9=background", "--barriers road.geojson --edge-depth 2 --metrics default,contig"])
 def test_each_candidate_holds_what_its_edit_alone_would_give(cli, place, job):
     save("map.tif", some_land(), nodata=200, **PLACES[place])
-    save_shapes("road.geojson", "map.tif", [line((0, 0), (700, 290))])
+    save_shapes("road.geojson", "map.tif", [line((0, 0), (350, 145), (700, 290))])
     shapes = candidates(4, count=6)
     ranking = "map.tif", "--candidates", save_shapes("sites.geojson", "map.tif", shapes), "--to-class", 1, *job.split()
     result = cli.census(*ranking, verb="rank")

@@ -7,7 +7,6 @@ from local_cluster import eventually
 
 from .attacker import analyst, ask_slowly, end_of, named_features
 from .busy_cluster import MIB, save_in_tiles
-from .census_maps import rectangle
 
 
 def submit(cluster, regions):
@@ -28,7 +27,8 @@ def test_j63_the_vertices_that_another_crs_adds_are_reserved_first(small, tmp_pa
     cluster = small("--set", f"request_memory_bytes={64 * MIB}")
     world = save_in_tiles(tmp_path / "world.tif", np.ones((512, 1024), np.uint8), "ESRI:54009", (-18432e3, 36e3, 0, 9216e3, 0, -36e3))
     cluster.run("import", world, "--name", "land")
-    wide = [(f"r{i}", rectangle(-170 + i / 100, -70, 100 + i / 100, 70)) for i in range(3000)]
+    ring = [(-170, -70), (-35, -70), (100, -70), (100, 70), (-35, 70), (-170, 70), (-170, -70)]
+    wide = [(f"r{i}", {"type": "Polygon", "coordinates": [[(x + i / 100, y) for x, y in ring]]}) for i in range(3000)]
     assert end_of(cluster, submit(cluster, named_features(wide[:1]))) == "done"  # It loads PROJ.
     assert growth_bytes(cluster, named_features(wide)) < 64 * MIB
     assert end_of(cluster, submit(cluster, named_features(wide[:10]))) == "done"
