@@ -160,7 +160,7 @@ def test_python_has_a_row_for_each_region(cli, patchcensus_path, monkeypatch):
 
 
 @pytest.mark.parametrize("rows, more", [
-    (['a,"POLYGON ((1 1,170 9,90 58,1 1))"', 'b,"POLYGON ((-170 0,160 20,-100 80,-170 0))"',
+    (['a,"POLYGON ((1 1,170 9,90 58,1 1))"', 'b,"POLYGON ((-170 0,-5 10,160 20,30 50,-100 80,-170 0))"',
       'a,"POLYGON ((-60 5,-50 5,-50 9,-60 5))"', 'off,"POLYGON ((0 -9,1 -9,1 -8,0 -9))"'], ()),
     (["east,POINT (179 30)", "west,POINT (-20 50)"], ("--radii", "300km,900km"))])
 def test_verify_agrees_on_polygons_that_overlap_and_on_discs(cli, rows, more):
