@@ -17,6 +17,7 @@ Control::Control(Loop& loop, KeyValue& key_value, Store& store, Runner& runner,
   // Polls go on while the store's folder is away, but only so that reads are answered.
   const auto lacks_store = [this] { return !context.surroundings.store_refusal().empty(); };
   hooks.heartbeat = [=, this] { return lacks_store() ? std::nullopt : scheduler.heartbeat(); };
+  hooks.lacks_store = lacks_store;
   hooks.is_awaited = [this] { return jobs.awaits_other_nodes(); };
   hooks.on_poll = [=, this] {
     if (context.surroundings.refusal_of_changes) return jobs.on_poll();

@@ -136,10 +136,11 @@ void LedgerSession::on_poll_answer(const Result<Answer>& answer) {
     end_round();
   } else if (!answer && loop_.now() - *unanswered_since_ > patience) {
     if (!lost_) spdlog::warn("The ledger does not answer: {}", answer.error().message);
-    lost_ = Error{Problem::unavailable,
-                  fmt::format("This control node cannot reach a majority of the ledger, so try "
-                              "another or wait ({})",
-                              answer.error().message)};
+    const char* const cause =
+        hooks_.lacks_store() ? "cannot use its store" : "cannot reach a majority of the ledger";
+    lost_ =
+        Error{Problem::unavailable, fmt::format("This control node {}, so try another or wait ({})",
+                                                cause, answer.error().message)};
     for (const auto& reply : std::exchange(on_this_poll_, {})) reply(fail(*lost_));
     for (const auto& reply : std::exchange(on_next_poll_, {})) reply(fail(*lost_));
     hooks_.on_lost(*lost_);

@@ -27,6 +27,7 @@ class LedgerSession {
     std::function<void()> on_poll;                  // After each that succeeded, or probe.
     std::function<void(const Transaction&, Revision)> on_commit;  // After each of our own.
     std::function<void(const Error&)> on_lost;  // The polls have been failing for a while.
+    std::function<bool()> lacks_store = [] { return false; };  // Then the node keeps itself away.
   };
 
   static constexpr size_t calls_at_once = 16;  // Apart from the poll and the batches.

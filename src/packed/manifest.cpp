@@ -61,11 +61,9 @@ std::vector<size_t> PackGrid::touching(const Rect& rect) const {
 Result<> PackList::add(const PackList& other) {
   entries.insert(other.entries.begin(), other.entries.end());
   thumbnails.insert(other.thumbnails.begin(), other.thumbnails.end());
-  for (const auto list : {&PackList::classes, &PackList::lost_classes}) {
-    std::vector<Code> both;
-    std::ranges::set_union(this->*list, other.*list, std::back_inserter(both));
-    this->*list = std::move(both);
-  }
+  std::vector<Code> both;
+  std::ranges::set_union(classes, other.classes, std::back_inserter(both));
+  classes = std::move(both);
   if (classes.size() > max_classes) return too_many_classes();
   return {};
 }
@@ -108,7 +106,6 @@ uint64_t index_identity(const MapInfo& map, const Rect& pack, const PackEntry& e
 
 void write(Writer& out, const PackList& list) {
   write_classes(out, list.classes);
-  write_classes(out, list.lost_classes);
   out.number(list.entries.size());
   for (const auto& [index, entry] : list.entries) {
     out.number(index);
@@ -118,7 +115,7 @@ void write(Writer& out, const PackList& list) {
 }
 
 PackList read_pack_list(Reader& in) {
-  PackList list{.classes = read_classes(in), .lost_classes = read_classes(in)};
+  PackList list{.classes = read_classes(in)};
   for (size_t left = in.count(); left > 0 && in.ok(); --left) {
     const size_t index = in.number_up_to(max_packs);
     list.entries[index] = read_entry(in);

@@ -58,7 +58,6 @@ struct PackList {
   std::map<size_t, PackEntry> entries;
   std::vector<Code> classes;  // Ascending.
   Thumbnails thumbnails;
-  std::vector<Code> lost_classes;  // Those that a pack of a Revision no longer has. Ascending.
 
   // Fails if there are then too many classes.
   [[nodiscard]] Result<> add(const PackList& other);

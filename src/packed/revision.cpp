@@ -97,9 +97,4 @@ Result<PackList> copy_unchanged_packs(const Revision& map, const Rect& rect,
   return copied;
 }
 
-Result<std::vector<Code>> earlier_classes(const Revision& map, size_t pack) {
-  Pack whole;
-  return read_classes(*map.earlier(), pack, whole);
-}
-
 }  // namespace patchcensus

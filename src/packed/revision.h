@@ -22,11 +22,8 @@ class Revision : public CellSource {
 [[nodiscard]] const Revision* as_revision(const CellSource& source);
 
 // Lists those packs of `rect` that it has copied. It leaves out any whose objects are missing or
-// seen to be damaged, so that writing them reports that.
+// damaged, so that writing them reports that.
 [[nodiscard]] Result<PackList> copy_unchanged_packs(const Revision& map, const Rect& rect,
                                                     const MapDestination& to);
-
-// The classes that a pack had before the changes, ascending.
-[[nodiscard]] Result<std::vector<Code>> earlier_classes(const Revision& map, size_t pack);
 
 }  // namespace patchcensus

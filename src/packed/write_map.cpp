@@ -207,14 +207,7 @@ class Import {
     for (const auto& [pack, entry] : packs_.entries) {
       if (progress_) progress_(grid_.rect_of(pack).cell_count());
     }
-    for_each(changed.size(), [&](size_t i) -> Result<> {
-      TRY_ASSIGN(PackList pack, write_pack(source_, changed[i], to_));
-      if (to_.copies_unread) {
-        TRY_ASSIGN(const auto before, earlier_classes(revision, changed[i]));
-        std::ranges::set_difference(before, pack.classes, std::back_inserter(pack.lost_classes));
-      }
-      return add(pack);
-    });
+    for_each(changed.size(), [&](size_t i) { return add(write_pack(source_, changed[i], to_)); });
     return {};
   }
 

@@ -22,8 +22,6 @@ struct MapDestination {
   // If set, it is told each pack's size beforehand, and its error stops the import.
   std::function<Result<>(uint64_t bytes)> before_storing;
   bool with_tables = false;  // For a bucket (pack.h).
-  // The store itself copies a Revision's unchanged packs, so their classes are not listed.
-  bool copies_unread = false;
 };
 
 [[nodiscard]] Result<> check_importable(Shape shape);

@@ -9,7 +9,7 @@
 #include "census/imported_map.h"
 #include "edits/corrected_map.h"
 #include "grid/fill_inquiry.h"
-#include "packed/revision.h"
+#include "packed/write_map.h"
 #include "synth/synth.h"
 
 namespace patchcensus {
@@ -94,9 +94,7 @@ class Import final : public Workload {
         source_(std::move(source)),
         store_(std::move(store)),
         cache_(std::move(cache)),
-        terms_(std::move(terms)),
-        copies_unread_(as_revision(*source_) != nullptr && store_->is_remote() &&
-                       order.carried.empty()) {}
+        terms_(std::move(terms)) {}
 
   [[nodiscard]] WorkArea work_area(const PlanSettings& /*plan*/) const override {
     WorkArea area = even_work_area(source_->info().rect(), import_grain(*source_),
@@ -142,12 +140,6 @@ class Import final : public Workload {
   Result<Outcome> conclude(const std::string& answer) const override {
     TRY_ASSIGN(PackList all, decode_answer(answer));
     TRY(source_->check_unchanged());
-    if (copies_unread_) {
-      // Only the unchanged packs can say whether the map still has a class that a change removed.
-      if (!std::ranges::includes(all.classes, all.lost_classes))
-        return Outcome{.next_pass = "read"};
-      TRY(all.add({.classes = as_revision(*source_)->earlier()->manifest().classes}));
-    }
     if (terms_) {
       const FillQuestion question(*terms_, source_->info());
       TRY(all.classes.empty() ? question.refuse_empty_map() : question.ask(tally_of(all.classes)));
@@ -181,8 +173,7 @@ class Import final : public Workload {
             .folder = folder_,
             .with_overviews = true,
             .copies = store_->is_remote() ? cache_.files.get() : nullptr,
-            .with_tables = store_->is_remote(),
-            .copies_unread = copies_unread_};
+            .with_tables = store_->is_remote()};
   }
 
   std::string folder_;
@@ -191,7 +182,6 @@ class Import final : public Workload {
   std::shared_ptr<Store> store_;
   WorkerCache cache_;
   std::optional<FillTerms> terms_;
-  bool copies_unread_;
   mutable std::mutex sample_mutex_;
   mutable std::optional<FillInquiry> inquiry_;
 };
