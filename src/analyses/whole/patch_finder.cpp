@@ -7,6 +7,8 @@ namespace patchcensus {
 namespace {
 
 constexpr uint64_t most_held_bytes = 32 << 20;
+constexpr size_t most_remembered_pieces = 1 << 19;
+constexpr size_t most_pieces_of_a_short_search = 4;
 
 Place key_of(int64_t col, int64_t row) {
   return place_of(col / tree_tile_shape.cols, row / tree_tile_shape.rows);
@@ -84,8 +86,9 @@ Result<PatchFinder::Tile*> PatchFinder::tile_with(int64_t col, int64_t row) {
 void PatchFinder::add_piece(Tile& tile, uint32_t piece, Search& search) const {
   const Patch& more = tile.pieces.open[piece];
   if (tile.states[piece] == State::followed) return;
-  if (tile.states[piece] == State::whole) {
-    search.patch = more;
+  const auto earlier = found_for_piece_.find(more.first);
+  if (tile.states[piece] == State::whole || earlier != found_for_piece_.end()) {
+    search.patch = tile.states[piece] == State::whole ? more : found_[earlier->second];
     search.is_known = true;
     return;
   }
@@ -131,6 +134,16 @@ Result<> PatchFinder::cross(const Tile& tile, uint32_t piece, Side side, Search&
   return {};
 }
 
+void PatchFinder::remember(const Search& search) {
+  if (found_for_piece_.size() > most_remembered_pieces) {
+    found_for_piece_.clear();
+    found_.clear();
+  }
+  for (const auto& [tile, piece] : search.pieces)
+    found_for_piece_[tile->pieces.open[piece].first] = static_cast<uint32_t>(found_.size());
+  found_.push_back(search.patch);
+}
+
 Result<Patch> PatchFinder::patch_at(int64_t col, int64_t row) {
   if (held_bytes_ > most_held_bytes) {
     tiles_.clear();
@@ -152,6 +165,7 @@ Result<Patch> PatchFinder::patch_at(int64_t col, int64_t row) {
       return fail(crossed.error());
     }
   }
+  if (search.pieces.size() > most_pieces_of_a_short_search) remember(search);
   for (const auto& [tile, piece] : search.pieces) {
     tile->pieces.open[piece] = search.patch;
     tile->states[piece] = State::whole;

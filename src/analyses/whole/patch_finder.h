@@ -40,6 +40,7 @@ class PatchFinder {
   Result<Tile*> tile_with(int64_t col, int64_t row);
   void add_piece(Tile& tile, uint32_t piece, Search& search) const;
   Result<> cross(const Tile& tile, uint32_t piece, Side side, Search& search);
+  void remember(const Search& search);
 
   PatchTree tree_;
   Frame frame_;
@@ -48,6 +49,11 @@ class PatchFinder {
   std::unordered_multimap<Place, Tile> tiles_;  // A leaf of the tree may cut a tile in two.
   Tile* last_ = nullptr;
   uint64_t held_bytes_ = 0;
+
+  // What long searches have found outlasts the tiles, since one search may need more tiles than are
+  // kept. By each piece's first cell, its place in `found_`.
+  std::unordered_map<Place, uint32_t> found_for_piece_;
+  std::vector<Patch> found_;
 };
 
 }  // namespace patchcensus
