@@ -215,7 +215,8 @@ struct TrashRecord {
   MapRecord map;  // One of these two has a name.
   RegionSetRecord region_set;
   bool purged = false;
-  uint64_t generation = 0;  // See shown_revision.
+  uint64_t generation = 0;     // See shown_revision.
+  bool lacks_objects = false;  // At the last take-over. See control/garbage/hold.h.
 
   [[nodiscard]] bool is_map() const { return !map.name.empty(); }
   [[nodiscard]] const std::string& name() const { return is_map() ? map.name : region_set.name; }

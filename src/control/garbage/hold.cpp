@@ -15,13 +15,11 @@ namespace {
 constexpr FormatTag held_tag = "PChld001";
 constexpr const char* held_key = "held";
 
-// A store may refuse to read one object, such as an archived one, and still answer for the rest.
-// That item is kept unless its folder is seen to be empty, and is checked when it is restored.
-Result<bool> may_be_whole(Store& store, const TrashRecord& item) {
-  const Result<> whole = check_no_removal_began(store, item.folder, item.generation).and_then([&] {
-    return check_whole(store, item);
-  });
-  if (whole || whole.error().problem == Problem::damaged) return whole.has_value();
+// Only a collector's notice or an empty folder gives an item up. A store may refuse one folder, and
+// still answer for the rest.
+Result<bool> is_uncollected(Store& store, const TrashRecord& item) {
+  const Result<> spared = check_no_removal_began(store, item.folder, item.generation);
+  if (!spared && spared.error().problem == Problem::damaged) return false;
   if (const auto objects = store.list(item.folder)) return !objects->empty();
   TRY(store.get_prefix(held_key, 1));
   return true;
@@ -33,7 +31,9 @@ Result<> review_trash(KeyValue& ledger, Store& store, uint64_t clock_ms, uint64_
     TRY_ASSIGN(auto stored, decode_record<TrashRecord>(entry));
     TrashRecord& item = stored.record;
     if (item.due_clock_ms <= clock_ms) continue;
-    TRY_ASSIGN(const bool is_kept, may_be_whole(store, item));
+    TRY_ASSIGN(const bool is_kept, is_uncollected(store, item));
+    const Result<> whole = is_kept ? check_whole(store, item) : Result<>();
+    item.lacks_objects = !whole && whole.error().problem == Problem::damaged;
     item.due_clock_ms = is_kept ? std::max(item.due_clock_ms, until_clock_ms) : clock_ms;
     TRY(ledger.transact(
         {.conditions = {{entry.key, entry.revision}}, .puts = {{entry.key, encode_record(item)}}}));

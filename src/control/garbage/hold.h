@@ -23,7 +23,9 @@ namespace patchcensus {
 //
 // The first call after a take-over starts the hold's time on the ledger's clock. It also reviews
 // the trash, whose times went back with that clock: an item whose files have been collected since
-// leaves it, and any other stays for as long as the hold.
+// leaves it, and any other stays for as long as the hold. One that lacks some objects, as in a
+// faulty copy of the store, is not listed. But `store check` names them, and it can be restored
+// once they are back.
 [[nodiscard]] Result<std::set<std::string>> folders_on_hold(KeyValue& ledger, Store& store,
                                                             const ControlSettings& settings);
 

@@ -118,7 +118,8 @@ Result<JobRecord> job_to_restore(const LiveRecords& live, const Caller& caller,
 
 Result<> unless_gone(const std::string& id, const Result<>& whole) {
   if (whole || whole.error().problem != Problem::damaged) return whole;
-  return fail(Problem::not_found, "The files of {} are gone, so it cannot be restored.", id);
+  return fail(Problem::not_found, "The files of {} are gone, so it cannot be restored. {}", id,
+              whole.error().message);
 }
 
 Result<> secure_result(Store& store, const JobRecord& job) {
@@ -153,7 +154,7 @@ void prove_copy(Context& context, const std::string& user, const TrashRecord& co
   });
 }
 
-// The review of the trash has seen it whole, but a former ledger may be removing it.
+// A former ledger may be removing it, or the store may be a copy that lacks some of it.
 void secure_item(Context& context, const Caller& caller, const std::string& id,
                  const Reply<Copy>& reply) {
   const auto item = find_item(context.live(), caller, id, any_revision);
@@ -162,6 +163,8 @@ void secure_item(Context& context, const Caller& caller, const std::string& id,
       caller.user,
       [&context, id, record = item->record]() -> Result<Copy> {
         TRY(unless_gone(id, secure_head(context.store, head_of(record), record.generation)));
+        const Result<> whole = check_whole(context.store, record);
+        if (!whole && !says_object_is_archived(whole.error())) TRY(unless_gone(id, whole));
         return copy_out_of_reach(context.store, record);
       },
       [&context, user = caller.user, reply](const Result<Copy>& copy) {
@@ -302,7 +305,7 @@ std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller)
   std::vector<TrashItem> items;
   for (const auto& [id, item] : live.trash) {
     const uint64_t left_ms = time_left_ms(live, item.record.due_clock_ms);
-    if (left_ms > 0 && caller.may_act_for(item.record.owner())) {
+    if (left_ms > 0 && !item.record.lacks_objects && caller.may_act_for(item.record.owner())) {
       items.push_back({id, item.record, left_ms, revision_of(item)});
     }
   }
