@@ -142,6 +142,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The seventh check of the promises](promise-check-7.md) | Queries and several maps under load and faults, and a second reading of the fault tests that changed for 0.4. |
 | [The eighth check of the promises](promise-check-8.md) | What is remembered, under load and faults; copies of a bucket against the two-step proof; and a second reading of the fault tests. |
 | [The ninth check of the promises](promise-check-9.md) | A portal's rights, expiries, usage, temporary keys, cold queries and straying uploads, under load and faults. |
+| [The eleventh check of the promises](promise-check-11.md) | Five control nodes with TLS, wrong clocks, and a folder that is slow, full or failing, under load. |
 
 | Further questions | |
 |---|---|
