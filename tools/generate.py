@@ -38,6 +38,16 @@ TYPES = {
 UNKNOWN_TYPE = ("Any", "unknown")
 
 
+def ask_program(*words):
+    program = os.environ.get("PATCHCENSUS", ROOT / "build" / "patchcensus")
+    return json.loads(subprocess.check_output([program, *words]))
+
+
+def amounts():
+    names = [f'"{each["name"]}"' for each in ask_program("metrics", "--format=json") if each["is_amount"]]
+    return "\n" + textwrap.fill(", ".join(names), 100, initial_indent="    ", subsequent_indent="    ") + "\n"
+
+
 def request_name(analysis):
     return analysis["name"].title().replace("_", "") + "Request"
 
@@ -127,6 +137,9 @@ OUTPUTS = {{
 
 # Those that each kind of job makes without being asked.
 DEFAULT_OUTPUTS: dict[str, list[str]] = {json.dumps(default_outputs)}
+
+# The metrics that are 0 for a class without cells. Any other is then undefined.
+AMOUNTS = [{amounts()}]
 '''
 
 
@@ -142,10 +155,12 @@ def typescript(analyses, _):
             mark = "" if option.get("required") else "?"
             text += f"  /** {help_of(option)} */\n  {option['name']}{mark}: {annotation};\n"
         text += "}\n"
+    names = "".join(f"  {kind['name']}: {json.dumps([each['name'] for each in kind['options']])},\n" for kind in analyses)
     choices = {
         kind["name"]: {each["name"]: each["schema"]["enum"] for each in kind["options"] if each["type"] == "choice"}
         for kind in analyses
     }
+    text += f"\nexport const OPTIONS_OF: Record<keyof typeof CHOICES, string[]> = {{\n{names}}};\n"
     return text + f"\nexport const CHOICES = {json.dumps(choices)} as const;\n"
 
 
@@ -194,6 +209,9 @@ shape_options <- c(
 output_options <- c(
 {names(lambda option: "output" in option)}
 )
+
+# The metrics that are 0 for a class without cells. Any other is then undefined.
+amount_metrics <- c({amounts()})
 """
 
 
@@ -247,8 +265,7 @@ FILES = {
 
 
 def main():
-    program = os.environ.get("PATCHCENSUS", ROOT / "build" / "patchcensus")
-    analyses = json.loads(subprocess.check_output([program, "describe"]))["analyses"]
+    analyses = ask_program("describe")["analyses"]
     only_checking = sys.argv[1:] == ["--check"]
     stale = []
     for name, write in FILES.items():

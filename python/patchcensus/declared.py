@@ -223,3 +223,9 @@ OUTPUTS = {
 
 # Those that each kind of job makes without being asked.
 DEFAULT_OUTPUTS: dict[str, list[str]] = {"census": [], "change": [], "density": [], "focal": ["focal"], "morphology": [], "rank": []}
+
+# The metrics that are 0 for a class without cells. Any other is then undefined.
+AMOUNTS = [
+    "ca", "pland", "np", "pd", "lpi", "mesh", "mesh_cbc", "eca", "te", "ed", "cwed", "tca",
+    "cpland", "ndca", "dcad"
+]

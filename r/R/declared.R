@@ -13,3 +13,9 @@ output_options <- c(
   "region_table", "patches", "polygons", "links", "labels", "fates", "density", "focal",
   "morphology"
 )
+
+# The metrics that are 0 for a class without cells. Any other is then undefined.
+amount_metrics <- c(
+    "ca", "pland", "np", "pd", "lpi", "mesh", "mesh_cbc", "eca", "te", "ed", "cwed", "tca",
+    "cpland", "ndca", "dcad"
+)

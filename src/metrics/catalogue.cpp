@@ -115,6 +115,7 @@ Json describe_metrics() {
                     {"sets", sets_with(m)},
                     {"needs_metres", m.needs_metres},
                     {"needs_cores", m.needs_cores},
+                    {"is_amount", m.is_amount},
                     {"counts_cells", m.counts_cells}});
     const Wording theirs = wording_of(m, Convention::landscapemetrics);
     if (theirs == wording_of(m, Convention::fragstats)) continue;
