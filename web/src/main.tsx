@@ -42,6 +42,7 @@ function View({ route, catalogue }: { route: string[]; catalogue: Catalogue }) {
 function SignedIn() {
   const { parts: route, visit } = useRoute();
   const { value, error } = useLoad("", () => Promise.all([get<Caller>("/v1/me"), getCatalogue()]));
+  session.user = value?.[0].user ?? "";
   session.canOnlyQuery = value?.[0].role === "query";
   const link = (place: string, text: string) => (
     <a href={href(place)} aria-current={(route[0] || "maps") === place ? "page" : undefined}>
@@ -61,7 +62,7 @@ function SignedIn() {
           {value && !session.canOnlyQuery && link("cluster", "Cluster")}
         </nav>
         <span class="muted">{value?.[0].user}</span>
-        <button class="plain" onClick={() => session.end()}>
+        <button class="plain" onClick={() => session.signOut()}>
           Sign out
         </button>
       </header>

@@ -66,10 +66,23 @@ export class Cluster {
     await page.getByRole("button", { name: "Sign in" }).click();
   }
 
+  /** Loads the page anew, so that the view before cannot write into the new address. */
+  async visit(page: Page, place: string) {
+    await page.goto("about:blank");
+    await page.goto(`${this.roster.servers[0]}/#/${place}`);
+  }
+
   remove() {
     this.run("cluster", "down", "--dir", `${this.dir}/cluster`);
     rmSync(this.dir, { recursive: true });
   }
+}
+
+/** Whether a test's title begins with the id of a bug that the README lists as a known issue. */
+function showsOpenBug(title: string): boolean {
+  const readme = readFileSync(new URL("../../README.md", import.meta.url), "utf8");
+  const rows = [...readme.matchAll(/^\| ([A-Z]\d+(?:, [A-Z]\d+)*) \|/gm)];
+  return rows.some(([, ids]) => ids.split(", ").includes(title.split(":")[0]));
 }
 
 export const test = plainTest.extend<object, { cluster: Cluster }>({
@@ -92,7 +105,8 @@ export const test = plainTest.extend<object, { cluster: Cluster }>({
     { scope: "worker", timeout: 120_000 },
   ],
   // No test may throw in the page, break its security policy or make it reach another host.
-  page: async ({ page }, use) => {
+  page: async ({ page }, use, about) => {
+    about.fail(showsOpenBug(about.title), "a known issue");
     const complaints: string[] = [];
     page.on("pageerror", (error) => complaints.push(String(error.stack)));
     page.on(

@@ -2,11 +2,9 @@
 import { expect, type Page } from "@playwright/test";
 import { existsSync, writeFileSync } from "node:fs";
 import { download, shownResult, test, tidy, type Cluster } from "./cluster";
+import { clickAlong, drag, moveTo, pickPen, requestIn, take, type Spot } from "./pointer";
 
 const YEARS = [1990, 2005, 2020];
-
-/** Pixels from the middle of the map. */
-type Spot = [number, number];
 
 async function openSeries(page: Page, cluster: Cluster) {
   for (const year of YEARS) {
@@ -19,44 +17,6 @@ async function openSeries(page: Page, cluster: Cluster) {
   await page.getByRole("link", { name: /^realm_1990–2020/ }).click();
   await shownResult(page);
 }
-
-async function moveTo(page: Page, [right, down]: Spot) {
-  const { x, y, width, height } = (await page.getByRole("application").boundingBox())!;
-  await page.mouse.move(x + width / 2 + right, y + height / 2 + down, { steps: 4 });
-}
-
-async function drag(page: Page, from: Spot, to: Spot) {
-  await moveTo(page, from);
-  await page.mouse.down();
-  await moveTo(page, to);
-}
-
-async function take(page: Page, handle: Spot) {
-  await expect(async () => {
-    await moveTo(page, [handle[0] + 1, handle[1]]);
-    await moveTo(page, handle);
-    await expect(page.locator(".on-handle")).toBeVisible({ timeout: 500 });
-  }).toPass();
-  await page.mouse.down();
-}
-
-async function clickAlong(page: Page, ...spots: Spot[]) {
-  await expect(page.locator(".drawing")).toBeVisible();
-  for (const spot of spots) {
-    await moveTo(page, spot);
-    await page.mouse.down();
-    await page.mouse.up();
-  }
-  await expect(page.locator(".drawing")).toBeHidden();
-}
-
-async function pickPen(page: Page, name: string) {
-  await page.getByRole("button", { name, exact: true }).click();
-  await expect(page.locator(".drawing")).toBeVisible();
-}
-
-const requestIn = (page: Page) =>
-  JSON.parse(new URLSearchParams(page.url().split("?")[1]).get("census") ?? "{}");
 
 /** What `verify` finds for the request in the page's link. */
 function verified(page: Page, cluster: Cluster, year = 2020) {

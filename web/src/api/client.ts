@@ -1,7 +1,9 @@
 // Talks to the control node that served the page. Every failure becomes a sentence to show.
-import type { Caller, CensusRequest, Job, Metric, PageSettings } from "./types";
+import { session } from "./session";
+import type { Caller, CensusRequest, Job, MapEntry, Metric, PageSettings } from "./types";
 
-const TOKEN_KEY = "patchcensus-token";
+export { session };
+
 const TRIES = 4;
 
 export class Refusal extends Error {
@@ -14,20 +16,6 @@ export class Refusal extends Error {
     super(sentence);
   }
 }
-
-export const session = {
-  /** If so, the page offers nothing that needs a job or changes the cluster. */
-  canOnlyQuery: false,
-  token: () => localStorage.getItem(TOKEN_KEY) ?? sessionStorage.getItem(TOKEN_KEY),
-  begin(token: string, remember: boolean) {
-    (remember ? localStorage : sessionStorage).setItem(TOKEN_KEY, token);
-  },
-  end(reason = "") {
-    localStorage.removeItem(TOKEN_KEY);
-    sessionStorage.removeItem(TOKEN_KEY);
-    dispatchEvent(new CustomEvent("signedout", { detail: reason }));
-  },
-};
 
 export function pause(milliseconds: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, milliseconds));
@@ -44,10 +32,13 @@ async function tryOnce(path: string, init: RequestInit): Promise<Response | Refu
     );
   }
   const problem = await response.json().catch(() => ({}));
+  // That is how a proxy says that the control node is away.
+  const isAway = [502, 504].includes(response.status) && !problem.detail;
+  const advice = isAway ? "the control node behind it may be restarting" : "try again";
   return new Refusal(
-    problem.detail ?? `The server answered ${response.status}; try again.`,
+    problem.detail ?? `The server answered ${response.status}; ${advice}.`,
     response.status,
-    response.status === 503 || (response.status === 429 && path === "/v1/query"),
+    isAway || response.status === 503 || (response.status === 429 && path === "/v1/query"),
   );
 }
 
@@ -103,8 +94,23 @@ export async function post<T>(path: string, document: object, key = newKey()): P
   return (await send(path, { method: "POST", headers: key, body })).json();
 }
 
-export function submit(raster: string, request: CensusRequest, key = newKey()): Promise<Job> {
-  return post("/v1/jobs", { ...request, raster }, key);
+/** A request goes by the maps' names, which may meanwhile have passed to other maps. */
+export function checkVersions(shown: MapEntry[], used: { version: string }[]) {
+  const replaced = shown.find(({ version }, i) => used[i].version !== version);
+  if (replaced) throw new Error(`The map ${replaced.name} has been replaced; reload the page.`);
+}
+
+/** A job that would run on another map than the one in sight is cancelled. */
+export async function submit(maps: MapEntry[], request: object, key = newKey()): Promise<Job> {
+  const raster = maps.length > 1 ? maps.map(({ name }) => name) : maps[0].name;
+  const job = await post<Job>("/v1/jobs", { ...request, raster }, key);
+  try {
+    checkVersions(maps, [job, ...(job.further_rasters ?? [])]);
+  } catch (error) {
+    await cancel(job.id).catch(() => {});
+    throw error;
+  }
+  return job;
 }
 
 export function cancel(id: string): Promise<unknown> {

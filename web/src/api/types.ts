@@ -8,7 +8,7 @@ export type { CensusRequest };
 export type Rect = [number, number, number, number];
 
 /** From a class to its new code, or to null for no data. */
-export type Reclass = Record<string, number | null>;
+export type Reclass = Record<string, number | "background" | null>;
 
 export type Legend = NonNullable<CensusRequest["legend"]>;
 
@@ -66,6 +66,8 @@ export interface Metric {
   /** Such as "default" and "all". */
   sets: string[];
   needs_cores: boolean;
+  /** If so, it is 0 for a class without cells. Any other metric is then undefined. */
+  is_amount: boolean;
   /** What differs under that convention. */
   landscapemetrics?: Pick<Metric, "unit" | "title" | "definition">;
 }
@@ -130,6 +132,7 @@ export interface Patch {
 export interface Subject {
   patches: number;
   cells: number;
+  background_cells?: number;
   metrics: Record<string, number | null>;
   /** These two are left out when a job has many regions. */
   histogram?: { min_cells: number; max_cells: number; patches: number; cells: number }[];
@@ -161,6 +164,7 @@ export interface Run {
 
 export interface RegionResult extends Census {
   region: string;
+  warnings?: string[];
 }
 
 export type Result = { warnings: string[]; run: Run; patches_csv?: string } & (

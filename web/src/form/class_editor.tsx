@@ -3,6 +3,7 @@ import type { CensusRequest } from "../api/types";
 import { Groups } from "../map/classes";
 import type { Plane } from "../map/plane";
 import { groupsIn, targetsOf } from "../map/rules";
+import type { Year } from "../series";
 import { Entry, Menu, Section, Swatch } from "../ui/controls";
 import { LegendEditor, LegendOffer } from "./legend_editor";
 import type { EditorProps } from "./options";
@@ -12,6 +13,7 @@ type Choice = [target: number | null, text: string];
 
 interface ClassEditorProps extends EditorProps {
   plane: Plane;
+  years?: Year[];
   /** For a change that gives the classes other codes. */
   regroup: (fields: CensusRequest) => void;
 }
@@ -38,20 +40,20 @@ function ClassList({ plane, request, regroup }: ClassEditorProps) {
   const own = new Groups(plane, { legend: request.legend });
   const groups = new Groups(plane, request);
   const target = targetsOf(request);
-  const codes = own.all.map(({ code }) => code);
   const choices = (code: number): Choice[] =>
     request.group
       ? [
-          ...groups.all.map((group): Choice => [group.code, group.name]),
+          ...groupsIn(request).map(({ name }, i): Choice => [i + 1, name]),
           [groupsIn(request).length + 1, "A new group"],
           [null, "Leave out"],
         ]
       : [
           [code, "Keep"],
           [null, "Leave out"],
-          ...groups.all
-            .filter((group) => group.code !== code)
-            .map((group): Choice => [group.code, `Join ${own.of(group.code).name}`]),
+          // It may have joined a class that only other years have.
+          ...[...new Set([...groups.all.map((group) => group.code), target(code) ?? code])]
+            .filter((other) => other !== code)
+            .map((other): Choice => [other, `Join ${own.of(other).name}`]),
         ];
   return (
     <ul class="class-editor">
@@ -68,8 +70,8 @@ function ClassList({ plane, request, regroup }: ClassEditorProps) {
             onChange={(to) =>
               regroup(
                 request.group
-                  ? movedToGroup(request, codes, code, to, name)
-                  : movedToClass(request, codes, code, to),
+                  ? movedToGroup(request, code, to, name)
+                  : movedToClass(request, code, to),
               )
             }
           />
@@ -77,14 +79,7 @@ function ClassList({ plane, request, regroup }: ClassEditorProps) {
             class="plain"
             title={`${name} against the rest`}
             aria-label={`Set class ${code} against the rest`}
-            onClick={() => {
-              // The classes that were joined to it come along.
-              const joined = !request.group && groups.ofClass[i];
-              const members = codes.filter(
-                (each, j) => each === code || (joined && groups.ofClass[j] === joined),
-              );
-              regroup(againstTheRest(name, members));
-            }}
+            onClick={() => regroup(againstTheRest(request, code, name))}
           >
             ◐
           </button>

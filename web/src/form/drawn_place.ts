@@ -2,7 +2,7 @@
 import type { Geometry } from "geojson";
 import type { Coordinate } from "ol/coordinate";
 import { boundingExtent, getCenter } from "ol/extent";
-import type { CensusRequest, Rect } from "../api/types";
+import type { CensusRequest, Rect, RegionFile } from "../api/types";
 import type { Form, Handle } from "../map/drawing";
 import type { Plane } from "../map/plane";
 import { layerOf } from "../regions/layer";
@@ -22,12 +22,21 @@ export const NO_REGIONS = {
 /** The polygon, or the circle's centre. */
 export function drawnIn({ regions, region_field }: CensusRequest): Geometry | undefined {
   if (region_field !== FIELD || typeof regions !== "object") return undefined;
-  const isOurs = regions.features.length === 1 && regions.crs?.properties?.name === "map";
-  return isOurs ? regions.features[0].geometry : undefined;
+  return regions.features.length === 1 ? regions.features[0].geometry : undefined;
 }
 
 /** A job's request names the field, but does not hold the polygon. */
 export const isDrawn = ({ region_field }: CensusRequest) => region_field === FIELD;
+
+/** The cluster's advice about regions is for those that come from a file. */
+export function inTermsOf(request: CensusRequest, sentence: string): string {
+  if (!isDrawn(request)) return sentence;
+  if (sentence.includes("'Drawn' has an invalid polygon"))
+    return "The outline crosses itself; drag its corners apart, or draw it again.";
+  if (sentence.startsWith("No region holds any cell"))
+    return "The drawn place holds no cell of the map; drag it onto the map, or make it larger.";
+  return sentence;
+}
 
 function asRegion(geometry: Geometry): CensusRequest {
   const { file } = layerOf(
@@ -91,9 +100,13 @@ function pullsOfWindow(window: Rect, plane: Plane): Pull[] {
   ];
 }
 
-function pullsOf(request: CensusRequest, plane: Plane): Pull[] {
+function pullsOf(request: CensusRequest, window: Rect | undefined, plane: Plane): Pull[] {
   const drawn = drawnIn(request);
-  const place = plane.placerFrom("map")!;
+  // It names a CRS if it was drawn on a year that has another.
+  const place = plane.placerFrom(
+    drawn ? (request.regions as RegionFile).crs?.properties?.name : "map",
+  );
+  if (!place) return [];
   if (drawn?.type === "Point" && request.radii) {
     const [centre, [radius]] = [place(drawn.coordinates), request.radii];
     const rim = [centre[0] + parseFloat(radius) / plane.cellMetresAt(centre), centre[1]];
@@ -102,7 +115,7 @@ function pullsOf(request: CensusRequest, plane: Plane): Pull[] {
       [rim, (to) => placeOf("circle", [centre, to], plane)],
     ];
   }
-  if (drawn?.type !== "Polygon") return request.window ? pullsOfWindow(request.window, plane) : [];
+  if (drawn?.type !== "Polygon") return window ? pullsOfWindow(window, plane) : [];
   const corners = drawn.coordinates[0].slice(0, -1).map(place);
   const middle = getCenter(boundingExtent(corners));
   const moved = (move: (corner: Coordinate) => Coordinate) =>
@@ -116,11 +129,13 @@ function pullsOf(request: CensusRequest, plane: Plane): Pull[] {
 /** The one in the middle moves the place, and the others reshape it. */
 export function handlesOf(
   request: CensusRequest,
+  window: Rect | undefined,
   plane: Plane,
   change: (fields: CensusRequest) => void,
 ): Handle[] {
-  return pullsOf(request, plane).map(([at, moved]) => ({
+  return pullsOf(request, window, plane).map(([at, moved]) => ({
     at,
-    moveTo: (to) => change(to === at ? request : moved(to)),
+    moveTo: (to) =>
+      change(to === at ? { window: undefined, ...request } : { bbox: undefined, ...moved(to) }),
   }));
 }

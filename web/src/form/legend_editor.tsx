@@ -1,8 +1,9 @@
 // A legend is at first only part of the request. The map's owner can then save it with the map.
 import { get, newKey, send } from "../api/client";
 import type { Caller, Legend } from "../api/types";
-import { Groups, stylesOf } from "../map/classes";
-import type { Plane } from "../map/plane";
+import { Groups, legendOf, stylesOf } from "../map/classes";
+import { Plane } from "../map/plane";
+import type { Year } from "../series";
 import { Entry, Menu, Section } from "../ui/controls";
 import { Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
@@ -54,7 +55,10 @@ export function LegendEditor({
   request,
   change,
   onClose,
-}: LegendProps & { onClose: () => void }) {
+  years = [],
+}: LegendProps & { years?: Year[]; onClose: () => void }) {
+  // A layout has a product's names only for its own map's classes.
+  const series = useLoad("", () => Promise.all(years.map(({ map }) => Plane.of(map))));
   const saving = useSaving(plane);
   const legend = request.legend ?? plane.map.legend ?? {};
   const styles = stylesOf(plane, request);
@@ -64,7 +68,8 @@ export function LegendEditor({
       each,
       each === code ? { ...old, ...style } : old,
     ]);
-    change({ legend: Object.fromEntries(entries) });
+    const ofAllYears = [...series.value!, plane].map((each) => legendOf(each, { legend }));
+    change({ legend: Object.assign({}, ...ofAllYears, Object.fromEntries(entries)) });
   };
   const save = () =>
     saving.run(async () => {
@@ -88,25 +93,27 @@ export function LegendEditor({
         />
       </label>
       <ul class="class-editor">
-        {styles.map(({ class: code, name }) => (
-          <li>
-            <Entry
-              type="color"
-              aria-label={`Colour of class ${code}`}
-              value={own.of(code).colour}
-              onEnter={(colour) => edit(code, { colour })}
-            />
-            <small class="code">{code}</small>
-            <Entry
-              class="name"
-              aria-label={`Name of class ${code}`}
-              placeholder={`Class ${code}`}
-              value={name}
-              onEnter={(text) => edit(code, { name: text })}
-            />
-          </li>
-        ))}
+        {series.value &&
+          styles.map(({ class: code, name }) => (
+            <li>
+              <Entry
+                type="color"
+                aria-label={`Colour of class ${code}`}
+                value={own.of(code).colour}
+                onEnter={(colour) => edit(code, { colour })}
+              />
+              <small class="code">{code}</small>
+              <Entry
+                class="name"
+                aria-label={`Name of class ${code}`}
+                placeholder={`Class ${code}`}
+                value={name}
+                onEnter={(text) => edit(code, { name: text })}
+              />
+            </li>
+          ))}
       </ul>
+      <Problem error={series.error} />
       <Problem error={saving.error} title="The legend was not saved" />
       <p class="actions">
         {saving.allowed && (

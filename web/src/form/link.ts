@@ -2,8 +2,11 @@
 import type { CensusRequest, Job, RegionFile } from "../api/types";
 import { parseJson } from "../json";
 import { href, param, withParams } from "../route";
+import { isDrawn } from "./drawn_place";
 
 export type OptionName = keyof CensusRequest;
+
+const SHAPES = ["regions", "edits", "barriers"] as const;
 
 /** The job whose regions these are, unless they are a file or a saved set. */
 export function jobWithRegions({ regions }: CensusRequest): string | undefined {
@@ -15,14 +18,14 @@ function withRegionsOf(job: string, request: CensusRequest): CensusRequest {
   return { ...request, regions: `job:${job}`, radii: undefined };
 }
 
-const MOST_LETTERS_OF_SHAPES = 4000;
+const MOST_LETTERS_OF_A_FILE = 4000;
+// What was drawn is nowhere else. Three times this still fits in the address of Chromium and Firefox.
+const MOST_LETTERS_DRAWN = 100_000;
 
 /** Many polygons do not fit in a link, so it then names a job that has them. */
 export function paramsOf(request: CensusRequest, lost: OptionName[], jobWithPolygons?: string) {
   const linked = jobWithPolygons ? withRegionsOf(jobWithPolygons, request) : { ...request };
-  const leftOut = (["regions", "edits", "barriers"] as const).filter(
-    (name) => !fitsInLink(linked[name]),
-  );
+  const leftOut = SHAPES.filter((name) => !fitsInLink(linked, name));
   for (const name of leftOut) linked[name] = undefined;
   const text = JSON.stringify(linked);
   const allLost = [...new Set([...lost, ...leftOut])];
@@ -30,10 +33,19 @@ export function paramsOf(request: CensusRequest, lost: OptionName[], jobWithPoly
 }
 
 /** A job's record has only a checksum in place of its edits and barriers. */
-export function fitsInLink(shapes?: string | Partial<RegionFile>): boolean {
+export function fitsInLink(request: CensusRequest, option: (typeof SHAPES)[number]): boolean {
+  const shapes = request[option] as string | Partial<RegionFile> | undefined;
   if (typeof shapes !== "object") return true;
-  const areFew = !!shapes.features && shapes.features.length < 100;
-  return areFew && JSON.stringify(shapes).length <= MOST_LETTERS_OF_SHAPES;
+  if (!shapes.features) return false;
+  if (option !== "regions" || isDrawn(request))
+    return JSON.stringify(shapes).length <= MOST_LETTERS_DRAWN;
+  return shapes.features.length < 100 && JSON.stringify(shapes).length <= MOST_LETTERS_OF_A_FILE;
+}
+
+export function hasTooMuchDrawn(request: CensusRequest): boolean {
+  return SHAPES.some(
+    (name) => (name !== "regions" || isDrawn(request)) && !fitsInLink(request, name),
+  );
 }
 
 export function linkToFormOf({ id, raster, version, request, request_omits = [] }: Job): string {
@@ -45,9 +57,10 @@ export function linkToFormOf({ id, raster, version, request, request_omits = [] 
 export interface Restored {
   request: CensusRequest;
   lost: OptionName[];
-  /** Of the map on which the link was made, and of its series. */
+  /** Of the map on which the link was made, of its series, and of its mask. */
   version?: string;
   years?: string;
+  mask?: string;
 }
 
 function requestInLink(): CensusRequest {
@@ -63,7 +76,7 @@ function requestInLink(): CensusRequest {
 export async function formInLink(): Promise<Restored> {
   const request = requestInLink();
   const lost = (param("lost")?.split(",") ?? []) as OptionName[];
-  const versions = { version: param("version"), years: param("years") };
+  const versions = { version: param("version"), years: param("years"), mask: param("mask") };
   if (request.regions || !request.region_field) return { request, lost, ...versions };
   return {
     request: { ...request, region_field: undefined, radii: undefined },

@@ -1,13 +1,9 @@
 // From one map to its other dates: a slider for a series, and a job that compares two.
 import { useState } from "preact/hooks";
-import { post } from "../api/client";
-import type { CensusRequest, Job, MapEntry } from "../api/types";
-import { withoutFiles } from "../api/query";
-import { href } from "../route";
+import type { MapEntry } from "../api/types";
 import type { Year } from "../series";
 import { Menu, Section } from "../ui/controls";
-import { Problem } from "../ui/notice";
-import { useAction } from "../ui/use_action";
+import { JobStarter, type FormProps } from "./job_starter";
 
 export function YearSlider({
   years,
@@ -33,25 +29,18 @@ export function YearSlider({
   );
 }
 
-interface ChangeStarterProps {
+interface ChangeStarterProps extends FormProps {
   map: MapEntry;
   maps: MapEntry[];
-  request: CensusRequest;
 }
 
-export function ChangeStarter({ map, maps, request }: ChangeStarterProps) {
+export function ChangeStarter({ map, maps, ...form }: ChangeStarterProps) {
   const others = maps.filter(
     ({ name, size }) => name !== map.name && size.join() === map.size.join(),
   );
   const [chosen, setChosen] = useState<MapEntry>();
-  const action = useAction();
   if (others.length === 0) return null;
   const before = others.find((each) => each === chosen) ?? others[0];
-  const start = async () => {
-    const raster = [before.name, map.name];
-    const job = await post<Job>("/v1/jobs", { ...withoutFiles(request), kind: "change", raster });
-    location.hash = href("jobs", job.id);
-  };
   return (
     <Section title="Since an earlier map">
       <p class="actions">
@@ -61,11 +50,10 @@ export function ChangeStarter({ map, maps, request }: ChangeStarterProps) {
           options={others.map((each) => [each, each.name])}
           onChange={setChosen}
         />
-        <button disabled={action.busy} onClick={() => action.run(start)}>
-          Find what changed
-        </button>
       </p>
-      <Problem error={action.error} />
+      <JobStarter maps={[before, map]} asked={{ kind: "change" }} {...form}>
+        Find what changed
+      </JobStarter>
     </Section>
   );
 }

@@ -2,13 +2,14 @@
 import type { Feature } from "geojson";
 import type { Coordinate } from "ol/coordinate";
 import { useMemo } from "preact/hooks";
-import type { CensusRequest, RegionFile, Result } from "../api/types";
+import type { CensusRequest, RegionFile } from "../api/types";
 import { stylesOf, type Groups } from "../map/classes";
 import { useSurface } from "../map/map_view";
 import { useShapes } from "../map/overlays";
 import type { Plane } from "../map/plane";
 import { shapesOf } from "../map/regions";
 import { layerOf } from "../regions/layer";
+import { noneIn } from "../result/absent_classes";
 import { firstColumns, metricsIn } from "../result/metric_table";
 import { PairTable } from "../result/pairs";
 import type { Reading } from "../result/reading";
@@ -44,7 +45,7 @@ export function withSketch(
   const option = code === undefined ? "barriers" : "edits";
   const sketch: Feature = {
     type: "Feature",
-    id: allSketches(request).length + 1,
+    id: Math.max(0, ...allSketches(request).map(({ id }) => Number(id) || 0)) + 1,
     properties: { class: code },
     geometry:
       code === undefined
@@ -126,15 +127,20 @@ export function Sketches({ request, groups }: { request: CensusRequest; groups: 
 export function BeforeAndAfter({ request, reading }: { request: CensusRequest; reading: Reading }) {
   const unchanged = { ...request, edits: undefined, barriers: undefined, barrier_width: undefined };
   const { value, error } = useQuery(reading.plane!, unchanged);
-  const subjectOf = (result?: Result) => {
-    const census = result?.regions
+  const censuses = [value?.result, reading.result].map((result) =>
+    result?.regions
       ? result.regions.find(({ region }) => region === reading.region?.region)
-      : result;
-    return reading.code === undefined
+      : result,
+  );
+  const found = censuses.map((census) =>
+    reading.code === undefined
       ? census?.landscape
-      : census?.classes.find((each) => each.class === reading.code);
-  };
-  const subjects = [value?.result, reading.result].map(subjectOf);
+      : census?.classes.find((each) => each.class === reading.code),
+  );
+  const subjects = censuses.map((census, i) => {
+    const other = found[1 - i];
+    return found[i] ?? (census && other && noneIn(census, other, reading.catalogue));
+  });
   const metrics = metricsIn(
     subjects.flatMap((each) => each ?? []),
     reading.catalogue,

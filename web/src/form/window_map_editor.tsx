@@ -1,15 +1,12 @@
 // Starts a job that makes a map in a moving window, of the classes and the area that the form has.
 import { useState } from "preact/hooks";
-import { post, type Catalogue } from "../api/client";
+import type { Catalogue } from "../api/client";
 import { CHOICES, type DensityRequest, type FocalRequest } from "../api/requests";
-import type { CensusRequest, Job } from "../api/types";
 import type { Groups } from "../map/classes";
 import type { Plane } from "../map/plane";
-import { href } from "../route";
 import { Check, Entry, Menu, Section, Segments, Swatch } from "../ui/controls";
 import { capital } from "../ui/format";
-import { Problem } from "../ui/notice";
-import { useAction } from "../ui/use_action";
+import { JobStarter, type FormProps } from "./job_starter";
 
 type Question = DensityRequest | FocalRequest;
 
@@ -107,38 +104,21 @@ function FocalFields({
   );
 }
 
-/** With those options of the census's form that this kind of job has too. */
-function requestOf(asked: Question, census: CensusRequest): Question {
-  const { reclass, group, window, bbox, regions, region_field, radii, grid } = census;
-  const shared = { reclass, group, window, bbox };
-  if (asked.kind === "density") return { ...asked, ...shared, regions, region_field, radii, grid };
-  return {
-    ...asked,
-    ...shared,
-    connectivity: census.connectivity,
-    count_boundary: census.count_boundary,
-    convention: census.convention,
-  };
-}
-
-interface WindowMapEditorProps {
+interface WindowMapEditorProps extends FormProps {
   plane: Plane;
-  request: CensusRequest;
   groups: Groups;
   catalogue: Catalogue;
 }
 
 /** Requires: a new `key` whenever the classes get other codes. */
-export function WindowMapEditor({ plane, request, groups, catalogue }: WindowMapEditorProps) {
+export function WindowMapEditor({
+  plane,
+  request,
+  missing,
+  groups,
+  catalogue,
+}: WindowMapEditorProps) {
   const [asked, setAsked] = useState<Question>();
-  const action = useAction();
-  const start = async (question: Question) => {
-    const job = await post<Job>("/v1/jobs", {
-      ...requestOf(question, request),
-      raster: plane.map.name,
-    });
-    location.hash = href("jobs", job.id);
-  };
   const lacksForest = asked?.kind === "density" && asked.forest.length === 0;
   return (
     <Section title="A map in a moving window">
@@ -162,14 +142,13 @@ export function WindowMapEditor({ plane, request, groups, catalogue }: WindowMap
             value={asked.side}
             onChange={(side) => setAsked({ ...asked, side })}
           />
-          <button
-            class="primary"
-            disabled={action.busy || lacksForest}
-            onClick={() => action.run(() => start(asked))}
+          <JobStarter
+            maps={[plane.map]}
+            {...{ asked, request }}
+            missing={lacksForest ? "Mark the forest's classes first" : missing}
           >
-            {lacksForest ? "Mark the forest's classes first" : "Make the map"}
-          </button>
-          <Problem error={action.error} />
+            Make the map
+          </JobStarter>
         </>
       )}
     </Section>

@@ -11,14 +11,18 @@ export interface Group {
 
 const COLOUR_OF_THE_REST = "#d9d9d9";
 
-/** The map's own classes. The request's legend comes first, or else the one saved with the map. */
-export function stylesOf({ map, layout }: Plane, request: CensusRequest): MapClass[] {
+/** The request's legend, or else the one saved with the map. */
+export function legendOf({ map, layout }: Plane, request: CensusRequest) {
   const legend = request.legend ?? map.legend ?? {};
-  const styles =
-    typeof legend === "string"
-      ? layout.legends.find(({ name }) => name === legend)?.classes
-      : legend;
-  return layout.classes.map((own) => {
+  return typeof legend === "string"
+    ? layout.legends.find(({ name }) => name === legend)?.classes
+    : legend;
+}
+
+/** The map's own classes. */
+export function stylesOf(plane: Plane, request: CensusRequest): MapClass[] {
+  const styles = legendOf(plane, request);
+  return plane.layout.classes.map((own) => {
     const style = styles?.[own.class];
     const { name, colour } =
       typeof style === "string" ? { name: style, colour: "" } : (style ?? {});

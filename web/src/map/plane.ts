@@ -6,7 +6,7 @@ import Projection from "ol/proj/Projection";
 import { getDistance } from "ol/sphere";
 import proj4 from "proj4";
 import { get } from "../api/client";
-import type { Job, Layout, MapEntry, Rect } from "../api/types";
+import type { Layout, MapEntry, Rect } from "../api/types";
 
 function converterOf(from: string, to: string) {
   try {
@@ -44,14 +44,20 @@ export class Plane {
   }
 
   static async open(name: string, version?: string): Promise<Plane> {
-    const map = await get<MapEntry>(`/v1/maps/${encodeURIComponent(name)}`);
-    return new Plane(map, await get(`/v1/maps/${map.name}/${version ?? map.version}/layout`));
+    return Plane.of(await get(`/v1/maps/${encodeURIComponent(name)}`), version);
   }
 
-  /** A job is submitted by the map's name, which may meanwhile have passed to another map. */
-  checkVersionOf(job: Job) {
-    if (job.version === this.map.version) return;
-    throw new Error(`The map ${job.raster} has been replaced; reload the page.`);
+  static async of(map: MapEntry, version = map.version): Promise<Plane> {
+    return new Plane(map, await get(`/v1/maps/${map.name}/${version}/layout`));
+  }
+
+  /** Whether a column and a row are the same place on both. */
+  hasGridOf(other: Plane): boolean {
+    return this.projection.getCode() === other.projection.getCode() && this.hasCrsOf(other);
+  }
+
+  hasCrsOf(other: Plane): boolean {
+    return this.layout.crs === other.layout.crs;
   }
 
   get crsName(): string {

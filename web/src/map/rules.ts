@@ -1,5 +1,5 @@
 // Which code each class gets from a job's reclass or named groups, as src/grid/reclass.h defines it.
-import type { CensusRequest } from "../api/types";
+import type { CensusRequest, Reclass } from "../api/types";
 
 export type NamedGroup = NonNullable<CensusRequest["group"]>[number];
 
@@ -19,36 +19,47 @@ export function groupsIn({ group = [] }: CensusRequest): NamedGroup[] {
   }));
 }
 
-export function rulesIn(request: CensusRequest): [from: string, to: number | null][] {
+export type Rule = [from: string, to: Reclass[string]];
+
+export function rulesIn(request: CensusRequest): Rule[] {
   const { group, reclass = {} } = request;
   if (group) {
     return groupsIn(request).flatMap(({ classes }, i) =>
-      classes.map((from): [string, number] => [String(from), i + 1]),
+      classes.map((from): Rule => [String(from), i + 1]),
     );
   }
-  if (typeof reclass !== "string") {
-    // Background is in no class, as no-data is.
-    return Object.entries(reclass).map(([from, to]) => [from, typeof to === "number" ? to : null]);
-  }
-  return String(reclass)
-    .split(",")
-    .map((rule) => rule.split("="))
-    .map(([from, to]) => [from.trim(), isNaN(Number(to)) ? null : Number(to)]);
+  const written =
+    typeof reclass === "string"
+      ? String(reclass)
+          .split(",")
+          .map((rule) => rule.split("=").map((side) => side.trim()))
+      : Object.entries(reclass);
+  return written.map(([from, to]) => [
+    from,
+    to === "background" ? to : to === null || isNaN(Number(to)) ? null : Number(to),
+  ]);
 }
 
-function covers(from: string, code: number): boolean {
+/** The first and the last whole number that the left side of a rule covers. */
+export function spanOf(from: string): [first: number, last: number] {
   const [, low, below, high] = /^(.*?)\.\.(<?)(.*)$/.exec(from) ?? [];
-  if (low === undefined) return Number(from) === code;
+  if (low === undefined) return [Number(from), Number(from)];
   const end = high ? Number(high) : Infinity;
-  return (!low || code >= Number(low)) && (below ? code < end : code <= end);
+  return [low ? Math.ceil(Number(low)) : -Infinity, below ? Math.ceil(end) - 1 : Math.floor(end)];
 }
 
-/** Null if the class is left out. */
+export function covers(from: string, code: number): boolean {
+  const [first, last] = spanOf(from);
+  return first <= code && code <= last;
+}
+
+/** Null if the class is left out, or is background, which is in no class either. */
 export function targetsOf(request: CensusRequest): (code: number) => number | null {
   const rules = rulesIn(request);
   const others = rules.find(([from]) => from === ALL_OTHERS);
   return (code) => {
     const rule = rules.find(([from]) => covers(from, code)) ?? others;
-    return rule ? rule[1] : request.group ? null : code;
+    if (rule) return rule[1] === "background" ? null : rule[1];
+    return request.group ? null : code;
   };
 }

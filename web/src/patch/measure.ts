@@ -1,7 +1,7 @@
 // A traced patch's metrics come from the cluster, so that the page defines none of its own.
-import { query, withoutFiles } from "../api/query";
+import { query } from "../api/query";
 import type { CensusRequest, Rect } from "../api/types";
-import { NO_REGIONS } from "../form/drawn_place";
+import { requestFor } from "../form/request";
 import type { Plane } from "../map/plane";
 import { layerOf } from "../regions/layer";
 import type { Cell, Trace } from "./trace";
@@ -35,8 +35,8 @@ async function patchTable(
     const { answer } = await query(
       plane.map,
       {
-        ...withoutFiles(request),
-        ...{ ...NO_REGIONS, bbox: undefined, medians: undefined },
+        ...requestFor("patch", request).request,
+        ...((request.window || which.window) && { bbox: undefined }),
         ...{ metrics: ["np"], patches: true, patch_metrics },
         ...which,
       },
@@ -62,19 +62,30 @@ export function isTraceOf(row: PatchRow, { cells, first }: Trace): boolean {
   return row.cells === cells && row.col === first[0] && row.row === first[1];
 }
 
+/** If the cluster finds the traced patch in its surroundings, the rest of the map is not read. */
 export async function measureAt(
   [col, row]: Cell,
+  trace: Trace | undefined,
   plane: Plane,
   request: CensusRequest,
   signal: AbortSignal,
 ) {
+  const [left, top, cols, rows] = request.window ?? plane.whole;
+  if (col < left || row < top || col >= left + cols || row >= top + rows) return undefined;
   const coordinates = plane.positionOf(plane.pointAt(col + 0.5, row + 0.5));
   const { file } = layerOf(
     "",
     [{ type: "Feature", properties: { name: "here" }, geometry: { type: "Point", coordinates } }],
     "map",
   );
-  return (await patchTable(plane, request, { at: file }, signal)).find(({ cells }) => cells);
+  const within = async (window?: Rect) =>
+    (await patchTable(plane, request, { at: file, window }, signal)).find(({ cells }) => cells);
+  if (!trace) return (await within([col, row, 1, 1])) && within(request.window);
+  if (trace.whole) {
+    const near = await within(surroundings(trace, request.window ?? plane.whole));
+    if (!near || (isTraceOf(near, trace) && near.class === trace.code)) return near;
+  }
+  return within(request.window);
 }
 
 /**

@@ -7,6 +7,7 @@ import type { Groups } from "../map/classes";
 import { useSurface } from "../map/map_view";
 import { Pin } from "../map/overlays";
 import type { Plane } from "../map/plane";
+import { lacksItsShapes } from "../result/drawn_for_jobs";
 import { keyOf } from "../result/use_live_census";
 import { ClassLabel } from "../result/report";
 import { count, number } from "../ui/format";
@@ -24,6 +25,9 @@ export interface Pick {
   /** Whether the map should move to the patch. */
   fly?: boolean;
 }
+
+/** The map moves once for each pick, and not whenever a change of the form traces it anew. */
+const flownTo = new WeakSet<Pick>();
 
 const CARD_PIXELS = 260;
 
@@ -81,9 +85,10 @@ function Card({
   pick,
   groups,
   code,
+  isGivenUp,
   onClose,
   children,
-}: PickedPatchProps & { code?: number | null; children: ComponentChildren }) {
+}: PickedPatchProps & { code?: number | null; isGivenUp: boolean; children: ComponentChildren }) {
   return (
     <>
       <Pin cell={pick.cell} />
@@ -92,6 +97,8 @@ function Card({
           <h3>
             {typeof code === "number" ? (
               <ClassLabel group={groups.of(code)} />
+            ) : isGivenUp ? (
+              "The patch"
             ) : (
               "Following the patch…"
             )}
@@ -120,10 +127,11 @@ function usePatch({ pick, request, groups }: PickedPatchProps, plane: Plane) {
   const measured = useFollowing(
     key +
       (isChanged
-        ? keyOf(request)
+        ? keyOf(request) + !!traced.value
         : [!!trace, request.edge_depth, request.convention, request.map_units]),
     async (signal) => {
-      if (isChanged) return { row: await measureAt(pick.cell, plane, request, signal) };
+      if (!traced.value || lacksItsShapes(request)) return undefined;
+      if (isChanged) return { row: await measureAt(pick.cell, trace, plane, request, signal) };
       return trace && { row: await measure(trace, plane, request, signal) };
     },
   );
@@ -146,14 +154,26 @@ export function PickedPatch(props: PickedPatchProps) {
     trace && flyTo(plane.extentOf(trace.box), Math.min(CARD_PIXELS, map.getSize()![1] / 3));
   useEffect(() => {
     if (isSettled && !trace && !row) onClose();
-    if (pick.fly) show();
+    if (!pick.fly || !trace || flownTo.has(pick)) return;
+    flownTo.add(pick);
+    show();
   }, [isSettled, trace]);
   // What could not be traced may reach any side.
   const isCut = !!trace && touchesWindow(trace.whole ? trace.box : area, area, plane);
   return (
     <>
       {trace && <PatchOutline trace={trace} />}
-      <Card {...props} code={trace?.code ?? row?.class}>
+      <Card
+        {...props}
+        code={row?.class ?? trace?.code}
+        isGivenUp={!!error || lacksItsShapes(request)}
+      >
+        {lacksItsShapes(request) && (
+          <p class="muted">
+            A job does not keep its roads and edits, so this patch cannot be measured again. Its row
+            is in the job's table of patches, if it has one.
+          </p>
+        )}
         {isCut && (
           <p>
             <strong>Only the part inside the window.</strong> The patch may go on beyond the

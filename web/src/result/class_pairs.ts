@@ -1,18 +1,22 @@
 // Which class of one job stands for the same land as which class of another.
 //
 // A number alone does not say: the first group of one job may be forest, and of the other towns.
+import type { Catalogue } from "../api/client";
 import type { Census, ClassResult, Job, Subject } from "../api/types";
-import type { Group, Groups } from "../map/classes";
+import { stylesOf, type Group, type Groups } from "../map/classes";
+import type { Plane } from "../map/plane";
 import { ALL_OTHERS, groupsIn } from "../map/rules";
+import { noneIn } from "./absent_classes";
 
 export interface Pair {
   group: Group;
-  /** One of the two is missing if the other job has no such class. */
+  /** One of the two is missing if nothing tells which class of the other job this is. */
   subjects: (Subject | undefined)[];
 }
 
 export interface Counted {
   job: Job;
+  plane?: Plane;
   groups: Groups;
   census: Census;
 }
@@ -31,6 +35,33 @@ const namesOf = ({ job }: Counted) =>
     .map(({ name }) => name.toLowerCase())
     .sort()
     .join();
+
+/** The map's own codes, each with its name or with "". If the map is gone, those of the result. */
+function namesByCode({ job, plane, census }: Counted): Map<number, string> {
+  const classes = plane ? stylesOf(plane, job.request) : census.classes;
+  return new Map(classes.map((each) => [each.class, each.name?.toLowerCase() ?? ""]));
+}
+
+const productsOf = ({ plane }: Counted) =>
+  plane?.layout.legends.filter(({ fits }) => fits).map(({ name }) => name) ?? [];
+
+/** Whether a code means one thing in both jobs: no code has two names, and no name two codes. */
+function shareCodes(a: Counted, b: Counted): boolean {
+  if (rulesOf(a.job) !== rulesOf(b.job)) return false;
+  if (a.job.version === b.job.version) return true;
+  const [ours, theirs] = [a, b].map(namesByCode);
+  const shared = [...ours].filter(([code]) => theirs.has(code));
+  if (shared.length === 0 || shared.some(([code, name]) => theirs.get(code) !== name)) return false;
+  const hasMoved = ([code, name]: [number, string]) =>
+    name &&
+    !theirs.has(code) &&
+    [...theirs].some(([other, its]) => its === name && !ours.has(other));
+  if ([...ours].some(hasMoved)) return false;
+  // Without names, only the numbers can show that these are two products.
+  const [x, y] = [a, b].map(productsOf);
+  const areTwoProducts = x.length > 0 && y.length > 0 && !x.some((each) => y.includes(each));
+  return shared.some(([, name]) => name) || !areTwoProducts;
+}
 
 /** Each test that two classes are the same, the surest first. */
 function likenesses(a: Counted, b: Counted): ((x: ClassResult, y: ClassResult) => boolean)[] {
@@ -53,12 +84,12 @@ function likenesses(a: Counted, b: Counted): ((x: ClassResult, y: ClassResult) =
     },
     (x, y) => shareAName(x, y) && x.class === y.class,
     shareAName,
-    (x, y) => x.class === y.class && !(x.name && y.name) && rulesOf(a.job) === rulesOf(b.job),
+    (x, y) => x.class === y.class && !(x.name && y.name) && shareCodes(a, b),
   ];
 }
 
 /** A class that the jobs name differently gets both its names. */
-export function pairsOf([a, b]: Counted[]): Pair[] {
+export function pairsOf([a, b]: Counted[], catalogue: Catalogue): Pair[] {
   const partners = new Map<ClassResult, ClassResult>();
   const unpaired = new Set(b.census.classes);
   for (const areAlike of likenesses(a, b)) {
@@ -71,11 +102,17 @@ export function pairsOf([a, b]: Counted[]): Pair[] {
     ...a.census.classes.map((own) => [own, partners.get(own)]),
     ...[...unpaired].map((other) => [undefined, other]),
   ];
+  const isComparable = shareCodes(a, b);
+  const orNone = ({ census }: Counted, other: ClassResult) =>
+    isComparable && census.classes.every((each) => each.class !== other.class)
+      ? noneIn(census, other, catalogue)
+      : undefined;
   return rows.map((subjects) => {
     const groups = [a, b].flatMap((side, i) =>
       subjects[i] ? [side.groups.of(subjects[i].class)] : [],
     );
     const name = [...new Set(groups.map((group) => group.name))].join(" / ");
-    return { subjects, group: { ...groups[0], name } };
+    const [x, y] = subjects;
+    return { subjects: [x ?? orNone(a, y!), y ?? orNone(b, x!)], group: { ...groups[0], name } };
   });
 }

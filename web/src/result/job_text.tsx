@@ -19,7 +19,7 @@ export function mapNames(job: Job): string {
 export function requestWords({ kind, request, request_omits = [] }: Asked): string[] {
   if (kind === "import") return ["import"];
   const targets = rulesIn({ reclass: request.reclass }).map(([, to]) => to);
-  const leftOut = targets.filter((target) => target === null).length;
+  const leftOut = targets.filter((target) => typeof target !== "number").length;
   const window = request.window;
   return [
     window
@@ -34,6 +34,7 @@ export function requestWords({ kind, request, request_omits = [] }: Asked): stri
     request.edits && "edited",
     request.barriers && "with barriers",
     request.mask && `masked by ${request.mask}`,
+    request.mmu && `mapping unit of ${request.mmu}`,
     kind === "census" ? `${request.connectivity ?? 8}-way` : kind,
     "metric" in request && request.metric,
     "side" in request && `side of ${request.side}`,

@@ -1,6 +1,7 @@
 // The panel beside the form of a census.
 import { session } from "../api/client";
 import type { CensusRequest } from "../api/types";
+import { inTermsOf } from "../form/drawn_place";
 import { BeforeAndAfter } from "../form/what_if";
 import type { Year } from "../series";
 import { CopyLink } from "../ui/controls";
@@ -19,10 +20,14 @@ interface LiveResultsProps {
   missing?: string;
   /** While a place is dragged, its numbers lag a little, and are not dimmed for that. */
   isHeld: boolean;
+  /** Whether the slider has moved on to another year. */
+  isBehind: boolean;
 }
 
-export function LiveResults({ live, request, reading, years, missing, isHeld }: LiveResultsProps) {
-  const { shown, job, current, running } = live;
+export function LiveResults(props: LiveResultsProps) {
+  const { live, request, reading, years, missing, isHeld, isBehind } = props;
+  const { shown, job, running } = live;
+  const current = live.current && !isBehind;
   // Files take room in the store, and a link may ask for any. So they wait for the button.
   const keepsFiles =
     request.patches || request.polygons || request.links || request.labels || request.region_table;
@@ -45,7 +50,7 @@ export function LiveResults({ live, request, reading, years, missing, isHeld }: 
           <CopyLink />
         </span>
       </div>
-      <Problem error={live.problem} />
+      <Problem error={live.problem && new Error(inTermsOf(request, live.problem.message))} />
       {job?.state === "pending" && <Pending job={job} />}
       {!shown && running && !job && <p class="loading">Counting…</p>}
       {shown && (

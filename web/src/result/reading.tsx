@@ -5,7 +5,7 @@ import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
 import { inConventionOf, session, type Catalogue } from "../api/client";
 import type { Asked, CensusRequest, Result } from "../api/types";
-import { isDrawn } from "../form/drawn_place";
+import { inTermsOf, isDrawn } from "../form/drawn_place";
 import { Groups } from "../map/classes";
 import type { Plane } from "../map/plane";
 import { Choropleth, InSight, RegionOutlines } from "../map/region_layers";
@@ -64,7 +64,7 @@ export function Findings({
   return (
     <>
       {result.warnings.map((warning) => (
-        <Notice kind="warning">{warning}</Notice>
+        <Notice kind="warning">{inTermsOf(reading.job?.request ?? {}, warning)}</Notice>
       ))}
       <Problem error={reading.shapes.error} />
       {!census && !reading.job?.id && !reading.shapes.value && (

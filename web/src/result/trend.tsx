@@ -1,8 +1,13 @@
 // A metric of the place in sight, over all the years of a series.
 import * as Plot from "@observablehq/plot";
-import { useState } from "preact/hooks";
-import { queryEach, withoutFiles } from "../api/query";
-import type { Census, CensusRequest, Layers, Metric, Subject } from "../api/types";
+import { useMemo, useState } from "preact/hooks";
+import type { Catalogue } from "../api/client";
+import { queryEach } from "../api/query";
+import type { Census, CensusRequest, ClassResult, Layers, Metric, Subject } from "../api/types";
+import { inTermsOf } from "../form/drawn_place";
+import { requestFor } from "../form/request";
+import { atTheSamePlace } from "../form/same_place";
+import { Plane } from "../map/plane";
 import { param, useParams } from "../route";
 import type { Year } from "../series";
 import { Chart } from "../ui/chart";
@@ -11,6 +16,7 @@ import { csvField } from "../ui/csv";
 import { capital, number } from "../ui/format";
 import { Notice, Problem } from "../ui/notice";
 import { useFollowing } from "../ui/use_following";
+import { noneIn } from "./absent_classes";
 import { metricAxis } from "./charts";
 import { save } from "./downloads";
 import { metricOptions, metricsIn } from "./metric_table";
@@ -25,10 +31,7 @@ interface Point extends Year {
 }
 
 /** For the picked region alone. */
-function requestFor(
-  request: CensusRequest,
-  { region, shapes }: Reading,
-): CensusRequest | undefined {
+function narrowed(request: CensusRequest, { region, shapes }: Reading): CensusRequest | undefined {
   if (!request.regions && !request.grid) return request;
   if (!region) return undefined;
   if (request.regions) {
@@ -45,21 +48,41 @@ function requestFor(
 const WITHOUT_A_GRID = { grid: undefined, grid_origin: undefined, bbox: undefined };
 
 /** Each class has a point in each year, so that no line passes over a year without it. */
-function pointsOf({ layers, run }: Layers, years: Year[], region?: string): Point[] {
+function pointsOf(
+  { layers }: Layers,
+  years: Year[],
+  catalogue: Catalogue,
+  region?: string,
+): Point[] {
   const censuses = layers.map((layer): Census => {
     if (!layer.regions) return layer;
     return layer.regions.find((each) => each.region === region) ?? layer.regions[0];
   });
   const classes = censuses.flatMap((census) => census.classes);
-  const names = new Map(classes.map((each) => [each.class, each.name]));
+  // A code that two years name differently is two classes, and neither is known in the other's years.
+  const areOne = (a: ClassResult, b: ClassResult) =>
+    a.class === b.class && (!a.name || !b.name || a.name.toLowerCase() === b.name.toLowerCase());
+  const lines: ClassResult[] = [];
+  for (const each of [...classes.filter(({ name }) => name), ...classes])
+    if (!lines.some((line) => areOne(line, each))) lines.push(each);
   return censuses.flatMap((census, i) => [
     { ...years[i], subject: census.landscape },
-    ...[...names].map(([code, name]) => {
-      const absent = census.classes.length > 0 ? run.absent_class : undefined;
-      const subject = census.classes.find((each) => each.class === code) ?? absent;
-      return { ...years[i], code, name, subject };
+    ...lines.map((line) => {
+      const own = census.classes.find((each) => each.class === line.class);
+      const subject = !own ? noneIn(census, line, catalogue) : areOne(own, line) ? own : undefined;
+      return { ...years[i], code: line.class, name: line.name, subject };
     }),
   ]);
+}
+
+function warningsAboutNames(points: Point[]): string[] {
+  const lines = points.filter(({ year }) => year === points[0].year);
+  return lines.flatMap(({ code, name }) => {
+    const first = lines.find((each) => each.code === code)!.name;
+    return first === name
+      ? []
+      : `Class ${code} is “${first}”, and in others “${name}”. If they are one class, choose one --legend for all years.`;
+  });
 }
 
 function tidyTable(points: Point[]): Blob {
@@ -97,7 +120,13 @@ function TrendChart({
     color: { type: "identity" },
     marks: [
       Plot.ruleX(shown, { x: "year", strokeOpacity: 0.3 }),
-      Plot.line(points, { x: "year", y: value, z: "code", stroke: colour, strokeWidth: 2 }),
+      Plot.line(points, {
+        x: "year",
+        y: value,
+        z: ({ code, name }) => `${code} ${name}`,
+        stroke: colour,
+        strokeWidth: 2,
+      }),
       Plot.dot(points, { x: "year", y: value, fill: colour, r: 2.5, title }),
     ],
   };
@@ -153,19 +182,36 @@ export function Trend({
   request: CensusRequest;
   reading: Reading;
 }) {
-  const sent = requestFor(withoutFiles(request), reading);
+  const sent = narrowed(requestFor("query", request).request, reading);
   const region = reading.region?.region;
-  const { value, last, error } = useFollowing(sent ? keyOf(sent) + region : "", async (signal) => {
+  const plane = reading.plane!;
+  const maps = years.map(({ map }) => map);
+  const known = useMemo((): { planes?: Plane[] } => ({}), []);
+  const key = sent ? keyOf(sent) + region + plane.projection.getCode() : "";
+  const { value, last, error } = useFollowing(key, async (signal) => {
     if (!sent) return undefined;
-    const all = await queryEach(
-      years.map(({ map }) => map),
-      sent,
-      signal,
-    );
-    const points = pointsOf(all, years, region);
-    // A square was asked for as a window, which knows nothing of what lies beyond it.
-    if (request.grid) for (const { subject } of points) delete subject?.metrics.mesh_cbc;
-    return { points, warnings: new Set(all.layers.flatMap(({ warnings }) => warnings)) };
+    known.planes ??= await Promise.all(maps.map((map) => Plane.of(map)));
+    const placed = atTheSamePlace(sent, plane, known.planes);
+    if (!placed) {
+      throw new Error(
+        "The years have different coordinate systems, and this area cannot be carried over; choose the whole map.",
+      );
+    }
+    const all = await queryEach(maps, placed, signal);
+    const points = pointsOf(all, years, reading.catalogue, region);
+    // Unlike a region, a window knows nothing of what lies beyond it. Here one stands in for the other.
+    if (request.grid || (placed.regions && !sent.regions))
+      for (const { subject } of points) delete subject?.metrics.mesh_cbc;
+    const warnings = all.layers
+      .flatMap((layer) => [layer, ...(layer.regions ?? [])])
+      .flatMap((each) => each.warnings ?? [])
+      .map((each) => inTermsOf(placed, each));
+    const isWhole = !placed.window && !placed.bbox && !placed.regions;
+    if (isWhole && !known.planes.every((each) => each.hasGridOf(plane)))
+      warnings.push(
+        "The map has another grid, so it may cover other land. Draw an area to follow one place.",
+      );
+    return { points, warnings: new Set([...warnings, ...warningsAboutNames(points)]) };
   });
   const named = (point: Point) =>
     point.code === undefined

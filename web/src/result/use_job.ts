@@ -4,25 +4,8 @@ import type { CensusRequest, Job, Layers, Result } from "../api/types";
 import { Groups } from "../map/classes";
 import { Plane } from "../map/plane";
 import { useLoad } from "../ui/use_load";
-
-/** A region without forest has 0% forest. JSON leaves such rows out, and every table needs them. */
-function withAbsentClasses(result: Result): Result {
-  const regions = result.regions?.filter(({ classes }) => classes?.length > 0) ?? [];
-  const codes = new Set(regions.flatMap(({ classes }) => classes.map((each) => each.class)));
-  const absent = [...codes]
-    .sort((a, b) => a - b)
-    .map((code) => ({
-      ...result.run.absent_class!,
-      class: code,
-      histogram: [],
-      largest_patches: [],
-    }));
-  for (const region of regions) {
-    const present = new Map(region.classes.map((each) => [each.class, each]));
-    region.classes = absent.map((none) => present.get(none.class) ?? none);
-  }
-  return result;
-}
+import { withAbsentClasses } from "./absent_classes";
+import { drawnFor } from "./drawn_for_jobs";
 
 /**
  * A job's record may lack long options, and has its window in cells only if it was given so.
@@ -34,6 +17,7 @@ function asItRan(job: Job, whole?: CensusRequest, asRun?: CensusRequest): Job {
   const request = {
     ...Object.fromEntries(omitted),
     ...job.request,
+    ...drawnFor(job.id),
     ...(asRun && { window: asRun.window, bbox: undefined }),
   };
   return { ...job, request, request_omits: source ? undefined : job.request_omits };

@@ -1,11 +1,13 @@
 // The census that the form describes. A query follows each change, and a job is made on request.
 import { useMemo, useState } from "preact/hooks";
 import { newKey, submit } from "../api/client";
-import { query, withoutFiles } from "../api/query";
+import { query } from "../api/query";
 import type { Asked, CensusRequest, Job, Result } from "../api/types";
+import { requestFor } from "../form/request";
 import type { Plane } from "../map/plane";
 import { useFollowing } from "../ui/use_following";
 import { useLoad } from "../ui/use_load";
+import { keepDrawn } from "./drawn_for_jobs";
 import { layerOf, useJob } from "./use_job";
 
 export interface Shown {
@@ -31,7 +33,7 @@ export function keyOf({ regions, ...rest }: CensusRequest): string {
 
 /** Nothing is asked while `request` is undefined. */
 export function useQuery({ map }: Plane, request?: CensusRequest) {
-  const sent = request && withoutFiles(request);
+  const sent = request && requestFor("query", request).request;
   return useFollowing<Shown>(sent ? map.version + keyOf(sent) : "", async (signal) => {
     if (!sent) return undefined;
     const { text, answer } = await query(map, sent, signal);
@@ -50,8 +52,8 @@ function useKeptJob(plane: Plane, request?: CensusRequest) {
   // While the cluster is out of reach, useLoad tries again, which must not make a second job.
   const started = useLoad(JSON.stringify([once]), async () => {
     if (!once) return undefined;
-    const job = await submit(plane.map.name, request!, once);
-    plane.checkVersionOf(job);
+    const job = await submit([plane.map], requestFor("job", request!).request, once);
+    keepDrawn(job.id, request!);
     return job.id;
   });
   const { job, result, error } = useJob(started.value);

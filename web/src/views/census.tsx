@@ -1,25 +1,19 @@
 // A map, with the form of a census on one side and its result on the other.
 import type { Coordinate } from "ol/coordinate";
 import type { ComponentChildren } from "preact";
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { get, inConventionOf, jobPath, session, type Catalogue } from "../api/client";
-import type { CensusRequest, MapEntry, RegionFile } from "../api/types";
+import type { CensusRequest, MapEntry, Rect, RegionFile } from "../api/types";
 import { AreaEditor } from "../form/area_editor";
 import { ClassEditor } from "../form/class_editor";
 import { drawnIn, handlesOf, NO_REGIONS, placeOf } from "../form/drawn_place";
-import {
-  fitsInLink,
-  formInLink,
-  jobWithRegions,
-  paramsOf,
-  type OptionName,
-  type Restored,
-} from "../form/link";
+import { fitsInLink, formInLink, jobWithRegions, paramsOf } from "../form/link";
 import { MetricPicker } from "../form/metric_picker";
 import { Outputs, PatchRules } from "../form/options";
 import { OtherOptions } from "../form/other_options";
 import { ChangeStarter, YearSlider } from "../form/other_years";
 import { RegionEditor } from "../form/region_editor";
+import { useForm, type FormSource } from "../form/use_form";
 import { Sketches, WhatIfEditor, withSketch } from "../form/what_if";
 import { WindowMapEditor } from "../form/window_map_editor";
 import { Groups } from "../map/classes";
@@ -31,10 +25,10 @@ import { InSight, RegionOutlines } from "../map/region_layers";
 import { named, shapesOf } from "../map/regions";
 import { roughCircles } from "../regions/points";
 import { LiveResults } from "../result/live_results";
-import { ReadingLayers, useReading } from "../result/reading";
+import { ReadingLayers, useReading, type Reading } from "../result/reading";
 import { useLiveCensus } from "../result/use_live_census";
 import { setPlace, useParams } from "../route";
-import { seriesOf, versionsOf, type Year } from "../series";
+import { seriesOf } from "../series";
 import { Awaiting, FormChange, Notice, Problem } from "../ui/notice";
 import { useFollowing } from "../ui/use_following";
 import { useLoad } from "../ui/use_load";
@@ -50,87 +44,38 @@ function useRegionFile(request: CensusRequest): RegionFile | undefined {
 }
 
 /** The last job that had the form's file of polygons, with the same names and radii. */
-function useJobWithPolygons({ regions, region_field, radii }: CensusRequest, currentJob?: string) {
+function useJobWithPolygons(request: CensusRequest, currentJob?: string) {
+  const { regions, region_field, radii } = request;
   const known = useMemo((): { id?: string } => ({}), [regions, region_field, radii]);
-  if (!fitsInLink(regions)) known.id = currentJob ?? known.id;
+  if (!fitsInLink(request, "regions")) known.id = currentJob ?? known.id;
   return known.id;
 }
 
-function LostOptions({ lost, onAccept }: { lost: OptionName[]; onAccept: () => void }) {
-  return (
-    <Notice kind="problem" title="The form is not as it was">
-      <p>
-        These options could not be restored: {lost.join(", ")}. Set them again, or go on without
-        them.
-      </p>
-      <button onClick={onAccept}>Go on without them</button>
-    </Notice>
-  );
+/** A picked cell, and the name of a square, mean another place on another grid. */
+function usePicksOfOneGrid(plane: Plane, { grid }: CensusRequest, reading: Reading) {
+  const last = useRef(plane);
+  useEffect(() => {
+    if (!plane.hasGridOf(last.current)) grid ? reading.pickRegion() : reading.setPick(undefined);
+    last.current = plane;
+  }, [plane]);
 }
 
-function ReplacedMap({ onAccept }: { onAccept: () => void }) {
-  return (
-    <Notice kind="problem" title="This map has been replaced">
-      <p>
-        The link was made on an earlier map of this name, or of another of its years, so the numbers
-        may now differ from those that its sender saw.
-      </p>
-      <button onClick={onAccept}>Use the new map</button>
-    </Notice>
-  );
-}
-
-function whatIsMissing(request: CensusRequest): string | undefined {
-  if (request.metrics?.length === 0) return "Choose a metric first";
-  if (request.grid === "") return "Give the squares a side first";
-  return request.regions && !request.region_field ? "Choose what names the regions" : undefined;
-}
+/** The cluster says what is wrong with any other. */
+const ifDrawable = (rect?: Rect) => (rect && rect[2] > 0 && rect[3] > 0 ? rect : undefined);
 
 /** What the pen in the reader's hand will make. A planting has a class. */
 type Tool = { form: Form; isSketch?: boolean; code?: number };
 
-interface WorkbenchProps {
-  plane: Plane;
-  first: Restored;
+interface WorkbenchProps extends FormSource {
   catalogue: Catalogue;
-  maps: MapEntry[];
-  years?: Year[];
+  /** Whether the slider shows a year whose map has not come yet. */
+  isBehind: boolean;
   /** They come first in the form. */
   children: ComponentChildren;
 }
 
-/** The form's options, and all that keeps its census from being taken. */
-function useForm({ plane, first, years }: WorkbenchProps) {
-  const [request, setRequest] = useState(first.request);
-  const [lost, setLost] = useState(first.lost);
-  const change = (fields: CensusRequest) => {
-    setRequest((old) => ({ ...old, ...fields }));
-    setLost((old) => old.filter((name) => fields[name] === undefined));
-  };
-  const ofYears = versionsOf(years ?? []);
-  const [isReplaced, setReplaced] = useState(
-    (first.version ?? plane.map.version) !== plane.map.version ||
-      !!first.years?.split(",").some((each) => !ofYears.includes(each)),
-  );
-  const versions = isReplaced
-    ? { version: first.version, years: first.years }
-    : { version: plane.map.version, years: ofYears.join() || undefined };
-  const missing = isReplaced
-    ? "Accept the new map first"
-    : lost.length > 0
-      ? "Settle the lost options first"
-      : whatIsMissing(request);
-  const notices = (
-    <>
-      {isReplaced && <ReplacedMap onAccept={() => setReplaced(false)} />}
-      {lost.length > 0 && <LostOptions lost={lost} onAccept={() => setLost([])} />}
-    </>
-  );
-  return { request, change, lost, versions, missing, notices };
-}
-
 function Workbench(props: WorkbenchProps) {
-  const { plane, first, catalogue, maps, years } = props;
+  const { plane, catalogue, maps, years, isBehind } = props;
   const { request, change, lost, versions, missing, notices } = useForm(props);
   const file = useRegionFile(request);
   const shapes = useMemo(() => {
@@ -140,6 +85,7 @@ function Workbench(props: WorkbenchProps) {
   }, [file, request.region_field, request.radii, plane.projection.getCode()]);
   const live = useLiveCensus(plane, missing ? undefined : request);
   const reading = useReading(catalogue, plane, live.shown?.asked, live.shown?.result, shapes);
+  usePicksOfOneGrid(plane, request, reading);
   const regroup = (fields: CensusRequest) => {
     change(fields);
     reading.setCode(undefined);
@@ -147,7 +93,8 @@ function Workbench(props: WorkbenchProps) {
   };
   const current = live.current ? live.shown?.asked : undefined;
   // Only the cluster turns a bbox into cells.
-  const window = request.bbox ? current?.request.window : request.window;
+  const typed = request.bbox ? current?.request.window : request.window;
+  const window = ifDrawable(typed);
 
   const [isHeld, setHeld] = useState(false);
   const params = paramsOf(request, lost, useJobWithPolygons(request, current?.id));
@@ -176,12 +123,12 @@ function Workbench(props: WorkbenchProps) {
           plane.layout.warnings.map((warning) => <Notice kind="warning">{warning}</Notice>)}
         <AreaEditor
           {...{ plane, request }}
-          rect={window}
+          rect={typed}
           drawing={tool?.isSketch ? undefined : tool?.form}
           onDraw={(form) => setTool({ form })}
           onChange={(rect) => setArea({ window: rect, bbox: undefined })}
         />
-        <ClassEditor {...{ plane, request, change, regroup }} />
+        <ClassEditor {...{ plane, years, request, change, regroup }} />
         <RegionEditor
           {...{ change, plane }}
           {...(isDrawn ? { request: {} } : { request, file })}
@@ -204,10 +151,10 @@ function Workbench(props: WorkbenchProps) {
         <OtherOptions request={request} change={change} />
         {!session.canOnlyQuery && (
           <>
-            <ChangeStarter map={plane.map} {...{ maps, request }} />
+            <ChangeStarter map={plane.map} {...{ maps, request, missing }} />
             <WindowMapEditor
               key={groups.all.map(({ code }) => code).join()}
-              {...{ plane, request, groups, catalogue }}
+              {...{ plane, request, missing, groups, catalogue }}
             />
           </>
         )}
@@ -216,7 +163,7 @@ function Workbench(props: WorkbenchProps) {
         key={plane.projection.getCode()}
         {...{ plane, groups }}
         focus={reading.code}
-        start={first.request.window}
+        start={ifDrawable(request.window)}
         inLink
       >
         <Sketches {...{ request, groups }} />
@@ -234,12 +181,12 @@ function Workbench(props: WorkbenchProps) {
         ) : (
           <>
             <ReadingLayers {...{ reading, groups }} request={{ ...request, window }} />
-            <Handles handles={handlesOf(request, plane, change)} onHeld={setHeld} />
+            <Handles handles={handlesOf(request, window, plane, change)} onHeld={setHeld} />
           </>
         )}
       </MapView>
       <FormChange.Provider value={change}>
-        <LiveResults {...{ live, request, reading, years, missing, isHeld }} />
+        <LiveResults {...{ live, request, reading, years, missing, isHeld, isBehind }} />
       </FormChange.Provider>
     </div>
   );
@@ -256,7 +203,7 @@ export function CensusView({ name: firstName, catalogue }: { name: string; catal
   const [first, { maps }] = value;
   const years = seriesOf(name, maps);
   return (
-    <Workbench {...{ plane, first, catalogue, maps, years }}>
+    <Workbench {...{ plane, first, catalogue, maps, years }} isBehind={plane.map.name !== name}>
       {years && <YearSlider {...{ years, name }} onChange={setName} />}
       <Problem error={mapError} />
     </Workbench>

@@ -12,14 +12,15 @@ import { useLoad } from "../ui/use_load";
 
 const byNumber = new Intl.Collator("en", { numeric: true }).compare;
 
-function ControlNodes({ nodes }: { nodes: Cluster["control_nodes"] }) {
+/** `isStale` says that the last attempt to ask has failed. */
+function ControlNodes({ nodes, isStale }: { nodes: Cluster["control_nodes"]; isStale: boolean }) {
   return (
     <Section title="Control nodes">
       {nodes.map(({ name, reachable }) => (
         <p class="heading">
           {name}{" "}
-          <span class={reachable ? "badge" : "badge failed"}>
-            {reachable ? "up" : "out of reach"}
+          <span class={reachable && !isStale ? "badge" : "badge failed"}>
+            {isStale ? "unknown" : reachable ? "up" : "out of reach"}
           </span>
         </p>
       ))}
@@ -171,7 +172,7 @@ export function ClusterView({ jobId }: { jobId?: string }) {
         <span class="muted">As {node} sees it</span>
       </div>
       <Problem error={error} />
-      <div class="thirds">
+      <div class={error ? "thirds outdated" : "thirds"}>
         <div>
           <Figures
             items={[
@@ -180,7 +181,7 @@ export function ClusterView({ jobId }: { jobId?: string }) {
               ["Waiting jobs", number(queue.pending - queue.running)],
             ]}
           />
-          <ControlNodes nodes={control_nodes} />
+          <ControlNodes nodes={control_nodes} isStale={!!error} />
           <Workers names={workers} />
           <Queries now={queries} />
           <Queue queue={queue} />

@@ -91,7 +91,10 @@ function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
   const [wanted, setName] = useState(param("metric"));
   useParams({ a: picked[0], b: picked[1], metric: wanted });
   const name = metrics.get(wanted ?? "np")?.name ?? [...metrics.keys()][0];
-  const pairs = pairsOf(sides.map((side, i) => ({ ...side, census: censuses[i] })));
+  const pairs = pairsOf(
+    sides.map((side, i) => ({ ...side, census: censuses[i] })),
+    all,
+  );
   const landscapes = censuses.map((census) => census.landscape);
   return (
     <div class="page wide">

@@ -2,6 +2,7 @@ import { useState } from "preact/hooks";
 import type { Catalogue } from "../api/client";
 import type { Job, Result } from "../api/types";
 import { linkToFormOf } from "../form/link";
+import { Sketches } from "../form/what_if";
 import { JobRaster, strideOf } from "../map/job_raster";
 import { MapView, useSurface } from "../map/map_view";
 import { Legend, PartVeils, WindowFrame } from "../map/overlays";
@@ -84,6 +85,7 @@ function JobMap({ job, result, reading, error }: JobMapProps) {
   const parts = strideOf(job) === 1 ? job.parts : undefined;
   return (
     <MapView plane={plane} groups={groups} focus={reading.code} start={window} inLink>
+      <Sketches request={job.request} groups={groups} />
       {job.state === "pending" && (
         <PartVeils parts={parts ?? [{ rect: window ?? plane.whole, done: job.progress ?? 0 }]} />
       )}

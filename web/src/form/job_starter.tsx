@@ -1,0 +1,62 @@
+// The button that starts another analysis than a census, with all that the form says.
+import { useState } from "preact/hooks";
+import { submit } from "../api/client";
+import type { CensusRequest, MapEntry } from "../api/types";
+import { href } from "../route";
+import { Check } from "../ui/controls";
+import { Notice, Problem } from "../ui/notice";
+import { useAction } from "../ui/use_action";
+import { isDrawn } from "./drawn_place";
+import type { OptionName } from "./link";
+import { requestFor, type Use } from "./request";
+
+function inWords(option: OptionName, form: CensusRequest): string {
+  if (/^(region|radii|invalid)/.test(option))
+    return !isDrawn(form) ? "the regions" : form.radii ? "the circle" : "the outline";
+  if (option.startsWith("barrier")) return "the roads and other barriers";
+  return option.startsWith("grid") ? "the grid" : `the ${option.replaceAll("_", " ")}`;
+}
+
+export interface FormProps {
+  request: CensusRequest;
+  /** What the reader must do before the form can be used. */
+  missing?: string;
+}
+
+interface JobStarterProps extends FormProps {
+  maps: MapEntry[];
+  /** The analysis's own options. */
+  asked: { kind: Use };
+  children: string;
+}
+
+export function JobStarter({ maps, asked, request: form, missing, children }: JobStarterProps) {
+  const { request, untaken } = requestFor(asked.kind, form);
+  const leftOut = [...new Set(untaken.map((each) => inWords(each, form)))].join(", or ");
+  const [accepted, setAccepted] = useState("");
+  const action = useAction();
+  const start = async () => {
+    location.hash = href("jobs", (await submit(maps, { ...request, ...asked })).id);
+  };
+  return (
+    <>
+      {leftOut && (
+        <Notice kind="warning">
+          <p>This analysis cannot take {leftOut}.</p>
+          <Check checked={accepted === leftOut} onChange={(yes) => setAccepted(yes ? leftOut : "")}>
+            Leave that out here
+          </Check>
+        </Notice>
+      )}
+      <button
+        class="primary"
+        disabled={action.busy || !!missing || (!!leftOut && accepted !== leftOut)}
+        onClick={() => action.run(start)}
+      >
+        {children}
+      </button>
+      {missing && <p class="muted">{missing}.</p>}
+      <Problem error={action.error} />
+    </>
+  );
+}

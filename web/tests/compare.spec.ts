@@ -1,0 +1,59 @@
+// Which classes of two jobs are set side by side.
+import { expect, type Page } from "@playwright/test";
+import { test } from "./cluster";
+import { addMap, doneJob, stripes } from "./small_maps";
+
+/** Each row's name, and its number of patches in A and in B. */
+async function rowsOn(page: Page): Promise<string[][]> {
+  const rows = page.getByLabel("Class by class").locator("tbody tr");
+  await rows.first().waitFor();
+  return rows.evaluateAll((all) =>
+    all.map((row) => [...row.children].slice(0, 3).map((cell) => cell.textContent)),
+  );
+}
+
+const paired = (rows: string[][]) => rows.filter((row) => !row.includes("–"));
+
+test("W101: squares of two products share no class, present or absent", async ({
+  page,
+  cluster,
+}) => {
+  addMap(cluster, "nlcd", stripes(41, 90), "--legend=nlcd");
+  addMap(cluster, "worldcover", stripes(10, 90), "--legend=worldcover");
+  const [a, b] = ["nlcd", "worldcover"].map((map) => doneJob(cluster, map, "--grid=50"));
+  await cluster.signIn(page, `jobs/${a}/${b}?a=r0c1&b=r0c0`);
+  expect(paired(await rowsOn(page))).toEqual([]);
+});
+
+for (const words of [["--legend=nlcd"], []]) {
+  test(`W101: NLCD ${words.length ? "with" : "without"} names is not paired with CORINE's bare codes`, async ({
+    page,
+    cluster,
+  }) => {
+    addMap(
+      cluster,
+      `nlcd-${words.length}`,
+      stripes(11, 21, 41, 42, 52, 71, 81, 82, 90, 95),
+      ...words,
+    );
+    await cluster.signIn(
+      page,
+      `jobs/${doneJob(cluster, `nlcd-${words.length}`)}/${doneJob(cluster, "hanover")}`,
+    );
+    expect(paired(await rowsOn(page))).toEqual([]);
+  });
+}
+
+test("W110: a class that one of two like maps lacks has no patches there", async ({
+  page,
+  cluster,
+}) => {
+  addMap(cluster, "early", stripes(1, 2));
+  addMap(cluster, "late", stripes(1, 3, 1, 3));
+  await cluster.signIn(page, `jobs/${doneJob(cluster, "early")}/${doneJob(cluster, "late")}`);
+  expect(await rowsOn(page)).toEqual([
+    ["Class 1", "1", "2"],
+    ["Class 2", "1", "0"],
+    ["Class 3", "0", "2"],
+  ]);
+});
