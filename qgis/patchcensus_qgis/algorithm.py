@@ -25,6 +25,7 @@ from .open_layers import differs_from_its_file
 from .options import (
     OPTIONS,
     check_all_are_offered,
+    check_order_of_bbox,
     flags_for,
     parameter_for,
     whole_number,
@@ -101,6 +102,9 @@ class Algorithm(QgsProcessingAlgorithm):
         flags = [flag for each in [*self.options, FILL] for flag in flags_for(each, self, parameters, context)]
         check_all_are_offered(self, parameters)
         raster = self.raster_words(parameters, context)
+        name = "INPUT" if self.parameterDefinition("INPUT") else "BEFORE"
+        if (layer := self.parameterAsRasterLayer(parameters, name, context)) is not None:
+            check_order_of_bbox(flags, layer.extent())
         check_destinations(self, parameters, context)
         words = ["run", "--format=json", "--overwrite", *flags, *more_flags, *raster]
         result = run_program(words, feedback, publication.with_final_names if publication else str)
@@ -118,37 +122,40 @@ class Algorithm(QgsProcessingAlgorithm):
         return [*flags, "--", source]
 
     def read_layer(self, name, band_name, flag_prefix, parameters, context):
-        """The flags and the file for a layer. The program reads the file, so what was changed in the
-        layer's properties must be passed on."""
         layer = self.parameterAsRasterLayer(parameters, name, context)
-        if layer is None or layer.providerType() != "gdal":
-            raise QgsProcessingException("The map must be a raster file; export it as a GeoTIFF.")
-        chosen_band = whole_number(band_name, parameters, context) or 0
-        band, file = max(chosen_band, 1), layer.dataProvider()
-        if file.userNoDataValues(band):
-            raise QgsProcessingException(
-                "The layer has additional no-data values; remove them from its transparency, and "
-                "give them under Fill instead, or under Reclass, as in 0=nodata."
-            )
-        source = layer.source()
-        if name in self._outdated:
-            raise QgsProcessingException(f"{source} has changed since its layer was opened; remove the layer and add it again.")
-        if layer.crs().isValid() and layer.crs() != file.crs():
-            source = _with_crs(source, layer.crs())
-        words = [f"{flag_prefix}band={band}"] if chosen_band > 0 else []
-        if file.sourceHasNoDataValue(band) and not file.useSourceNoDataValue(band):
-            words.append(f"{flag_prefix}nodata=none")
-        return words, source
+        return words_for_layer(layer, whole_number(band_name, parameters, context) or 0, flag_prefix, name in self._outdated)
 
 
-def _with_crs(source, crs):
+def words_for_layer(layer, chosen_band, flag_prefix, is_outdated):
+    """The flags and the file for a layer. The program reads the file, so what was changed in the
+    layer's properties must be passed on."""
+    if layer is None or layer.providerType() != "gdal":
+        raise QgsProcessingException("The map must be a raster file; export it as a GeoTIFF.")
+    band, file = max(chosen_band, 1), layer.dataProvider()
+    if file.userNoDataValues(band):
+        raise QgsProcessingException(
+            "The layer has additional no-data values; remove them from its transparency, and "
+            "give them under Fill instead, or under Reclass, as in 0=nodata."
+        )
+    source = layer.source()
+    if is_outdated:
+        raise QgsProcessingException(f"{source} has changed since its layer was opened; remove the layer and add it again.")
+    if layer.crs().isValid() and layer.crs() != file.crs():
+        source = view_of(source, outputSRS=layer.crs().toWkt(QgsCoordinateReferenceSystem.WKT_PREFERRED_GDAL))
+    words = [f"{flag_prefix}band={band}"] if chosen_band > 0 else []
+    if file.sourceHasNoDataValue(band) and not file.useSourceNoDataValue(band):
+        words.append(f"{flag_prefix}nodata=none")
+    return words, source
+
+
+def view_of(source, **changes):
     """A VRT notes the type of its member's cells, so GDAL must find the one that it finds for the program.
     QGIS has told it to read every ASCII grid as Float64. It warns of an empty setting, and then ignores it."""
     path = QgsProcessingUtils.generateTempFilename("map.vrt")
     gdal.SetThreadLocalConfigOption("AAIGRID_DATATYPE", os.environ.get("AAIGRID_DATATYPE", ""))
     gdal.PushErrorHandler("CPLQuietErrorHandler")
     try:
-        gdal.Translate(path, source, outputSRS=crs.toWkt(QgsCoordinateReferenceSystem.WKT_PREFERRED_GDAL))
+        gdal.Translate(path, source, **changes)
     finally:
         gdal.PopErrorHandler()
         gdal.SetThreadLocalConfigOption("AAIGRID_DATATYPE", None)

@@ -12,6 +12,7 @@ from qgis.core import (
 )
 
 from .algorithm import Algorithm, fields_for
+from .features import features_in_order
 from .options import whole_number
 from .publication import Publication
 from .sinks import Sink
@@ -43,8 +44,9 @@ class MetricsByPolygon(Algorithm):
         """The features, their fields, and the source that they came from."""
         code = whole_number("CLASS", parameters, context)
         source = self.parameterAsSource(parameters, "POLYGONS", context)
+        chosen = features_in_order(self, parameters, "POLYGONS", context)
         # By their places, since the ids in a GeoJSON file or a virtual layer may repeat.
-        features = {f"feature {place}": each for place, each in enumerate(source.getFeatures(), 1)}
+        features = {f"feature {place}": each for place, each in enumerate(chosen, 1)}
         file = _write_regions(features, source.sourceCrs(), context)
         flags = [*flags, f"--regions={file}"]
         if source.sourceCrs().isValid():  # The file's driver may have guessed at another.

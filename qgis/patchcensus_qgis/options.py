@@ -1,5 +1,6 @@
 """The declared options of a job, as Processing parameters and then as the program's flags."""
 
+import contextlib
 import json
 import re
 from pathlib import Path
@@ -14,8 +15,10 @@ from qgis.core import (
     QgsProcessingParameterNumber,
     QgsProcessingParameterString,
     QgsProperty,
+    QgsRectangle,
 )
 
+from .features import features_in_order
 from .shapes import file_of_shapes
 
 DECLARED = json.loads(Path(__file__).with_name("declared.json").read_text())  # By kind of job.
@@ -64,7 +67,9 @@ def flags_for(option, algorithm, parameters, context):
         source = algorithm.parameterAsSource(parameters, name, context)
         if source is None and parameters[name] != "":
             raise QgsProcessingException(algorithm.invalidSourceError(parameters, name))
-        return [] if source is None else [f"{option['flag']}={file_of_shapes(source)}"]
+        if source is None:
+            return []
+        return [f"{option['flag']}={file_of_shapes(source, features_in_order(algorithm, parameters, name, context))}"]
     text = _text_of(option, algorithm, parameters, context)
     texts = text.split(";") if option.get("repeats") else [text]
     return [f"{option['flag']}={each.strip()}" for each in texts if each.strip()]
@@ -72,11 +77,27 @@ def flags_for(option, algorithm, parameters, context):
 
 def check_all_are_offered(algorithm, parameters):
     """A script may give an option that this algorithm lacks, and QGIS would pass over it."""
-    for option in (each for options in DECLARED.values() if isinstance(options, list) for each in options):
-        name = option["name"].upper()
+    declared = [each["name"].upper() for options in DECLARED.values() if isinstance(options, list) for each in options]
+    for name in [*declared, "NODATA", "BAND", "CLASS"]:
         is_given = str(parameters.get(name)) not in ("None", "NULL", "", "False")
         if is_given and algorithm.parameterDefinition(name) is None:
             raise QgsProcessingException(f"{algorithm.displayName()} has no option {name}; leave it out.")
+
+
+def check_order_of_bbox(flags, extent):
+    """QGIS writes an extent as xmin, xmax, ymin, ymax. In our order that is often a rectangle round the whole map."""
+
+    def share_on_map(west, south, east, north):
+        common = QgsRectangle(west, south, east, north).intersect(extent)
+        return common.area() / ((east - west) * (north - south)) if west < east and south < north else 0
+
+    for text in (each.removeprefix("--bbox=") for each in flags if each.startswith("--bbox=")):
+        with contextlib.suppress(ValueError):  # The program says what is wrong with that.
+            a, b, c, d = map(float, text.split(","))
+            if share_on_map(a, c, b, d) > max(100 * share_on_map(a, b, c, d), 0.01):
+                raise QgsProcessingException(
+                    f"BBOX seems to be in QGIS's order; give it as xmin,ymin,xmax,ymax: {a:.15g},{c:.15g},{b:.15g},{d:.15g}."
+                )
 
 
 def whole_number(name, parameters, context):

@@ -8,7 +8,7 @@ from typing import Any
 from qgis.core import NULL, QgsCoordinateReferenceSystem, QgsProcessingUtils, QgsWkbTypes
 
 
-def file_of_shapes(source: Any) -> str:
+def file_of_shapes(source: Any, chosen: list[Any]) -> str:
     fields = [name for name in source.fields().names() if name.lower() in ("class", "width", "name")]
     features = [
         {
@@ -16,7 +16,7 @@ def file_of_shapes(source: Any) -> str:
             "properties": {name: each[name] for name in fields if each[name] != NULL},
             "geometry": _geometry(each.geometry()),
         }
-        for each in source.getFeatures()
+        for each in chosen
     ]
     crs = source.sourceCrs()
     name = crs.toWkt(QgsCoordinateReferenceSystem.WKT_PREFERRED_GDAL) if crs.isValid() else "map"
