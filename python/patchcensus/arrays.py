@@ -12,6 +12,7 @@ from xml.sax.saxutils import escape
 
 import numpy as np
 
+from .class_names import ClassNames
 from .errors import BadInput
 from .tiff import write_tiff
 
@@ -42,15 +43,28 @@ class ArrayMap:
     nodata: list[float] = field(default_factory=list)
     scale: float = 1
     offset: float = 0
+    names: ClassNames | None = None
     warnings: list[str] = field(default_factory=list)
+    has_lost_crs: bool = False
+    has_stale_transform: bool = False
 
     def place(
         self, cell_size: CellSize | None, origin: tuple[float, float] | None, crs: Any
     ) -> None:
         """By the caller's keywords, which may each be None."""
         self.crs = self.crs if crs is None else crs
+        if self.has_lost_crs and crs is None:
+            raise BadInput(
+                "The array has lost its CRS, as it does in xarray.where; pass that of the map it came from, "
+                'as in crs=land.rio.crs, or crs="" if that has none.'
+            )
         has_coordinates = any("across" in each for each in self.coordinates)
         if cell_size is None and origin is None:
+            if self.has_stale_transform:
+                raise BadInput(
+                    "The array has no coordinates, and is no longer the whole of its file, whose geotransform it "
+                    "still has; open it with its coordinates, or pass cell_size= and origin=."
+                )
             return
         if has_coordinates or (self.transform is not None and not self.coordinates):
             raise BadInput("This map says where it lies; leave out cell_size and origin.")
@@ -89,6 +103,7 @@ class ArrayMap:
                 f"not {cells.dtype} in the shape {cells.shape}."
             )
         properties = f"<Scale>{self.scale}</Scale><Offset>{self.offset}</Offset>"
+        properties += self.names.xml if self.names else ""
         if self.nodata:
             properties += f"<NoDataValue>{float(self.nodata[0])}</NoDataValue>"
         if self.nodata[1:]:  # A band has only one such value.
@@ -103,6 +118,8 @@ class ArrayMap:
             f"{self._georeference()}{bands}</VRTDataset>",
             encoding="utf-8",
         )
+        if self.names:
+            self.names.copy_side_files(folder / "cells.vrt")
         return folder / "cells.vrt"
 
     def _georeference(self) -> str:

@@ -20,7 +20,7 @@ class Change(Result):
         columns = ["from", "to", "cells", "area_ha"]
         if "regions" in self.document:
             regions = self.document["regions"]
-            rows = [{"region": each["region"], **row} for each in regions for row in each["transitions"]]
+            rows = [{"region": self._name_type(each["region"]), **row} for each in regions for row in each["transitions"]]
             table = pd.DataFrame(rows, columns=["region", *columns])
         else:
             table = pd.DataFrame(self.document["transitions"], columns=columns)

@@ -220,13 +220,14 @@ class Client:
         *,
         edits: Any = None,
         reclass: Mapping[Any, int | None] | str | None = None,
+        nodata: float | str | None = None,
         fill: float | str | list[float] | None = None,
         overwrite: bool = False,
         progress: bool | None = None,
     ) -> None:
         """As `patchcensus.update_map`, with the names of the cluster's maps. It needs the program."""
         flags = {"from": old, "name": new, "overwrite": overwrite or None}
-        import_corrections(flags, tiles, edits, reclass, fill, progress, self._environment())
+        import_corrections(flags, tiles, edits, reclass, nodata, fill, progress, self._environment())
 
     def delete_map(self, name: str) -> None:
         """Moves it to the trash, from which `patchcensus trash restore` brings it back."""
@@ -310,7 +311,7 @@ def _request_for(
             raise BadInput("Give either regions or a region_set.")
         request["regions"] = regions.geojson()
         warn_of(regions.warnings)
-    elif region_set:
+    elif region_set is not None:
         request["regions"] = region_set
     return request, regions
 

@@ -46,6 +46,9 @@ def as_geojson(option: str, shapes: Any) -> Any:
     if not (hasattr(shapes, "geometry") and hasattr(shapes, "crs")):
         raise BadInput(f"{option} must be a GeoDataFrame, a shapely geometry, GeoJSON or a path.")
     table = pd.DataFrame(shapes)
+    # dissolve() and set_index() move a field into the index.
+    taken = {str(name).lower() for name in table}
+    table = table.reset_index([name for name in table.index.names if str(name).lower() in {*_FIELDS} - taken])
     columns = {
         str(name): json.loads(table[name].to_json(orient="records", double_precision=15))
         for name in table

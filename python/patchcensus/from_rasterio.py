@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 
 from .arrays import ArrayMap
+from .class_names import ClassNames
 from .dataset_files import windows_of
 from .errors import BadInput
 from .source_checks import check_mosaic, check_not_cut_short, gdal_name_of
@@ -80,6 +81,7 @@ def read_dataset(dataset: Any, band: int | None, nodata: float | str | None) -> 
         nodata=[value for value in [dataset.nodatavals[index]] if value is not None],
         scale=dataset.scales[index],
         offset=dataset.offsets[index],
+        names=ClassNames(source, min(band, source.count)) if source.mode in ("r", "r+") else None,
     )
     check_mosaic(found, source, min(band, source.count), nodata)
     return found

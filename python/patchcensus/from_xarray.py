@@ -1,12 +1,19 @@
 """An xarray DataArray as a map. This only collects what it says: the program interprets that."""
 
 import contextlib
-import warnings
 from typing import Any
 
 import numpy as np
 
+from .array_sources import (
+    compare_with_file,
+    covers_gaps_of_variable,
+    had_no_gaps,
+    open_source,
+    places_in_file,
+)
 from .arrays import ArrayMap
+from .class_names import ClassNames
 from .errors import BadInput
 from .from_rasterio import alpha_band, hides_data
 from .source_checks import check_mosaic, check_no_zeros, check_not_cut_short, gdal_name_of
@@ -26,6 +33,8 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
     mapping = _grid_mapping(array)
     stored = _stored_transform(array, mapping)
     array, layer = _with_declared_sign(array, _one_layer(array, band), nodata)
+    if stored and "GeoTransform" not in mapping:
+        layer = _with_centres(layer, stored)
     rows, cols = layer.dims
     others = [name for name in layer.coords if layer[name].ndim and name not in layer.dims]
     source = str(array.encoding.get("source", ""))
@@ -41,6 +50,7 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
         scale=float(array.attrs.get("scale_factor", 1)),
         offset=float(array.attrs.get("add_offset", 0)),
     )
+    found.has_lost_crs = not found.crs and not mapping and bool(_names_of_grid_mappings(array))
     if nodata is None:
         _question_nodata(found, is_computed=not source)
         _warn_of_invalid_cells(found, array.attrs)
@@ -51,7 +61,23 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
             _heed_the_file(found, array, layer, source, nodata)
         else:
             check_not_cut_short(source)
+    if nodata is None and _may_have_lost_nodata(found, array, layer) and not had_no_gaps(layer):
+        raise _lost_nodata(found)
     return found
+
+
+def _with_centres(layer: Any, stored: tuple[float, ...]) -> Any:
+    """stackstac labels each cell by its upper left corner, and has the grid in attrs["transform"]."""
+    centres = {}
+    for name, corner, step in ("x", stored[0], stored[1]), ("y", stored[3], stored[5]):
+        if name not in layer.indexes or not step or layer[name].dtype.kind not in "uif":
+            return layer
+        lines = (layer[name].values - corner) / step
+        # The centres of cells that are twice as wide lie on the grid's lines too.
+        if not np.all(abs(lines - lines.round()) < 0.01) or not np.all(np.diff(lines.round()) % 2):
+            return layer
+        centres[name] = (name, layer[name].values + step / 2, layer[name].attrs)
+    return layer.assign_coords(centres)
 
 
 def _with_declared_sign(array: Any, layer: Any, nodata: float | str | None) -> tuple[Any, Any]:
@@ -79,19 +105,11 @@ def _with_declared_sign(array: Any, layer: Any, nodata: float | str | None) -> t
     return layer, layer
 
 
-def _open(source: str) -> Any:
-    import rasterio
-
-    with warnings.catch_warnings():
-        warnings.simplefilter("ignore", rasterio.errors.NotGeoreferencedWarning)
-        return rasterio.open(source)
-
-
 def alpha_of(array: Any) -> int | None:
     """The number of the band of the array's file that only masks the others."""
     source = str(array.encoding.get("source", ""))
     if source and "rasterio_dtype" in array.encoding:
-        with contextlib.suppress(OSError), _open(source) as file:  # The file may be gone.
+        with contextlib.suppress(OSError), open_source(source) as file:  # The file may be gone.
             return alpha_band(file, 1, nodata="none")
     return None
 
@@ -100,7 +118,7 @@ def _heed_the_warp(found: ArrayMap, array: Any, source: str, nodata: float | str
     # With a no-data value, the warp's own gaps have that value or are NaN.
     if not found.nodata and np.isnan(array.encoding.get("_FillValue", np.nan)):
         check_no_zeros(found, nodata)
-    with _open(source) as file:
+    with open_source(source) as file:
         check_not_cut_short(gdal_name_of(file))
         check_mosaic(found, file, 1, nodata)
 
@@ -108,12 +126,29 @@ def _heed_the_warp(found: ArrayMap, array: Any, source: str, nodata: float | str
 def _heed_the_file(found: ArrayMap, array: Any, layer: Any, source: str, nodata: float | str | None) -> None:
     """For a layer that rioxarray has read. It tells nothing of a file's mask, gaps or missing end."""
     label = layer["band"].item() if "band" in layer.coords and layer["band"].size == 1 else 1
-    with _open(source) as file:
+    with open_source(source) as file:
         check_not_cut_short(gdal_name_of(file))
         # The bands may have been renamed. A mask is nearly always the same for all of them.
         band = int(label) if label in file.indexes else 1
         found.cells = _with_the_files_mask(array, layer, file, band, nodata)
         check_mosaic(found, file, band, nodata, _bounds_within(layer, file))
+        bands = [band] if "band" in layer.coords and label in file.indexes else []
+        differs, fills_gaps = _compare_with_likest_band(found, layer, file, [*bands, *file.indexes])
+        if fills_gaps and nodata is None:
+            raise _lost_nodata(found)
+        if not any("across" in each for each in found.coordinates) and found.transform == file.transform.to_gdal():
+            found.has_stale_transform = differs or places_in_file(layer, file) is None
+
+
+def _compare_with_likest_band(found: ArrayMap, layer: Any, file: Any, bands: list[int]) -> tuple[bool, bool]:
+    """As `compare_with_file`. The layer gets the names of the first band whose classes it has."""
+    outcomes = []
+    for band in dict.fromkeys(bands):
+        outcomes.append(compare_with_file(layer, file, band, found.nodata))
+        if not any(outcomes[-1]):
+            found.names = ClassNames(file, band)
+            return False, False
+    return outcomes[0]
 
 
 def _bounds_within(layer: Any, file: Any) -> Any:
@@ -159,14 +194,9 @@ def _shows_hidden_cells(layer: Any, file: Any, band: int) -> bool:
     """Whether it has a value where the file's mask hides one. It is believed if it has left that grid."""
     if "per_dataset" not in {flag.name for flag in file.mask_flag_enums[band - 1]}:
         return False
-    if {*layer.dims} != {"x", "y"} or not {"x", "y"} <= {*layer.coords} or not file.transform.is_rectilinear:
+    if (places := places_in_file(layer, file)) is None:
         return False
-    cols = (layer.x.values - file.transform.c) / file.transform.a - 0.5
-    rows = (layer.y.values - file.transform.f) / file.transform.e - 0.5
-    for places, size in (cols, file.width), (rows, file.height):
-        if not (places.size and np.all((abs(places - places.round()) < 0.01) & (places > -0.5) & (places < size - 0.5))):
-            return False
-    cols, rows = cols.round().astype(int), rows.round().astype(int)
+    rows, cols = places
     for row, values in zip(rows, layer.transpose("y", "x").values, strict=True):
         shown = file.read_masks(band, window=((row, row + 1), (cols.min(), cols.max() + 1)))[0, cols - cols.min()]
         if not np.isnan(values[shown == 0]).all():
@@ -235,9 +265,13 @@ def _is_cut_from_the_stored_grid(array: Any, coordinate: Any, stored: tuple[floa
     return False
 
 
-def _grid_mapping(array: Any) -> dict[str, Any]:
+def _names_of_grid_mappings(array: Any) -> list[str]:
     named = array.encoding.get("grid_mapping") or array.attrs.get("grid_mapping")
-    names = [name for name in (named, "spatial_ref", "crs") if name in array.coords]
+    return [name for name in (named, "spatial_ref", "crs") if name in array.coords]
+
+
+def _grid_mapping(array: Any) -> dict[str, Any]:
+    names = _names_of_grid_mappings(array)
     return dict(array.coords[names[0]].attrs) if names else {}
 
 
@@ -300,7 +334,7 @@ def _encoded_nodata(array: Any, layer: Any, nodata: float | str | None) -> list[
 
 def _file_lacks_nodata(encoding: Any, fill: float) -> bool:
     if "rasterio_dtype" in encoding and "source" in encoding:
-        with contextlib.suppress(OSError), _open(str(encoding["source"])) as file:  # The file may be gone.
+        with contextlib.suppress(OSError), open_source(str(encoding["source"])) as file:  # The file may be gone.
             return file.count > 0 and fill not in file.nodatavals
     return False
 
@@ -324,11 +358,37 @@ def _question_nodata(found: ArrayMap, is_computed: bool) -> None:
             f"attributes declare that as no-data; pass nodata={hiding[0]:g} to confirm that, or "
             'nodata="none".'
         )
-    elif is_computed and is_binary and not np.any(is_missing):
-        found.warnings.append(
-            "The array holds only 0 and 1, so if it comes from a comparison, the map's no-data "
-            'counts as class 0; use reclass on the map itself, or pass nodata="none" to confirm.'
-        )
+
+
+def _may_have_lost_nodata(found: ArrayMap, array: Any, layer: Any) -> bool:
+    """Whether it was computed from a map, and no cell is no-data. Such a cell may be any class by now."""
+    cells = found.cells
+    if cells.dtype.kind not in "buif" or cells.size == 0 or np.ma.is_masked(cells):
+        return False
+    if (cells.dtype.kind == "f" and np.isnan(cells).any()) or any(np.any(cells == each) for each in found.nodata):
+        return False
+    if cells.dtype.kind == "b":
+        return True
+    if source := array.encoding.get("source"):
+        return "rasterio_dtype" not in array.encoding and covers_gaps_of_variable(layer, source)
+    if "dtype" in array.encoding:  # Every reader notes that, and any computing drops it.
+        return False
+    if found.nodata or "band" in layer.coords or any("dtype" in layer[dim].encoding for dim in layer.dims):
+        return True
+    if not _names_of_grid_mappings(array):
+        return bool(np.all((cells == 0) | (cells == 1)))
+    if not (mapping := _grid_mapping(array)) or "GeoTransform" in mapping:
+        return True
+    # Its CRS was written by hand, as it also is after xarray.where. That gives two values, in 64 bits.
+    return bool(cells.dtype.itemsize == 8 or np.all((cells == cells.min()) | (cells == cells.max())))
+
+
+def _lost_nodata(found: ArrayMap) -> BadInput:
+    none = f"{found.nodata[0]:.17g}" if found.nodata else '"none"'
+    return BadInput(
+        "The array was computed from a map, whose no-data would now count as a class; mask it again with "
+        f".where(), or pass the value that those cells have now as nodata=. If it has no such cells, pass nodata={none}."
+    )
 
 
 def _warn_of_invalid_cells(found: ArrayMap, attributes: Any) -> None:

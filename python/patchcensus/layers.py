@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 import pandas as pd
 
 from . import display
+from .declared import AMOUNTS
 from .errors import BadInput
 from .regions import Regions
 from .result import KeptFiles, Result, entries_in, kind_of, warn_of, warnings_in
@@ -86,7 +87,9 @@ class Layers(Result):
             if not set(codes) <= set(self._codes()):
                 known = ", ".join(map(str, self._codes()))
                 raise BadInput(f"No layer has the class {of_class}; choose one of: {known}.")
-        rows = [each.values_of(metric, codes if by_class else None) for each in self.layers.values()]
+        # A metric that needs metres is undefined on a map without them, even for a class that is there.
+        is_zero = metric in AMOUNTS and any(each["metrics"].get(metric) is not None for each in self._legend.values())
+        rows = [each.values_of(metric, codes if by_class else None, 0 if is_zero else None) for each in self.layers.values()]
         table = pd.DataFrame(rows, index=pd.Index(list(self.layers), name="layer"), dtype=float)
         return table.rename_axis(columns="region" if self.has_regions else "class" if by_class else None)
 
@@ -135,6 +138,21 @@ class Layers(Result):
     def __repr__(self) -> str:
         names = [layer["layer"] for layer in self.document["layers"]]
         return f"<Result: {len(names)} layers, from {names[0]!r} to {names[-1]!r}>"
+
+
+def check_one_place(results: Mapping[str, dict[str, Any]], options: Mapping[str, Any]) -> None:
+    """For maps that were counted one by one, so that the program never saw two of their grids."""
+    (first, ours), *others = ((name, each["run"]["map"]) for name, each in results.items())
+    in_cells = [name for name in ("window", "grid") if options.get(name) is not None]
+    if options.get("grid_origin") is not None and isinstance(options.get("grid"), str):
+        in_cells.remove("grid")
+    for name, theirs in others if in_cells else []:
+        cell = max(map(abs, ours["transform"][1:3]))
+        if any(abs(a - b) > cell / 1e6 for a, b in zip(ours["transform"], theirs["transform"], strict=True)):
+            raise BadInput(
+                f"The maps {first} and {name} have different grids, so the {in_cells[0]} is another place in each; "
+                "use bbox or regions."
+            )
 
 
 def document_of_layers(results: Mapping[str, dict[str, Any]]) -> dict[str, Any]:

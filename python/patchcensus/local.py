@@ -24,14 +24,14 @@ from .edits import as_file, shapes_in
 from .errors import BadInput
 from .from_rasterio import is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
-from .layers import Layers, document_of_layers
+from .layers import Layers, check_one_place, document_of_layers
 from .options import FilePath, JobOptions, flags_of, request_of
 from .patch_table import has_pyarrow
 from .program import call_program
 from .regions import Regions
 from .result import Result, add_warnings, parse_result, warn_of
 from .saving import paths_in
-from .series import Member, is_path, members_of
+from .series import Member, bands_of, is_path, members_of
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -162,14 +162,16 @@ def update_map(
     *,
     edits: Any = None,
     reclass: Mapping[Any, int | None] | str | None = None,
+    nodata: float | str | None = None,
     fill: float | str | list[float] | None = None,
     progress: bool | None = None,
 ) -> None:
     """Imports `old` into the folder `new`, with some cells replaced by `tiles`, and then by `edits`.
 
-    A tile is a path, a rasterio dataset or a DataArray on the old map's grid. `reclass` and `fill` are for the tiles.
+    A tile is a path, a rasterio dataset or a DataArray on the old map's grid. `reclass` and `fill` are for the tiles,
+    and `nodata` is for those that are arrays.
     """
-    import_corrections({"from": old, "to": new}, tiles, edits, reclass, fill, progress, {})
+    import_corrections({"from": old, "to": new}, tiles, edits, reclass, nodata, fill, progress, {})
 
 
 def import_corrections(
@@ -177,6 +179,7 @@ def import_corrections(
     tiles: Any,
     edits: Any,
     reclass: Mapping[Any, int | None] | str | None,
+    nodata: float | str | None,
     fill: float | str | list[float] | None,
     progress: bool | None,
     environment: Mapping[str, str],
@@ -184,7 +187,9 @@ def import_corrections(
     with tempfile.TemporaryDirectory(prefix="patchcensus-") as inputs:
         paths = []
         for number, tile in enumerate(tiles if isinstance(tiles, (list, tuple)) else [tiles]):
-            path, _, warnings = _Map(tile, None, None, None).as_file(Path(inputs, str(number)), (None, None, None))
+            if nodata is not None and not is_data_array(tile):
+                raise BadInput("nodata is for tiles that are arrays; for a file, use fill.")
+            path, _, warnings = _Map(tile, None, nodata, None).as_file(Path(inputs, str(number)), (None, None, None))
             paths.append(path)
             warn_of(warnings)
         more = {"fill": fill, "job": json.dumps(request_of({"reclass": reclass}))}
@@ -205,6 +210,8 @@ def _run_layers(
     """Files go to the program together. Arrays go one by one, so that only one is ever copied to the disk."""
     if options.get("kind") == "change":
         raise BadInput("Compare two maps with patchcensus.change(before, after).")
+    if len(members) == 1 and members[0].band == "all" and is_rasterio_dataset(members[0].raster):
+        members = bands_of(members[0].raster)
     outputs = [name for name in OUTPUTS if options.get(name)]
     are_files = not is_named and all(is_path(each.raster) for each in members)
     if outputs and not (are_files and outputs == ["region_table"]):
@@ -225,6 +232,7 @@ def _run_layers(
             results[member.name], kept, regions = _run([each], place, threads, progress, options, has_outputs=bool(outputs))
         except BadInput as error:
             raise BadInput(f"The map {member.name}: {error}") from None
+    check_one_place(results, options)
     return Layers(document_of_layers(results), kept, regions)
 
 

@@ -97,8 +97,10 @@ class Regions:
             )
         if not hasattr(table, "columns"):  # The polygons of a GeoSeries are named by its index.
             table = table.reset_index(drop=True).to_frame("geometry").assign(**{field: table.index})
-        if field not in table.columns and field == table.index.name:
-            table = table.reset_index()
+        if field not in table.columns and field in table.index.names:
+            table = table.reset_index(field)
+        if field not in table.columns and (alike := [each for each in table if str(each).lower() == field.lower()]):
+            table = table.assign(**{field: table[alike[0]]})  # As in a file.
         if field == "name" and not (field in table.columns and _has_text(table[field]).any()):
             # The program numbers a file's features from 1. A caller will join a table by its index.
             table = table.assign(name=range(1, len(table) + 1) if self.path else table.index)

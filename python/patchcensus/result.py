@@ -143,15 +143,16 @@ class Result:
         """The long table of landscapemetrics: layer, level, class, id, metric and value."""
         return tidy_table(self._by_layer, self.has_regions)
 
-    def values_of(self, metric: str, codes: list[int] | None) -> dict[Any, float | None]:
+    def values_of(self, metric: str, codes: list[int] | None, if_absent: float | None) -> dict[Any, float | None]:
         """Of these classes, or else of the landscape. With regions, of one class at most, and by region."""
-        absent = self._head["run"].get("absent_class", {"metrics": {}})
         values = {}
         for each in self._landscapes:
             own = {one["class"]: one for one in each.get("classes", [])}
             subjects: dict[Any, Any] = {"landscape": each["landscape"]}
             if codes is not None:  # A landscape without cells has no share of anything.
-                subjects = {code: own.get(code, absent if own else {"metrics": {}}) for code in codes}
+                has_cells = own or each["landscape"].get("background_cells")
+                absent = {"metrics": {metric: if_absent if has_cells else None}}
+                subjects = {code: own.get(code, absent) for code in codes}
             for key, subject in subjects.items():
                 values[each.get("region", key)] = subject["metrics"].get(metric)
         return values

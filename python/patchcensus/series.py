@@ -6,8 +6,9 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from .dataset_files import file_behind
 from .errors import BadInput
-from .from_rasterio import is_rasterio_dataset
+from .from_rasterio import alpha_band, is_rasterio_dataset
 from .from_xarray import LAYER_DIMENSIONS, alpha_of, is_data_array
 
 _AXES = "x", "y", "lon", "lat", "longitude", "latitude"
@@ -28,6 +29,8 @@ def members_of(raster: Any, band: int | str | None) -> list[Member] | None:
     if is_path(raster):
         paths = _matches(raster) or ([raster] if band == "all" else [])
         return _listed(paths, band) if paths else None
+    if is_rasterio_dataset(raster):
+        return _listed([raster], band) if band == "all" else None
     if is_data_array(raster):
         return _steps_of(raster) if band in (None, "all") else None
     if isinstance(raster, Mapping):
@@ -36,6 +39,16 @@ def members_of(raster: Any, band: int | str | None) -> list[Member] | None:
     if isinstance(raster, (list, tuple)) and any(map(_is_map, raster)):
         return _listed([one for each in raster for one in _matches(each) or [each]], band)
     return None
+
+
+def bands_of(dataset: Any) -> list[Member]:
+    """All the layers of a rasterio dataset. The program finds those of a file."""
+    if path := file_behind(dataset):
+        return _listed([path], "all")
+    bands = [each for each in dataset.indexes if each != alpha_band(dataset, 1, nodata="none")]
+    described = [dataset.descriptions[each - 1] for each in bands]
+    names = described if all(described) and len(set(described)) == len(bands) else bands
+    return [Member(str(name), dataset, each) for name, each in zip(names, bands, strict=True)]
 
 
 def _is_map(raster: Any) -> bool:

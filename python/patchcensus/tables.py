@@ -90,7 +90,7 @@ def _class_rows(layers: Mapping[Any, Layer]) -> tuple[Columns, Any, Any]:
     first_pick = first_owner = 0
     for columns, absent in layers.values():
         counts = np.array(columns["class_count"])
-        with_cells = np.flatnonzero(counts)
+        with_cells = np.flatnonzero(counts + np.array(columns.get("landscape.background_cells", 0)))
         codes, examples, places = np.unique(columns.get("class.class", []), return_index=True, return_inverse=True)
         grid = np.empty((len(with_cells), len(codes)), np.int64)
         grid[:] = len(places) + np.arange(len(codes))

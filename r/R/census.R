@@ -7,6 +7,7 @@ census <- function(x, ...) {
   maps <- if (is.null(files)) layers_of(x) else as.list(files)
   if (length(maps) == 0) refuse("Give at least one map.")
   jobs <- lapply(in_fewest_commands(maps, options), run_job, options)
+  check_one_place(jobs, options)
   table <- metrics_by_layer(jobs, keeps_names = length(maps) == 1 || !is.null(files))
   # The program names layers only if it is given several maps.
   if (!is.null(files) && is.numeric(table$layer)) table$layer <- sub("[.][^.]*$", "", basename(files))[table$layer]
@@ -187,8 +188,9 @@ check_crs_of_bbox <- function(bbox, crs_of_map) {
 json_value <- function(option, value) {
   # terra::classify writes a reclass as two columns. But each column of a table of groups is a group.
   if (option != "group" && length(dim(value)) == 2 && ncol(value) == 2) {
-    value <- as.matrix(value)
-    value <- structure(value[, 2], names = format(value[, 1], scientific = FALSE, trim = TRUE))
+    sides <- lapply(as.data.frame(value), function(side) if (is.factor(side)) as.character(side) else side)
+    from <- vapply(sides[[1]], format, "", scientific = FALSE, digits = 15, USE.NAMES = FALSE)
+    value <- structure(sides[[2]], names = trimws(from))
   }
   check_no_repeated_name(value)
   # In c("1" = 5, "9" = "background"), R has made text of the 5.

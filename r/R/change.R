@@ -6,8 +6,10 @@ compare_maps <- function(before, after, fates = FALSE, ...) {
   file <- tempfile(fileext = ".csv")
   on.exit(unlink(file))
   options <- c(list(..., kind = "change"), if (fates) list(fates = TRUE))
-  result <- run_job(pair_of(maps), options, if (fates) c(fates = file) else character())$result
+  job <- run_job(pair_of(maps), options, if (fates) c(fates = file) else character())
+  result <- job$result
   tables <- change_tables(result)
+  tables$transitions <- with_region_values(tables$transitions, job$region_values)
   if (fates && is.null(result$regions)) tables$fates <- read_fates(file)
   tables
 }

@@ -26,6 +26,19 @@ metrics_by_layer <- function(jobs, keeps_names) {
   with_region_values(table, jobs[[1]]$region_values)
 }
 
+# For maps that were counted one by one, so that the program never saw two of their grids.
+check_one_place <- function(jobs, options) {
+  is_on_the_ground <- !is.null(options[["grid_origin"]]) && is.character(options[["grid"]])
+  in_cells <- intersect(c("window", if (!is_on_the_ground) "grid"), names(Filter(Negate(is.null), options)))
+  if (length(in_cells) == 0) return()
+  grids <- lapply(jobs, function(job) unlist(job$result$run$map$transform))
+  differs <- vapply(grids, function(each) any(abs(each - grids[[1]]) > max(abs(each[2:3])) / 1e6), NA)
+  if (any(differs)) {
+    refuse("The maps 1 and ", which(differs)[1], " have different grids, so the ", in_cells[1],
+           " is another place in each; use bbox or regions.")
+  }
+}
+
 # As on a cluster, only * is special. NULL if `x` is no pattern or matches no file.
 files_matching <- function(x) {
   if (!is.character(x) || length(x) != 1 || !grepl("*", x, fixed = TRUE) || file.exists(x)) return(NULL)
@@ -101,8 +114,18 @@ trend_of <- function(table, metric, of_class) {
   if (any(rows$level == "class")) rows <- rows[rows$level == "class", ]
   keys <- as.character(if (has_regions) rows$region else ifelse(is.na(rows$class), "landscape", rows$class))
   trend <- matrix(NA_real_, length(layers), length(unique(keys)), dimnames = list(as.character(layers), unique(keys)))
+  if (rows$level[1] == "class" && metric %in% amount_metrics && !anyNA(rows$value)) {
+    trend[has_data(table, layers, if (has_regions) colnames(trend))] <- 0
+  }
   trend[cbind(match(rows$layer, layers), match(keys, unique(keys)))] <- rows$value
   structure(trend, metric = metric)
+}
+
+# For each layer, and for each of these regions. A landscape without data has only zeros and NA.
+has_data <- function(table, layers, regions) {
+  rows <- table[table$level == "class" | (!is.na(table$value) & table$value != 0), ]
+  if (is.null(regions)) return(layers %in% rows$layer)
+  base::table(factor(rows$layer, layers), factor(as.character(rows$region), regions)) > 0
 }
 
 # If the names differ only in a number, such as a year.

@@ -10,12 +10,17 @@ layers_of <- function(x) {
   if (inherits(x, "stars_proxy")) x <- as_stars_means_it(x)
   if (inherits(x, "stars") && !inherits(x, "stars_proxy")) {
     check_warp_kept_classes(x)
-    x <- with_classes_as_numbers(x)
-    if (length(dim(x)) > 3) return(layers_of(slices_of(x)))
-    x <- with_layers_as_bands(x)
+    if (!any(vapply(x, is.factor, NA))) return(layers_of_numbers(x))
+    return(do.call(c, lapply(seq_along(x), function(each) {
+      with_names_of_levels(layers_of_numbers(with_classes_as_numbers(x[each])), x[[each]])
+    })))
   }
   if (!inherits(x, "SpatRaster")) x <- terra::rast(x)
   lapply(seq_len(terra::nlyr(x)), function(layer) x[[layer]])
+}
+
+layers_of_numbers <- function(stars) {
+  layers_of(if (length(dim(stars)) > 3) slices_of(stars) else terra::rast(with_layers_as_bands(stars)))
 }
 
 # terra opens the file of a stars proxy, and overlooks all that was done to the proxy since. stars
@@ -156,6 +161,8 @@ raster_words <- function(map, folder, nodata = NULL) {
   if (is.character(map)) return(c("--", path.expand(map)))
   source <- terra::sources(map, bands = TRUE)
   if (is_as_stored(map, source$source)) return(c("--band", source$bands, "--", source$source))
+  if (is.null(nodata)) check_kept_its_gaps(map)
+  names <- class_names_of(map)
   if (nzchar(source$source)) map <- as_its_file_is_read(map, source, folder, nodata)
   check_crs_is_no_guess(map)
   file <- file.path(folder, "raster.tif")
@@ -170,7 +177,16 @@ raster_words <- function(map, folder, nodata = NULL) {
             "if they are metres, set crs(x) <- \"\".")
     write(in_units_of_crs(map, c(1000, 1000)))
   }
+  write_class_names(names, file)
   c("--", file)
+}
+
+# A comparison keeps NA, but %in% makes FALSE of it.
+check_kept_its_gaps <- function(map) {
+  if (terra::is.bool(map) && terra::global(is.na(map), "sum")[[1]] == 0) {
+    refuse("This map of TRUE and FALSE has no NA, and after %in% its no-data would count as FALSE; put that back with ",
+           "terra::mask(x, land), or if there was none, confirm that with terra::as.int(x).")
+  }
 }
 
 # terra and stars drop that unit from a netCDF file's coordinates. The program tells by where `file`,
@@ -303,7 +319,8 @@ is_as_stored <- function(map, file) {
   if (!nzchar(file) || terra::window(map) || !is.na(terra::NAflag(map))) return(FALSE)
   stored <- suppressWarnings(terra::rast(file))
   all(terra::scoff(map) == c(1, 0)) && all(terra::scoff(stored)[, 1] == 1) &&
-    all(terra::scoff(stored)[, 2] == 0) && identical(place_of(map), place_of(stored))
+    all(terra::scoff(stored)[, 2] == 0) && identical(place_of(map), place_of(stored)) &&
+    !has_names_of_its_own(map, stored)
 }
 
 place_of <- function(x) list(dim(x)[1:2], as.vector(terra::ext(x)), terra::crs(x))

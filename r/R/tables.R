@@ -21,7 +21,9 @@ metric_columns <- function(result) {
   before <- rep(seq_along(counts) - 1, counts) * nrow(values) + (match(own_codes, codes) - 1) * length(of_classes)
   for (i in seq_along(of_classes)) values[before + i] <- of_classes[[i]]
   for (i in seq_along(of_landscapes)) values[sum(!is.na(classes)) + i, ] <- of_landscapes[[i]]
-  sizes <- ifelse(counts > 0, nrow(values), length(of_landscapes))
+  background <- unlist(columns[["landscape.background_cells"]])
+  has_cells <- counts > 0 | (if (length(background) == length(counts)) background > 0 else FALSE)
+  sizes <- ifelse(has_cells, nrow(values), length(of_landscapes))
   rows <- sequence(sizes, nrow(values) - sizes + 1L)
   table <- list(
     level = c("class", "landscape")[1 + is.na(classes)][rows], class = classes[rows], id = rep(NA_integer_, length(rows)),
@@ -41,7 +43,8 @@ columns_of <- function(entries) {
     if (length(keys) > 0) structure(split(values, seq_along(keys)), names = paste0(prefix, keys))
   }
   counts <- lengths(entry("classes")[seq_along(entries)])
-  c(list(region = entry("region"), class_count = counts, class.class = classes("class")),
+  c(list(region = entry("region"), class_count = counts, class.class = classes("class"),
+         landscape.background_cells = members_of(entry("landscape"))("background_cells")),
     metrics_in("class.metrics.", classes), metrics_in("landscape.metrics.", members_of(entry("landscape"))))
 }
 

@@ -124,8 +124,10 @@ def test_an_array_that_rasterio_has_misplaced_is_refused(land, change):
 
 def test_a_geotransform_that_nothing_confirms_gets_a_warning(land):
     bare = rioxarray.open_rasterio("map.tif", parse_coordinates=False)[0, ::2, ::2]
-    for raster in both_ways(bare):
-        assert "nothing confirms" in warnings_about(raster)
+    _, file = both_ways(bare)
+    assert "nothing confirms" in warnings_about(file)
+    with pytest.raises(patchcensus.BadInput, match="cell_size="):
+        patchcensus.run(bare)
     place = {"cell_size": 60, "origin": (4e6, 3e6)}
     assert warnings_about(bare, **place) == ""
     assert area(bare, **place) == pytest.approx(area(land[::2, ::2]))
@@ -150,7 +152,8 @@ def test_a_computed_array_does_not_inherit_no_data_in_silence(land):
                 patchcensus.run(array)
         share = patchcensus.run(forest.where(land != 0), nodata="none").classes.loc[1, "pland"]
         assert share == pytest.approx(patchcensus.run(land).classes.loc[1, "pland"])
-        assert "no-data counts as class 0" in warnings_about(forest)
+        with pytest.raises(patchcensus.BadInput, match="no-data would now count as a class"):
+            patchcensus.run(forest)
         assert "cells of 0 are left out" in warnings_about(land % 3)
         assert "0 counts as a class" in warnings_about(land, nodata=1)
         assert warnings_about(land % 3, nodata=0) == warnings_about(land[:9]) == ""

@@ -52,7 +52,7 @@ test_that("a pattern's layers are named by their files, and a trend is spaced by
   expect_equal(plot_trend(table, of_class = 1)[, "west"], c(y1985 = 200 / 3, y1990 = 200 / 3, y2020 = 100))
   expect_equal(graphics::par("usr")[1:2], c(1985, 2020), tolerance = 1e-3)
   expect_error(plot_trend(table, "pland"), "choose one with of_class")
-  expect_equal(unname(plot_trend(census(years()), "ca")), cbind(c(4, 4, 10), c(6, 6, NA)))
+  expect_equal(unname(plot_trend(census(years()), "ca")), cbind(c(4, 4, 10), c(6, 6, 0)))
 })
 
 test_that("a census of two layers is no change", {

@@ -1,0 +1,13 @@
+# C105: A sliced array without coordinates kept its file's geotransform
+
+**Found by** the independent test of the clients.
+
+**How it showed.** `land[::2, ::2]` gave 15 ha for 60, with a warning.
+
+**Cause.** Nothing updates the stored geotransform, and it was passed on whatever the array's shape.
+
+**Fix.** If it is still the file's, and the array's shape or cells are not, the array is refused until `cell_size` is given.
+
+**Test.** `tests/cli/test_computed_arrays.py`.
+
+**Cost.** A new refusal, also for a slice from the corner, which is sound. An array that was computed as well no longer names its file, and has only the warning.

@@ -1,0 +1,98 @@
+"""What the file behind an xarray DataArray says about it.
+
+An array names its file even after `copy(data=...)` or an assignment to its cells, so only the cells
+can tell whether it still is what was read.
+"""
+
+import contextlib
+import gc
+import warnings
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+ROWS_AT_ONCE = 512
+
+
+def open_source(source: str) -> Any:
+    import rasterio
+
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore", rasterio.errors.NotGeoreferencedWarning)
+        return rasterio.open(source)
+
+
+def places_in_file(layer: Any, file: Any) -> tuple[Any, Any] | None:
+    """The file's row for each of the layer's, and its column for each. None if the layer has left that grid."""
+    if {*layer.dims} != {"x", "y"}:
+        return None
+    if not {"x", "y"} <= {*layer.coords} or not file.transform.is_rectilinear:
+        is_whole = (layer.sizes["y"], layer.sizes["x"]) == file.shape
+        return (np.arange(file.height), np.arange(file.width)) if is_whole else None
+    cols = (layer.x.values - file.transform.c) / file.transform.a - 0.5
+    rows = (layer.y.values - file.transform.f) / file.transform.e - 0.5
+    for places, size in (cols, file.width), (rows, file.height):
+        if not (places.size and np.all((abs(places - places.round()) < 0.01) & (places > -0.5) & (places < size - 0.5))):
+            return None
+    return rows.round().astype(int), cols.round().astype(int)
+
+
+def _beside_the_files(layer: Any, file: Any, band: int) -> Iterator[tuple[Any, Any]]:
+    """Strips of the layer's cells, each with the file's as a masked array."""
+    if (places := places_in_file(layer, file)) is None:
+        return
+    (rows, cols), cells = places, layer.transpose("y", "x").values
+    for strip in np.unique(rows // ROWS_AT_ONCE):
+        own = np.flatnonzero(rows // ROWS_AT_ONCE == strip)
+        top, left = rows[own].min(), cols.min()
+        stored = file.read(band, window=((top, rows[own].max() + 1), (left, cols.max() + 1)), masked=True)
+        yield cells[own], stored.take(rows[own] - top, 0).take(cols - left, 1)
+
+
+def compare_with_file(layer: Any, file: Any, band: int, nodata: list[float]) -> tuple[bool, bool]:
+    """Whether a cell has another class than in the file, and whether one has a class where the file has no data."""
+    differs = False
+    for cells, stored in _beside_the_files(layer, file, band):
+        changed = (cells != stored.data) & ~np.isnan(cells)
+        changed[changed] = ~np.isin(cells[changed], nodata)
+        if np.any(changed & stored.mask):
+            return True, True
+        differs |= bool(changed.any())
+    return differs, False
+
+
+def had_no_gaps(layer: Any) -> bool:
+    """For a computed layer: whether the array that it came from is still in memory, and shows that nothing was lost.
+
+    Computing drops the name of the file. But it hands on the very string that holds the geotransform, which
+    rioxarray makes anew for each file that it opens.
+    """
+    def mark_of(array: Any) -> Any:
+        return array.coords["spatial_ref"].attrs.get("GeoTransform") if "spatial_ref" in array.coords else None
+
+    if not isinstance(mark := mark_of(layer), str):
+        return False
+    arrays = (each for each in gc.get_objects() if type(each) is type(layer))
+    with contextlib.suppress(OSError, StopIteration, AttributeError):  # Another thread may be building an array.
+        origin = next(each for each in arrays if {"source", "rasterio_dtype"} <= {*each.encoding} and mark_of(each) is mark)
+        # Other cells than the file's may come from a second map, whose gaps only NaN would have carried over.
+        carries_gaps = layer.dtype.kind == "f" and layer.dtype == origin.dtype and "dtype" in origin.encoding
+        with open_source(origin.encoding["source"]) as file:
+            if places_in_file(layer, file) is None:
+                return False
+            if any(np.ma.is_masked(stored) for band in file.indexes for _, stored in _beside_the_files(layer, file, band)):
+                return False
+            return carries_gaps or any(not compare_with_file(layer, file, band, [])[0] for band in file.indexes)
+    return False
+
+
+def covers_gaps_of_variable(layer: Any, source: str) -> bool:
+    """For a layer that xarray itself has read: whether its file has no-data anywhere beneath it."""
+    import xarray
+
+    # The file may be gone, or the layer may have another name or place by now.
+    with contextlib.suppress(OSError, KeyError, ValueError), xarray.open_dataset(source) as file:
+        stored = file[layer.name]
+        return bool(stored.sel({dim: layer[dim].values for dim in stored.dims}).isnull().any())
+    return False

@@ -1,0 +1,31 @@
+"""The names that a file gives its classes, for a copy of its cells. rasterio has no way to read them."""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+from typing import Any
+from xml.etree import ElementTree
+
+
+class ClassNames:
+    """They travel as GDAL writes them, so the program reads them as it would in the file."""
+
+    def __init__(self, dataset: Any, band: int) -> None:
+        import rasterio.shutil
+
+        with tempfile.TemporaryDirectory(prefix="patchcensus-") as folder:
+            rasterio.shutil.copy(dataset, Path(folder, "view.vrt"), driver="VRT")
+            described = ElementTree.fromstring(Path(folder, "view.vrt").read_text("utf-8", "replace"))
+        own = described.findall("VRTRasterBand")[band - 1]
+        items = ElementTree.Element("Metadata")
+        items.extend(each for each in own.findall("Metadata/MDI") if each.get("key", "").startswith("CLASS_"))
+        parts = [items, *own.findall("CategoryNames"), *own.findall("GDALRasterAttributeTable")]
+        self.xml = "".join(ElementTree.tostring(each, encoding="unicode") for each in parts)
+        self._source = dataset.name
+
+    def copy_side_files(self, copy: Path) -> None:
+        """ArcGIS keeps the names in a table that GDAL passes over."""
+        for ending in ".vat.dbf", ".vat.cpg":
+            if os.path.isfile(self._source + ending):
+                shutil.copyfile(self._source + ending, f"{copy}{ending}")
