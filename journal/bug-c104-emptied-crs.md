@@ -6,7 +6,7 @@
 
 **Cause.** xarray keeps the coordinate `spatial_ref` and empties it. That was read as a map that never had a CRS.
 
-**Fix.** An empty grid mapping is refused until `crs=` is given.
+**Fix.** An empty grid mapping is refused until `crs=` is given. One that `open_dataset` has left behind in the Dataset is read from the file.
 
 **Test.** `tests/cli/test_computed_arrays.py`.
 

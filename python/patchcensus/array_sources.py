@@ -50,16 +50,16 @@ def _beside_the_files(layer: Any, file: Any, band: int) -> Iterator[tuple[Any, A
         yield cells[own], stored.take(rows[own] - top, 0).take(cols - left, 1)
 
 
-def compare_with_file(layer: Any, file: Any, band: int, nodata: list[float]) -> tuple[bool, bool]:
-    """Whether a cell has another class than in the file, and whether one has a class where the file has no data."""
-    differs = False
-    for cells, stored in _beside_the_files(layer, file, band):
-        changed = (cells != stored.data) & ~np.isnan(cells)
-        changed[changed] = ~np.isin(cells[changed], nodata)
-        if np.any(changed & stored.mask):
-            return True, True
-        differs |= bool(changed.any())
-    return differs, False
+def has_files_classes(layer: Any, file: Any, band: int, nodata: list[float]) -> bool:
+    """Whether each cell with data is as in the file. A layer that has left the file's grid is believed."""
+    return all(
+        np.isin(cells[(cells != stored.data) & ~np.isnan(cells)], nodata).all()
+        for cells, stored in _beside_the_files(layer, file, band)
+    )
+
+
+def fills_files_gaps(layer: Any, file: Any, band: int) -> bool:
+    return any(np.any((cells != stored.data) & stored.mask) for cells, stored in _beside_the_files(layer, file, band))
 
 
 def had_no_gaps(layer: Any) -> bool:
@@ -83,8 +83,19 @@ def had_no_gaps(layer: Any) -> bool:
                 return False
             if any(np.ma.is_masked(stored) for band in file.indexes for _, stored in _beside_the_files(layer, file, band)):
                 return False
-            return carries_gaps or any(not compare_with_file(layer, file, band, [])[0] for band in file.indexes)
+            return carries_gaps or any(has_files_classes(layer, file, band, []) for band in file.indexes)
     return False
+
+
+def grid_mapping_in_file(array: Any) -> dict[str, Any]:
+    """Unless it is told to decode all coordinates, xarray leaves the CRS behind in the Dataset."""
+    import xarray
+
+    with contextlib.suppress(OSError, KeyError, ValueError):
+        name = array.attrs["grid_mapping"]
+        with xarray.open_dataset(array.encoding["source"], decode_times=False) as file:
+            return dict(file[name].attrs)
+    return {}
 
 
 def covers_gaps_of_variable(layer: Any, source: str) -> bool:

@@ -23,6 +23,7 @@ class ClassNames:
         parts = [items, *own.findall("CategoryNames"), *own.findall("GDALRasterAttributeTable")]
         self.xml = "".join(ElementTree.tostring(each, encoding="unicode") for each in parts)
         self._source = dataset.name
+        self.exist = len(items) > 0 or len(parts) > 1 or os.path.isfile(self._source + ".vat.dbf")
 
     def copy_side_files(self, copy: Path) -> None:
         """ArcGIS keeps the names in a table that GDAL passes over."""

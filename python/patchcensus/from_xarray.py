@@ -1,14 +1,17 @@
 """An xarray DataArray as a map. This only collects what it says: the program interprets that."""
 
 import contextlib
+import functools
 from typing import Any
 
 import numpy as np
 
 from .array_sources import (
-    compare_with_file,
     covers_gaps_of_variable,
+    fills_files_gaps,
+    grid_mapping_in_file,
     had_no_gaps,
+    has_files_classes,
     open_source,
     places_in_file,
 )
@@ -132,23 +135,25 @@ def _heed_the_file(found: ArrayMap, array: Any, layer: Any, source: str, nodata:
         band = int(label) if label in file.indexes else 1
         found.cells = _with_the_files_mask(array, layer, file, band, nodata)
         check_mosaic(found, file, band, nodata, _bounds_within(layer, file))
-        bands = [band] if "band" in layer.coords and label in file.indexes else []
-        differs, fills_gaps = _compare_with_likest_band(found, layer, file, [*bands, *file.indexes])
-        if fills_gaps and nodata is None:
-            raise _lost_nodata(found)
-        if not any("across" in each for each in found.coordinates) and found.transform == file.transform.to_gdal():
-            found.has_stale_transform = differs or places_in_file(layer, file) is None
+        if layer.dtype.kind in "buif":
+            _compare_with_the_file(found, layer, file, band, nodata)
 
 
-def _compare_with_likest_band(found: ArrayMap, layer: Any, file: Any, bands: list[int]) -> tuple[bool, bool]:
-    """As `compare_with_file`. The layer gets the names of the first band whose classes it has."""
-    outcomes = []
-    for band in dict.fromkeys(bands):
-        outcomes.append(compare_with_file(layer, file, band, found.nodata))
-        if not any(outcomes[-1]):
-            found.names = ClassNames(file, band)
-            return False, False
-    return outcomes[0]
+def _compare_with_the_file(found: ArrayMap, layer: Any, file: Any, likely_band: int, nodata: float | str | None) -> None:
+    """The file's cells are read only if something depends on them."""
+
+    @functools.cache
+    def own_band() -> int | None:
+        bands = dict.fromkeys([likely_band, *file.indexes])
+        return next((band for band in bands if has_files_classes(layer, file, band, found.nodata)), None)
+
+    if nodata is None and not _shows_nodata(found) and fills_files_gaps(layer, file, likely_band) and not own_band():
+        raise _lost_nodata(found)
+    if ClassNames(file, likely_band).exist and (band := own_band()):
+        found.names = ClassNames(file, band)
+    if not any("across" in each for each in found.coordinates) and found.transform == file.transform.to_gdal():
+        is_scaled = layer.dtype.kind == "f" and (file.scales[0], file.offsets[0]) != (1, 0)
+        found.has_stale_transform = places_in_file(layer, file) is None or not (is_scaled or own_band())
 
 
 def _bounds_within(layer: Any, file: Any) -> Any:
@@ -272,7 +277,7 @@ def _names_of_grid_mappings(array: Any) -> list[str]:
 
 def _grid_mapping(array: Any) -> dict[str, Any]:
     names = _names_of_grid_mappings(array)
-    return dict(array.coords[names[0]].attrs) if names else {}
+    return dict(array.coords[names[0]].attrs) if names else grid_mapping_in_file(array)
 
 
 def _stored_transform(array: Any, mapping: dict[str, Any]) -> tuple[float, ...] | None:
@@ -360,17 +365,24 @@ def _question_nodata(found: ArrayMap, is_computed: bool) -> None:
         )
 
 
+def _shows_nodata(found: ArrayMap) -> bool:
+    cells = found.cells
+    has_nan = cells.dtype.kind == "f" and np.isnan(cells).any()
+    return bool(np.ma.is_masked(cells) or has_nan or any(np.any(cells == each) for each in found.nodata))
+
+
 def _may_have_lost_nodata(found: ArrayMap, array: Any, layer: Any) -> bool:
     """Whether it was computed from a map, and no cell is no-data. Such a cell may be any class by now."""
     cells = found.cells
-    if cells.dtype.kind not in "buif" or cells.size == 0 or np.ma.is_masked(cells):
-        return False
-    if (cells.dtype.kind == "f" and np.isnan(cells).any()) or any(np.any(cells == each) for each in found.nodata):
+    if cells.dtype.kind not in "buif" or cells.size == 0 or _shows_nodata(found):
         return False
     if cells.dtype.kind == "b":
         return True
     if source := array.encoding.get("source"):
-        return "rasterio_dtype" not in array.encoding and covers_gaps_of_variable(layer, source)
+        if "rasterio_dtype" not in array.encoding:
+            return covers_gaps_of_variable(layer, source)
+        # Once it has left its file's grid, only another type shows that it was given other cells.
+        return bool(cells.dtype.kind in "ui" and cells.dtype.itemsize != np.dtype(array.encoding["rasterio_dtype"]).itemsize)
     if "dtype" in array.encoding:  # Every reader notes that, and any computing drops it.
         return False
     if found.nodata or "band" in layer.coords or any("dtype" in layer[dim].encoding for dim in layer.dims):

@@ -91,6 +91,12 @@ def test_an_array_that_was_opened_sliced_or_masked_needs_no_answer(masked):
     assert hectares(land.where(land == 41)) == 30
 
 
+def test_a_stack_of_years_may_have_other_gaps_than_the_file_that_it_names():
+    land = opened()
+    later = land.copy(data=land.values[::-1])
+    assert patchcensus.run(xarray.concat([land, later], "time")).landscape["ta"].tolist() == [60, 60]
+
+
 def test_a_map_without_gaps_can_lose_none_but_those_of_another_map():
     holed = opened().load()
     land, masked = opened(gap=11), opened(gap=11, masked=True)
@@ -122,6 +128,19 @@ def test_an_emptied_crs_is_asked_for():
         hectares(merged)
     assert hectares(merged, crs=land.rio.crs) == pytest.approx(hectares("land.tif"))
     assert hectares(merged, crs="") == 60
+
+
+def test_a_crs_that_xarray_left_in_the_dataset_is_found():
+    opened(crs=2263)
+    subprocess.run(["gdal_translate", "-q", "-ot", "Int16", "land.tif", "land.nc"], check=True)
+    found = patchcensus.run(xarray.open_dataset("land.nc")["Band1"], metrics=["np"])
+    assert "Long Island" in found.document["run"]["map"]["crs"]
+
+
+def test_other_cells_on_another_grid_are_asked_about():
+    warped = opened().rio.reproject(3035)
+    with pytest.raises(patchcensus.BadInput, match="nodata="):
+        hectares(warped.copy(data=np.where(warped.values == 41, 1, 2)))
 
 
 @pytest.mark.parametrize("part", [np.s_[::2, ::2], np.s_[50:, 50:], np.s_[:, ::-1]])
