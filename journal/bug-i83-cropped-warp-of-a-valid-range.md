@@ -10,4 +10,4 @@ Found by a tester of [E83](bug-e83-invalid-cells-beneath-a-vrt.md), whose fix ca
 
 **Settled** by [one rule for mosaics](mosaics.md). This is a limit now. A `_FillValue` works, and so does a crop by `gdal_translate`, in which invalid cells are no-data.
 
-**Test.** `test_cells_outside_a_valid_range_*` in `tests/cli/test_mosaics.py`.
+**Tests.** `test_i83_` in `tests/regressions/test_cropped_warp_of_a_valid_range.py` asks for the count, and is expected to fail. The remedies are in `test_cells_outside_a_valid_range_*` in `tests/cli/test_mosaics.py`.

@@ -2,6 +2,7 @@
 
 import contextlib
 import resource
+import selectors
 import socket
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -33,6 +34,17 @@ def stalled_clients(cluster, requests):
 def status_of(client):
     """Waits for an answer to begin, and reads no more than its status."""
     return int(client.recv(len("HTTP/1.1 200"), socket.MSG_WAITALL)[-3:])
+
+
+def statuses_as_they_come(clients):
+    with selectors.DefaultSelector() as waiting:
+        for client in clients:
+            waiting.register(client, selectors.EVENT_READ)
+        while waiting.get_map():
+            assert (ready := waiting.select(timeout=25)), "No answer came."
+            for key, _ in ready:
+                waiting.unregister(key.fileobj)
+                yield status_of(key.fileobj)
 
 
 def held_mib(cluster):

@@ -9,7 +9,7 @@ from collections import Counter
 import pytest
 from api_checks import accepted, bearer, new_user, problem
 from local_cluster import eventually
-from raw_clients import request_head, held_mib, stalled_clients, status_of
+from raw_clients import request_head, held_mib, stalled_clients, status_of, statuses_as_they_come
 
 MIB = 1 << 20
 EMPTY_OBJECTS = b'{"a":[' + b"{}," * 21_000 + b"{}]}"
@@ -67,12 +67,16 @@ def test_a_token_that_is_revoked_while_its_body_is_withheld_does_nothing(cluster
 
 def test_a_backlog_of_costly_bodies_delays_nobody_else(cluster, eve):
     head = request_head("POST", "/v1/jobs", {**eve, "Content-Length": len(EMPTY_OBJECTS)})
+    first_sent = time.monotonic()
     with stalled_clients(cluster, [head + EMPTY_OBJECTS] * 150) as clients:
         began = time.monotonic()
         assert cluster.request("GET", "/healthz").ok
         accepted(cluster.request("POST", "/v1/jobs", json={"raster": "noise"}))
         assert time.monotonic() - began < 3  # In turn behind the backlog, it took 13 s.
-        assert {status_of(client) for client in clients} - {503} == {400}  # Those that waited 5 s are shed.
+        answers = [(status, time.monotonic() - first_sent) for status in statuses_as_they_come(clients)]
+    # Each gets its 400, unless it is shed. None may be shed before it has waited for 5 s.
+    assert {status for status, _ in answers} - {503} == {400}
+    assert [seconds for status, seconds in answers if status == 503 and seconds < 5] == []
 
 
 def test_unread_static_files_take_no_memory(cluster):

@@ -39,7 +39,8 @@ def stopped_alone(thread):
         LIBC.ptrace(PTRACE_DETACH, thread, None, None)
 
 
-def test_a_leaf_that_is_stuck_in_a_live_worker_runs_elsewhere(new_cluster):
+@pytest.mark.parametrize("index", ["built", "perhaps unfinished"])
+def test_a_leaf_that_is_stuck_in_a_live_worker_runs_elsewhere(new_cluster, index):
     # So few pools that the driver is the only lead, and a worker computes nothing but leaves.
     cluster = new_cluster("--set", "grain_side=256", "--set", "pools=4", workers=6)
     spec = ("--size", "4096x3072", "--preset", "dense")
@@ -47,8 +48,8 @@ def test_a_leaf_that_is_stuck_in_a_live_worker_runs_elsewhere(new_cluster):
     copy = cluster.dir.with_name("land.tif")
     cluster.run("synth", copy, *spec)
     expected = json.loads(cluster.run("verify", copy, "--format", "json").stdout)
-    # Until then, a busy thread may be the one that builds the index.
-    eventually(lambda: cluster.request("GET", "/v1/maps/land").json()["warm"] == 1)
+    if index == "built":
+        eventually(lambda: cluster.request("GET", "/v1/maps/land").json()["warm"] == 1)
 
     job = cluster.submit({"raster": "land", "tile": 2})
     (pid,) = cluster.pids("worker-3")  # Alone in its pool, so it is sure to get a leaf.
@@ -59,4 +60,5 @@ def test_a_leaf_that_is_stuck_in_a_live_worker_runs_elsewhere(new_cluster):
 
     result = cluster.request("GET", f"/v1/jobs/{job}/result").json()
     assert {**result, "run": None} == {**expected, "run": None}
-    assert result["run"]["retries"] > 0
+    if index == "built":  # Otherwise the stuck thread may be the one that builds it, and then no leaf is stuck.
+        assert result["run"]["retries"] > 0

@@ -113,6 +113,12 @@ def test_l7_a_request_that_is_no_json_is_not_taken_for_an_outage(in_python, sign
     """) is None
 
 
+def test_l7_a_rule_that_gives_nan_makes_no_data(in_python, signed_in):
+    assert in_python("""
+        answer = patchcensus.Client().run("land", reclass={1: np.nan}).classes.index.tolist()
+    """) == [2, 3, 4, 5]
+
+
 @pytest.mark.parametrize("other", [control({"open": [4], "forest": [1]}), {"open": [3], "forest": [1]}])
 def test_l8_a_key_with_the_groups_in_another_order_is_a_conflict(shared_cluster, other):
     def submit(group):

@@ -186,14 +186,15 @@ def test_c17_what_a_young_backup_shows_in_the_trash_is_whole(new_cluster, tmp_pa
         assert cluster.wait(cluster.submit({"raster": "land", "edge_depth": 1})).get("reason") is None
 
 
+@pytest.mark.parametrize("lost", [".cells", "/manifest"])
 @pytest.mark.parametrize("first", ["lists", "restores"])
-def test_c17_the_first_client_after_a_restore_is_offered_only_what_is_whole(new_cluster, bucket, tmp_path, first):
+def test_c17_the_first_client_after_a_restore_is_offered_only_what_is_whole(new_cluster, bucket, tmp_path, first, lost):
     cluster = new_cluster(*bucket.options, "--control-nodes", 1, workers=1)
     gone, whole = (cluster.wait(cluster.submit_synth(name))["id"] for name in ("land", "sea"))
     for name in "land", "sea":
         cluster.run("maps", "delete", name)
     backup = back_up(cluster, tmp_path / "ledger.db")
-    del bucket.objects[next(name for name in bucket.objects.copy() if name.startswith(f"maps/{gone}/") and name.endswith(".cells"))]
+    del bucket.objects[next(name for name in bucket.objects.copy() if name.startswith(f"maps/{gone}/") and name.endswith(lost))]
     cluster.down()
     ledger(cluster, "restore", backup)
     ledger(cluster, "take-over")
@@ -203,6 +204,22 @@ def test_c17_the_first_client_after_a_restore_is_offered_only_what_is_whole(new_
         assert answer(cluster, "POST", f"/v1/trash/{gone}/restore").status_code == 404
     assert [item["id"] for item in answer(cluster, "GET", "/v1/trash").json()["trash"]] == [whole]
     cluster.run("trash", "restore", whole)
+
+
+def test_c17_a_map_that_has_lost_all_but_its_manifest_and_cells_is_restored_and_counted(new_cluster, bucket, tmp_path):
+    def digest():
+        return json.loads(cluster.run("submit", "land", "--wait", "--format", "json").stdout)["digest"]
+
+    cluster = new_cluster(*bucket.options, "--set", "cache_bytes=0", "--control-nodes", 1, workers=1)
+    version = cluster.wait(cluster.submit_synth("land"))["id"]
+    expected = digest()
+    cluster.run("maps", "delete", "land")
+    backup = back_up(cluster, tmp_path / "ledger.db")
+    assert [bucket.objects.pop(name) for name in bucket.objects.copy()
+            if name.startswith(f"maps/{version}/") and not name.endswith((".cells", "/manifest"))]
+    restore(cluster, backup)
+    cluster.run("trash", "restore", version)
+    assert digest() == expected
 
 
 def test_c17_a_result_that_was_collected_after_the_backup_is_not_restored(new_cluster, tmp_path):

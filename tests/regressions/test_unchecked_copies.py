@@ -51,15 +51,18 @@ def test_r54_a_copy_is_checked_if_the_ledger_has_recorded_no_store_yet(as_of_0_2
     assert is_refused_after_a_move_without(as_of_0_2_0, tmp_path, "maps/*/*/*.cells")
 
 
-def is_used_once_its_losses_are_accepted(cluster):
-    return verdict(cluster) == "refused" and accept_all_losses(cluster) and eventually(lambda: verdict(cluster) == "accepted")
+def losses_to_accept_before_it_is_used(cluster):
+    assert verdict(cluster) == "refused"
+    losses = accept_all_losses(cluster)
+    eventually(lambda: verdict(cluster) == "accepted")
+    return losses
 
 
 def test_r54_a_lost_object_stops_the_upgrade_from_0_2_0_only_until_it_is_accepted(as_of_0_2_0):
     as_of_0_2_0.kill()
-    next(as_of_0_2_0.dir.glob("store/maps/*/*/*.cells")).unlink()
+    (lost := next(as_of_0_2_0.dir.glob("store/maps/*/*/*.cells"))).unlink()
     as_of_0_2_0.start(A)
-    assert is_used_once_its_losses_are_accepted(as_of_0_2_0)
+    assert losses_to_accept_before_it_is_used(as_of_0_2_0) == {str(lost.relative_to(as_of_0_2_0.dir / "store")): "missing"}
 
 
 def test_g72_a_copy_that_0_2_0_has_taken_over_may_lack_what_was_collected_since_the_backup(as_of_0_2_0, tmp_path):
@@ -71,7 +74,7 @@ def test_g72_a_copy_that_0_2_0_has_taken_over_may_lack_what_was_collected_since_
     for file in [store / "held", *store.glob("ledger/stamps/void_*")]:  # That version wrote neither.
         file.unlink()
     cluster.start(A)
-    assert is_used_once_its_losses_are_accepted(cluster)
+    assert {key.split("/")[0] for key in losses_to_accept_before_it_is_used(cluster)} == {"results"}
 
 
 @pytest.mark.parametrize("left_out", [control("maps/*/*/*.cells"), "results/*/*/result"])
@@ -180,7 +183,7 @@ def test_r70_a_replica_of_a_bucket_is_checked_though_it_has_the_same_name_and_ti
 
 def test_v71_a_replica_of_a_bucket_is_checked_though_it_has_the_same_address_too(new_cluster, bucket):
     """No node can tell it from the original, so it is the background check that finds the loss."""
-    cluster = new_cluster(*bucket.options, *QUICK_COLLECTOR, "--control-nodes", 1, workers=1)
+    cluster = new_cluster(*bucket.options, *QUICK_COLLECTOR, "--set", "cache_bytes=0", "--control-nodes", 1, workers=1)
     cluster.wait(cluster.submit_synth("land"))
     cluster.kill()
     (left_out,) = [name for name in data_in(bucket) if name.endswith(".cells")]
@@ -188,3 +191,6 @@ def test_v71_a_replica_of_a_bucket_is_checked_though_it_has_the_same_address_too
     cluster.start(A)
     eventually(lambda: metric(cluster, 'store_losses{flaw="missing"}') == 1)
     assert check(cluster) == (1, {left_out: "missing"})
+    cluster.start("worker-0")
+    ended = cluster.wait(cluster.submit({"raster": "land"}))
+    assert ended["state"] == "failed" and left_out in ended["reason"], ended

@@ -88,7 +88,14 @@ def test_o84_a_copy_whose_maps_may_not_be_read_is_not_taken_for_whole(new_cluste
     got = eventually(lambda: ((got := cluster.request("DELETE", "/v1/maps/none")).status_code != 503 or "AccessDenied" in got.text) and [got])[0]
     assert got.status_code == 503
     copy.fault = lambda *_: None
-    eventually(lambda: ".cells of the map land is missing" in cluster.request("DELETE", "/v1/maps/none").text)
+
+    def names_the_loss():
+        got = cluster.request("DELETE", "/v1/maps/none")
+        assert got.status_code == 503, got.text
+        return ".cells of the map land is missing" in got.text
+
+    eventually(names_the_loss)
+    assert verdict(cluster) == "refused"
 
 
 def test_v84_a_copy_of_a_map_whose_manifest_is_archived_is_checked(new_cluster, bucket):
