@@ -1,7 +1,6 @@
 #include "census/edit_options.h"
 
 #include "base/text.h"
-#include "census/legend_rules.h"
 #include "census/measured_map.h"
 
 namespace patchcensus {
@@ -216,14 +215,15 @@ Result<> check_edit_options(const Job& job) {
               "--at gives whole patches, which no region cuts; leave the regions out.");
 }
 
+std::set<Code> classes_of_edits(const GivenChanges& given) {
+  std::set<Code> codes;
+  for (const Pen& pen : given.edits.pens) codes.insert(pen.code);
+  return codes;
+}
+
 Result<> check_changes(const GivenChanges& given, const MapInfo& map) {
   bool has_widths = given.barrier_width_m > 0;
-  std::set<Code> codes;
-  for (const Pen& pen : given.edits.pens) {
-    has_widths |= pen.width_m > 0;
-    codes.insert(pen.code);
-  }
-  TRY(check_may_hold(codes, map));
+  for (const Pen& pen : given.edits.pens) has_widths |= pen.width_m > 0;
   if (!has_widths) return {};
   if (map.cell.gives_metres()) return check_unspoiled({.lengths = true}, "a line's width", map);
   return fail(Problem::bad_input,

@@ -42,7 +42,9 @@ inline constexpr const char* whole_area_metric = "whole_area";
 // Refuses options that make no sense together.
 [[nodiscard]] Result<> check_edit_options(const Job& job);
 
-// Refuses a width or a class that makes no sense on this map.
+[[nodiscard]] std::set<Code> classes_of_edits(const GivenChanges& given);
+
+// Refuses a width that makes no sense on this map.
 [[nodiscard]] Result<> check_changes(const GivenChanges& given, const MapInfo& map);
 
 }  // namespace patchcensus

@@ -93,38 +93,15 @@ std::vector<std::string> warnings_about_legend(const Job& job, std::span<const C
                   some_of(lacking))};
 }
 
-Result<> check_may_hold(const std::set<Code>& codes, const MapInfo& map) {
-  // Rules with an open end would leave no code for a new class.
-  Reclass replaced = parse_reclass(map.recoding.rules).value_or(Reclass());
-  const std::set<Code> made = replaced.merged_into();
-  replaced.others.reset();
-  std::erase_if(replaced.ranges, [](const auto& rule) { return std::isinf(rule.high - rule.low); });
-  for (const Code code : map.recoding.left_out) replaced.of_legend[code] = no_data;
-  for (const Code code : codes) {
-    if (!is_class(code) || made.contains(code)) continue;
-    const Code now = reclassed(replaced, code);
-    const bool is_named_so = map.legend.contains(code) && names_no_data(map.legend.at(code).name);
-    if (now == no_data || is_named_so || std::ranges::count(map.nodata.values, code) > 0) {
-      return fail(Problem::bad_input,
-                  "The map cannot hold the class {}, which is its no-data value; choose another "
-                  "class, or write nodata.",
-                  code);
-    }
-    if (now == code) continue;
-    return fail(Problem::bad_input,
-                "The map's import turned the class {0} into {1}; write {1}, or choose another code "
-                "for a new class.",
-                code, now);
-  }
-  return {};
-}
-
 Result<> check_no_background(const Job& job, std::string_view what) {
   if (!job.asked_reclass().makes_background()) return {};
   return fail(Problem::bad_input,
-              "{} cannot have background, which only a census knows; reclass those cells to nodata "
+              "{} cannot have background, which only a census knows; reclass {} to nodata "
               "or to a class of their own.",
-              what);
+              what,
+              job.asked_reclass().merged_into().contains(background_code)
+                  ? "those cells"
+                  : "the codes that the legend calls background");
 }
 
 }  // namespace patchcensus

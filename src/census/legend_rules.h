@@ -19,9 +19,6 @@ namespace patchcensus {
 [[nodiscard]] std::vector<std::string> warnings_about_legend(const Job& job,
                                                              std::span<const Code> classes);
 
-// Refuses, as classes of edits, the map's no-data and the codes that its import has replaced.
-[[nodiscard]] Result<> check_may_hold(const std::set<Code>& codes, const MapInfo& map);
-
 // Refuses background, for what has no place for it. `what` begins the sentence.
 [[nodiscard]] Result<> check_no_background(const Job& job, std::string_view what);
 

@@ -17,6 +17,9 @@ class LocalChanges {
 
   [[nodiscard]] Result<> check_unchanged() const;
 
+  [[nodiscard]] const GivenChanges& given() const { return given_; }
+  [[nodiscard]] const CellSource* mask() const { return last_.mask.get(); }  // Null without one.
+
  private:
   GivenChanges given_;
   OpenChanges last_;

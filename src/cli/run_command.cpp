@@ -3,10 +3,12 @@
 
 #include "analyses/open_inputs.h"
 #include "analyses/run_locally.h"
+#include "census/edit_options.h"
 #include "census/region_job.h"
 #include "census/region_rows.h"
 #include "census/report.h"
 #include "census/reuse.h"
+#include "census/same_codes.h"
 #include "census/same_place.h"
 #include "cli/given_changes.h"
 #include "cli/job_options.h"
@@ -44,8 +46,18 @@ struct CommonInputs {
   std::map<std::string, PlacedRegions> regions_by_grid;
   LocalChanges changes;
   std::optional<MapInfo> first_map;
+  SeriesOfCodes series;
 
-  Result<> add_layer(const Job& job, const MapInfo& map) {
+  Result<> add_layer(const Job& job, const Maps& maps) {
+    const CodedMap last = codes_of(*maps.back());
+    if (maps.size() > 1) TRY(check_same_grid(maps.front()->info(), last.info));
+    TRY(maps.size() > 1 ? check_codes_of_dates({job}, codes_of(*maps.front()), last)
+                        : series.add({job}, last));
+    TRY(check_codes_of_edits(classes_of_edits(changes.given()), job.reclass, last));
+    TRY(check_code_to_rank(job, last));
+    if (const auto mask = mask_of(job))
+      TRY(check_codes_of_mask(mask->rule, codes_of(*changes.mask())));
+    const MapInfo& map = maps.front()->info();
     if (first_map) return check_same_place(job, *first_map, map);
     first_map = map;
     return {};
@@ -79,7 +91,6 @@ void add_late_warnings(const Job& job, const Maps& maps, Json& document) {
 
 Result<ResultDocument> take_census(const RunOptions& options, Job asked, const Maps& maps,
                                    CommonInputs& known) {
-  TRY(known.add_layer(asked, maps.front()->info()));
   PlacedRegions& placed = known.regions_by_grid[grid_key(maps.front()->info())];
   const auto regions_for = [&](const Job& job,
                                const CellSource& map) -> Result<std::shared_ptr<const RegionSet>> {
@@ -126,8 +137,8 @@ Result<ResultDocument> take_census(const RunOptions& options, Job asked, const M
 }
 
 // If the reader of any map has to apply the reclass, all maps are read with it applied.
-Result<Maps> open_maps(const RunOptions& options, std::span<const RasterArgument> rasters,
-                       Job& job) {
+Result<Maps> open_maps(const RunOptions& options, std::span<const RasterArgument> rasters, Job& job,
+                       CommonInputs& known) {
   Maps maps;
   bool is_applied = false;
   for (size_t i = 0; i < rasters.size(); ++i) {
@@ -140,6 +151,7 @@ Result<Maps> open_maps(const RunOptions& options, std::span<const RasterArgument
     TRY_ASSIGN(maps.emplace_back(), raster.open(job, options.job.output_paths()));
     is_applied |= was_read_with(job.reclass, *maps.back());
   }
+  TRY(known.add_layer(job, maps));
   if (!is_applied) return maps;
   for (auto& map : maps) map = with_reclass_applied(map, job.reclass);
   job.reclass_on_reading = std::exchange(job.reclass, {});
@@ -149,7 +161,7 @@ Result<Maps> open_maps(const RunOptions& options, std::span<const RasterArgument
 Result<ResultDocument> count_maps(const RunOptions& options,
                                   std::span<const RasterArgument> rasters, Job job,
                                   CommonInputs& known) {
-  TRY_ASSIGN(const Maps maps, open_maps(options, rasters, job));
+  TRY_ASSIGN(const Maps maps, open_maps(options, rasters, job, known));
   return take_census(options, std::move(job), maps, known);
 }
 
@@ -181,8 +193,7 @@ Result<ResultDocument> count_into_table(const RunOptions& options, const LocalLa
   LocalRegionTable table{.job = {.by_reference = options.reference}, .names = named.names};
   for (const RasterArgument& raster : named.rasters) {
     Job job = asked;
-    TRY_ASSIGN(const Maps maps, open_maps(options, {&raster, 1}, job));
-    TRY(known.add_layer(job, maps.front()->info()));
+    TRY_ASSIGN(const Maps maps, open_maps(options, {&raster, 1}, job, known));
     table.maps.push_back(maps.front());
     TRY_ASSIGN(table.job.layers.emplace_back(),
                open_inputs(std::move(job), maps, {}, changes_for, options.reference));

@@ -44,7 +44,6 @@ Result<Cost> check(const Job& job, std::span<const MapInfo> maps) {
                 "A rank job has no medians, mesh_cbc or metrics that take two passes, such as enn; "
                 "leave them out, or try the best candidates with --edits.");
   }
-  TRY(check_changes({.edits = {.pens = {{job.get<Code>(to_class)}}}}, maps.front()));
   TRY_ASSIGN(const Cost cost, census.check(job, maps));
   return Cost{3 * cost.per_cell};
 }

@@ -8,9 +8,11 @@
 #include "census/imported_map.h"
 #include "census/region_job.h"
 #include "census/region_rows.h"
+#include "census/same_codes.h"
 #include "census/same_place.h"
 #include "census/zones.h"
 #include "control/admission/request_changes.h"
+#include "control/admission/saved_legends.h"
 #include "control/maps.h"
 #include "control/region_sets.h"
 #include "net/side_by_side.h"
@@ -39,6 +41,23 @@ Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::stri
   TRY_ASSIGN(const auto map, open_imported_map(borrowed(store), folder));
   return std::make_shared<const MapFacts>(
       MapFacts{map->info(), map->manifest().classes, map->is_transposed(), grid_key(map->info())});
+}
+
+Result<> check_codes(const Resolved& resolved, std::span<const PlacedMap> maps) {
+  const CodeOptions options{resolved.job, resolved.names_a_legend};
+  const auto codes_in = [&](size_t i) {
+    CodedMap map{maps[i].facts->info, maps[i].facts->classes};
+    if (!resolved.names_a_legend) map.saved_legend = resolved.maps[i].record.legend;
+    return map;
+  };
+  if (resolved.maps_per_layer() > 1) return check_codes_of_dates(options, codes_in(0), codes_in(1));
+  SeriesOfCodes series;
+  for (size_t i = 0; i < maps.size(); ++i) {
+    Result<> agreed = check_code_to_rank(resolved.job, codes_in(i));
+    if (agreed && maps.size() > 1) agreed = series.add(options, codes_in(i));
+    if (!agreed) return fail(about_layer(resolved, i, agreed.error()));
+  }
+  return {};
 }
 
 Result<> check_is_one_place(const Resolved& resolved, std::span<const PlacedMap> maps) {
@@ -168,7 +187,11 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
           });
     }));
     TRY(reserve(memory_bytes_of(all->regions)));
-    return regions_picked_by(job, *all);
+    RegionLayer kept = *all;
+    drop_zones_of_no_data(kept, zones->legend);
+    if (kept.regions.empty())
+      return fail(Problem::bad_input, "By its legend, the map of zones has no data; name another.");
+    return regions_picked_by(job, std::move(kept));
   }
   if (placing.set.is_paged) {
     TRY_ASSIGN(const auto set, directory_for(placing));
@@ -242,6 +265,7 @@ Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reser
     manifests_read = 0;
   }
   TRY(check_is_one_place(resolved, placed));
+  TRY(check_codes(resolved, placed));
   if (!placing.has_polygons() || (has_region_table(resolved.job) && !placing.earlier))
     return placed;
 

@@ -6,6 +6,7 @@
 #include "census/region_job.h"
 #include "census/region_rows.h"
 #include "census/table_filters.h"
+#include "control/admission/saved_legends.h"
 #include "control/maps.h"
 #include "control/names.h"
 
@@ -90,16 +91,17 @@ Json legends_of(const std::vector<Stored<MapRecord>>& maps) {
 
 // A legend in the ledger comes after the request's, and before the map's own.
 Result<> add_legends(Resolved& found, Json request) {
-  const bool takes_one =
-      !request.contains("legend") &&
-      std::ranges::count(analysis_of(found.job).options, "legend", &Option::name) > 0;
-  const std::string& first = found.maps.front().record.legend;
-  if (takes_one && !found.has_layers && !first.empty()) {
-    request["legend"] = Json::parse(first, nullptr, false);
+  found.names_a_legend = found.job.request.contains("legend");
+  const bool takes_saved = !found.names_a_legend;
+  Json saved = takes_saved && !found.has_layers
+                   ? joint_legend(found.maps.front().record.legend, found.maps.back().record.legend)
+                   : Json();
+  if (!saved.is_null()) {
+    request["legend"] = std::move(saved);
     TRY_ASSIGN(found.job, read_job(std::move(request)));
   }
   Json ordered = found.job.request;
-  if (takes_one && found.has_layers) {
+  if (takes_saved && found.has_layers) {
     if (Json legends = legends_of(found.maps); !legends.empty()) {
       ordered[map_legends] = std::move(legends);
     }
@@ -108,7 +110,7 @@ Result<> add_legends(Resolved& found, Json request) {
   return {};
 }
 
-Result<> add_mask_and_sets(const Visible& live, Resolved& found) {
+Result<> add_mask(const Visible& live, Resolved& found, Json& request) {
   if (const auto mask = mask_of(found.job)) {
     if (!check_name("map", mask->raster)) {
       return fail(Problem::bad_input,
@@ -116,8 +118,15 @@ Result<> add_mask_and_sets(const Visible& live, Resolved& found) {
                   "if it holds heights or the like.");
     }
     TRY_ASSIGN(found.mask, find_map(live, mask->raster));
-    found.request += "\n" + found.mask->record.version;
+    found.mask_rule = mask->rule;
+    const std::string narrower = mask_without_no_data(*mask, found.mask->record.legend);
+    if (!narrower.empty()) request["mask"] = found.job.request["mask"] = narrower;
   }
+  return {};
+}
+
+Result<> add_versions(const Visible& live, Resolved& found) {
+  if (found.mask) found.request += "\n" + found.mask->record.version;
   for (const ShapeUse use : all_shape_uses) {
     const auto name = found.job.request.find(name_of(use));
     if (name == found.job.request.end() || !name->is_string()) continue;
@@ -170,8 +179,9 @@ Result<Resolved> resolve(const Visible& live, Json request) {
     TRY(check_each_is_named_once(found.maps));
     TRY(check_may_have_layers(found.job));
   }
+  TRY(add_mask(live, found, request));
   TRY(add_legends(found, std::move(request)));
-  TRY(add_mask_and_sets(live, found));
+  TRY(add_versions(live, found));
   return found;
 }
 

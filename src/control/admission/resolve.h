@@ -14,9 +14,11 @@ struct Resolved {
   std::vector<Stored<MapRecord>> maps;  // At least one.
   bool has_layers = false;              // If so, the job is done for each map (census/layers.h).
   std::string request;                  // As an Order has it, with the maps' legends.
+  bool names_a_legend = false;          // If so, it takes none of those.
 
   // What else it reads. `request` ends with their versions, after a newline.
   std::optional<Stored<MapRecord>> mask;
+  Reclass mask_rule;  // As it was asked. The job's also drops the no-data of the mask's legend.
   std::map<std::string, RegionSetRecord> shape_sets;  // By the option's name.
 
   // How often the job is done, and the maps that it reads each time.

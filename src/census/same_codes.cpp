@@ -1,0 +1,257 @@
+#include "census/same_codes.h"
+
+#include "base/some_of.h"
+#include "census/class_options.h"
+#include "grid/class_names.h"
+#include "grid/known_legends.h"
+#include "packed/packed_map.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr std::array options_with_classes{"reclass", "group",    "edits",    "to_class",
+                                          "forest",  "of_class", "contrast", "similarity"};
+
+bool has(const auto& values, Code code) {
+  return std::ranges::count(values, code) > 0;
+}
+
+// What a map's import did to the values of its source.
+class Import {
+ public:
+  explicit Import(const MapInfo& map)
+      : rules_(parse_reclass(map.recoding.rules).value_or(Reclass())),
+        made_(rules_.merged_into()) {}
+
+  [[nodiscard]] const Reclass& rules() const { return rules_; }
+  [[nodiscard]] double turned(double value) const {
+    const auto code = rules_.target_of(value);
+    return code ? *code : value;
+  }
+  [[nodiscard]] bool made(double value) const { return std::ranges::count(made_, value) > 0; }
+  [[nodiscard]] bool removed(double value) const { return turned(value) != value && !made(value); }
+
+  // By a rule without an open end.
+  [[nodiscard]] bool named(Code code) const {
+    return rules_.singles.contains(code) ||
+           std::ranges::any_of(rules_.ranges, [&](const auto& range) {
+             return range.holds(code) && std::isfinite(range.high - range.low);
+           });
+  }
+
+ private:
+  Reclass rules_;
+  std::set<Code> made_;
+};
+
+std::string text_of(double code) {
+  return code == no_data ? "nodata" : fmt::format("{}", code);
+}
+
+std::set<double> values_named_in(const Reclass& rules) {
+  std::set<double> values;
+  for (const auto& [from, to] : rules.singles) values.insert(from);
+  for (const Reclass::Range& range : rules.ranges) values.insert({range.low, range.high});
+  std::erase_if(values, [](double value) { return std::isinf(value); });
+  return values;
+}
+
+Json saved_legend_of(const CodedMap& map) {
+  return map.saved_legend.empty() ? Json::object() : Json::parse(map.saved_legend);
+}
+
+// Of the codes that the map may hold.
+Legend names_in(const CodedMap& map) {
+  Legend names = map.info.legend;
+  for (const auto& [code, style] : legend_from(saved_legend_of(map))) {
+    if (!style.name.empty()) names[code] = style;
+  }
+  std::erase_if(names, [&](const auto& each) {
+    return map.has_all_classes && !has(map.classes, each.first);
+  });
+  return names;
+}
+
+Result<> check_names(const Legend& one, const Legend& other) {
+  const auto conflicts = conflicts_between(one, other);
+  if (conflicts.empty()) return {};
+  return fail(Problem::bad_input,
+              "The maps name their classes differently, as {}; import each with a --reclass or a "
+              "--group that leads to the same codes, or if their codes do mean the same, name them "
+              "with --legend.",
+              conflicts.begin()->second);
+}
+
+bool has_a_rule_for(Code code, const Job& job) {
+  return job.request.contains("reclass") && job.asked_reclass().singles.contains(code);
+}
+
+// A class of `map` would seem to come or go, only because `other` cannot hold it.
+Result<> check_classes_of(const CodedMap& map, const CodedMap& other, const Job& job) {
+  const Reclass& asked = job.asked_reclass();
+  const Import ours(map.info);
+  const Import theirs(other.info);
+  const auto of_our_legend = rules_of_legend(saved_legend_of(map));
+  const auto of_their_legend = rules_of_legend(saved_legend_of(other));
+  for (const Code code : map.classes) {
+    if (!is_class(code) || of_our_legend.contains(code) || has_a_rule_for(code, job)) continue;
+    const bool is_their_no_data =
+        has(other.info.recoding.left_out, code) ||
+        (has(other.info.nodata.values, code) && !map.info.nodata.is_stated && !theirs.made(code));
+    if (of_their_legend.contains(code) || (is_their_no_data && is_class(reclassed(asked, code)))) {
+      return fail(
+          Problem::bad_input,
+          "One map holds the class {0}, which is no-data in the other; leave it out of both "
+          "with --reclass {0}=nodata, or count it with --reclass {0}={0}.",
+          code);
+    }
+    const Code now = reclassed(theirs.rules(), code);
+    if (reclassed(asked, now) == reclassed(asked, code) || (ours.made(code) && theirs.made(code)))
+      continue;
+    // A correction has added it to one of two maps that were imported alike.
+    if (map.info.recoding.rules == other.info.recoding.rules) continue;
+    return fail(
+        Problem::bad_input,
+        "One map holds the class {0}, which the other's import turned into {1}; import both "
+        "with the same rules, or if their codes do mean the same, confirm with --reclass {0}={0}.",
+        code, text_of(now));
+  }
+  return {};
+}
+
+// Rules for two products have nothing in common. Those that agree in part are rather for one.
+Result<> check_rules_of_imports(const Import& ours, const Import& theirs, const Job& job) {
+  if (ours.rules().empty() || theirs.rules().empty()) return {};
+  const auto without_star = [](Reclass rules) {
+    rules.others.reset();
+    return rules;
+  };
+  const Reclass ours_by_name = without_star(ours.rules());
+  const Reclass theirs_by_name = without_star(theirs.rules());
+  std::set<double> values = values_named_in(ours_by_name);
+  values.merge(values_named_in(theirs_by_name));
+  const auto is_shared = [&](double value) {
+    const auto code = ours_by_name.target_of(value);
+    return code && is_class(*code) && code == theirs_by_name.target_of(value);
+  };
+  if (std::ranges::none_of(values, is_shared)) return {};
+  for (const double value : values) {
+    const auto one = ours.rules().target_of(value);
+    const auto other = theirs.rules().target_of(value);
+    if (!one || !other ||
+        reclassed(job.asked_reclass(), *one) == reclassed(job.asked_reclass(), *other))
+      continue;
+    const Code code = std::min(*one, *other);
+    if (has_a_rule_for(code, job)) continue;
+    return fail(
+        Problem::bad_input,
+        "One map's import turned {0} into {1}, and the other's into {2}; import both with "
+        "the same rules, or if their codes do mean the same, confirm with --reclass {3}={3}.",
+        value, text_of(*one), text_of(*other), code);
+  }
+  return {};
+}
+
+}  // namespace
+
+CodedMap codes_of(const CellSource& map) {
+  const PackedMap* const packed = map.imported();
+  return {map.info(), packed != nullptr ? packed->manifest().classes : map.info().sampled_classes,
+          packed != nullptr};
+}
+
+Result<> check_codes_of_dates(const CodeOptions& options, const CodedMap& before,
+                              const CodedMap& after) {
+  if (!options.names_a_legend) TRY(check_names(names_in(before), names_in(after)));
+  TRY(check_classes_of(after, before, options.job));
+  TRY(check_classes_of(before, after, options.job));
+  return check_rules_of_imports(Import(before.info), Import(after.info), options.job);
+}
+
+Result<> SeriesOfCodes::add(const CodeOptions& options, const CodedMap& map) {
+  const auto is_given = [&](const char* option) { return options.job.request.contains(option); };
+  if (options.names_a_legend || std::ranges::none_of(options_with_classes, is_given)) return {};
+  const Legend names = names_in(map);
+  TRY(check_names(names_, names));
+  for (const auto& [code, style] : names) {
+    if (!style.name.empty()) names_.try_emplace(code, style);
+  }
+  return {};
+}
+
+Result<> check_codes_of_edits(const std::set<Code>& codes, const Reclass& rules,
+                              const CodedMap& map) {
+  if (codes.empty()) return {};
+  const MapInfo& info = map.info;
+  const Import import(info);
+  for (const Code code : codes) {
+    if (!is_class(code) || import.made(code)) continue;
+    const Code now = reclassed(import.rules(), code);
+    const bool is_named_so = info.legend.contains(code) && names_no_data(info.legend.at(code).name);
+    if ((now == no_data && import.named(code)) || is_named_so || has(info.nodata.values, code) ||
+        has(info.recoding.left_out, code)) {
+      return fail(Problem::bad_input,
+                  "The map cannot hold the class {}, which is its no-data value; choose another "
+                  "class, or write nodata.",
+                  code);
+    }
+    if (now == code || has(map.classes, code)) continue;
+    if (import.named(code)) {
+      return fail(
+          Problem::bad_input,
+          "The map's import turned the class {0} into {1}; write {1}, or choose another code "
+          "for a new class.",
+          code, now);
+    }
+    // A rule with an open end leaves no code for a new class, so the user must say that it is one.
+    if (rules.singles.contains(code)) continue;
+    return fail(
+        Problem::bad_input,
+        "The map's import turned any {0} into {1}; write {1}, or for a new class, name it in "
+        "a rule, as in --reclass {0}={0}.",
+        code, text_of(now));
+  }
+  return {};
+}
+
+Result<> check_code_to_rank(const Job& job, const CodedMap& map) {
+  if (!job.request.contains("to_class")) return {};
+  const Code code = job.request["to_class"];
+  const Reclass& rules = job.asked_reclass();
+  TRY(check_codes_of_edits({code}, rules, map));
+  const bool is_a_groups_number = code >= 1 && code <= std::ssize(job.group_names);
+  if (!is_a_groups_number || reclassed(rules, code) == code ||
+      reclassed(rules, code) != rules.others || rules.singles.contains(code) ||
+      has(map.classes, code))
+    return {};
+  return fail(Problem::bad_input,
+              "--to-class takes one of the map's own codes, so {0} is not the group '{1}'; give a "
+              "class of that group, or name {0} in the group that you mean.",
+              code, job.group_names[code - 1]);
+}
+
+Result<> check_codes_of_mask(const Reclass& rule, const CodedMap& mask) {
+  const Import import(mask.info);
+  const auto keeps = [&](double value) {
+    return value != no_data && rule.target_of(value) != no_data;
+  };
+  std::set<double> meant = values_named_in(rule);
+  std::erase_if(meant,
+                [&](double value) { return !keeps(value) && import.turned(value) == no_data; });
+  for (const double value : values_named_in(import.rules())) {
+    const bool is_lost =
+        keeps(value) && import.turned(value) != no_data && !keeps(import.turned(value));
+    if (is_lost && rule.others == no_data) meant.insert(value);
+  }
+  const auto gone =
+      std::ranges::find_if(meant, [&](double value) { return import.removed(value); });
+  if (gone == meant.end()) return {};
+  return fail(
+      Problem::bad_input,
+      "The mask's rule is about the value {}, which the mask's import turned into {}; after "
+      "the colon, name the classes to keep among those that it has now: {}.",
+      *gone, text_of(import.turned(*gone)),
+      some_of(std::vector(mask.classes.begin(), mask.classes.end())));
+}
+
+}  // namespace patchcensus

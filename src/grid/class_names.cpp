@@ -1,0 +1,58 @@
+#include "grid/class_names.h"
+
+#include <cctype>
+
+#include "base/text.h"
+#include "base/valid_text.h"
+#include "grid/known_legends.h"
+
+namespace patchcensus {
+namespace {
+
+std::map<Code, std::string> plain_names(const Legend& legend) {
+  std::map<Code, std::string> names;
+  for (const auto& [code, style] : legend) {
+    if (!names_a_class(style.name) && !names_no_data(style.name)) continue;
+    std::string& name = names[code] = names_no_data(style.name) ? "" : in_lower_case(style.name);
+    std::erase_if(name, [](unsigned char c) { return c < 0x80 && std::isalnum(c) == 0; });
+  }
+  return names;
+}
+
+std::string shown(const ClassStyle& style) {
+  constexpr size_t longest = 80;
+  return valid_text(style.name.substr(0, longest));
+}
+
+}  // namespace
+
+std::map<Code, std::string> conflicts_between(const Legend& one, const Legend& other) {
+  const auto are_alike = [](const auto& a, const auto& b) {
+    return a.first == b.first && a.second.name == b.second.name;
+  };
+  if (std::ranges::equal(one, other, are_alike)) return {};
+  const auto ours = plain_names(one);
+  const auto theirs = plain_names(other);
+  std::map<std::string_view, Code> unmatched;
+  for (const auto& [code, name] : ours) {
+    if (!name.empty()) unmatched.emplace(name, code);  // Any code may stand for no-data.
+  }
+  std::map<Code, std::string> found;
+  for (const auto& [code, name] : theirs) {
+    if (!ours.contains(code)) continue;
+    if (ours.at(code) == name) {
+      unmatched.erase(name);
+    } else {
+      found[code] = fmt::format("{} is '{}' in one and '{}' in the other", code,
+                                shown(one.at(code)), shown(other.at(code)));
+    }
+  }
+  for (const auto& [code, name] : theirs) {
+    if (!unmatched.contains(name)) continue;
+    found.emplace(code, fmt::format("'{}' is {} in one and {} in the other", shown(other.at(code)),
+                                    unmatched.at(name), code));
+  }
+  return found;
+}
+
+}  // namespace patchcensus
