@@ -8,6 +8,10 @@ namespace patchcensus {
 // apply to the metrics. This is for new jobs only: a cluster may hold such a job from before.
 [[nodiscard]] inline Result<> check_filters_have_a_table(const Job& job) {
   const auto has = [&](const char* option) { return job.request.contains(option); };
+  if (job.geoparquet && !has("patches") && !has("polygons")) {
+    return fail(Problem::bad_input,
+                "--geoparquet is about the table of patches; ask for that, or leave it out.");
+  }
   if (job.filter.keeps_all() || has("patches") || has("polygons") || has("links")) return {};
   return fail(Problem::bad_input,
               "{} only chooses the rows of a table of patches, and changes no metric or map; ask "

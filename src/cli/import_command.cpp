@@ -58,6 +58,14 @@ Result<> import_corrected(const ImportOptions& options) {
   }
   TRY(check_no_background(job, "An imported map"));
   const Reclass reclass = std::exchange(job.reclass, {});
+  const RasterArgument& raster = options.raster;
+  if (tiles.empty() &&
+      (!reclass.merged_into().empty() || raster.band || raster.nodata || raster.fill)) {
+    return fail(
+        Problem::bad_input,
+        "With --from, --reclass, --band, --nodata and --fill apply only to tiles, and there "
+        "is none; leave them out.");
+  }
   if (options.target.name.empty()) {
     TRY_ASSIGN(const auto old_map,
                as_bad_input(RasterArgument{options.target.from}.open(job, {options.folder})));

@@ -1,7 +1,9 @@
 #include "cli/import_corrections.h"
 
 #include "analyses/analysis.h"
+#include "census/class_options.h"
 #include "census/edit_options.h"
+#include "census/same_codes.h"
 #include "cli/reclassed_source.h"
 #include "edits/corrected_map.h"
 #include "edits/edited_source.h"
@@ -13,30 +15,46 @@
 namespace patchcensus {
 namespace {
 
-std::set<Code> classes_made_by(const Recoding& recoding) {
-  const Reclass reclass = parse_reclass(recoding.rules).value_or(Reclass());
+std::set<Code> classes_made_by(const Reclass& reclass) {
   std::set<Code> made = reclass.merged_into();
   for (const auto& [from, to] : reclass.singles) made.insert(to);
   return made;
 }
 
+Result<> check_no_data(const RasterArgument& raster, const MapInfo& tile, const Reclass& reclass,
+                       const OldMap& map) {
+  for (const Code code : map.classes) {
+    if (tile.nodata.is_stated || raster.fill || std::ranges::count(tile.nodata.values, code) == 0 ||
+        !reclass.merged_into().empty())
+      continue;
+    return fail(
+        Problem::bad_input,
+        "The tile {0} declares {1} as no-data, which is a class of the old map; give "
+        "--nodata none to keep it as that class, or --fill {1} to make those cells no-data.",
+        raster.path, code);
+  }
+  return {};
+}
+
 Result<CorrectedTile> open_tile(const RasterArgument& raster, const Reclass& reclass,
-                                const MapInfo& map) {
+                                const OldMap& map) {
   Job job{.reclass = reclass};
   TRY_ASSIGN(auto cells, raster.open(job));
-  if (!reclass.empty()) cells = reclassed_source(cells, reclass, {});
+  TRY(check_no_data(raster, cells->info(), reclass, map));
+  if (!reclass.empty()) cells = with_reclass_applied(cells, reclass);
   const MapInfo& tile = cells->info();
   const auto [col, row] =
       transformed(inverse_of(map.transform), tile.transform[0], tile.transform[3]);
   const Rect place{std::llrint(std::clamp(col, -1.0, 0x1p32)),
                    std::llrint(std::clamp(row, -1.0, 0x1p32)), tile.shape.cols, tile.shape.rows};
-  MapInfo part = map;
+  MapInfo part = static_cast<const MapInfo&>(map);
   part.shape = tile.shape;
   const auto [x, y] = transformed(map.transform, std::rint(col), std::rint(row));
   part.transform[0] = x;
   part.transform[3] = y;
   if (map.rect().contains(place) && check_same_grid(part, tile)) {
-    return CorrectedTile{cells, place, classes_made_by(tile.recoding)};
+    const bool is_imported_alike = reclass.empty() && tile.recoding.rules == map.recoding.rules;
+    return CorrectedTile{cells, place, classes_made_by(is_imported_alike ? parse_reclass(map.recoding.rules).value_or(reclass) : reclass)};
   }
   return fail(
       Problem::bad_input,
@@ -60,6 +78,12 @@ Result<std::shared_ptr<const CellSource>> open_corrections(std::span<const Raste
   GivenChanges given;
   TRY_ASSIGN(given.edits, shapes_from_file(edits, ShapeUse::edits));
   TRY(check_changes(given, old_map));
+  const std::vector classes(old_map.classes.begin(), old_map.classes.end());
+  Reclass confirming;  // The other rules are for the tiles.
+  for (const auto& [from, to] : reclass.singles) {
+    if (from == to) confirming.singles[from] = to;
+  }
+  TRY(check_codes_of_edits(classes_of_edits(given), confirming, {old_map, classes}));
   TRY_ASSIGN(PlacedChanges placed, place_changes(std::move(given), old_map));
   TRY_ASSIGN(IndexedChanges ready, indexed(std::move(placed), old_map));
   if (ready.classes.contains(unchanged_code)) return corrections_hold_unchanged_code();
@@ -74,6 +98,11 @@ Result<OldMap> grid_of_map(ApiClient& client, const Json& document) {
   Reader in(bytes);
   OldMap map{read_map_info(in)};
   for (const Json& each : layout.at("classes")) map.classes.insert(each.at("class").get<Code>());
+  if (const Json saved = document.value("legend", Json()); legend_of_classes().check(saved)) {
+    for (const auto& [code, style] : legend_from(saved)) {
+      if (!style.name.empty()) map.legend[code] = style;
+    }
+  }
   if (in.finished()) return map;
   return fail(Problem::failed,
               "The cluster describes its map in another way; use its version of patchcensus.");

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "cli/table.h"
+#include "metrics/catalogue.h"
 
 namespace patchcensus {
 
@@ -11,17 +12,23 @@ std::string ranking_table(const ResultDocument& result, std::string (*text_of)(c
   const Json& run = result.json.at("run");
   const Json& if_absent = run.at("absent_class").at("metrics");
   const bool is_of_class = run.contains("ranked_class") && !if_absent.empty();
-  const auto metrics_in = [&](const Json& census) -> Json {
-    if (!is_of_class) return census.at("landscape").at("metrics");
+  // A metric that no class has, such as shdi, is that of the landscape.
+  const auto metrics_in = [&](const Json& census) {
+    Json metrics = census.at("landscape").at("metrics");
+    if (!is_of_class) return metrics;
+    metrics.update(if_absent);
     for (const Json& each : census.at("classes")) {
-      if (each.at("class") == run["ranked_class"]) return each.at("metrics");
+      if (each.at("class") == run["ranked_class"]) metrics.update(each.at("metrics"));
     }
-    return if_absent;
+    return metrics;
   };
   const Json baseline = metrics_in(result.json.at("baseline"));
-  std::vector<std::string> names;
-  for (const auto& [name, value] : baseline.items()) names.push_back(name);
-  if (!run.at("job").contains("metrics")) names = {"mesh", "np", "lpi", "ed", "pland"};
+  std::vector<std::string> names{"mesh", "np", "lpi", "ed", "pland"};
+  if (const auto asked =
+          select_metrics(run.at("job").value("metrics", names), /*with_cores=*/true)) {
+    names.clear();
+    for (const Metric* metric : *asked) names.push_back(metric->name);
+  }
   std::erase_if(names, [&](const std::string& name) { return !baseline.contains(name); });
   names.resize(std::clamp<size_t>(names.size(), 1, most_metrics));
 

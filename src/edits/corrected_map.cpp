@@ -1,8 +1,10 @@
 #include "edits/corrected_map.h"
 
+#include "grid/class_names.h"
 #include "grid/free_byte.h"
 #include "grid/known_legends.h"
 #include "grid/paste.h"
+#include "grid/unrecorded.h"
 #include "packed/revision.h"
 
 namespace patchcensus {
@@ -41,9 +43,10 @@ class Corrections final : public CellSource {
       TRY(tile->read({part.col - place.col, part.row - place.row, part.cols, part.rows}, piece));
       piece.move_to(part.col, part.row);
       int new_classes = 0;
+      const auto conflicts = conflicts_between(info_.legend, tile->info().legend);
       for (size_t byte = 0; const bool is_used : bytes_in_use(piece, part)) {
         if (const Code code = piece.palette[byte++]; is_used)
-          TRY(check_class(code, confirmed, new_classes));
+          TRY(check_class(code, confirmed, conflicts, new_classes));
       }
       TRY(paste.add(piece));
     }
@@ -53,6 +56,7 @@ class Corrections final : public CellSource {
  private:
   // An import's fill, legend and groups are applied once, and a tile may still have the old codes.
   [[nodiscard]] Result<> check_class(Code code, const std::set<Code>& confirmed,
+                                     const std::map<Code, std::string>& conflicts,
                                      int& new_classes) const {
     if (code == unchanged_code) return corrections_hold_unchanged_code();
     if (!is_class(code) || confirmed.contains(code)) return {};
@@ -62,6 +66,20 @@ class Corrections final : public CellSource {
                   "original codes, give --reclass '{1}', and if it has the new ones, --reclass "
                   "'{2}'.",
                   code, info_.recoding.rules, rules_that_keep(code));
+    }
+    if (conflicts.contains(code)) {
+      return fail(
+          Problem::bad_input,
+          "The old map and a tile name their classes differently, as {0}; give the --reclass "
+          "that leads to the old map's codes, or if {1} is one already, a rule {1}={1} in it.",
+          conflicts.at(code), code);
+    }
+    if (is_unrecorded(info_.recoding) && std::ranges::none_of(confirmed, is_class)) {
+      return fail(Problem::bad_input,
+                  "The old map does not say whether its import changed any codes; if it did, give "
+                  "those rules as --reclass, and if the tiles have the map's present codes, "
+                  "--reclass '{}'.",
+                  rules_that_keep(code));
     }
     if (classes_.contains(code)) return {};
     const auto is_named = [&](Code each) {

@@ -21,7 +21,8 @@ struct CorrectedTile {
 
 // Each tile replaces all its cells, with its no-data too. A later one covers an earlier one.
 // `classes` are the old map's, if they are known. Reading refuses a tile that may be coded
-// otherwise: one with a class that is new to the map, or that the map's import has replaced.
+// otherwise: one with a class that is new to the map, that the map's import has or may have
+// replaced, or that has another name in the tile.
 [[nodiscard]] std::shared_ptr<const CellSource> corrections_from(MapInfo map,
                                                                  std::set<Code> classes,
                                                                  std::vector<CorrectedTile> tiles);

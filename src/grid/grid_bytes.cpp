@@ -1,6 +1,7 @@
 #include "grid/grid_bytes.h"
 
 #include "grid/reclass.h"
+#include "grid/unrecorded.h"
 #include "grid/way_round.h"
 
 namespace patchcensus {
@@ -13,14 +14,21 @@ constexpr uint64_t has_recoding = 8;
 
 // One number says how the cells are measured. Versions up to 0.3.0 wrote the first two of these,
 // and read any other as the second. From the last on, the excess is a Distortion's three numbers.
+// A ground overrules it. So beside one, the second marks a map whose import has kept a record.
 enum Measuring : uint8_t { not_flat, flat_unjudged, on_cylinder, flat_judged };
 
 uint64_t measuring_of(const MapInfo& info) {
   if (info.is_cylindrical) return on_cylinder;
+  if (info.ground && !is_unrecorded(info.recoding)) return flat_unjudged;
   if (!info.cell.known) return not_flat;
   if (!info.distortion) return flat_unjudged;
   const auto [area, length, unevenness] = *info.distortion;
   return flat_judged + (uint64_t{unevenness} << 32 | uint64_t{length} << 16 | area);
+}
+
+// Only releases that record their imports write these.
+bool implies_a_record(uint64_t measuring, const MapInfo& info) {
+  return measuring >= (info.ground ? flat_unjudged : on_cylinder);
 }
 
 Distortion distortion_in(uint64_t measuring) {
@@ -89,7 +97,9 @@ void write_map_info(Writer& out, const MapInfo& info) {
   write(out, info.nodata);
   out.number(info.warnings.size());
   for (const std::string& warning : info.warnings) out.text(warning);
-  const bool is_recoded = info.recoding != Recoding();
+  const bool is_recoded =
+      info.recoding != Recoding() &&
+      (info.recoding != unrecorded() || implies_a_record(measuring_of(info), info));
   const bool is_in_degrees = info.ground && !info.is_cylindrical;
   out.number((is_in_degrees ? has_ground : 0) | (info.wraps ? has_wrapping : 0) |
              (info.turn_cols > 0 ? has_turn : 0) | (is_recoded ? has_recoding : 0));
@@ -130,6 +140,8 @@ MapInfo read_map_info(Reader& in) {
     in.require(rules.size() <= max_recoding_bytes && (rules.empty() || parse_reclass(rules)));
     left_out.resize(std::min<size_t>(in.count(), max_code - min_code));
     for (Code& code : left_out) code = read_code(in);
+  } else if (!implies_a_record(measuring, info)) {
+    info.recoding = unrecorded();
   }
   if (measuring == on_cylinder) in.require(in.ok() && measure_on_cylinder(info));
   if (measuring >= flat_judged && info.cell.known) info.set_distortion(distortion_in(measuring));

@@ -17,6 +17,7 @@
 #include "control/region_sets.h"
 #include "net/side_by_side.h"
 #include "raster/sandboxed/placing.h"
+#include "raster/vector/zones.h"
 #include "regions/geojson.h"
 #include "regions/long_edges.h"
 
@@ -102,6 +103,7 @@ Result<Placing> placing_for(const Visible& live, Json request, SharedGeoJson geo
   if (job.region_set.starts_with(zones_prefix)) {
     if (!job.radii.empty())
       return fail(Problem::bad_input, "Zones are no points; leave out --radii.");
+    if (job.region_field != default_region_field) return zones_have_no_field();
     TRY_ASSIGN(const auto zones, find_map(live, job.region_set.substr(zones_prefix.size())));
     placing.zones = zones.record;
     return placing;

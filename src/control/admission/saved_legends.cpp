@@ -68,6 +68,22 @@ std::string mask_without_no_data(const MaskChoice& mask, const std::string& save
   return fmt::format("{}:{}", mask.raster, fmt::join(kept, ","));
 }
 
+Result<> check_may_drop(const std::string& saved, std::span<const Code> classes) {
+  if (saved.empty()) return {};
+  for (const auto& [code, to] : rules_of_legend(Json::parse(saved))) {
+    if (std::ranges::count(classes, code) == 0) continue;
+    return fail(
+        Problem::bad_input,
+        "The map holds {}, which is {} by the legend saved with the map that it would replace; "
+        "{}delete that map or remove its legend first.",
+        code, to == no_data ? "no-data" : "background",
+        to == no_data
+            ? fmt::format("import it with that --legend or with --fill {}, or to count it, ", code)
+            : "");
+  }
+  return {};
+}
+
 void drop_zones_of_no_data(RegionLayer& zones, const std::string& saved) {
   std::erase_if(zones.regions, [dropped = no_data_of(saved)](const Region& zone) {
     return dropped.contains(parse_code(zone.name).value());

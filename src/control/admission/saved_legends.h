@@ -14,6 +14,10 @@ namespace patchcensus {
 // The option's text, with a rule that also drops the legend's no-data. Empty if `mask` does so.
 [[nodiscard]] std::string mask_without_no_data(const MaskChoice& mask, const std::string& saved);
 
+// A saved legend goes with the version that an import replaces. This refuses a new map with
+// `classes` that would then count as land.
+[[nodiscard]] Result<> check_may_drop(const std::string& saved, std::span<const Code> classes);
+
 void drop_zones_of_no_data(RegionLayer& zones, const std::string& saved);
 
 }  // namespace patchcensus

@@ -1,5 +1,6 @@
 #include "control/scheduling/ending.h"
 
+#include "control/admission/saved_legends.h"
 #include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
 #include "control/maps.h"
@@ -98,7 +99,7 @@ Transaction counting_a_crash(const Context& context, Stored<JobRecord> job,
 
 Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
                              const std::string& attempt, MapRecord map,
-                             const std::optional<Entry>& freed) {
+                             const std::optional<Entry>& freed, std::span<const Code> classes) {
   const LiveRecords& live = context.live();
   const auto* holder = find_in(live.maps, map.name);
   map.accepted = job.created;
@@ -124,7 +125,10 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
   const Result<> fits = check_imported_map_fits(context, job.record, map);
   if (!fits) return ending_as_failed(context, job, fits.error());
   const Result<> free = check_may_take_name(live, job.record).and_then([&] {
-    return holder ? check_not_overtaken(*holder, job) : check_stayed_free(job, freed);
+    if (!holder) return check_stayed_free(job, freed);
+    return check_not_overtaken(*holder, job).and_then([&] {
+      return map.legend == holder->record.legend ? Result<>() : check_may_drop(holder->record.legend, classes);
+    });
   });
   Transaction transaction =
       free ? ending_as_done(context, job, attempt) : ending_as_failed(context, job, free.error());

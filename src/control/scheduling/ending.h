@@ -27,7 +27,8 @@ namespace patchcensus {
 // `freed` is the name's last delete (control/freed_names.h).
 [[nodiscard]] Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
                                            const std::string& attempt, MapRecord map,
-                                           const std::optional<Entry>& freed);
+                                           const std::optional<Entry>& freed,
+                                           std::span<const Code> classes = {});
 
 // Whether an import may take its name, as things stand.
 [[nodiscard]] Result<> check_may_take_name(const LiveRecords& live, const JobRecord& import);

@@ -216,6 +216,8 @@ Result<RegionLayer> read_layer(const std::string& path, const std::string& field
   const ErrorTrap trap;
   RegionFile source;
   TRY_ASSIGN(OGRLayerH layer, open_layer(source, path, field, layer_name, trap));
+  if (std::string_view(GDAL(OGR_L_GetName)(layer)) == zones_layer && field != default_region_field)
+    return zones_have_no_field();
   const int name_index = index_of_field(layer, field);
   TRY(source.check_not_rewritten(layer, name_index));
   const bool is_numbered = is_nameless(layer, field);

@@ -15,4 +15,9 @@ inline constexpr const char* zones_layer = "traced zones";
 [[nodiscard]] Result<Dataset> layer_of_zones(GDALDatasetH raster, const std::string& path,
                                              const std::string& field);
 
+[[nodiscard]] inline tl::unexpected<Error> zones_have_no_field() {
+  return fail(Problem::bad_input,
+              "A raster's zones are named by their values; leave out --region-field.");
+}
+
 }  // namespace patchcensus
