@@ -54,7 +54,10 @@ Result<CorrectedTile> open_tile(const RasterArgument& raster, const Reclass& rec
   part.transform[3] = y;
   if (map.rect().contains(place) && check_same_grid(part, tile)) {
     const bool is_imported_alike = reclass.empty() && tile.recoding.rules == map.recoding.rules;
-    return CorrectedTile{cells, place, classes_made_by(is_imported_alike ? parse_reclass(map.recoding.rules).value_or(reclass) : reclass)};
+    return CorrectedTile{
+        cells, place,
+        classes_made_by(is_imported_alike ? parse_reclass(map.recoding.rules).value_or(reclass)
+                                          : reclass)};
   }
   return fail(
       Problem::bad_input,

@@ -136,6 +136,7 @@ Result<std::shared_ptr<const CellSource>> RasterArgument::open(
       return options.settles_fill() && rule.second == no_data;
     });
     options.reclass = job.reclass;
+    options.has_legend = !job.legend.empty();
     options.thresholds = job.reclass.ranges;
     TRY_ASSIGN(options.patience, patience_for_outages());
     list_inputs_if_asked(options);

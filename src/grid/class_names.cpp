@@ -55,4 +55,26 @@ std::map<Code, std::string> conflicts_between(const Legend& one, const Legend& o
   return found;
 }
 
+// Any name or colour wins over none.
+std::string add_legend_of_tile(const Legend& more, Legend& all) {
+  const auto conflicts = conflicts_between(all, more);
+  const auto weight = [](const std::string& name) {
+    return std::pair(names_a_class(name), std::string_view(name));
+  };
+  for (const auto& [code, style] : more) {
+    ClassStyle& ours = all[code];
+    if (ours.name != style.name && weight(ours.name) < weight(style.name)) ours.name = style.name;
+    ours.colour = std::max(ours.colour, style.colour);
+  }
+  return conflicts.empty() ? "" : conflicts.begin()->second;
+}
+
+tl::unexpected<Error> tiles_conflict(std::string_view phrase) {
+  return fail(
+      Problem::bad_input,
+      "Two tiles name their classes differently, as {}; bring them to the same codes, or if "
+      "their codes do mean the same, read or import them with a --legend.",
+      phrase);
+}
+
 }  // namespace patchcensus

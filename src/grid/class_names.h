@@ -13,4 +13,8 @@ namespace patchcensus {
 // For each code in doubt, a phrase such as "2 is 'Forest' in one and 'Crop' in the other".
 [[nodiscard]] std::map<Code, std::string> conflicts_between(const Legend& one, const Legend& other);
 
+// Adds a tile's legend to those of the tiles before it. Gives a phrase if they conflict.
+[[nodiscard]] std::string add_legend_of_tile(const Legend& more, Legend& all);
+[[nodiscard]] tl::unexpected<Error> tiles_conflict(std::string_view phrase);
+
 }  // namespace patchcensus

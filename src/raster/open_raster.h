@@ -51,6 +51,9 @@ struct RasterOptions {
   // The job's ranges, whoever applies them. On a band with a scale, their unit must be clear.
   std::vector<Reclass::Range> thresholds;
 
+  // The job has a legend, which overrules tiles that name a class differently.
+  bool has_legend = false;
+
   // The files that the caller means to replace. A source that is made of one of them is refused.
   std::vector<std::string> outputs;
 

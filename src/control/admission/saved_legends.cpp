@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 
 #include "census/class_options.h"
+#include "grid/class_names.h"
+#include "grid/known_legends.h"
 
 namespace patchcensus {
 namespace {
@@ -68,20 +70,31 @@ std::string mask_without_no_data(const MaskChoice& mask, const std::string& save
   return fmt::format("{}:{}", mask.raster, fmt::join(kept, ","));
 }
 
-Result<> check_may_drop(const std::string& saved, std::span<const Code> classes) {
-  if (saved.empty()) return {};
-  for (const auto& [code, to] : rules_of_legend(Json::parse(saved))) {
-    if (std::ranges::count(classes, code) == 0) continue;
-    return fail(
-        Problem::bad_input,
-        "The map holds {}, which is {} by the legend saved with the map that it would replace; "
-        "{}delete that map or remove its legend first.",
-        code, to == no_data ? "no-data" : "background",
-        to == no_data
-            ? fmt::format("import it with that --legend or with --fill {}, or to count it, ", code)
-            : "");
-  }
-  return {};
+Result<bool> needs_legend(const Manifest& next, const std::string& saved) {
+  if (saved.empty()) return false;
+  const Json legend = Json::parse(saved);
+  const auto rules = rules_of_legend(legend);
+  const std::set<Code> made =
+      parse_reclass(next.info.recoding.rules).value_or(Reclass()).merged_into();
+  const auto held = std::ranges::find_if(
+      next.classes, [&](Code code) { return rules.contains(code) && !made.contains(code); });
+  if (held == next.classes.end()) return false;
+  const Legend names = legend_from(legend);
+  // A product's legend is complete, and any other may name only the classes that matter.
+  const auto is_foreign = [&](Code code) {
+    return made.contains(code) ||
+           (legend.is_string() && !names.contains(code) && !rules.contains(code)) ||
+           (rules.contains(code) && !names.contains(code) && next.info.legend.contains(code) &&
+            names_a_class(next.info.legend.at(code).name));
+  };
+  if (std::ranges::none_of(next.classes, is_foreign) &&
+      conflicts_between(names, next.info.legend).empty())
+    return true;
+  return fail(
+      Problem::bad_input,
+      "The legend saved with the old map leaves out {0}, which the new map holds, but does "
+      "not fit that map; import it with --fill {0}, or to count {0}, delete the old map first.",
+      *held);
 }
 
 void drop_zones_of_no_data(RegionLayer& zones, const std::string& saved) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "census/edit_options.h"
+#include "packed/manifest.h"
 
 namespace patchcensus {
 
@@ -14,9 +15,9 @@ namespace patchcensus {
 // The option's text, with a rule that also drops the legend's no-data. Empty if `mask` does so.
 [[nodiscard]] std::string mask_without_no_data(const MaskChoice& mask, const std::string& saved);
 
-// A saved legend goes with the version that an import replaces. This refuses a new map with
-// `classes` that would then count as land.
-[[nodiscard]] Result<> check_may_drop(const std::string& saved, std::span<const Code> classes);
+// Whether a new version keeps the legend of the one that it replaces. It does if it holds a code
+// that would otherwise become land, and is refused if it then seems to follow another scheme.
+[[nodiscard]] Result<bool> needs_legend(const Manifest& next, const std::string& saved);
 
 void drop_zones_of_no_data(RegionLayer& zones, const std::string& saved);
 

@@ -325,7 +325,7 @@ void Attempt::on_saved(const Result<Manifest>& saved) {
   if (job_.record.kind != JobKind::import) {
     return end([this] { return ending_as_done(context_, job_, name_); });
   }
-  end_import(imported_map(*saved), saved->classes);
+  end_import(imported_map(*saved), std::make_shared<const Manifest>(*saved));
 }
 
 // Some call has reached a copy of the store. The next stamp tells a worker if it still has one, or
@@ -341,8 +341,8 @@ void Attempt::on_stray(const Error& error) {
                       while_alive([this] { begin(); }));
 }
 
-void Attempt::end_import(const MapRecord& map, const std::vector<Code>& classes) {
-  const auto again = [=, this] { end_import(map, classes); };
+void Attempt::end_import(const MapRecord& map, const std::shared_ptr<const Manifest>& manifest) {
+  const auto again = [=, this] { end_import(map, manifest); };
   const auto on_read = [=, this](const Result<std::optional<Entry>>& freed) {
     if (!freed) return context_.loop.after(ledger_retry_pause, while_alive(again));
     // One node's word that a record is unreadable fails no job. It waits, as for any other fault.
@@ -353,7 +353,7 @@ void Attempt::end_import(const MapRecord& map, const std::vector<Code>& classes)
     });
     stuck_on_ = readable ? "" : readable.error().message;
     if (!readable) return context_.loop.after(store_retry_pause, while_alive(again));
-    try_to_end(ending_of_import(context_, job_, name_, map, *freed, classes), again);
+    try_to_end(ending_of_import(context_, job_, name_, map, *freed, *manifest), again);
   };
   context_.ledger.get(keys::freed + keys::maps + map.name, while_alive(on_read));
 }

@@ -64,7 +64,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   [[nodiscard]] MapRecord imported_map(const Manifest& manifest) const;
   void on_failure(const Error& error);
   void end_as_failed(const Error& error);
-  void end_import(const MapRecord& map, const std::vector<Code>& classes);
+  void end_import(const MapRecord& map, const std::shared_ptr<const Manifest>& manifest);
   void end(const std::function<Transaction()>& plan);
   void try_to_end(Transaction ending, const std::function<void()>& again);
 

@@ -99,7 +99,7 @@ Transaction counting_a_crash(const Context& context, Stored<JobRecord> job,
 
 Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
                              const std::string& attempt, MapRecord map,
-                             const std::optional<Entry>& freed, std::span<const Code> classes) {
+                             const std::optional<Entry>& freed, const Manifest& manifest) {
   const LiveRecords& live = context.live();
   const auto* holder = find_in(live.maps, map.name);
   map.accepted = job.created;
@@ -118,6 +118,11 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
                        corrected.name)});
     }
   }
+  if (holder && map.legend.empty()) {
+    const Result<bool> needed = needs_legend(manifest, holder->record.legend);
+    if (!needed) return ending_as_failed(context, job, needed.error());
+    if (*needed) map.legend = holder->record.legend;
+  }
   const Put naming{keys::maps + map.name, encode_record(map)};
   const Result<> readable = check_reads_back(naming);
   if (!readable) return ending_as_failed(context, job, readable.error());
@@ -125,10 +130,7 @@ Transaction ending_of_import(const Context& context, const Stored<JobRecord>& jo
   const Result<> fits = check_imported_map_fits(context, job.record, map);
   if (!fits) return ending_as_failed(context, job, fits.error());
   const Result<> free = check_may_take_name(live, job.record).and_then([&] {
-    if (!holder) return check_stayed_free(job, freed);
-    return check_not_overtaken(*holder, job).and_then([&] {
-      return map.legend == holder->record.legend ? Result<>() : check_may_drop(holder->record.legend, classes);
-    });
+    return holder ? check_not_overtaken(*holder, job) : check_stayed_free(job, freed);
   });
   Transaction transaction =
       free ? ending_as_done(context, job, attempt) : ending_as_failed(context, job, free.error());

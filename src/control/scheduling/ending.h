@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/context.h"
+#include "packed/manifest.h"
 
 namespace patchcensus {
 
@@ -28,7 +29,7 @@ namespace patchcensus {
 [[nodiscard]] Transaction ending_of_import(const Context& context, const Stored<JobRecord>& job,
                                            const std::string& attempt, MapRecord map,
                                            const std::optional<Entry>& freed,
-                                           std::span<const Code> classes = {});
+                                           const Manifest& manifest = {});
 
 // Whether an import may take its name, as things stand.
 [[nodiscard]] Result<> check_may_take_name(const LiveRecords& live, const JobRecord& import);

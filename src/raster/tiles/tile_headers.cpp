@@ -3,6 +3,7 @@
 #include "base/first_error.h"
 #include "base/in_parallel.h"
 #include "base/some_of.h"
+#include "grid/class_names.h"
 #include "grid/grid_bytes.h"
 #include "raster/band_choice.h"
 #include "raster/band_reader.h"
@@ -15,7 +16,7 @@
 namespace patchcensus {
 namespace {
 
-constexpr FormatTag headers_tag = "PCtil003";
+constexpr FormatTag headers_tag = "PCtil004";
 
 // Reading a header is mostly waiting for a server, so this does not follow the number of cores.
 // Each thread opens PROJ's database for itself, which only pays if it has several tiles.
@@ -94,11 +95,8 @@ void TileHeaders::add(const TileHeaders& other) {
     std::ranges::copy(tiles, std::back_inserter(by_format[format]));
   }
   std::ranges::copy(other.other_files, std::back_inserter(other_files));
-  // Any name or colour wins over none.
-  for (const auto& [code, style] : other.legend) {
-    ClassStyle& ours = legend[code];
-    ours = {std::max(ours.name, style.name), std::max(ours.colour, style.colour)};
-  }
+  conflict_of_names = std::max(
+      {conflict_of_names, other.conflict_of_names, add_legend_of_tile(other.legend, legend)});
   nodata = {std::max(nodata.values, other.nodata.values), nodata.has_mask || other.nodata.has_mask,
             nodata.is_stated || other.nodata.is_stated};
   warnings.insert(other.warnings.begin(), other.warnings.end());
@@ -159,6 +157,7 @@ std::string encode(const TileHeaders& headers) {
   out.number(others.size());
   for (const FileVersion& file : others) write_file(out, file);
   write_legend(out, headers.legend);
+  out.text(headers.conflict_of_names);
   write(out, headers.nodata);
   out.number(headers.warnings.size());
   for (const std::string& warning : headers.warnings) out.text(warning);
@@ -182,6 +181,7 @@ Result<TileHeaders> decode_tile_headers(std::string_view bytes) {
     headers.other_files.push_back({read_text(in), read_text(in)});
   }
   headers.legend = read_legend(in);
+  headers.conflict_of_names = read_text(in);
   headers.nodata = read_no_data_rule(in);
   for (size_t left = in.number_up_to(max_warnings); left > 0; --left) {
     headers.warnings.insert(read_text(in));

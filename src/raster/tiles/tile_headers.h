@@ -30,10 +30,12 @@ struct TileHeaders {
   std::map<TileFormat, std::vector<TileHeader>> by_format;
   std::vector<FileVersion> other_files;  // Side files. For a source that is one raster, that too.
   Legend legend;
-  NoDataRule nodata;  // It has a mask if any tile has one.
+  std::string conflict_of_names;  // As in grid/class_names.h, if there is one.
+  NoDataRule nodata;              // It has a mask if any tile has one.
   std::set<std::string> warnings;
 
-  // The result does not depend on the order of adding, except for the order of the tiles.
+  // The result does not depend on the order of adding, except for the order of the tiles, and which
+  // conflict it tells.
   void add(const TileHeaders& other);
 
   // The tiles and the other files.
