@@ -18,10 +18,17 @@ Response acknowledgement(const JobStatus& status) {
 
 // Whether the job's maps must be read before it is accepted: to place shapes on them, or to compare
 // them with each other.
-bool needs_its_maps(const Json& request) {
+bool needs_its_maps(const Json& request, const LiveRecords& live) {
   const Json raster = request.value("raster", Json());
   const bool is_pattern =
       raster.is_string() && raster.get<std::string>().find('*') != std::string::npos;
+  if (const auto* map =
+          raster.is_string() ? find_in(live.maps, raster.get<std::string>()) : nullptr) {
+    // Only the manifest tells whether a legend fits, or how much a part of the map is distorted.
+    const bool has_a_window = request.contains("window") || request.contains("bbox");
+    if (request.contains("legend") || (has_a_window && map->record.distortion.spoils().any()))
+      return true;
+  }
   return needs_placing(request) || !request.value("regions", Json()).is_null() || is_pattern ||
          (raster.is_array() && raster.size() > 1);
 }
@@ -44,7 +51,7 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
     if (!caller) return call.exchange->respond(problem_response(401, caller.error().message));
     call.refuse(status.error());
   };
-  if (!is_import && (geojson || needs_its_maps(*call.body))) {
+  if (!is_import && (geojson || needs_its_maps(*call.body, call.context().live()))) {
     return call.run_in_turn(call.services.region_throttle, [=] {
       call.control().region_admission.submit(submission, geojson, reply);
     });

@@ -3,6 +3,7 @@
 #include "analyses/request_tail.h"
 #include "census/edit_options.h"
 #include "census/fit_to_map.h"
+#include "census/same_codes.h"
 #include "census/same_place.h"
 #include "control/region_sets.h"
 #include "edits/shape_text.h"
@@ -64,8 +65,10 @@ Result<std::shared_ptr<const std::string>> place_changes_of(const Placing& placi
     changes.mask_folder = resolved.mask->record.folder;
     TRY_ASSIGN(const auto mask, facts_of(changes.mask_folder));
     given.mask = mask->info;
+    TRY(check_codes_of_mask(resolved.mask_rule, {mask->info, mask->classes}));
   }
   std::map<std::string, size_t> grids;
+  const std::set<Code> codes = classes_of_edits(given);
   TRY_ASSIGN(const auto first, facts_of(resolved.maps.front().record.folder));
   for (const auto& each : resolved.maps) {
     TRY_ASSIGN(const auto facts, facts_of(each.record.folder));
@@ -73,6 +76,8 @@ Result<std::shared_ptr<const std::string>> place_changes_of(const Placing& placi
     MapInfo map = facts->info;
     TRY(fit_to_map(job, map));
     TRY(check_changes(given, map));
+    if (resolved.has_layers || &each == &resolved.maps.back())
+      TRY(check_codes_of_edits(codes, job.reclass, {map, facts->classes}));
     const auto [grid, is_new] = grids.try_emplace(facts->grid_key, grids.size());
     changes.grid_of_folder[each.record.folder] = grid->second;
     if (!is_new) continue;

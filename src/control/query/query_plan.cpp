@@ -150,6 +150,10 @@ void add_keys(QueryPlan& plan) {
 }  // namespace
 
 Result<> check_is_a_query(const Job& job) {
+  if (job.geoparquet) {
+    return fail(Problem::bad_input,
+                "A query gives its patches as CSV; leave out --geoparquet, or submit it as a job.");
+  }
   auto outputs = outputs_asked_for(job);
   outputs.erase(patches_output);  // See analyses/inline_patches.h.
   if (outputs.empty()) return {};

@@ -169,6 +169,8 @@ export interface DensityRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  legend?: string | Record<string, { name?: string; colour?: string }>;
   /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
@@ -219,6 +221,8 @@ export interface FocalRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  legend?: string | Record<string, { name?: string; colour?: string }>;
   /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
@@ -261,6 +265,8 @@ export interface MorphologyRequest {
   reclass?: Reclass;
   /** In place of a reclass, named groups of classes: forest=10,95 and other=*. They are numbered from 1, and a class in no group is no-data. */
   group?: { name: string; classes: (number | string)[] }[];
+  /** Names and colours for the map's classes: a CSV file, a QGIS style, or one of worldcover, nlcd, corine, cci, dynamicworld, mapbiomas. */
+  legend?: string | Record<string, { name?: string; colour?: string }>;
   /** Polygons and lines that are burnt into the map in order, before the reclass. Each has a field class, and a line may have a width in metres. In a change, they edit the later map. */
   edits?: object | string;
   /** Keeps only the cells where another raster has these values, such as dem.tif:..<500, or else any value but 0. On a cluster, it names an imported map. */
@@ -336,9 +342,9 @@ export interface RankRequest {
 export const OPTIONS_OF: Record<keyof typeof CHOICES, string[]> = {
   census: ["connectivity", "reclass", "group", "legend", "edits", "mask", "barriers", "barrier_width", "mmu", "mmu_fill", "window", "bbox", "regions", "region_field", "region", "invalid", "region_table", "radii", "grid", "grid_origin", "metrics", "medians", "count_boundary", "contrast", "radius", "similarity", "max_classes", "edge_depth", "convention", "map_units", "tile", "no_reuse", "patches", "polygons", "links", "patch_metrics", "min_area", "min_cells", "patch_classes", "geoparquet", "labels", "largest", "at"],
   change: ["connectivity", "reclass", "group", "legend", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "metrics", "medians", "count_boundary", "contrast", "radius", "similarity", "max_classes", "edge_depth", "convention", "map_units", "tile", "regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin", "no_reuse", "fates"],
-  density: ["forest", "side", "measure", "density", "reclass", "group", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "no_reuse", "regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin"],
-  focal: ["metric", "of_class", "side", "radius", "stride", "focal", "reclass", "group", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "no_reuse", "connectivity", "count_boundary", "contrast", "max_classes", "convention"],
-  morphology: ["forest", "edge_width", "morphology", "connectivity", "reclass", "group", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "tile", "no_reuse"],
+  density: ["forest", "side", "measure", "density", "reclass", "group", "legend", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "no_reuse", "regions", "region_field", "region", "invalid", "radii", "grid", "grid_origin"],
+  focal: ["metric", "of_class", "side", "radius", "stride", "focal", "reclass", "group", "legend", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "no_reuse", "connectivity", "count_boundary", "contrast", "max_classes", "convention"],
+  morphology: ["forest", "edge_width", "morphology", "connectivity", "reclass", "group", "legend", "edits", "mask", "mmu", "mmu_fill", "window", "bbox", "map_units", "tile", "no_reuse"],
   rank: ["to_class", "regions", "region_field", "region", "invalid", "connectivity", "reclass", "group", "legend", "edits", "mask", "barriers", "barrier_width", "window", "bbox", "metrics", "count_boundary", "contrast", "max_classes", "edge_depth", "convention", "map_units", "tile", "no_reuse"],
 };
 
