@@ -6,10 +6,10 @@ Found by the independent test of the operator's tools.
 
 **Cause.** It ignores fields that it does not know. Only records that withhold a right had the tag that it refuses.
 
-**Fix.** That tag now also marks pending jobs that read further maps or sets, and jobs with layers or with a result that lies apart. Keeping 0.3.0 from starting at all would have been simpler, but would take the way back from clusters that use none of those.
+**Fix.** That tag now also marks [pending imports](bug-s202-pending-fill.md), pending jobs that read further maps or sets, and jobs with layers. A result that lies apart [only gets an error there](bug-s210-unlisted-jobs.md). Keeping 0.3.0 from starting at all would have been simpler, but would take the way back from clusters that use none of those.
 
 **Test.** `test_o102_` in `tests/regressions/test_across_releases.py`, with the real 0.3.0.
 
-**Cost.** Back on 0.3.0, more records are refused, and it collects no garbage while they exist. 7bab56d9 reads both tags.
+**Cost.** Back on 0.3.0, more records are refused. A list of jobs that holds one fails, and no garbage is collected while one is pending. 7bab56d9 reads both tags.
 
 **What is left.** A record that 7bab56d9 wrote keeps its tag until it is written again.

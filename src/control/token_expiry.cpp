@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration look_every = 100ms;  // Under load, polls come far more often.
+constexpr Duration usual_delay_of_a_note = 5s;
 constexpr size_t most_tokens_at_once = 32;
 
 }  // namespace
@@ -43,6 +44,11 @@ TokenExpiry::Standing TokenExpiry::standing_of(const Stored<TokenRecord>& token)
   // A node that only reads, as in a rehearsal, has no other to ask.
   if (context_.surroundings.refusal_of_changes && now_ms >= record.expires_ms)
     return Standing::expired;
+  // Nor can a node note the date while its store is away, or while it is paused.
+  if (now_ms >= record.expires_ms && !record.due_on_nodes.contains(context_.settings.node_name) &&
+      (now_ms - record.expires_ms > usual_delay_of_a_note / 1ms ||
+       !context_.surroundings.store_refusal().empty()))
+    return Standing::in_doubt;
   const bool is_vouched_for = start_ && token.revision > start_->newest_token && record.is_disputed;
   return was_due_at_start(record, now_ms) && !is_vouched_for ? Standing::in_doubt : Standing::valid;
 }

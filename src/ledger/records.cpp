@@ -99,10 +99,11 @@ bool is_restricted(const TokenRecord& token) {
 }
 
 bool is_restricted(const JobRecord& job) {
-  const bool reads_more =
-      !job.further_inputs.empty() || !job.paged_set.empty() || !job.further_regions_keys.empty();
-  return job.is_private || job.has_layers || job.attempt.ends_with(apart_ending) ||
-         (job.state == JobState::pending && reads_more);
+  // 0.3.0 checks the request of a pending census, but not that of an import.
+  const bool means_more = !job.further_inputs.empty() || !job.paged_set.empty() ||
+                          !job.further_regions_keys.empty() ||
+                          (job.kind == JobKind::import && job.is_fenced);
+  return job.is_private || job.has_layers || (job.state == JobState::pending && means_more);
 }
 
 bool is_restricted(const RegionSetRecord& set) {

@@ -85,7 +85,7 @@ def test_s105_keys_that_are_still_valid_serve_while_renewal_fails(new_cluster, s
         {"Effect": "Allow", "Principal": {"AWS": [f"arn:aws:iam:::user/{user}"]}, "Action": ["s3:GetObject"],
          "Resource": [f"arn:aws:s3:::{ceph_bucket.name}/*"]}]}).encode())
     ceph_bucket.put("land.tif", geotiff(tmp_path, noise(600)).read_bytes())
-    cluster = new_cluster(*ceph_bucket.as_source(profile="helper"), *ONE_NODE, workers=1)
+    cluster = new_cluster(*ceph_bucket.as_source(profile="helper"), *ONE_NODE, "--set", "job_stall_seconds=10", workers=1)
     cluster.run("import", f"s3://{ceph_bucket.name}/land.tif", "--name", "control")
     (tmp_path / "down").touch()
     time.sleep(3)

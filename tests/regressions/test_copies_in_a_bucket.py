@@ -10,7 +10,7 @@ import pytest
 from sample_maps import squares
 from support.s3_server import S3Server
 
-from .ceph_buckets import ONE_NODE, CephBucket, geotiff, noise, store_check
+from .ceph_buckets import ONE_NODE, CephBucket, geotiff, noise, s3_error, store_check
 from .operator_steps import ledger
 
 

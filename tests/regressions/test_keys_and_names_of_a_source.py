@@ -73,7 +73,7 @@ def test_s208_an_object_is_imported_though_its_side_files_could_have_no_key(new_
     assert_done_without_a_complaint(cluster, begin(cluster, ceph_bucket, key))
 
 
-@pytest.mark.parametrize("states_expiry", [pytest.param(True, marks=control), False])
+@pytest.mark.parametrize("states_expiry", [True, False])
 def test_s209_keys_without_an_expiry_serve_while_renewal_fails(new_cluster, s3_server, ceph_bucket, tmp_path, monkeypatch, states_expiry):
     user = uuid.uuid4().hex
     keys_by_process(tmp_path, monkeypatch, s3_server.add_user(user), f"[ -e {tmp_path}/down ] && exit 1", **(for_an_hour() if states_expiry else {}))

@@ -121,8 +121,6 @@ Result<HttpResponse> Bucket::call(const HttpRequest& request) const {
     if (found_keys_ && (are_bad || response.status > 400)) {
       const auto fresh = found_keys_->fresh_keys();
       if (!fresh) {
-        if (!are_bad && used.expiry && std::chrono::system_clock::now() < *used.expiry)
-          return response;
         const auto& [problem, message] = fresh.error();
         return fail(problem == Problem::not_found ? Problem::denied : problem, "{} answered {}. {}",
                     url(), describe_refusal(response), message);

@@ -50,7 +50,8 @@ Result<FoundKeys> KeyCache::keys() {
   if (search_has_ended_.wait_until(lock, search_is_late_, [&] { return !is_searching_; })) {
     return outcome();
   }
-  if (!keys_) return outcome();
+  if (!keys_)
+    return fail(Error{Problem::unavailable, failure_.value().message});  // It may be over.
   return fail(Problem::unavailable,
               "The keys for S3 from {} have expired, and it is slow to give new ones; check that "
               "it does not hang.",
