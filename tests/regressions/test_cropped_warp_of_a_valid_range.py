@@ -8,10 +8,9 @@ from osgeo import gdal
 from .small_maps import cells_by_class, here, write_map
 
 control = pytest.mark.control
-still_refused = pytest.mark.xfail(reason="I83 is a known issue", strict=True)
 
 
-@pytest.mark.parametrize("tool", [pytest.param("translate", marks=control), pytest.param("warp", marks=still_refused)])
+@pytest.mark.parametrize("tool", [pytest.param("translate", marks=control), "warp"])
 def test_i83_a_crop_to_valid_cells_is_counted(cli, tool):
     cells = np.repeat(np.uint8([1, 2, 3, 100]), 100).reshape(20, 20)
     gdal.Translate(here("map.nc"), write_map(here("map.tif"), cells, (500_000, 30, 0, 5_800_000, 0, -30))).FlushCache()

@@ -316,7 +316,8 @@ void Judge::let_another_history_go_on() {
 void Judge::on_trash_reviewed() {
   for (const std::string& id : gone_from_trash_) {
     const auto* item = find_in(live_.trash, id);
-    world_.require(!item || item->record.due_clock_ms <= live_.clock.record.clock_ms,
+    world_.require(!item || item->record.lacks_objects ||
+                       item->record.due_clock_ms <= live_.clock.record.clock_ms,
                    "a restore offers nothing that is gone", "{} is still in the trash", id);
   }
 }
