@@ -43,3 +43,17 @@ for (const words of [["--legend=nlcd"], []]) {
     expect(paired(await rowsOn(page))).toEqual([]);
   });
 }
+
+test("W110: a class that one of two like maps lacks has no patches there", async ({
+  page,
+  cluster,
+}) => {
+  addMap(cluster, "early", stripes(1, 2));
+  addMap(cluster, "late", stripes(1, 3, 1, 3));
+  await cluster.signIn(page, `jobs/${doneJob(cluster, "early")}/${doneJob(cluster, "late")}`);
+  expect(await rowsOn(page)).toEqual([
+    ["Class 1", "1", "2"],
+    ["Class 2", "1", "0"],
+    ["Class 3", "0", "2"],
+  ]);
+});

@@ -124,3 +124,51 @@ test("W107: ranges, background and other years' names outlast a change", async (
   await page.keyboard.press("Enter");
   await expect.poll(() => requestIn(page).legend?.[90]?.name).toBe("Herbaceous wetland");
 });
+
+test("W110: a class that is gone has a share of 0, and a year without data a gap", async ({
+  page,
+  cluster,
+}) => {
+  addMap(cluster, "fen_1985", stripes(1, 2));
+  addMap(cluster, "fen_2000", stripes(1, 3));
+  addMap(cluster, "fen_2020", stripes(1, 255));
+  await cluster.signIn(page, "maps/fen_1985");
+  expect(await trendOf(page, 2)).toEqual([50, 0, 0]);
+  expect(await trendOf(page, 2, "area_mn")).toEqual([5000, "NA", "NA"]);
+  const east = { window: [60, 0, 40, 100], reclass: { 3: "background" } };
+  await cluster.visit(page, formOf("fen_1985", east));
+  await expectShare(page, "Class 2", 100);
+  expect(await trendOf(page, 2)).toEqual([100, 0]);
+});
+
+test("W110: a class that a planting adds was 0 before", async ({ page, cluster }) => {
+  addMap(cluster, "planted", stripes(1, 2));
+  const request = { window: [0, 0, 20, 20], edits: drawn(square(0, 0, 10), { class: 2 }) };
+  await cluster.signIn(page, `${formOf("planted", request)}&class=2`);
+  const row = page.getByLabel("Before and after").getByRole("row", { name: /^Share of landscape/ });
+  await expect(row.getByRole("cell")).toHaveText(["0", "25", ""]);
+});
+
+test("a code that two years name differently is not one line", async ({ page, cluster }) => {
+  addMap(cluster, "mixed_2000", stripes(90, 95), "--legend=nlcd");
+  addMap(cluster, "mixed_2020", stripes(90, 95, 95, 95), "--legend=worldcover");
+  await cluster.signIn(page, "maps/mixed_2020");
+  await expect(
+    page.getByText("Class 90 is “Woody wetlands”, and in others “Herbaceous wetland”"),
+  ).toBeVisible();
+  await expect(page.locator(".trend [aria-label=line] path")).toHaveCount(4);
+});
+
+test("W113: while a year's map has not come, the last year's numbers are dimmed", async ({
+  page,
+  cluster,
+}) => {
+  addMarsh(cluster);
+  await cluster.signIn(page, "maps/marsh_2020");
+  await expectShare(page, "Built-up", 20);
+  await page.context().setOffline(true);
+  await page.getByLabel("Year", { exact: true }).fill("0");
+  await expect(page.locator(".findings")).toHaveClass(/outdated/);
+  await page.context().setOffline(false);
+  await expectShare(page, "Herbaceous wetland", 20);
+});

@@ -22,6 +22,14 @@ function cornersOfArea({ window, bbox }: CensusRequest, plane: Plane) {
   return [place([west, north]), place([east, north]), place([east, south]), place([west, south])];
 }
 
+/** An edge of over 180 degrees of longitude could go either way round, and is refused. */
+function withMiddles(corners: number[][]): number[][] {
+  return corners.flatMap((from, i) => [
+    from,
+    from.map((at, axis) => (at + corners[(i + 1) % 4][axis]) / 2),
+  ]);
+}
+
 const boxOf = (rect: Rect, plane: Plane) =>
   boundingExtent(cornersOf(rect, plane).map((each) => plane.positionOf(each))) as Rect;
 
@@ -57,7 +65,9 @@ export function atTheSamePlace(
   }
   const corners = cornersOfArea(request, from);
   if (corners && hasRegions) return undefined;
-  const drawn = corners ? { ...request, ...placeOf("polygon", corners, from) } : request;
+  const drawn = corners
+    ? { ...request, ...placeOf("polygon", withMiddles(corners), from) }
+    : request;
   if (hasOneCrs) return drawn;
   if (from.layout.crs) return withNamedCrs(drawn, from.layout.crs);
   // Nothing says where a map without a CRS lies on the others.
