@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
@@ -87,6 +87,7 @@ class Layers(Result):
             if not set(codes) <= set(self._codes()):
                 known = ", ".join(map(str, self._codes()))
                 raise BadInput(f"No layer has the class {of_class}; choose one of: {known}.")
+            self._check_each_is_one_class(codes)
         # A metric that needs metres is undefined on a map without them, even for a class that is there.
         is_zero = metric in AMOUNTS and any(each["metrics"].get(metric) is not None for each in self._legend.values())
         rows = [each.values_of(metric, codes if by_class else None, 0 if is_zero else None) for each in self.layers.values()]
@@ -98,11 +99,25 @@ class Layers(Result):
         metric = self._chosen(metric, of_class)
         return display.plot_trend(self.trend(metric, of_class), metric, of_class, self._legend, ax, **style)
 
+    def _all_classes(self) -> Iterator[dict[str, Any]]:
+        landscapes = (each for layer in self.document["layers"] for each in entries_in(layer) or [layer])
+        return (one for each in landscapes for one in each.get("classes", []))
+
+    def _check_each_is_one_class(self, codes: list[int]) -> None:
+        """Only a trend pairs the layers' classes, so the program has had no cause to object."""
+        names: dict[int, str] = {}
+        for one in self._all_classes():
+            code, name = one["class"], one.get("name")
+            if name and names.setdefault(code, name).lower() != name.lower() and code in codes:
+                raise BadInput(
+                    f"Class {code} is {names[code]!r} in one layer and {name!r} in another; give the maps the "
+                    "same codes, or if these are one class, take the census with one legend."
+                )
+
     @cached_property
     def _legend(self) -> dict[int, dict[str, Any]]:
         """Each class that any layer has, with its name and its colour."""
-        landscapes = (each for layer in self.document["layers"] for each in entries_in(layer) or [layer])
-        return {one["class"]: one for each in landscapes for one in each.get("classes", [])}
+        return {one["class"]: one for one in self._all_classes()}
 
     @property
     def _metrics_of_classes(self) -> list[str]:
@@ -112,8 +127,8 @@ class Layers(Result):
         return sorted(self._legend)
 
     def _chosen(self, metric: str | None, of_class: int | None) -> str:
-        first = self.document["layers"][0]
-        of_landscapes = list((entries_in(first) or [first])[0]["landscape"]["metrics"])
+        first = next(iter(self.layers.values()))
+        of_landscapes = [name for name in first.metrics if name in first.landscape]
         if of_class is not None:
             offered = self._metrics_of_classes
         else:

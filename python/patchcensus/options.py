@@ -18,6 +18,7 @@ __all__ = ["FilePath", "JobOptions", "flags_of", "regions_in", "request_of"]
 if TYPE_CHECKING:
     from geopandas import GeoDataFrame
 
+_OF_ONE_CLASS = "of_class", "to_class"  # In a boolean array, False is the class 0.
 _NOT_IN_THE_REQUEST = ("regions", "points", "region_layer")
 
 # What each of the four numbers may be called, in the order in which the program takes them.
@@ -64,11 +65,14 @@ def request_of(options: JobOptions) -> dict[str, Any]:
     request = {
         name: _plain(_in_order(name, value))
         for name, value in options.items()
-        if value is not None and value is not False and name not in _NOT_IN_THE_REQUEST
+        if value is not None and name not in _NOT_IN_THE_REQUEST
+        if value is not False or name in _OF_ONE_CLASS
         if OPTION_TYPES.get(name) != "shapes"
     }
     for name, value in request.items():
-        if OPTION_TYPES.get(name) == "names" and isinstance(value, str):
+        if name in _OF_ONE_CLASS and isinstance(value, bool):
+            request[name] = int(value)
+        elif OPTION_TYPES.get(name) == "names" and isinstance(value, str):
             request[name] = [each.strip() for each in value.split(",")]
         elif OPTION_TYPES.get(name) == "legend" and _names_a_file(value):
             words = ["legend", "--format=json", "--", os.path.abspath(value)]

@@ -88,7 +88,10 @@ class Result:
     def metrics(self) -> list[str]:
         """The names of those that the job reports, for classes or for landscapes."""
         first = (entries_in(self._head) or [self._head])[0]
-        subjects = *first.get("classes", [])[:1], first["landscape"]
+        if "landscape" not in first:
+            raise BadInput(f"A job of the kind {self._kind} has its metrics in its output; use .save() or .table().")
+        of_classes = first.get("classes") or [self._head["run"].get("absent_class", {"metrics": {}})]
+        subjects = of_classes[0], first["landscape"]
         return list(dict.fromkeys(name for each in subjects for name in each["metrics"]))
 
     @property

@@ -32,6 +32,7 @@ fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = usual_
   patience <- if (is_spent(cluster)) 5 else 2
   pauses <- 0
   repeat {
+    bytes_before <- most_bytes
     for (attempt in seq_along(cluster$servers)) {
       trouble <- ask_first_node(cluster, path, file, takes_seconds + patience, ...)
       if (is.null(trouble)) {
@@ -52,6 +53,7 @@ fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = usual_
       most_bytes <- max(most_bytes, bytes)
     }
     # One that keeps breaking off at the same place is no outage.
+    if (bytes > 0 && most_bytes == bytes_before && grepl("/outputs/", path, fixed = TRUE)) check_output(cluster, path)
     seconds <- if (bytes > 0) min(retry_seconds, usual_retry_seconds) else retry_seconds
     pause <- trouble$pause + pause_seconds(pauses)
     if (Sys.time() + pause > since + seconds) refuse(trouble$sentence)
@@ -59,6 +61,13 @@ fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = usual_
     pauses <- pauses + 1
     patience <- min(2 * patience, 30)
   }
+}
+
+# A stream cannot say why it broke off. This is refused with the reason, if the output is damaged.
+check_output <- function(cluster, path) {
+  file <- tempfile()
+  on.exit(unlink(file))
+  ask_first_node(cluster, paste0(path, "?check=1"), file, usual_retry_seconds)
 }
 
 # We cannot see how much of a body has arrived, as the kernel or a tunnel may hold megabytes. So if

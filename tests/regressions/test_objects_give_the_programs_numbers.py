@@ -86,6 +86,16 @@ def test_a_lost_class_is_0_in_pythons_trend_and_no_data_a_gap():
     assert years.classes.loc[("cover_2010", 100000, 21), "pland"] == 0
 
 
+def test_a_trend_does_not_join_two_classes_that_share_a_code():
+    for year, name in (1990, "bog"), (2020, "forest"):
+        with rasterio.open(save(f"survey_{year}.tif", stripes(1, 2)), "r+") as file:
+            file.update_tags(1, CLASS_1=name, CLASS_2="town")
+    years = patchcensus.run("survey_*.tif")
+    assert years.trend("ca", of_class=2)[2].tolist() == [50, 50]
+    with pytest.raises(patchcensus.BadInput, match="'bog' in one layer and 'forest' in another"):
+        years.trend("ca")
+
+
 def test_a_lost_class_is_0_in_rs_trend_and_no_data_a_gap(r_package):
     save_lost_forest()
     assert in_r("""
