@@ -52,16 +52,31 @@ void ShardLoader::on_assignment(const Assignment& assignment) {
 }
 
 // A control node may lag behind the ledger, so its word counts once no other has contradicted it.
+// A file that comes meanwhile may be of an import that is newer than that word, so it waits anew.
 void ShardLoader::remove_dead_maps_later() {
-  runtime_.loop.after(timing::remove_dead_maps_after, [this, change = ++changes_of_maps_] {
+  using Files = std::unordered_set<uint64_t>;
+  const auto cache = runtime_.workloads.cache().files;
+  const auto remove_among = [this, cache, change = ++changes_of_maps_](Files earlier) {
     if (change != changes_of_maps_) return;
-    runtime_.loop.offload(
-        [cache = runtime_.workloads.cache().files, maps = assignment_.maps] {
-          cache->remove_if([&](const std::string& key) { return maps.is_dead(key); });
-        },
-        [this] {
-          if (is_full_) survey_after({});
-        });
+    const auto remove = [cache, maps = assignment_.maps, earlier = std::move(earlier)] {
+      bool has_spared_one = false;
+      cache->remove_if([&](const std::string& key) {
+        if (!maps.is_dead(key)) return false;
+        const bool is_new = !earlier.contains(checksum(key));
+        has_spared_one |= is_new;
+        return !is_new;
+      });
+      return has_spared_one;
+    };
+    offload_for(runtime_.loop, remove, [this, change](bool has_spared_one) {
+      if (has_spared_one && change == changes_of_maps_) remove_dead_maps_later();
+      if (is_full_) survey_after({});
+    });
+  };
+  const auto list = [cache] { return cache->contents(); };
+  offload_for(runtime_.loop, list, [this, remove_among](Files files) {
+    runtime_.loop.after(timing::remove_dead_maps_after,
+                        [remove_among, files = std::move(files)] { remove_among(files); });
   });
 }
 

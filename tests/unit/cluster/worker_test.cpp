@@ -16,6 +16,7 @@
 //     store-silent-for TIME
 //     behind yes|no             Whether too many of its answers wait to be sent.
 //     cache, wipe-cache         List the cache's files, or remove them.
+//     leave-in-cache KEY        As an import does with its packs.
 #include "cluster/worker.h"
 
 #include "cluster/pools.h"
@@ -55,6 +56,9 @@ class WorkerStage final : public Stage {
     commands["store-silent-for"] = [this](const Arguments& in) { store_silence_ = in.duration(0); };
     commands["behind"] = [this](const Arguments& in) { is_behind_ = in.has("yes"); };
     commands["cache"] = [this](const Arguments&) { list_cache(); };
+    commands["leave-in-cache"] = [this](const Arguments& in) {
+      runtime.workloads.cache().files->put(in[0], "cells");
+    };
     commands["wipe-cache"] = [this](const Arguments&) {
       for (const auto& file : cached_files()) std::filesystem::remove(file);
     };
