@@ -7,6 +7,7 @@
 #include <future>
 #include <utility>
 
+#include "net/quiet_pools.h"
 #include "net/signal_stack.h"
 #include "net/time_account.h"
 
@@ -79,6 +80,10 @@ void on_lasting_thread(const std::function<void()>& work) {
   auto done = task->get_future();
   starter().post([task] { (*task)(); });
   done.get();
+}
+
+Clock::duration time_without_users() {
+  return Clock::now() - last_work_for_a_user.load();
 }
 
 void retire_this_thread(bool must_trim) {
@@ -164,7 +169,7 @@ void OffloadPool::serve(Hand& hand) {
   }
   // A trim interrupts all cores hundreds of times, and those at work only fault the same pages in
   // again.
-  const bool is_quiet = Clock::now() - last_work_for_a_user.load() > std::chrono::seconds(1);
+  const bool is_quiet = time_without_users() > std::chrono::seconds(1);
   trim.is_needed = is_trim_due || (busy_ == 0 && (is_quiet || (is_retired && idle_.empty())));
 }
 

@@ -125,6 +125,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   Workloads workloads(store, {}, s3_sources_of(config), config.settings.memory.root_bytes());
   limit_memory_of_all_tasks(config.settings.memory.all_roots_bytes());
   trim_heap_as_it_grows(loop, config.settings.memory.root_bytes() / 4);
+  trim_heap_after_bursts(loop);
   Runtime runtime{loop, *engine, workloads, lanes.address};
   Driver driver(runtime, driver_settings(config, node));
   Surroundings surroundings = real_surroundings();
