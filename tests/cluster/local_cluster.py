@@ -38,6 +38,13 @@ def is_alive(pid):
         return False
 
 
+def has_stopped(pid):
+    try:
+        return all((thread / "stat").read_text().rpartition(") ")[2][0] in "TtZX" for thread in Path(f"/proc/{pid}/task").iterdir())
+    except (OSError, IndexError):  # A thread has just ended.
+        return not is_alive(pid)
+
+
 def sandboxes_of(node):
     """The process ids of the children in which that process runs GDAL. They are not among a node's `pids`."""
     found = []
@@ -194,7 +201,11 @@ class Cluster:
         self._hold_free_ports()
 
     def freeze(self, *names):
-        self.signal(signal.SIGSTOP, *names)
+        """On a busy machine, some threads run on well after the signal. One that hangs in the kernel never stops."""
+        pids = self.signal(signal.SIGSTOP, *names)
+        give_up = time.monotonic() + 2
+        while not all(map(has_stopped, pids)) and time.monotonic() < give_up:
+            time.sleep(0.001)
 
     def thaw(self, *names):
         self.signal(signal.SIGCONT, *names)

@@ -1,0 +1,27 @@
+# T103: the other tests that came and went
+
+Listed by the independent review of the known bugs, from the developers' notes. We repeated them on five cores of a machine at a load of 100 to 250, whose compilers also used those cores.
+
+## Three were the program's
+
+**`test_d2[far]`.** An opening that got 503 after its commit left an upload open. [D2's page](bug-d2-leaked-uploads.md) has the fix. A new test stages that 503, and fails without the fix.
+
+**`test_a_corrected_map_takes_the_unchanged_packs_`.** Five seconds after its list of maps last changed, a worker removes the cached files of all maps that are not on it.
+But a worker hears of a new import up to 2 s late, and the import's tasks do not wait for that. If the timer fell in between, the worker removed the packs and indexes that the import had just left, and fetched or built them again.
+No answer was wrong. With a pause of 3 to 8 s before the correction, the test failed 2 times of 15, both at the short end.
+
+Now the worker notes which files it has when the timer starts, and removes only among those. Newer ones get a timer of their own. With pauses of 2 to 4 s the test then passed 20 times of 20.
+`ShardLoaderScript.WhatAnImportLeavesStaysUntilTheListOfMapsCanKnowOfIt` fails without the fix. **Cost:** one more listing of the cache's folder for each change of the list, beside the survey's. We did not time it.
+
+**`test_x51_`** gives a control node 60 s to give back the memory of a burst. The node trimmed its heap only as it grew, or when a thread ended after 60 idle seconds. So the test raced that timer:
+7 runs of 8 took over 65 s in all, though none failed. The node now also trims when users have left it alone for 3 to 12 s. The unchanged test then took 11 to 34 s in 14 runs, on less crowded cores.
+**Cost:** up to three trims after a burst, on a node that is idle and holds over 128 MiB.
+
+## Three were the tests'
+
+- **`Cluster.freeze` returned before the node had stopped,** in 128 of 200 tries, by up to 25 ms. The backup's test flips bits in etcd's file just then, and `copy_disk` copies a node's folder. It now waits until every thread has stopped, for up to 2 s.
+  We saw no test fail for this, so it is not shown to be why the backup's test once failed.
+- **`test_monitoring.py`** repeats a job until one reads from the cache. A job that takes what is remembered reads nothing, so it now has `no_reuse`.
+- **`test_g7_`** took it that a node has one stamp after 5 s. An old stamp stays for 2 s after the next, so it now waits for that.
+
+The last two, and the fixes of D2 and X51, were written by another developer. We read them, and find the tests as strict: only their set-up changed.
