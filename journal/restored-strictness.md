@@ -11,8 +11,6 @@ Two counted 864,000 cells, which is what their tiles hold, where they wanted GDA
 |---|---|
 | O84 | Every answer is a 503 until one names the loss, and the verdict is then `refused`. So no moment of acceptance between them can pass. |
 | The backlog of `test_api_hostile.py` | Every client gets 400 or 503, and no 503 comes in the first 5 s, which is the wait that the manual states. "All get 400" cannot come back, since on a slow machine the backlog is longer than that. |
-| I81, I82, F82, and E80's window | The cases without a no-data value are back. Each must be refused with the remedy, and counted once that is followed. |
-| I80 | It is back. Its VRT is refused, and the refusal's advice gives the old count. |
 | M83 | Its control is back: tiles that drift by under half a cell keep their cells. For the other two cases, see below. |
 | F81, A80 | Their three tests are back word for word, with 36 tiles, both axes, and no no-data value. |
 | Y54 | E80's test had taken over its shifts, except for STAC items under the wheel's GDAL. It has those now. |
@@ -21,6 +19,11 @@ Two counted 864,000 cells, which is what their tiles hold, where they wanted GDA
 | L7 | NaN is tried again, and must mean no-data, as the manual says. The old test also took a refusal. |
 | G20 | It asserts the promise again, and is expected to fail. |
 | I83 | Its file is back, and its warp is expected to fail: a sound crop is still refused. 0.3.0 had the same bug. |
+
+## Covered again, but not as strict
+
+The cases of I80, I81, I82, F82 and E80's window that have no no-data value are back. But they now demand a refusal, and the count only once its advice is followed.
+For a map without a gap, the old demand of a count was right. So that refusal is a cost of [the rule for mosaics](mosaics.md#what-it-costs), and we did not try to remove it.
 
 ## Where the old demand was wrong
 
@@ -31,10 +34,12 @@ Two counted 864,000 cells, which is what their tiles hold, where they wanted GDA
 | M83's two other cases | Tiles that drift by half a cell or more are counted. | They never passed. [Tiles whose cells really have that size look the same](mosaics.md#a-second-look), so the program must ask. | A refusal, and every cell once the tiles have the exact size. |
 | E80, C81, Q71, J81, A81, Y54 | A tile off the grid is moved onto it and counted. | Moving tiles [opened seams between tiles that touch](mosaics.md), which is a wrong number in silence. | A refusal that names the tile. |
 | P21, and `resampled` of `faults/sources` | A resampled map without a no-data value is counted. | GDAL fills its gaps with 0, which would be a class. These two tests are about other things. | I81 and I82 cover that refusal. It does hit maps that have no gap, which 0.3.0 counted. |
-| P5 | A new client leaves `free_since` out for a node of 0.2.0. | Without it, a late request can undo a delete. | Nothing. Such a node must be upgraded first. |
+| P5 | A new client leaves `free_since` out for a node of 0.2.0. | Without it, a late request can undo a delete. | Nothing. Such a node must be upgraded first, and no test shows what a new client says to one. |
 | The trial `upgrade` | Control nodes are replaced one by one. | [A mixed ledger undid deletes](upgrades.md). This one does follow a weaker promise: an upgrade takes the cluster away for some seconds. | One node is still replaced alone first, and must get no vote. Each mix must serve. |
 
 ## No less strict
 
 - **B71.** Only its set-up is repeated, and the test fails unless a woken machine has written. The assertion runs once.
 - **The window's reads in `faults/test_sources.py`.** The old check still runs, with `--fill=none`, and the count without that option is exact.
+
+**Second reader,** by reading: agreed, with three objections. G72's test checked only the folder of the losses, and now checks their names. The cases without a no-data value had been listed as put back. And P5 has no successor.

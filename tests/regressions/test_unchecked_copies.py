@@ -74,7 +74,8 @@ def test_g72_a_copy_that_0_2_0_has_taken_over_may_lack_what_was_collected_since_
     for file in [store / "held", *store.glob("ledger/stamps/void_*")]:  # That version wrote neither.
         file.unlink()
     cluster.start(A)
-    assert {key.split("/")[0] for key in losses_to_accept_before_it_is_used(cluster)} == {"results"}
+    (lost,) = (tmp_path / "original").glob("results/*/*/result")
+    assert losses_to_accept_before_it_is_used(cluster) == {str(lost.relative_to(tmp_path / "original")): "missing"}
 
 
 @pytest.mark.parametrize("left_out", [control("maps/*/*/*.cells"), "results/*/*/result"])
