@@ -73,16 +73,17 @@ The standing is the chance of so wide a gap beside *n* others, (span / (span + g
 The ends of the types and runs of nines still count as suspects whatever their gap, since 255 beside codes up to 220 stands out in no other way.
 
 We cut random parts of 40 to 1,000 cells a side from seven real maps. They kept their codes, were renumbered from 0 or 1, or were blurred into amounts. Half got padding of five shapes and 13 values.
-The rule was tuned on one set of 800, and this is a second set from the same maps and the same generator, so it is no independent test.
+The rule was tuned on two sets of 800, and this is a third from the same maps and the same generator, so it is no independent test.
 
 | | Maps | Wrong before | Wrong now |
 |---|--:|--:|--:|
-| Padded classes, not asked about | 324 | 99 | 14 |
-| Padded amounts, not asked about | 76 | 42 | 4 |
-| Sound classes, asked about | 325 | 2 | 3 |
-| Sound amounts, asked about | 75 | 13 | 14 |
+| Padded classes, not asked about | 310 | 85 | 21 |
+| Padded amounts, not asked about | 90 | 52 | 3 |
+| Sound classes, asked about | 314 | 2 | 2 |
+| Sound amounts, asked about | 86 | 10 | 10 |
 
-The sound amounts that are asked about are percentages with wide stretches of 0 on the rim, as before. The one more had a stretch of 100, which has since been exempted.
+The sound amounts that are asked about are percentages with wide stretches of 0 on the rim, as before.
+These figures include the fixes of [I202](bug-i202-fill-within-the-range.md) and [I213](bug-i213-seas-with-a-late-code.md).
 
 What went wrong on the way: asking about a far 255 wherever it lies, beside any codes, refused scattered codes such as 0, 7, 20, 255. And on a mosaic of the world with one small tile,
 every value was "missed by the sample", which had counted as a sign of clouds.

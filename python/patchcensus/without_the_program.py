@@ -32,6 +32,8 @@ def read_with_geopandas(path: str, field: str, layer: str | None) -> Any:
 def _whole_layer(geopandas: Any, path: str, layer: str | None) -> Any:
     driver, stated, layer = _about_layer(geopandas, path, layer)
     options = {"layer": layer, "where": "1=1"}  # With a filter, the engines read past a count that is too low.
+    if driver == "TopoJSON":
+        raise ValueError("GDAL would rewrite any names in TopoJSON that look like dates")
     if "JSON" in driver:
         document = _json_in(path)
         options["DATE_AS_STRING"] = "YES"  # Or GDAL would take a name such as 12-03-01 for a date.

@@ -76,6 +76,7 @@ read_every_feature <- function(file) {
   if (length(with_shapes) != 1) stop("it has ", length(with_shapes), " layers of shapes")
   layer <- layers$name[with_shapes]
   stated <- layers$features[with_shapes]
+  if (layers$driver[1] == "TopoJSON") stop("GDAL would rewrite any names in TopoJSON that look like dates")
   if (grepl("JSON", layers$driver[1])) {
     lines <- trimws(gsub("\u001e|^\ufeff", "", readLines(file, warn = FALSE, encoding = "UTF-8")))
     text <- paste(lines, collapse = "\n")

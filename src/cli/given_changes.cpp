@@ -38,9 +38,7 @@ Result<LocalChanges> LocalChanges::load(const Job& job, const std::vector<std::s
     TRY_ASSIGN(changes.given_.of(use), shapes_in(job.request[name_of(use)], use, outputs));
   }
   if (const auto mask = mask_of(job)) {
-    // The user has said what each value means, so none is in doubt as fill.
-    RasterArgument raster{mask->raster};
-    if (!raster.is_imported()) raster.fill = "none";
+    const RasterArgument raster{.path = mask->raster, .role = "mask"};
     Job of_mask{.reclass = mask->rule};
     TRY_ASSIGN(changes.last_.mask, raster.open(of_mask, outputs));
     if (!was_read_with(mask->rule, *changes.last_.mask)) changes.last_.mask_rule = mask->rule;

@@ -36,9 +36,9 @@ Result<> check_no_data(const RasterArgument& raster, const MapInfo& tile, const 
   return {};
 }
 
-Result<CorrectedTile> open_tile(const RasterArgument& raster, const Reclass& reclass,
-                                const OldMap& map) {
+Result<CorrectedTile> open_tile(RasterArgument raster, const Reclass& reclass, const OldMap& map) {
   Job job{.reclass = reclass};
+  raster.role = "tile";
   TRY_ASSIGN(auto cells, raster.open(job));
   TRY(check_no_data(raster, cells->info(), reclass, map));
   if (!reclass.empty()) cells = with_reclass_applied(cells, reclass);

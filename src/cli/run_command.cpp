@@ -148,6 +148,7 @@ Result<Maps> open_maps(const RunOptions& options, std::span<const RasterArgument
       if (own->second.nodata) raster.nodata = own->second.nodata;
       if (own->second.fill) raster.fill = own->second.fill;
     }
+    if (rasters.size() > 1) raster.role = "map";
     TRY_ASSIGN(maps.emplace_back(), raster.open(job, options.job.output_paths()));
     is_applied |= was_read_with(job.reclass, *maps.back());
   }

@@ -30,10 +30,11 @@ BandScale scale_noted_in(const MapInfo& map, std::span<const Code> classes) {
   for (const std::string& warning : map.warnings) {
     const auto scale = number_after(before_scale, warning);
     const auto offset = number_after(before_offset, warning);
-    // After a reclass, the map holds classes and no longer the band's values.
-    if (scale && offset && map.recoding.rules.find("..") == std::string::npos) {
-      return {*scale, *offset, -reach, reach};
-    }
+    if (!scale || !offset) continue;
+    // The classes that the import's reclass has made are no longer the band's values.
+    const std::set<Code> made = parse_reclass(map.recoding.rules).value_or(Reclass()).merged_into();
+    if (std::ranges::all_of(classes, [&](Code code) { return made.contains(code); })) break;
+    return {*scale, *offset, -reach, reach};
   }
   return {};
 }
@@ -44,9 +45,13 @@ Result<> check_unit_is_clear(std::span<const Reclass::Range> ranges, const BandS
     for (const double end : {range.low, range.high}) {
       const double stored = (end - band.offset) / band.scale;
       if (std::isinf(end) || stored == end) continue;
-      const bool may_be_stored = end >= band.least && end <= band.greatest + 1 &&
-                                 (!band.has_whole_numbers || end == std::floor(end));
-      if (may_be_stored && !(stored >= band.least && stored <= band.greatest)) continue;
+      const auto side_of = [&](double value) {
+        return value < band.least ? -1 : value > band.greatest ? 1 : 0;
+      };
+      if (side_of(stored) != 0 && side_of(end) != -side_of(stored) &&
+          (!band.has_whole_numbers || end == std::floor(end) || side_of(end) != 0)) {
+        continue;
+      }
       return fail(
           Problem::bad_input,
           "{0} has a scale of {1} and an offset of {2}, so {3} in a rule may be a stored value, or "
@@ -56,7 +61,7 @@ Result<> check_unit_is_clear(std::span<const Reclass::Range> ranges, const BandS
           "stored.tif.",
           file.empty() ? "The source of the imported map" : file, band.scale, band.offset, end,
           stored, file.empty() ? "import it again, after you copy" : "copy",
-          file.empty() ? "INPUT" : file);
+          file.empty() ? "INPUT" : band.gdal_options + file);
     }
   }
   return {};

@@ -15,6 +15,7 @@ struct BandScale {
   double least = min_code;  // Of the values that the band can store.
   double greatest = max_code;
   bool has_whole_numbers = true;
+  std::string gdal_options;  // That a copy needs to read the file rightly, with a space after them.
 
   [[nodiscard]] bool changes_values() const { return scale != 1 || offset != 0; }
 };

@@ -13,8 +13,8 @@ constexpr Code first_code_of_suspects = 2'000;
 std::vector<double> main_suspects(const FillQuestion& question, const ValueTally& all) {
   constexpr size_t most = 32;
   std::vector<double> suspects = question.suspects_in(all);
-  std::ranges::stable_sort(suspects, std::greater(),
-                           [&](double value) { return all.cells().at(value); });
+  std::ranges::sort(suspects, std::greater(),
+                    [&](double value) { return std::pair(all.cells().at(value), -value); });
   suspects.resize(std::min(suspects.size(), most));
   return suspects;
 }

@@ -59,6 +59,8 @@ std::string why_too_far(double value, const Standing& standing, const Lie& lie) 
                    standing.gap() > 3 * standing.span_of_others()) ||
                   (lie.is_stray && standing.gap() >= 25 && others.size() < 2 * least_amounts);
   }
+  is_too_far |=
+      standing.is_among_amounts() && standing.gap() > 10 * standing.span_of_others() && value != 0;
   if (!is_too_far) return "";
   return fmt::format("lies far from its other values, such as {:g} and {:g}", others.front(),
                      others.back());
@@ -108,7 +110,8 @@ bool FillQuestion::is_suspect(double value, const ValueTally& all, bool holds_co
   if (is_answered(value)) return false;
   const Standing standing(value, all);
   return standing.is_marker() || standing.is_apart() || is_foreign(value, standing) ||
-         (holds_corners && (standing.leaves_a_gap() || standing.others().size() < 2));
+         (holds_corners &&
+          (standing.leaves_a_gap() || standing.is_remote() || standing.others().size() < 2));
 }
 
 std::vector<double> FillQuestion::suspects_in(const ValueTally& all) const {
@@ -125,15 +128,20 @@ bool FillQuestion::is_padding(double value, const Standing& standing, const Lie&
       !(lie.is_plateau && (lie.pads || lie.surrounds))) {
     return false;
   }
-  if (lie.keeps_to_the_rim && (standing.is_marker() || standing.is_far())) return true;
+  // A sea is often a legend's last class, and so somewhat apart from those of one coast.
+  const bool may_be_a_sea =
+      !standing.is_marker() && !standing.is_among_amounts() && standing.gap() < 50;
+  const bool is_far = standing.is_far() && (!may_be_a_sea || lie.is_round_a_crop);
+  if (lie.keeps_to_the_rim && (standing.is_marker() || is_far)) return true;
   const bool is_lone_negative = value < 0 && standing.gap() >= -value;
-  if (lie.is_only_outside && (is_lone_negative || standing.is_far())) return true;
+  if (lie.is_only_outside && (is_lone_negative || is_far)) return true;
   const bool is_lacked = is_foreign(value, standing);
-  if (lie.pads && (is_lacked || standing.is_apart())) return true;
+  if (lie.pads && (is_lacked || (standing.is_apart() && !may_be_a_sea))) return true;
+  if (lie.pads && standing.is_remote()) return true;
   if (lie.pads && lie.is_round_a_crop && standing.leaves_a_gap()) return true;
   // Exports give clouds and lakes the value of their padding.
   if (!lie.surrounds) return false;
-  if (value != 0) return is_lacked || standing.is_far() || is_large_marker(value, standing);
+  if (value != 0) return is_lacked || is_far || is_large_marker(value, standing);
   // Classes that begin at 0 go on with 1 or 2.
   const double next = standing.others().empty() ? 0 : standing.others().front();
   return !standing.is_among_amounts() &&
@@ -154,7 +162,7 @@ std::string FillQuestion::why_no_class(double value, const Standing& standing,
     return "is no-data by its name, but is not declared so";
   }
   const bool is_huge = is_round_limit(value) && (value < -9'999 || value >= INT16_MAX);
-  if (standing.gap() > 0 && (value == -9'999 || (is_huge && is_under_an_open_rule(value)))) {
+  if (value == -9'999 || (is_huge && is_under_an_open_rule(value))) {
     return "is usually no-data, but is not declared so";
   }
   // A legend's file may well leave out a true class with a small code.
@@ -239,7 +247,7 @@ Result<> FillQuestion::refuse_negative_border(const ValueTally& all) const {
 }
 
 Result<> FillQuestion::refuse_empty_map() const {
-  if (terms_.fill.is_complete) return {};
+  if (terms_.fill.is_complete || terms_.may_be_empty) return {};
   const std::string given = to_string(terms_.fill);
   return fail(Problem::bad_input,
               "{} has no cell with data; check the file, its band and its no-data value{}.",

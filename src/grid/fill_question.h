@@ -20,7 +20,8 @@ struct FillTerms {
   Reclass reclass;
   Legend chosen;
   std::string subject = "The map";
-  bool is_mask = false;  // A mask has no --fill. A rule that names the value is the answer.
+  bool is_mask = false;       // A mask has no --fill. A rule that names the value is the answer.
+  bool may_be_empty = false;  // As a corrected tile that only erases.
 };
 
 class FillQuestion {

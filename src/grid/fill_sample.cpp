@@ -16,15 +16,13 @@ constexpr int64_t square_side = 64;
 constexpr Code negatives = -1;
 
 // Up to `most` of those on the map's edge, and as many of the others. Both are evenly spread.
-std::vector<Rect> some_of_each_kind(std::vector<Rect> rects, const Rect& map, size_t most) {
-  const auto inner = std::ranges::stable_partition(
-      rects, [&](const Rect& rect) { return !map.contains(grown(rect, 1)); });
+std::vector<Rect> some_of_each_kind(const std::vector<Rect>& rects, const Rect& map, size_t most) {
+  std::array<std::vector<Rect>, 2> kinds;
+  for (const Rect& rect : rects) kinds[map.contains(grown(rect, 1)) ? 1 : 0].push_back(rect);
   std::vector<Rect> chosen;
-  for (const auto& kind : {std::ranges::subrange(rects.begin(), inner.begin()), inner}) {
+  for (const auto& kind : kinds) {
     const size_t count = std::min(most, kind.size());
-    for (size_t i = 0; i < count; ++i) {
-      chosen.push_back(kind[static_cast<int64_t>(i * kind.size() / count)]);
-    }
+    for (size_t i = 0; i < count; ++i) chosen.push_back(kind[i * kind.size() / count]);
   }
   return chosen;
 }
@@ -109,7 +107,7 @@ Result<> FillSample::study(const IsSuspect& is_suspect) {
   for (const Code code : seen_) {
     if (in_corners_.count(code) < 3 || !is_one(code)) continue;
     const Lie lie = each_.lie_of(code);
-    if ((!lie.pads || lie.is_matrix) && seen_.size() > 2) {
+    if ((!lie.pads || lie.is_matrix) && seen_.size() > 2 && is_suspect(code, false)) {
       TRY_ASSIGN(const bool is_padded, are_corners_blank_by_design(code));
       if (is_padded) with_blank_corners_.insert(code);
     }

@@ -4,7 +4,31 @@
 
 namespace patchcensus {
 
+namespace {
+
 constexpr double unlikely = 0.04;
+
+double chance_of(double gap, double span, size_t count) {
+  constexpr size_t most_counted = 64;  // Amounts thin out towards their ends.
+  return std::pow(span / (span + gap), static_cast<double>(std::min(count, most_counted) - 1));
+}
+
+// From the back of sorted values: round limits, and then a few that stand very far from the rest.
+// Two values always stay.
+void drop_other_fill(std::vector<double>& values) {
+  constexpr size_t most_fills = 8;
+  while (values.size() > 2 && is_round_limit(values.back())) values.pop_back();
+  for (size_t count = std::min(most_fills, values.size() / 2); count > 0; --count) {
+    const size_t kept = values.size() - count;
+    const double span = std::abs(values[kept - 1] - values.front());
+    const double gap = std::abs(values[kept] - values[kept - 1]);
+    if (kept >= 2 && gap > span / 2 && chance_of(gap, span, kept) < unlikely * unlikely) {
+      return values.resize(kept);
+    }
+  }
+}
+
+}  // namespace
 
 bool is_round_limit(double value) {
   const double size = std::abs(value);
@@ -27,8 +51,10 @@ Standing::Standing(double value, const ValueTally& all) : value_(value) {
   for (const auto& [other, cells] : all.cells()) {
     if (other != value) others_.push_back(other);
   }
-  while (!others_.empty() && is_round_limit(others_.back())) others_.pop_back();
-  others_.erase(others_.begin(), std::ranges::find_if_not(others_, is_round_limit));
+  drop_other_fill(others_);
+  std::ranges::reverse(others_);
+  drop_other_fill(others_);
+  std::ranges::reverse(others_);
 }
 
 double Standing::gap() const {
@@ -41,7 +67,6 @@ double Standing::span_of_others() const {
 }
 
 double Standing::chance() const {
-  constexpr size_t most_counted = 64;  // Amounts thin out towards their ends.
   if (others_.size() < 2) return 1;
   if (value_ == 100 && is_among_amounts()) return 1;  // Percentages end there.
   double width = gap();
@@ -49,8 +74,7 @@ double Standing::chance() const {
     const auto next = std::ranges::upper_bound(others_, value_);
     width = std::min(*next - value_, value_ - *std::prev(next));
   }
-  return std::pow(span_of_others() / (span_of_others() + width),
-                  static_cast<double>(std::min(others_.size(), most_counted) - 1));
+  return chance_of(width, span_of_others(), others_.size());
 }
 
 bool Standing::is_marker() const {
@@ -60,7 +84,7 @@ bool Standing::is_marker() const {
 
 // For the next number of a count, the chance is at least 1/e.
 bool Standing::leaves_a_gap() const {
-  return chance() <= unlikely || (chance() < 0.35 && !is_class_of_a_product());
+  return chance() < 0.35 && !is_class_of_a_product();
 }
 
 bool Standing::is_apart() const {
@@ -69,6 +93,11 @@ bool Standing::is_apart() const {
 
 bool Standing::is_far() const {
   return is_apart() && gap() > span_of_others() / (value_ == 0 ? 1 : 2);
+}
+
+bool Standing::is_remote() const {
+  return gap() >= std::max(100.0, 1.5 * span_of_others()) &&
+         (std::fmod(value_, 100) == 0 || !is_class_of_a_product());
 }
 
 // A short count, such as 1, 2, 4, is nobody's in particular.

@@ -40,6 +40,10 @@ class Standing {
   [[nodiscard]] bool is_apart() const;      // The gap is unlikely, and no product explains it.
   [[nodiscard]] bool is_far() const;        // It is also wide beside the span of the others.
 
+  // The gap is 100 or more, and wide beside that span, however few the others are. Of a product's
+  // own classes, only one as round as 200 can be so.
+  [[nodiscard]] bool is_remote() const;
+
   // Whether a known product has this value and all the others.
   [[nodiscard]] bool is_class_of_a_product() const;
 

@@ -23,7 +23,8 @@ void ValueTally::thin_out() {
                            std::prev(cells_.end(), at_each_end));
   low_ = inner.front().first;
   high_ = inner.back().first;
-  std::ranges::stable_sort(inner, std::greater(), &Entry::second);
+  std::ranges::sort(inner, std::greater(),
+                    [](const Entry& each) { return std::pair(each.second, -each.first); });
   for (size_t i = commonest; i < inner.size(); ++i) cells_.erase(inner[i].first);
 }
 

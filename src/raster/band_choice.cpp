@@ -2,6 +2,7 @@
 
 #include <cpl_string.h>
 #include <algorithm>
+#include <cfloat>
 #include <cmath>
 
 #include "base/text.h"
@@ -58,12 +59,13 @@ bool has_signed_netcdf_bytes(GDALRasterBandH band) {
 BandScale scale_of(GDALRasterBandH band) {
   const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
   BandScale found{GDAL(GDALGetRasterScale)(band, nullptr), GDAL(GDALGetRasterOffset)(band, nullptr),
-                  -INFINITY, INFINITY, GDAL(GDALDataTypeIsInteger)(type) != 0};
+                  -FLT_MAX, FLT_MAX, GDAL(GDALDataTypeIsInteger)(type) != 0};
   if (found.has_whole_numbers && found.changes_values()) {
     const double count = std::ldexp(1, GDAL(GDALGetDataTypeSizeBits)(type));
     found.least = is_signed(band) ? -count / 2 : 0;
     found.greatest = found.least + count - 1;
   }
+  if (is_misread_by_gdal(band)) found.gdal_options = fmt::format("-oo {} ", without_valid_range[0]);
   return found;
 }
 
@@ -72,9 +74,6 @@ std::string metadata_item(GDALDatasetH dataset, const char* key, const char* dom
 }
 
 void warn_of_the_file(GDALDatasetH dataset, std::vector<std::string>& warnings) {
-  if (std::string loss = warning_of_lossy_compression(dataset); !loss.empty()) {
-    warnings.push_back(std::move(loss));
-  }
   const Snapshot* source = Snapshot::current();
   const bool is_chosen = source != nullptr && source->name().starts_with("GTIFF_DIR:");
   if (driver_of(dataset) == "GTiff" && !is_chosen &&
@@ -146,7 +145,9 @@ Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> ask
                 "{} has {} bands; choose the one that holds the classes with --band{}.", file_name,
                 count, names_of_bands(dataset));
   }
-  const int number = asked.value_or(1);
+  int number = asked.value_or(1);
+  if (number > count)
+    number = band_named(dataset, std::to_string(number), file_name).value_or(number);
   if (number < 1 || number > count) {
     return fail(Problem::bad_input, "{} has no band {}; give --band a number from 1 to {}{}.",
                 file_name, number, count, names_of_bands(dataset));
@@ -273,17 +274,22 @@ bool is_signed_for_gdal(GDALRasterBandH band) {
          GDAL(GDALDataTypeIsSigned)(GDAL(GDALGetRasterDataType)(band)) != 0;
 }
 
-std::string warning_of_lossy_compression(GDALDatasetH dataset) {
+Result<> check_is_lossless(GDALDatasetH dataset, const std::string& name) {
   const auto item = [&](const char* key) { return metadata_item(dataset, key, "IMAGE_STRUCTURE"); };
   const std::string driver = driver_of(dataset);
   const bool is_jpeg = driver == "JPEG" || item("COMPRESSION").ends_with("JPEG") ||
                        item("TILE_FORMAT") == "JPEG" ||
                        (driver.starts_with("JP2") && item("COMPRESSION_REVERSIBILITY") == "LOSSY");
-  if (!is_jpeg && !is_lossy_lerc(dataset)) return "";
-  return fmt::format(
-      "The map is compressed as {}, which changes values and so makes up classes and patches; "
-      "export it again without loss, as with DEFLATE.",
-      is_jpeg ? "JPEG" : "LERC with an allowed error");
+  if (!is_jpeg && !is_lossy_lerc(dataset)) return {};
+  const GDALDataType type = GDAL(GDALGetRasterDataType)(GDAL(GDALGetRasterBand)(dataset, 1));
+  const bool holds_amounts = GDAL(GDALDataTypeIsInteger)(type) == 0 &&
+                             !Snapshot::current()->options().reclass.ranges.empty();
+  if (holds_amounts) return {};
+  return fail(Problem::bad_input,
+              "{} is compressed as {}, which changes values and so makes up classes and patches; "
+              "export it again without loss, as with DEFLATE, or if its values are amounts, copy "
+              "them with: gdal_translate {} amounts.tif",
+              name, is_jpeg ? "JPEG" : "LERC with an allowed error", shell_word(name));
 }
 
 void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& options,

@@ -57,7 +57,7 @@ namespace patchcensus {
 void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& options,
                                 std::vector<std::string>& warnings);
 
-// Empty unless the file's own compression changes values.
-[[nodiscard]] std::string warning_of_lossy_compression(GDALDatasetH dataset);
+// Refuses a file whose own compression changes values, unless ranges make classes of its floats.
+[[nodiscard]] Result<> check_is_lossless(GDALDatasetH dataset, const std::string& name);
 
 }  // namespace patchcensus

@@ -110,6 +110,8 @@ void choose_gdal_settings() {
   GDAL(CPLSetConfigOption)("GDAL_GEOREF_SOURCES", "PAM,INTERNAL,TABFILE,WORLDFILE");
   // Threads of GDAL's own would read cells that no ReadWatch sees.
   GDAL(CPLSetConfigOption)("GDAL_NUM_THREADS", "1");
+  // Newer versions would take a column named "id" for KML's own attribute, and lose its values.
+  GDAL(CPLSetConfigOption)("LIBKML_ID_FIELD", "placemark_id");
   // The messages that an HttpWatch reads, and the only word of a STAC item that is left out.
   GDAL(CPLSetConfigOption)("CPL_DEBUG",
                            "CURL_INFO_HEADER_OUT CURL_INFO_HEADER_IN CURL_INFO_DATA_IN STACIT");

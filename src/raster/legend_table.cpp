@@ -231,6 +231,30 @@ Result<std::set<Code>> classes_flagged(const TextTable& table, size_t classes,
   return codes;
 }
 
+// FRAGSTATS goes by the order of a descriptor's columns, so theirs may have any titles.
+Result<> check_no_flags_are_overlooked(const TextTable& table) {
+  Columns unknown = all_columns(table);
+  std::erase_if(unknown, [&](size_t column) {
+    const bool is_in_place = table.titles.size() == 4 && column >= 2;
+    return is_titled(table.titles[column], other_titles) ||
+           !most_cells(table, column, [&](std::string_view cell) {
+             return is_titled(cell, is_in_place ? "true false t f yes no 1 0" : "true false");
+           });
+  });
+  const size_t known = table.columns_titled("enabled isbackground").size();
+  const auto may_mean_background = [&](size_t column) {
+    const std::string title = plain_title(table.titles[column]);
+    return title.find("backg") != std::string::npos || title.find("bkg") != std::string::npos;
+  };
+  const bool is_descriptor =
+      known == 1 || unknown == Columns{2, 3} || std::ranges::any_of(unknown, may_mean_background);
+  if (unknown.empty() || known == 2 || !is_descriptor) return {};
+  return fail(Problem::bad_input,
+              "has true and false under {}, as a descriptor of FRAGSTATS does; give such a column "
+              "the title 'Enabled' or 'IsBackground', or remove it",
+              table.titles_of(unknown));
+}
+
 // For a table with a column each for red, green and blue.
 void add_mixed_colours(const TextTable& table, size_t classes, Legend& legend) {
   const std::array columns{first_titled(table, "red r"), first_titled(table, "green g"),
@@ -261,6 +285,7 @@ Result<LegendFile> legend_in_table(TextTable table) {
   TRY(find_titles(table));
   LegendFile file;
   if (table.rows.empty()) return file;
+  TRY(check_no_flags_are_overlooked(table));
   TRY_ASSIGN(const size_t classes, column_of_classes(table));
   const size_t colours = column_of_colours(table);
   TRY_ASSIGN(const size_t names, column_of_names(table, classes, colours));

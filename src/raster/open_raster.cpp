@@ -34,6 +34,7 @@ class Raster final : public CellSource {
     // This reader is not kept. GDAL's errors are no reason to refuse a CRS or a legend here, but a
     // dataset that has raised one is unfit to read cells.
     TRY_ASSIGN(BandReader reader, take_reader());
+    TRY(check_is_lossless(reader.dataset(), files_->name()));
     TRY(check_prj_of_raster(reader.dataset()));
     TRY_ASSIGN(Georeference found, read_georeference(reader.dataset()));
     Legend legend = read_legend(reader.band());

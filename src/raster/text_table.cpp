@@ -1,7 +1,5 @@
 #include "raster/text_table.h"
 
-#include <cpl_csv.h>
-#include <cpl_string.h>
 #include <fmt/format.h>
 #include <algorithm>
 #include <array>
@@ -30,27 +28,71 @@ void add_unless_blank(TextRow row, std::vector<TextRow>& rows) {
   if (!row.cells.empty()) rows.push_back(std::move(row));
 }
 
-std::vector<TextRow> rows_in(std::string& text, char separator, size_t most_rows) {
-  const std::string path = fmt::format("/vsimem/table-{}.csv", fmt::ptr(&text));
-  const File file(GDAL(VSIFileFromMemBuffer)(path.c_str(), reinterpret_cast<GByte*>(text.data()),
-                                             text.size(), /*bTakeOwnership=*/FALSE));
-  GDAL(VSIUnlink)(path.c_str());
-  std::vector<TextRow> rows;
-  for (size_t line = 1; rows.size() < most_rows; ++line) {
-    char** cells = GDAL(CSVReadParseLine2L)(file.get(), separator);
-    if (cells == nullptr) break;
-    TextRow row{line, {cells, cells + GDAL(CSLCount)(cells)}};
-    GDAL(CSLDestroy)(cells);
-    for (const std::string& cell : row.cells) line += std::ranges::count(cell, '\n');
-    add_unless_blank(std::move(row), rows);
-  }
-  return rows;
-}
+// GDAL's parser will not do, since it lets an inch mark open a text.
+class RowReader {
+ public:
+  RowReader(std::string_view text, char separator) : rest_(text), ends_{separator, '\r', '\n'} {}
 
-char separator_in(std::string& text) {
+  [[nodiscard]] std::vector<TextRow> rows(size_t most_rows) {
+    std::vector<TextRow> found;
+    while (!rest_.empty() && found.size() < most_rows) {
+      TextRow row{line_};
+      do add_cell(row);
+      while (skip(ends_.substr(0, 1)));
+      skip_line_end();
+      add_unless_blank(std::move(row), found);
+    }
+    return found;
+  }
+
+  std::optional<size_t> line_of_open_quote;
+
+ private:
+  bool skip(std::string_view start) {
+    const bool is_there = rest_.starts_with(start);
+    if (is_there) rest_.remove_prefix(start.size());
+    return is_there;
+  }
+
+  bool skip_line_end() {
+    const bool is_there = skip("\r\n") || skip("\n") || skip("\r");
+    if (is_there) ++line_;
+    return is_there;
+  }
+
+  void add_cell(TextRow& row) {
+    std::string& cell = row.cells.emplace_back();
+    const size_t first_line = line_;
+    if (ends_[0] != ' ') rest_.remove_prefix(std::min(rest_.find_first_not_of(' '), rest_.size()));
+    bool is_open = skip("\"");
+    while (is_open && !rest_.empty()) {
+      if (skip_line_end()) {
+        cell += '\n';
+      } else if (skip("\"") && !rest_.starts_with('"')) {
+        is_open = false;
+      } else {
+        cell += rest_.front();
+        rest_.remove_prefix(1);
+      }
+    }
+    const std::string_view bare = rest_.substr(0, rest_.find_first_of(ends_));
+    rest_.remove_prefix(bare.size());
+    cell += bare;
+    row.has_bare_quote |= bare.find('"') != std::string_view::npos;
+    // What seemed to close a text of several lines has then opened another.
+    is_open |= line_ != first_line && !trimmed(bare).empty();
+    if (is_open && !line_of_open_quote) line_of_open_quote = first_line;
+  }
+
+  std::string_view rest_;
+  std::string ends_;  // Of a cell. The separator comes first.
+  size_t line_ = 1;
+};
+
+char separator_in(std::string_view text) {
   constexpr std::array separators{'\t', ';', ','};
   return *std::ranges::max_element(separators, {}, [&](char separator) {
-    return std::ranges::count_if(rows_in(text, separator, rows_that_show_the_separator),
+    return std::ranges::count_if(RowReader(text, separator).rows(rows_that_show_the_separator),
                                  [](const TextRow& row) { return row.cells.size() > 1; });
   });
 }
@@ -111,11 +153,11 @@ Result<TextTable> table_from_text(std::string text, std::optional<char> separato
     text.erase(0, text.find_first_of("\r\n"));
   }
   TextTable table{.separator = separator ? *separator : separator_in(text)};
-  table.rows = rows_in(text, table.separator, SIZE_MAX);
-  // The row with such a quote has taken in all those below it.
-  if (std::ranges::count(text, '"') % 2 != 0 && !table.rows.empty()) {
+  RowReader reader(text, table.separator);
+  table.rows = reader.rows(SIZE_MAX);
+  if (reader.line_of_open_quote) {
     return fail(Problem::bad_input, "has a quote in line {} that is not closed; remove it",
-                table.rows.back().line);
+                *reader.line_of_open_quote);
   }
   return table;
 }

@@ -12,6 +12,7 @@ namespace patchcensus {
 struct TextRow {
   size_t line = 0;                 // From 1.
   std::vector<std::string> cells;  // Trimmed, and not decoded. The last is not empty.
+  bool has_bare_quote = false;     // Such as an inch mark, in a cell without quotes round it.
 
   // Empty beyond the row's end.
   [[nodiscard]] std::string_view at(size_t column) const {
@@ -40,7 +41,8 @@ struct TextTable {
 [[nodiscard]] bool is_titled(std::string_view title, std::string_view wanted);
 
 // From CSV. Unless it is given here or by Excel's line "sep=;", the separator is the one of tab,
-// semicolon and comma that divides the most lines. Requires: GDAL is loaded.
+// semicolon and comma that divides the most lines. A quote opens a text only at the start of a
+// cell.
 [[nodiscard]] Result<TextTable> table_from_text(std::string text,
                                                 std::optional<char> separator = {});
 

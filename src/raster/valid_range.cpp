@@ -4,6 +4,7 @@
 #include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
+#include "raster/crs/coordinate_arrays.h"
 
 namespace patchcensus {
 namespace {
@@ -27,6 +28,32 @@ ValidRange stated_range_of(GDALRasterBandH band) {
   return range;
 }
 
+double stored_value_of(double real, GDALRasterBandH band) {
+  return std::round((real - GDAL(GDALGetRasterOffset)(band, nullptr)) /
+                    GDAL(GDALGetRasterScale)(band, nullptr));
+}
+
+// Some writers state the range of packed values in real units, and then as floats. But floats that
+// fit the cells' type only as stored values, as -2000 and 10000 do for NDVI, are those.
+bool has_range_in_real_units(GDALRasterBandH band) {
+  const ValidRange range = stated_range_of(band);
+  const auto is_float = [&](const char* name) {
+    return has_float_attribute(GDAL(GDALGetBandDataset)(band), name);
+  };
+  if (!has_whole_numbers(band) || range == ValidRange() ||
+      (stored_value_of(0, band) == 0 && GDAL(GDALGetRasterScale)(band, nullptr) == 1) ||
+      std::ranges::none_of(std::array{"valid_range", "valid_min", "valid_max"}, is_float)) {
+    return false;
+  }
+  const auto fits = [&](double value) {
+    const double count = std::ldexp(1, 8 * value_bytes_of(band));
+    return value == std::floor(value) && value >= -count / 2 && value < count;
+  };
+  return !std::ranges::all_of(std::array{range.least, range.greatest}, [&](double end) {
+    return fits(end) && (stored_value_of(end, band) == end || !fits(stored_value_of(end, band)));
+  });
+}
+
 }  // namespace
 
 Dataset with_stored_values(Dataset dataset) {
@@ -40,20 +67,21 @@ Dataset with_stored_values(Dataset dataset) {
 
 ValidRange valid_range_of(GDALRasterBandH band) {
   ValidRange range = stated_range_of(band);
-  const bool has_fractions =
-      range.least != std::floor(range.least) || range.greatest != std::floor(range.greatest);
-  const double scale = GDAL(GDALGetRasterScale)(band, nullptr);
+  const bool is_real = has_range_in_real_units(band);
   for (double* end : {&range.least, &range.greatest}) {
-    if (!std::isfinite(*end)) continue;
+    if (!std::isfinite(*end) && !is_real) continue;
     if (!has_whole_numbers(band)) {
       // GDAL shows the attribute with eight digits, which a float may differ from.
       *end += std::abs(*end) * (end == &range.least ? -1e-7 : 1e-7);
-    } else if (has_fractions && scale > 0 && scale != 1) {
-      // Some writers state the range of packed values in real units.
-      *end = std::round((*end - GDAL(GDALGetRasterOffset)(band, nullptr)) / scale);
+    } else if (is_real) {
+      *end = stored_value_of(*end, band);
     } else {
       *end = with_declared_sign(*end, band);
     }
+  }
+  if (is_real && range.least > range.greatest) std::swap(range.least, range.greatest);
+  if (!is_real && range.greatest < 0 && !is_signed(band)) {
+    range.greatest += std::ldexp(1, 8 * value_bytes_of(band));
   }
   return range.least <= range.greatest ? range : ValidRange();
 }
@@ -64,7 +92,7 @@ bool is_declared_unsigned(GDALRasterBandH band) {
   if (!said.empty()) return in_lower_case(said) == "true";
   const auto [least, greatest] = stated_range_of(band);
   return value_bytes_of(band) == 1 && greatest > INT8_MAX && greatest <= UINT8_MAX &&
-         (least >= 0 || std::isinf(least));
+         (least >= 0 || std::isinf(least)) && !has_range_in_real_units(band);
 }
 
 double with_declared_sign(double value, GDALRasterBandH band) {
@@ -72,11 +100,20 @@ double with_declared_sign(double value, GDALRasterBandH band) {
   return value < 0 && value >= -period / 2 && is_declared_unsigned(band) ? value + period : value;
 }
 
-Result<> check_gdal_knows_sign(GDALRasterBandH band, const std::string& name) {
-  if (!is_declared_unsigned(band) || !is_signed_for_gdal(band)) return {};
+bool is_misread_by_gdal(GDALRasterBandH band) {
+  return has_range_in_real_units(band) ||
+         (is_declared_unsigned(band) && value_bytes_of(band) == 1 &&
+          stated_range_of(band) != ValidRange());
+}
+
+Result<> check_gdal_reads_rightly(GDALRasterBandH band, const std::string& name) {
+  const bool mistakes_sign = is_declared_unsigned(band) && is_signed_for_gdal(band);
+  const auto [least, greatest] = stated_range_of(band);
+  if (!mistakes_sign && !(std::isfinite(greatest - least) && has_range_in_real_units(band)))
+    return {};
   return fail(Problem::bad_input,
-              "GDAL takes the unsigned values of {} for signed ones, and loses classes; name that "
-              "file itself, or first copy it with: gdal_translate -oo {} {} fixed.tif",
+              "GDAL mistakes the sign or the valid range of {}, and loses cells; name that file "
+              "itself, or first copy it with: gdal_translate -oo {} {} fixed.tif",
               name, without_valid_range[0], shell_word(name));
 }
 

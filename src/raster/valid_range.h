@@ -35,7 +35,10 @@ inline constexpr const char* without_valid_range[] = {"HONOUR_VALID_RANGE=NO", n
 // What an attribute's value means in such a band's cells: 255 for -1. Otherwise it stays.
 [[nodiscard]] double with_declared_sign(double value, GDALRasterBandH band);
 
-// For a band whose cells GDAL reads for itself, as beneath a warp. Fails if it misreads their sign.
-[[nodiscard]] Result<> check_gdal_knows_sign(GDALRasterBandH band, const std::string& name);
+// Whether GDAL's tools may lose valid cells, unless they open the file `without_valid_range`.
+[[nodiscard]] bool is_misread_by_gdal(GDALRasterBandH band);
+
+// For a band that GDAL has opened for itself, as beneath a warp. Fails if it does lose them.
+[[nodiscard]] Result<> check_gdal_reads_rightly(GDALRasterBandH band, const std::string& name);
 
 }  // namespace patchcensus

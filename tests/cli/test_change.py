@@ -121,10 +121,11 @@ def test_the_differences_are_those_of_two_censuses_and_verify_agrees(cli, words)
 @pytest.mark.parametrize("shape, tile", [((1, 1), 9), ((40, 1), 1), ((30, 36), 1), ((80, 1200), 100)])
 def test_patches_cross_the_antimeridian_and_have_true_areas(cli, shape, tile):
     save_both(two_dates(*shape), cell=(360 / shape[1], 1), epsg=4326, at=(-180, 85))
-    result, _ = found = change(cli, *BOTH, "--fill", "none", "--tile", tile, "--threads", 3)
-    assert found == change(cli, *BOTH, "--fill", "none", verb="verify")
+    empty = ["--fill", "none"] if shape == (1, 1) else []
+    result, _ = found = change(cli, *BOTH, *empty, "--tile", tile, "--threads", 3)
+    assert found == change(cli, *BOTH, *empty, verb="verify")
     hectares = sum(each["area_ha"] for each in result["transitions"] if each["to"] is not None)
-    assert hectares == pytest.approx(cli.census(BOTH[1], "--fill", "none")["landscape"]["metrics"]["ta"], rel=1e-12)
+    assert hectares == pytest.approx(cli.census(BOTH[1], *empty)["landscape"]["metrics"]["ta"], rel=1e-12)
 
 
 @pytest.mark.parametrize("seas", [(0, 0), (0, 7), (255, 0), (255, 255)])

@@ -53,7 +53,6 @@ def write(name, driver, *options, cells=CELLS):
         ("PCIDSK", "a.pix", ["INTERLEAVING=TILED"], "a.pix", 0.9),
         ("PCIDSK", "a.pix", ["INTERLEAVING=TILED"], "a.pix", 0.5),
         ("ILWIS", "a.mpr", [], "a.mp#", 0.9999),
-        ("JPEG", "a.jpg", [], "a.jpg", 0.9),
         ("AAIGrid", "a.asc", [], "a.asc", None),
     ],
 )

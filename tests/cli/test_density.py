@@ -69,7 +69,8 @@ def test_a_tile_far_from_any_no_data(cli):
 @pytest.mark.parametrize("measure", ["fad", "fac"])
 def test_verify_agrees_even_if_the_window_is_larger_than_the_map(cli, shape, measure):
     save("map.tif", land(*shape), nodata=255)
-    words = ("--forest", 1, "--reclass", "0=1,20=1,90=nodata", "--side", 11, "--measure", measure, "--fill", "none")
+    words = ("--forest", 1, "--reclass", "0=1,20=1,90=nodata", "--side", 11, "--measure", measure)
+    words += ("--fill", "none") if shape == (1, 1) else ()  # That map has no data.
     plain = cli.census("map.tif", "--kind", "density", *words, "--density", "plain.tif", verb="verify")
     assert density(cli, "map.tif", "out.tif", *words) == plain
     assert np.array_equal(read_cells("out.tif"), read_cells("plain.tif"))

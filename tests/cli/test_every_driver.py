@@ -13,7 +13,8 @@ from sample_maps import land, save
 CELLS = land(200, 300, codes=(1, 2, 3, 14))
 
 # These write to a service, need a grid of their own, or are no files. FITS writes a CRS that GDAL cannot read.
-NOT_TRIED = {"MEM", "VRT", "WMS", "WMTS", "PostGISRaster", "NGW", "KMLSUPEROVERLAY", "PDF", "MBTiles", "FITS"}
+# JPEG is refused even when it is whole.
+NOT_TRIED = {"MEM", "VRT", "WMS", "WMTS", "PostGISRaster", "NGW", "KMLSUPEROVERLAY", "PDF", "MBTiles", "FITS", "JPEG"}
 DRIVERS = sorted(
     driver.ShortName for driver in map(gdal.GetDriver, range(gdal.GetDriverCount()))
     if driver.GetMetadataItem("DCAP_RASTER") and driver.ShortName not in NOT_TRIED
@@ -21,7 +22,7 @@ DRIVERS = sorted(
 )  # fmt: skip
 OPTIONS = {"GTiff": ["COMPRESS=DEFLATE"], "COG": ["COMPRESS=DEFLATE"], "Zarr": ["COMPRESS=ZLIB"],
            "netCDF": ["FORMAT=NC4", "COMPRESS=DEFLATE"], "PCRaster": ["PCRASTER_VALUESCALE=VS_NOMINAL"],
-           "GPKG": ["TILE_FORMAT=PNG"]}  # fmt: skip
+           "GPKG": ["TILE_FORMAT=PNG"], "JP2OpenJPEG": ["REVERSIBLE=YES", "QUALITY=100"]}  # fmt: skip
 WITH_CHECKSUMS = {"GTiff", "COG", "PNG", "MRF", "Zarr", "netCDF", "GPKG"}
 WITHOUT_LENGTH = {"XYZ"}
 # Their files have bytes on which no cell depends, in places that differ with GDAL's version or, in netCDF, with the
@@ -44,8 +45,13 @@ def write_with(driver):
     return None
 
 
-def cells_or_none(cli, name, band=("--band=1", "--fill=none")):
-    done = cli.attempt("run", name, *band, "--metrics=np", "--threads=1", "--format=json")
+def answer_for(name):
+    """GDAL writes a USGSDEM of this map without any data."""
+    return ["--fill=none"] if name.endswith(".dem") else []
+
+
+def cells_or_none(cli, name, band=("--band=1",)):
+    done = cli.attempt("run", name, *band, *answer_for(name), "--metrics=np", "--threads=1", "--format=json")
     assert done.returncode in (0, 2), done.stderr
     if done.returncode != 0:
         return None
@@ -54,7 +60,7 @@ def cells_or_none(cli, name, band=("--band=1", "--fill=none")):
 
 def cells_of_import_or_none(cli, name):
     shutil.rmtree("imported", ignore_errors=True)
-    done = cli.attempt("import", name, "--band=1", "--fill=none", "--threads=1", "--to", "imported")
+    done = cli.attempt("import", name, "--band=1", *answer_for(name), "--threads=1", "--to", "imported")
     assert done.returncode in (0, 2), done.stderr
     return cells_or_none(cli, "imported", band=()) if done.returncode == 0 else None
 

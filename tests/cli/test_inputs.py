@@ -165,8 +165,9 @@ def test_a_resampled_map_without_gaps_keeps_its_class_0(cli):
 def test_any_codes_are_classes(cli, dtype, codes):
     cells = land(60, 1100, codes, dtype=dtype)
     cells[0, : len(codes)] = codes
-    cli("import", save("map.tif", cells), "--fill", "none", "--to", "imported")
-    for source in ["map.tif", "--fill", "none"], ["imported"]:
+    answer = ["--fill", "none"] if dtype != np.uint8 else []
+    cli("import", save("map.tif", cells), *answer, "--to", "imported")
+    for source in ["map.tif", *answer], ["imported"]:
         result = cli.census(*source)
         assert classes_of(result) == list(codes)
         assert result["digest"] == Oracle(cells, np.ones(cells.shape, bool)).digest

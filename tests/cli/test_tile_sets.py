@@ -77,15 +77,21 @@ def test_wide_tiles_in_strips_are_imported_exactly(cli):
     assert cli.census("imported") == cli.census("tiles") == cli.census("all.vrt")
 
 
+@pytest.mark.parametrize("ending", [".gz", ".ZIP", ".part", ".crdownload"])
+def test_a_tile_that_is_still_packed_or_on_its_way_is_no_gap(cli, tiles, ending):
+    Path("tiles/r0c100.tif").rename(f"tiles/r0c100.tif{ending}")
+    assert f"r0c100.tif{ending} is a tile" in cli.refusal("run", "tiles")
+
+
 def test_other_files_are_named_as_skipped(cli, tiles):
-    for name in "README.md", "manifest", "r0c0.tif.md5", "z.tif.gz", "._r0c0.tif", ".trash/r0c0.tif", "x/notes.txt":
+    for name in "README.md", "manifest", "r0c0.tif.md5", "r0c0.tif.gz", "._r0c0.tif", ".trash/r0c0.tif", "x/notes.txt":
         Path("tiles", name).parent.mkdir(exist_ok=True)
         Path("tiles", name).write_text("not a raster")
     Path("tiles/r0c100.tif").rename("tiles/r0c100.gtiff")
     gdal.Open("tiles/r0c0.tif").BuildOverviews("NEAREST", [2])
     assert Path("tiles/r0c0.tif.ovr").exists()
     result = cli.census("tiles")
-    assert "skipped: z.tif.gz, README.md, manifest, r0c0.tif.md5, x/notes.txt." in result["warnings"].pop()
+    assert "skipped: README.md, manifest, r0c0.tif.gz, r0c0.tif.md5, x/notes.txt." in result["warnings"].pop()
     assert result == cli.census(save("whole.tif", CELLS, 255))
 
 

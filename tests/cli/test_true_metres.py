@@ -208,6 +208,23 @@ def test_a_map_beside_the_origin_of_a_world_projection_may_be_in_kilometres(cli,
     assert metrics_of(cli.census("map.tif"))[None, "ta"] == pytest.approx(CELLS.size * 1e-4, rel=1e-4)
 
 
+@pytest.mark.parametrize("crs, doubtful, sure", [
+    ("+proj=aeqd +lat_0=47.3 +lon_0=8.5", 2, 9), ("+proj=lcc +lat_0=42.5 +lon_0=-100 +lat_1=42 +lat_2=44", 10, 125),
+])
+def test_a_map_round_the_origin_of_its_own_projection_may_be_in_kilometres(cli, crs, doubtful, sure):
+    cells = land(60, 60, codes=(1, 2))
+
+    def place(side):
+        bare = save("bare.tif", cells, 0, (side, side), None, (-30 * side, 30 * side))
+        subprocess.run(["gdal_translate", "-q", "-a_srs", f"{crs} +datum=WGS84", bare, "map.tif"], check=True)
+        return "map.tif"
+
+    refusal = cli.refusal("run", place(doubtful))
+    for remedy, unit_ha in enumerate([1e-4, 100]):
+        assert metrics_of(cli.census(follow(refusal, remedy)))[None, "ta"] == pytest.approx(cells.size * doubtful**2 * unit_ha)
+    assert metrics_of(cli.census(place(sure)))[None, "ta"] == pytest.approx(cells.size * sure**2 * 1e-4)
+
+
 def test_a_depth_says_how_far_a_small_distortion_puts_it_off(cli):
     Placed(CELLS, "EPSG:3413", -45, 60, 100)
     assert "is up to 4.0% off on the ground" in str(cli.census("map.tif", "--edge-depth", "300m")["warnings"])

@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import zipfile
 from pathlib import Path
 
@@ -93,7 +94,8 @@ def test_a_flipped_bit_in_a_zip_archive(cli, driver, name):
 @pytest.mark.parametrize("kind", ["NETCDF3_CLASSIC", "NETCDF4_CLASSIC"])
 def test_bytes_in_a_classic_netcdf_file_are_signed_unless_it_says_otherwise(cli, kind, attributes, codes):
     name = netcdf(CELLS.astype("int8") - 2, kind=kind, stored_as="i1", **attributes)
-    assert [each["class"] for each in cli.census(name, "--fill", "none")["classes"]] == codes
+    answer = ["--fill", "none"] if 255 in codes else []
+    assert [each["class"] for each in cli.census(name, *answer)["classes"]] == codes
 
 
 def test_a_window_of_a_wide_raw_file_that_is_cut_short(cli):
@@ -173,7 +175,19 @@ def test_the_other_pages_of_a_tiff_are_named_as_skipped(cli):
 
 def test_jpeg_makes_up_classes(cli):
     lossy = save("lossy.tif", CELLS, options=["COMPRESS=JPEG"])
-    assert "JPEG" in " ".join(cli.census(lossy)["warnings"])
+    Path("tiles").mkdir()
+    save("tiles/lossy.tif", CELLS, options=["COMPRESS=JPEG"])
+    assert "JPEG" in cli.refusal("run", "tiles")
+    refusal = cli.refusal("run", lossy)
+    assert "JPEG" in refusal
+    subprocess.run(refusal.rpartition(": ")[2].split(), check=True, capture_output=True)
+    assert cli.census("amounts.tif", "--fill", "none")["landscape"]["cells"] == CELLS.size
+
+
+def test_floats_with_an_allowed_error_are_counted_only_in_ranges(cli):
+    heights = save("heights.tif", CELLS.astype("float32"), options=["COMPRESS=LERC", "MAX_Z_ERROR=1"])
+    assert "LERC" in cli.refusal("run", heights)
+    assert cli.census(heights, "--reclass", "..<2=1,2..=2", "--fill", "none")["landscape"]["cells"] == CELLS.size
 
 
 @pytest.mark.parametrize("west, box", [(0, "-20,0,20,30"), (0, "-180,0,180,30"), (-180, "160,0,200,30")])

@@ -209,11 +209,11 @@ def test_a_tile_in_the_codes_from_before_the_import_is_refused(cluster, cli, tmp
     cli("import", before, *options, "--to", tmp_path / "old")
     cluster.run("import", before, *options, "--name", "coded", "--overwrite")
 
-    assert words in cli.refusal("import", tile, "--from", tmp_path / "old", "--to", tmp_path / "new")
-    refused = cluster.run("import", tile, "--from", "coded", "--name", "coded", "--overwrite", check=False)
+    assert words in cli.refusal("import", tile, "--fill", "none", "--from", tmp_path / "old", "--to", tmp_path / "new")
+    refused = cluster.run("import", tile, "--fill", "none", "--from", "coded", "--name", "coded", "--overwrite", check=False)
     assert refused.returncode == 2 and words in refused.stderr
 
-    cli("import", tile, *options, "--to", tmp_path / "tile")
+    cli("import", tile, *options, *(["--fill", "none"] if "--group" in options else []), "--to", tmp_path / "tile")
     cluster.run("import", tmp_path / "tile", "--from", "coded", "--name", "coded", "--overwrite")
     assert both_ways(cluster, "coded")["landscape"] == expected
 

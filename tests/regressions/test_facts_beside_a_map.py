@@ -131,9 +131,10 @@ def test_e35_one_download_needs_no_version(program, site):
 
 @pytest.mark.parametrize("compression", ["LERC", "LERC_DEFLATE", "LERC_ZSTD"])
 @pytest.mark.parametrize("error", [pytest.param(0, marks=control), 2])
-def test_e38_lerc_that_changes_values_gets_a_warning(program, compression, error):
+def test_e38_lerc_that_changes_values_is_refused(program, compression, error):
     write_map("map.tif", options=[f"COMPRESS={compression}", f"MAX_Z_ERROR={error}"])
-    assert any("LERC" in each for each in program.census("map.tif")["warnings"]) == (error > 0)
+    done = program.attempt("run", "map.tif")
+    assert (done.returncode, "LERC" in done.stderr) == ((2, True) if error else (0, False))
 
 
 def test_e39_a_zarr_array_may_have_a_plain_url(program, site):

@@ -86,6 +86,22 @@ def test_q8_names_that_gdal_would_rewrite_in_topojson_are_kept(names_in_each_cli
         assert words == ["12-03-01", "b"], client
 
 
+def test_q8_topojson_is_refused_on_a_machine_without_the_program(names_in_each_client, in_python, in_r):
+    crs = {"crs": {"type": "name", "properties": {"name": "EPSG:4326"}}}
+    Path("dates.topojson").write_text(json.dumps(json.loads(TOPOLOGY) | crs).replace(NAMES[0], "2020/01/31").replace(NAMES[1], "2021/01/31"))
+    assert "TopoJSON" in in_python("""
+        import os
+        os.environ["PATCHCENSUS"] = "no-such-program"
+        try:
+            answer = list(patchcensus.Client().run("land", regions="dates.topojson").landscape.index)
+        except patchcensus.BadInput as error:
+            answer = str(error)
+    """)
+    assert "TopoJSON" in in_r("""
+        answer <- tryCatch(census(cluster_map("land"), regions = "dates.topojson", metrics = "ta")$region, error = conditionMessage)
+    """, PATCHCENSUS="no-such-program")[0]
+
+
 def test_q10_each_client_refuses_a_file_of_regions_with_a_key_twice(names_in_each_client):
     files = {f"{i}.geojson": text for i, text in enumerate([PLOTS, *PLOTS_WITH_REPEATS])}
     for client, (names, *refusals) in names_in_each_client(files).items():

@@ -89,10 +89,10 @@ def test_f5_a_gzipped_envi_file_that_fails_its_checksum_is_refused(cli):
         assert result is None, f"a bit of byte {at}"
 
 
-@pytest.mark.parametrize("name, driver", [("map.png", "PNG"), ("map.bmp", "BMP"), ("map.gif", "GIF"), ("map.jpeg", "JPEG"),
-                                          ("map.jp2", "JP2OpenJPEG")])
+@pytest.mark.parametrize("name, driver", [("map.png", "PNG"), ("map.bmp", "BMP"), ("map.gif", "GIF"), ("map.jp2", "JP2OpenJPEG")])
 def test_f6_a_damaged_world_file_is_an_error_under_its_long_name_too(cli, name, driver):
-    write_map(here(name), transform=(0, 1, 0, 0, 0, 1), crs=None, driver=driver)
+    write_map(here(name), transform=(0, 1, 0, 0, 0, 1), crs=None, driver=driver,
+              options=["REVERSIBLE=YES", "QUALITY=100"] if name == "map.jp2" else [])
     Path(f"{name}.aux.xml").unlink(missing_ok=True)
     Path(f"{name}w").write_text("30\n0\n0\n-30\n500015\n5799985\n")
     assert cli.census(name)["landscape"]["metrics"]["ta"] == 10800

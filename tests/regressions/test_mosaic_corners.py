@@ -42,9 +42,9 @@ def test_p21_a_tile_index_keeps_its_resampling(cli_of_wheel, resampling):  # noq
 
 
 @pytest.mark.parametrize("join", [pytest.param(lambda tiles: tiles[0], marks=control, id="alone"), as_vrt, as_index, as_stac])
-def test_p22_a_mosaic_of_jpeg_tiles_gets_the_warning(cli_of_wheel, join):  # noqa: F811
+def test_p22_a_mosaic_of_jpeg_tiles_is_refused(cli_of_wheel, join):  # noqa: F811
     gdal.Translate(here("0.tif"), write_map(here("m.tif")), options="-co COMPRESS=JPEG")
-    assert any("JPEG" in warning for warning in cli_of_wheel.census(join([here("0.tif")]))["warnings"])
+    assert "JPEG" in cli_of_wheel.refusal("run", join([here("0.tif")]))
 
 
 @pytest.mark.parametrize("prefix", [pytest.param("", marks=control), "vrt://"])
@@ -108,15 +108,15 @@ def test_e41_assets_that_are_no_maps_do_no_harm(program):  # noqa: F811
         assert cells_by_class(program.census(name)) == counts_of(CELLS, CELLS, CELLS)
 
 
-def test_e42_one_lossy_tile_among_many_gets_the_warning(cli):
+def test_e42_one_lossy_tile_among_many_is_refused(cli):
     tiles = write_tiles([(i, 0) for i in range(65)], [255] * 65)
     gdal.Translate(here("lossy.tif"), tiles[1], options="-co COMPRESS=JPEG")
     shutil.move("lossy.tif", tiles[1])
-    assert any("JPEG" in warning for warning in cli.census(as_vrt(tiles))["warnings"])
+    assert "JPEG" in cli.refusal("run", as_vrt(tiles))
 
 
 @pytest.mark.parametrize("above", [None, gdal.BuildVRT, gdal.Warp], ids=["alone", "mosaic", "warp"])
-def test_e42_a_lossy_tile_on_a_server_gets_the_warning_in_any_job(cli, site, above):
+def test_e42_a_lossy_tile_on_a_server_is_refused_in_any_job(cli, site, above):
     tiles = write_tiles([(0, 0), (1, 0)], [255, 255])
     gdal.Translate(here("lossy.tif"), tiles[1], options="-co COMPRESS=JPEG")
     site.files["1.tif"] = Path("lossy.tif").read_bytes()
@@ -126,10 +126,9 @@ def test_e42_a_lossy_tile_on_a_server_gets_the_warning_in_any_job(cli, site, abo
         above(here("top.vrt"), [here(name)]).FlushCache()
     Path(name).write_text(Path(name).read_text().replace('"1">1.tif', f'"0">/vsicurl/{site.url}/1.tif'))
     name = "top.vrt" if above else name
-    assert "JPEG" in cli.attempt("import", name, "--to", "imported").stderr
-    for words in [name], [name, "--reclass=1=2"], [name, "--grid=10"], ["imported"]:
-        assert sum("JPEG" in warning for warning in cli.census(*words)["warnings"]) == 1
-    assert "The map after: The map is compressed as JPEG" in cli.attempt("change", "sound.tif", name).stderr
+    for words in (["import", name, "--to", "imported"], ["run", name], ["run", name, "--reclass=1=2"], ["run", name, "--grid=10"],
+                  ["change", "sound.tif", name]):
+        assert "JPEG" in cli.refusal(*words)
 
 
 def test_e43_stac_items_of_any_name_are_counted_beneath_a_vrt(cli):

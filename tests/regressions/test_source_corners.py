@@ -145,6 +145,7 @@ def test_e10_a_layer_keeps_the_names_of_regions(output, name):
 @pytest.mark.parametrize("name, options, is_lossy", [
     control("m.gpkg", "-co TILE_FORMAT=PNG", False), control("m.jp2", "-co QUALITY=100 -co REVERSIBLE=YES", False),
     ("m.gpkg", "-co TILE_FORMAT=JPEG", True), ("m.jp2", "-co QUALITY=20", True)])
-def test_e24_jpeg_gets_its_warning_in_any_file(name, options, is_lossy):
+def test_e24_jpeg_is_refused_in_any_file(name, options, is_lossy):
     gdal.Translate(here(name), write_map(here("m.tif")), options=options)
-    assert any("JPEG" in warning for warning in census_or_none(name, "--band", 1)["warnings"]) == is_lossy
+    done = run_program("run", name, "--band=1")
+    assert (done.returncode, "JPEG" in done.stderr) == ((2, True) if is_lossy else (0, False))

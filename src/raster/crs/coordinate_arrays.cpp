@@ -229,6 +229,19 @@ bool is_stored_signed(GDALDatasetH dataset) {
   return GDAL(GDALDataTypeIsSigned)(GDAL(GDALExtendedDataTypeGetNumericDataType)(type.get())) != 0;
 }
 
+bool has_float_attribute(GDALDatasetH dataset, const char* name) {
+  const Variable variable = variable_of(dataset);
+  if (!variable.array) return false;
+  const ErrorTrap ignored;
+  const auto attribute =
+      owned(GDAL(GDALMDArrayGetAttribute)(variable.array.get(), name), GDAL(GDALAttributeRelease));
+  if (!attribute) return false;
+  const auto type =
+      owned(GDAL(GDALAttributeGetDataType)(attribute.get()), GDAL(GDALExtendedDataTypeRelease));
+  return GDAL(GDALDataTypeIsFloating)(GDAL(GDALExtendedDataTypeGetNumericDataType)(type.get())) !=
+         0;
+}
+
 std::string wkt_of_grid_mapping(GDALDatasetH dataset) {
   if (!has_coordinate_arrays(dataset)) return "";
   const Variable variable = variable_of(dataset);

@@ -15,6 +15,9 @@ namespace patchcensus {
 // Whether the file gives the variable a signed type. Requires: has_coordinate_arrays(dataset).
 [[nodiscard]] bool is_stored_signed(GDALDatasetH dataset);
 
+// Whether the variable has that attribute, in a type for fractions.
+[[nodiscard]] bool has_float_attribute(GDALDatasetH dataset, const char* name);
+
 // The WKT of the grid mapping that a Zarr array names, as rioxarray writes it. GDAL 3.6 does not
 // read that. Empty if there is none.
 [[nodiscard]] std::string wkt_of_grid_mapping(GDALDatasetH dataset);

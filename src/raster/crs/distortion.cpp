@@ -198,9 +198,11 @@ bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
 }
 
 bool may_be_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
-  constexpr double largest_cell_km = 120;  // One degree.
+  constexpr double largest_cell_km = 120;          // One degree.
+  constexpr double largest_cell_of_a_site_km = 5;  // Satellites' cells of 10 m warp to 6 m or more.
+  const double cell = std::hypot(map.transform[1], map.transform[4]);
   if (!is_beside_the_origin(map) || GDAL(OSRGetLinearUnits)(crs, nullptr) != 1 ||
-      std::hypot(map.transform[1], map.transform[4]) > largest_cell_km) {
+      cell > largest_cell_km) {
     return false;
   }
   double west = 0;
@@ -216,7 +218,13 @@ bool may_be_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
   const auto [col, row] = transformed(inverse_of(map.transform), 0, 0);
   const bool is_on_the_map = col > 0 && col < static_cast<double>(map.shape.cols) && row > 0 &&
                              row < static_cast<double>(map.shape.rows);
-  return origin && (!is_on_the_map || std::abs(origin->y) < 1e-6);
+  const auto parallel = [&](const char* name) {
+    return GDAL(OSRGetNormProjParm)(crs, name, NAN, nullptr);
+  };
+  const bool is_for_a_country =
+      std::abs(parallel(SRS_PP_STANDARD_PARALLEL_1) - parallel(SRS_PP_STANDARD_PARALLEL_2)) > 1;
+  return origin && (!is_on_the_map || std::abs(origin->y) < 1e-6 || is_for_a_country ||
+                    cell <= largest_cell_of_a_site_km);
 }
 
 bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs) {

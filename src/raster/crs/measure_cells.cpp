@@ -126,9 +126,13 @@ void find_way_round(MapInfo& map, OGRSpatialReferenceH crs) {
   }
 }
 
+// Cells of under a metre, all within 360 m of the projection's origin, suggest a wrong CRS.
+bool suggests_degrees(const MapInfo& projected) {
+  return std::abs(projected.transform[1]) < 1 && looks_like_degrees(projected);
+}
+
 void measure_projected(MapInfo& map, const Reference& reference) {
-  // Cells of under a metre, all within 360 m of the projection's origin, suggest a wrong CRS.
-  if (!reference.unit.metres && std::abs(map.transform[1]) < 1 && looks_like_degrees(map)) {
+  if (!reference.unit.metres && suggests_degrees(map)) {
     return doubt_units(map, "The map has a projected CRS", reference.remedies);
   }
   if (const std::string doubt = doubt_about_kilometres(map, reference); !doubt.empty()) {
@@ -182,7 +186,7 @@ std::string advice_to_reproject(const MapInfo& map, const Reference& reference) 
 
 std::string doubt_about_kilometres(const MapInfo& map, const Reference& reference,
                                    std::string_view input) {
-  if (reference.unit.metres || !is_projected(reference.crs) || looks_like_degrees(map) ||
+  if (reference.unit.metres || !is_projected(reference.crs) || suggests_degrees(map) ||
       !(looks_like_kilometres(map, reference.crs) || may_be_kilometres(map, reference.crs))) {
     return "";
   }

@@ -154,6 +154,20 @@ bool is_sought_in_any_case(std::string_view name) {
   return may_differ_in_case(name) && name.back() >= 'a';
 }
 
+std::vector<std::string> usual_spellings_of(std::string_view name) {
+  if (!is_sought_in_any_case(name)) return {};
+  const auto with_case = [&](size_t first, int (*change)(int)) {
+    std::string spelling(name);
+    for (size_t i = first; i < name.size(); ++i) {
+      spelling[i] = static_cast<char>(change(static_cast<unsigned char>(name[i])));
+    }
+    return spelling;
+  };
+  const size_t file = name.rfind('/') + 1;
+  return {with_case(owner_of(name).size(), toupper), with_case(file, toupper),
+          with_case(file, tolower)};
+}
+
 Result<> check_side_file(std::string_view name, SourceFile& file, bool untrusted) {
   const Kind kind = ending_of(name)->kind;
   if (kind == Kind::notes) return check_notes(file, untrusted);

@@ -31,6 +31,9 @@ namespace patchcensus {
 // should name the file as it was first found.
 [[nodiscard]] bool is_sought_in_any_case(std::string_view name);
 
+// For a place that cannot be listed: with the ending in capitals, and all in either case.
+[[nodiscard]] std::vector<std::string> usual_spellings_of(std::string_view name);
+
 // GDAL passes over a side file that it cannot understand, so this refuses a damaged one. Of a
 // stranger's, it refuses what could lead GDAL to yet another file. Whatever was checked is left in
 // the file's head, so that GDAL is given those very bytes. The error is only a reason.

@@ -142,12 +142,58 @@ bool Snapshot::may_be_the_disks(const Error& error) {
       [&](const char* words) { return error.message.find(words) != std::string::npos; });
 }
 
+// Each leads to the name that was asked for. On a disk, any spelling has been found already.
+std::map<std::string, std::string> Snapshot::spellings_of_the_absent() const {
+  const std::lock_guard lock(mutex_);
+  std::set<std::string> absent = unlisted_;
+  for (const auto& [name, pin] : pins_) {
+    if (!pin) absent.insert(name);
+  }
+  std::map<std::string, std::string> spellings;
+  for (const std::string& name : absent) {
+    if (!absence_matters(name) && !is_metadata(name)) continue;
+    spellings[name] = name;
+    if (name.find("://") == std::string::npos && !is_in_cloud(name)) continue;
+    for (const std::string& other : usual_spellings_of(name)) {
+      if (!pins_.contains(other)) spellings.emplace(other, name);
+    }
+  }
+  return spellings;
+}
+
+Result<> Snapshot::check_is_absent(const std::string& spelling, const std::string& name) {
+  return patiently([&]() -> Result<> {
+    const OpenedFile file = look_for(spelling);
+    if (!file) {
+      const Problem problem = file.error().problem;
+      if (problem == Problem::not_found || problem == Problem::denied) return {};
+      return fail(explain(spelling, file.error()));
+    }
+    if (spelling == name) {
+      return fail(Problem::bad_input,
+                  "{} seemed absent when the map was opened, but is there now; try again.", name);
+    }
+    return fail(Problem::bad_input,
+                "The server has {}, which may be part of the map; rename it to {}, or download "
+                "both and name that copy of the map.",
+                spelling, name.substr(name.rfind('/') + 1));
+  });
+}
+
 Result<> Snapshot::check_unchanged() {
-  const std::vector<std::string> names = names_found();
+  std::vector<std::string> names = names_found();
+  const auto absent = spellings_of_the_absent();
+  for (const auto& [spelling, name] : absent) names.push_back(spelling);
   constexpr size_t most_threads = 16;  // They mostly wait for a server.
   FirstError error;
   in_parallel(std::min(most_threads, names.size() / 4), names.size(), [&](const auto& next) {
-    for (auto i = next(); i && !error.failed(); i = next()) error.note(open(names[*i]));
+    for (auto i = next(); i && !error.failed(); i = next()) {
+      if (const auto found = absent.find(names[*i]); found != absent.end()) {
+        error.note(check_is_absent(found->first, found->second));
+      } else {
+        error.note(open(names[*i]));
+      }
+    }
   });
   return error.result();
 }
@@ -174,6 +220,7 @@ OpenedFile Snapshot::open(const std::string& name) {
     const auto pin = pins_.find(name);
     if (pin != pins_.end() && !pin->second) return fail(pin->second.error());
     if (pin == pins_.end() && folder_is_listed_ && name.starts_with(folder_)) {
+      if (!name_.ends_with('/')) unlisted_.insert(name);  // A folder is listed again instead.
       return fail(explain(name, {Problem::not_found, "it was not listed"}));
     }
   }

@@ -87,7 +87,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   }
 
   // Opens each file again. This shows that they all had their versions at one moment, and covers
-  // the formats whose libraries read files for themselves, such as netCDF.
+  // the formats whose libraries read files for themselves, such as netCDF. A side file or a chunk
+  // that was absent must still be so, on a server in its other usual spellings too.
   [[nodiscard]] Result<> check_unchanged();
 
   // About the files that have been looked for so far.
@@ -142,6 +143,8 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   Snapshot(std::string source, RasterOptions options);
 
   [[nodiscard]] std::vector<std::string> names_found() const;
+  [[nodiscard]] std::map<std::string, std::string> spellings_of_the_absent() const;
+  [[nodiscard]] Result<> check_is_absent(const std::string& spelling, const std::string& name);
   [[nodiscard]] Result<bool> await_files_that_libraries_read(bool reads_all);  // Are there any?
   [[nodiscard]] static bool may_be_the_disks(const Error& error);
   [[nodiscard]] OpenedFile open_once(const std::string& name);
@@ -172,6 +175,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   std::map<std::string, Check> checks_;
   std::map<std::string, Absences> absences_;
   std::set<std::string> denied_;
+  std::set<std::string> unlisted_;  // Taken to be absent, since pin_all() did not name them.
   std::set<std::string> warnings_;
   Error last_failure_;
 };

@@ -56,6 +56,7 @@ Result<TileHeaders> read_header(const Snapshot& folder, const FileVersion& tile)
   TRY_ASSIGN(const auto doubt, doubt_about_gdals_unit(reader.dataset()));
   if (doubt) return fail(refusal_of(*doubt, name));
   TRY(check_transform(header.transform, "The tile " + name));
+  TRY(check_is_lossless(reader.dataset(), name));
   std::vector<std::string> warnings;
   warn_of_ignored_properties(reader.band(), options, warnings);
   TileFormat format = format_of(reader, options);

@@ -4,10 +4,12 @@
 #include <cpl_vsi.h>
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 #include <set>
 
 #include "base/some_of.h"
 #include "base/text.h"
+#include "raster/deflated_blocks.h"
 #include "raster/files/locations.h"
 #include "raster/files/shared_file.h"
 #include "raster/files/side_files.h"
@@ -142,7 +144,39 @@ void spell_side_files_like_their_tiles(Files& files,
   std::ranges::sort(files);
 }
 
-Listing sort_out(Files files) {
+// Whether a file that is not named as a tile may hold one that the folder lacks: b.tif.gz,
+// b.tif.part, b.zip or b.img, if there is no b.tif.
+bool may_hold_a_missing_tile(const std::string& name,
+                             const std::set<std::string, std::less<>>& owners,
+                             const Snapshot& folder) {
+  const auto ends_in = [&](std::string_view endings) {
+    return std::ranges::count(split(endings, ' '),
+                              in_lower_case(fs::path(name).extension().string())) > 0;
+  };
+  if (is_side_file(name) ||
+      ends_in(".cpg .csv .dbf .html .jpg .json .md .md5 .pdf .png .prj .qml .sha1 .sha256 .txt")) {
+    return false;
+  }
+  const std::string tile =
+      name.substr(0, std::min(in_lower_case(name).rfind(".tif"), name.rfind('.')));
+  const auto unpacked = owners.lower_bound(tile + '/');
+  if (owners.contains(tile) || (unpacked != owners.end() && unpacked->starts_with(tile + '/'))) {
+    return false;
+  }
+  if (in_lower_case(fs::path(name).filename().string()).find(".tif") != std::string::npos ||
+      ends_in(".7z .bz2 .gz .rar .tar .tgz .xz .zip .zst .crdownload .download .filepart .part "
+              ".partial .asc .bil .hdf .hgt .img .jp2 .nc .rst .sdat")) {
+    return true;
+  }
+  std::error_code ignored;
+  if (folder.options().untrusted || !fs::is_regular_file(folder.name() + name, ignored))
+    return false;
+  std::string start(8, '\0');
+  std::ifstream(folder.name() + name).read(start.data(), std::ssize(start));
+  return starts_as_tiff(start);
+}
+
+Result<Listing> sort_out(Files files, const Snapshot& folder) {
   std::erase_if(files, [](const FileVersion& file) {
     return is_hidden(file.name) || file.name.empty() || file.name.ends_with('/');
   });
@@ -161,15 +195,17 @@ Listing sort_out(Files files) {
         is_metadata(file.name) && owners_in_lower_case.contains(in_lower_case(owner_of(file.name)));
     if (is_tile(file.name) || describes_a_tile || (has_owner && side_file_matters(file.name))) {
       listing.files.push_back(std::move(file));
+    } else if (may_hold_a_missing_tile(file.name, owners, folder)) {
+      return fail(Problem::bad_input,
+                  "{}{} is a tile, as it seems, but is packed, not wholly downloaded or no .tif "
+                  "file, so part of the "
+                  "map would be missing; unpack it, finish the download, convert it, or move it "
+                  "out of the folder.",
+                  folder.name(), file.name);
     } else if (!has_owner) {
       listing.skipped.push_back(std::move(file.name));
     }
   }
-  std::stable_partition(listing.skipped.begin(), listing.skipped.end(),
-                        [&](const std::string& name) {
-                          return strcasestr(name.c_str(), ".tif") != nullptr &&
-                                 !owners.contains(name.substr(0, name.rfind('.')));
-                        });
   return listing;
 }
 
@@ -205,7 +241,7 @@ Result<Listing> list_tiles(Snapshot& folder) {
     const auto& [problem, message] = listed.error();
     return fail(Error{problem == Problem::unavailable ? problem : Problem::bad_input, message});
   }
-  Listing listing = sort_out(std::move(files));
+  TRY_ASSIGN(Listing listing, sort_out(std::move(files), folder));
   if (std::ranges::count_if(listing.files, is_tile, &FileVersion::name) > int64_t{max_tiles}) {
     return fail(Problem::bad_input, "{} holds more than {} tiles; join them into larger ones.",
                 folder.name(), max_tiles);

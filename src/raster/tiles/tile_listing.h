@@ -16,7 +16,7 @@ inline constexpr size_t max_tiles = 100'000;
 
 struct Listing {
   std::vector<FileVersion> files;    // The tiles and their side files, sorted. Perhaps none.
-  std::vector<std::string> skipped;  // First those that may hold a tile, such as b.tif.gz.
+  std::vector<std::string> skipped;  // All others, sorted.
 };
 
 // Whether it ends in a slash and is a place that can be listed, which a web site is not.

@@ -117,8 +117,7 @@ Result<> TileReader::join(const std::vector<size_t>& tiles, const Rect& rect, bo
     if (part.rect().empty()) continue;
     if (has_gaps) make_room_for_gaps(part);
     if (has_gaps && done.empty()) TRY(add_gap(rect, part.palette, paste));
-    const bool hides_all = shared.empty() || places_[index].is_opaque;
-    TRY(hides_all ? paste.add(part) : add_over(part, clear, shared, paste, cells));
+    TRY(shared.empty() ? paste.add(part) : add_over(part, clear, shared, paste, cells));
     done.push_back(part.rect());
   }
   return done.empty() ? add_gap(rect, plain_palette(), paste) : Result<>();
@@ -138,7 +137,7 @@ Result<ByteSet> TileReader::read_tile(size_t index, const Rect& rect, Cells& cel
     return taken;
   }));
   cells.move_to(cells.rect().col + place.first_col, cells.rect().row + place.first_row);
-  const ByteSet clear = place.is_opaque ? ByteSet() : tile.reader.clear_bytes(cells.palette);
+  const ByteSet clear = tile.reader.clear_bytes(cells.palette);
   const std::lock_guard lock(mutex_);
   idle_.push_front(std::move(tile));
   if (idle_.size() > most_idle_tiles) idle_.pop_back();

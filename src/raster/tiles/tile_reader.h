@@ -16,7 +16,6 @@ struct TilePlace {
   Rect rect;              // The part of the map that it fills.
   int64_t first_col = 0;  // Where its own first cell lies, even if that is not shown.
   int64_t first_row = 0;
-  bool is_opaque = true;  // Or else the tiles beneath it show through its no-data.
 
   [[nodiscard]] Rect in_tile(const Rect& part) const {
     return {part.col - first_col, part.row - first_row, part.cols, part.rows};

@@ -144,11 +144,16 @@ Result<OGRLayerH> open_sites(RegionFile& file, const std::string& path, Result<T
 }
 
 Dataset raster_without_shapes(const std::string& path) {
-  if (!ends_in(path, ".tif .tiff .vrt .img .asc .bil .rst .sdat")) return nullptr;
+  // GDAL can take a table for a grid, and an overlay in KML for a raster.
+  if (ends_in(path, ".csv .tsv .txt .kml .kmz .json .geojson .shp")) return nullptr;
   const KeptErrorState kept;
   const ErrorTrap ignored;
-  return Dataset(
-      GDAL(GDALOpenEx)(gdal_path_of(path).c_str(), GDAL_OF_RASTER, nullptr, nullptr, nullptr));
+  const auto open_as = [&](unsigned kind) {
+    return Dataset(GDAL(GDALOpenEx)(gdal_path_of(path).c_str(), kind, nullptr, nullptr, nullptr));
+  };
+  Dataset raster = open_as(GDAL_OF_RASTER);
+  const Dataset shapes = raster ? open_as(GDAL_OF_VECTOR) : nullptr;
+  return shapes && GDAL(GDALDatasetGetLayerCount)(shapes.get()) > 0 ? nullptr : std::move(raster);
 }
 
 std::string kml_in(const std::string& path) {

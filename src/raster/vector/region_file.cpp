@@ -10,6 +10,8 @@
 #include "base/valid_text.h"
 #include "raster/archive_member.h"
 #include "raster/files/locations.h"
+#include "raster/text_table.h"
+#include "raster/vector/geojson_checks.h"
 #include "regions/json_syntax.h"
 
 namespace patchcensus {
@@ -77,6 +79,18 @@ Result<> check_coordinates(std::string_view text, const std::string& path) {
                 path, 1 + std::ranges::count(text.substr(0, at + flaw), '\n'));
   }
   return {};
+}
+
+// For GDAL, a quote within a cell may open a text, which then swallows the rows below.
+Result<> check_quotes(const std::string& path) {
+  const auto table = table_from_text(text_in(path));
+  if (!table) return fail(Problem::bad_input, "{} {}.", path, table.error().message);
+  const auto row = std::ranges::find_if(table->rows, &TextRow::has_bare_quote);
+  if (row == table->rows.end()) return {};
+  return fail(Problem::bad_input,
+              "{} has a quote within a cell in line {}; remove it, or double it and put quotes "
+              "round the cell.",
+              path, row->line);
 }
 
 bool is_taken_for_dates(OGRLayerH layer, int field) {
@@ -150,6 +164,7 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path, const std::string
   if (is_in_archive(path)) {
     for (const std::string& file : files_of(dataset_.get())) TRY(check_archive_member(file));
   }
+  if (driver() == "CSV") TRY(check_quotes(path));
   if (!is_json()) return dataset_.get();
   const std::string prefix = driver_of(dataset_.get()) + ':';
   const std::string text =
@@ -160,6 +175,9 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path, const std::string
     return open_in_memory(with_field_as_text(text, field));
   }
   const auto records = records_in(text);
+  for (const std::string_view record : records) {
+    if (prefix.starts_with("GeoJSON")) TRY(check_geojson(record, text, path, field));
+  }
   const bool has_several = records.size() > 1 && records[1].find('{') != std::string_view::npos;
   if (has_several && !records.back().starts_with('{')) {
     return fail(Problem::bad_input,

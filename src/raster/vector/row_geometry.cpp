@@ -24,6 +24,8 @@ struct CellColumns {
 };
 
 std::optional<CellColumns> find_cell_columns(const TableSchema& schema, const std::string& prefix) {
+  // Each layer may lie on a grid of its own.
+  if (std::ranges::count(schema, "layer", &TableColumn::name) > 0) return std::nullopt;
   const auto find = [&](const char* name) -> size_t {
     return std::ranges::find_if(schema,
                                 [&](const TableColumn& column) {

@@ -81,6 +81,22 @@ struct PlaceColumns {
   bool is_in_degrees = false;
 };
 
+// 152,000 may have decimals or thousands, unless another cell such as 152,5 tells.
+Result<> check_commas(const TextTable& table, const PlaceColumns& columns) {
+  Result<> outcome;
+  for (const TextRow& row : table.rows) {
+    for (const size_t column : {columns.x, *columns.y}) {
+      std::string_view cell = row.at(column);
+      cell.remove_prefix(std::min(cell.find_first_of("0123456789"), cell.size()));
+      const size_t comma = cell.find(',');
+      if (comma == std::string_view::npos) continue;
+      if (comma > 3 || (cell.size() - comma) % 4 != 0 || cell.starts_with('0')) return {};
+      if (outcome) outcome = bad_place(row, column, "a plain number such as 500123.4");
+    }
+  }
+  return outcome;
+}
+
 Result<Geometry> shape_in(const TextRow& row, const PlaceColumns& columns, char separator) {
   if (!columns.y) {
     std::string wkt(row.at(columns.x));
@@ -106,6 +122,7 @@ Result<Dataset> layer_of_sites(TextTable table, OGRSpatialReferenceH crs) {
   TRY_ASSIGN(columns.x, only_column(table, way.x));
   if (!way.y.empty()) {
     TRY_ASSIGN(columns.y, only_column(table, way.y));
+    if (!way.is_in_degrees) TRY(check_commas(table, columns));
   }
   // A projected .prj belongs to other columns, or to a shapefile of the same name.
   const Crs wgs84 = crs_from("EPSG:4326");

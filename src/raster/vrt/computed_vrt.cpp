@@ -219,15 +219,18 @@ Result<> check_member(const VrtMember& member, const Conversion& conversion, boo
 }
 
 Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks, int depth,
-                   bool keeps_zeros) {
+                   bool keeps_zeros, std::vector<double> left_out) {
   const bool exposes_nodata = function_exposes_nodata(band, vrt);
   const bool is_warped = vrt.kind == VrtKind::warped;
   for (const VrtMember& member : vrt.members) {
     TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
     if (!inner.vrt) continue;
+    std::vector<double> left_out_of_it = member.changes_values ? std::vector<double>() : left_out;
+    if (member.hidden) left_out_of_it.push_back(*member.hidden);
     TRY(check_vrt(
         inner.band, *inner.vrt, checks, depth + 1,
-        keeps_zeros && (!member.changes_values || member.only_multiplies) && !exposes_nodata));
+        keeps_zeros && (!member.changes_values || member.only_multiplies) && !exposes_nodata,
+        std::move(left_out_of_it)));
     TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
   }
   TRY(check_marks_gaps(band, vrt, depth, keeps_zeros));
@@ -246,6 +249,7 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
     }
     Conversion conversion = conversion_of(member, vrt, band);
     conversion.exposes_nodata = exposes_nodata;
+    conversion.left_out = left_out;
     conversion.covers_another = covers[i];
     conversion.spills_masked = covers[i] && heeds_mask && !member.uses_mask;
     TRY(check_member(member, conversion, is_warped, checks));
@@ -257,7 +261,9 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
 
 Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
                             int depth) {
-  return check_vrt(band, vrt, checks, depth, /*keeps_zeros=*/true);
+  std::vector<double> left_out;
+  if (vrt.nodata && !Snapshot::current()->options().nodata) left_out.push_back(*vrt.nodata);
+  return check_vrt(band, vrt, checks, depth, /*keeps_zeros=*/true, std::move(left_out));
 }
 
 bool has_computed_cells(const VrtBand& vrt, int depth) {

@@ -67,15 +67,22 @@ Result<> check_masked_cells_are_clear(const VrtMember& member, GDALRasterBandH b
   });
 }
 
-// GDAL knows nothing of --fill and --nodata, so no lower member shows through such cells.
-Result<> check_fill_is_clear(const VrtMember& member, GDALRasterBandH band) {
+// No lower member shows through the cells that --fill, --nodata or a VRT leaves out afterwards.
+Result<> check_fill_is_clear(const VrtMember& member, const Conversion& into,
+                             GDALRasterBandH band) {
   const RasterOptions& options = Snapshot::current()->options();
   const bool states_nodata = options.nodata && options.nodata != no_data;
-  if (!states_nodata && options.fill.values.empty() && !options.fill.has_negatives) return {};
+  std::vector<double> left_out = into.left_out;
+  std::erase_if(left_out, [&](double value) { return is_same_value(value, member.hidden); });
+  if (left_out.empty() && !states_nodata && options.fill.values.empty() &&
+      !options.fill.has_negatives)
+    return {};
   const std::string name = shown_name_of(member.path);
   GDALRasterBandH mask = member.uses_mask ? mask_of(band) : nullptr;
   return check_each_value(band, mask, Among::shown, name, [&](double value) -> Result<> {
-    if (value == member.hidden || (value != options.nodata && !options.fill.covers(value)))
+    const auto is_it = [&](double each) { return is_same_value(each, value); };
+    if (value == member.hidden || (std::ranges::none_of(left_out, is_it) &&
+                                   value != options.nodata && !options.fill.covers(value)))
       return {};
     return fail(Problem::bad_input,
                 "GDAL would paint the fill of {0} over the tile beneath it; join the tiles again "
@@ -113,10 +120,10 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
   if (member.band < 1 || member.band > GDAL(GDALGetRasterCount)(dataset)) return {};
   GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, member.band);
   if (into.spills_masked) TRY(check_masked_cells_are_clear(member, band));
-  if (into.covers_another && into.keeps_values) TRY(check_fill_is_clear(member, band));
+  if (into.covers_another && into.keeps_values) TRY(check_fill_is_clear(member, into, band));
   const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
   const std::string name = shown_name_of(member.path);
-  TRY(check_gdal_knows_sign(band, name));
+  TRY(check_gdal_reads_rightly(band, name));
   const ValidRange valid = valid_range_of(band);
   const bool has_one_limit = std::isinf(valid.least) != std::isinf(valid.greatest);
   const bool wraps = has_signed_bytes(band);

@@ -18,6 +18,7 @@ struct Conversion {
   bool exposes_nodata = false;    // The VRT's pixel function would make a class of no-data.
   bool spills_masked = false;     // Its masked cells would replace valid ones of a lower member.
   bool covers_another = false;    // GDAL paints it over part of a lower member.
+  std::vector<double> left_out;   // By this VRT or one above it, once GDAL has painted them.
 };
 
 // `vrt` describes `band`.

@@ -296,8 +296,8 @@ Result<Dataset> open_with_any_driver(const std::string& path) {
           without_remote_prefix(path), without_remote_prefix(source));
     }
     if (inner && GDAL(GDALGetRasterCount)(inner.get()) > 0) {
-      TRY(check_gdal_knows_sign(GDAL(GDALGetRasterBand)(inner.get(), 1),
-                                without_remote_prefix(source)));
+      TRY(check_gdal_reads_rightly(GDAL(GDALGetRasterBand)(inner.get(), 1),
+                                   without_remote_prefix(source)));
     }
     if (inner && GDAL(GDALGetRasterCount)(inner.get()) > 0 &&
         stand_in_for_invalid(GDAL(GDALGetRasterBand)(inner.get(), 1)) &&

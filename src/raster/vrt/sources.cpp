@@ -150,9 +150,7 @@ Result<> check_header(const VrtMember& member, GDALDatasetH dataset) {
                 name);
   }
   TRY(check_file_is_whole(dataset));
-  if (std::string loss = warning_of_lossy_compression(dataset); !loss.empty()) {
-    Snapshot::current()->warn(std::move(loss));
-  }
+  TRY(check_is_lossless(dataset, name));
   if (member.has_stated_unit) return {};
   TRY_ASSIGN(const auto doubt, doubt_about_gdals_unit(dataset));
   if (!doubt || (member.crs_unit_m && is_same_length(doubt->stated_m, *member.crs_unit_m)))

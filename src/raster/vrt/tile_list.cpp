@@ -27,7 +27,6 @@ struct Listed {
   Point origin{};  // Of its first cell.
   Point start{};   // Of the part that is shown.
   Point end{};
-  bool is_opaque = true;
   bool must_fill_its_place = false;
 };
 
@@ -141,7 +140,6 @@ class TileLister {
       tile.start[axis] = std::max(within.start[axis], within.origin[axis] + span.to);
       tile.end[axis] = std::min(within.end[axis], within.origin[axis] + span.to_end());
     }
-    tile.is_opaque &= !member.hidden && !member.uses_mask;
     tile.must_fill_its_place =
         member.has_place && !list.marks_gaps && !options_.says_what_zero_is();
     tile.reading.band = member.band;
@@ -185,8 +183,7 @@ TilePlace place_of(const Listed& tile, Point offset, const Rect& map) {
   return {
       .rect = intersect(map, {col, row, nearest(tile.end, 0) - col, nearest(tile.end, 1) - row}),
       .first_col = nearest(tile.origin, 0),
-      .first_row = nearest(tile.origin, 1),
-      .is_opaque = tile.is_opaque};
+      .first_row = nearest(tile.origin, 1)};
 }
 
 Result<BandReader> open_tile(const Listed& tile, const TilePlace& place, size_t number) {
@@ -207,12 +204,10 @@ Result<BandReader> open_tile(const Listed& tile, const TilePlace& place, size_t 
 
 Result<TileList> open_tile_list(const BandReader& reader, const VrtBand& list, ReadChecks& checks) {
   const Rect map = rect_of(reader.band());
-  const RasterOptions& options = Snapshot::current()->options();
   TileLister lister(checks);
   TRY(lister.add(list,
                  {.reading = reader.reading_of_its_tiles(),
-                  .end = {static_cast<double>(map.cols), static_cast<double>(map.rows)},
-                  .is_opaque = !options.nodata && options.fill.values.empty()},
+                  .end = {static_cast<double>(map.cols), static_cast<double>(map.rows)}},
                  0));
   std::vector<Listed> tiles = std::move(lister.tiles);
   std::erase_if(tiles, [](const Listed& tile) {

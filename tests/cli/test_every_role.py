@@ -1,0 +1,109 @@
+"""A troublesome raster is read alike as a map, a later date, a tile, a correction, a mask and zones."""
+
+import os
+
+import netCDF4
+import numpy as np
+import pytest
+from osgeo import gdal
+from sample_maps import counts, disc, save, squares
+from test_fill import cells_by_class
+from test_stored_values import any_cli, shell  # noqa: F401
+
+LAND = squares([1, 2, 3], 60)
+HAS_DATA = np.indices(LAND.shape)[1] // 20 != 1
+
+
+def with_gap(value, dtype):
+    return np.where(HAS_DATA, LAND.astype(int), value).astype(dtype)
+
+
+def mosaic(dtype):
+    for col in 0, 40:
+        save(f"{col}.tif", LAND[:, col:col + 20].astype(dtype), at=(4e6 + 30 * col, 3e6))
+    shell("gdalbuildvrt it.vrt 0.tif 40.tif")
+    return "it.vrt"
+
+
+def netcdf(stored, order="yx", **attributes):
+    with netCDF4.Dataset("it.nc", "w", format="NETCDF4_CLASSIC") as file:
+        for name, first, step in ("y", 3e6 - 15, -30), ("x", 4e6 + 15, 30):
+            file.createDimension(name, 60)
+            file.createVariable(name, "f8", name)[:] = first + step * np.arange(60)
+            file[name].setncatts({"standard_name": f"projection_{name}_coordinate", "units": "m"})
+        file.createVariable("crs", "i4").spatial_ref = gdal.Open("land.tif").GetProjection()
+        file.createVariable("cover", stored.dtype, tuple(order))[:] = stored if order == "yx" else stored.T
+        file["cover"].setncatts({"grid_mapping": "crs", **attributes})
+    return "it.nc"
+
+
+def copy_as(name):
+    shell(f"gdal_translate {save('it.tif', with_gap(-1, 'int16'), -1)} {name}")
+    return name
+
+
+TROUBLES = {
+    "undeclared NaN": lambda: save("it.tif", with_gap(np.nan, "float32")),
+    "a gap between bytes": lambda: mosaic("uint8"),
+    "a gap between wide tiles": lambda: mosaic("int32"),
+    "unsigned bytes": lambda: netcdf(with_gap(250, "uint8").view("int8"), _Unsigned="true", valid_min=np.int32(1), valid_max=np.int32(220)),
+    "transposed": lambda: netcdf(with_gap(500, "int16"), "xy", valid_max=np.int16(9)),
+    "Erdas Imagine": lambda: copy_as("it.img"),
+    "GeoPackage": lambda: copy_as("it.gpkg"),
+}
+
+
+@pytest.mark.parametrize("trouble", TROUBLES)
+def test_the_same_cells_have_data_in_every_role(any_cli, trouble):
+    cli, right = any_cli, counts(LAND[HAS_DATA])
+    save("land.tif", LAND)
+    it = TROUBLES[trouble]()
+    assert cells_by_class(cli, it) == cells_by_class(cli, "land.tif", "--mask", it) == right
+    if trouble != "transposed":
+        shell(f"gdalbuildvrt list.vrt {it}")
+        assert cells_by_class(cli, "list.vrt") == right
+    transitions = cli.census("land.tif", it, verb="change")["transitions"]
+    assert {each["to"]: each["cells"] for each in transitions if each["to"] == each["from"]} == right
+    zones = cli.census("land.tif", "--regions", it)["regions"]
+    assert [(zone["region"], [(each["class"], each["cells"]) for each in zone["classes"] if each["cells"]]) for zone in zones] == [
+        (str(code), [(code, cells)]) for code, cells in right.items()]
+    cli("import", save("old.tif", LAND.T), "--to", "old")
+    cli("import", it, "--from", "old", "--to", "new")
+    cli("import", save("clean.tif", with_gap(9, "uint8"), 9), "--from", "old", "--to", "expected")
+    assert cells_by_class(cli, "new") == cells_by_class(cli, "expected") != counts(LAND)
+
+
+def test_a_file_that_is_cut_short_is_refused_in_every_role(cli):
+    cli("import", save("land.tif", LAND), "--to", "old")
+    shell("gdal_translate -of ENVI land.tif it.bil")
+    os.truncate("it.bil", 2000)
+    for words in [("run", "it.bil"), ("change", "land.tif", "it.bil"), ("run", "land.tif", "--mask", "it.bil"),
+                  ("run", "land.tif", "--regions", "it.bil"), ("import", "it.bil", "--from", "old", "--to", "new")]:
+        assert "it.bil" in cli.refusal(*words), words
+
+
+def test_the_question_about_fill_names_the_file_if_there_are_several(cli):
+    cli("import", save("land.tif", LAND), "--to", "old")
+    save("it.tif", np.uint8(np.where(disc(60), LAND, 77)))
+    for words in [("change", "land.tif", "it.tif"), ("run", "land.tif", "--mask", "it.tif"),
+                  ("import", "it.tif", "--from", "old", "--to", "new")]:
+        assert "it.tif has the value 77 round its rim" in cli.refusal(*words), words
+
+
+@pytest.mark.parametrize("fill", [-9999, -32768, -500])
+def test_a_masks_fill_is_asked_about_unless_its_rule_settles_it(cli, fill):
+    heights = np.int16(np.where(disc(60), squares(range(1, 1000), 60, dtype=int), fill))
+    job = save("land.tif", LAND), "--mask"
+    save("dem.tif", heights)
+    for rule in ":..<500", "":
+        assert str(fill) in cli.refusal("run", *job, f"dem.tif{rule}")
+    for rule, kept in ("0..<500", disc(60) & (heights < 500)), ("500..", heights >= 500), (f"{fill}..<500", heights < 500):
+        assert cells_by_class(cli, *job, f"dem.tif:{rule}") == counts(LAND[kept])
+
+
+@pytest.mark.parametrize("rule", ["0,2..", "0..1"])
+def test_a_masks_rule_that_names_its_no_data_value_is_refused_with_a_remedy(cli, rule):
+    job = save("land.tif", LAND), "--mask"
+    refusal = cli.refusal("run", *job, f"{save('loss.tif', LAND - 1, 0)}:{rule}")
+    shell(refusal.rpartition(": ")[2].replace("INPUT", "loss.tif"))
+    assert cells_by_class(cli, *job, f"fixed.vrt:{rule}") == counts(LAND[LAND != (3 if rule == "0..1" else 2)])
