@@ -1,5 +1,6 @@
 #include "census/landmarks.h"
 
+#include "base/shortcuts.h"
 #include "packed/block.h"
 
 namespace patchcensus {
@@ -66,8 +67,10 @@ void settle_marked(WeighedSummary& known, const std::vector<Landmark>& landmarks
   }
   std::erase_if(known.shares, [&](const Share& share) {
     const Landmark* const found = of_patch[share.patch];
-    if (found != nullptr) weigher.settle(share, known.open[share.patch].code, found->whole_size);
-    return found != nullptr;
+    if (found == nullptr) return false;
+    note_taken(Shortcut::landmark);
+    weigher.settle(share, known.open[share.patch].code, found->whole_size);
+    return true;
   });
 }
 

@@ -1,6 +1,7 @@
 #include "census/part_folds.h"
 
 #include "base/memo.h"
+#include "base/shortcuts.h"
 #include "census/pyramid.h"
 #include "census/reuse.h"
 #include "index/fold.h"
@@ -57,7 +58,10 @@ bool load_fold_of_part(const MapIndex& index, const Rect& part, const FoldQuery&
     state = load_fold(counted_reader(file), checksum(name), query, fold);
     return state != FoldState::damaged;
   });
-  if (state == FoldState::loaded) count_reused_cells(part.cell_count());
+  if (state == FoldState::loaded) {
+    note_taken(Shortcut::fold_of_part);
+    count_reused_cells(part.cell_count());
+  }
   if (is_built) return state == FoldState::loaded;
 
   // A full cache keeps none of these, so each further try waits twice as long.

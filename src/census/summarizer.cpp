@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/memo.h"
+#include "base/shortcuts.h"
 #include "census/halve.h"
 #include "census/part_folds.h"
 #include "census/reuse.h"
@@ -54,6 +55,7 @@ std::optional<std::pair<Rect, Rect>> halve_into_strips(const MapIndex& index, co
   const int64_t west = col - rect.col;
   const int64_t east = rect.end_col() - end_col;
   if (std::max(west, east) * rect.rows < least_cells_trimmed) return std::nullopt;
+  note_taken(Shortcut::trimmed_strip);
   const int64_t cols = west > east ? west : rect.cols - east;
   return {{{rect.col, rect.row, cols, rect.rows},
            {rect.col + cols, rect.row, rect.cols - cols, rect.rows}}};
@@ -123,6 +125,7 @@ Result<Summary> Summarizer::summarize(const Rect& rect, Pieces pieces, bool is_t
   if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
   if (const auto code = uniform_code(rect)) {
     if (hooks_.progress) hooks_.progress(rect.cell_count());
+    if (*code != no_data) note_taken(Shortcut::uniform_part);
     return settled(label_uniform(reclassed(job_.reclass, *code), rect, frame_, findings_));
   }
   const bool may_come_again =
@@ -167,6 +170,7 @@ Result<Summary> Summarizer::recall(const std::string& key, const Rect& rect, Pie
     summary = read_summary(in, frame_);
     totals = read_totals(in, rect);
     CHECK(in.finished(), "the remembered summary of {} cannot be read", to_string(rect));
+    note_taken(Shortcut::remembered_summary);
     count_reused_cells(rect.cell_count());
     if (hooks_.progress) hooks_.progress(rect.cell_count());
   }
@@ -180,10 +184,12 @@ Result<Summary> Summarizer::put_together(const Rect& rect, Pieces pieces) {
     thread_local LoadedFold fold;
     if (index_->load_fold_of(rect, fold_query(), fold) ||
         (may_reuse(job_) && load_fold_of_part(*index_, rect, fold_query(), fold))) {
+      if (rect == pack_at(rect, source_.info())) note_taken(Shortcut::fold_of_pack);
       return from_index(rect, label_fold(fold, rect, frame_, findings_, batch_sink(),
                                          std::bind_front(&Tally::absorb_sums, &tally_)));
     }
     pieces = pyramid_ && pyramid_->is_popular(rect) ? Pieces::squares : Pieces::cells;
+    if (pieces == Pieces::squares) note_taken(Shortcut::squares_of_pyramid);
     const bool may_use_chips = pieces == Pieces::cells && suits_chips(rect, frame_) &&
                                would_chips_pay(rect, source_.info());
     if (const PackChips* chips = may_use_chips ? index_->chips_of(rect) : nullptr) {
@@ -196,10 +202,12 @@ Result<Summary> Summarizer::put_together(const Rect& rect, Pieces pieces) {
           return from_index(part, label_chips(*chips, index_->spans_of(part), part, frame_,
                                               job_.reclass, findings_, batch_sink()));
         }
+        note_taken(Shortcut::bands_of_chips);
         TRY_ASSIGN(const Summary upper, in_bands(bands->first));
         TRY_ASSIGN(const Summary lower, in_bands(bands->second));
         return join(upper, lower);
       };
+      note_taken(Shortcut::chips);
       return in_bands(rect);
     }
   }

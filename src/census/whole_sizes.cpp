@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/memo.h"
 #include "base/memory_meter.h"
+#include "base/shortcuts.h"
 #include "census/descent.h"
 #include "census/halve.h"
 #include "census/reuse.h"
@@ -178,7 +179,10 @@ Result<WeighedSummary> Weigher::weigh(const Rect& rect, std::span<const PlacedPo
       extend_over(box, intersect(rounded_out(each.box, block_side), rect));
     }
     auto rim = 2 * box.cell_count() < rect.cell_count() ? rim_from_fold(rect) : std::nullopt;
-    if (rim) return weigh_by_fold(std::move(*rim), box, near);
+    if (rim) {
+      note_taken(Shortcut::rim_round_small_regions);
+      return weigh_by_fold(std::move(*rim), box, near);
+    }
   }
   const bool has_only_folds = near.empty() && !code && source_.index() != nullptr;
   if (!halves || (!needs_rims && !has_only_folds)) {
@@ -220,6 +224,7 @@ Result<WeighedSummary> Weigher::recall_border(const Rect& pack, const Mask& mask
     key = SummaryPyramid(masked, job_, source_.info()).key_of(pack, /*may_be_cut=*/true);
   has_task_used_caches = true;
   if (const auto known = key.empty() ? nullptr : process_memo().find<RememberedBorder>(key)) {
+    note_taken(Shortcut::remembered_border);
     count_reused_cells(pack.cell_count());
     return decode_border(known->bytes, frame_, region, sums);
   }
@@ -243,6 +248,9 @@ Result<WeighedSummary> Weigher::weigh_smaller_side(const Rect& pack, const Mask&
   const Rect outside = blocks_on_side(mask, /*outside=*/true);
   const Rect box = std::ranges::min(inside, outside, {}, &Rect::cell_count);
   auto rim = 4 * box.cell_count() < 3 * pack.cell_count() ? rim_from_fold(pack) : std::nullopt;
+  note_taken(!rim            ? Shortcut::both_sides_of_border
+             : box == inside ? Shortcut::inner_side_of_border
+                             : Shortcut::outer_side_of_border);
   if (!rim) return weigh(pack, own);
   if (box == inside) return weigh_by_fold(std::move(*rim), box, own);
 
@@ -313,6 +321,7 @@ std::optional<std::vector<uint32_t>> Weigher::regions_that_fill(
     if (coverage == (takes_outside_ ? Coverage::none : Coverage::all))
       regions.push_back(own.front().region);
   }
+  if (takes_outside_ && !regions.empty()) note_taken(Shortcut::uncut_chunk_outside);
   return regions;
 }
 

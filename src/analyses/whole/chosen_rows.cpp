@@ -1,6 +1,7 @@
 #include "analyses/whole/chosen_rows.h"
 
 #include "analyses/tile_pass.h"
+#include "base/shortcuts.h"
 #include "census/edit_options.h"
 
 namespace patchcensus {
@@ -87,6 +88,7 @@ Result<> ChosenRows::add(const std::string& region, const PatchList& patches,
                         patches[i],
                         {values.begin(), values.end()},
                         i < outlines.size() ? outlines[i] : ""});
+    if (waiting_.size() >= most_waiting_rows) note_taken(Shortcut::early_whole_areas);
     if (!has_whole_areas_ || waiting_.size() >= most_waiting_rows) TRY(settle_waiting());
   }
   return {};

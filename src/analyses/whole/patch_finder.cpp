@@ -1,5 +1,6 @@
 #include "analyses/whole/patch_finder.h"
 
+#include "base/shortcuts.h"
 #include "label/regroup.h"
 #include "merge/hand_down.h"
 
@@ -146,6 +147,7 @@ void PatchFinder::remember(const Search& search) {
 
 Result<Patch> PatchFinder::patch_at(int64_t col, int64_t row) {
   if (held_bytes_ > most_held_bytes) {
+    note_taken(Shortcut::dropped_tiles_of_finder);
     tiles_.clear();
     last_ = nullptr;
     held_bytes_ = 0;

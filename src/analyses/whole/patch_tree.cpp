@@ -6,6 +6,7 @@
 #include "analyses/census/census_workload.h"
 #include "analyses/regions/region_workload.h"
 #include "analyses/tile_pass.h"
+#include "base/shortcuts.h"
 #include "census/descent.h"
 #include "census/halve.h"
 #include "merge/summary_bytes.h"
@@ -82,6 +83,7 @@ class TreeReducer final : public Reducer<TreeAnswer> {
     both.totals += second.totals;
     if (both.totals.classes.size() > max_classes) return too_many_classes();
     if (both.is_inline) return both;
+    note_taken(Shortcut::stored_node_of_tree);
     const std::string sealed = seal(tree_tag, both.below);
     both.below = fmt::format("{:016x}.tree", seal_of(sealed));
     TRY(inputs_.store->put(inputs_.scratch + both.below, sealed));
@@ -221,6 +223,7 @@ void PatchTree::note_use(Node& pack) {
   std::erase(open_packs_, &pack);
   open_packs_.push_front(&pack);
   if (open_packs_.size() <= most_open_packs) return;
+  note_taken(Shortcut::dropped_pack_of_tree);
   open_packs_.back()->children.clear();
   open_packs_.pop_back();
 }
@@ -398,6 +401,7 @@ Result<Totals> PatchTree::totals_of(const CellSource& changed, const Rect& box) 
     Node& child = node.children[node.children[0].rect().contains(within_rim) ? 0 : 1];
     if (!child.rect().contains(within_rim)) break;
     TRY_ASSIGN(Outside outside, outside_of(child, path_.back()));
+    note_taken(Shortcut::settled_outside_of_node);
     path_.push_back(std::move(outside));
   }
   return totals_within(path_.back(), box, summarizer);

@@ -1,0 +1,288 @@
+// Each shortcut of base/shortcuts.h gives what the plain route does, on both sides of its
+// threshold.
+#include "base/shortcuts.h"
+
+#include <gmock/gmock.h>
+
+#include "analyses/open_inputs.h"
+#include "analyses/regions/across_borders.h"
+#include "analyses/whole/patch_finder.h"
+#include "packed/chores.h"
+#include "packed/write_map.h"
+#include "regions/box.h"
+#include "store/memory_store.h"
+#include "support/full_census.h"
+#include "support/local_run.h"
+#include "support/scratch_folder.h"
+
+namespace patchcensus {
+namespace {
+
+using enum Shortcut;
+
+std::vector<Region> boxed(const Rect& rect) {
+  return {{"box", {{box_of(rect).outline()}}}};
+}
+
+// All of the map but its north-western corner.
+std::vector<Region> notched(double cols, double rows) {
+  return {{"state",
+           {{{{cols, -9},
+              {9e3, -9},
+              {9e3, 9e3},
+              {-9, 9e3},
+              {-9, rows},
+              {cols + 7, rows + 5},
+              {cols, -9}}}}}};
+}
+
+class Trial {
+ public:
+  explicit Trial(Shortcut shortcut)
+      : is_taken_(shortcuts_taken[static_cast<size_t>(shortcut)]),
+        dice_(static_cast<int>(shortcut)) {}
+
+  // Class 1 is so common that some of its patches wind far. It alone has the first `plain_cols`.
+  void import(Shape shape, int64_t side = 13, int64_t plain_cols = 0) {
+    const int64_t across = divide_up(shape.cols, side);
+    std::vector<Code> blocks(across * divide_up(shape.rows, side));
+    for (Code& code : blocks) code = std::array<Code, 7>{1, 1, 1, 2, 3, 4, no_data}[dice_() % 7];
+    std::vector<Code> codes;
+    for (int64_t row = 0; row < shape.rows; ++row) {
+      for (int64_t col = 0; col < shape.cols; ++col) {
+        codes.push_back(col < plain_cols ? 1 : blocks[row / side * across + col / side]);
+      }
+    }
+    land_ = std::make_shared<DrawnMap>(shape, std::move(codes));
+    store_->contents.clear();
+    ASSERT_TRUE(write_packed_map(*land_, {.store = *store_, .cache = cache_.get()}, 1));
+    map_ = PackedMap::open(store_, "", cache_, MissingIndex::build).value();
+    map_->join_worker({.chores = chores_});
+  }
+
+  void add_chips() { ASSERT_TRUE(map_->add_to_cache(0, PackFile::chips).value()); }
+
+  // Each of these compares an answer with the plain one, and says whether it took the shortcut.
+  bool census(const std::vector<Region>& regions, Json request = Json::object()) {
+    request["region_field"] = "name";
+    Inputs inputs = open(map_, regions, request);
+    inputs.is_query = is_query;
+    inputs.landmarks = landmarks_;
+    is_taken_ = false;
+    const ResultDocument fast = run_locally(inputs, 1).value();
+    const bool was_taken = is_taken_;
+    Inputs plain = open(land_, regions, request);
+    plain.polygons = regions;
+    EXPECT_EQ(fast.regions, analysis_of(plain.job).verify(plain, {}).value().regions);
+    while (const auto chore = chores_->take()) {
+      chore->work();
+      chores_->on_done(chore->name);
+    }
+    return was_taken;
+  }
+
+  bool mesh(const std::vector<Region>& regions) {
+    return census(regions, {{"metrics", {"mesh_cbc"}}});
+  }
+
+  // Finds one patch in `step` by its first cell.
+  bool whole_patches(size_t step) {
+    Inputs inputs = inputs_of(*map_, {});
+    inputs.store = std::make_shared<MemoryStore>();
+    inputs.is_local = true;
+    const std::vector<Patch> patches = plain_census(*land_, {}).patches;
+    is_taken_ = false;
+    LeafWatch watch;
+    EXPECT_TRUE(patch_tree_pass(inputs, "tree")->run_locally(1, watch));
+    PatchFinder finder(inputs, "tree", nullptr);
+    for (size_t i = 0; i < patches.size(); i += step) {
+      EXPECT_EQ(finder.patch_at(col_of(patches[i].first), row_of(patches[i].first)).value(),
+                patches[i]);
+    }
+    return is_taken_;
+  }
+
+  // In a region that holds the whole map, each patch is whole.
+  bool whole_areas() {
+    Inputs inputs =
+        open(map_, boxed(land_->info().rect()),
+             {{"region_field", "name"}, {"patches", true}, {"patch_metrics", {"whole_area"}}});
+    const auto schema = std::get<TableSchema>(output_forms(inputs).at(patches_output));
+    size_t rows = 0;
+    inputs.outputs[patches_output] = {
+        .form = schema, .rows = [&](const TableBatch& batch) {
+          const auto column = [&](const char* name) {
+            return std::get<RealValues>(batch.columns.at(
+                std::ranges::find(schema, name, &TableColumn::name) - schema.begin()));
+          };
+          EXPECT_EQ(column("whole_area_ha"), column("area_ha"));
+          rows += batch.rows;
+          return Result<>();
+        }};
+    is_taken_ = false;
+    EXPECT_TRUE(run_locally(inputs, 1));
+    EXPECT_EQ(rows, plain_census(*land_, {}).patches.size());
+    return is_taken_;
+  }
+
+  void find_landmarks(const std::vector<Region>& regions) {
+    Inputs inputs = open(map_, regions, {{"region_field", "name"}, {"metrics", {"mesh_cbc"}}});
+    inputs.is_query = true;
+    const Rect all = land_->info().rect();
+    const auto pass = pass_of_query_across_borders(inputs, asking_for_landmarks(all, all)).value();
+    LeafWatch watch;
+    landmarks_ = pass->run_locally(1, watch).value().layers.front().document;
+  }
+
+  bool is_query = false;
+
+ private:
+  Inputs open(const std::shared_ptr<const CellSource>& map, const std::vector<Region>& regions,
+              const Json& request) const {
+    const auto regions_for = [&](const Job& /*job*/, const CellSource& on) {
+      return std::make_shared<const RegionSet>(regions, on.info().rect());
+    };
+    return open_inputs(read_job(request).value(), {map}, regions_for, {}, map == land_).value();
+  }
+
+  std::atomic<bool>& is_taken_;
+  std::mt19937_64 dice_;
+  std::shared_ptr<MemoryStore> store_ = std::make_shared<MemoryStore>();
+  ScratchFolder scratch_;
+  std::shared_ptr<DiskCache> cache_ = cache_of_folder(scratch_.path());
+  std::shared_ptr<Chores> chores_ = std::make_shared<Chores>();
+  std::shared_ptr<DrawnMap> land_;
+  std::shared_ptr<PackedMap> map_;
+  std::string landmarks_;
+};
+
+// A few chunks more than a pack across, and over one chunk down.
+constexpr Shape wide{pack_side + 300, 1200};
+constexpr Shape small{1030, 1030};
+
+class Shortcuts : public testing::TestWithParam<int> {};
+
+// The compiler demands a case for each.
+TEST_P(Shortcuts, EachAgreesWithThePlainRouteWhetherItIsTakenOrNot) {
+  const auto shortcut = static_cast<Shortcut>(GetParam());
+  Trial trial(shortcut);
+  auto with_a_new_reclass = [&trial, fresh = 10]() mutable {
+    return trial.census(notched(200, 300), {{"reclass", {{"3", 1}, {"4", ++fresh}}}});
+  };
+  switch (shortcut) {
+    case uniform_part:
+      trial.import({pack_side + 300, 200}, 13, pack_side - 1);
+      EXPECT_FALSE(trial.census(boxed({0, 0, 5000, 200})));
+      trial.import({pack_side + 300, 200}, 13, pack_side);
+      EXPECT_TRUE(trial.census(boxed({0, 0, 5000, 200})));
+      trial.mesh(notched(1500, 100));
+      break;
+    case fold_of_pack:
+      trial.import(small);
+      EXPECT_FALSE(trial.census(boxed({1, 0, 1029, 1030})));
+      EXPECT_TRUE(trial.census(boxed({0, 0, 1030, 1030})));
+      break;
+    case fold_of_part:
+      trial.import({600, 600});
+      for (int asking = 0; asking < 8; ++asking) EXPECT_FALSE(with_a_new_reclass());
+      EXPECT_TRUE(with_a_new_reclass());
+      break;
+    case remembered_summary:
+      trial.import(small);
+      EXPECT_FALSE(trial.census(notched(200, 300)));
+      EXPECT_TRUE(trial.census(notched(200, 300)));
+      break;
+    case squares_of_pyramid:
+      trial.import(small);
+      for (const int cols : {100, 110}) EXPECT_FALSE(trial.census(notched(cols, 90)));
+      for (const int cols : {120, 130}) EXPECT_TRUE(trial.census(notched(cols, 90)));
+      break;
+    case chips:
+      trial.import(small);
+      EXPECT_FALSE(with_a_new_reclass());
+      trial.add_chips();
+      EXPECT_TRUE(with_a_new_reclass());
+      break;
+    case bands_of_chips:
+      trial.import({2100, 1030});
+      trial.add_chips();
+      EXPECT_FALSE(trial.census(boxed({3, 2, 2048, 1024})));
+      EXPECT_TRUE(trial.census(notched(200, 300)));
+      break;
+    case trimmed_strip:
+      trial.import({2000, 1030});
+      EXPECT_FALSE(trial.census(notched(30, 800)));
+      EXPECT_TRUE(trial.census(notched(900, 800)));
+      break;
+    case rim_round_small_regions:
+      trial.import({pack_side + 300, 600});
+      EXPECT_FALSE(trial.mesh(boxed({900, 10, 3490, 580})));
+      EXPECT_TRUE(trial.mesh(boxed({3900, 10, 300, 200})));
+      break;
+    case inner_side_of_border:
+      trial.import(wide);
+      EXPECT_FALSE(trial.mesh(notched(1500, 2000)));
+      EXPECT_TRUE(trial.mesh({{"band", {{{{-9, 5}, {9e3, 50}, {9e3, 700}, {-9, 300}, {-9, 5}}}}}}));
+      break;
+    case outer_side_of_border:
+    case uncut_chunk_outside:
+      trial.import(wide);
+      EXPECT_FALSE(trial.mesh(shortcut == uncut_chunk_outside ? notched(900, 900)
+                                                              : boxed({0, 0, 5000, 300})));
+      EXPECT_TRUE(trial.mesh(notched(2300, 1100)));
+      break;
+    case both_sides_of_border:
+      trial.import(wide);
+      EXPECT_FALSE(trial.mesh(notched(2800, 1100)));
+      EXPECT_TRUE(trial.mesh(notched(2900, 1100)));
+      break;
+    case remembered_border:
+      trial.import(wide);
+      EXPECT_FALSE(trial.mesh(notched(1100, 1100)));
+      EXPECT_TRUE(trial.mesh(notched(1100, 1100)));
+      break;
+    case landmark:
+      trial.import({pack_side + 300, 600});
+      trial.is_query = true;
+      EXPECT_FALSE(trial.mesh(boxed({3900, 200, 190, 200})));
+      trial.find_landmarks(boxed({3900, 200, 190, 200}));
+      EXPECT_TRUE(trial.mesh(boxed({3900, 200, 190, 200})));
+      break;
+    case stored_node_of_tree:
+      trial.import({pack_side + 300, 100});
+      EXPECT_FALSE(trial.whole_patches(1));
+      trial.import({300, 12 * pack_side}, 1);
+      EXPECT_TRUE(trial.whole_patches(101));
+      break;
+    case dropped_pack_of_tree:
+    case settled_outside_of_node: {
+      trial.import({11 * pack_side, 30});
+      const Json ranking{{"kind", "rank"}, {"to_class", 1}};
+      const bool is_dropping = shortcut == dropped_pack_of_tree;
+      EXPECT_FALSE(trial.census(boxed({9, 0, 8 * pack_side, 9}), ranking));
+      std::vector candidates = boxed({9, 9, is_dropping ? 10 * pack_side : 400, 9});
+      candidates.push_back({"again", boxed({3900, 3, 190, 20}).front().polygons});
+      EXPECT_TRUE(trial.census(candidates, ranking));
+      break;
+    }
+    case dropped_tiles_of_finder:
+      trial.import({600, 300}, 1);
+      EXPECT_FALSE(trial.whole_patches(7));
+      trial.import({600, 2400}, 1);
+      EXPECT_TRUE(trial.whole_patches(7));
+      break;
+    case early_whole_areas:
+      trial.import({300, 300}, 1);
+      EXPECT_FALSE(trial.whole_areas());
+      trial.import({700, 700}, 1);
+      EXPECT_TRUE(trial.whole_areas());
+      break;
+    case count:
+      FAIL();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, Shortcuts, testing::Range(0, static_cast<int>(count)));
+
+}  // namespace
+}  // namespace patchcensus
