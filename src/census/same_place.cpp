@@ -61,9 +61,17 @@ Result<> check_same_place(const Job& job, const MapInfo& first, const MapInfo& o
   const auto of_other = fitted_grid(job, other);
   // If the job does not fit one of them, that map's own check says so.
   if (!of_first || !of_other || have_same_squares(*of_first, *of_other, first)) return {};
+  if (first.transform[1] * other.transform[1] <= 0 ||
+      first.transform[5] * other.transform[5] <= 0) {
+    return fail(
+        Problem::bad_input,
+        "The grid's squares would be numbered from another corner here than on the first map, "
+        "whose rows or columns run another way; give the squares as --regions.");
+  }
   return fail(Problem::bad_input,
               "The grid's squares would be other places here than on the first map, whose cells or "
-              "extent differ; give a side in metres, a --grid-origin and a --bbox within all the "
+              "extent differ; give a side in metres, a --grid-origin, and a --bbox that follows "
+              "the grid's lines within all the "
               "maps, or give the squares as --regions.");
 }
 
@@ -73,8 +81,8 @@ Result<> check_same_place(std::string_view what, const std::string& crs,
   TRY_ASSIGN(const bool share_a_crs, is_same_crs(first_crs, other_crs));
   if (share_a_crs) return {};
   return fail(Problem::bad_input,
-              "The {} are in a map's own coordinates, but the maps differ in their CRS; give the "
-              "shapes their CRS.",
+              "The {} are in a map's own coordinates, but the maps differ in their CRS; give them "
+              "their CRS.",
               what);
 }
 
@@ -84,7 +92,8 @@ Result<> check_same_place(const GivenChanges& given, const std::string& first_cr
        {std::pair("edits", &given.edits), {"barriers", &given.barriers}, {"points", &given.at}}) {
     if (!shapes->empty()) TRY(check_same_place(what, shapes->crs, first_crs, other_crs));
   }
-  return {};
+  return given.mask ? check_same_place("mask's cells", given.mask->crs_wkt, first_crs, other_crs)
+                    : Result<>();
 }
 
 }  // namespace patchcensus

@@ -26,7 +26,10 @@ def cluster(new_module_cluster):
         save("fine.tif", np.kron(CELLS, np.ones((2, 2), np.uint8)), cell=(15, 15))
         gdal.Translate("moved.tif", "first.tif", outputBounds=[4_000_300, 3e6, 4_005_100, 2_996_400],
                        outputSRS="+proj=laea +lat_0=52 +lon_0=10 +x_0=4321300 +y_0=3210000 +ellps=GRS80")
-        for name in "first", "cut", "short", "fine", "moved":
+        save("flipped.tif", CELLS[::-1], cell=(30, -30), at=(4e6, 3e6 - 120 * 30))
+        save("bare", CELLS, epsg=None)  # So that it has one name here and on the cluster.
+        cluster.run("import", "bare", "--name", "bare")
+        for name in "first", "cut", "short", "fine", "moved", "flipped":
             cluster.run("import", f"{name}.tif", "--name", name)
         for name, shape in ("plot", box(40, 30, 50, 40, name="plot", code=7)), ("road", line((60.3, 20.3), (60.3, 90.3))):
             geojson = geojson_on("first.tif", [shape])
@@ -59,6 +62,9 @@ def routes(other, job):
     ("moved", ANCHORED, "--regions with a CRS"),
     ("moved", "--regions bare-plot.shp", "their CRS"),
     ("moved", "--regions bare-plot.shp TABLE", "their CRS"),
+    ("moved", "--mask bare:7", "their CRS"),
+    ("fine", "--grid 1km --grid-origin 0,0 --bbox 4000990,2997000,4004000,2999000", "follows the grid's lines"),
+    ("flipped", f"--bbox {BBOX} {ANCHORED}", "another corner"),
     ("moved", "--edits bare-plot.shp", "their CRS"),
     ("moved", "--barriers bare-road.shp", "their CRS"),
 ])
@@ -73,6 +79,7 @@ def test_what_would_be_another_place_is_refused(cluster, other, job, advice):
     ("cut", f"--bbox {BBOX}"),
     ("cut", f"--bbox {BBOX} {ANCHORED}"),
     ("fine", "--grid 600m"),
+    ("fine", "--mask bare:7,20,3"),
     ("cut", "--regions bare-plot.shp"),
     ("fine", "--edits bare-plot.shp"),
     ("moved", "--regions plot.geojson --barriers road.geojson"),
