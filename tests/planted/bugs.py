@@ -31,6 +31,11 @@ BUGS = [
         },
     ),
     Bug(
+        "the wrong side of an uncut chunk",
+        "src/census/whole_sizes.cpp",
+        {"(takes_outside_ ? Coverage::none : Coverage::all)": "Coverage::all"},
+    ),
+    Bug(
         "a missed corner",
         "src/merge/merge.cpp",
         {"touch(next_a, in_second(b));": "(void)next_a; (void)b;"},

@@ -93,7 +93,7 @@ class Trial {
     const std::vector<Patch> patches = plain_census(*land_, {}).patches;
     is_taken_ = false;
     LeafWatch watch;
-    EXPECT_TRUE(patch_tree_pass(inputs, "tree")->run_locally(1, watch));
+    EXPECT_TRUE(patch_tree_pass(inputs, "tree")->run_locally(8, watch));
     PatchFinder finder(inputs, "tree", nullptr);
     for (size_t i = 0; i < patches.size(); i += step) {
       EXPECT_EQ(finder.patch_at(col_of(patches[i].first), row_of(patches[i].first)).value(),
@@ -189,7 +189,7 @@ TEST_P(Shortcuts, EachAgreesWithThePlainRouteWhetherItIsTakenOrNot) {
       break;
     case remembered_summary:
       trial.import(small);
-      EXPECT_FALSE(trial.census(notched(200, 300)));
+      for (int asking = 0; asking < 2; ++asking) EXPECT_FALSE(trial.census(notched(200, 300)));
       EXPECT_TRUE(trial.census(notched(200, 300)));
       break;
     case squares_of_pyramid:
@@ -251,8 +251,8 @@ TEST_P(Shortcuts, EachAgreesWithThePlainRouteWhetherItIsTakenOrNot) {
     case stored_node_of_tree:
       trial.import({pack_side + 300, 100});
       EXPECT_FALSE(trial.whole_patches(1));
-      trial.import({300, 12 * pack_side}, 1);
-      EXPECT_TRUE(trial.whole_patches(101));
+      trial.import({pack_side, 2100}, 1);
+      EXPECT_TRUE(trial.whole_patches(1001));
       break;
     case dropped_pack_of_tree:
     case settled_outside_of_node: {
