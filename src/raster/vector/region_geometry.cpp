@@ -1,7 +1,5 @@
 #include "raster/vector/region_geometry.h"
 
-#include <ranges>
-
 #include "raster/crs/crs_pair.h"
 #include "raster/crs/crs_text.h"
 #include "raster/crs/shared_plane.h"
@@ -14,9 +12,12 @@ namespace {
 
 void mark_edges_in_doubt(std::vector<Region>& regions, const Plane& plane) {
   if (plane.period == 0) return;
-  const auto is_in_doubt = [&](const Ring& ring) { return plane.has_edge_in_doubt(ring); };
+  const auto is_in_doubt = [&](const Polygon& polygon) {
+    return std::ranges::any_of(polygon,
+                               [&](const Ring& ring) { return plane.has_edge_in_doubt(ring); });
+  };
   for (Region& region : regions) {
-    if (std::ranges::none_of(std::views::join(region.polygons), is_in_doubt)) continue;
+    if (std::ranges::none_of(region.polygons, is_in_doubt)) continue;
     mark_as_flawed(region, fmt::format("The region '{}' {}", region.name, about_edge_in_doubt));
   }
 }
