@@ -4,6 +4,7 @@
 #include "base/recent.h"
 #include "census/edit_options.h"
 #include "census/region_job.h"
+#include "edits/drawing_cost.h"
 #include "net/sha256.h"
 #include "store/promised.h"
 
@@ -111,6 +112,9 @@ Result<SharedChanges> only_copy(const std::string& key, const MakeChanges& make)
 
 std::string tail_with(const ChangesOnMaps& changes) {
   Writer out;
+  size_t bytes = most_bytes_sent;  // For the folders.
+  for (const std::string& grid : changes.on_each_grid) bytes += grid.size();
+  out.reserve(bytes);
   out.number(changes.on_each_grid.size());
   for (const std::string& grid : changes.on_each_grid) out.text(grid);
   for (const auto& [folder, grid] : changes.grid_of_folder) {
@@ -132,6 +136,12 @@ std::string with_tail_left_in_store(std::string request, const std::string& key)
   tail.key = key;
   tail.body = {};
   return std::string(json_of_request(request)) + tail.text();
+}
+
+Result<double> cost_of_tail(std::string_view request, const std::string& folder, const MapInfo& map,
+                            const Rect& rect) {
+  TRY_ASSIGN(const PlacedChanges placed, decode_changes(changes_on(folder, Tail(request).body)));
+  return cost_of_drawing(placed, map, rect);
 }
 
 // While the last grid's are indexed, the shapes of all are there once more as they were stored.

@@ -39,6 +39,10 @@ struct ChangesOnMaps {
 // A long tail is not sent with each task. Workers read it once from the request under this key.
 [[nodiscard]] std::string with_tail_left_in_store(std::string request, const std::string& key);
 
+// As cost_of_drawing, for the map in that folder. Requires: the tail is not left in the store.
+[[nodiscard]] Result<double> cost_of_tail(std::string_view request, const std::string& folder,
+                                          const MapInfo& map, const Rect& rect);
+
 using OpenMap = std::function<Result<std::shared_ptr<const PackedMap>>(const std::string& folder)>;
 
 // Those on the order's first map, which the job measures as `map`. Its tasks share them, for all

@@ -11,6 +11,9 @@ namespace {
 
 constexpr double longest_wait_seconds = 600;
 
+// Of a request's options once they are parsed. They have been checked, unlike a body.
+constexpr uint64_t memory_per_stored_byte = 16;
+
 // What the ledger spends on each job of a page, roughly.
 constexpr Duration time_to_read_a_job = std::chrono::microseconds(40);
 
@@ -71,11 +74,16 @@ void get_job_request(const Call& call) {
       call.caller, call.parts.front(), [call](const Result<JobStatus>& status) {
         if (!status) return call.refuse(status.error());
         call.run_quick([call, job = status->job] {
-          const auto whole = job.request_key.empty() ? Result<std::string>(job.request)
-                                                     : read_long_request(call.context().store, job);
-          if (whole)
+          const auto whole = job.request_key.empty()
+                                 ? Result<std::string>(job.request)
+                                 : read_long_request(call.context().store, job, call.reserver());
+          if (whole) {
+            const auto reserved =
+                call.reserve(memory_per_stored_byte * json_of_request(*whole).size());
+            if (!reserved) return call.refuse(reserved.error());
             return call.exchange->respond(
                 json_response(document_of_request(with_tail(*whole, nullptr))));
+          }
           // An ended job's upload leaves the store in time.
           if (job.state == JobState::pending || whole.error().problem != Problem::damaged) {
             return call.refuse(whole.error());

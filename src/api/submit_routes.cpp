@@ -52,6 +52,8 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
     call.refuse(status.error());
   };
   if (!is_import && (geojson || needs_its_maps(*call.body, call.context().live()))) {
+    submission.pulse = std::make_shared<Pulse>();
+    call.exchange->when_gone([pulse = submission.pulse] { pulse->call_off(); });
     return call.run_in_turn(call.services.region_throttle, [=] {
       call.control().region_admission.submit(submission, geojson, reply);
     });

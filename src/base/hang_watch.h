@@ -35,6 +35,8 @@ class HangWatch {
    public:
     Duration limit = hang_limit;  // Whoever has reason to expect a hang may lower it.
 
+    [[nodiscard]] Duration processor_time() const { return pulse_.processor_time(); }
+
    private:
     friend HangWatch;
     Pulse pulse_;

@@ -42,6 +42,7 @@ class Pulse {
     ++signs_;
   }
   void on_processor_time(Duration time) {
+    processor_microseconds_ += time.count();
     if ((loop_microseconds_ += time.count()) <= longest_loop.count()) ++signs_;
   }
 
@@ -54,6 +55,7 @@ class Pulse {
   [[nodiscard]] bool is_called_off() const { return is_called_off_; }
 
   [[nodiscard]] bool has_begun() const { return has_begun_; }
+  [[nodiscard]] Duration processor_time() const { return Duration(processor_microseconds_.load()); }
   [[nodiscard]] uint64_t signs() const { return signs_; }
 
  private:
@@ -64,6 +66,7 @@ class Pulse {
   std::atomic<uint64_t> signs_ = 0;
   std::atomic<uint64_t> held_bytes_ = 0;
   std::atomic<int64_t> loop_microseconds_ = 0;
+  std::atomic<int64_t> processor_microseconds_ = 0;
 };
 
 // Says that this thread's work has come one step further.

@@ -82,11 +82,13 @@ Flawed flawed_regions_of(const Job& job) {
   return job.request.value("invalid", "") == "skip" ? Flawed::kept : Flawed::refused;
 }
 
-Result<RegionSet> RegionsOnTheMap::place(const Job& job, const MapInfo& map) && {
+Result<RegionSet> RegionsOnTheMap::place(const Job& job, const MapInfo& map,
+                                         double seconds_for_discs) && {
   if (regions.empty()) {
     return fail(Problem::bad_input, "None of the regions is valid. {}", skipped.front().flaw);
   }
-  TRY_ASSIGN(RegionSet set, RegionSet::place(std::move(regions), map, job.frame(map).bounds));
+  TRY_ASSIGN(RegionSet set,
+             RegionSet::place(std::move(regions), map, job.frame(map).bounds, seconds_for_discs));
   set.set_skipped(std::move(skipped));
   return set;
 }

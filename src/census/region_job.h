@@ -27,7 +27,8 @@ struct RegionsOnTheMap {
   std::vector<SkippedRegion> skipped;
 
   // Moves them into cell coordinates. It fails if all were skipped.
-  [[nodiscard]] Result<RegionSet> place(const Job& job, const MapInfo& map) &&;
+  [[nodiscard]] Result<RegionSet> place(const Job& job, const MapInfo& map,
+                                        double seconds_for_discs = HUGE_VAL) &&;
 };
 
 // `reserve_extra` is as for check_and_reproject.

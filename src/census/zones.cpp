@@ -1,5 +1,6 @@
 #include "census/zones.h"
 
+#include "base/called_off.h"
 #include "base/check.h"
 #include "edits/sampling.h"
 #include "outlines/trace.h"
@@ -60,6 +61,7 @@ Result<RegionLayer> zones_of(const CellSource& map, const Reserve& reserve) {
   size_t corner_count = 0;
   Cells cells;
   for (const Rect& tile : tiles_of(info.rect(), {1024, 1024})) {
+    TRY(check_still_wanted());
     TRY(map.read(tile, cells));
     for (const auto& [code, runs] : runs_in(cells)) {
       corner_count -= zones[code].size();
@@ -72,6 +74,7 @@ Result<RegionLayer> zones_of(const CellSource& map, const Reserve& reserve) {
   if (zones.empty()) return fail(Problem::bad_input, "The map of zones has no data; name another.");
   RegionLayer layer{.crs = info.crs_wkt};
   for (auto& [code, corners] : zones) {
+    TRY(check_still_wanted());
     simplify(corners);
     const auto outline = trace_outline(std::exchange(corners, {}));
     CHECK(outline, "the corners of the zone {} make no outline", code);

@@ -67,6 +67,11 @@ class Lead : public std::enable_shared_from_this<Lead> {
 
   [[nodiscard]] bool is_computing() const { return step_ != nullptr; }
 
+  // Of the step of its own that is under way.
+  [[nodiscard]] Duration processor_time() const {
+    return step_ ? step_->processor_time() : Duration{};
+  }
+
   // What it holds while it waits for its parts. Zero while it has a step of its own to do.
   [[nodiscard]] uint64_t waiting_bytes() const;
 

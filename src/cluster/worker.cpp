@@ -7,6 +7,7 @@
 #include "base/working_for.h"
 #include "cluster/lead_room.h"
 #include "cluster/pools.h"
+#include "cluster/underpriced.h"
 #include "store/circuit_breaker.h"
 #include "store/store_wait.h"
 
@@ -364,6 +365,21 @@ void Worker::drop_tasks_of_dead_leads() {
   });
 }
 
+void Worker::give_back_underpriced_tasks() {
+  held_.remove_if([&](const Held& held) {
+    if (!held.task.order.urgent || held.task.order.form == OrderForm::job) return false;
+    const Duration used = held.step   ? held.step->processor_time()
+                          : held.lead ? held.lead->processor_time()
+                                      : Duration{};
+    if (used <= longest_step_of_small_query) return false;
+    if (held.watch) held.watch->abandoned = true;
+    runtime_.engine.send(
+        held.lane, held.task.reply_to,
+        encode(Failure{runtime_.address, held.task.ticket, underpriced(), /*is_final=*/true}));
+    return true;
+  });
+}
+
 // We wake only when a heartbeat is due, or to see whether what we compute has crashed.
 void Worker::plan_tick() {
   const Instant now = runtime_.loop.now();
@@ -389,6 +405,7 @@ void Worker::tick() {
     if (held.heartbeat_due <= now) send_heartbeat(held);
   }
   begin_hung_tasks_again();
+  give_back_underpriced_tasks();
   drop_tasks_of_dead_leads();
 }
 

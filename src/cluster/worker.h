@@ -125,6 +125,7 @@ class Worker final : public EngineListener {
   [[nodiscard]] bool would_be_blamed(const Held& held) const;
   void note_jobs_computing();
   void drop_tasks_of_dead_leads();
+  void give_back_underpriced_tasks();
   void update_death_note();
   void report_crash();
   void plan_tick();

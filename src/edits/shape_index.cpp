@@ -3,6 +3,7 @@
 #include <boost/geometry.hpp>
 #include <boost/geometry/index/rtree.hpp>
 
+#include "base/called_off.h"
 #include "edits/line_cells.h"
 #include "edits/move_lines.h"
 #include "regions/mask.h"
@@ -150,6 +151,7 @@ Result<> ShapeIndex::draw(const Rect& rect, const Draw& take) const {
   std::ranges::sort(near, {}, [](const Leaf& leaf) { return leaf.second.pen; });
   std::vector<RowSpan> spans;
   for (const auto& [bounds, item] : near) {
+    TRY(check_still_wanted());
     spans.clear();
     tree_->add_spans(item, rect, spans);
     if (!spans.empty()) TRY(take(tree_->shapes.pens[item.pen].code, spans));

@@ -1,6 +1,6 @@
 #include "measuring/link_search.h"
 
-#include "base/pulse.h"
+#include "base/called_off.h"
 
 namespace patchcensus {
 namespace {
@@ -157,7 +157,8 @@ class LinkSearch {
     };
     const bool is_small = runs.size() <= side;
     if (!is_small) std::ranges::sort(runs, {}, square_of);
-    for (auto first = runs.begin(), end = first; first != runs.end(); first = end) {
+    for (auto first = runs.begin(), end = first; first != runs.end() && !is_called_off();
+         first = end) {
       Rect box = rect_of(*first);
       for (; end != runs.end() && (is_small || square_of(*end) == square_of(*first)); ++end) {
         box = box_around(box, rect_of(*end));
@@ -178,6 +179,7 @@ class LinkSearch {
       links_.add(*link);
     }
     look_round(runs, others);
+    TRY(check_still_wanted());
     has_had_turn_[entry] = true;
     show_life();
     if (has_all_links_[entry]) return take_(links_.all());

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/called_off.h"
 #include "base/in_parallel.h"
 #include "base/seal_in_place.h"
 #include "regions/box.h"
@@ -11,6 +12,7 @@
 #include "regions/off_the_map.h"
 #include "regions/polygon_bytes.h"
 #include "regions/threads_for_vertices.h"
+#include "regions/time_limit.h"
 
 namespace patchcensus {
 namespace {
@@ -128,11 +130,18 @@ RegionSet::RegionSet(std::vector<Region> regions, const Rect& window)
 }
 
 Result<RegionSet> RegionSet::place(std::vector<Region> regions, const MapInfo& map,
-                                   const Rect& window) {
+                                   const Rect& window, double seconds_for_discs) {
+  const TimeLimit limit(seconds_for_discs);
   const Geotransform to_cells = inverse_of(map.transform);
   const Ruler ruler(map, map.cell);
   for (Region& region : regions) {
+    TRY(check_still_wanted());
     if (region.disc) {
+      if (limit.has_passed()) {
+        return fail(Problem::bad_input,
+                    "Placing the buffers on the map takes too long; give fewer points, or smaller "
+                    "--radii.");
+      }
       region.disc = placed(*region.disc, map, ruler);
       if (static_cast<size_t>(region.disc->turns) * regions.size() > max_regions) {
         return fail(

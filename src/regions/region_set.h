@@ -40,8 +40,10 @@ class RegionSet {
   RegionSet(std::vector<Region> regions, const Rect& window);
 
   // From the map's own coordinates, by the very arithmetic that GDAL's rasterizer uses.
+  // A disc of thousands of kilometres takes milliseconds of the processor, hence the limit.
   [[nodiscard]] static Result<RegionSet> place(std::vector<Region> regions, const MapInfo& map,
-                                               const Rect& window);
+                                               const Rect& window,
+                                               double seconds_for_discs = HUGE_VAL);
 
   // Squares from the window's corner, row by row, named r0c0, r0c1 and so on. They have no
   // polygons, so they are neither stored nor sent.

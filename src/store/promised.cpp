@@ -51,6 +51,15 @@ Result<std::string> get_promised(Store& store, const std::string& key, std::stri
   return promised(on_object_or_spare(store, key, get), key, remedy);
 }
 
+Result<std::string> get_promised_range(Store& store, const std::string& key,
+                                       std::string_view remedy, uint64_t offset,
+                                       uint64_t size_bytes) {
+  const auto get = [&](const std::string& each) {
+    return store.get_range(each, offset, size_bytes);
+  };
+  return promised(on_object_or_spare(store, key, get), key, remedy);
+}
+
 Result<> make_spare(Store& store, const std::string& key, uint64_t generation) {
   const std::string spare = key + spares_ending + std::to_string(generation);
   auto copied = on_object_or_spare(store, key, [&](const std::string& from) {

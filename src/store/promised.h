@@ -32,6 +32,11 @@ inline constexpr std::string_view submit_again = "submit the job again";
                                                std::string_view remedy,
                                                std::optional<uint64_t> prefix_bytes = {});
 
+// As Store::get_range.
+[[nodiscard]] Result<std::string> get_promised_range(Store& store, const std::string& key,
+                                                     std::string_view remedy, uint64_t offset,
+                                                     uint64_t size_bytes);
+
 [[nodiscard]] Result<> make_spare(Store& store, const std::string& key, uint64_t generation);
 [[nodiscard]] bool is_spare(const std::string& key);
 

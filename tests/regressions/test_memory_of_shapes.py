@@ -56,3 +56,39 @@ def test_a107_a_worker_frees_the_barriers_of_a_job_that_has_ended(small):
     before = heap_bytes()
     assert cluster.wait(cluster.submit({"raster": "y00", "barriers": "roads"}))["state"] == "done"
     eventually(lambda: heap_bytes() < before + 40 * MIB)  # Their vertices alone take 41.
+
+
+def test_a104_a_query_holds_its_barriers_once_for_each_grid_in_any_order_of_its_maps(small):
+    cluster = small()
+    names = add_maps(cluster, [(200 + i % 2, 200) for i in range(60)])
+    store_roads(cluster, 200_000, 900)
+
+    def ask(maps):
+        body = {"raster": maps, "barriers": "roads", "metrics": ["np"], "regions": PLOT, "no_reuse": True}
+        layers = eventually(lambda: cluster.request("POST", "/v1/query", json=body)).json()["layers"]
+        return {layer["layer"]: layer["regions"] for layer in layers}
+
+    grid_by_grid = ask(names[::2] + names[1::2])
+    before = peak(cluster, "control-0")
+    assert ask(names) == grid_by_grid
+    assert peak(cluster, "control-0") < before + 250 * MIB, "a copy for each map takes 400 MiB"
+
+
+def test_a111_reading_a_jobs_request_does_not_hold_its_barriers_but_checks_them(small):
+    cluster = small()
+    add_maps(cluster, [(200, 200)])
+    store_roads(cluster, 2_700_000, 900)
+    job = cluster.submit({"raster": "y00", "barriers": "roads", "metrics": ["np"]})
+    assert cluster.wait(job)["state"] == "done"
+    cluster.kill("control-0")
+    cluster.start("control-0")
+    cluster.wait(job)
+    before = peak(cluster, "control-0")
+    assert '"np"' in eventually(lambda: cluster.request("GET", f"/v1/jobs/{job}/request")).text
+    assert peak(cluster, "control-0") < before + 40 * MIB
+
+    (stored,) = cluster.dir.glob("store/uploads/*/request")
+    with stored.open("r+b") as file:
+        file.seek(30 * MIB)
+        file.write(b"damage")
+    assert cluster.request("GET", f"/v1/jobs/{job}/request").status_code == 410

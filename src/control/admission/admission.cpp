@@ -38,8 +38,8 @@ struct Admission::Case : Submission {
   std::string receipt_key;     // Where a change of a name would have noted that key.
   std::string ordered_hash;    // As in a RetryRecord.
   std::string request_upload;  // Once a long request has been stored.
-  std::string stored_request;  // What that upload holds.
-  std::optional<uint64_t> stored_upload_bytes;  // Of an import, once that has been listed.
+  std::shared_ptr<const std::string> stored_request;  // What that upload holds.
+  std::optional<uint64_t> stored_upload_bytes;        // Of an import, once that has been listed.
   Reply<JobStatus> reply;
 };
 
@@ -59,9 +59,10 @@ void Admission::submit(Submission submission, Reply<JobStatus> reply) {
 }
 
 void Admission::judge(const Shared& submission, bool caught_up) {
-  const Result<Proposal> proposal = propose(*submission, caught_up);
+  Result<Proposal> proposal = propose(*submission, caught_up);
   if (proposal && has_long_request(proposal->job))
-    return store_request(submission, proposal->job.request);
+    return store_request(submission,
+                         std::make_shared<std::string>(std::move(proposal->job.request)));
   if (proposal && !proposal->job.input_folder.empty() && !submission->stored_upload_bytes)
     return measure_upload(submission, proposal->job.input_folder);
   if (proposal && proposal->job.if_revision == absent)
@@ -89,7 +90,7 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
   TRY(context_.ledger_quota.check(caller.user));
   // The request holds the map's legend, so newer records may give another than the one that was
   // stored. That one is then stored in its turn, or is short enough for the ledger.
-  if (proposal.job.request == submission.stored_request) {
+  if (submission.stored_request && proposal.job.request == *submission.stored_request) {
     TRY(hand_over_long_request(context_.live(), submission.request_upload, proposal));
   }
   TRY_ASSIGN(proposal.transaction,
@@ -138,7 +139,8 @@ Result<> Admission::check_ceilings(const std::string& user, uint32_t margin) con
   return {};
 }
 
-void Admission::store_request(const Shared& submission, const std::string& request) {
+void Admission::store_request(const Shared& submission,
+                              const std::shared_ptr<const std::string>& request) {
   abandon_if_open(context_, submission->caller, submission->request_upload);
   begin_brief_upload(context_, submission->caller, [=, this](const Result<std::string>& upload) {
     if (!upload) return refuse_unless_repeated(submission, upload.error());
@@ -151,7 +153,7 @@ void Admission::store_request(const Shared& submission, const std::string& reque
     };
     store_gate_.offload(
         submission->caller.user,
-        [=, &store = context_.store] { return write_long_request(store, *upload, request); },
+        [=, &store = context_.store] { return write_long_request(store, *upload, *request); },
         [this, stored](const Result<>& written) {
           if (!written) return refuse_unless_repeated(stored, written.error());
           const auto go_on = [this, stored](const Result<>& proven) {

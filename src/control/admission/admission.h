@@ -12,6 +12,7 @@
 #include <memory>
 #include <string>
 
+#include "base/pulse.h"
 #include "base/reserve.h"
 #include "control/admission/requests.h"
 #include "control/jobs.h"
@@ -27,6 +28,7 @@ struct Submission {
   Result<StoredRegions> regions;      // Or why the job must be refused.
   Reserve reserve = reserve_nothing;  // For its polygons.
   SentShapes shapes;
+  std::shared_ptr<Pulse> pulse;  // If set, it can call off the placing of those.
 };
 
 class Admission {
@@ -49,7 +51,7 @@ class Admission {
   void judge(const Shared& submission, bool caught_up);
   void judge_again(const Shared& submission);
   [[nodiscard]] Result<Proposal> propose(const Case& submission, bool caught_up) const;
-  void store_request(const Shared& submission, const std::string& request);
+  void store_request(const Shared& submission, const std::shared_ptr<const std::string>& request);
   void measure_upload(const Shared& submission, const std::string& folder);
   void commit_if_still_free(const Shared& submission, const Proposal& proposal);
   void commit(const Shared& submission, const Proposal& proposal);

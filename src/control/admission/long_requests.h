@@ -7,6 +7,7 @@
 
 #include <string>
 
+#include "base/reserve.h"
 #include "control/admission/requests.h"
 
 namespace patchcensus {
@@ -18,10 +19,11 @@ inline constexpr size_t max_request_bytes_in_ledger = 2 << 10;
          job.request.find('\n') != std::string::npos;  // See analyses/request_tail.h.
 }
 
-// These two block.
+// These two block. A long tail is checked as it is read, but is left in the store.
 [[nodiscard]] Result<> write_long_request(Store& store, const std::string& upload_id,
                                           const std::string& request);
-[[nodiscard]] Result<std::string> read_long_request(Store& store, const JobRecord& job);
+[[nodiscard]] Result<std::string> read_long_request(Store& store, const JobRecord& job,
+                                                    const Reserve& reserve = reserve_nothing);
 
 // Shortens the proposal's request, and has its job take over the upload that holds the whole.
 [[nodiscard]] Result<> hand_over_long_request(const LiveRecords& live, const std::string& upload_id,

@@ -65,6 +65,7 @@ class Placer {
  private:
   Result<std::shared_ptr<const PagedSet>> directory_for(const Placing& placing);
   std::optional<RegionLayer> pick_beside_geojson(const Placing& placing, const Reserve& reserve);
+  Result<std::shared_ptr<const std::string>> text_of(const RegionSetRecord& set);
   Result<RegionLayer> layer_for(const Placing& placing, const Reserve& reserve);
   Result<RegionSet> place_on(const MapFacts& map, const MapRecord& record, const Job& job,
                              const MapInfo& first_map, const Placing& placing,
@@ -73,6 +74,8 @@ class Placer {
   Store& store_;
   Recent<MapFacts> maps_{2 * max_layers, 32 << 20};
   Recent<RegionsByName> sets_{256, 256 << 20};  // Those that requests have picked from.
+  Recent<std::string> texts_{256, 128 << 20};   // Of sets.
+  Recent<RegionLayer> whole_paged_sets_{16, 128 << 20};
   Recent<RegionLayer> zones_{16, 128 << 20};
   PageCache paged_;
   std::timed_mutex parsing_a_set_;

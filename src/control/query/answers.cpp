@@ -5,6 +5,7 @@
 
 #include "analyses/whole_query.h"
 #include "census/landmarks.h"
+#include "cluster/underpriced.h"
 
 namespace patchcensus {
 namespace {
@@ -30,6 +31,11 @@ constexpr Duration longest_pause_of_large = 2s;
 
 // A result is held as its pieces gave it, as one text, and once more while it is sent.
 constexpr uint64_t copies_of_result = 3;
+
+// A running piece's shapes are held by its driver and its lead, and twice while they are sent. So a
+// query with large shapes runs fewer pieces at once.
+constexpr uint64_t copies_of_order = 4;
+constexpr uint64_t bytes_for_running_pieces = 128 << 20;
 
 // Remembering takes a copy, on the loop's thread.
 constexpr uint64_t most_remembered_bytes_of_piece = 4 << 20;
@@ -66,6 +72,16 @@ QueryQueue::Limits limits_of_small(uint32_t cores, double cold_share) {
   return limits;
 }
 
+uint64_t largest_order_bytes(const QueryPlan& plan) {
+  std::set<const Order*> seen;
+  uint64_t bytes = 1;
+  for (const LayerPlan& layer : plan.layers) {
+    if (layer.order && seen.insert(layer.order.get()).second)
+      bytes = std::max(bytes, memory_bytes_of(*layer.order));
+  }
+  return bytes;
+}
+
 void add_effort(Json& run, const Json& of_piece) {
   run["core_seconds"] = run["core_seconds"].get<double>() + of_piece.value("core_seconds", 0.0);
   for (const char* key : counts_of_effort) {
@@ -73,9 +89,10 @@ void add_effort(Json& run, const Json& of_piece) {
   }
 }
 
-void expect(Answers::Gathering& gathering, size_t layers) {
+void expect(Answers::Gathering& gathering, const std::vector<size_t>& layers) {
   gathering.layers.resize(gathering.plan->layers.size());
-  gathering.layers_left = layers;
+  gathering.wanted = layers;
+  gathering.layers_left = layers.size();
   gathering.run = {{"seconds", 0.0}, {"core_seconds", 0.0}, {"reused_layers", uint64_t{0}}};
   for (const char* key : counts_of_effort) gathering.run[key] = uint64_t{0};
 }
@@ -175,7 +192,7 @@ void Answers::pause_large_ones_after(Duration processor_time) {
 void Answers::gather(const std::shared_ptr<Gathering>& gathering) {
   std::vector<size_t> all(gathering->plan->layers.size());
   std::iota(all.begin(), all.end(), 0);
-  expect(*gathering, all.size());
+  expect(*gathering, all);
   if (!waits_for_landmarks(gathering, all)) find_or_order(gathering, all);
 }
 
@@ -202,7 +219,7 @@ bool Answers::waits_for_landmarks(const std::shared_ptr<Gathering>& gathering,
                                             .reserve = gathering->reserve,
                                             .reply = go_on,
                                             .served = gathering->plan});
-  expect(*first, needy.size());
+  expect(*first, needy);
   find_or_order(first, needy);
   return true;
 }
@@ -233,7 +250,7 @@ void Answers::do_without_missing_landmarks(Gathering& gathering,
                                             .asker = {gathering.asker.account, "landmarks"},
                                             .reserve = reserve_nothing,
                                             .served = gathering.plan});
-  expect(*ahead, popular.size());
+  expect(*ahead, popular);
   ahead->reply = [this, own = ahead.get()](const Result<>& /*found*/) { unawaited_.erase(own); };
   unawaited_[ahead.get()] = ahead;
   context_.loop.after(longest_unawaited_work, [weak = std::weak_ptr(ahead)] {
@@ -293,7 +310,12 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
   TRY(queue.check_room(gathering->asker));
   const uint64_t most_cost = pieces_ <= cores / 4 ? cost_of_piece_when_idle : cost_of_piece;
   ++queries_ordered_;
-  for (QueryPiece& part : gathering->plan->pieces_of(layers, most_cost)) {
+  std::vector<QueryPiece> parts = gathering->plan->pieces_of(layers, most_cost);
+  const uint64_t piece_bytes = copies_of_order * largest_order_bytes(*gathering->plan);
+  const uint64_t at_once = std::max<uint64_t>(1, bytes_for_running_pieces / piece_bytes);
+  TRY(gathering->reserve(gathering->plan->memory_bytes +
+                         std::min<uint64_t>(at_once, parts.size()) * piece_bytes));
+  for (QueryPiece& part : parts) {
     const auto piece = std::make_shared<Piece>(*this, std::move(part), gathering->plan);
     Waiter& waiter = piece->waiters.emplace_back(Waiter{gathering});
     for (size_t number = 0; number < piece->layers.size(); ++number) {
@@ -304,10 +326,12 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
     if (!piece->layer(0).landscape.empty()) {
       piece->landmarks = landmarks_of(*piece, gathering->landmarks.get());
     }
-    piece->ticket = queue.enter(gathering->asker, queries_ordered_, piece->cost,
-                                [this, weak = std::weak_ptr(piece)] {
-                                  if (const auto wanted = weak.lock()) start(wanted);
-                                });
+    piece->ticket = queue.enter(
+        gathering->asker, queries_ordered_, piece->cost,
+        [this, weak = std::weak_ptr(piece)] {
+          if (const auto wanted = weak.lock()) start(wanted);
+        },
+        at_once);
     gathering->pieces.push_back(piece);
   }
   return {};
@@ -391,9 +415,30 @@ void Answers::on_failure(const Piece& piece, const Error& error) {
     std::vector<size_t> own;
     own.reserve(waiter.layers.size());
     for (const auto& [here, there] : waiter.layers) own.push_back(there);
+    if (is_underpriced(error) && piece.plan->is_small) {
+      order_as_large(gathering);
+      continue;
+    }
     own.size() == piece.layers.size() ? reply_to(*gathering, fail(error))
                                       : find_or_order(gathering, own);
   }
+}
+
+// Its other pieces are likely to be as slow, so they give up their places too.
+void Answers::order_as_large(const std::shared_ptr<Gathering>& gathering) {
+  const auto large = std::make_shared<QueryPlan>(*gathering->plan);
+  large->is_small = false;
+  gathering->plan = large;
+  for (const auto& piece : std::exchange(gathering->pieces, {})) {
+    for (Waiter& waiter : piece->waiters) {
+      if (waiter.gathering.lock() == gathering) waiter.gathering.reset();
+    }
+  }
+  std::vector<size_t> missing;
+  for (const size_t layer : gathering->wanted) {
+    if (!gathering->layers[layer]) missing.push_back(layer);
+  }
+  find_or_order(gathering, missing);
 }
 
 bool Answers::is_queued(const Gathering& whole) {

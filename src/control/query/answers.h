@@ -29,6 +29,7 @@ class Answers {
     Reply<> reply;  // Called once, perhaps at once.
 
     WholeLayers layers;
+    std::vector<size_t> wanted;
     size_t layers_left = 0;
     uint64_t text_bytes = 0;
     Json run;  // What was computed for this query, and how many layers were not.
@@ -81,6 +82,7 @@ class Answers {
   void do_without_missing_landmarks(Gathering& gathering,
                                     const std::shared_ptr<const QueryPlan>& of_landmarks,
                                     std::vector<size_t>& needy);
+  void order_as_large(const std::shared_ptr<Gathering>& gathering);
   void start(const std::shared_ptr<Piece>& piece);
   void withdraw(Piece& piece);
   [[nodiscard]] bool is_worth_remembering(const LayerPlan& layer);

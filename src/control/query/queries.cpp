@@ -1,5 +1,6 @@
 #include "control/query/queries.h"
 
+#include "base/called_off.h"
 #include "base/working_for.h"
 #include "cluster/death_note.h"
 
@@ -85,7 +86,9 @@ struct Queries::Preparation {
       found.before_reading = step_aside;
     placing = std::make_shared<const Placing>(std::move(found));
     TRY_ASSIGN(const auto placed, placer.place(*placing, reserve));
-    TRY_ASSIGN(QueryPlan made, plan_query(caller.user, placing, placed, tiny_cells));
+    TRY(check_still_wanted());
+    TRY_ASSIGN(QueryPlan made,
+               plan_query(caller.user, placing, placed, tiny_cells, in_steps(reserve)));
     plan = std::make_shared<const QueryPlan>(std::move(made));
     return {};
   }
@@ -104,11 +107,14 @@ struct Queries::Asked : Query {
   std::shared_ptr<const LiveRecords> names;  // Null once the try is known to be in vain.
   std::shared_ptr<void> place_while_preparing;
   std::shared_ptr<Preparation> preparation;
+  std::shared_ptr<Pulse> while_wanted;  // Dropping it calls off that preparation, and its sandbox.
   std::shared_ptr<const Placing> placing;
   Instant planned;
   std::shared_ptr<Answers::Gathering> gathering;
 
   [[nodiscard]] QueryQueue::Asker asker() const { return {caller.user, visitor}; }
+
+  [[nodiscard]] std::string user_at_gates() const { return Gate::visitor_of(caller.user, visitor); }
 
   // The same whenever its account sends it again.
   [[nodiscard]] std::string name() const {
@@ -199,7 +205,7 @@ void Queries::on_ledger_read(Asked& asked, const Result<>& read) {
 std::function<void()> Queries::way_to_step_aside(const Asked& asked, const Gate::Place& place) {
   const auto stop_counting =
       for_this_try(asked, [](Asked& same) { same.place_while_preparing.reset(); });
-  return [=, this, &loop = context_.loop, user = asked.caller.user] {
+  return [=, this, &loop = context_.loop, user = asked.user_at_gates()] {
     loop.after({}, [=, this] {
       if (reading_gate_.adopt(user, place)) stop_counting();
     });
@@ -214,13 +220,16 @@ void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
   asked.preparation = std::make_shared<Preparation>(
       Preparation{asked.caller, std::exchange(asked.parse, nullptr), asked.reserve, asked.names,
                   std::move(earlier), way_to_step_aside(asked, place), asked.body});
+  const auto pulse = std::make_shared<Pulse>();
+  asked.while_wanted = {pulse.get(), [pulse](Pulse* same) { same->call_off(); }};
   // A query that is called off must not keep its body in the gate's queue.
-  const auto prepare = [wanted = std::weak_ptr(asked.preparation), placer = placer_,
+  const auto prepare = [wanted = std::weak_ptr(asked.preparation), placer = placer_, pulse,
                         tiny_cells = context_.settings.tiny_job_cells] {
+    const Pulse::Scope watched(pulse.get());
     if (const auto still = wanted.lock()) still->outcome = still->run(*placer, tiny_cells);
     return Result<>();
   };
-  gate_.offload(asked.caller.user, for_job(asked.name(), prepare),
+  gate_.offload(asked.user_at_gates(), for_job(asked.name(), prepare),
                 for_this_try(asked,
                              [this](Asked& same, const Result<>& returned) {
                                returned ? on_prepared(same) : end(same, fail(returned.error()));
@@ -278,7 +287,7 @@ void Queries::write_answer(Asked& asked) {
   if (is_quick_to_write(all, form))
     return conclude(asked, answer_of(names, all.layers, all.run, form));
   gate_.offload(
-      asked.caller.user,
+      asked.user_at_gates(),
       for_job(asked.name(), [names, form, layers = all.layers,
                              run = all.run] { return answer_of(names, layers, run, form); }),
       for_this_try(asked, [this](Asked& same, Result<std::string> answer) {

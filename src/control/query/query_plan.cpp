@@ -3,8 +3,10 @@
 #include "analyses/layer_orders.h"
 #include "analyses/regions/across_borders.h"
 #include "analyses/request_tail.h"
+#include "base/called_off.h"
 #include "census/edit_options.h"
 #include "census/landmarks.h"
+#include "census/measured_map.h"
 #include "census/reuse.h"
 #include "cluster/messages.h"
 #include "net/sha256.h"
@@ -59,7 +61,25 @@ uint64_t cost_of_rims(const Rect& landscape, const Job& job) {
                   2 * max_cost);
 }
 
-Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolved,
+// For each cell. The pairs of patches within a radius grow with its square. This is for a map with
+// a patch in every hundred cells, and a finer one is caught by cluster/underpriced.h.
+double cost_of_neighbours(const Job& job, const MapInfo& map, const Rect& bounds) {
+  if (!job.measures.needs.neighbours) return 0;
+  const double radius = job.metric_options.radius_in_metres(map.cell) / map.cell.width_m;
+  return std::min(static_cast<double>(bounds.cell_count()), radius * radius) / 1000;
+}
+
+// A buffer's ends are searched for in each of its rows.
+double cost_of_buffers(const RegionSet* regions) {
+  constexpr double cost_of_a_row = 25;
+  if (regions == nullptr) return 0;
+  int64_t rows = 0;
+  for (const PlacedPolygon& each : regions->placed_polygons())
+    rows += each.polygon ? 0 : each.box.rows;
+  return cost_of_a_row * static_cast<double>(rows);
+}
+
+Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolved, size_t layer,
                              std::span<const PlacedMap> placed, uint64_t tiny_cells) {
   Job job = resolved.job;
   // A query has its own ways to the whole sizes of patches, whose cost is added last.
@@ -76,7 +96,18 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   const Rect bounds = regions ? regions->bounds() : landscape;
   const uint64_t cells = std::min(extent.cells, max_cost * cells_over_index);
   const uint64_t of_cells = cells * extent.cost.per_cell;
-  const uint64_t fixed = cost_of_a_layer + cost_of_a_tile * tiles_of_work(extent);
+  const MapInfo measured = as_measured_by(job, maps.front());
+  double of_shapes = cost_of_buffers(regions) +
+                     static_cast<double>(cells) * cost_of_neighbours(job, measured, bounds);
+  if (const auto& tail = placed.front().request_tail) {
+    TRY_ASSIGN(const double of_all,
+               cost_of_tail(*tail, resolved.maps[layer].record.folder, measured, bounds));
+    // Nothing is drawn between scattered regions.
+    of_shapes += of_all * std::min(1.0, static_cast<double>(cells) /
+                                            static_cast<double>(bounds.cell_count()));
+  }
+  const uint64_t fixed = cost_of_a_layer + cost_of_a_tile * tiles_of_work(extent) +
+                         static_cast<uint64_t>(std::min<double>(of_shapes, 64 * max_cost));
 
   Order order{.kind = analysis_of(job).name,
               .request = with_tail(resolved.request, placed.front().request_tail),
@@ -129,13 +160,14 @@ std::string key_of_landscape(const std::string& request) {
 
 // A worker computes a layer from its order, its polygons and the folders of its maps, which never
 // change. So the key is all of those as the worker gets them, and no option can be forgotten.
-void add_keys(QueryPlan& plan) {
+Result<> add_keys(QueryPlan& plan) {
   const auto& maps = plan.placing->resolved.maps;
   std::map<const RegionSet*, std::string> of_regions{{nullptr, ""}};
-  std::string hash;
+  std::map<std::pair<const Order*, std::string>, std::string> hashes;
   for (size_t layer = 0; layer < plan.layers.size(); ++layer) {
-    if (layer == 0 || plan.layers[layer].order != plan.layers[layer - 1].order ||
-        maps[layer].record.legend != maps[layer - 1].record.legend) {
+    TRY(check_still_wanted());
+    std::string& hash = hashes[{plan.layers[layer].order.get(), maps[layer].record.legend}];
+    if (hash.empty()) {
       Order order = plan.order_of({.layers = {layer}});
       if (!order.layers.empty()) order = order_of_layer(order, 0);
       order.map_folders.front().clear();
@@ -145,9 +177,14 @@ void add_keys(QueryPlan& plan) {
     }
     plan.layers[layer].key = hash + maps[layer].record.folder;
   }
+  return {};
 }
 
 }  // namespace
+
+uint64_t memory_bytes_of(const Order& order) {
+  return order.request.size() + (order.regions ? order.regions->memory_bytes() : 0);
+}
 
 Result<> check_is_a_query(const Job& job) {
   if (job.geoparquet) {
@@ -165,7 +202,8 @@ Result<> check_is_a_query(const Job& job) {
 
 Result<QueryPlan> plan_query(const std::string& account,
                              const std::shared_ptr<const Placing>& placing,
-                             std::span<const PlacedMap> placed, uint64_t tiny_cells) {
+                             std::span<const PlacedMap> placed, uint64_t tiny_cells,
+                             const Reserve& reserve) {
   const Resolved& resolved = placing->resolved;
   if (const auto& tail = placed.front().request_tail;
       tail && tail->size() > max_tail_of_query_bytes) {
@@ -177,13 +215,20 @@ Result<QueryPlan> plan_query(const std::string& account,
   QueryPlan plan{placing};
   uint64_t cost = 0;
   uint64_t of_landmarks = 0;
+  std::map<std::string_view, size_t> first_on_grid;
   for (size_t layer = 0; layer < resolved.layer_count(); ++layer) {
-    if (layer > 0 && placed[layer].facts->grid_key == placed[layer - 1].facts->grid_key) {
-      plan.layers.push_back(plan.layers.back());
+    const auto [first, is_new] = first_on_grid.try_emplace(placed[layer].facts->grid_key, layer);
+    if (!is_new) {
+      plan.layers.push_back(plan.layers[first->second]);
     } else {
-      auto own = plan_layer(account, resolved, placed.subspan(layer, resolved.maps_per_layer()),
-                            tiny_cells);
+      TRY(check_still_wanted());
+      auto own = plan_layer(account, resolved, layer,
+                            placed.subspan(layer, resolved.maps_per_layer()), tiny_cells);
       if (!own) return fail(about_layer(resolved, layer, std::move(own.error())));
+      // With landmarks, the plans that find them or do without have an order each too.
+      plan.memory_bytes += memory_bytes_of(*own->order) +
+                           (own->landscape.empty() ? 0 : 2 * own->order->request.size());
+      TRY(reserve(plan.memory_bytes));
       plan.layers.push_back(std::move(*own));
     }
     cost += std::min(plan.layers.back().cost, 64 * max_cost);
@@ -193,7 +238,7 @@ Result<QueryPlan> plan_query(const std::string& account,
   plan.is_small =
       cost <= (std::ranges::any_of(plan.layers, &LayerPlan::is_large) ? little_cost
                                                                       : most_cost_of_small_query);
-  if (may_reuse(resolved.job)) add_keys(plan);
+  if (may_reuse(resolved.job)) TRY(add_keys(plan));
   return plan;
 }
 
@@ -230,10 +275,12 @@ Order QueryPlan::order_of(const QueryPiece& piece) const {
 
 QueryPlan QueryPlan::without_landmarks(std::span<const size_t> some_layers) const {
   QueryPlan plan = *this;
+  std::map<const Order*, std::shared_ptr<Order>> cut_orders;
   for (const size_t number : some_layers) {
-    Order order = *layers[number].order;
-    order.form = OrderForm::query_in_parts;
-    plan.layers[number].order = std::make_shared<const Order>(std::move(order));
+    auto& cut = cut_orders[layers[number].order.get()];
+    if (!cut) cut = std::make_shared<Order>(*layers[number].order);
+    cut->form = OrderForm::query_in_parts;
+    plan.layers[number].order = cut;
     plan.layers[number].landscape = {};
   }
   return plan;
@@ -244,12 +291,12 @@ QueryPlan QueryPlan::for_landmarks(std::span<const size_t> some_layers) const {
   const Resolved& resolved = placing->resolved;
   QueryPlan plan{placing, std::vector<LayerPlan>(layers.size())};
   uint64_t cost = 0;
-  std::optional<size_t> last;
-  LayerPlan like;
+  std::map<const Order*, std::shared_ptr<const Order>> orders;
+  std::map<std::pair<const Order*, std::string>, LayerPlan> plans;
   for (const size_t number : some_layers) {
     const LayerPlan& layer = layers[number];
-    if (!last || layers[*last].order != layer.order ||
-        resolved.maps[*last].record.legend != resolved.maps[number].record.legend) {
+    LayerPlan& like = plans[{layer.order.get(), resolved.maps[number].record.legend}];
+    if (!like.order) {
       const std::string key =
           key_of_landscape(order_of_layer(order_of({.layers = {number}}), 0).request);
       Order order = *layer.order;
@@ -258,11 +305,12 @@ QueryPlan QueryPlan::for_landmarks(std::span<const size_t> some_layers) const {
       order.form = OrderForm::query_in_parts;
       order.carried = asking_for_landmarks(layer.landscape, focus);
       order.place = layer.landscape;
+      auto& shared = orders[layer.order.get()];
+      if (!shared) shared = std::make_shared<const Order>(std::move(order));
       like = {.cost = cost_of_rims(layer.landscape, resolved.job),
-              .order = std::make_shared<const Order>(std::move(order)),
+              .order = shared,
               .key = fmt::format("{} {} ", key, to_string(focus))};
     }
-    last = number;
     plan.layers[number] = like;
     plan.layers[number].key =
         layer.key.empty() ? "" : like.key + resolved.maps[number].record.folder;

@@ -41,7 +41,8 @@ struct QueryPiece {
 struct QueryPlan {
   std::shared_ptr<const Placing> placing;
   std::vector<LayerPlan> layers;
-  bool is_small = false;  // Its tasks pass those of larger work.
+  bool is_small = false;      // Its tasks pass those of larger work.
+  uint64_t memory_bytes = 0;  // Of its orders and polygons.
 
   // Layers are added to a whole piece while it costs no more than `most_cost`.
   [[nodiscard]] std::vector<QueryPiece> pieces_of(std::span<const size_t> some_layers,
@@ -55,12 +56,16 @@ struct QueryPlan {
   [[nodiscard]] QueryPlan without_landmarks(std::span<const size_t> some_layers) const;
 };
 
+// What is copied whenever it is started or sent.
+[[nodiscard]] uint64_t memory_bytes_of(const Order& order);
+
 // Refuses a job that only the store could answer, because it has outputs.
 [[nodiscard]] Result<> check_is_a_query(const Job& job);
 
 // Refuses a query that costs too much. `tiny_cells` is ControlSettings::tiny_job_cells.
 [[nodiscard]] Result<QueryPlan> plan_query(const std::string& account,
                                            const std::shared_ptr<const Placing>& placing,
-                                           std::span<const PlacedMap> placed, uint64_t tiny_cells);
+                                           std::span<const PlacedMap> placed, uint64_t tiny_cells,
+                                           const Reserve& reserve);
 
 }  // namespace patchcensus

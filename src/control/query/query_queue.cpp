@@ -87,12 +87,13 @@ double QueryQueue::seconds_to_wait(const Asker& asker, const Limits& limits) con
 }
 
 QueryQueue::Ticket QueryQueue::enter(const Asker& asker, uint64_t query, uint64_t cost,
-                                     std::function<void()> start) {
+                                     std::function<void()> start, uint64_t most_at_once) {
   Account& account = accounts_[asker.account];
   if (account.turns.empty()) account.served_at = ++events_;
   auto visitor = std::ranges::find(account.turns, asker.visitor, &Visitor::name);
   if (visitor == account.turns.end()) visitor = account.turns.insert(visitor, {asker.visitor});
-  const auto piece = std::make_shared<Piece>(Piece{asker, query, cost, std::move(start)});
+  const auto piece =
+      std::make_shared<Piece>(Piece{asker, query, cost, std::move(start), most_at_once});
   visitor->waiting[query].push_back(piece);
   visitor->waiting_cost += cost;
   account.waiting_cost += cost;
@@ -159,7 +160,8 @@ std::optional<QueryQueue::Turn> QueryQueue::next_turn_in(Account& account,
   for (auto visitor = account.turns.begin(); visitor != account.turns.end(); ++visitor) {
     for (const auto& [query, pieces] : visitor->waiting) {
       const auto running = running_pieces_.find(query);
-      if (running == running_pieces_.end() || running->second < limits.pieces_of_a_query)
+      if (running == running_pieces_.end() ||
+          running->second < std::min(limits.pieces_of_a_query, pieces.front()->most_at_once))
         return Turn{&account, visitor, query};
     }
   }

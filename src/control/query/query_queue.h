@@ -48,9 +48,9 @@ class QueryQueue {
   [[nodiscard]] Result<> check_room(const Asker& asker);
 
   // Calls `start` later, in the piece's turn, unless the ticket has gone by then. The pieces of
-  // one query share its number.
+  // one query share its number, and `most_at_once` of them are with the workers.
   [[nodiscard]] Ticket enter(const Asker& asker, uint64_t query, uint64_t cost,
-                             std::function<void()> start);
+                             std::function<void()> start, uint64_t most_at_once = UINT64_MAX);
 
   [[nodiscard]] bool is_overloaded() const { return wait_limit_.is_overloaded(loop_.now()); }
 
@@ -63,6 +63,7 @@ class QueryQueue {
     uint64_t query = 0;
     uint64_t cost = 0;
     std::function<void()> start;  // Null once it has its place.
+    uint64_t most_at_once = UINT64_MAX;
     Instant started;
     uint64_t weight = 0;
   };

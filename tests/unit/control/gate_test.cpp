@@ -28,5 +28,32 @@ TEST(Gate, OneUsersBacklogLeavesTheSparePlaceToAnother) {
   EXPECT_EQ(order, "aeeeee");
 }
 
+// Ten calls of each of `busy` wait for the newcomer's, which comes last.
+void expect_a_place_for(const std::string& newcomer, const std::vector<std::string>& busy) {
+  AsioLoop loop(32);
+  Gate gate(loop, 8, /*spare=*/2);
+  std::latch has_passed(1);
+  size_t left = 10 * busy.size();
+  const auto wait = [&] {
+    has_passed.wait();
+    return true;
+  };
+  for (const std::string& user : busy) {
+    for (int i = 0; i < 10; ++i)
+      gate.offload(user, wait, [&](bool) { --left == 0 ? loop.stop() : void(); });
+  }
+  gate.offload(newcomer, [] { return true; }, [&](bool) { has_passed.count_down(); });
+  loop.run();
+  EXPECT_EQ(left, 0);
+}
+
+TEST(Gate, TwoUsersLeaveAPlaceToAThird) {
+  expect_a_place_for("ann", {"eve", "mallory"});
+}
+
+TEST(Gate, OneVisitorLeavesPlacesToTheOthersOfItsUser) {
+  expect_a_place_for(Gate::visitor_of("portal", "ann"), {Gate::visitor_of("portal", "eve")});
+}
+
 }  // namespace
 }  // namespace patchcensus

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "cluster/underpriced.h"
 #include "control_fixture.h"
 #include "ledger/keys.h"
 
@@ -92,6 +93,19 @@ TEST_F(QueriesTest, WhoeverWantedOnlyAPartOfAFailedPieceGetsOneOfTheirOwn) {
   EXPECT_EQ(end_of(both), "Too long.");
   EXPECT_EQ(answer_next_order(), 1);
   EXPECT_THAT(end_of(one), HasSubstr(R"("of":"b")"));
+}
+
+TEST_F(QueriesTest, ASmallPieceThatOutrunsItsPriceStartsAgainAsALargeOneForAllItsAskers) {
+  const Question& both = ask({"a", "b"});
+  const Question& one = ask({"b"});
+  const auto [order, done] = next_order();
+  EXPECT_TRUE(order.urgent);
+  done(fail(underpriced()));
+  run_until([&] { return !node.runner.orders.empty(); });
+  EXPECT_FALSE(node.runner.orders.begin()->second.order.urgent);
+  EXPECT_EQ(answer_next_order(), 2);
+  EXPECT_THAT(end_of(both), HasSubstr(R"({"layer":"a","of":"a"},{"layer":"b","of":"b"})"));
+  EXPECT_THAT(end_of(one), HasSubstr(R"([{"layer":"b","of":"b"}])"));
 }
 
 TEST_F(QueriesTest, ARememberedAnswerWaitsForTheLedger) {
