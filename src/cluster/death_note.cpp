@@ -6,16 +6,24 @@ namespace patchcensus {
 namespace {
 
 constexpr std::string_view opening_of_error =
-    "The workers that took one task of this job were killed while over their memory budget";
+    "The workers that took one task of this job were killed ";
 constexpr std::string_view opening_of_crash = "The task for the region ";
 constexpr std::string_view words_of_crash = " crashed the workers that took it";
 
 }  // namespace
 
 Error killed_over_budget(const std::string& worker_name) {
-  return {Problem::failed, fmt::format("{}, the last of them {}; ask for fewer regions or metrics, "
+  return {Problem::failed, fmt::format("{}while over their memory budget, the last of them {}; ask "
+                                       "for fewer regions or metrics, "
                                        "or choose a smaller --window.",
                                        opening_of_error, worker_name)};
+}
+
+Error killed_by_the_kernel(const std::string& worker_name) {
+  return {Problem::failed,
+          fmt::format("{}as their machines ran out of memory, the last of them {}; "
+                      "give the workers more, or lower task_memory_bytes.",
+                      opening_of_error, worker_name)};
 }
 
 bool is_killed_over_budget(const Error& error) {
@@ -34,7 +42,8 @@ bool is_death_of_worker(const Error& error) {
 
 constexpr FormatTag note_tag = "PCdie001";
 
-std::string encode_death_note(const std::vector<UnsentMessage>& messages) {
+std::string encode_death_note(const std::vector<UnsentMessage>& messages,
+                              std::optional<uint64_t> kernel_kills) {
   if (messages.empty()) return "";
   Writer out;
   out.number(messages.size());
@@ -43,10 +52,11 @@ std::string encode_death_note(const std::vector<UnsentMessage>& messages) {
     out.text(address);
     out.text(bytes);
   }
+  if (kernel_kills) out.number(*kernel_kills);
   return seal(note_tag, out.take());
 }
 
-std::vector<UnsentMessage> decode_death_note(std::string_view note) {
+std::vector<UnsentMessage> decode_death_note(std::string_view note, uint64_t kernel_kills) {
   const auto body = unseal(note_tag, note);
   if (!body) return {};
   Reader in(*body);
@@ -54,6 +64,7 @@ std::vector<UnsentMessage> decode_death_note(std::string_view note) {
   for (UnsentMessage& message : messages) {
     message = {static_cast<Lane>(in.number()), std::string(in.text()), std::string(in.text())};
   }
+  if (!in.at_end() && kernel_kills <= in.number()) return {};
   return messages;
 }
 

@@ -256,6 +256,8 @@ void Driver::on_message(Lane lane, std::string bytes) {
   auto message = decode_message(bytes);
   if (!message) return;
   if (const auto* probe = std::get_if<Probe>(&*message)) return probes_.on_probe(lane, *probe);
+  if (const auto* ban = std::get_if<QueryBan>(&*message); ban != nullptr && on_ban)
+    return on_ban(ban->query, ban->error);
   const auto* presence = std::get_if<Presence>(&*message);
   presence != nullptr ? on_presence(lane, *presence) : leads_.deliver(lane, *message);
 }
@@ -292,6 +294,11 @@ void Driver::if_there_is_time_for_seating(const std::function<void()>& work) {
   work();
   const Duration took = std::min(runtime_.loop.now() - began, 2 * timing::longest_seating);
   seating_paid_until_ = std::max(seating_paid_until_, began) + 2 * took;
+}
+
+void Driver::share_ban(const std::string& query, const Error& error) {
+  for (const Lane lane : runtime_.lanes_up)
+    runtime_.engine.send(lane, control_address, encode(QueryBan{query, error}));
 }
 
 void Driver::expect_jobs_on(const LiveMaps& maps) {

@@ -19,6 +19,7 @@ uint64_t map_of(const Order& order) {
 
 Task Lead::task_for(uint32_t part, size_t most_body_bytes) const {
   Task task{runtime_.address, {id_, part}, order_, plan_, layout_.parts[part].branch};
+  task.has_lost_workers = slots_[part].has_lost_workers();
   const std::string& attachment = layout_.attachments[part];
   task.lacks_body = order_.request.size() + attachment.size() > most_body_bytes;
   if (task.lacks_body) {

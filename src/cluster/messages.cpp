@@ -44,7 +44,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Task>) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,
                     v.may_be_referred, v.owners, v.reply_lanes, v.lacks_body, v.is_spare, v.pools,
-                    v.shard, v.likely_microseconds);
+                    v.shard, v.likely_microseconds, v.has_lost_workers);
   }
   if constexpr (is_same_v<Plain, Heartbeat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,
@@ -74,6 +74,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, NewestStamp>) return std::tie(v.key);
   if constexpr (is_same_v<Plain, Probe>) return std::tie(v.worker, v.folder);
   if constexpr (is_same_v<Plain, ProbeFound>) return std::tie(v.folder);
+  if constexpr (is_same_v<Plain, QueryBan>) return std::tie(v.query, v.error);
   if constexpr (is_same_v<Plain, NewMap>) return std::tie(v.folder, v.rect);
   if constexpr (is_same_v<Plain, LiveMaps>) return std::tie(v.is_known, v.newest, v.folders);
   if constexpr (is_same_v<Plain, Partner>) return std::tie(v.pool, v.name, v.address, v.seats);
@@ -146,6 +147,9 @@ void bound_texts(Reader& in, T& message) {
     in.require(message.name.size() <= max_name_bytes && message.address.size() <= max_name_bytes);
   } else if constexpr (std::is_same_v<T, Probe>) {
     in.require(message.folder.size() <= max_name_bytes);
+  } else if constexpr (std::is_same_v<T, QueryBan>) {
+    in.require(message.query.size() <= max_name_bytes);
+    message.error.message = shortened(message.error.message, max_sentence_bytes);
   } else if constexpr (std::is_same_v<T, Heartbeat>) {
     message.waiting_for = shortened(message.waiting_for, max_sentence_bytes);
   } else if constexpr (std::is_same_v<T, Failure>) {

@@ -101,6 +101,7 @@ struct Task {
   LivePools pools;                   // For a branch that goes direct.
   uint32_t shard = 0;                // As in Part, for a leaf in a queue.
   uint32_t likely_microseconds = 0;  // What the answered leaves of a large query took on average.
+  bool has_lost_workers = false;     // One that had it fell silent. See death_note.h.
 };
 
 // The parts of a task that a user can make large. All users' queues share one lane's memory, so
@@ -236,13 +237,19 @@ struct ProbeFound {
   std::string folder;
 };
 
+// From a control node to the others: "this query has killed nodes, so refuse it too."
+struct QueryBan {
+  std::string query;
+  Error error;
+};
+
 // A driver combines these two for every presence, and the first seldom changes.
 [[nodiscard]] uint64_t checksum_of(const LiveMaps& maps);
 [[nodiscard]] uint64_t checksum_of(const std::vector<Partner>& partners);
 
 using Message =
     std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence, Assignment,
-                 Referral, NewestStamp, Referred, TaskBody, Probe, ProbeFound>;
+                 Referral, NewestStamp, Referred, TaskBody, Probe, ProbeFound, QueryBan>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

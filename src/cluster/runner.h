@@ -115,6 +115,10 @@ class Runner {
 
   virtual void expect_jobs_on(const LiveMaps& /*maps*/) {}
 
+  // Tells the other control nodes of a query that has killed nodes. They get it through `on_ban`.
+  virtual void share_ban(const std::string& /*query*/, const Error& /*error*/) {}
+  std::function<void(const std::string& query, const Error& error)> on_ban;
+
   // As the workers last reported it.
   [[nodiscard]] virtual Warmth warmth_of(const std::string& /*map_folder*/) const { return {}; }
 

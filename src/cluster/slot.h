@@ -65,6 +65,7 @@ class Slot {
   // While the lead itself was paused it could hear no heartbeats, so that time is not silence.
   void excuse_silence(Duration pause, Instant now);
 
+  [[nodiscard]] bool has_lost_workers() const { return deaths_ > 0 || !dead_workers_.empty(); }
   [[nodiscard]] bool is_filled() const { return filled_; }
   [[nodiscard]] bool is_in_queue() const {
     return !filled_ && !publish_at_ && holders_.size() < holders_wanted_;

@@ -39,7 +39,7 @@ Worker::Worker(Runtime& runtime, WorkerSettings settings)
                   .holds = [this](const Task& task) { return find(task) != nullptr; },
                   .keeps_away = std::bind_front(&Worker::keeps_away, this),
                   .backlog = [this] { return backlog(); }}),
-      unsent_(decode_death_note(settings_.last_lifes_note)) {
+      unsent_(decode_death_note(settings_.last_lifes_note, settings_.kernel_kills())) {
   announce();
 }
 
@@ -293,16 +293,22 @@ void Worker::note_jobs_computing() {
 
 // The note must be on the disk before a job that begins to compute can kill the worker.
 void Worker::update_death_note() {
-  if (!is_over_budget_ && death_note_.empty()) return;
+  const auto is_suspect = [&](const Held& held) {
+    return is_over_budget_ || held.task.has_lost_workers;
+  };
+  if (death_note_.empty() && std::ranges::none_of(held_, is_suspect)) return;
   note_jobs_computing();
-  const Error error = killed_over_budget(settings_.name);
+  const Error error =
+      is_over_budget_ ? killed_over_budget(settings_.name) : killed_by_the_kernel(settings_.name);
   std::vector<UnsentMessage> failures;
   for (const Held& held : held_) {
-    if (!is_over_budget_ || !would_be_blamed(held)) continue;
+    if (!is_suspect(held) || !would_be_blamed(held)) continue;
     failures.push_back({held.lane, held.task.reply_to,
                         encode(Failure{runtime_.address, held.task.ticket, error})});
   }
-  const std::string note = encode_death_note(failures);
+  const std::string note = encode_death_note(
+      failures,
+      is_over_budget_ || failures.empty() ? std::nullopt : std::optional(settings_.kernel_kills()));
   if (std::exchange(death_note_, note) != note) settings_.keep_note(note);
 }
 

@@ -49,6 +49,7 @@ struct WorkerSettings {
   std::function<void()> on_heap_in_pieces = [] {};
 
   // See death_note.h. Keeping a note replaces the one before.
+  std::function<uint64_t()> kernel_kills = [] { return 0; };  // For lack of memory, so far.
   std::string last_lifes_note;
   std::function<void(const std::string&)> keep_note = [](const std::string& /*note*/) {};
 };

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <tbb/info.h>
 #include <unistd.h>
+#include <fstream>
 
 #include "analyses/request_tail.h"
 #include "base/bytes.h"
@@ -64,6 +65,18 @@ std::jthread keep_closing_idle_inputs(Workloads& workloads) {
   });
 }
 
+// On the whole machine, those at a cgroup's limit too. A cgroup's own count goes with its
+// container.
+uint64_t kernel_kills() {
+  std::ifstream file("/proc/vmstat");
+  std::string name;
+  uint64_t count = 0;
+  while (file >> name >> count) {
+    if (name == "oom_kill") return count;
+  }
+  return 0;
+}
+
 void set_up_heap(uint32_t cores) {
   // Task after task reuses the same memory without a page fault, until the worker has been idle.
   // Indexing one pack takes about 50 MB, and faulting that in afresh cost a tenth of an import.
@@ -116,6 +129,7 @@ Result<> run_worker_node(const Config& config) {
                  .count_waiting_thread = std::bind_front(&AsioLoop::count_waiting_thread, &loop),
                  .is_behind_with_sending = is_behind_with_sending,
                  .on_heap_in_pieces = on_heap_in_pieces,
+                 .kernel_kills = kernel_kills,
                  .last_lifes_note = take_note(config),
                  .keep_note = [&config](const std::string& note) { keep_note(config, note); }});
   // The worker takes no work until the store has shown that it is this cluster's.

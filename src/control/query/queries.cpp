@@ -22,6 +22,7 @@ constexpr Duration may_be_stuck_after = 1s;
 constexpr size_t fewest_for_an_overload = 32;
 
 constexpr Duration length_of_ban = 10min;
+constexpr size_t most_bans_of_others = 1000;
 
 constexpr int most_tries = 3;
 
@@ -137,6 +138,12 @@ auto Queries::for_this_try(const Asked& asked, Then then) {
 
 Queries::Queries(Context& context, Jobs& jobs, std::shared_ptr<Placer> placer)
     : context_(context), jobs_(jobs), placer_(std::move(placer)), wait_to_prepare_(1s, 40ms) {
+  context.runner.on_ban = [this](const std::string& name, const Error& error) {
+    std::erase_if(banned_,
+                  [&](const auto& each) { return each.second.until <= context_.loop.now(); });
+    if (banned_.size() < most_bans_of_others)
+      refuse_for_a_while(name, {Problem::failed, error.message});
+  };
   if (const auto& crash = context.surroundings.last_crash) {
     ban(crash->job_id, crashed_this_node(context.settings));
   }
@@ -312,6 +319,11 @@ void Queries::fail_or_begin_again(Asked& asked, const Error& error) {
 
 // A portal that sends the query again and again would otherwise keep the nodes down.
 void Queries::ban(const std::string& name, const Error& error) {
+  if (name.starts_with("query-of-")) context_.runner.share_ban(name, error);
+  refuse_for_a_while(name, error);
+}
+
+void Queries::refuse_for_a_while(const std::string& name, const Error& error) {
   const Instant now = context_.loop.now();
   std::erase_if(banned_, [&](const auto& each) { return each.second.until <= now; });
   banned_[name] = {now + length_of_ban, error};

@@ -45,6 +45,7 @@ class Queries {
   Queries(Context& context, Jobs& jobs, std::shared_ptr<Placer> placer);
   Queries(const Queries&) = delete;
   Queries& operator=(const Queries&) = delete;
+  ~Queries() { context_.runner.on_ban = nullptr; }
 
   // Replies once, with the result's text or an error, unless the query is called off first by the
   // function that this returns.
@@ -70,6 +71,7 @@ class Queries {
   void write_answer(Asked& asked);
   void fail_or_begin_again(Asked& asked, const Error& error);
   void ban(const std::string& name, const Error& error);
+  void refuse_for_a_while(const std::string& name, const Error& error);
   void sweep_later();
   void end_if_late(Asked& asked);
   void conclude(Asked& asked, Result<std::string> answer);
