@@ -28,6 +28,15 @@ The request then swallowed a task, and its worker asked again only at the expiry
 |---|--:|
 | Just after the start, beside other tests | 5.4 s |
 | After 5 minutes of rest | 1.7 s |
+| After 20 more | 1.5 s |
+| Then a second user's first censuses, while two clients of the first kept sending jobs | 3.2 s |
+| Just after 950 of the workers were killed | 1.4 s |
+
+That program had parts 1 and 2. The server's peak memory rose from 218 MB to 602 during the rests, which we did not trace.
+It drops the way back to a request when it answers that, and 200,000 expiries on one connection added 6 MB.
+
+**Other long timers.** In NATS 2.9.10 and 2.10.27, a consumer is removed for being idle only if it is not durable, and ours are. The limit of 512 waiting requests is raised.
+All other questions across the accounts are repeated within 10 s. A task expires after 30 minutes, and its next copy comes within 20. Connections are pinged every second.
 
 **What is left.** While no worker is idle, a task whose every copy was lost waits for its next copy, as one in a long queue does. One lost message cannot cause that.
 

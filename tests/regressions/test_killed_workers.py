@@ -1,8 +1,11 @@
 """A job or a query that gets its workers killed is stopped after a few deaths."""
 
+import contextlib
+import ctypes
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from local_cluster import eventually, is_alive
@@ -17,6 +20,14 @@ def state_of(cluster, job):
 def comes_to_compute(pid, is_over):
     eventually(lambda: is_over() or seconds_used(pid) > 0.5)
     return not is_over()
+
+
+def crash_a_busy_thread(pid):
+    with contextlib.suppress(OSError):
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            facts = (thread / "stat").read_text().rpartition(")")[2].split()
+            if int(thread.name) != pid and int(facts[11]) > 20:  # Ticks of the processor.
+                ctypes.CDLL(None).tgkill(pid, int(thread.name), signal.SIGSEGV)
 
 
 def test_k109_a_job_whose_workers_a_watchdog_kills_fails_after_a_few_deaths(small):
@@ -58,8 +69,8 @@ def test_a_query_that_crashed_workers_through_one_node_is_refused_by_the_others(
     with ThreadPoolExecutor(1) as pool:
         refused = pool.submit(eventually, lambda: "crashed the workers" in post_patiently(cluster, "/v1/query", PROXIMITY).text)
         while comes_to_compute(worker := cluster.pids("worker-0")[0], refused.done):
-            cluster.signal(signal.SIGSEGV, "worker-0")
-            eventually(lambda: not is_alive(worker))
+            eventually(lambda: crash_a_busy_thread(worker) or not is_alive(worker) or refused.done())
+            cluster.kill("worker-0")
             cluster.start("worker-0")
         refused.result()
     for node in cluster.names("control"):

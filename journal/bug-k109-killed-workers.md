@@ -1,0 +1,19 @@
+# K109: a job goes on getting workers killed (open in part)
+
+Known from [the failure policy](failure-policy.md), and shown by the independent test under load and faults: one job got workers killed 19 times before its deadline.
+
+**Cause.** A death counted only if the worker crashed, or was over its own memory budget. And only the node that had answered a deadly query refused it afterwards.
+
+**Mended.**
+
+- A control node tells the others of such a query, and all refuse it for ten minutes. One that starts later, or misses the message, may lose two more workers to it.
+- A task that has lost a worker makes the next keep a note, with the kernel's count of kills for lack of memory. If that count has grown when the worker starts again, the death counts.
+  So a job that is too large for its workers' machines fails at the fourth. The count is the whole machine's, so three other kills at just those times would fail a sound job.
+  This was tested with a stand-in for `/proc/vmstat`, and not under a real limit.
+
+**Open.** A watchdog outside the kernel leaves no such trace. To the cluster, its kills are the same events as an operator's that happen to hit one task in turn.
+Those must not fail a sound job, and the simulator demands that one outlives 27 of them. Such a job still ends at its deadline.
+
+**Cost.** One more field in a task, and one more message. A task that has lost a worker writes a small file on the next.
+
+**Tests.** `tests/regressions/test_killed_workers.py`. Its `test_k109_` shows what is open.
