@@ -35,6 +35,8 @@ constexpr size_t bytes_worth_a_trim = 1 << 20;
 
 constexpr std::chrono::seconds longest_wait_for_parsing(5);
 
+constexpr double seconds_for_discs = 12;  // Of the processor, as for polygons.
+
 // Each takes as much time and memory as the first.
 constexpr size_t max_grids = 8;
 
@@ -164,6 +166,14 @@ std::optional<RegionLayer> Placer::pick_beside_geojson(const Placing& placing,
   return found ? std::optional(std::move(*found)) : std::nullopt;
 }
 
+Result<std::shared_ptr<const std::string>> Placer::text_of(const RegionSetRecord& set) {
+  return texts_.get(set.upload_id, [&] {
+    return read_region_set(store_, set).map([](std::string text) {
+      return std::make_shared<const std::string>(std::move(text));
+    });
+  });
+}
+
 // A set's upload never changes, so what was parsed of it stays true.
 Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& reserve) {
   const Job& job = placing.resolved.job;
@@ -174,7 +184,8 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
   };
   const auto read_set = [&]() -> Result<RegionLayer> {
     TRY(reserve(memory_per_geojson_byte * placing.set.size_bytes));
-    return read_region_set(store_, placing.set).and_then(parse);
+    TRY_ASSIGN(const auto text, text_of(placing.set));
+    return parse(*text);
   };
   if (placing.geojson) {
     return parse(*placing.geojson).and_then(std::bind_front(regions_picked_by, std::cref(job)));
@@ -197,7 +208,15 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
   }
   if (placing.set.is_paged) {
     TRY_ASSIGN(const auto set, directory_for(placing));
-    if (!picks_regions(job)) return read_all_pages(store_, placing.set, reserve);
+    if (!picks_regions(job)) {
+      TRY_ASSIGN(const auto all, whole_paged_sets_.get(placing.set.upload_id, [&] {
+        return read_all_pages(store_, placing.set, reserve).map([](RegionLayer layer) {
+          return std::make_shared<const RegionLayer>(std::move(layer));
+        });
+      }));
+      TRY(reserve(memory_bytes_of(all->regions)));
+      return *all;
+    }
     TRY_ASSIGN(auto found, pick_from_pages(store_, paged_, *set, names_picked_by(job), reserve,
                                            placing.before_reading));
     return regions_picked_by(job, std::move(found));
@@ -243,7 +262,7 @@ Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record,
   TRY(reserve(usual_bytes));
   TRY_ASSIGN(auto moved, regions_on_the_map(std::move(layer), job, map.info, reserve_extra));
   TRY(reserve_for(moved.regions));
-  return std::move(moved).place(job, map.info);
+  return std::move(moved).place(job, map.info, seconds_for_discs);
 }
 
 Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reserve& reserve) {
@@ -256,7 +275,8 @@ Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reser
       return read_facts(store_, folder);
     });
   };
-  TRY_ASSIGN(const auto tail, place_changes_of(placing, store_, facts_of, reserve));
+  TRY_ASSIGN(const auto tail,
+             place_changes_of(placing, std::bind_front(&Placer::text_of, this), facts_of, reserve));
   for (const auto& map : resolved.maps) {
     TRY_ASSIGN(placed.emplace_back().facts, facts_of(map.record.folder));
     placed.back().request_tail = tail;

@@ -125,7 +125,9 @@ void RegionAdmission::place(const Submission& submission, const SharedGeoJson& g
     const auto written = std::make_shared<Objects>(Objects{submission.caller.user});
     gate_.offload(
         submission.caller.user,
-        [=, &store = context_.store, placer = placer_, reserve = submission.reserve] {
+        [=, &store = context_.store, placer = placer_, reserve = submission.reserve,
+         pulse = submission.pulse] {
+          const Pulse::Scope watched(pulse.get());
           RecordingStore recording(store, written->keys);
           return place_and_store(recording, *placer, *placing, *upload, reserve);
         },

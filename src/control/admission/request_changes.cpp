@@ -29,19 +29,19 @@ Result<> check_keeps_order(const RegionSetRecord& set, std::string_view geojson)
               set.name);
 }
 
-Result<GivenChanges> changes_given(const Placing& placing, Store& store) {
+Result<GivenChanges> changes_given(const Placing& placing, const TextOfSet& text_of) {
   GivenChanges given{.barrier_width_m = barrier_width_of(placing.resolved.job)};
   for (const ShapeUse use : all_shape_uses) {
     if (!placing.resolved.job.request.contains(name_of(use))) continue;
-    std::string stored = "{}";
+    auto stored = std::make_shared<const std::string>("{}");
     const auto& sets = placing.resolved.shape_sets;
     if (const auto set = sets.find(name_of(use)); set != sets.end()) {
-      TRY_ASSIGN(stored, read_region_set(store, set->second));
-      if (use == ShapeUse::edits) TRY(check_keeps_order(set->second, stored));
+      TRY_ASSIGN(stored, text_of(set->second));
+      if (use == ShapeUse::edits) TRY(check_keeps_order(set->second, *stored));
     }
     const auto sent = placing.shapes.find(name_of(use));
     const auto text =
-        JsonView::of_checked_object(sent == placing.shapes.end() ? stored : *sent->second);
+        JsonView::of_checked_object(sent == placing.shapes.end() ? *stored : *sent->second);
     TRY_ASSIGN(given.of(use),
                shapes_from_geojson(text, use).map_error(std::bind_front(about_shapes, use)));
   }
@@ -50,7 +50,8 @@ Result<GivenChanges> changes_given(const Placing& placing, Store& store) {
 
 }  // namespace
 
-Result<std::shared_ptr<const std::string>> place_changes_of(const Placing& placing, Store& store,
+Result<std::shared_ptr<const std::string>> place_changes_of(const Placing& placing,
+                                                            const TextOfSet& text_of,
                                                             const FactsOfFolder& facts_of,
                                                             const Reserve& reserve) {
   const Resolved& resolved = placing.resolved;
@@ -59,7 +60,7 @@ Result<std::shared_ptr<const std::string>> place_changes_of(const Placing& placi
   for (const auto& [use, set] : resolved.shape_sets) bytes += set.size_bytes;
   for (const auto& [use, text] : placing.shapes) bytes += text->size();
   TRY(reserve(memory_per_geojson_byte * bytes));
-  TRY_ASSIGN(GivenChanges given, changes_given(placing, store));
+  TRY_ASSIGN(GivenChanges given, changes_given(placing, text_of));
   ChangesOnMaps changes;
   if (resolved.mask) {
     changes.mask_folder = resolved.mask->record.folder;
