@@ -103,7 +103,7 @@ Result<SharedChanges> only_copy(const std::string& key, const MakeChanges& make)
   if (!turn) return make();
   std::erase_if(held, [](const auto& each) { return each.second.expired(); });
   if (SharedChanges known = held[key].lock()) return known;
-  TRY_ASSIGN(const SharedChanges made, make());
+  TRY_ASSIGN(SharedChanges made, make());
   held[key] = made;
   return made;
 }

@@ -129,7 +129,7 @@ std::shared_ptr<Queries::Asked> Queries::find(uint64_t number) const {
 }
 
 template <class Then>
-auto Queries::for_this_try(const Asked& asked, Then then) {
+auto Queries::for_this_try(const Asked& asked, const Then& then) {
   return [this, number = asked.number, tries = asked.tries, then](auto&&... values) {
     const auto same = find(number);
     if (same && same->tries == tries) then(*same, std::forward<decltype(values)>(values)...);

@@ -59,7 +59,7 @@ class Queries {
 
   // For a callback. It does nothing if the query has ended, or has begun again.
   template <class Then>
-  auto for_this_try(const Asked& asked, Then then);
+  auto for_this_try(const Asked& asked, const Then& then);
 
   [[nodiscard]] Result<> check_is_welcome(const Asked& asked);
   [[nodiscard]] std::shared_ptr<void> count_as_preparing(const std::string& account);
