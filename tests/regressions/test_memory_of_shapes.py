@@ -83,6 +83,8 @@ def test_a111_reading_a_jobs_request_does_not_hold_its_barriers_but_checks_them(
     cluster.kill("control-0")
     cluster.start("control-0")
     cluster.wait(job)
+    cluster.wait_until_all_vote()
+    Path(f"/proc/{cluster.pids('control-0')[0]}/clear_refs").write_text("5")  # Forgets the peak of its start.
     before = peak(cluster, "control-0")
     assert '"np"' in eventually(lambda: cluster.request("GET", f"/v1/jobs/{job}/request")).text
     assert peak(cluster, "control-0") < before + 40 * MIB
