@@ -42,7 +42,8 @@ constexpr std::string_view too_large_opening = "One task of this job needs more 
 tl::unexpected<Error> too_large(uint64_t limit_bytes) {
   return fail(Problem::bad_input,
               "{} {} MiB of memory; use fewer regions, merge classes with --reclass, leave out "
-              "medians, choose a smaller --window or --radius, or ask an admin to raise "
+              "medians, simplify any edits and barriers, choose a smaller --window or --radius, or "
+              "ask an admin to raise "
               "task_memory_bytes.",
               too_large_opening, limit_bytes >> 20);
 }

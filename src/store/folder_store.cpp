@@ -86,10 +86,15 @@ class FolderStore final : public Store {
                                 uint64_t size_bytes) override {
     TRY(check_key(key));
     if (offset > 0) {
-      constexpr uint64_t most_bytes_alone = 1 << 20;
-      std::string range(std::min(size_bytes, most_bytes_alone), '\0');
-      if (range.size() == size_bytes && FileReader(root_ / key).read_at(offset, range))
-        return range;
+      constexpr uint64_t most_bytes_alone = 1 << 20;  // Without asking for the file's size.
+      std::error_code unknown;
+      const uint64_t end = size_bytes <= most_bytes_alone
+                               ? offset + size_bytes
+                               : std::filesystem::file_size(root_ / key, unknown);
+      if (!unknown && end > offset) {
+        std::string range(std::min(size_bytes, end - offset), '\0');
+        if (FileReader(root_ / key).read_at(offset, range)) return range;
+      }
       return Store::get_range(key, offset, size_bytes);
     }
     auto bytes = read_file(root_ / key, size_bytes);
