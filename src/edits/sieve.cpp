@@ -26,22 +26,33 @@ class Follower {
   // What becomes of the patch that has this cell, and this code.
   Result<Code> fate_of(Place cell, Code code) {
     std::vector<size_t> met;
-    for (Patch next{.first = cell, .code = code};;) {
-      TRY_ASSIGN(const size_t walk, follow(next.first, next.code));
-      if (!walks_[walk].is_small) return next.code;
-      if (sieve_.fill) return *sieve_.fill;
-      next = walks_[walk].neighbour;
-      if (!is_class(next.code) || std::ranges::count(met, walk) > 0) return code;
-      if (!sieve_.is_small(next, info_.cell)) return next.code;
-      met.push_back(walk);
-    }
+    TRY_ASSIGN(const auto end, end_of_chain({.first = cell, .code = code}, met));
+    for (const size_t walk : met) walks_[walk].end = end;
+    return end.value_or(code);
   }
 
  private:
   struct Walk {
     bool is_small = false;
+    bool is_in_a_chain = false;
+    std::optional<Code> end;           // Of that chain.
     Patch neighbour{.code = no_data};  // The largest.
   };
+
+  // Goes from each small patch to its largest neighbour, up to the first that is large. Nothing if
+  // there is none. Chains can cross the map, so one stops where it meets an earlier one, or itself.
+  Result<std::optional<Code>> end_of_chain(Patch next, std::vector<size_t>& met) {
+    while (true) {
+      TRY_ASSIGN(const size_t walk, follow(next.first, next.code));
+      if (!walks_[walk].is_small) return next.code;
+      if (sieve_.fill) return sieve_.fill;
+      if (std::exchange(walks_[walk].is_in_a_chain, true)) return walks_[walk].end;
+      met.push_back(walk);
+      next = walks_[walk].neighbour;
+      if (!is_class(next.code)) return std::nullopt;
+      if (!sieve_.is_small(next, info_.cell)) return next.code;
+    }
+  }
 
   // A walk that meets an earlier one is in a large patch, or that would not have stopped short.
   Result<size_t> follow(Place start, Code code) {
