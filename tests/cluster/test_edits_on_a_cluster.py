@@ -240,8 +240,9 @@ def test_a_new_map_outlasts_its_purged_source_but_never_loses_its_legend(cluster
             cluster.thaw(*cluster.names("worker"))
         bare, styled = imports
     assert bare.returncode == 0 and both_ways(cluster, "bare-2")["classes"] == cli.census("coarse.tif", "--edits", alerts)["classes"]
-    assert styled.returncode != 0 and "its legend" in styled.stderr
-    assert cluster.request("GET", "/v1/maps/styled-2").status_code == 404
+    assert styled.returncode == 0, styled.stderr
+    assert cluster.request("GET", "/v1/maps/styled-2").json()["legend"] == {"3": "No data"}
+    assert both_ways(cluster, "styled-2")["digest"] == cli.census("coarse.tif", "--edits", alerts, "--reclass", "3=nodata")["digest"]
 
 
 @pytest.mark.parametrize("codes", [(1, 2, 1), range(1000, 11_001)], ids=["merged", "paged"])
