@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-declare -A commits=([0.3.0]=6f1dbab0)
+declare -A commits=([0.3.0]=6f1dbab0 [7bab56d9]=7bab56d9)
 commit=${commits[$1]}
 folder=build-$1
 [[ -x $folder/patchcensus ]] && exit 0

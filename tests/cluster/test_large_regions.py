@@ -2,6 +2,7 @@
 
 import json
 import os
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -70,7 +71,9 @@ def test_a_file_its_import_a_job_and_a_query_agree_with_scipy(states, new_cluste
 
 
 def test_nothing_that_format_45_remembered_outlives_an_upgrade(states, new_cluster, tmp_path):
-    earlier = os.environ.get("PATCHCENSUS_FORMAT_45") or pytest.skip("Set PATCHCENSUS_FORMAT_45 to the program of 7bab56d9.")
+    earlier = Path(__file__).parents[2] / "build-7bab56d9" / "patchcensus"
+    if not earlier.is_file():
+        pytest.skip("it needs the program that `tools/build_release.sh 7bab56d9` builds")
     file, expected = states
     regions, sizes = next(iter(expected.items()))
     new = new_cluster(up=False)

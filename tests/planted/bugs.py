@@ -61,7 +61,7 @@ BUGS = [
     Bug(
         "a map collected because its record is absent",
         "src/control/garbage/garbage.cpp",
-        {"attempt != job.attempt || winner_is_dead": "attempt != job.attempt || winner_is_dead || !is_result"},
+        {"if (!winner_is_dead) std::erase": "if (!winner_is_dead && is_result) std::erase"},
     ),
     Bug(
         "a write to another cluster's store",

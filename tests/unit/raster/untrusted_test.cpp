@@ -60,7 +60,7 @@ class WebServer {
     const std::lock_guard lock(mutex_);
     requests_.push_back(request);
     if (is_side_file(split(request, ' ').at(1)))
-      return "HTTP/1.1 404 -\r\nConnection: close\r\n\r\n";
+      return "HTTP/1.1 404 -\r\nConnection: close\r\n\r\n<Error><Code>NoSuchKey</Code></Error>";
     size_t first = 0;
     size_t last = 0;
     const size_t range = std::min(request.find("Range:"), request.size());
