@@ -12,7 +12,7 @@ control = pytest.mark.control
 
 @pytest.mark.parametrize("fill", [pytest.param(254, marks=control), 15])
 def test_i216_padding_near_the_classes_is_not_counted(fill):
-    result = ask("run", tif("clip.tif", np.where(disc(200), land([0, 1, 2]), fill).astype("uint8")))
+    result = ask("run", tif("clip.tif", np.where(np.pad(disc(100), 50), land([0, 1, 2]), fill).astype("uint8")))
     assert result is None or fill not in cells_by_class(result)
 
 
