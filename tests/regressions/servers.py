@@ -42,9 +42,9 @@ class Ranges(BaseHTTPRequestHandler):
         site, name = self.server, self.path.lstrip("/")
         asked = re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", ""))
         site.before(name, int(asked[1]) if asked else 0)
-        status, headers, body = 404, {}, b""
+        status, headers, body = 404, {}, b"<Error><Code>NoSuchKey</Code></Error>"  # It may stand for a bucket.
         if name in site.forbidden:
-            status = 403
+            status, body = 403, b""
         elif name in site.files:
             status, body = 200, site.files[name]
             if site.sends_etag:
