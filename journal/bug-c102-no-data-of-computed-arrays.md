@@ -9,7 +9,7 @@
 **Fix.** An array is refused until `nodata=` is given if it shows no cell of no-data and was computed from a map. The signs of a map are a reader's grid mapping or coordinates, an inherited fill value, or only 0 and 1.
 `xarray.where` followed by `rio.write_crs` leaves none of those, and looks like an array that was made by hand. It is told by having only two values, or cells of 64 bits.
 Such an array that still names its file is compared with it, and refused if it has a class where the file has no data. `update_map` got `nodata`, so that the question can be answered there.
-A map without no-data gives arrays that look the same, even by mere masking. So no question is asked if the array that it came from is still in memory, and its file has no gap there (`had_no_gaps`).
+A map without no-data gives arrays that look the same, even by mere masking. So no question is asked if the array that it came from is still in memory, its file has no gap there, and the classes are at most renumbered (`had_no_gaps`).
 
 terra keeps NA in comparisons and arithmetic, but `%in%` makes FALSE of it. So R asks about a logical map without any NA.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing updates the stored geotransform, and it was passed on whatever the array's shape.
 
-**Fix.** If it is still the file's, and the array's shape or cells are not, the array is refused until `cell_size` is given.
+**Fix.** If it is still the file's, and the array has another shape or is turned over, the array is refused until `cell_size` is given.
 
 **Test.** `tests/cli/test_computed_arrays.py`.
 

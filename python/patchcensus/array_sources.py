@@ -62,28 +62,59 @@ def fills_files_gaps(layer: Any, file: Any, band: int) -> bool:
     return any(np.any((cells != stored.data) & stored.mask) for cells, stored in _beside_the_files(layer, file, band))
 
 
-def had_no_gaps(layer: Any) -> bool:
-    """For a computed layer: whether the array that it came from is still in memory, and shows that nothing was lost.
+def has_values_of_its_own(cells: Any, file: Any) -> bool:
+    """Whether it has one that no band of the file has. That shows new cells even on another grid."""
+    unseen = np.unique(cells)
+    for top in range(0, file.height, ROWS_AT_ONCE):
+        strip = file.read(window=((top, min(top + ROWS_AT_ONCE, file.height)), (0, file.width)))
+        if (unseen := np.setdiff1d(unseen, strip)).size == 0:
+            return False
+    return True
+
+
+def origin_of(layer: Any) -> Any:
+    """The array that rioxarray read: the layer, or the one that it was computed from. None if that has left the memory.
 
     Computing drops the name of the file. But it hands on the very string that holds the geotransform, which
     rioxarray makes anew for each file that it opens.
     """
+
     def mark_of(array: Any) -> Any:
         return array.coords["spatial_ref"].attrs.get("GeoTransform") if "spatial_ref" in array.coords else None
 
-    if not isinstance(mark := mark_of(layer), str):
+    def was_read(array: Any) -> bool:
+        return {"source", "rasterio_dtype"} <= {*array.encoding}
+
+    if was_read(layer):
+        return layer
+    for each in gc.get_objects() if isinstance(mark := mark_of(layer), str) else []:
+        if type(each) is type(layer):
+            with contextlib.suppress(AttributeError):  # Another thread may be building it.
+                if was_read(each) and mark_of(each) is mark:
+                    return each
+    return None
+
+
+def _only_renumbers(layer: Any, file: Any, band: int) -> bool:
+    """Whether the file has no gap beneath the layer, and each of its classes has a value of its own there."""
+    values: dict[float, float] = {}
+    for cells, stored in _beside_the_files(layer, file, band):
+        codes, firsts, places = np.unique(stored.data.ravel(), return_index=True, return_inverse=True)
+        own = np.array([values.setdefault(*pair) for pair in zip(codes, cells.ravel()[firsts], strict=True)])
+        if np.ma.is_masked(stored) or np.any(own[places] != cells.ravel()):
+            return False
+    return 0 < len(values) == len({*values.values()})
+
+
+def had_no_gaps(layer: Any) -> bool:
+    """Whether a computed layer's file shows that no gap became a class, be it a gap of a clip or of a second map."""
+    if (origin := origin_of(layer)) is None:
         return False
-    arrays = (each for each in gc.get_objects() if type(each) is type(layer))
-    with contextlib.suppress(OSError, StopIteration, AttributeError):  # Another thread may be building an array.
-        origin = next(each for each in arrays if {"source", "rasterio_dtype"} <= {*each.encoding} and mark_of(each) is mark)
-        # Other cells than the file's may come from a second map, whose gaps only NaN would have carried over.
-        carries_gaps = layer.dtype.kind == "f" and layer.dtype == origin.dtype and "dtype" in origin.encoding
-        with open_source(origin.encoding["source"]) as file:
-            if places_in_file(layer, file) is None:
-                return False
-            if any(np.ma.is_masked(stored) for band in file.indexes for _, stored in _beside_the_files(layer, file, band)):
-                return False
-            return carries_gaps or any(has_files_classes(layer, file, band, []) for band in file.indexes)
+    # In arithmetic, only NaN carries a second map's gaps over. Those may well be just one class of this map.
+    carries_gaps = layer.dtype.kind == "f" and layer.dtype == origin.dtype and "dtype" in origin.encoding
+    with contextlib.suppress(OSError), open_source(origin.encoding["source"]) as file:
+        bands = (band for band in file.indexes if carries_gaps or has_files_classes(layer, file, band, []))
+        return any(_only_renumbers(layer, file, band) for band in bands)
     return False
 
 

@@ -1,7 +1,6 @@
 """An xarray DataArray as a map. This only collects what it says: the program interprets that."""
 
 import contextlib
-import functools
 from typing import Any
 
 import numpy as np
@@ -12,7 +11,9 @@ from .array_sources import (
     grid_mapping_in_file,
     had_no_gaps,
     has_files_classes,
+    has_values_of_its_own,
     open_source,
+    origin_of,
     places_in_file,
 )
 from .arrays import ArrayMap
@@ -36,8 +37,8 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
     mapping = _grid_mapping(array)
     stored = _stored_transform(array, mapping)
     array, layer = _with_declared_sign(array, _one_layer(array, band), nodata)
-    if stored and "GeoTransform" not in mapping:
-        layer = _with_centres(layer, stored)
+    if in_attributes := _stored_transform(array, {}):
+        layer = _with_centres(layer, in_attributes)
     rows, cols = layer.dims
     others = [name for name in layer.coords if layer[name].ndim and name not in layer.dims]
     source = str(array.encoding.get("source", ""))
@@ -53,7 +54,8 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
         scale=float(array.attrs.get("scale_factor", 1)),
         offset=float(array.attrs.get("add_offset", 0)),
     )
-    found.has_lost_crs = not found.crs and not mapping and bool(_names_of_grid_mappings(array))
+    needs_its_mapping = not source and "grid_mapping" in array.attrs and not {"lon", "longitude"} & {rows, cols}
+    found.has_lost_crs = not found.crs and not mapping and bool(needs_its_mapping or _names_of_grid_mappings(array))
     if nodata is None:
         _question_nodata(found, is_computed=not source)
         _warn_of_invalid_cells(found, array.attrs)
@@ -62,8 +64,11 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
             _heed_the_warp(found, array, source.removeprefix("WarpedVRT(").removesuffix(")"), nodata)
         elif source and "rasterio_dtype" in array.encoding:
             _heed_the_file(found, array, layer, source, nodata)
-        else:
+        elif source:
             check_not_cut_short(source)
+        elif (origin := origin_of(layer)) is not None:
+            with open_source(origin.encoding["source"]) as file:
+                found.names = _names_in(file, layer, 1, found.nodata) if places_in_file(layer, file) else None
     if nodata is None and _may_have_lost_nodata(found, array, layer) and not had_no_gaps(layer):
         raise _lost_nodata(found)
     return found
@@ -124,6 +129,10 @@ def _heed_the_warp(found: ArrayMap, array: Any, source: str, nodata: float | str
     with open_source(source) as file:
         check_not_cut_short(gdal_name_of(file))
         check_mosaic(found, file, 1, nodata)
+        if nodata is None and not _shows_nodata(found) and not _is_scaled(found, file):
+            if has_values_of_its_own(found.cells, file):
+                raise _lost_nodata(found)
+        found.names = ClassNames(file, 1) if file.count == 1 else None
 
 
 def _heed_the_file(found: ArrayMap, array: Any, layer: Any, source: str, nodata: float | str | None) -> None:
@@ -136,24 +145,45 @@ def _heed_the_file(found: ArrayMap, array: Any, layer: Any, source: str, nodata:
         found.cells = _with_the_files_mask(array, layer, file, band, nodata)
         check_mosaic(found, file, band, nodata, _bounds_within(layer, file))
         if layer.dtype.kind in "buif":
-            _compare_with_the_file(found, layer, file, band, nodata)
+            _compare_with_the_file(found, array, layer, file, band, nodata)
 
 
-def _compare_with_the_file(found: ArrayMap, layer: Any, file: Any, likely_band: int, nodata: float | str | None) -> None:
+def _compare_with_the_file(found: ArrayMap, array: Any, layer: Any, file: Any, band: int, nodata: float | str | None) -> None:
     """The file's cells are read only if something depends on them."""
-
-    @functools.cache
-    def own_band() -> int | None:
-        bands = dict.fromkeys([likely_band, *file.indexes])
-        return next((band for band in bands if has_files_classes(layer, file, band, found.nodata)), None)
-
-    if nodata is None and not _shows_nodata(found) and fills_files_gaps(layer, file, likely_band) and not own_band():
+    found.names = _names_in(file, layer, band, found.nodata)
+    if array.size > layer.size * file.count:  # A stack of several files names that of its first layer.
+        layer = array.isel({dim: 0 for dim in array.dims if dim not in layer.dims})
+    if nodata is None and not _shows_nodata(found) and _has_new_cells(found, layer, file, band):
         raise _lost_nodata(found)
-    if ClassNames(file, likely_band).exist and (band := own_band()):
-        found.names = ClassNames(file, band)
     if not any("across" in each for each in found.coordinates) and found.transform == file.transform.to_gdal():
-        is_scaled = layer.dtype.kind == "f" and (file.scales[0], file.offsets[0]) != (1, 0)
-        found.has_stale_transform = places_in_file(layer, file) is None or not (is_scaled or own_band())
+        turned = layer[::-1], layer[:, ::-1], layer[::-1, ::-1]
+        found.has_stale_transform = places_in_file(layer, file) is None or (
+            not _own_band(layer, file, band, found.nodata) and any(_own_band(each, file, band, found.nodata) for each in turned)
+        )
+
+
+def _has_new_cells(found: ArrayMap, layer: Any, file: Any, band: int) -> bool:
+    """Whether it was given other cells than the file's, in a way that may have filled gaps."""
+    if _is_scaled(found, file):
+        return fills_files_gaps(layer, file, band)
+    if places_in_file(layer, file) is None:
+        cells = layer.values
+        return has_values_of_its_own(cells[~np.isnan(cells) & ~np.isin(cells, found.nodata)], file)
+    return not _own_band(layer, file, band, found.nodata) and not had_no_gaps(layer)
+
+
+def _is_scaled(found: ArrayMap, file: Any) -> bool:
+    return bool(found.cells.dtype.kind == "f" and (file.scales[0], file.offsets[0]) != (1, 0))
+
+
+def _own_band(layer: Any, file: Any, likely_band: int, nodata: list[float]) -> int | None:
+    bands = dict.fromkeys([likely_band, *file.indexes])
+    return next((band for band in bands if has_files_classes(layer, file, band, nodata)), None)
+
+
+def _names_in(file: Any, layer: Any, likely_band: int, nodata: list[float]) -> ClassNames | None:
+    band = ClassNames(file, likely_band).exist and _own_band(layer, file, likely_band, nodata)
+    return ClassNames(file, band) if band else None
 
 
 def _bounds_within(layer: Any, file: Any) -> Any:

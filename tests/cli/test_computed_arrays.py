@@ -94,15 +94,21 @@ def test_an_array_that_was_opened_sliced_or_masked_needs_no_answer(masked):
 def test_a_stack_of_years_may_have_other_gaps_than_the_file_that_it_names():
     land = opened()
     later = land.copy(data=land.values[::-1])
-    assert patchcensus.run(xarray.concat([land, later], "time")).landscape["ta"].tolist() == [60, 60]
+    years = xarray.concat([land, later, land.copy(data=halves(gap=11))], "time")
+    assert patchcensus.run(years).landscape["ta"].tolist() == [60, 60, 100]
 
 
 def test_a_map_without_gaps_can_lose_none_but_those_of_another_map():
     holed = opened().load()
     land, masked = opened(gap=11), opened(gap=11, masked=True)
-    assert hectares(land.where(land != 255)) == hectares(masked.where(masked == 41, 2)) == 100
-    with pytest.raises(patchcensus.BadInput, match="nodata="):
-        hectares(land * 1000.0 + holed)
+    assert hectares(land.where(land != 255)) == hectares(masked.where(masked != 21, 22)) == 100
+    park = [box(X, Y - 1000, X + 1000, Y - 500)]
+    inside, clipped = masked.rio.clip(park, drop=False), land.rio.clip(park, drop=False)
+    warped = land.rio.reproject(3035)
+    refilled = [each.copy(data=(each.values == 41).astype("uint8") + 1) for each in (clipped, warped)]
+    for lost in land * 1000.0 + holed, masked.where(masked == holed.values[::-1], 2), inside.fillna(2), *refilled:
+        with pytest.raises(patchcensus.BadInput, match="nodata="):
+            hectares(lost)
 
 
 def test_the_newest_xarray_is_asked_too(venv_bin):
@@ -135,6 +141,8 @@ def test_a_crs_that_xarray_left_in_the_dataset_is_found():
     subprocess.run(["gdal_translate", "-q", "-ot", "Int16", "land.tif", "land.nc"], check=True)
     found = patchcensus.run(xarray.open_dataset("land.nc")["Band1"], metrics=["np"])
     assert "Long Island" in found.document["run"]["map"]["crs"]
+    with pytest.raises(patchcensus.BadInput, match="crs="):
+        hectares(xarray.open_dataset("land.nc")["Band1"].where(lambda land: land == 41))
 
 
 def test_other_cells_on_another_grid_are_asked_about():
@@ -160,6 +168,8 @@ def test_a_cube_of_stackstac_lies_on_its_own_grid(offset, part):
     land = xarray.DataArray(halves(gap=11), {"y": Y - steps, "x": X + steps}, ("y", "x"), attrs=facts)[part]
     for east, south, code in (499, 401, 21), (501, 401, 41), (501, 399, 11):
         assert patchcensus.run(land, at=Point(X + east, Y - south), patches=True).patches()["class"].item() == code
+    grids = [patchcensus.run(each, nodata="none").document["run"]["map"]["transform"] for each in (land, land.rio.write_crs(32632))]
+    assert grids[0] == grids[1]
 
 
 def test_an_array_has_the_names_of_its_files_classes_while_it_has_their_codes():
@@ -170,7 +180,7 @@ def test_an_array_has_the_names_of_its_files_classes_while_it_has_their_codes():
         f'<PAMDataset><PAMRasterBand band="1"><CategoryNames>{listed}</CategoryNames></PAMRasterBand></PAMDataset>')
     land = rioxarray.open_rasterio("land.tif")[0]
     with rasterio.open("land.tif", "r+") as in_memory:
-        for raster in land, land[20:], in_memory:
+        for raster in land, land[20:], land.where(land.y < Y - 100), in_memory:
             with pytest.raises(patchcensus.BadInput, match="fill"):
                 hectares(raster)
             assert patchcensus.run(raster, fill=9).classes["name"].tolist() == [names[21], names[41]]

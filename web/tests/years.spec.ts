@@ -72,6 +72,23 @@ test("W106: a window that one year has only in part is said to be so", async ({
   await expect(page.getByLabel("Over the years", { exact: true })).toContainText("off the map");
 });
 
+test("C209: a planting can be undone after a change in a year with another CRS", async ({
+  page,
+  cluster,
+}) => {
+  addTwoGrids(cluster, "shifted");
+  await cluster.signIn(
+    page,
+    formOf("shifted_2000", { edits: drawn(square(50, 20, 10), { class: 1 }) }),
+  );
+  await slideTo(page, 1, "shifted_2020");
+  await page.getByRole("button", { name: "4-way" }).click();
+  await slideTo(page, 0, "shifted_2000");
+  await expectShare(page, "Class 1", 51);
+  await page.getByRole("button", { name: "Undo" }).click();
+  await expectShare(page, "Class 1", 50);
+});
+
 /** Only 1985 has wetland (90), and only 2020 has built-up land (50). */
 function addMarsh(cluster: Cluster) {
   addMap(cluster, "marsh_1985", stripes(10, 20, 40, 80, 90), "--legend=worldcover");

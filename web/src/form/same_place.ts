@@ -35,10 +35,10 @@ const boxOf = (rect: Rect, plane: Plane) =>
 
 const isUpright = ({ layout: { transform } }: Plane) => transform[2] === 0 && transform[4] === 0;
 
-function withNamedCrs(request: CensusRequest, crs: string): CensusRequest {
+function withNamedCrs(request: CensusRequest, crs: string, old = "map"): CensusRequest {
   const named = (["regions", "edits", "barriers", "at"] as const).flatMap((option) => {
     const file = request[option] as RegionFile | undefined;
-    return file?.crs?.properties?.name === "map"
+    return file?.crs?.properties?.name === old
       ? [[option, layerOf("", file.features, crs).file]]
       : [];
   });
@@ -69,7 +69,11 @@ export function atTheSamePlace(
     ? { ...request, ...placeOf("polygon", withMiddles(corners), from) }
     : request;
   if (hasOneCrs) return drawn;
-  if (from.layout.crs) return withNamedCrs(drawn, from.layout.crs);
+  if (from.layout.crs) {
+    const named = withNamedCrs(drawn, from.layout.crs);
+    // Back in the CRS in which they were drawn, sketches can be undone and added to again.
+    return others.length === 1 ? withNamedCrs(named, "map", others[0].layout.crs) : named;
+  }
   // Nothing says where a map without a CRS lies on the others.
   return drawn.regions || drawn.edits || drawn.barriers ? undefined : drawn;
 }
