@@ -185,7 +185,7 @@ def test_an_array_has_the_names_of_its_files_classes_while_it_has_their_codes():
                 hectares(raster)
             assert patchcensus.run(raster, fill=9).classes["name"].tolist() == [names[21], names[41]]
     swapped = land.copy(data=land.values[:, ::-1])
-    assert patchcensus.run(swapped, fill=9).classes["name"].isna().all()
+    assert patchcensus.run(swapped, nodata=9).classes["name"].isna().all()
 
 
 def test_a_window_is_refused_on_arrays_with_different_grids():

@@ -71,7 +71,7 @@ def test_c202_new_cells_for_a_reprojected_or_clipped_array_are_asked_about(with_
     assert after in (None, before)
 
 
-@pytest.mark.parametrize("step", [control(""), ".rio.write_crs(32632)", ".rio.clip_box(479000, 5799000, 480800, 5801000)"])
+@pytest.mark.parametrize("step", [control(""), control(".rio.write_crs(32632)"), ".rio.clip_box(479000, 5799000, 480800, 5801000)"])
 def test_c203_a_cube_from_stackstac_keeps_its_place_after_a_step_in_rioxarray(with_maps, step):
     assert with_maps(f"""
         land = opened("gaps.tif", masked=True)

@@ -20,7 +20,7 @@ def test_p50_a_coarsened_row_does_not_keep_the_old_height(in_python):
             "computed window": land.rio.isel_window(Window(0, 5, 40, 1)) + 1,
             "placed row": row.rio.write_transform(from_origin(500_000, 5_800_000, 30, 600)),
         }
-        answer = {name: unless_refused(lambda: round(patchcensus.run(array).landscape["ta"].item(), 6))
+        answer = {name: unless_refused(lambda: round(patchcensus.run(array, nodata="none").landscape["ta"].item(), 6))
                   for name, array in arrays.items()}
     """)
     assert found == {"row": None, "odd row": None, "column": None, "cell": None,
@@ -36,7 +36,7 @@ def test_p50_one_coordinate_that_is_left_shows_a_stale_geotransform(in_python):
         coarse = land.coarsen(x=10, y=10).max()
         placed = coarse.drop_vars("y").rio.write_transform(from_origin(500_000, 5_800_000, 300, 300))
         arrays = land.drop_vars("y"), coarse.drop_vars("y"), coarse.drop_vars("x"), placed
-        answer = [unless_refused(lambda: round(patchcensus.run(array).landscape["ta"].item(), 6)) for array in arrays]
+        answer = [unless_refused(lambda: round(patchcensus.run(array, nodata="none").landscape["ta"].item(), 6)) for array in arrays]
     """) == [10_800, None, None, 10_800]
 
 
@@ -48,10 +48,10 @@ def test_u51_the_advice_for_one_row_gives_its_true_area(in_python):
         row = rioxarray.open_rasterio("land.tif").isel(x=slice(40), y=slice(20)).coarsen(y=20).max()
         WIDTH, HEIGHT, WEST, NORTH = 30, 600, 500_000, 5_800_000
         try:
-            patchcensus.run(row)
+            patchcensus.run(row, nodata="none")
         except patchcensus.BadInput as error:
             advice = str(error).partition("as with ")[2].removesuffix(".")
-        answer = round(patchcensus.run(eval("row" + advice)).landscape["ta"].item(), 6)
+        answer = round(patchcensus.run(eval("row" + advice), nodata="none").landscape["ta"].item(), 6)
     """) == 72
 
 

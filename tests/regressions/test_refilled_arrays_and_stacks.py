@@ -19,7 +19,7 @@ def test_q50_new_classes_of_a_decoded_array_may_include_its_files_no_data_value(
         array = array.copy(data=np.digitize(array.values, [2, 3]).astype("{kind}"))
         classes = lambda **options: [each["class"] for each in patchcensus.run(array, **options).document["classes"]]
         answer = unless_refused(classes), classes(nodata="none")
-    """) == [[0, 1, 2] if kind == "float32" else None, [0, 1, 2]]
+    """) == [None, [0, 1, 2]]
 
 
 def test_q50_a_declared_value_or_a_mask_is_not_counted(in_python):
