@@ -69,6 +69,7 @@ def test_y51_a_layer_whose_file_was_replaced_is_counted_as_it_is_held(in_qgis, i
 
 def test_y51_a_layer_is_refused_only_if_it_differs_from_its_file(in_qgis):  # noqa: F811
     ones = np.ones((30, 40), "uint8")
+    ones[15, 20] = 3  # So that the map has data without its ones.
     edited = ones.copy()
     edited[-1, -1] = 2
     files = {"same.tif": {}, "cells.tif": {"cells": edited}, "cells.nc": {"cells": edited, "driver": "netCDF"},
