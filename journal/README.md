@@ -176,3 +176,16 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [The wheel](the-wheel.md) | Which GDAL to ship, and how old a Linux it fits. |
 | [Debian 13, R, QGIS and Slurm](other-systems.md) | Four bugs that only a second system showed, and clients that interpret nothing. |
 | [Several maps in Python and R](layers-in-clients.md) | What a client adds to a query, and when maps share a command. |
+
+## After 7bab56d9
+
+- [Breaking the fill rule](breaking-the-fill-rule.md)
+- [Trying to break the fixes of answers and hangs](breaking-the-fixes-of-answers.md)
+- [Breaking the fixes of the clients](breaking-the-fixes-of-clients.md)
+- [Breaking the store's fixes](breaking-the-stores-fixes.md)
+- [Promises that the documents contradict or have weakened](contradicting-promises.md)
+- [The eleventh check of the promises](promise-check-11.md)
+- [Tests that had come to ask for less](restored-strictness.md)
+- [The independent test of the analyses](testing-the-analyses.md)
+- [The independent test of the operator's tools](testing-the-operators-tools.md)
+- [Features and speed work that are not shipped](unshipped-0.4.md)

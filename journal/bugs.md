@@ -626,3 +626,140 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Z70: QGIS still counted other cells than the layer's](bug-z70-changes-that-the-comparison-missed.md)
 - [Z71: QGIS could count the new map on a server while the layer showed the old](bug-z71-map-replaced-on-a-server.md)
 - [Z75: QGIS refused polygons in a plain `.sqlite`](bug-z75-polygons-in-sqlite.md)
+
+## Found in 7bab56d9, and in its fixes
+
+- [A101, Q107: drawing edits and barriers was neither priced nor stopped](bug-a101-drawing.md)
+- [A102: abandoned queries with a jagged edit held a control node's threads](bug-a102-abandoned-placing.md)
+- [A103: a table over many years, with roads, ran nodes out of memory](bug-a103-index-for-each-map.md)
+- [A104: a query with barriers on two grids took gigabytes](bug-a104-plan-for-each-map.md)
+- [A105: abandoned requests with wide buffers locked everyone out](bug-a105-wide-buffers.md)
+- [A106: abandoned queries for `prox` kept the workers busy](bug-a106-neighbour-search.md)
+- [A107: a worker kept its last job's barriers beyond its budget](bug-a107-kept-barriers.md)
+- [A109: a named set was ignored beside `points` or `candidates`](bug-a109-two-kinds-of-regions.md)
+- [A110, K112: a request that could not succeed was accepted, and failed later](bug-a110-late-refusals.md)
+- [A111: 24 reads of one job's request killed a control node](bug-a111-reading-a-request.md)
+- [C101: QGIS took selected features in a random order](bug-c101-order-of-a-selection.md)
+- [C102, C103: The no-data of a computed array was counted as land](bug-c102-no-data-of-computed-arrays.md)
+- [C104: After `xarray.where`, feet and Mercator were taken as metres](bug-c104-emptied-crs.md)
+- [C105: A sliced array without coordinates kept its file's geotransform](bug-c105-stale-geotransform.md)
+- [C106: A GeoDataFrame's index was dropped from edits and points](bug-c106-fields-in-an-index.md)
+- [C107: `--at` dropped a point without a shape](bug-c107-points-without-a-place.md)
+- [C108: A category named "No data" was counted in R and xarray](bug-c108-names-of-categories.md)
+- [C109: QGIS ignored a tile layer's no-data settings](bug-c109-tiles-layers.md)
+- [C110: `band="all"` on a rasterio dataset gave empty tables](bug-c110-all-bands-of-a-dataset.md)
+- [C111: A total loss was a gap in R's trend](bug-c111-loss-as-a-gap.md)
+- [C112: A change made text of regions' numbers](bug-c112-types-of-regions.md)
+- [C113: R refused a sound table of rules](bug-c113-table-of-rules.md)
+- [C114: A cube from stackstac lay half a cell off](bug-c114-coordinates-at-corners.md)
+- [C201: The land outside a clip still became a class](bug-c201-land-outside-a-clip.md)
+- [C202: `copy(data=...)` of a reprojected or clipped array counted no-data](bug-c202-new-cells-on-another-grid.md)
+- [C203: A cube from stackstac was half a cell off after a step in rioxarray](bug-c203-stackstac-after-rioxarray.md)
+- [C204: A class named "No data" was counted in a masked or warped array](bug-c204-names-after-masking.md)
+- [C205: A masked netCDF variable in feet was measured in metres](bug-c205-crs-of-a-masked-variable.md)
+- [C206: Years that were only opened and stacked were refused](bug-c206-stacks-of-years.md)
+- [C209: Plantings stayed locked after a year with another CRS](bug-c209-sketches-and-another-crs.md)
+- [E101: on a map of a wide type, edits with groups were refused, and the advice gave a wrong answer](bug-e101-edits-of-wide-maps.md)
+- [E102: a mask's undeclared fill was kept by an open range](bug-e102-fill-of-a-mask.md)
+- [E103: an edit in a code that the import's `*` had replaced became a new class](bug-e103-edits-in-replaced-codes.md)
+- [E104: `submit --invalid skip --regions-out` always failed](bug-e104-skipped-regions.md)
+- [E105: a mask's rule was applied to codes that its import had replaced](bug-e105-masks-in-replaced-codes.md)
+- [E106: edits and barriers across the antimeridian went the long way](bug-e106-edges-in-doubt.md)
+- [E107: barriers that all missed the map were accepted](bug-e107-shapes-round-the-map.md)
+- [H102, K104: after a rest, a large cluster left jobs pending](bug-h102-lost-pulls.md)
+- [H104: `import --from` burnt tiles into a version that they were not checked against](bug-h104-corrections-of-another-version.md)
+- [H201: on a folder whose syncs took over 2 s, no change was ever confirmed](bug-h201-drafts-of-marks.md)
+- [H206: `--mmu-fill neighbour` did not end on a speckled map](bug-h206-forgotten-patches.md)
+- [I101: fill round a continuous map was counted under a threshold](bug-i101-fill-round-amounts.md)
+- [I102: two inch marks made a table's rows vanish](bug-i102-inch-marks.md)
+- [I103: a legend's "Sin datos" made land of the padding](bug-i103-named-padding.md)
+- [I104: padding with an unusual value was counted](bug-i104-padding-of-any-value.md)
+- [I105: a band named by a year could not be chosen](bug-i105-band-named-by-a-year.md)
+- [I106: a descriptor's background was lost under another title](bug-i106-titles-of-a-descriptor.md)
+- [I107, U104: a threshold in real units was applied to stored values](bug-i107-threshold-on-a-scaled-band.md)
+- [I108: a folder with a half-downloaded tile gave half a map](bug-i108-unready-tiles.md)
+- [I201, I209, I211: valid ranges in real units, or with the wrong sign](bug-i201-limits-in-real-units.md)
+- [I202, I203, I204, I205, I207: fill that the rule of standing overlooked](bug-i202-fill-within-the-range.md)
+- [I206, I210, I212: the check of a scaled band's thresholds missed two routes, and refused R's probe](bug-i206-scale-of-imported-maps.md)
+- [I208: a corrected tile that only erases was refused](bug-i208-tile-that-erases.md)
+- [I213: islands and coasts were asked about](bug-i213-seas-with-a-late-code.md)
+- [Some options were passed over in silence, and some jobs were accepted only to fail](bug-idle-options.md)
+- [K101: a 0 beside three classes of a product was counted](bug-k101-zero-beside-few-classes.md)
+- [K103: `import --from` took original codes on a reclassed map of 0.3.0](bug-k103-unrecorded-imports.md)
+- [K105: Two control nodes told the workers of different maps for ever](bug-k105-endless-assignments.md)
+- [K106: stale listings failed an import](bug-k106-stale-listings.md)
+- [K109: a job goes on getting workers killed (open in part)](bug-k109-killed-workers.md)
+- [K111: a refused copy of the store was blamed on the ledger, and a byte order mark was refused](bug-k111-words-for-a-copy.md)
+- [K116: kilometres round the origin of a map's own projection were taken as metres](bug-k116-kilometres-round-a-site.md)
+- [K117: TopoJSON names that look like dates changed](bug-k117-dates-in-topojson.md)
+- [K118: cells of one degree from 0, 0 are taken as metres](bug-k118-degrees-from-the-origin.md)
+- [K120: fill between the squares of the sample was counted](bug-k120-fill-between-the-squares.md)
+- [K121: a rare class that the legend lacks got no warning](bug-k121-rare-class-and-legend.md)
+- [K122: overlapping tiles of a VRT hid each other](bug-k122-tiles-that-hide-each-other.md)
+- [K125: a side file in another case was missed on a web server](bug-k125-side-file-in-capitals.md)
+- [Classes that JPEG made up were counted](bug-lossy-compression.md)
+- [A local `rank` once failed with a missing tree](bug-missing-tree.md)
+- [N101, Q101: `mesh_cbc` of a large region was wrong on an imported map](bug-n101-smaller-side.md)
+- [N102, E108: `whole_area_ha` held another measure, and `--at` or `--largest` failed](bug-n102-misplaced-column.md)
+- [N103: a region that is all background had no rows for the classes](bug-n103-all-background.md)
+- [N104: `--regions-out` asked for the `--regions` that was given](bug-n104-regions-on-the-cluster.md)
+- [N105: 255 classes and barriers were called more than 255 classes](bug-n105-barriers-among-255-classes.md)
+- [N106: `verify --region-table` refused a metric that nobody named](bug-n106-verify-on-a-distorted-map.md)
+- [N206: Python's `Result.metrics` looked only at the first region](bug-n206-metrics-of-a-result.md)
+- [N207: `of_class=False` mapped the whole landscape's metric](bug-n207-the-class-false.md)
+- [O101: a token never expired if control nodes of 0.3.0 made it](bug-o101-ignored-expiry.md)
+- [O102: back on 0.3.0, a pending `import --from` was done with a wrong map](bug-o102-misread-by-0.3.0.md)
+- [O103: a large set that 0.3.0 had restored crashed a control node](bug-o103-set-that-lost-its-flag.md)
+- [O104: an expired token worked again after a restore](bug-o104-expired-tokens-return.md)
+- [O105: after a restore, the collector removed a map whose import was pending in the upgrade](bug-o105-kept-under-another-name.md)
+- [O106: deleting a map with a legend failed a pending `import --from`](bug-o106-legend-of-a-deleted-map.md)
+- [O107: a purged set could stay in the store for good](bug-o107-purged-set-stays.md)
+- [O207: R reported a damaged output as an outage](bug-o207-damage-in-r.md)
+- [O209: after a restore, a map in the trash that lacked an object was given up in silence](bug-o209-trash-given-up.md)
+- [Q102: `change` read the later map by the earlier one's legend](bug-q102-legends-of-two-dates.md)
+- [Q103: three analyses, masks and zones counted a saved legend's no-data](bug-q103-saved-legends.md)
+- [Q104, H101: `job:ID` ended with the job's old map](bug-q104-regions-of-an-earlier-job.md)
+- [Q105: `job:ID` was refused on the job's own maps](bug-q105-regions-on-several-grids.md)
+- [Q106, H103: while the store was away, a query on a whole stored set failed](bug-q106-whole-sets.md)
+- [Q202: a mask without a CRS kept another place in a year with another CRS](bug-q202-mask-without-a-crs.md)
+- [Q203: an anchored grid was refused with the advice to give what was given](bug-q203-advice-for-grids.md)
+- [Q204: `--mmu-fill neighbour` did not end where equal small patches form long chains](bug-q204-chains-of-small-patches.md)
+- [Q205: a job with too many polygons as barriers got advice that could not help](bug-q205-advice-for-barriers.md)
+- [S101, K102: on a bucket, `import --from` confirmed a map with a damaged pack](bug-s101-damaged-pack-copied.md)
+- [S102: a side file that seemed absent for a moment was left out for good](bug-s102-side-file-absent-for-a-moment.md)
+- [S103: a control node with a wrong clock failed imports from a bucket](bug-s103-wrong-clock.md)
+- [S104: a 400 that means "try again" failed an import](bug-s104-400-that-passes.md)
+- [S105, S209, S206: keys that are still valid stop serving while their renewal fails](bug-s105-valid-keys.md)
+- [S107: `init --renew` undid edits of the store's settings](bug-s107-renewal-undid-edits.md)
+- [S108, K107: a `credential_process` that hung was blamed on a mount](bug-s108-hung-credential-process.md)
+- [S110: on a Ceph that encrypts, jobs with regions failed, and a restored cluster lost its trash](bug-s110-buckets-that-cannot-copy.md)
+- [S111: the remedy for a full ledger did nothing for a week](bug-s111-remedy-for-a-full-ledger.md)
+- [S112: the Slurm script failed in a folder with `%` in its name](bug-s112-percent-in-a-folder.md)
+- [S202: back on 0.3.0, a pending import with `--fill` counted its fill](bug-s202-pending-fill.md)
+- [S203: a token did not expire while the store's folder was away](bug-s203-expiry-in-an-outage.md)
+- [S207: an import failed with the former error of a `credential_process`](bug-s207-former-error.md)
+- [S210: back on 0.3.0, `jobs` failed if a job had been pending in the upgrade](bug-s210-unlisted-jobs.md)
+- [T101: a unit test of the shared memory limit failed by chance](bug-t101-race-in-a-test-of-memory.md)
+- [T102: the tests' S3 server now and then did not start](bug-t102-ceph-that-did-not-start.md)
+- [T103: the other tests that came and went](bug-t103-tests-that-come-and-go.md)
+- [U101: netCDF in the form of ESA CCI was read as all no-data](bug-u101-unsigned-netcdf.md)
+- [U102, C115: `change` paired codes that the two maps name differently](bug-u102-names-of-two-dates.md)
+- [U103: tiles that name a code differently were joined](bug-u103-names-of-tiles.md)
+- [U105: a mask's rule that named its no-data value kept none of those cells](bug-u105-rule-that-names-no-data.md)
+- [U106: a part of a GeoJSON shape that lacked brackets was dropped](bug-u106-missing-brackets.md)
+- [U107: a map and its copy did not lie on the same grid](bug-u107-order-of-axes.md)
+- [U109, U108: zones were not read as maps are](bug-u109-zones-and-the-reader-of-maps.md)
+- [W101: Compare paired unrelated classes by their codes](bug-w101-false-pairs.md)
+- [W102: A moving window dropped the form's circle, edits, mask and mapping unit](bug-w102-dropped-options.md)
+- [W103: After Sign out, another tab still showed a private result](bug-w103-other-tabs.md)
+- [W104: A moving window or a change ran on a replaced map](bug-w104-replaced-maps.md)
+- [W105: A dead control node was shown as up](bug-w105-dead-node-up.md)
+- [W106: a window counted another place in a year that has another grid](bug-w106-one-place.md)
+- [W106: The page sent cells to years that have another grid](bug-w106-the-pages-places.md)
+- [W107: Changing a class rewrote the rules for other years' classes](bug-w107-rules-of-other-years.md)
+- [W108: With a road drawn, the patch card showed only an error](bug-w108-card-beside-a-road.md)
+- [W109: Fourteen plantings were lost on Back](bug-w109-lost-plantings.md)
+- [W110: A total loss was a gap in the page's trend](bug-w110-loss-as-a-gap.md)
+- [W111: The patch card named the wrong class after a mapping unit](bug-w111-cards-class.md)
+- [W112: A link did not notice a replaced mask](bug-w112-replaced-mask.md)
+- [W113: Five smaller faults in drawing](bug-w113-faults-in-drawing.md)

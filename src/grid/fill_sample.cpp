@@ -78,7 +78,7 @@ Result<std::map<Code, std::vector<Rect>>> squares_with(const std::set<Code>& cod
   }
   for (auto& [code, squares] : found) {
     std::ranges::sort(squares, {}, [](const Rect& each) { return std::pair(each.row, each.col); });
-    squares.erase(std::ranges::unique(squares).begin(), squares.end());
+    squares.erase(std::unique(squares.begin(), squares.end()), squares.end());
   }
   return found;
 }

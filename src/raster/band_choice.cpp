@@ -220,7 +220,7 @@ std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& opt
     if (std::ranges::count(values, value) == 0) values.push_back(value);
   }
   for (double& value : values) value = with_declared_sign(value, band);
-  values.erase(std::ranges::unique(values).begin(), values.end());
+  values.erase(std::unique(values.begin(), values.end()), values.end());
   return values;
 }
 

@@ -152,7 +152,7 @@ def test_j70_a_workers_messages_do_not_pile_up_in_a_control_node(small):
             thief.publish("to.control", costly)
 
         def is_through():
-            thief.publish("to.control", thief.message(6, text(b"last") + bytes(1) + text(b"last-1") + bytes([9, 0, 0, 0, 1, 0])))
+            thief.publish("to.control", thief.message(6, text(b"last") + bytes(1) + text(b"last-1") + bytes([9, 0, 0, 0, 1, 0, 0])))
             return cluster.request("GET", "/readyz").json()["workers"] == 2
 
         eventually(is_through, seconds=300)

@@ -219,7 +219,7 @@ Result<> check_member(const VrtMember& member, const Conversion& conversion, boo
 }
 
 Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks, int depth,
-                   bool keeps_zeros, std::vector<double> left_out) {
+                   bool keeps_zeros, const std::vector<double>& left_out) {
   const bool exposes_nodata = function_exposes_nodata(band, vrt);
   const bool is_warped = vrt.kind == VrtKind::warped;
   for (const VrtMember& member : vrt.members) {
