@@ -230,7 +230,7 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
     TRY(check_vrt(
         inner.band, *inner.vrt, checks, depth + 1,
         keeps_zeros && (!member.changes_values || member.only_multiplies) && !exposes_nodata,
-        std::move(left_out_of_it)));
+        left_out_of_it));
     TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
   }
   TRY(check_marks_gaps(band, vrt, depth, keeps_zeros));
@@ -263,7 +263,7 @@ Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks
                             int depth) {
   std::vector<double> left_out;
   if (vrt.nodata && !Snapshot::current()->options().nodata) left_out.push_back(*vrt.nodata);
-  return check_vrt(band, vrt, checks, depth, /*keeps_zeros=*/true, std::move(left_out));
+  return check_vrt(band, vrt, checks, depth, /*keeps_zeros=*/true, left_out);
 }
 
 bool has_computed_cells(const VrtBand& vrt, int depth) {
