@@ -6,7 +6,7 @@ Found by the independent tests of the core's numbers and of edits, as leads.
 
 | Request | Now |
 |---|---|
-| `--geoparquet` with a CSV table, or none | Refused |
+| `--geoparquet` without a table | Refused. Refusing it with CSV too hit `submit --keep-patches` and the clients, so that was taken back. |
 | `--region-field` with a raster of zones | Refused |
 | `import --from` with `--reclass`, `--fill`, `--nodata` or `--band`, and no tile | Refused |
 | `rank --to-class 1` for the first group, on a map without the class 1 | Refused |

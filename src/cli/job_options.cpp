@@ -177,13 +177,6 @@ Result<> JobOptions::check_outputs(const Job& job) const {
   }
   TRY(check_no_option_names(output_paths()));
   TRY(check_filters_have_a_table(job));
-  if (const auto table = files().find(patches_output);
-      job.geoparquet && table != files().end() &&
-      table_format_of(table->second) == TableFormat::csv) {
-    return fail(
-        Problem::bad_input,
-        "--geoparquet needs a Parquet file; end the table's name with .parquet, or leave it out.");
-  }
   return regions.check_output(job);
 }
 

@@ -37,6 +37,7 @@ def test_the_steps_lead_from_an_empty_bucket_to_the_right_answer(ceph, patchcens
     monkeypatch.setenv("PATH", str(patchcensus_path.parent), prepend=":")
     with contextlib.ExitStack() as stack:
         site, givers = stack.enter_context(serving(Site())), {}
+        site.body_of_a_refusal = b"<Error><Code>NoSuchKey</Code></Error>"
         for role, policy in zip(("control", "worker"), blocks("json"), strict=True):
             ceph.add_role(role, json.loads(on_this_machine(policy, ceph, site)))
             givers[role] = stack.enter_context(serving(KeyGiver(ceph.temporary_keys(role).copy)))

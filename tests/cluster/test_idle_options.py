@@ -35,7 +35,6 @@ def test_the_result_says_that_no_metric_uses_an_option(cluster, option, user):
 
 @pytest.mark.parametrize(("job", "routes"), [
     ("--geoparquet", ROUTES),
-    ("--geoparquet --patches rows.csv", ROUTES[:3]),
     ("--region-field county --regions {}", ROUTES),
 ])
 def test_an_option_that_cannot_be_obeyed_is_refused(cluster, job, routes):

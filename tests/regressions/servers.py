@@ -20,6 +20,7 @@ class Site(ThreadingHTTPServer):
     sends_etag = True
     shift = 0
     forbidden = ()
+    body_of_a_refusal = b""
 
     def __init__(self):
         super().__init__(("127.0.0.1", 0), Ranges)
@@ -42,9 +43,9 @@ class Ranges(BaseHTTPRequestHandler):
         site, name = self.server, self.path.lstrip("/")
         asked = re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", ""))
         site.before(name, int(asked[1]) if asked else 0)
-        status, headers, body = 404, {}, b"<Error><Code>NoSuchKey</Code></Error>"  # It may stand for a bucket.
+        status, headers, body = 404, {}, site.body_of_a_refusal
         if name in site.forbidden:
-            status, body = 403, b""
+            status = 403
         elif name in site.files:
             status, body = 200, site.files[name]
             if site.sends_etag:

@@ -117,7 +117,7 @@ def test_o102_going_back_to_0_3_0_does_not_end_a_pending_import_from_with_a_wron
 
     def state_after(restart, name):
         cluster.kill("worker-0")
-        job = begin_import(cluster, tmp_path / "tile.tif", "--from", "old", "--name", name)
+        job = begin_import(cluster, tmp_path / "tile.tif", "--from", "old", "--name", name, "--reclass", "1=1,2=2,3=3,4=4,5=5")
         restart()
         return ask(cluster, "GET", f"/v1/jobs/{job}?wait=15").json().get("state")
 

@@ -78,7 +78,7 @@ def test_x52_a_job_that_gets_its_worker_killed_fails_though_that_workers_disk_is
         for _ in range(10):
             last = note.read_bytes()
             with worker_of(cluster, disk, LD_PRELOAD=ballast):
-                eventually(lambda: has_failed() or ((now := note.read_bytes()) != last and now.startswith(b"PCdie")))
+                eventually(lambda: has_failed() or ((now := note.read_bytes()) != last and now.startswith(b"PCdie") and b"memory budget" in now))
             if has_failed():
                 break
     assert "killed while over their memory budget" in cluster.wait(job)["reason"]

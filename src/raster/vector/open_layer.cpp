@@ -146,6 +146,8 @@ Result<OGRLayerH> open_sites(RegionFile& file, const std::string& path, Result<T
 Dataset raster_without_shapes(const std::string& path) {
   // GDAL can take a table for a grid, and an overlay in KML for a raster.
   if (ends_in(path, ".csv .tsv .txt .kml .kmz .json .geojson .shp")) return nullptr;
+  // Opening a database that is being edited touches its log, which would then seem to have changed.
+  if (std::error_code absent; std::filesystem::exists(path + "-wal", absent)) return nullptr;
   const KeptErrorState kept;
   const ErrorTrap ignored;
   const auto open_as = [&](unsigned kind) {
