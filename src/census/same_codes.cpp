@@ -9,8 +9,9 @@
 namespace patchcensus {
 namespace {
 
-constexpr std::array options_with_classes{"reclass", "group",    "edits",    "to_class",
-                                          "forest",  "of_class", "contrast", "similarity"};
+// Besides those that make rules, whose classes are known here.
+constexpr std::array options_with_classes{"edits",    "to_class", "forest",
+                                          "of_class", "contrast", "similarity"};
 
 bool has(const auto& values, Code code) {
   return std::ranges::count(values, code) > 0;
@@ -72,8 +73,7 @@ Legend names_in(const CodedMap& map) {
   return names;
 }
 
-Result<> check_names(const Legend& one, const Legend& other) {
-  const auto conflicts = conflicts_between(one, other);
+Result<> check_names(const std::map<Code, std::string>& conflicts) {
   if (conflicts.empty()) return {};
   return fail(Problem::bad_input,
               "The maps name their classes differently, as {}; import each with a --reclass or a "
@@ -162,7 +162,8 @@ CodedMap codes_of(const CellSource& map) {
 
 Result<> check_codes_of_dates(const CodeOptions& options, const CodedMap& before,
                               const CodedMap& after) {
-  if (!options.names_a_legend) TRY(check_names(names_in(before), names_in(after)));
+  if (!options.names_a_legend)
+    TRY(check_names(conflicts_between(names_in(before), names_in(after))));
   TRY(check_classes_of(after, before, options.job));
   TRY(check_classes_of(before, after, options.job));
   return check_rules_of_imports(Import(before.info), Import(after.info), options.job);
@@ -170,9 +171,20 @@ Result<> check_codes_of_dates(const CodeOptions& options, const CodedMap& before
 
 Result<> SeriesOfCodes::add(const CodeOptions& options, const CodedMap& map) {
   const auto is_given = [&](const char* option) { return options.job.request.contains(option); };
-  if (options.names_a_legend || std::ranges::none_of(options_with_classes, is_given)) return {};
+  const bool may_name_any = std::ranges::any_of(options_with_classes, is_given);
+  if (options.names_a_legend || !(may_name_any || is_given("reclass") || is_given("group")))
+    return {};
   const Legend names = names_in(map);
-  TRY(check_names(names_, names));
+  auto conflicts = conflicts_between(names_, names);
+  if (!may_name_any) {
+    conflicts.merge(conflicts_between(names, names_));  // A name that has moved has two codes.
+    const Reclass& rules = options.job.asked_reclass();
+    const std::set<Code> targets = rules.merged_into();
+    std::erase_if(conflicts, [&](const auto& each) {
+      return !rules.target_of(each.first) && !targets.contains(each.first);
+    });
+  }
+  TRY(check_names(conflicts));
   for (const auto& [code, style] : names) {
     if (!style.name.empty()) names_.try_emplace(code, style);
   }

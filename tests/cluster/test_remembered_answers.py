@@ -94,9 +94,10 @@ def test_answers_follow_every_change_of_a_map_a_legend_a_set_or_an_option(cluste
     job, files, legends, now, reused = {}, {}, {}, {}, 0
 
     def name_classes(name, label):
-        # Years that name a code differently take no reclass, so a legend shows by its colours.
+        # Years that name a code differently take no rule for it, so the codes in DETAILS keep their names.
         colour = f"#{random.Random(label).getrandbits(24):06x}"
-        legends[name] = {str(code): {"name": f"class {code}", "colour": colour} for code in range(10, 101, 5)}
+        legends[name] = {str(code): {"name": f"{'kept' if code in (10, 20, 30) else label}{code}", "colour": colour}
+                         for code in range(10, 101, 5)}
         assert cluster.request("PUT", f"/v1/maps/{name}/legend", json={"legend": legends[name]}, via="control-2").ok
 
     def replace_map(name):

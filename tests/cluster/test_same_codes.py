@@ -75,6 +75,9 @@ def save_legend(cluster, name, legend, file="land.tif"):
     ("named swapped --kind change", "12 is 'Crop' in one and 'Bog' in the other", "--legend corine"),
     ("named renumbered --kind change", "'Crop' is 12 in one and 42 in the other", "--legend dynamicworld"),
     ("named swapped --group crop=12 --group other=*", "name their classes differently", "--legend corine"),
+    ("named swapped --reclass 12=23", "12 is 'Crop' in one", "--legend corine"),
+    ("named swapped --reclass 23=48", "48 is 'Bog' in one", "--legend dynamicworld"),
+    ("named renumbered --reclass 12=nodata", "'Crop' is 42 in one and 12 in the other", "--legend dynamicworld"),
     ("named swapped --kind morphology --forest 12", "name their classes differently", "--legend corine"),
     ("plain holed --kind change", "48, which is no-data in the other", "--reclass 48=nodata"),
     ("corine plain --kind change", "48, which is no-data in the other", "--reclass 48=48"),
@@ -116,6 +119,8 @@ def test_maps_of_one_scheme_show_no_change(cluster, dates):
 def test_a_series_may_follow_several_schemes_and_a_mask_its_present_codes(cluster):
     for verb in "run", "query":
         assert [cells_in(each) for each in census(cluster, verb, "named", "swapped")["layers"]] == [counts(CELLS)] * 2
+        joined = census(cluster, verb, "named", "swapped", "--reclass", "24=23")["layers"]
+        assert [cells_in(each) for each in joined] == [counts(np.where(CELLS == 24, 23, CELLS))] * 2
         assert cells_in(census(cluster, verb, "plain", "--mask", "heights:1")) == counts(CELLS[:, :50])
         assert cells_in(census(cluster, verb, "plain", "--mask", "heights:2..")) == counts(CELLS[:, 50:])
         assert cells_in(census(cluster, verb, "plain", "--mask", "joined:20..30")).keys() == {23, 24}

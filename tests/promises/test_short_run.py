@@ -12,7 +12,7 @@ FAULTS = "kill-minority", "freeze-minority", "partition", "kill-everything"
 
 
 # The trials other than `main` take half of `--seconds`, so each has 25 s of faults.
-@pytest.mark.parametrize("trial, seconds", [("main", 25)])
+@pytest.mark.parametrize("trial, seconds", [("main", 25), ("queries", 50), ("remembered", 50), ("portal", 50)])
 def test_no_promise_breaks_in_a_short_run(patchcensus_path, tmp_path, trial, seconds):
     folder = tmp_path / "record"
     command = [sys.executable, "tests/promises/check.py", folder, "--program", patchcensus_path]

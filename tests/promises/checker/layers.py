@@ -20,6 +20,16 @@ def _is_pattern(maps):
     return isinstance(maps, str) and "*" in maps
 
 
+def is_refused_for_its_legends(event, options, maps):
+    """Whether the request joins or pairs class 10, the one that legends name, and two maps may name it differently."""
+    if event["status"] != 400 or "name their classes differently" not in event["detail"] or "legend" in options:
+        return False
+    rules = options.get("reclass", {})
+    names = [{held.get("legend", object()) for held in states if held} - {None} for states in maps.values()]
+    differ = any(one != other for pair in itertools.combinations(names, 2) for one, other in itertools.product(*pair))
+    return differ and bool({"kind", "group", "edits", "contrast"} & options.keys() or 10 in rules.values())
+
+
 class Asked:
     """An ask, and all that its names may have held between its sending and its answer."""
 
@@ -101,6 +111,8 @@ def layers_are_right(era, answers):
                         raise Breach("wrong", f"another query or job had other names, warnings or order for {key}")
             elif event["status"] == 404 and not asked.may_lack_a_name():
                 raise Breach("stale", f"its names were there, but it got 404 {event['detail']}")
+            elif is_refused_for_its_legends(event, asked.ask.get("more", {}), asked.maps):
+                pass
             elif event["status"] not in (401, 404):  # Tokens have their own check.
                 raise Breach("wrong", f"it got {event['status']} {event['detail']}")
         except (Breach, ValueError, KeyError) as error:

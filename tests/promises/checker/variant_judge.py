@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from checker.answers import _without
+from checker.layers import is_refused_for_its_legends
 from checker.variants import DISTRICTS, LANDS, ROADS, SHAPE_OPTIONS, STORED, Options, write_variants
 
 TABLES = ("patches", "region_table")
@@ -137,6 +138,7 @@ def variants_are_right(era: Any, answers: Any) -> list[tuple[str, float, str]]:
         if event["status"] != 200:
             is_true = event["status"] == 404 and variant.may_lack_a_name()
             is_true |= event["status"] == 401  # The checks of tokens judge that.
+            is_true |= is_refused_for_its_legends(event, variant.options, variant.maps)
             return None if is_true else f"it got {event['status']} {event['detail']}"
         text = answers.read(event["blob"]).decode()
         if event.get("output") in TABLES:
