@@ -51,7 +51,7 @@ None of these tests was changed, and they would fail again under such a load.
 | `Queues.LoseNoneOfThousandsOfTasks` | 1 | The lane was given up because its server fell silent. The test does not send again what that loses. |
 | `AdmissionTest.ABurstOfLongRequests...` | 2 | 132 and 188 of 299 were accepted, with seconds between batches. Probably the ledger timed out; the test does not print the reasons. |
 | `CrossChecked.TwoOfFiveThatMissedAWrite...` | 1 | A read gave an error, probably its timeout of 0.4 s. |
-| Probably `test_the_last_good_disk_carries_on_` | 1 | We lost its report, and infer this from the nodes' logs. The repair took over 24 s and was going well. But `cluster up` gives up after 20 s if any node names a reason for waiting. That is still so. |
+| Probably `test_the_last_good_disk_carries_on_` | 1 | We lost its report, and infer this from the nodes' logs. The repair took over 24 s and was going well. But `cluster up` gives up after 20 s if any node names a reason for waiting: [O210](bug-o210-impatient-cluster-up.md). |
 
 The kernel shares the cores between sessions first. Each node of a cluster is a session, and all unit tests share one, so a busy moment of the end-to-end tests starves just these.
 `./dev test` therefore runs the unit tests that have timeouts before the end-to-end tests, and all compilers before both. **Cost:** two or three minutes, by arithmetic.

@@ -6,6 +6,7 @@
 
 #include "api/responses.h"
 #include "base/text.h"
+#include "net/address_book.h"
 #include "net/url.h"
 
 namespace patchcensus {
@@ -98,7 +99,8 @@ HttpRequest ApiClient::request_for(const Question& question, size_t server) cons
                       .url = settings_.servers[server] + question.path,
                       .headers = {"Authorization: Bearer " + settings_.token},
                       .body = question.body,
-                      .tls = {.ca_file = settings_.ca_file}};
+                      .tls = {.ca_file = settings_.ca_file},
+                      .lookup_timeout = time_for_a_lookup};
   if (question.method == "POST") request.headers.emplace_back("Content-Type: application/json");
   if (!question.idempotency_key.empty()) {
     request.headers.push_back("Idempotency-Key: " + question.idempotency_key);

@@ -8,6 +8,8 @@
 
 #include "base/text.h"
 #include "engine/handshake_deadline.h"
+#include "engine/server_config.h"
+#include "net/address_book.h"
 
 namespace patchcensus {
 namespace {
@@ -152,27 +154,42 @@ class Dialer final : public NatsDialer {
     natsOptions_SetPingInterval(options, 0);  // See silence.h.
     natsOptions_SetIOBufSize(options, sip_bytes);
     natsOptions_SetSendAsap(options, true);  // Spares the flusher thread.
-    natsOptions_SetUserInfo(options, settings.user.c_str(), settings.password.c_str());
+    host_ = named_host_of(url);
+    const size_t lane = std::ranges::find(settings.lane_urls, url) - settings.lane_urls.begin();
+    const std::string user = host_ ? user_of_lane(settings.user, lane) : settings.user;
+    natsOptions_SetUserInfo(options, user.c_str(), settings.password.c_str());
     TRY(check(natsOptions_SetURL(options, url.c_str()), Problem::bad_input));
     port_ = parse_number<uint16_t>(url.substr(url.rfind(':') + 1)).value_or(usual_port);
     return settings.tls.ca_file.empty() ? Result<>() : require_tls(settings.tls);
   }
 
   Result<std::unique_ptr<NatsConnection>> dial(const std::vector<std::string>& subjects) override {
+    if (host_) TRY(aim_at_next_address(*host_));
     auto connection = std::make_unique<Connection>();
     // A little sooner than libnats's own deadline, at which it may begin to spin.
     const std::jthread deadline =
         cut_handshakes_after(std::chrono::milliseconds(connect_timeout_ms - 50), port_);
     TRY(connection->open(options_.get(), subjects));
+    tries_ -= host_ ? 1 : 0;  // The next try begins with the address that worked.
     return connection;
   }
 
  private:
+  Result<> aim_at_next_address(const NamedHost& host) {
+    TRY_ASSIGN(const auto addresses,
+               addresses_of(host.name, std::chrono::milliseconds(connect_timeout_ms)));
+    const std::string url =
+        fmt::format("nats://{}:{}", addresses[tries_++ % addresses.size()], port_);
+    return check(natsOptions_SetURL(options_.get(), url.c_str()), Problem::unavailable);
+  }
+
   Result<> require_tls(const TlsFiles& tls) {
     natsOptions* options = options_.get();
     natsOptions_SetSecure(options, true);
     TRY(check(natsOptions_LoadCATrustedCertificates(options, tls.ca_file.c_str()),
               Problem::bad_input));
+    if (host_)
+      TRY(check(natsOptions_SetExpectedHostname(options, host_->name.c_str()), Problem::bad_input));
     if (tls.cert_file.empty()) return {};
     return check(
         natsOptions_LoadCertificatesChain(options, tls.cert_file.c_str(), tls.key_file.c_str()),
@@ -180,7 +197,9 @@ class Dialer final : public NatsDialer {
   }
 
   Owned<natsOptions, natsOptions_Destroy> options_;
+  std::optional<NamedHost> host_;
   uint16_t port_ = 0;
+  size_t tries_ = 0;
 };
 
 }  // namespace

@@ -53,7 +53,8 @@ class NatsDialer {
  public:
   virtual ~NatsDialer() = default;
 
-  // Connects and subscribes to `subjects`. Blocks for two seconds at most.
+  // Connects and subscribes to `subjects`. Blocks for two seconds at most, and two more for a first
+  // lookup of the name.
   [[nodiscard]] virtual Result<std::unique_ptr<NatsConnection>> dial(
       const std::vector<std::string>& subjects) = 0;
 };

@@ -28,10 +28,16 @@ Json users_section(const NatsServerSettings& settings) {
                         "$JS.API.CONSUMER.MSG.NEXT.*.workers"};
   const Json subscribe = {{"allow", Json::array({"to.*", "in.>"})},
                           {"deny", Json::array({"to." + std::string(control_address)})}};
-  return {{{"user", nats_control_user}, {"password", settings.control_password}},
-          {{"user", nats_worker_user},
-           {"password", settings.worker_password},
-           {"permissions", {{"publish", publish}, {"subscribe", subscribe}}}}};
+  const Json of_any_lane = {{{"user", nats_control_user}, {"password", settings.control_password}},
+                            {{"user", nats_worker_user},
+                             {"password", settings.worker_password},
+                             {"permissions", {{"publish", publish}, {"subscribe", subscribe}}}}};
+  Json users = of_any_lane;
+  for (Json user : of_any_lane) {
+    user["user"] = user_of_lane(user["user"], settings.lane);
+    users.push_back(std::move(user));
+  }
+  return users;
 }
 
 // The server sends its answers to whatever reply subject a client names, and checks no permission
@@ -63,6 +69,10 @@ Json accounts_section(const NatsServerSettings& settings) {
 }
 
 }  // namespace
+
+std::string user_of_lane(const std::string& user, size_t lane) {
+  return fmt::format("{}-{}", user, lane);
+}
 
 std::string nats_server_config(const NatsServerSettings& settings) {
   Json config = {

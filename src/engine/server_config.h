@@ -12,8 +12,12 @@ namespace patchcensus {
 inline constexpr const char* nats_control_user = "control";
 inline constexpr const char* nats_worker_user = "patchcensus";
 
+// A host's name may lead to another lane's server for a while. Only one lane knows this user.
+[[nodiscard]] std::string user_of_lane(const std::string& user, size_t lane);
+
 struct NatsServerSettings {
   std::string name;
+  size_t lane = 0;
   std::string host = "127.0.0.1";  // The address to listen on.
   uint16_t port = 0;
   std::string control_password;

@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "net/address_book.h"
+
 namespace patchcensus {
 namespace {
 
@@ -28,19 +30,36 @@ bool is_refusal(const std::string& reason) {
 
 }  // namespace
 
+Result<HttpResponse> EtcdGateway::send(HttpRequest request,
+                                       std::chrono::milliseconds timeout) const {
+  request.tls = tls_;
+  request.connect_timeout = request.timeout = timeout;
+  request.lookup_timeout = time_for_a_lookup;
+  request.skips_proxy = true;
+  return http_call(request);
+}
+
+// On the port for peers, a learner lists the members too. One that has been removed, or has not yet
+// caught up, may lack itself.
+Result<> EtcdGateway::check_identity(uint64_t id, std::chrono::milliseconds timeout) const {
+  if (name_.empty() || id == *checked_id_) return {};
+  TRY_ASSIGN(const HttpResponse response, send({.url = peer_url_ + "/members"}, timeout));
+  for (const Json& member : Json::parse(response.body, nullptr, false)) {
+    if (part_at(member, "id") != id) continue;
+    if (part_at(member, "name") != name_ && part_at(member, "peerURLs") != Json::array({peer_url_}))
+      return fail(Problem::denied, "{} leads to another member than {}.", url_, name_);
+    *checked_id_ = id;
+  }
+  return {};
+}
+
 Result<Json> EtcdGateway::call(std::string_view method, const Json& request,
                                std::chrono::milliseconds timeout) const {
   const std::string body = request.dump();
-  HttpRequest http{.method = "POST",
-                   .url = fmt::format("{}/v3/{}", url_, method),
-                   .body = body,
-                   .tls = tls_,
-                   .connect_timeout = timeout,
-                   .timeout = timeout,
-                   .skips_proxy = true};
+  HttpRequest http{.method = "POST", .url = fmt::format("{}/v3/{}", url_, method), .body = body};
   // Without this, a member that is cut off would hold the transaction until our deadline.
   if (method.starts_with("kv/")) http.headers.emplace_back("Grpc-Metadata-Hasleader: true");
-  TRY_ASSIGN(const HttpResponse response, http_call(http));
+  TRY_ASSIGN(const HttpResponse response, send(std::move(http), timeout));
   Json answer = Json::parse(response.body, nullptr, false);
   if (response.status == 200 && answer.is_object()) return answer;
   const std::string reason = text_of(part_at(answer, "message"));
@@ -49,14 +68,13 @@ Result<Json> EtcdGateway::call(std::string_view method, const Json& request,
 }
 
 bool EtcdGateway::is_running(std::chrono::milliseconds timeout) const {
-  return http_call(
-             {.url = peer_url_ + "/version", .tls = tls_, .timeout = timeout, .skips_proxy = true})
-      .has_value();
+  return send({.url = peer_url_ + "/version"}, timeout).has_value();
 }
 
 Result<MemberStatus> EtcdGateway::status(std::chrono::milliseconds timeout) const {
   TRY_ASSIGN(const Json answer, call("maintenance/status", Json::object(), timeout));
   const Json& header = part_at(answer, "header");
+  TRY(check_identity(number_at(header, "member_id"), timeout));
   return MemberStatus{
       .id = number_at(header, "member_id"),
       .has_leader = number_at(answer, "leader") != 0,
@@ -109,11 +127,8 @@ Result<> EtcdGateway::commit_idle_entry() const {
 Result<RecordsHash> EtcdGateway::hash_records(Revision revision,
                                               std::chrono::milliseconds timeout) const {
   const std::string body = Json{{"revision", revision}}.dump();
-  TRY_ASSIGN(const HttpResponse response, http_call({.url = peer_url_ + "/members/hashkv",
-                                                     .body = body,
-                                                     .tls = tls_,
-                                                     .timeout = timeout,
-                                                     .skips_proxy = true}));
+  TRY_ASSIGN(const HttpResponse response,
+             send({.url = peer_url_ + "/members/hashkv", .body = body}, timeout));
   // An idle ledger may be compacted up to its newest revision, and etcd then refuses that number.
   // Revision zero asks for the newest.
   if (response.status == 400 && revision != absent) return hash_records(absent, timeout);
@@ -125,10 +140,7 @@ Result<RecordsHash> EtcdGateway::hash_records(Revision revision,
 }
 
 Result<double> EtcdGateway::metric(const std::string& name) const {
-  TRY_ASSIGN(
-      const HttpResponse response,
-      http_call(
-          {.url = url_ + "/metrics", .tls = tls_, .timeout = usual_timeout, .skips_proxy = true}));
+  TRY_ASSIGN(const HttpResponse response, send({.url = url_ + "/metrics"}, usual_timeout));
   const std::string start = "\n" + name + " ";
   const size_t place = response.body.find(start);
   if (place == std::string::npos) {

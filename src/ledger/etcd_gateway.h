@@ -1,8 +1,10 @@
 // Single calls to one etcd member, through the JSON gateway on its client port.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -58,8 +60,11 @@ class EtcdGateway {
   // Short, because etcd silently drops a change of members that meets another.
   static constexpr std::chrono::milliseconds usual_timeout{1'000};
 
-  EtcdGateway(std::string url, TlsFiles tls, std::string peer_url = "")
-      : url_(std::move(url)), peer_url_(std::move(peer_url)), tls_(std::move(tls)) {}
+  EtcdGateway(std::string url, TlsFiles tls, std::string peer_url = "", std::string name = "")
+      : url_(std::move(url)),
+        peer_url_(std::move(peer_url)),
+        name_(std::move(name)),
+        tls_(std::move(tls)) {}
 
   // Problem::conflict means that the member refused and did nothing: it has no leader, say.
   // After Problem::unavailable the call may or may not take effect.
@@ -70,7 +75,8 @@ class EtcdGateway {
   // Requires: the peer URL was given.
   [[nodiscard]] bool is_running(std::chrono::milliseconds timeout = usual_timeout) const;
 
-  // These two tell what this member believes, which may be stale.
+  // These two tell what this member believes, which may be stale. A host's name may lead to
+  // another member for a while. If the member's name was given, the status is then Problem::denied.
   [[nodiscard]] Result<MemberStatus> status(
       std::chrono::milliseconds timeout = usual_timeout) const;
   [[nodiscard]] Result<std::vector<Member>> members() const;
@@ -105,11 +111,16 @@ class EtcdGateway {
   [[nodiscard]] const TlsFiles& tls() const { return tls_; }
 
  private:
+  [[nodiscard]] Result<HttpResponse> send(HttpRequest request,
+                                          std::chrono::milliseconds timeout) const;
+  [[nodiscard]] Result<> check_identity(uint64_t id, std::chrono::milliseconds timeout) const;
   [[nodiscard]] Result<double> metric(const std::string& name) const;
 
   std::string url_;
   std::string peer_url_;
+  std::string name_;
   TlsFiles tls_;
+  std::shared_ptr<std::atomic<uint64_t>> checked_id_ = std::make_shared<std::atomic<uint64_t>>(0);
 };
 
 // The gateway writes 64-bit numbers as strings, bytes in base64, and omits what is zero or empty.

@@ -2,6 +2,7 @@
 
 #include <curl/curl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
@@ -17,6 +18,7 @@
 #include "base/check.h"
 #include "base/pulse.h"
 #include "base/text.h"
+#include "net/address_book.h"
 #include "net/system_ca_file.h"
 
 namespace patchcensus {
@@ -56,6 +58,7 @@ struct Exchange {
 struct Session {
   Sockets sockets;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle{curl_easy_init(), curl_easy_cleanup};
+  std::map<std::string, std::set<std::string>> addresses;  // That each name had when last used.
 };
 
 Session& session_of_this_thread() {
@@ -205,6 +208,35 @@ void set_target(CURL* handle, const HttpRequest& request) {
   }
 }
 
+// A proxy looks up names itself, and may know ones that this machine does not.
+bool may_use_proxy(const HttpRequest& request) {
+  constexpr std::array names{"http_proxy", "https_proxy", "HTTPS_PROXY", "all_proxy", "ALL_PROXY"};
+  return !request.skips_proxy &&
+         std::ranges::any_of(names, [](const char* name) { return std::getenv(name) != nullptr; });
+}
+
+// For CURLOPT_RESOLVE. If the host has moved, the session's connections are closed, since libcurl
+// keeps them by name.
+Result<HeaderList> known_addresses(const HttpRequest& request, Session& session) {
+  const bool asks_book = request.lookup_timeout.count() > 0 && !may_use_proxy(request);
+  const auto host = asks_book ? named_host_of(request.url) : std::nullopt;
+  if (!host) return HeaderList(nullptr, curl_slist_free_all);
+  TRY_ASSIGN(const auto addresses, addresses_of(host->name, request.lookup_timeout));
+  const std::set<std::string> now(addresses.begin(), addresses.end());
+  if (!std::ranges::includes(now, std::exchange(session.addresses[host->name], now))) {
+    session.handle.reset(curl_easy_init());
+    CHECK(session.handle != nullptr, "libcurl did not start");
+  }
+  const std::string entry =
+      fmt::format("{}:{}:{}", host->name, host->port, fmt::join(addresses, ","));
+  return HeaderList(curl_slist_append(nullptr, entry.c_str()), curl_slist_free_all);
+}
+
+tl::unexpected<Error> no_answer(const HttpRequest& request, std::string_view reason) {
+  return fail(Problem::unavailable, "{} gave no whole answer ({}); check that it can be reached.",
+              request.url, reason);
+}
+
 void set_credentials(CURL* handle, const HttpRequest& request) {
   const TlsFiles& tls = request.tls;
   if (!tls.ca_file.empty()) {
@@ -253,6 +285,8 @@ CURLcode perform(CURL* handle, const HttpRequest& request, Sockets& sockets) {
 
 Result<HttpResponse> http_call(const HttpRequest& request) {
   Session& session = session_of_this_thread();
+  const auto addresses = known_addresses(request, session);
+  if (!addresses) return no_answer(request, addresses.error().message);
   CURL* handle = session.handle.get();
   Exchange exchange{handle, request, session.sockets, {}};
   const HeaderList headers = headers_of(request);
@@ -260,6 +294,7 @@ Result<HttpResponse> http_call(const HttpRequest& request) {
   set_target(handle, request);
   set_credentials(handle, request);
   set_connection(handle, request, session.sockets);
+  curl_easy_setopt(handle, CURLOPT_RESOLVE, addresses->get());
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, detail.data());
   curl_easy_setopt(handle, CURLOPT_HEADERFUNCTION, take_header);
@@ -284,8 +319,7 @@ Result<HttpResponse> http_call(const HttpRequest& request) {
   }
   if ((outcome != CURLE_OK && !exchange.has_enough) || !exchange.has_whole_head) {
     const char* reason = detail[0] != 0 ? detail.data() : curl_easy_strerror(outcome);
-    return fail(Problem::unavailable, "{} gave no whole answer ({}); check that it can be reached.",
-                request.url, exchange.why_given_up != nullptr ? exchange.why_given_up : reason);
+    return no_answer(request, exchange.why_given_up != nullptr ? exchange.why_given_up : reason);
   }
   return std::move(exchange.response);
 }

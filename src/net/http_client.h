@@ -35,6 +35,10 @@ struct HttpRequest {
   // second attempt gets this long. Zero for none.
   std::chrono::milliseconds slow_connect_timeout{0};
 
+  // If set, the host's addresses come from address_book.h, and this is the patience there. It does
+  // not count towards the other timeouts.
+  std::chrono::milliseconds lookup_timeout{0};
+
   // These two are looked at about once a second. A slow server still acknowledges our packets, so
   // the second finds a broken network long before a timeout could.
   std::chrono::milliseconds answer_timeout{0};  // Until the answer begins; zero for none.

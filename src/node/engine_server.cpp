@@ -17,6 +17,7 @@ Result<Child> start_server(const Config& config, size_t node) {
   const TlsFiles tls = tls_files(config);
   const std::string text = nats_server_config(
       {.name = config.name,
+       .lane = node,
        .host = config.listen,
        .port = config.control[node].engine_port,
        .control_password = engine_settings(config).password,

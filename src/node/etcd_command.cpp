@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "net/address_book.h"
 #include "node/node_dir.h"
 
 namespace patchcensus {
@@ -92,8 +93,8 @@ std::vector<EtcdGateway> ledger_members(const Config& config, const TlsFiles& tl
   std::vector<EtcdGateway> members;
   members.reserve(config.control.size());
   for (const ControlAddress& address : config.control) {
-    members.emplace_back(url_of("https", address.host, address.ledger_port), tls,
-                         peer_url(address));
+    const std::string url = url_of("https", address.host, address.ledger_port);
+    members.emplace_back(url, tls, peer_url(address), named_host_of(url) ? address.name : "");
   }
   return members;
 }

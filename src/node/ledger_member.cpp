@@ -81,6 +81,7 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   const auto needs_skip = [&] { return may_have_forgotten_ && !others_have_quorum(stop); };
   if (!learning_) TRY(skipper_.prepare_start(needs_skip));
   may_have_forgotten_ = false;
+  end_at_start_ = end_of_raft_log(ledger_dir(config_));
   TRY_ASSIGN(Child etcd, Child::start(command));
   state_.set_ledger_pid(etcd.pid());
   const auto start = Clock::now();
@@ -318,13 +319,15 @@ Result<> LedgerMember::vouch_for_disk() {
 // A member that took part in forgotten elections has committed entries which the others lack. etcd
 // then follows their leader but takes nothing from it, and no restart helps. One that is only cut
 // off or slow must keep its vote, so we want a sign: it passes for current although it lacks the
-// leader's term, or the others hear it and its log ends in a term that was never marked for it.
+// leader's term, or the others hear it and its log ends in a term that was never marked for it. If
+// only entries were forgotten, it ends beyond its mark, and has not grown since etcd started.
 bool LedgerMember::holds_forgotten_terms() const {
   const bool passes_for_current = members_[node_].reach_quorum().has_value();
   const LogPosition end = end_of_raft_log(ledger_dir(config_));
-  return is_before_a_skip(end) &&
-         (passes_for_current || (end.term > witness_.marks()[node_].value_or(end).term &&
-                                 is_heard_by_others(config_, node_)));
+  if (!is_before_a_skip(end)) return false;
+  const LogPosition mark = witness_.marks()[node_].value_or(end);
+  const bool holds_more = end.term > mark.term || (end > mark && end == end_at_start_);
+  return passes_for_current || (holds_more && is_heard_by_others(config_, node_));
 }
 
 bool LedgerMember::is_before_a_skip(LogPosition position) const {
@@ -399,8 +402,8 @@ Result<> LedgerMember::take_our_place(const MemberStatus& status) {
 }
 
 std::string LedgerMember::why_no_quorum() const {
-  std::string sentence = fmt::format(
-      "{} waits for a quorum of the ledger; start the control nodes that are down.", config_.name);
+  std::string sentence =
+      fmt::format("{} {}; start the control nodes that are down.", config_.name, awaits_quorum);
   for (size_t other = 0; other < members_.size(); ++other) {
     if (other == node_ || !witness_.stands_aside(other)) continue;
     sentence += fmt::format(
@@ -408,7 +411,7 @@ std::string LedgerMember::why_no_quorum() const {
         config_.control[other].name);
   }
   if (others_stand_aside() && !holds_every_mark()) {
-    sentence += " No disk holds all that was acknowledged; bring one back, or restore a backup.";
+    sentence += fmt::format(" {}; bring one back, or restore a backup.", no_disk_is_whole);
   }
   return sentence;
 }

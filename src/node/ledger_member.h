@@ -86,6 +86,7 @@ class LedgerMember {
 
   uint64_t generation_ = 0;          // Of the ledger that etcd was last started for.
   uint64_t member_id_ = 0;           // Of the data on the disk, once etcd has told it.
+  LogPosition end_at_start_;         // Of the log, when etcd last started.
   bool vouched_ = false;             // For the disk, since this process began.
   bool learning_ = false;            // From a rejoin until the vote.
   bool was_learner_ = false;         // Until an entry has followed its promotion.

@@ -19,6 +19,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr auto longest_wait = 120s;  // A thousand workers, on a small and busy machine.
 constexpr auto wait_on_a_reason = 20s;
+constexpr auto time_to_form = 60s;
 constexpr auto short_wait = 5s;
 constexpr auto glance = 1s;  // For the reasons of other nodes to catch up with the new ones.
 
@@ -69,6 +70,21 @@ bool gives_a_reason(const RosterNode& node) {
   return !node.waiting_for.empty() && node.waiting_for != still_starting;
 }
 
+// After a restore or the loss of disks, control nodes join one by one, and meanwhile each names a
+// reason for waiting.
+bool ledger_is_forming(const Roster& roster) {
+  bool is_forming = false;
+  for (const RosterNode& node : roster.nodes) {
+    if (node.role != "control") continue;
+    const auto says = [&](const char* words) {
+      return node.waiting_for.find(words) != std::string::npos;
+    };
+    if (node.pids.empty() || says(no_disk_is_whole)) return false;
+    is_forming |= says(awaits_quorum) || says(still_starting);
+  }
+  return is_forming;
+}
+
 bool refuses_its_store(const RosterNode& node) {
   return node.role == "control" && !read_refusal(node.dir).empty();
 }
@@ -78,6 +94,7 @@ bool refuses_its_store(const RosterNode& node) {
 Result<> wait_until_ready(const fs::path& dir, const std::set<std::string>& names,
                           Readiness readiness) {
   const auto start = Clock::now();
+  auto last_forming = start;
   while (true) {
     TRY_ASSIGN(const Roster roster, read_roster(dir));
     const std::string reason = obstacle(roster, names);
@@ -87,9 +104,11 @@ Result<> wait_until_ready(const fs::path& dir, const std::set<std::string>& name
     const auto patience = reason == still_starting ? wait_on_a_reason : stuck ? glance : short_wait;
     if (readiness == Readiness::as_far_as_possible && waited > patience) return {};
     TRY(check_alive(dir, roster, names));
+    const bool is_refused = std::ranges::any_of(roster.nodes, refuses_its_store);
+    if (!is_refused && waited < time_to_form && ledger_is_forming(roster))
+      last_forming = Clock::now();
     if (waited > longest_wait ||
-        (waited > wait_on_a_reason &&
-         (stuck || std::ranges::any_of(roster.nodes, refuses_its_store)))) {
+        (Clock::now() - last_forming > wait_on_a_reason && (stuck || is_refused))) {
       return fail(Problem::unavailable,
                   "The cluster runs but is not ready, and its logs are in {}. {}",
                   (dir / "logs").string(), reason);

@@ -127,6 +127,8 @@ bool member_runs(const Config& config, size_t node) {
 
 Result<> check_no_twin_runs(const Config& config, size_t node) {
   if (!member_runs(config, node)) return {};
+  const auto status = ledger_members(config)[node].status();
+  if (!status && status.error().problem == Problem::denied) return {};
   return fail(Problem::conflict,
               "{} already runs at {}; stop one of the two. To rehearse a restore, run `patchcensus "
               "ledger restore` first.",

@@ -40,6 +40,10 @@ class NodeState {
 
 inline constexpr const char* still_starting = "The node is starting.";
 
+// Parts of the sentence of a node whose member runs without a quorum.
+inline constexpr const char* awaits_quorum = "waits for a quorum of the ledger";
+inline constexpr const char* no_disk_is_whole = "No disk holds all that was acknowledged";
+
 // Sleeps, unless or until a stop is asked for.
 void rest(const std::stop_token& stop, std::chrono::milliseconds time);
 

@@ -4,6 +4,7 @@ import json
 import os
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -127,3 +128,11 @@ def test_disks_are_lost_beside_a_learner_that_has_everything(cluster, tmp_path, 
         cluster.replace_disk(node)
     cluster.start(*CONTROL)
     assert cluster.wait(job, C)["state"] == "done"
+
+
+def test_cluster_up_waits_for_a_ledger_that_is_slow_to_form(cluster, tmp_path):
+    cluster.down()
+    wait = f'while [ "$(date +%s)" -lt {int(time.time()) + 28} ]; do sleep 0.2; done'
+    (tmp_path / "mishap").write_text(f'[ "$1" = --version ] || {wait}')
+    cluster.up()
+    assert cluster.wait(cluster.submit_synth("land"))["state"] == "done"

@@ -1,4 +1,5 @@
 """Starts three control nodes beside a name server, and prints what each says once all vote or a minute is over.
+If all vote, it adds what became of an import and a job, which a client and a worker with TLS do by name too.
 
     slow_name_server.py PROGRAM SECONDS_FOR_AN_ANSWER
 
@@ -8,12 +9,13 @@ Start this in new namespaces of network, mounts and processes.
 import json
 import os
 import socket
+import ssl
 import struct
 import subprocess
 import sys
 import threading
 import time
-from http.client import HTTPConnection
+from http.client import HTTPSConnection
 from pathlib import Path
 
 
@@ -28,12 +30,26 @@ def answer_with_loopback(server, delay_seconds):
 
 
 def readiness_of(node):
+    trust = ssl.create_default_context(cafile="secrets/ca.pem")
+    trust.check_hostname = False
     try:
-        connection = HTTPConnection("127.0.0.1", 7420 + 4 * node, timeout=10)
+        connection = HTTPSConnection("127.0.0.1", 7420 + 4 * node, timeout=10, context=trust)
         connection.request("GET", "/readyz?votes")
         return json.load(connection.getresponse()).get("detail", "ready")
     except OSError as error:
         return str(error)
+
+
+def state_of_a_job(program):
+    subprocess.Popen([program, "worker", "--config", "secrets/worker.json", "--dir", "nodes/worker"])
+    token = json.loads(Path("secrets/control-0.json").read_text())["credentials"]["first_admin_token"]
+    as_admin = {"PATCHCENSUS_SERVER": "https://ledger.test:7420", "PATCHCENSUS_TOKEN": token,
+                "PATCHCENSUS_CA_FILE": "secrets/ca.pem"}
+    for words in "synth --name land --size 300x200", "submit land --wait":
+        done = subprocess.run([program, *words.split()], env=as_admin, capture_output=True, text=True, timeout=120, check=False)
+        if done.returncode:
+            return done.stderr
+    return "done"
 
 
 def main(program, delay_seconds):
@@ -44,13 +60,13 @@ def main(program, delay_seconds):
     threading.Thread(target=answer_with_loopback, args=(server, float(delay_seconds)), daemon=True).start()
     os.mkdir("store")
     subprocess.run([program, "cluster", "init", "--dir", "secrets", "--control", ",".join(["ledger.test"] * 3),
-                    "--listen", "0.0.0.0", "--allow-plain-text", "--store", "store"], check=True, capture_output=True)
+                    "--listen", "0.0.0.0", "--tls", "--store", "store"], check=True, capture_output=True)
     for node in range(3):
         subprocess.Popen([program, "control", "--config", f"secrets/control-{node}.json", "--dir", f"nodes/{node}"])
     give_up = time.monotonic() + 60
     while (said := [readiness_of(node) for node in range(3)]) != ["ready"] * 3 and time.monotonic() < give_up:
         time.sleep(0.2)
-    print(json.dumps(said))
+    print(json.dumps([*said, state_of_a_job(program)] if said == ["ready"] * 3 else said))
 
 
 if __name__ == "__main__":

@@ -1,7 +1,9 @@
 """Control nodes whose names are slow to look up, or slow to follow them to new addresses, as those of pods are."""
 
+import itertools
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -42,19 +44,31 @@ class NamedNodes:
         config |= {"listen": f"127.0.0.{address}", "control": [each | self.ports for each in config["control"]]}
         file.write_text(json.dumps(config))
         self.addresses[node] = address
-        with open(f"control-{node}.log", "a") as log:
+        self._launch("control", node, file)
+
+    def start_worker(self):
+        file = Path("secrets/worker.json")
+        config = json.loads(file.read_text())
+        file.write_text(json.dumps(config | {"control": [each | self.ports for each in config["control"]]}))
+        self._launch("worker", "w", file)
+
+    def _launch(self, role, node, file):
+        with open(f"{role}-{node}.log", "a") as log:
             self.processes[node] = subprocess.Popen(
                 ["unshare", "--mount", "sh", "-ec", 'mount --bind hosts /etc/hosts; exec "$@"', "sh",
-                 self.program, "control", "--config", file, "--dir", f"nodes/{node}"], stderr=log)
+                 self.program, role, "--config", file, "--dir", f"nodes/{node}"], stderr=log)
 
     def stop(self, node):
         self.processes[node].terminate()
         self.processes[node].wait(30)
 
     def answers(self, node, path):
+        return self.get(node, path).ok
+
+    def get(self, node, path):
         with requests.Session() as session:
             session.trust_env = False
-            return session.get(f"http://127.0.0.{self.addresses[node]}:{self.ports['api_port']}{path}", timeout=10).ok
+            return session.get(f"http://127.0.0.{self.addresses[node]}:{self.ports['api_port']}{path}", timeout=10)
 
     def all_vote(self):
         return all(self.answers(node, "/readyz?votes") for node in range(3))
@@ -111,9 +125,48 @@ def test_o202_a_restart_at_new_addresses_is_over_soon_after_the_names_follow(nod
     assert within(40, nodes.all_vote), nodes.last_words_of(0)
 
 
+def highest_marks():
+    """By node, the index that the store holds it to."""
+    rows = [re.findall(r"_(?:x|\d+\.(\d+))", each.name) for each in Path("store").glob("**/held_*")]
+    return [max(int(index or 0) for index in column) for column in zip(*rows, strict=False)]
+
+
+def test_o201_a_node_is_not_credited_with_the_log_of_the_one_that_its_name_leads_to(nodes):
+    nodes.stop(2)
+    nodes.point(2, 11)
+    token = json.loads(Path("secrets/control-0.json").read_text())["credentials"]["first_admin_token"]
+    as_admin = {"PATCHCENSUS_SERVER": f"http://127.0.0.10:{nodes.ports['api_port']}", "PATCHCENSUS_TOKEN": token}
+    for node in (0, 1):  # They forget the former address.
+        nodes.stop(node)
+        nodes.start(node, 10 + node)
+    names = (f"user{number}" for number in itertools.count())
+
+    def changes_the_ledger():
+        command = [nodes.program, "tokens", "create", next(names)]
+        return subprocess.run(command, env=os.environ | as_admin, capture_output=True, check=False).returncode == 0
+
+    for _ in range(30):
+        eventually(changes_the_ledger)
+    marks = eventually(highest_marks)
+    assert marks[2] + 20 < max(marks)
+
+
+def test_o201_a_worker_that_started_while_two_names_were_crossed_reaches_every_node(nodes):
+    nodes.point(2, 11)
+    nodes.start_worker()
+    eventually(lambda: all(nodes.get(node, "/readyz").json().get("workers") for node in (0, 1)))
+    nodes.point(2, 12)
+
+    def connections():
+        command = ["ss", "-Htnp", "state", "established", "dst", f"127.0.0.12:{nodes.ports['engine_port']}"]
+        return subprocess.run(command, capture_output=True, text=True, check=True).stdout
+
+    eventually(lambda: f"pid={nodes.processes['w'].pid}," in connections())
+
+
 @pytest.mark.parametrize("seconds", [pytest.param(0, marks=control), 1.5])
 def test_o205_nodes_vote_although_the_name_server_is_slow(patchcensus_path, seconds):
     said = last_line_as_json(["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc", sys.executable,
                               Path(__file__).with_name("slow_name_server.py"), patchcensus_path, str(seconds)])
     shutil.rmtree("nodes")
-    assert said == ["ready"] * 3
+    assert said == ["ready"] * 3 + ["done"]
