@@ -1,12 +1,12 @@
 #include "regions/off_the_map.h"
 
+#include "grid/trigonometry.h"
 #include "regions/tile_projector.h"
 
 namespace patchcensus {
 namespace {
 
 constexpr int pieces_per_side = 8;
-constexpr int lattice_side = 32;
 
 // Boxes in the regions' CRS that together hold the map's edge.
 std::vector<Box> boxes_along_the_edge(const CrsPair& crs, const MapInfo& map) {
@@ -34,31 +34,28 @@ std::vector<Box> boxes_along_the_edge(const CrsPair& crs, const MapInfo& map) {
   return boxes;
 }
 
-// The points of a lattice over `box` that lie in the region.
-Ring points_in(const Region& region, const Box& box) {
-  Ring points;
-  const double step = box.width() / lattice_side;
-  for (int row = 0; row < lattice_side; ++row) {
-    const double y = box.min.y + box.height() * (row + 0.5) / lattice_side;
-    uint64_t inside = 0;  // A bit for each point of this row.
-    for (const Polygon& polygon : region.polygons) {
-      uint64_t in_polygon = 0;
-      for (const Ring& ring : polygon) {
-        for (size_t i = 1; i < ring.size(); ++i) {
-          const auto& [a, b] = std::tie(ring[i - 1], ring[i]);
-          if ((a.y > y) == (b.y > y)) continue;
-          // An edge that crosses the row changes the side of all the points to its west.
-          const double col = (a.x + (b.x - a.x) * (y - a.y) / (b.y - a.y) - box.min.x) / step;
-          if (col > 0) in_polygon ^= (1ULL << std::lround(std::min<double>(col, lattice_side))) - 1;
-        }
-      }
-      inside |= in_polygon;
-    }
-    for (int col = 0; col < lattice_side; ++col) {
-      if ((inside >> col & 1) != 0) points.push_back({box.min.x + step * (col + 0.5), y});
-    }
+// In proportion to the ground, where the plane has longitude and latitude.
+double area_of(const Ring& ring, const Plane& plane) {
+  const double degrees = 90 / plane.pole_y;
+  const auto level = [&](double y) {
+    return plane.is_lon_lat() ? sine_of(std::clamp(y * degrees, -90.0, 90.0)) : y;
+  };
+  const double base = ring.empty() ? 0 : level(ring.front().y);
+  double area = 0;
+  double from = 0;
+  for (size_t i = 1; i < ring.size(); ++i) {  // Simpson's rule, along each edge.
+    const double middle = level((ring[i - 1].y + ring[i].y) / 2) - base;
+    const double to = level(ring[i].y) - base;
+    area += (ring[i].x - ring[i - 1].x) * (std::exchange(from, to) + 4 * middle + to) / 6;
   }
-  return points;
+  return std::abs(area);
+}
+
+double area_of(const Polygon& polygon, const Plane& plane) {
+  double area = 0;
+  for (const Ring& ring : polygon)
+    area += (&ring == polygon.data() ? 1 : -1) * area_of(ring, plane);
+  return std::max(area, 0.0);
 }
 
 Ring in_cells(Ring points, const CrsPair& crs, const MapInfo& map) {
@@ -69,11 +66,12 @@ Ring in_cells(Ring points, const CrsPair& crs, const MapInfo& map) {
   return points;
 }
 
-// What takes the points of `box` to the map's cells, if that is affine to a hundredth of the box.
-// It is for any small region, and spares PROJ a thousand points for each of 300,000.
-std::optional<Geotransform> affine_to_cells(const Box& box, const CrsPair& crs,
+// What takes the points of `box` to the map's cells, if that is affine to within `tolerance`, which
+// is in the box's units.
+std::optional<Geotransform> affine_to_cells(const Box& box, double tolerance, const CrsPair& crs,
                                             const MapInfo& map) {
-  const Ring drawn{box.min, {box.max.x, box.min.y}, {box.min.x, box.max.y}, box.max, box.centre()};
+  const Ring drawn{box.min, {box.max.x, box.min.y}, {box.min.x, box.max.y},
+                   box.max, box.centre(),           {box.centre().x, box.min.y}};
   const Ring cells = in_cells(drawn, crs, map);
   const Vertex east{(cells[1].x - cells[0].x) / box.width(),
                     (cells[1].y - cells[0].y) / box.width()};
@@ -81,28 +79,61 @@ std::optional<Geotransform> affine_to_cells(const Box& box, const CrsPair& crs,
                      (cells[2].y - cells[0].y) / box.height()};
   const Geotransform affine{cells[0].x - east.x * box.min.x - north.x * box.min.y, east.x, north.x,
                             cells[0].y - east.y * box.min.x - north.y * box.min.y, east.y, north.y};
-  const Box extent = box_around(cells);
+  const Geotransform back = inverse_of(affine);
   for (size_t i = 0; i < drawn.size(); ++i) {
-    const auto [col, row] = transformed(affine, drawn[i].x, drawn[i].y);
-    if (!(std::abs(col - cells[i].x) <= extent.width() / 100 &&
-          std::abs(row - cells[i].y) <= extent.height() / 100)) {
-      return std::nullopt;
-    }
+    const auto [x, y] = transformed(back, cells[i].x, cells[i].y);
+    if (!(std::hypot(x - drawn[i].x, y - drawn[i].y) <= tolerance)) return std::nullopt;
   }
   return affine;
 }
 
-bool is_partly_off(const Region& region, const Box& box, const CrsPair& crs, const MapInfo& map) {
-  Ring points = points_in(region, box);
-  if (const auto affine = affine_to_cells(box, crs, map)) {
-    transform_ring(*affine, points);
-  } else {
-    points = in_cells(std::move(points), crs, map);
+// Clips polygons to the map. Where the way into its cells bends, they are first cut into quarters.
+struct Clipper {
+  const CrsPair& crs;
+  const MapInfo& map;
+  double least_area = 0;  // A piece that is smaller is not cut again.
+
+  [[nodiscard]] double area_on_the_map(const Polygon& polygon, int cuts_left) const {
+    const double area = area_of(polygon, crs.drawn);
+    if (!(area > 0)) return 0;
+    const Box box = box_around(polygon.front());
+    const double thickness = area_of(polygon, Plane()) / std::hypot(box.width(), box.height());
+    const bool is_last = cuts_left == 0 || area < least_area;
+    const double tolerance = is_last ? (box.width() + box.height()) / 4 : thickness / 200;
+    if (const auto to_cells = affine_to_cells(box, tolerance, crs, map)) {
+      Polygon moved = polygon;
+      for (Ring& ring : moved) transform_ring(*to_cells, ring);
+      moved = clip(moved, box_of(map.rect()));
+      for (Ring& ring : moved) transform_ring(inverse_of(*to_cells), ring);
+      return area_of(moved, crs.drawn);
+    }
+    const Vertex centre = box.centre();
+    if (is_last) {  // The projection has a seam here, or ends.
+      const Vertex cell = in_cells({centre}, crs, map).front();
+      return box_of(map.rect()).contains({cell, cell}) ? area : 0;
+    }
+    double sum = 0;
+    for (const Vertex corner : {box.min, {box.max.x, box.min.y}, box.max, {box.min.x, box.max.y}}) {
+      sum += area_on_the_map(clip(polygon, box_around({centre, corner})), cuts_left - 1);
+    }
+    return sum;
   }
-  const auto on_the_map = std::ranges::count_if(
-      points, [&](Vertex point) { return box_of(map.rect()).contains({point, point}); });
-  return static_cast<double>(on_the_map) <
-         (1 - tolerated_share_off_the_map) * static_cast<double>(points.size());
+};
+
+bool is_partly_off(const Region& region, const CrsPair& crs, const MapInfo& map,
+                   const TimeLimit& limit) {
+  constexpr int most_cuts = 6;
+  constexpr double least_share = 1.0 / 256;
+  double all = 0;
+  for (const Polygon& polygon : region.polygons) all += area_of(polygon, crs.drawn);
+  const Clipper clipper{crs, map, least_share * all};
+  double on_the_map = 0;
+  for (const Polygon& polygon : region.polygons) {
+    if (limit.has_passed()) break;
+    on_the_map += clipper.area_on_the_map(polygon, most_cuts);
+  }
+  constexpr double rounding = 1e-5;  // So that exactly a tenth is never over a tenth.
+  return on_the_map < (1 - tolerated_share_off_the_map - rounding) * all;
 }
 
 }  // namespace
@@ -120,7 +151,7 @@ void mark_regions_partly_off(std::vector<Region>& regions, const CrsPair& crs, c
     };
     if (std::ranges::none_of(edge, is_near)) continue;
     if (limit.has_passed()) return;  // Placing the regions then fails.
-    region.is_partly_off_the_map = is_partly_off(region, box, crs, map);
+    region.is_partly_off_the_map = is_partly_off(region, crs, map, limit);
   }
 }
 

@@ -10,8 +10,7 @@ namespace patchcensus {
 // A region is marked if more than this share of it is off the map.
 inline constexpr double tolerated_share_off_the_map = 0.1;
 
-// `regions` are as they were drawn. The share is estimated from a lattice of points, for each
-// region that comes near the map's edge.
+// `regions` are as they were drawn. Each one that comes near the map's edge is clipped to it.
 void mark_regions_partly_off(std::vector<Region>& regions, const CrsPair& crs, const MapInfo& map,
                              const TimeLimit& limit = {});
 
