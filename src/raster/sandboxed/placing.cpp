@@ -7,6 +7,7 @@
 #include "raster/sandboxed/operations.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
+#include "regions/bare_points.h"
 #include "regions/box.h"
 #include "sandbox/sandbox.h"
 
@@ -95,21 +96,12 @@ std::string request_to_place(const RegionLayer& layer, MapInfo map) {
   return out.take();
 }
 
-// Points without a CRS are in the map's coordinates, as under the titles x and y of a table.
 Result<> check_are_no_degrees(const RegionLayer& layer, const MapInfo& map) {
-  const Box globe{{-180, -90}, {360, 90}};
-  const auto may_be_in_degrees = [&](const Region& region) {
-    return region.disc && globe.contains({region.disc->centre, region.disc->centre});
-  };
-  Ring outline = box_of(map.rect()).outline();
-  transform_ring(map.transform, outline);
-  if (!layer.crs.empty() || layer.regions.empty() || box_around(outline).meets(globe) ||
-      !std::ranges::all_of(layer.regions, may_be_in_degrees)) {
-    return {};
+  Box points;
+  for (const Region& region : layer.regions) {
+    if (region.disc) points.add({region.disc->centre, region.disc->centre});
   }
-  return fail(Problem::bad_input,
-              "The points have no CRS, and look like degrees, which the map's coordinates are not; "
-              "in a table, give the columns the titles 'longitude' and 'latitude'.");
+  return layer.crs.empty() ? check_are_no_degrees(points, map) : Result<>();
 }
 
 // Regions that are not valid stay, with their flaws.

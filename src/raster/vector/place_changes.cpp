@@ -8,6 +8,7 @@
 #include "raster/sandboxed/operations.h"
 #include "raster/vector/check_polygons.h"
 #include "raster/vector/region_geometry.h"
+#include "regions/bare_points.h"
 #include "sandbox/sandbox.h"
 
 namespace patchcensus {
@@ -120,6 +121,7 @@ Result<Shapes> place(Shapes shapes, const MapInfo& map, const std::optional<Plan
 
 Result<Shapes> place_points(Shapes shapes, const MapInfo& map, const std::optional<Plane>& shared) {
   if (shapes.empty()) return shapes;
+  if (shapes.crs.empty()) TRY(check_are_no_degrees(box_around(shapes.points), map));
   TRY_ASSIGN(const CrsPair way, way_onto(map, std::exchange(shapes.crs, {}), shared));
   TRY(check_degrees(shapes.points, way.drawn));
   if (way.to_map) way.to_map(shapes.points);
