@@ -47,12 +47,26 @@ struct CommonInputs {
   LocalChanges changes;
   std::optional<MapInfo> first_map;
   SeriesOfCodes series;
+  Maps dates;  // Of a change, as they were opened.
+
+  // A file's sample may lack a rare class, so this is asked again when the cells have been read.
+  [[nodiscard]] Result<> check_dates(const Job& job) const {
+    if (dates.empty()) return {};
+    const std::array met{dates.front()->classes_met(), dates.back()->classes_met()};
+    std::array coded{codes_of(*dates.front()), codes_of(*dates.back())};
+    for (size_t i = 0; i < coded.size(); ++i) {
+      if (!coded[i].has_all_classes) coded[i].classes = met[i];
+    }
+    return check_codes_of_dates({job}, coded.front(), coded.back());
+  }
 
   Result<> add_layer(const Job& job, const Maps& maps) {
     const CodedMap last = codes_of(*maps.back());
-    if (maps.size() > 1) TRY(check_same_grid(maps.front()->info(), last.info));
-    TRY(maps.size() > 1 ? check_codes_of_dates({job}, codes_of(*maps.front()), last)
-                        : series.add({job}, last));
+    if (maps.size() > 1) {
+      TRY(check_same_grid(maps.front()->info(), last.info));
+      dates = maps;
+    }
+    TRY(maps.size() > 1 ? check_dates(job) : series.add({job}, last));
     TRY(check_codes_of_edits(classes_of_edits(changes.given()), job.reclass, last));
     TRY(check_code_to_rank(job, last));
     if (const auto mask = mask_of(job))
@@ -121,6 +135,7 @@ Result<ResultDocument> take_census(const RunOptions& options, Job asked, const M
                                             : run_locally(inputs, options.threads, show));
   for (const auto& each : maps) TRY(each->check_unchanged());  // Before any output file appears.
   TRY(known.changes.check_unchanged());
+  TRY(known.check_dates(job));
   add_late_warnings(job, maps, result.json);
   add_warnings(placed.given.layer.warnings, result.json);
   TRY(files.finish());

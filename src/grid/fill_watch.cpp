@@ -107,6 +107,13 @@ class WatchedSource final : public CellSource {
     return warnings;
   }
 
+  [[nodiscard]] std::vector<Code> classes_met() const override {
+    const std::lock_guard lock(mutex_);
+    ValueTally values = met_;
+    values.add(inquiry_->values());
+    return classes_in(values);
+  }
+
  private:
   void note(const ValueTally& values, const Rect& rect) const {
     const std::lock_guard lock(mutex_);

@@ -37,6 +37,10 @@ class CellSource {
   // needed.
   [[nodiscard]] virtual std::vector<std::string> late_warnings() const { return {}; }
 
+  // Likewise. A file's classes before any reclass: those of its sample, and of all cells read
+  // since.
+  [[nodiscard]] virtual std::vector<Code> classes_met() const { return info().sampled_classes; }
+
   // The one code (or no_data) that fills `rect`, if that is known without reading it.
   [[nodiscard]] virtual std::optional<Code> uniform_code(const Rect& /*rect*/) const {
     return std::nullopt;
