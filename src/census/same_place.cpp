@@ -1,5 +1,6 @@
 #include "census/same_place.h"
 
+#include "census/edit_options.h"
 #include "census/fit_to_map.h"
 #include "census/square_grid.h"
 #include "raster/crs/same_crs.h"
@@ -33,13 +34,7 @@ bool have_same_squares(const SquareGrid& a, const SquareGrid& b, const MapInfo& 
                            a.transform, b.transform);
 }
 
-}  // namespace
-
-bool agree_on(const Rect& rect, const Geotransform& a, const Geotransform& b) {
-  return agree_in_cells_of(a, rect, a, b);
-}
-
-Result<> check_same_place(const Job& job, const MapInfo& first, const MapInfo& other) {
+Result<> check_same_rectangles(const Job& job, const MapInfo& first, const MapInfo& other) {
   const bool has_bbox = job.request.contains("bbox");
   if (!job.window && !has_bbox && !job.grid) return {};
   TRY_ASSIGN(const bool share_a_crs, is_same_crs(first.crs_wkt, other.crs_wkt));
@@ -73,6 +68,56 @@ Result<> check_same_place(const Job& job, const MapInfo& first, const MapInfo& o
               "extent differ; give a side in metres, a --grid-origin, and a --bbox that follows "
               "the grid's lines within all the "
               "maps, or give the squares as --regions.");
+}
+
+// In metres on the map, or else in the units of its coordinates, such as degrees.
+std::array<double, 2> sides_of_a_cell(const MapInfo& map) {
+  if (const CellSize cell = map.cell_on_the_map(); cell.known) return {cell.width_m, cell.height_m};
+  const Geotransform& t = map.transform;
+  return {std::hypot(t[1], t[4]), std::hypot(t[2], t[5])};
+}
+
+bool have_cells_of_one_size(const MapInfo& a, const MapInfo& b) {
+  return a.cell.known == b.cell.known && a.is_cylindrical == b.is_cylindrical &&
+         std::ranges::equal(sides_of_a_cell(a), sides_of_a_cell(b), [](double one, double other) {
+           return std::abs(one - other) <= negligible_distortion * one;
+         });
+}
+
+Result<> check_same_lengths(const Job& job, const MapInfo& first, const MapInfo& other) {
+  if (have_cells_of_one_size(first, other)) return {};
+  const auto refuse = [](std::string_view what, std::string_view remedy) {
+    return fail(Problem::bad_input,
+                "The {} counts cells, and so would have another size here than on the first map, "
+                "whose cells differ; {}, or take one map at a time.",
+                what, remedy);
+  };
+  const auto is_in_cells = [&](const char* name) {
+    return job.request.contains(name) && distance_from(job.request[name]).cells > 0;
+  };
+  const bool implies_a_depth = job.edge_depth > 0 && !job.request.contains("edge_depth");
+  if (is_in_cells("edge_depth") || implies_a_depth) {
+    return refuse("edge depth", "give --edge-depth in metres, such as 100m");
+  }
+  if (is_in_cells("edge_width"))
+    return refuse("edge width", "give --edge-width in metres, such as 100m");
+  if (is_in_cells("radius")) return refuse("radius", "give --radius in metres, such as 500m");
+  if (is_in_cells("side")) return refuse("moving window", "resample the maps to one cell size");
+  if (sieve_of(job).value_or(Sieve()).unit_cells > 1) {
+    return refuse("minimum mapping unit", "give --mmu as an area, such as 0.5ha");
+  }
+  return {};
+}
+
+}  // namespace
+
+bool agree_on(const Rect& rect, const Geotransform& a, const Geotransform& b) {
+  return agree_in_cells_of(a, rect, a, b);
+}
+
+Result<> check_same_place(const Job& job, const MapInfo& first, const MapInfo& other) {
+  TRY(check_same_rectangles(job, first, other));
+  return check_same_lengths(job, first, other);
 }
 
 Result<> check_same_place(std::string_view what, const std::string& crs,

@@ -12,8 +12,9 @@ namespace patchcensus {
 // Whether two geotransforms put all of the rectangle in one place, to a thousandth of a cell.
 [[nodiscard]] bool agree_on(const Rect& rect, const Geotransform& a, const Geotransform& b);
 
-// Refuses a window, a bbox or a grid that is another place on `other` than on `first`.
-// Requires: the job has not been fitted to either.
+// Refuses a window, a bbox or a grid that is another place on `other` than on `first`, and a size
+// in cells, such as an edge depth, if their cells differ by over a hundredth. Requires: the job has
+// not been fitted to either.
 [[nodiscard]] Result<> check_same_place(const Job& job, const MapInfo& first, const MapInfo& other);
 
 // The same for shapes in `crs`, and two maps with those CRSs. `what` is a plural, such as

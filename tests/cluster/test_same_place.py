@@ -92,3 +92,28 @@ def test_one_place_has_the_same_shares_in_each_map(cluster, other, job):
             for layer in layers
         )
         assert len(first) >= 3 and second == pytest.approx(first), words
+
+
+@pytest.mark.parametrize(("job", "advice"), [
+    ("--edge-depth 2", "--edge-depth in metres"),
+    ("--metrics tca", "--edge-depth in metres"),
+    ("--regions plot.geojson --edge-depth 2 TABLE", "--edge-depth in metres"),
+    ("--metrics connect --radius 3", "--radius in metres"),
+    ("--mmu 6cells", "--mmu as an area"),
+    ("--kind morphology --forest 7", "--edge-width in metres"),
+    ("--kind density --forest 7 --side 5", "one cell size"),
+])
+def test_a_size_in_cells_needs_cells_of_one_size(cluster, job, advice):
+    for words in routes("fine", job):
+        done = cluster.run(*words, check=False)
+        assert (done.returncode, done.stdout) == (2, "") and advice in done.stderr, words
+    for other in "cut", "moved", "flipped":
+        for words in routes(other, job):
+            cluster.run(*words, *["--overwrite"] * (words[0] == "run"))
+
+
+def test_sizes_on_the_ground_suit_any_cells(cluster):
+    for words in routes("fine", "--edge-depth 60m --mmu 0.5ha --radius 90m --metrics ta,tca,connect"):
+        layers = census(cluster, *words, *["--wait"] * (words[0] == "submit"))["layers"]
+        first, fine = (layer["landscape"]["metrics"] for layer in layers)
+        assert fine["ta"] == pytest.approx(first["ta"])
