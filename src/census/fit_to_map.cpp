@@ -5,11 +5,16 @@
 #include "census/measured_map.h"
 #include "census/square_grid.h"
 #include "grid/projection_period.h"
+#include "grid/ruler.h"
 #include "label/cores.h"
-#include "metrics/ruler.h"
 
 namespace patchcensus {
 namespace {
+
+// A message, with its five digits, could hardly tell them apart.
+bool is_nearly(double length, double other) {
+  return std::abs(length - other) < 1e-4 * other;
+}
 
 // The first and the end of the cells whose centres lie between two coordinates, or on one.
 std::pair<int64_t, int64_t> span_of(double a, double b, double origin, double step, int64_t cells) {
@@ -122,18 +127,20 @@ double turn_along_x(const MapInfo& map) {
   return fits_the_earth || is_derived_geographic(map.crs_wkt) ? period : 0;
 }
 
+bool has_square_cells(const MapInfo& map) {
+  return map.cell.known && is_nearly(map.cell.height_m, map.cell.width_m);
+}
+
 Result<int64_t> cells_along(const Distance& length, std::string_view what, Job& job,
                             const MapInfo& map) {
   if (length.cells > 0) return length.cells;
   TRY(check_metres({.areas = true}, what, map));
   const auto [width, height] = cells_of_landscape(job, map).front();
+  const double exact = length.metres / std::sqrt(width * height);
   const double cells =
-      std::clamp<double>(std::round(length.metres / std::sqrt(width * height)), 1, max_side_cells);
-  const auto is_as_asked = [&](double side) {
-    return std::abs(cells * side - length.metres) < 1e-4 * length.metres;
-  };
-  if (!is_as_asked(width) || !is_as_asked(height)) {
-    const bool is_square = std::abs(width - height) < 1e-4 * width;
+      std::clamp<double>(std::round(exact * (1 + size_rounding)), 1, max_side_cells);
+  if (!is_nearly(cells * width, length.metres) || !is_nearly(cells * height, length.metres)) {
+    const bool is_square = is_nearly(height, width);
     job.warnings.push_back(fmt::format(
         "The {} of {} m came to {} {}, which is {:.5g} m{}{}.", what, length.metres, cells,
         cells == 1 ? "cell" : "cells", cells * width,
@@ -168,7 +175,7 @@ Result<int64_t> reach_of_circle(double radius_m, int64_t limit, std::string_view
   for (const auto& [width, height] : cells_of_landscape(job, map)) {
     side_m = std::max({side_m, width, height});
   }
-  if (radius_m < side_m * (1 - 1e-4)) {
+  if (radius_m < side_m && !is_nearly(radius_m, side_m)) {
     job.warnings.push_back(
         fmt::format("The {} of {} m is less than a cell's side of {:.5g} m, but takes in the four "
                     "neighbours of each cell all the same.",

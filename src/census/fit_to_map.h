@@ -12,6 +12,9 @@ namespace patchcensus {
 // How far x runs in one turn round the Earth. Zero if the map has no way round.
 [[nodiscard]] double turn_along_x(const MapInfo& map);
 
+// Whether all its cells are the same square, as nearly as cells_along cares.
+[[nodiscard]] bool has_square_cells(const MapInfo& map);
+
 // The nearest whole number of cells, at least 1, in the middle of the job's window. Where cells are
 // not square, it counts squares of the same area. `what` names the length in a warning or an error.
 [[nodiscard]] Result<int64_t> cells_along(const Distance& length, std::string_view what, Job& job,

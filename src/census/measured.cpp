@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "grid/computed_cells.h"
-#include "metrics/ruler.h"
+#include "grid/ruler.h"
 
 namespace patchcensus {
 namespace {

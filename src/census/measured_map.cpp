@@ -131,6 +131,7 @@ std::string warning_about_sizes(const Job& job, const MapInfo& map) {
     return warning.starts_with(warning_about_distortion);
   };
   if (const Sizes& spoiled = map.cell.spoiled; spoiled.any()) {
+    if (job.request.contains("metric")) return "";  // A focal job's one metric is true, or refused.
     std::vector<std::string_view> sizes;
     if (spoiled.areas) sizes.emplace_back("areas");
     if (spoiled.shares) sizes.emplace_back("shares of area");

@@ -11,7 +11,7 @@
 
 #include "census/pack_rims.h"
 #include "census/summarizer.h"
-#include "metrics/ruler.h"
+#include "grid/ruler.h"
 #include "regions/mask.h"
 
 namespace patchcensus {

@@ -23,10 +23,9 @@ struct Sieve {
   // stays.
   std::optional<Code> fill = no_data;
 
-  // The tolerance keeps five cells of 0.1 ha from being less than 0.5 ha.
   [[nodiscard]] bool is_small(const Patch& patch, const CellSize& cell) const {
     return is_class(patch.code) &&
-           (patch.area_cells < unit_cells || area_ha(cell, patch) < unit_ha * (1 - 1e-9));
+           (patch.area_cells < unit_cells || !is_at_least(area_ha(cell, patch), unit_ha));
   }
 };
 

@@ -12,6 +12,18 @@ namespace patchcensus {
   return metres > 1e-12 && metres < 1e12;
 }
 
+// Software computes a cell's size from a map's corners, which leaves it off in its last digits. So
+// lengths or areas that differ by less than this share are equal, wherever they decide anything.
+inline constexpr double size_rounding = 1e-9;
+
+[[nodiscard]] constexpr bool is_at_least(double size, double least) {
+  return size >= least * (1 - size_rounding);
+}
+
+[[nodiscard]] constexpr bool is_same_size(double one, double other) {
+  return is_at_least(one, other) && is_at_least(other, one);
+}
+
 struct CellSize {
   double width_m = 1;
   double height_m = 1;

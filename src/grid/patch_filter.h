@@ -21,7 +21,8 @@ struct PatchFilter {
   }
   // `size` is as Patch::size counts it.
   [[nodiscard]] bool keeps_size(uint64_t cells, Uint128 size, const CellSize& cell) const {
-    return cells >= min_cells && (min_area_ha == 0 || area_ha(cell, size) >= min_area_ha);
+    return cells >= min_cells &&
+           (min_area_ha == 0 || is_at_least(area_ha(cell, size), min_area_ha));
   }
   [[nodiscard]] bool keeps(const Patch& patch, const CellSize& cell) const {
     return keeps_size(patch.area_cells, patch.size(), cell) && keeps_class(patch.code);

@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include "grid/circle_rows.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "label/erode.cpp"
 #include <hwy/foreach_target.h>
@@ -174,7 +176,7 @@ void erode_by_circle(const Cells& cells, const Rect& rect, const GroundCircle& c
                      int64_t reach, const Rect& tile, CellBits& bits) {
   bits.rect = rect;
   bits.words_per_row = divide_up(rect.cols, 64);
-  CircleRows circles(circle, tile.row, tile.end_row(), reach);
+  CircleRows circles(circle, reach);
   HWY_DYNAMIC_DISPATCH(erode_by_circle_on_target)(cells, circles, tile, bits);
 }
 

@@ -13,8 +13,8 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "grid/ruler.h"
 #include "metrics/catalogue.h"
-#include "metrics/ruler.h"
 
 namespace patchcensus {
 

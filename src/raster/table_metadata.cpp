@@ -2,7 +2,7 @@
 
 #include "base/json.h"
 #include "base/valid_text.h"
-#include "metrics/ruler.h"
+#include "grid/ruler.h"
 #include "raster/crs/georeference.h"
 #include "raster/sandboxed/crs_questions.h"
 #include "sandbox/sandbox.h"

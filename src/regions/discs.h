@@ -5,7 +5,7 @@
 #pragma once
 
 #include "grid/row_span.h"
-#include "metrics/ruler.h"
+#include "grid/ruler.h"
 #include "regions/layer.h"
 
 namespace patchcensus {

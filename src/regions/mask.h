@@ -10,7 +10,7 @@
 #pragma once
 
 #include "grid/row_span.h"
-#include "metrics/ruler.h"
+#include "grid/ruler.h"
 #include "regions/region_set.h"
 
 namespace patchcensus {

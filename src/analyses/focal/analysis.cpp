@@ -3,6 +3,7 @@
 #include "analyses/moving_window.h"
 #include "census/fit_to_map.h"
 #include "census/measured_map.h"
+#include "grid/window_distortion.h"
 #include "raster/qgis_style.h"
 
 namespace patchcensus {
@@ -122,7 +123,7 @@ Result<> check_metric(const FocalQuestion& asked, const Job& job, const MapInfo&
                 "This map's cells cannot be measured in metres, which {} needs; give it a CRS.",
                 name);
   }
-  // A window is too small for a distortion to vary within it, so its shares are true.
+  // Shares depend on the window's size. See check_distortion.
   const auto [areas, lengths, shares] = asked.metric->relies_on;
   TRY(check_unspoiled({areas, lengths}, "the metric " + name, map));
   if (name == "rpr" && !job.metric_options.max_classes) {
@@ -160,7 +161,7 @@ Result<FocalQuestion> question_of(Job& job, const MapInfo& map) {
     return asked;
   }
   const Distance length = distance_from(job.get(radius));
-  if (length.cells > 0 || (map.cell.known && map.cell.width_m == map.cell.height_m)) {
+  if (length.cells > 0 || has_square_cells(map)) {
     TRY_ASSIGN(asked.reach, cells_all_round(length, "radius", job, map));
   } else {
     asked.on_ground = circle_on(map, length.metres);
@@ -175,6 +176,19 @@ Result<FocalQuestion> question_of(Job& job, const MapInfo& map) {
   }
   TRY(check_window_side(2 * asked.reach + 1, map));
   return asked;
+}
+
+// Moving windows see past the landscape, and a share compares only the cells of one of them.
+// A ledger's record has neither scales nor a CRS, so whoever reads the map's manifest judges this.
+Result<> check_distortion(const FocalQuestion& asked, const Job& job, MapInfo map) {
+  if (job.map_units || map.crs_wkt.empty()) return {};
+  Sizes relied_on = asked.metric->relies_on;
+  relied_on.lengths |= asked.is_circle && distance_from(job.get(radius)).metres > 0;
+  if (!map.scales.empty() && relied_on.any()) {
+    map.set_distortion(distortion_of_windows(map, job.frame(map).bounds, asked.reach));
+  }
+  return check_unspoiled(
+      relied_on, fmt::format("the metric {} in so wide a moving window", asked.metric->name), map);
 }
 
 // Rows between those of the windows' middles are only read.
@@ -195,6 +209,7 @@ Result<Cost> check(const Job& job, std::span<const MapInfo> maps) {
   }
   Job copy = job;
   TRY_ASSIGN(const FocalQuestion asked, question_of(copy, maps.front()));
+  TRY(check_distortion(asked, job, maps.front()));
   TRY(check_focal_size(job.frame(maps.front()).bounds, asked.stride));
   const Cost cost = cost_of(asked);
   const auto cells = static_cast<double>(job.frame(maps.front()).bounds.cell_count());

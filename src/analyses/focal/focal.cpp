@@ -1,6 +1,7 @@
 #include "analyses/focal/focal.h"
 
 #include "analyses/moving_window.h"
+#include "grid/circle_rows.h"
 
 namespace patchcensus {
 
@@ -26,7 +27,7 @@ Result<std::vector<Code>> turn_into_ranks(Cells& cells) {
 
 std::vector<int64_t> FocalQuestion::half_widths(int64_t row) const {
   if (on_ground.radius_m > 0) {
-    CircleRows circles(on_ground, row, row + 1, reach);
+    CircleRows circles(on_ground, reach);
     const auto halves = circles.half_widths(row);
     return {halves.begin(), halves.end()};
   }
@@ -46,7 +47,7 @@ float FocalQuestion::value_in(const Landscape& window) const {
     if (found == window.classes.end()) return static_cast<float>(metric->is_amount ? 0 : undefined);
     subject = &*found;
   }
-  // The job has been checked against its map, and within a window no projection spoils a share.
+  // The job has been checked against its map, so the projection does not spoil the metric.
   const double value = metric->formula(*subject, window) + 0.0;  // Adding zero turns -0 into 0.
   return static_cast<float>(std::isfinite(value) ? value : undefined);
 }

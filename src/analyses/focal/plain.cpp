@@ -5,15 +5,36 @@
 namespace patchcensus {
 namespace {
 
-Totals totals_around(int64_t col, int64_t row, const PlainRows& land, const FocalQuestion& asked,
+// Which cells the windows of one row hold.
+class Stencil {
+ public:
+  Stencil(const FocalQuestion& asked, int64_t row) : reach_(asked.reach) {
+    for (int64_t rows = -reach_; rows <= reach_; ++rows) {
+      for (int64_t cols = -reach_; cols <= reach_; ++cols)
+        held_.push_back(asked.holds(row, cols, rows));
+    }
+  }
+
+  [[nodiscard]] int64_t reach() const { return reach_; }
+  [[nodiscard]] bool holds(int64_t cols, int64_t rows) const {
+    return std::max(std::abs(cols), std::abs(rows)) <= reach_ &&
+           held_[(rows + reach_) * (2 * reach_ + 1) + cols + reach_];
+  }
+
+ private:
+  int64_t reach_;
+  std::vector<bool> held_;
+};
+
+Totals totals_around(int64_t col, int64_t row, const PlainRows& land, const Stencil& window,
                      const MapInfo& map) {
   const auto code_at = [&](int64_t x, int64_t y) {
-    return asked.holds(row, x - col, y - row) ? land.code_at(x, y) : no_data;
+    return window.holds(x - col, y - row) ? land.code_at(x, y) : no_data;
   };
   const Frame frame{.ground = map.ground.get()};
   Totals totals;
-  for (int64_t y = row - asked.reach; y <= row + asked.reach; ++y) {
-    for (int64_t x = col - asked.reach; x <= col + asked.reach; ++x) {
+  for (int64_t y = row - window.reach(); y <= row + window.reach(); ++y) {
+    for (int64_t x = col - window.reach(); x <= col + window.reach(); ++x) {
       const Code code = code_at(x, y);
       if (code == no_data) continue;
       ClassTotals& of_class = totals.classes[code];
@@ -60,14 +81,14 @@ PatchSize take_patch(std::pair<int64_t, int64_t> first, const auto& code_at,
 }
 
 // Perimeters are counted in faces only, which is all that the focal metrics of patches need.
-Totals patches_around(int64_t col, int64_t row, const PlainRows& land, const FocalQuestion& asked,
+Totals patches_around(int64_t col, int64_t row, const PlainRows& land, const Stencil& window,
                       const Inputs& inputs, const SizeMetrics& size_metrics) {
   const auto code_at = [&](int64_t x, int64_t y) {
-    return asked.holds(row, x - col, y - row) ? land.code_at(x, y) : no_data;
+    return window.holds(x - col, y - row) ? land.code_at(x, y) : no_data;
   };
   std::set<std::pair<int64_t, int64_t>> left;
-  for (int64_t y = row - asked.reach; y <= row + asked.reach; ++y) {
-    for (int64_t x = col - asked.reach; x <= col + asked.reach; ++x) {
+  for (int64_t y = row - window.reach(); y <= row + window.reach(); ++y) {
+    for (int64_t x = col - window.reach(); x <= col + window.reach(); ++x) {
       if (code_at(x, y) != no_data) left.emplace(x, y);
     }
   }
@@ -91,12 +112,13 @@ Result<FocalValues> count_plainly(const Inputs& inputs, const FocalQuestion& ask
   TRY_ASSIGN(const PlainRows land, PlainRows::around(inputs, rect, asked.reach));
   FocalValues values;
   for (int64_t row = rect.row; row < rect.end_row(); row += asked.stride) {
+    const Stencil window(asked, row);
     for (int64_t col = rect.col; col < rect.end_col(); col += asked.stride) {
       float& value = values.emplace_back(undefined);
       if (land.code_at(col, row) == no_data) continue;
       const Totals totals = asked.counts == Counts::patches
-                                ? patches_around(col, row, land, asked, inputs, size_metrics)
-                                : totals_around(col, row, land, asked, map);
+                                ? patches_around(col, row, land, window, inputs, size_metrics)
+                                : totals_around(col, row, land, window, map);
       if (asked.counts == Counts::pairs_of_classes && totals.classes.size() > max_paired_classes) {
         return too_many_classes_to_pair();
       }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "metrics/ruler.h"
+#include "grid/ruler.h"
 #include "raster/gdal.h"
 #include "raster/qgis_style.h"
 

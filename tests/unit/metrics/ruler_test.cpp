@@ -1,4 +1,4 @@
-#include "metrics/ruler.h"
+#include "grid/ruler.h"
 
 #include <gtest/gtest.h>
 

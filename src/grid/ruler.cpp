@@ -1,11 +1,11 @@
-#include "metrics/ruler.h"
+#include "grid/ruler.h"
 
 #include "grid/trigonometry.h"
 
 namespace patchcensus {
 namespace {
 
-constexpr double generous = 1 + 1e-9;
+constexpr double generous = 1 + size_rounding;
 
 double mean_radius_m(const LonLatGrid& grid) {
   return grid.radius_m * (1 - grid.flattening / 3);
@@ -38,7 +38,7 @@ int64_t whole_cells(double cells) {
 std::array<double, 2> whole_sides_of(const CellSize& cell) {
   for (int rows = 1; rows <= 100; ++rows) {
     const double cols = cell.width_m / cell.height_m * rows;
-    if (std::abs(cols - std::round(cols)) < 1e-12 * cols) return {std::round(cols), 1.0 * rows};
+    if (is_same_size(cols, std::round(cols))) return {std::round(cols), 1.0 * rows};
   }
   return {cell.width_m, cell.height_m};
 }
@@ -74,6 +74,9 @@ Ruler::Ruler(const MapInfo& map, const CellSize& cell)
   per_equator_radius2_ = 1 / (grid_->radius_m * grid_->radius_m);
   second_eccentricity2_ = e2 / (1 - e2);
 }
+
+Ruler::Ruler(const Ground& ground)
+    : Ruler({.shape = {1, ground.rows()}, .ground = {std::shared_ptr<void>(), &ground}}, {}) {}
 
 std::pair<int64_t, int64_t> Ruler::turns_near(int64_t least, int64_t most) const {
   return {static_cast<int64_t>(std::floor(static_cast<double>(least) / turn_cols_)),

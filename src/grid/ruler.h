@@ -1,5 +1,5 @@
-// Distances between the centres of cells: the one definition that enn, prox, simi, connect, links
-// and buffers share.
+// Distances between the centres of cells: the one definition that enn, prox, simi, connect, links,
+// buffers and circles on the ground share.
 //
 // They are kept squared, in the ruler's own unit. On a projected map they are sums of whole numbers
 // as far as the cells allow, so ties are true ties. In a cylindrical projection's own units
@@ -15,8 +15,8 @@
 #include <span>
 #include <vector>
 
+#include "grid/geodesic.h"
 #include "grid/map_info.h"
-#include "metrics/geodesic.h"
 
 namespace patchcensus {
 
@@ -28,6 +28,8 @@ class Ruler {
  public:
   // `cell` is the map's, or as SizeMetrics has it. Requires: `map` outlives the ruler.
   Ruler(const MapInfo& map, const CellSize& cell);
+  // That of any map with this ground, which must outlive it.
+  explicit Ruler(const Ground& ground);
 
   [[nodiscard]] bool is_flat() const { return grid_ == nullptr; }
 

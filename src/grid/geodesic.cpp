@@ -1,4 +1,4 @@
-#include "metrics/geodesic.h"
+#include "grid/geodesic.h"
 
 #include <algorithm>
 #include <utility>
