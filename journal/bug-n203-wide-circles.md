@@ -11,4 +11,5 @@ Found by the independent test of the core's numbers.
 
 **Tests.** `tests/cli/test_wide_windows.py` compares each cell with PROJ's geodesics. See also `test_n203_` in `tests/regressions`.
 
-**Cost.** COST203 A circle that holds a pole now spans all longitudes, so it can pass the limit on cells, and is then refused.
+**Cost.** On 64 million cells in degrees, a depth of 600 m took 0.60 to 0.64 core-seconds, against 0.49 to 0.56. A depth of 100 m and a focal circle cost the same as before.
+A circle that holds a pole now spans all longitudes, so it can pass the limit on cells, and is then refused.

@@ -11,4 +11,4 @@ Areas in degrees are weighed by latitude, as those of buffers were. Sampling eac
 
 **Tests.** `tests/cli/test_partly_off.py` compares 180 farms, corridors and frames in three CRSs with Shapely. Before, over a third had the wrong status. See also `test_n208_` in `tests/regressions`.
 
-**Cost.** COST208
+**Cost.** None: 30,000 triangles along a map's edge took 1.3 core-seconds either way.

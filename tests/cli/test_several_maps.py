@@ -31,12 +31,13 @@ def years(cli):
     ["--regions", "farms.gpkg", "--metrics", "np,mesh_cbc"],
     ["--grid", "600m"],
     ["--kind", "density", "--forest", "7", "--side", "5", "--regions", "farms.gpkg"],
-    ["--kind", "morphology", "--forest", "7"],
+    ["--kind", "morphology", "--forest", "7", "--edge-width", "30m"],
 ], ids=" ".join)
 def test_each_layer_is_what_its_map_alone_gives(cli, job):
-    alone = [{"layer": year, **cli.census(f"{year}.tif", *job)} for year in YEARS]
-    assert cli.census(*FILES, *job) == {"layers": alone}
-    assert cli.census(*FILES, *job, verb="verify") == {"layers": alone}
+    count = 2 if "--side" in job else 3  # It counts cells, so they must have one size.
+    alone = [{"layer": year, **cli.census(f"{year}.tif", *job)} for year in YEARS[:count]]
+    assert cli.census(*FILES[:count], *job) == {"layers": alone}
+    assert cli.census(*FILES[:count], *job, verb="verify") == {"layers": alone}
 
 
 def test_run_names_each_map_and_says_how_it_differs_from_the_first(cli):

@@ -48,7 +48,7 @@ JOBS = [
     ["--window", "100,50,300,200", "--reclass", "10=1,20=1", "--connectivity", "4"],
     ["--metrics", "everything", "--radius", "3", "--window", "0,0,400,300"],
     ["--regions", "REGIONS"],
-    ["--regions", "REGIONS", "--tile", "4", "--edge-depth", "2"],
+    ["--regions", "REGIONS", "--tile", "4", "--edge-depth", "30m"],
     ["--regions", "REGIONS", "--metrics", "mesh_cbc,area_md,enn_mn"],
     ["--grid", "200"],
     ["--grid", "100", "--tile", "4"],
@@ -60,7 +60,7 @@ JOBS = [
 @pytest.mark.parametrize("job", JOBS, ids=" ".join)
 def test_a_query_a_job_and_one_machine_give_the_same(cluster, job):
     job = [cluster.regions if word == "REGIONS" else word for word in job]
-    count = 2 if {"--window", "--grid"} & set(job) else 3  # Those count cells, so they need one grid.
+    count = 2 if {"--window", "--grid", "--side", "morphology"} & set(job) else 3  # Those count cells, so they need one grid.
     expected = census(cluster, "run", *cluster.files[:count], *job)
     assert census(cluster, "query", *(["land_*"] if count == 3 else YEARS[:count]), *job) == expected
     assert census(cluster, "submit", *YEARS[:count], *job, "--wait") == expected
