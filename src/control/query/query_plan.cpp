@@ -97,8 +97,10 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
   const uint64_t cells = std::min(extent.cells, max_cost * cells_over_index);
   const uint64_t of_cells = cells * extent.cost.per_cell;
   const MapInfo measured = as_measured_by(job, maps.front());
-  double of_shapes = cost_of_buffers(regions) +
-                     static_cast<double>(cells) * cost_of_neighbours(job, measured, bounds);
+  const auto guessed = static_cast<uint64_t>(
+      std::min<double>(static_cast<double>(cells) * cost_of_neighbours(job, measured, bounds),
+                       max_cost_on_one_worker));
+  double of_shapes = cost_of_buffers(regions);
   if (const auto& tail = placed.front().request_tail) {
     TRY_ASSIGN(const double of_all,
                cost_of_tail(*tail, resolved.maps[layer].record.folder, measured, bounds));
@@ -106,7 +108,7 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
     of_shapes += of_all * std::min(1.0, static_cast<double>(cells) /
                                             static_cast<double>(bounds.cell_count()));
   }
-  const uint64_t fixed = cost_of_a_layer + cost_of_a_tile * tiles_of_work(extent) +
+  const uint64_t fixed = cost_of_a_layer + cost_of_a_tile * tiles_of_work(extent) + guessed +
                          static_cast<uint64_t>(std::min<double>(of_shapes, 64 * max_cost));
 
   Order order{.kind = analysis_of(job).name,
@@ -132,8 +134,8 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
     if (crosses_borders) cost = 2 * cost + cost_of_rims(landscape, job);
   } else {
     if (crosses_borders) cost += intersect(grown(bounds, reach_of_patches), landscape).cell_count();
-    if (cost > max_cost_on_one_worker) {
-      return too_costly(cost, max_cost_on_one_worker,
+    if (cost - guessed > max_cost_on_one_worker) {
+      return too_costly(cost - guessed, max_cost_on_one_worker,
                         "a query that lists patches or takes several passes");
     }
   }
@@ -142,6 +144,7 @@ Result<LayerPlan> plan_layer(const std::string& account, const Resolved& resolve
                                order.form == OrderForm::whole_query &&
                                landscape.cell_count() > most_cells_without_landmarks * tiny_cells;
   return LayerPlan{.cost = cost,
+                   .guessed_cost = guessed,
                    .is_large = cells > most_cells_of_small_layer || cost > most_cost_of_small_layer,
                    .order = std::make_shared<const Order>(std::move(order)),
                    .landscape = needs_landmarks ? landscape : Rect(),
@@ -214,7 +217,7 @@ Result<QueryPlan> plan_query(const std::string& account,
   }
   QueryPlan plan{placing};
   uint64_t cost = 0;
-  uint64_t of_landmarks = 0;
+  uint64_t sure_cost = 0;  // With that of the landmarks.
   std::map<std::string_view, size_t> first_on_grid;
   for (size_t layer = 0; layer < resolved.layer_count(); ++layer) {
     const auto [first, is_new] = first_on_grid.try_emplace(placed[layer].facts->grid_key, layer);
@@ -231,10 +234,12 @@ Result<QueryPlan> plan_query(const std::string& account,
       TRY(reserve(plan.memory_bytes));
       plan.layers.push_back(std::move(*own));
     }
-    cost += std::min(plan.layers.back().cost, 64 * max_cost);
-    of_landmarks += cost_of_rims(plan.layers.back().landscape, resolved.job);
+    const LayerPlan& added = plan.layers.back();
+    const uint64_t of_layer = std::min(added.cost, 64 * max_cost);
+    cost += of_layer;
+    sure_cost += of_layer - added.guessed_cost + cost_of_rims(added.landscape, resolved.job);
   }
-  if (cost + of_landmarks > max_cost) return too_costly(cost + of_landmarks, max_cost, "a query");
+  if (sure_cost > max_cost) return too_costly(sure_cost, max_cost, "a query");
   plan.is_small =
       cost <= (std::ranges::any_of(plan.layers, &LayerPlan::is_large) ? little_cost
                                                                       : most_cost_of_small_query);

@@ -20,6 +20,7 @@ inline constexpr uint64_t cost_of_a_layer = 250'000;
 
 struct LayerPlan {
   uint64_t cost = 0;
+  uint64_t guessed_cost = 0;  // The part that depends on the cells. No query is refused for it.
   bool is_large = false;
 
   // It lacks its id and its maps. Layers that share it can go in one piece.
