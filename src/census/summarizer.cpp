@@ -1,5 +1,6 @@
 #include "census/summarizer.h"
 
+#include "base/called_off.h"
 #include "base/check.h"
 #include "base/memo.h"
 #include "base/shortcuts.h"
@@ -122,6 +123,7 @@ Result<Summary> Summarizer::summarize(const Rect& rect) {
 }
 
 Result<Summary> Summarizer::summarize(const Rect& rect, Pieces pieces, bool is_top) {
+  TRY(check_still_wanted());
   if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
   if (const auto code = uniform_code(rect)) {
     if (hooks_.progress) hooks_.progress(rect.cell_count());

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "base/called_off.h"
 #include "grid/free_byte.h"
 #include "grid/paste.h"
 #include "grid/seam_walk.h"
@@ -57,6 +58,7 @@ class Follower {
   // A walk that meets an earlier one is in a large patch, or that would not have stopped short.
   Result<size_t> follow(Place start, Code code) {
     if (walk_of(start) != 0) return walk_of(start);
+    TRY(check_still_wanted());
     const uint32_t walk = walk_of(start) = static_cast<uint32_t>(walks_.size());
     walks_.emplace_back();
     Patch found{.code = code};
@@ -190,13 +192,20 @@ Result<> fill_from_neighbours(const Labeler& labeler, const Sieve& sieve, const 
     offer(b, a);
   });
   // Every second patch on the way is larger than the last, until two choose each other.
+  // A chain stops where it meets an earlier one, as those of equal patches cross the whole tile.
+  std::vector<std::optional<uint32_t>> ends(pieces.size());  // With no_patch, the pieces stay.
+  std::vector<uint32_t> chain;
   for (uint32_t start = 0; start < pieces.size(); ++start) {
-    for (uint32_t piece = start; needs_one[piece] != 0; piece = largest[piece]) {
-      const uint32_t next = largest[piece];
-      const bool stays = next == no_patch || largest[next] == piece;
-      if (!stays && is_large[next] == 0) continue;
-      tile.fates[start] = pieces[stays ? start : next].code;
-      break;
+    uint32_t end = start;
+    for (chain.clear(); end != no_patch && needs_one[end] != 0;) {
+      chain.push_back(end);
+      const uint32_t next = largest[end];
+      end = ends[end].value_or(next == no_patch || largest[next] == end ? no_patch : next);
+    }
+    for (const uint32_t piece : chain) {
+      ends[piece] = end;
+      if (end == no_patch || is_large[end] != 0)
+        tile.fates[piece] = pieces[end == no_patch ? piece : end].code;
     }
   }
   return {};
@@ -244,6 +253,7 @@ class SievedSource final : public CellSource {
  private:
   Result<> sift(const Cells& own, const Rect& tile, Follower& follower, const PatchAt& patch_at,
                 std::map<Code, std::vector<RowSpan>>& changes) const {
+    TRY(check_still_wanted());
     thread_local Labeler labeler;
     Findings unused;
     Sifted sifted{

@@ -124,6 +124,17 @@ def test_a106_the_search_for_neighbours_ends_with_its_query(small):
     check_comes_to_rest(cluster, "worker-0")
 
 
+def test_the_sieve_ends_with_its_job(small):
+    cluster = small()
+    cluster.wait(cluster.submit_synth("land", (6000, 6000), "checkerboard"))
+    worker = cluster.pids("worker-0")[0]
+    before = seconds_used(worker)
+    job = cluster.submit({"raster": "land", "connectivity": 4, "mmu": "6cells", "mmu_fill": "neighbour"})
+    eventually(lambda: seconds_used(worker) > before + 2.5)
+    cluster.run("cancel", job)
+    check_comes_to_rest(cluster, "worker-0")
+
+
 def test_q107_a_query_that_outruns_its_price_lets_another_visitors_small_one_pass(small):
     cluster = cluster_with(small, "checkerboard")
     with under_way(cluster, "worker-0", PROXIMITY, seconds=0.3):

@@ -1,5 +1,6 @@
 #include "analyses/whole/patch_finder.h"
 
+#include "base/called_off.h"
 #include "base/shortcuts.h"
 #include "label/regroup.h"
 #include "merge/hand_down.h"
@@ -46,6 +47,7 @@ Result<PatchFinder::Tile*> PatchFinder::tile_with(int64_t col, int64_t row) {
     if (has_it(known->second)) return last_ = &known->second;
   }
   show_life();
+  TRY(check_still_wanted());
   TRY_ASSIGN(const PatchTree::Pack pack, tree_.pack_at(col, row));
   const Rect& outer = pack.summary->rect;
   const Rect rect = intersect(tile_at(col, row, tree_tile_shape), outer);
