@@ -102,7 +102,7 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   raise_open_file_limit();
   keep_heaps_small();
-  start_logging(config.name, LogWriter::own_thread);
+  start_logging(config.name);
   NodeState state(config.name, local_dir);
   state.set_waiting_for(still_starting);
   if (has_restored_ledger(config)) return run_restored_node(config, node, state, is_rehearsal);

@@ -65,7 +65,7 @@ bool wants_plain_lines() {
 
 }  // namespace
 
-void start_logging(const std::string& node_name, LogWriter writer) {
+void start_logging(const std::string& node_name) {
   const auto sink = std::make_shared<spdlog::sinks::stderr_sink_mt>();
   if (wants_plain_lines()) {
     auto plain = std::make_unique<spdlog::pattern_formatter>();
@@ -74,14 +74,19 @@ void start_logging(const std::string& node_name, LogWriter writer) {
   } else {
     sink->set_formatter(std::make_unique<JsonLines>());
   }
-  std::shared_ptr<spdlog::logger> logger = std::make_shared<spdlog::logger>(node_name, sink);
-  if (writer == LogWriter::own_thread) {
-    spdlog::init_thread_pool(lines_in_waiting, 1);
-    logger = std::make_shared<spdlog::async_logger>(node_name, sink, spdlog::thread_pool(),
-                                                    spdlog::async_overflow_policy::overrun_oldest);
-  }
+  spdlog::init_thread_pool(lines_in_waiting, 1);
+  const auto logger = std::make_shared<spdlog::async_logger>(
+      node_name, sink, spdlog::thread_pool(), spdlog::async_overflow_policy::overrun_oldest);
   logger->set_level(spdlog::get_level());
   spdlog::set_default_logger(logger);
+}
+
+// Once the thread has taken the flush from its queue, it has written all that came before.
+void finish_logging() {
+  using namespace std::chrono_literals;
+  spdlog::default_logger()->flush();
+  for (auto waited = 0ms; waited < 1s && spdlog::thread_pool()->queue_size() > 0; waited += 2ms)
+    std::this_thread::sleep_for(2ms);
 }
 
 }  // namespace patchcensus

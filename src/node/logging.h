@@ -11,12 +11,11 @@
 
 namespace patchcensus {
 
-enum class LogWriter {
-  caller,      // Costs no thread and no memory. For workers, which log only what goes wrong.
-  own_thread,  // A stalled reader of stderr loses the oldest lines, and delays no job.
-};
-
+// A thread writes the lines, so a stalled reader of stderr loses the oldest, and delays no job.
 // PATCHCENSUS_LOG=json or plain overrides the choice of form.
-void start_logging(const std::string& node_name, LogWriter writer);
+void start_logging(const std::string& node_name);
+
+// Before the process ends without its destructors. It gives up on a stalled reader after a second.
+void finish_logging();
 
 }  // namespace patchcensus

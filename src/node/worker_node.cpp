@@ -95,7 +95,7 @@ Result<> run_worker_node(const Config& config) {
   use_sandboxes(/*most_idle=*/cores_of(config) + 2);
   TRY_ASSIGN(const FileLock lock, claim_node_dir(config));
   raise_open_file_limit();  // Each of its threads may keep connections to the store.
-  start_logging(config.name, LogWriter::caller);
+  start_logging(config.name);
   TRY_ASSIGN(const auto store, open_cluster_store(config.store, config.cluster_id));
   allow_last_words(400ms);
   Workloads workloads(store, cache_of(config), s3_sources_of(config),
@@ -155,6 +155,7 @@ Result<> run_worker_node(const Config& config) {
   // Once the hand-backs are out, nothing here is worth waiting for.
   engine.reset();
   loop.abandon_offloads();
+  finish_logging();
   if (must_renew) execute_anew();
   end_sandboxes_for_good();
   _exit(0);
