@@ -6,12 +6,15 @@ namespace patchcensus {
 
 Result<> MeteredExchange::reserve(uint64_t bytes) {
   const std::lock_guard lock(mutex_);
-  if (reserved_bytes_ + bytes > memory_.most_per_user()) {
+  const std::string& visitor = head().visitor;
+  const uint64_t most_bytes =
+      visitor.empty() ? memory_.most_per_user() : memory_.most_per_visitor();
+  if (reserved_bytes_ + bytes > most_bytes) {
     return fail(Problem::bad_input,
                 "This request needs {} MiB of a node's memory, and may have {}; ask for less.",
-                (reserved_bytes_ + bytes) >> 20, memory_.most_per_user() >> 20);
+                (reserved_bytes_ + bytes) >> 20, most_bytes >> 20);
   }
-  auto share = memory_.take(user_, bytes);
+  auto share = memory_.take(user_, bytes, visitor);
   if (!share) {
     return fail(Problem::overloaded,
                 "Your requests would hold more than your share of this node's memory; let your "

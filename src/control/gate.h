@@ -32,7 +32,8 @@ class Gate {
   // The gate in which a call holds its place, or null once it has ended.
   using Place = std::shared_ptr<Gate*>;
 
-  // Like offload_for. Those that must wait go in the order of their coming.
+  // Like offload_for. Those that must wait go in the order of their coming, but visitors take
+  // turns.
   template <class Work, class Then>
   void offload(const std::string& user, Work work, Then then, const Place& place = nullptr) {
     auto end = [this, user, place, then = std::move(then)](auto&& value) mutable {
@@ -83,8 +84,12 @@ class Gate {
         waiting_, [this](const auto& call) { return has_room_for(call.first); });
     if (next == waiting_.end()) return;
     take_place(next->first);
-    const auto begin = std::move(next->second);
+    const auto [user, begin] = std::move(*next);
     waiting_.erase(next);
+    if (user != account_of(user)) {
+      std::stable_partition(waiting_.begin(), waiting_.end(),
+                            [&own = user](const auto& call) { return call.first != own; });
+    }
     begin();
   }
 

@@ -137,7 +137,11 @@ auto Queries::for_this_try(const Asked& asked, const Then& then) {
 }
 
 Queries::Queries(Context& context, Jobs& jobs, std::shared_ptr<Placer> placer)
-    : context_(context), jobs_(jobs), placer_(std::move(placer)), wait_to_prepare_(1s, 40ms) {
+    : context_(context),
+      jobs_(jobs),
+      placer_(std::move(placer)),
+      wait_to_prepare_(1s, 40ms),
+      wait_for_loop_(wait_to_prepare_) {
   context.runner.on_ban = [this](const std::string& name, const Error& error) {
     std::erase_if(banned_,
                   [&](const auto& each) { return each.second.until <= context_.loop.now(); });
@@ -169,28 +173,14 @@ std::function<void()> Queries::ask(Query query, Reply<std::string> reply) {
 Result<> Queries::check_is_welcome(const Asked& asked) {
   const auto ban = banned_.empty() ? banned_.end() : banned_.find(asked.name());
   if (ban != banned_.end() && asked.came < ban->second.until) return fail(ban->second.error);
-  Duration wait = unanswered_.size() < fewest_for_an_overload ? Duration() : asked.waited;
-  if (const auto own = preparing_.find(asked.caller.user);
-      own != preparing_.end() && unanswered_.size() >= fewest_for_an_overload) {
-    // One that has a thread may take long by itself.
-    const size_t with_threads = computing_threads / preparing_.size();
-    if (own->second.size() > with_threads) {
-      wait += asked.came - *std::next(own->second.begin(), static_cast<ptrdiff_t>(with_threads));
-    }
-  }
-  if (wait_to_prepare_.refuses(wait, asked.came)) {
+  // One asker's backlog must not shorten the limit for those who have none.
+  const Duration behind = preparing_.wait_of(asked.caller.user, asked.visitor, asked.came);
+  WaitLimit& limit = behind > Duration() ? wait_to_prepare_ : wait_for_loop_;
+  if (unanswered_.size() >= fewest_for_an_overload &&
+      limit.refuses(asked.waited + behind, asked.came)) {
     return fail(Problem::overloaded, "This node is reading as many queries as it can; try again.");
   }
   return answers_.check_room(asked.asker());
-}
-
-std::shared_ptr<void> Queries::count_as_preparing(const std::string& account) {
-  const auto own = preparing_.try_emplace(account).first;
-  const auto place = own->second.insert(own->second.end(), context_.loop.now());
-  return {&*place, [this, own, place](void* /*since*/) {
-            own->second.erase(place);
-            if (own->second.empty()) preparing_.erase(own);
-          }};
 }
 
 // Names seldom change, so what has been done with the node's present ones is nearly always right.
@@ -222,7 +212,8 @@ std::function<void()> Queries::way_to_step_aside(const Asked& asked, const Gate:
 void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
   ++asked.tries;
   asked.names = context_.live().names();
-  asked.place_while_preparing = count_as_preparing(asked.caller.user);
+  asked.place_while_preparing =
+      preparing_.add(asked.caller.user, asked.visitor, context_.loop.now());
   const auto place = std::make_shared<Gate*>(&gate_);
   asked.preparation = std::make_shared<Preparation>(
       Preparation{asked.caller, std::exchange(asked.parse, nullptr), asked.reserve, asked.names,

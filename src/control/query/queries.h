@@ -15,6 +15,7 @@
 
 #include "control/jobs.h"
 #include "control/query/answers.h"
+#include "control/query/backlog.h"
 #include "control/tokens.h"
 
 namespace patchcensus {
@@ -62,7 +63,6 @@ class Queries {
   auto for_this_try(const Asked& asked, const Then& then);
 
   [[nodiscard]] Result<> check_is_welcome(const Asked& asked);
-  [[nodiscard]] std::shared_ptr<void> count_as_preparing(const std::string& account);
   void on_ledger_read(Asked& asked, const Result<>& read);
   void begin(Asked& asked, std::optional<JobRecord> earlier = std::nullopt);
   [[nodiscard]] std::function<void()> way_to_step_aside(const Asked& asked,
@@ -89,8 +89,9 @@ class Queries {
   Gate reading_gate_{context_.loop, reading_threads, /*spare=*/32};
   Answers answers_{context_};
   WaitLimit wait_to_prepare_;
-  std::map<std::string, std::list<Instant>> preparing_;  // By account: since when each has been.
-  std::map<std::string, Ban> banned_;                    // By Asked::name.
+  WaitLimit wait_for_loop_;
+  Backlog preparing_{computing_threads};
+  std::map<std::string, Ban> banned_;  // By Asked::name.
   bool is_sweep_due_ = false;
   uint64_t asked_so_far_ = 0;
   std::map<uint64_t, std::shared_ptr<Asked>> unanswered_;

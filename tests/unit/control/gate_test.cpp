@@ -55,5 +55,20 @@ TEST(Gate, OneVisitorLeavesPlacesToTheOthersOfItsUser) {
   expect_a_place_for(Gate::visitor_of("portal", "ann"), {Gate::visitor_of("portal", "eve")});
 }
 
+TEST(Gate, VisitorsTakeTurns) {
+  AsioLoop loop(4);
+  Gate gate(loop, 1);
+  std::string order;
+  for (const char visitor : std::string("eeemmma")) {
+    gate.offload(
+        Gate::visitor_of("portal", {visitor}), [visitor] { return visitor; },
+        [&](char same) {
+          if ((order += same).size() == 7) loop.stop();
+        });
+  }
+  loop.run();
+  EXPECT_EQ(order, "eemaemm");
+}
+
 }  // namespace
 }  // namespace patchcensus
