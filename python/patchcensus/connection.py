@@ -6,8 +6,9 @@ import os
 import random
 import threading
 import time
+import uuid
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import requests
@@ -59,6 +60,8 @@ class Connection:
         give_up = time.monotonic() + max(retry_seconds, self._retry_seconds)
         patience = FIRST_PATIENCE_WITHOUT_BUDGET_SECONDS if self._budget.is_spent else FIRST_PATIENCE_SECONDS
         pauses = map(pause_seconds, itertools.count())
+        if "Idempotency-Key" in more.get("headers", {}):
+            more["auth"] = self._signer_that_numbers_tries()
         refusal = ""  # A node's own words say more than another's silence.
         while True:
             pause, silence = 0.0, ""
@@ -191,6 +194,16 @@ class Connection:
     def _sign(self, request: requests.PreparedRequest) -> requests.PreparedRequest:
         request.headers["Authorization"] = f"Bearer {self.token}"
         return request
+
+    def _signer_that_numbers_tries(self) -> Callable[[requests.PreparedRequest], requests.PreparedRequest]:
+        """Once a retry has been refused, an earlier try that arrives late then makes no job."""
+        call, numbers = uuid.uuid4().hex, itertools.count(1)
+
+        def sign(request: requests.PreparedRequest) -> requests.PreparedRequest:
+            request.headers["Patchcensus-Try"] = f"{call}/{next(numbers)}"
+            return self._sign(request)
+
+        return sign
 
 
 def _cannot_be_made(url: str, error: Exception) -> BadInput:

@@ -31,10 +31,12 @@ fetch <- function(cluster, path, file, takes_seconds = 0, retry_seconds = usual_
   most_bytes <- 0
   patience <- if (is_spent(cluster)) 5 else 2
   pauses <- 0
+  tries <- 0
+  next_try <- function() tries <<- tries + 1
   repeat {
     bytes_before <- most_bytes
     for (attempt in seq_along(cluster$servers)) {
-      trouble <- ask_first_node(cluster, path, file, takes_seconds + patience, ...)
+      trouble <- ask_first_node(cluster, path, file, takes_seconds + patience, ..., next_try = next_try)
       if (is.null(trouble)) {
         note_success(cluster)
         return(invisible())
@@ -72,10 +74,12 @@ check_output <- function(cluster, path) {
 
 # We cannot see how much of a body has arrived, as the kernel or a tunnel may hold megabytes. So if
 # a large one fails on a node that answers a small request, the line is given its time.
-ask_first_node <- function(cluster, path, file, silent_seconds, body = NULL, key = NULL, visitor = NULL) {
+ask_first_node <- function(cluster, path, file, silent_seconds, body = NULL, key = NULL, visitor = NULL,
+                           next_try = function() 1) {
   if (is.character(body)) body <- as_bytes(body)
   send <- function(path, seconds, ...) {
-    try_node(paste0(cluster$servers[1], path), new_request(cluster, seconds, ..., visitor = visitor), file)
+    request <- new_request(cluster, seconds, ..., visitor = visitor, try_number = next_try())
+    try_node(paste0(cluster$servers[1], path), request, file)
   }
   trouble <- send(path, silent_seconds, body, key)
   bytes <- length(body)
@@ -86,13 +90,14 @@ ask_first_node <- function(cluster, path, file, silent_seconds, body = NULL, key
 
 # Each has a connection of its own. curl keeps one pool for the whole session, and processes that
 # were forked from it, as by mclapply, would share a socket and read each other's answers.
-new_request <- function(cluster, silent_seconds, body = NULL, key = NULL, visitor = NULL) {
+new_request <- function(cluster, silent_seconds, body = NULL, key = NULL, visitor = NULL, try_number = 1) {
   handle <- curl::new_handle(connecttimeout = silent_seconds, low_speed_time = silent_seconds,
                              low_speed_limit = 1, followlocation = FALSE,
                              fresh_connect = TRUE, forbid_reuse = TRUE)
   if (nzchar(cluster$ca_file)) curl::handle_setopt(handle, cainfo = cluster$ca_file)
   if (!is.null(body)) curl::handle_setopt(handle, copypostfields = body)
   headers <- c(Authorization = paste("Bearer", cluster$token), "Idempotency-Key" = key,
+               "Patchcensus-Try" = if (!is.null(key)) paste0(key, "/", try_number),
                "Patchcensus-Visitor" = unname(visitor), "Content-Type" = "application/json")
   curl::handle_setheaders(handle, .list = as.list(headers))
 }

@@ -6,6 +6,7 @@
 
 #include "api/responses.h"
 #include "base/text.h"
+#include "control/surroundings.h"
 #include "net/address_book.h"
 #include "net/url.h"
 
@@ -125,8 +126,13 @@ Result<HttpResponse> ApiClient::persist(const Question& question, const Try& try
     }
     return std::nullopt;
   };
+  const std::string call_id =
+      question.idempotency_key.empty() ? "" : real_surroundings().random_id();
   for (size_t tries = 1;; ++tries, server = (server + 1) % servers) {
-    auto response = try_once(request_for(question, server), patience);
+    HttpRequest request = request_for(question, server);
+    if (!call_id.empty())
+      request.headers.push_back(fmt::format("Patchcensus-Try: {}/{}", call_id, tries));
+    auto response = try_once(std::move(request), patience);
     if (response && response->status / 100 == 2) {
       favourite_ = server;
       budget_.on_success();

@@ -2,6 +2,7 @@
 #include "api/documents.h"
 #include "api/job_body.h"
 #include "api/routes.h"
+#include "base/text.h"
 #include "census/edit_options.h"
 
 namespace patchcensus {
@@ -33,6 +34,15 @@ bool needs_its_maps(const Json& request, const LiveRecords& live) {
          (raster.is_array() && raster.size() > 1);
 }
 
+Result<TryOfCall> parse_try(std::string_view header) {
+  if (header.empty()) return {};
+  const auto parts = split(header, '/');
+  const auto number = parts.size() == 2 ? parse_number<uint64_t>(parts[1]) : std::nullopt;
+  if (number && !parts[0].empty()) return TryOfCall{std::string(parts[0]), *number > 1};
+  return fail(Problem::bad_input,
+              "A Patchcensus-Try is an id and the number of the try, such as 7f3a/1.");
+}
+
 void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) {
   const SharedGeoJson& geojson = polygons.geojson;
   const auto key = call.idempotency_key();
@@ -40,6 +50,9 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
   Submission submission{call.caller,   *key, is_import,      *call.body,
                         polygons.hash, {},   call.reserver()};
   submission.shapes = polygons.shapes;
+  const auto which = parse_try(call.exchange->head().try_of_call);
+  if (!which) return call.refuse(which.error());
+  submission.try_of_call = *which;
   const auto reply = [call](const Result<JobStatus>& status) {
     const int code = status ? 202 : status_of(status.error().problem);
     call.context().meters.accepted += code == 202 ? 1 : 0;

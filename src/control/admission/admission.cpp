@@ -34,10 +34,12 @@ std::string hash_of(const Submission& submission, const Json& request) {
 
 struct Admission::Case : Submission {
   std::string job_id;
-  std::string retry_key;       // Empty without an idempotency key.
-  std::string receipt_key;     // Where a change of a name would have noted that key.
-  std::string ordered_hash;    // As in a RetryRecord.
-  std::string request_upload;  // Once a long request has been stored.
+  std::string retry_key;    // Empty without an idempotency key.
+  std::string receipt_key;  // Where a change of a name would have noted that key.
+  std::string
+      refusal_key;  // Of the receipt that a refused retry leaves. Empty without a call's id.
+  std::string ordered_hash;                           // As in a RetryRecord.
+  std::string request_upload;                         // Once a long request has been stored.
   std::shared_ptr<const std::string> stored_request;  // What that upload holds.
   std::optional<uint64_t> stored_upload_bytes;        // Of an import, once that has been listed.
   Reply<JobStatus> reply;
@@ -49,6 +51,8 @@ void Admission::submit(Submission submission, Reply<JobStatus> reply) {
     const std::string hash = sha256_of(opened.idempotency_key);
     opened.retry_key = keys::retries_of(opened.caller.user) + hash;
     opened.receipt_key = keys::receipts_of(opened.caller.user) + hash;
+    if (const std::string& call_id = opened.try_of_call.call_id; !call_id.empty())
+      opened.refusal_key = keys::receipts_of(opened.caller.user) + sha256_of(hash + '\n' + call_id);
     opened.ordered_hash = hash_of(opened, with_groups_as_a_list(opened.request));
   }
   opened.reply = std::move(reply);
@@ -214,6 +218,10 @@ void Admission::commit(const Shared& submission, const Proposal& proposal) {
     entering.reads_otherwise.push_back({.key = key});
     entering.reads_otherwise.push_back({.key = submission->receipt_key});
   }
+  if (const std::string& key = submission->refusal_key; !key.empty()) {
+    entering.conditions.push_back({key, absent});
+    entering.reads_otherwise.push_back({.key = key});
+  }
   committing_[job.id] = job;
   context_.ledger_quota.begin_record(job.user);
   context_.ledger.transact_patiently(entering, [this, submission](const Result<Answer>& answer) {
@@ -238,19 +246,39 @@ void Admission::on_answer(const Shared& submission, const Result<Answer>& answer
     if (!answer->found[1].empty()) return repeat_answer(submission, answer->found[1].front());
     if (!answer->found[2].empty()) return submission->reply(key_of_another_change());
   }
+  if (!submission->refusal_key.empty() && !answer->found[3].empty()) {
+    return submission->reply(
+        fail(Problem::conflict,
+             "Another try of this submission was refused, so it made no job; submit it again."));
+  }
   // The token, the map or the upload has changed, so no earlier try can commit either.
   judge_again(submission);
 }
 
 void Admission::refuse_unless_repeated(const Shared& submission, const Error& refusal) {
   if (submission->retry_key.empty()) return submission->reply(fail(refusal));
-  context_.ledger.transact_patiently(
-      {.reads = {{.key = submission->retry_key}}, .may_be_batched = true},
-      [=, this](const Result<Answer>& answer) {
-        if (!answer) return submission->reply(fail(answer.error()));
-        if (answer->found.front().empty()) return submission->reply(fail(refusal));
-        repeat_answer(submission, answer->found.front().front());
-      });
+  Transaction looking{.reads = {{.key = submission->retry_key}}, .may_be_batched = true};
+  // Clients go on after the first two, and without its token no try can commit.
+  const bool stops_earlier_tries = submission->try_of_call.is_retry &&
+                                   refusal.problem != Problem::overloaded &&
+                                   refusal.problem != Problem::unavailable &&
+                                   caller_with(context_.live(), submission->caller.token_hash);
+  if (stops_earlier_tries) {
+    if (const auto room = context_.ledger_quota.check(submission->caller.user); !room)
+      return refuse_unless_repeated(submission, {Problem::overloaded, room.error().message});
+    const ReceiptRecord receipt{.made_clock_ms = context_.live().clock.record.clock_ms};
+    looking = {.conditions = {{submission->retry_key, absent}},
+               .puts = {{submission->refusal_key, encode_record(receipt)}},
+               .reads_otherwise = looking.reads};
+    context_.ledger_quota.begin_record(submission->caller.user);
+  }
+  context_.ledger.transact_patiently(looking, [=, this](const Result<Answer>& answer) {
+    if (stops_earlier_tries) context_.ledger_quota.end_record(submission->caller.user);
+    if (!answer) return submission->reply(fail(answer.error()));
+    if (answer->found.empty() || answer->found.front().empty())
+      return submission->reply(fail(refusal));
+    repeat_answer(submission, answer->found.front().front());
+  });
 }
 
 // The token may have been revoked a moment ago, which only a fresh look shows.

@@ -19,6 +19,14 @@
 
 namespace patchcensus {
 
+// A client may send one call several times. A try that had no answer may still be on its way when a
+// later one is refused, and must not then make a job that nobody knows of. The idempotency key
+// cannot stop it, since a refused key may be used again.
+struct TryOfCall {
+  std::string call_id;  // May be empty.
+  bool is_retry = false;
+};
+
 struct Submission {
   Caller caller;
   std::string idempotency_key;  // May be empty.
@@ -29,6 +37,7 @@ struct Submission {
   Reserve reserve = reserve_nothing;  // For its polygons.
   SentShapes shapes;
   std::shared_ptr<Pulse> pulse;  // If set, it can call off the placing of those.
+  TryOfCall try_of_call;
 };
 
 class Admission {

@@ -21,6 +21,10 @@ export function pause(milliseconds: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, milliseconds));
 }
 
+function randomId(): string {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+}
+
 async function tryOnce(path: string, init: RequestInit): Promise<Response | Refusal> {
   const headers = { Authorization: `Bearer ${session.token()}`, ...init.headers };
   const response = await fetch(path, { ...init, headers }).catch(() => undefined);
@@ -44,8 +48,10 @@ async function tryOnce(path: string, init: RequestInit): Promise<Response | Refu
 
 /** Sits out an election or a restart, so whatever is sent must be safe to send twice. */
 export async function send(path: string, init: RequestInit = {}): Promise<Response> {
+  const call = "Idempotency-Key" in (init.headers ?? {}) && randomId();
   for (let tries = 1; ; ++tries) {
-    const answer = await tryOnce(path, init);
+    const headers = { ...init.headers, ...(call && { "Patchcensus-Try": `${call}/${tries}` }) };
+    const answer = await tryOnce(path, { ...init, headers });
     if (answer instanceof Response) return answer;
     if (answer.status === 401) session.end(answer.message);
     if (!answer.mayPass || tries === TRIES || init.signal?.aborted) throw answer;
@@ -86,7 +92,7 @@ export function jobPath(id: string): string {
 
 /** With this header, a request takes effect once however often it is sent. */
 export function newKey() {
-  return { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  return { "Idempotency-Key": randomId() };
 }
 
 export async function post<T>(path: string, document: object, key = newKey()): Promise<T> {
