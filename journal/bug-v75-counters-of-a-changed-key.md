@@ -10,4 +10,7 @@ The two outvote the third, which is called damaged and copies the damage. The ma
 **What was tried.** G23's fix checks the counters of a key that was put once. Nothing was tried for the others. We looked for a wrong answer through the first revision of a pending import, which orders it among deletes.
 Its record had been put only once, both while it waited and while it ran, so it was checked.
 
+**What was weighed, and not built.** A member could hash an earlier revision again, and so see that its own data has changed. The leader would then leave, but its copy and the sound member would differ one against one, and nobody may rejoin members that differ.
+Denying a vote in the audit to a member that was sent a snapshot ends in the same tie. Putting the key again would mend the leader from etcd's index in memory, but changes a revision that users hold. The first two turn a needless rejoin into a lasting loss of a node.
+
 **Test.** `test_v75_` in `tests/regressions/test_forgetful_members.py`, which is expected to fail.

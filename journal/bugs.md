@@ -235,7 +235,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [V70: an old disk could still lose jobs to elections that the store never heard of](bug-v70-terms-that-nobody-noted.md)
 - [V75 (open): a flipped counter in the leader can make the sound member leave](bug-v75-counters-of-a-changed-key.md)
 - [V80: on a full store, or with worn skips, an old disk could lose jobs to forgotten elections](bug-v80-elections-without-a-ceiling.md)
-- [V81 (open): a node that took part in forgotten elections is no half of a quorum](bug-v81-no-quorum-beside-forgotten-terms.md)
+- [V81: a node that took part in forgotten elections was no half of a quorum](bug-v81-no-quorum-beside-forgotten-terms.md)
 - [V83: a sound member whose last term was never marked may give up its vote](bug-v83-rejoin-after-an-unmarked-election.md)
 - [Z9: a machine that had been replaced and its successor threw each other out of the ledger](bug-z9-twin-machines.md)
 

@@ -161,16 +161,29 @@ Result<> Witness::stand_aside(size_t node) {
 
 Result<> Witness::step_back_in(size_t node) {
   std::unique_lock lock(mutex_);
-  const std::string name = aside_name(node);
-  if (!contains(names_, name)) return {};
+  std::vector notes{behind_name(node), aside_name(node)};
+  std::erase_if(notes, [&](const auto& name) { return !contains(names_, name); });
   lock.unlock();
-  TRY(store_->remove(folder_ + name));
-  return refresh();
+  for (const std::string& name : notes) TRY(store_->remove(folder_ + name));
+  return notes.empty() ? Result<>() : refresh();
 }
 
 bool Witness::stands_aside(size_t node) const {
   const std::lock_guard lock(mutex_);
   return contains(names_, aside_name(node));
+}
+
+Result<> Witness::stand_behind(size_t node) {
+  TRY(stand_aside(node));
+  std::unique_lock lock(mutex_);
+  const std::string name = behind_name(node);
+  lock.unlock();
+  return put(name);
+}
+
+bool Witness::stands_behind(size_t node) const {
+  const std::lock_guard lock(mutex_);
+  return contains(names_, aside_name(node)) && contains(names_, behind_name(node));
 }
 
 Result<> Witness::announce_going_alone(size_t node, const std::string& attempt) {
@@ -327,6 +340,10 @@ std::string Witness::aside_name(size_t node) const {
   return fmt::format("aside_{}_{}", node, text_of(marks_[node]));
 }
 
+std::string Witness::behind_name(size_t node) const {
+  return fmt::format("behind_{}_{}", node, text_of(marks_[node]));
+}
+
 std::string Witness::alone_prefix(size_t node) const {
   return fmt::format("alone_{}_{}_", node, generation_of(highest(marks_)));
 }
@@ -341,7 +358,7 @@ std::vector<std::string> Witness::outdated_names() const {
     if (marks && summed_up) return *marks == marks_;
     for (size_t node = 0; node < marks_.size(); ++node) {
       if (marks ? (*marks)[node] == marks_[node] : name == aside_name(node)) return true;
-      if (name == claim_name(node, claims_[node])) return true;
+      if (name == claim_name(node, claims_[node]) || name == behind_name(node)) return true;
       if (name.starts_with(alone_prefix(node)) && !name.ends_with(".tmp")) return true;
     }
     return false;

@@ -173,15 +173,23 @@ void LedgerMember::look_around(const std::stop_token& stop, bool has_failed) {
     return;
   }
   bool some_node_is_unfit = has_failed;
+  bool some_node_is_missing = false;
+  size_t running = 1;
   for (size_t other = 0; other < members_.size(); ++other) {
     if (other == node_) continue;
     if (witness_.stands_aside(other)) {
       some_node_is_unfit = true;
     } else if (stop.stop_requested() || !members_[other].is_running()) {
-      return;  // We wait for that one.
+      some_node_is_missing = true;
+    } else {
+      ++running;
     }
   }
-  if (some_node_is_unfit && members_.size() > 1) deadlocked_for_ += step;
+  // We wait for a node that is missing, unless it is our own log that keeps a majority from
+  // working.
+  if (some_node_is_missing ? 2 * running > members_.size() && is_stuck_behind()
+                           : some_node_is_unfit && members_.size() > 1)
+    deadlocked_for_ += step;
 }
 
 bool LedgerMember::others_have_quorum(const std::stop_token& stop) const {
@@ -202,10 +210,11 @@ Result<> LedgerMember::make_way(const std::stop_token& stop) {
       "The control nodes that are left form no quorum. This one stands aside for a while.");
   const auto until = Clock::now() + doubled(time_to_make_way, times_made_way_++);
   deadlocked_for_ = {};
+  const bool is_behind = is_stuck_behind();
   vouched_ = false;  // So that we look at the store before we step back in.
   while (!stop.stop_requested() && Clock::now() < until && witness_.generation() == generation_ &&
          !others_have_quorum(stop)) {
-    TRY(witness_.stand_aside(node_));
+    TRY(is_behind ? witness_.stand_behind(node_) : witness_.stand_aside(node_));
     state_.set_waiting_for(why_no_quorum());
     if (may_go_on_alone()) {
       TRY(witness_.refresh());
@@ -238,6 +247,10 @@ Result<Command> LedgerMember::choose_command() {
     deadlocked_for_ = {};
     member_id_ = 0;
     return etcd_joining_command(config_, node_, *members);
+  }
+  if (vouched && members.error().problem == Problem::not_found && is_stuck_behind()) {
+    deadlocked_for_ = Duration::max();  // The others had a quorum only as we passed for current.
+    return fail(Problem::unavailable, "{}", why_no_quorum());
   }
   if (vouched) return etcd_command(config_, node_);
   if (vouched.error().problem != Problem::damaged) return fail(vouched.error());
@@ -328,6 +341,12 @@ bool LedgerMember::holds_forgotten_terms() const {
   const LogPosition mark = witness_.marks()[node_].value_or(end);
   const bool holds_more = end.term > mark.term || (end > mark && end == end_at_start_);
   return passes_for_current || (holds_more && is_heard_by_others(config_, node_));
+}
+
+bool LedgerMember::is_stuck_behind() const {
+  return vouched_ && !learning_ && is_before_a_skip(end_at_start_) &&
+         end_at_start_ > witness_.marks()[node_] &&
+         end_of_raft_log(ledger_dir(config_)) == end_at_start_;
 }
 
 bool LedgerMember::is_before_a_skip(LogPosition position) const {
@@ -423,24 +442,41 @@ bool LedgerMember::others_stand_aside() const {
   return members_.size() > 1;
 }
 
+// A node that seems to be down may be only cut off from us, and see the same notes.
+bool LedgerMember::speaks_for_a_majority() const {
+  size_t votes = 1;
+  for (size_t other = 0; other < members_.size(); ++other) {
+    if (other == node_) continue;
+    if (witness_.is_going_alone(other)) return false;
+    votes += witness_.stands_behind(other) ? 1 : 0;
+  }
+  return votes > 1 && 2 * votes > members_.size();
+}
+
+bool LedgerMember::is_left_alone() const {
+  return (others_stand_aside() || speaks_for_a_majority()) && holds_every_mark();
+}
+
 bool LedgerMember::holds_every_mark() const {
   return end_of_raft_log(ledger_dir(config_)) >= highest(witness_.marks());
 }
 
 // After a try that failed, another node gets the chance, or the store a rest.
 bool LedgerMember::may_go_on_alone() const {
-  return Clock::now() >= next_try_alone_ && others_stand_aside() && holds_every_mark();
+  return Clock::now() >= next_try_alone_ && is_left_alone();
 }
 
 Result<> LedgerMember::carry_on_alone() {
   const auto check_still_alone = [this]() -> Result<> {
     TRY(witness_.refresh());
-    if (others_stand_aside() && holds_every_mark()) return {};
+    if (is_left_alone()) return {};
     return fail(Problem::unavailable, "{}", why_no_quorum());
   };
   TRY(check_still_alone());
   if (!check_for_damage()) return {};
-  spdlog::warn("Every other control node has lost its disk. The ledger goes on from this one.");
+  spdlog::warn("{} The ledger goes on from this one.",
+               others_stand_aside() ? "Every other control node has lost its disk."
+                                    : "The other control nodes that run cannot catch up.");
   vouched_ = false;  // If this fails, only the store can tell how far it got.
   const auto announce = [&]() -> Result<std::string> {
     TRY(check_still_alone());

@@ -15,6 +15,7 @@
 //     our port is taken, or etcd cannot run even empty     wait, and keep the disk
 //     etcd fails on our data, or does not join a quorum    restart it, and then rejoin
 //     every node runs or stands aside, and no quorum forms make way for one to go on alone
+//     a node is down, and our log holds forgotten entries  likewise, if a majority is left
 //     a newer ledger has taken over the store              stop, as the disk is now old
 //
 // ledger/witness.h explains the marks. ledger/damage_check.h checks the files before each start,
@@ -55,6 +56,7 @@ class LedgerMember {
   [[nodiscard]] bool may_belong_to_the_stores_ledger() const;
   Result<> vouch_for_disk();
   [[nodiscard]] bool holds_forgotten_terms() const;
+  [[nodiscard]] bool is_stuck_behind() const;
   [[nodiscard]] bool is_before_a_skip(LogPosition position) const;
   Result<> claim_node(LogPosition end);
   [[nodiscard]] Result<> check_for_damage() const;
@@ -66,6 +68,8 @@ class LedgerMember {
   [[nodiscard]] std::string why_no_quorum() const;
 
   [[nodiscard]] bool others_stand_aside() const;
+  [[nodiscard]] bool speaks_for_a_majority() const;
+  [[nodiscard]] bool is_left_alone() const;
   [[nodiscard]] bool holds_every_mark() const;
   [[nodiscard]] bool may_go_on_alone() const;
   Result<> carry_on_alone();

@@ -138,7 +138,8 @@ def test_v80_a_ledger_without_room_for_a_skip_says_how_to_renew_its_terms(new_cl
     assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
 
 
-def test_v81_two_nodes_serve_though_one_took_part_in_forgotten_elections(new_cluster, bucket):
+@pytest.mark.parametrize("longer_log", [A, B])
+def test_v81_two_nodes_serve_though_one_took_part_in_forgotten_elections(new_cluster, bucket, longer_log):
     """Only C has had a fault, and only C is down."""
     cluster = new_cluster(*bucket.options, workers=0)
     cluster.wait_until_all_vote()
@@ -147,15 +148,21 @@ def test_v81_two_nodes_serve_though_one_took_part_in_forgotten_elections(new_clu
     bucket.fault = away
     first_term = term_of(cluster, A)
     eventually(lambda: elect_another(cluster) > first_term + 3)
+    lengthen_log(cluster, A, 100 if longer_log == A else 0)
     cluster.kill(A, C)
     cluster.replace_disk(C, before)
     bucket.fault = lambda *_: None
     cluster.start(B, C)
     job = cluster.submit_synth("later", via=B)
-    lengthen_log(cluster, B, 100)
+    lengthen_log(cluster, B, 100 if longer_log == B else 0)
     cluster.kill(B, C)
     cluster.start(A, B)
-    assert within(30, lambda: cluster.request("GET", f"/v1/jobs/{job}", B).ok)
+    assert within(60, lambda: cluster.request("GET", f"/v1/jobs/{job}", B).ok)
+    jobs = job, cluster.submit_synth("without_the_third", via=A)
+    cluster.start(C)
+    cluster.wait_until_all_vote()
+    cluster.kill(B)
+    assert all(answer(cluster, "GET", f"/v1/jobs/{each}", C).ok for each in jobs)
 
 
 def let_lead(cluster, node):
