@@ -60,7 +60,7 @@ Result<> change_cells(const OpenChanges& changes, bool is_for_verify, Maps& maps
 Result<> check_thresholds(const Reclass& reclass, const CellSource& map) {
   if (map.imported() == nullptr) return {};
   const BandScale scale = scale_noted_in(map.info(), map.imported()->manifest().classes);
-  return check_unit_is_clear(reclass.ranges, scale, "");
+  return check_unit_is_clear(reclass.ranges, scale);
 }
 
 // A mask gets the questions and the warnings of a map, but for those about the size of its cells.

@@ -19,7 +19,7 @@ Result<std::shared_ptr<const CellSource>> RasterToImport::open() const {
   TRY_ASSIGN(std::shared_ptr<const CellSource> source, as_bad_input(raster.open(job)));
   if (const PackedMap* const folder = source->imported()) {
     const BandScale scale = scale_noted_in(source->info(), folder->manifest().classes);
-    TRY(check_unit_is_clear(job.reclass.ranges, scale, ""));
+    TRY(check_unit_is_clear(job.reclass.ranges, scale));
   }
   TRY(check_legend(job, source->info()));
   TRY(compare_legend(job, *source));

@@ -39,8 +39,7 @@ BandScale scale_noted_in(const MapInfo& map, std::span<const Code> classes) {
   return {};
 }
 
-Result<> check_unit_is_clear(std::span<const Reclass::Range> ranges, const BandScale& band,
-                             const std::string& file) {
+std::string doubt_about_unit(std::span<const Reclass::Range> ranges, const BandScale& band) {
   for (const Reclass::Range& range : ranges) {
     for (const double end : {range.low, range.high}) {
       const double stored = (end - band.offset) / band.scale;
@@ -52,19 +51,23 @@ Result<> check_unit_is_clear(std::span<const Reclass::Range> ranges, const BandS
           (!band.has_whole_numbers || end == std::floor(end) || side_of(end) != 0)) {
         continue;
       }
-      return fail(
-          Problem::bad_input,
-          "{0} has a scale of {1} and an offset of {2}, so {3} in a rule may be a stored value, or "
-          "a real one that is stored as {4:g}; {5} the real values with gdal_translate -unscale "
-          "-ot "
-          "Float32 {6} real.tif, or the stored ones with gdal_translate -a_scale 1 -a_offset 0 {6} "
-          "stored.tif.",
-          file.empty() ? "The source of the imported map" : file, band.scale, band.offset, end,
-          stored, file.empty() ? "import it again, after you copy" : "copy",
-          file.empty() ? "INPUT" : band.gdal_options + file);
+      return fmt::format(
+          "has a scale of {} and an offset of {}, so {} in a rule may be a stored value, or a real "
+          "one that is stored as {:g}",
+          band.scale, band.offset, end, stored);
     }
   }
-  return {};
+  return "";
+}
+
+Result<> check_unit_is_clear(std::span<const Reclass::Range> ranges, const BandScale& band) {
+  const std::string doubt = doubt_about_unit(ranges, band);
+  if (doubt.empty()) return {};
+  return fail(
+      Problem::bad_input,
+      "The source of the imported map {}; import a copy of the real values or of the stored ones. "
+      "To see the gdal_translate command for each, run this job on the source.",
+      doubt);
 }
 
 }  // namespace patchcensus

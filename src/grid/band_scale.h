@@ -15,7 +15,6 @@ struct BandScale {
   double least = min_code;  // Of the values that the band can store.
   double greatest = max_code;
   bool has_whole_numbers = true;
-  std::string gdal_options;  // That a copy needs to read the file rightly, with a space after them.
 
   [[nodiscard]] bool changes_values() const { return scale != 1 || offset != 0; }
 };
@@ -25,9 +24,13 @@ struct BandScale {
 // Of an imported map. That warning is its record, in a form that every release has kept.
 [[nodiscard]] BandScale scale_noted_in(const MapInfo& map, std::span<const Code> classes);
 
-// Passes if each end of each range means the same in both units, or cannot be a real value.
-// `file` is empty for an imported map.
+// Empty if each end of each range means the same in both units, or cannot be a real value.
+// Otherwise it continues the name of the map.
+[[nodiscard]] std::string doubt_about_unit(std::span<const Reclass::Range> ranges,
+                                           const BandScale& band);
+
+// For an imported map. Fails if there is such a doubt.
 [[nodiscard]] Result<> check_unit_is_clear(std::span<const Reclass::Range> ranges,
-                                           const BandScale& band, const std::string& file);
+                                           const BandScale& band);
 
 }  // namespace patchcensus

@@ -128,7 +128,14 @@ bool FillQuestion::is_padding(double value, const Standing& standing, const Lie&
       !(lie.is_plateau && (lie.pads || lie.surrounds))) {
     return false;
   }
-  // A sea is often a legend's last class, and so somewhat apart from those of one coast.
+  // A sea is often a legend's last class, and so somewhat apart from those of one coast. But only a
+  // product tells a sea all round the land from the padding of a clip.
+  // Round a crop, that takes a code of the land which few other legends have.
+  const bool has_rare_code = !standing.others().empty() && standing.others().back() > 100;
+  if (standing.is_sea() && (!lie.is_round_a_crop || has_rare_code) && !is_foreign(value, standing))
+    return false;
+  const bool encloses = lie.pads && lie.surrounds && !lie.is_matrix;
+  if (encloses && standing.leaves_a_gap()) return true;
   const bool may_be_a_sea =
       !standing.is_marker() && !standing.is_among_amounts() && standing.gap() < 50;
   const bool is_far = standing.is_far() && (!may_be_a_sea || lie.is_round_a_crop);
@@ -162,7 +169,8 @@ std::string FillQuestion::why_no_class(double value, const Standing& standing,
     return "is no-data by its name, but is not declared so";
   }
   const bool is_huge = is_round_limit(value) && (value < -9'999 || value >= INT16_MAX);
-  if (value == -9'999 || (is_huge && is_under_an_open_rule(value))) {
+  const bool numbers_a_zone = terms_.command_for && standing.gap() <= 1;
+  if (value == -9'999 || (is_huge && is_under_an_open_rule(value) && !numbers_a_zone)) {
     return "is usually no-data, but is not declared so";
   }
   // A legend's file may well leave out a true class with a small code.
@@ -191,6 +199,13 @@ std::string FillQuestion::name_of(double value) const {
 Error FillQuestion::question(std::string_view finding, std::string_view answer) const {
   const std::string given = to_string(terms_.fill);
   const char* const it = answer == "negative" ? "them" : "it";
+  if (terms_.command_for) {
+    const std::string start = given.empty() ? "" : given + ",";
+    return {Problem::bad_input,
+            fmt::format("{0} {1}; leave {2} out with: {3} ; or count {2} with: {4}", terms_.subject,
+                        finding, it, terms_.command_for(start + std::string(answer)),
+                        terms_.command_for(start + "none"))};
+  }
   if (terms_.is_mask) {
     return {Problem::bad_input,
             fmt::format("{} {}; write the values to keep after a colon, with both ends of each "
@@ -216,7 +231,7 @@ Result<> FillQuestion::ask_about_padding(double value, const Standing& standing,
                   text_of(value), name.empty() ? "" : fmt::format(" ('{}')", name),
                   may_be_both ? "that may be a class too" : "does not declare it as no-data"),
       text_of(value));
-  if (may_be_both && !terms_.is_mask) {
+  if (may_be_both && !terms_.is_mask && !terms_.command_for) {
     error.message.insert(error.message.size() - 1,
                          ", and if it is both, add the clip's outline as regions");
   }
@@ -227,7 +242,7 @@ Result<> FillQuestion::ask(const ValueTally& all, const std::function<Lie(double
   for (const auto& [value, cells] : all.cells()) {
     if (is_answered(value)) continue;
     const Standing standing(value, all);
-    const Lie lie = lie_of ? lie_of(value) : Lie{.is_matrix = true};
+    const Lie lie = lie_of(value);
     if (is_padding(value, standing, lie) && !is_half_of_a_mask(value, all)) {
       TRY(ask_about_padding(value, standing, lie));
     }

@@ -22,6 +22,9 @@ struct FillTerms {
   std::string subject = "The map";
   bool is_mask = false;       // A mask has no --fill. A rule that names the value is the answer.
   bool may_be_empty = false;  // As a corrected tile that only erases.
+
+  // Zones have no --fill either. For an answer, this gives the command that notes it in their file.
+  std::function<std::string(std::string_view answer)> command_for;
 };
 
 class FillQuestion {
@@ -33,9 +36,8 @@ class FillQuestion {
   [[nodiscard]] bool is_suspect(double value, const ValueTally& all, bool holds_corners) const;
   [[nodiscard]] std::vector<double> suspects_in(const ValueTally& all) const;
 
-  // Fails with the question, if there is one. Without `lie_of`, it goes by the values alone.
-  [[nodiscard]] Result<> ask(const ValueTally& all,
-                             const std::function<Lie(double)>& lie_of = {}) const;
+  // Fails with the question, if there is one.
+  [[nodiscard]] Result<> ask(const ValueTally& all, const std::function<Lie(double)>& lie_of) const;
 
   // These two fail unless the user has answered already.
   [[nodiscard]] Result<> refuse_negative_border(const ValueTally& all) const;

@@ -100,6 +100,10 @@ bool Standing::is_remote() const {
          (std::fmod(value_, 100) == 0 || !is_class_of_a_product());
 }
 
+bool Standing::is_sea() const {
+  return others_.size() >= 2 && is_sea_of_a_product(value_, others_);
+}
+
 // A short count, such as 1, 2, 4, is nobody's in particular.
 std::vector<const KnownLegend*> Standing::products_of_others() const {
   std::vector<const KnownLegend*> products;
@@ -125,7 +129,7 @@ bool Standing::is_class_of_a_product() const {
 
 const KnownLegend* Standing::product_that_lacks_it() const {
   const auto products = products_of_others();
-  if (products.empty() || others_.size() < 2 || is_class_of_a_product()) return nullptr;
+  if (products.empty() || others_.size() < 2 || is_class_of_a_product() || is_sea()) return nullptr;
   // Two small codes fit by chance, and people number three classes 0, 50 and 100.
   const bool are_round =
       others_.back() == 2 * others_.front() && std::fmod(others_.back(), 10) == 0;

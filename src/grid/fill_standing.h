@@ -47,7 +47,10 @@ class Standing {
   // Whether a known product has this value and all the others.
   [[nodiscard]] bool is_class_of_a_product() const;
 
-  // If not, the likeliest one that has all the others, or null.
+  // Likewise, and it is that product's sea.
+  [[nodiscard]] bool is_sea() const;
+
+  // If neither, the likeliest one that has all the others, or null.
   [[nodiscard]] const KnownLegend* product_that_lacks_it() const;
 
  private:

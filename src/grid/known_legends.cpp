@@ -222,6 +222,37 @@ const std::vector<KnownLegend>& known_legends() {
   return all;
 }
 
+bool is_sea_of_a_product(double value, std::span<const double> land) {
+  using Codes = std::set<double>;
+  const auto codes_of = [](const Legend& legend) {
+    Codes codes;
+    for (const auto& [code, style] : legend) codes.insert(code);
+    return codes;
+  };
+  const auto up_to = [](Code last) {
+    Codes codes;
+    for (Code code = 1; code <= last; ++code) codes.insert(code);
+    return codes;
+  };
+  static const std::vector<std::pair<Codes, Codes>> seas_and_classes{
+      {{80}, codes_of(worldcover())},
+      {{11}, codes_of(nlcd())},
+      {{523}, codes_of(corine())},
+      {{44}, up_to(44)},  // CORINE's other numbering.
+      {{210}, codes_of(cci())},
+      {{26, 33}, codes_of(mapbiomas())},
+      {{17}, up_to(17)},  // MODIS's IGBP classes, and local climate zones.
+      {{18}, up_to(19)},  // The North American Land Change Monitoring System.
+      // Copernicus Global Land Cover.
+      {{200}, {20,  30,  40,  50,  60,  70,  80,  90,  100, 111, 112,
+               113, 114, 115, 116, 121, 122, 123, 124, 125, 126}},
+  };
+  return std::ranges::any_of(seas_and_classes, [&](const auto& product) {
+    return product.first.contains(value) &&
+           std::ranges::all_of(land, [&](double each) { return product.second.contains(each); });
+  });
+}
+
 // A few classes, or a short run such as 1 to 5, would fit by chance.
 std::vector<const KnownLegend*> legends_that_fit(const std::set<Code>& classes) {
   if (classes.size() < 4 || *classes.rbegin() - *classes.begin() < 7) return {};

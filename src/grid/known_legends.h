@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 
 #include "grid/map_info.h"
 
@@ -21,6 +22,10 @@ struct KnownLegend {
 
 // Whether it says that the value is land cover, unlike those, "Unclassified" or a bare number.
 [[nodiscard]] bool names_a_class(std::string_view name);
+
+// Whether a common product has that code for its sea, and all of `land` among its other classes.
+// No code counts that is a usual fill too, as 0 and 255 are.
+[[nodiscard]] bool is_sea_of_a_product(double value, std::span<const double> land);
 
 // Those that a map with these classes may well follow, the likeliest first.
 [[nodiscard]] std::vector<const KnownLegend*> legends_that_fit(const std::set<Code>& classes);

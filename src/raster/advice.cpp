@@ -32,6 +32,11 @@ std::string declare_nodata_command(std::string_view path, std::string_view value
   return translate(fmt::format("-a_nodata {}", value), shell_word(path));
 }
 
+std::string declare_fill_command(std::string_view path, std::string_view fill) {
+  return fmt::format("gdal_translate -mo {}={} {} {}", fill_of_zones, fill, shell_word(path),
+                     path.ends_with("fixed.vrt") ? "fixed2.vrt" : "fixed.vrt");
+}
+
 std::string declare_unit_command(std::string_view path, double unit_m, std::string_view corners) {
   return translate(
       fmt::format("-mo 'x#units={}m'{}{}", unit_m == 1 ? "" : fmt::format("{} ", unit_m),

@@ -46,4 +46,8 @@ struct Remedies {
 // For a netCDF file that a VRT would turn upside down. So these write a GeoTIFF.
 [[nodiscard]] Remedies remedies_for_bare_netcdf();
 
+// The item of metadata that does for a raster of zones what --fill does for a map.
+inline constexpr const char* fill_of_zones = "ZONES_FILL";
+[[nodiscard]] std::string declare_fill_command(std::string_view path, std::string_view fill);
+
 }  // namespace patchcensus

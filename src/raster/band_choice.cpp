@@ -9,6 +9,7 @@
 #include "base/valid_text.h"
 #include "grid/band_scale.h"
 #include "raster/advice.h"
+#include "raster/copy_advice.h"
 #include "raster/crs/coordinate_arrays.h"
 #include "raster/files/snapshot.h"
 #include "raster/lossy_lerc.h"
@@ -65,7 +66,6 @@ BandScale scale_of(GDALRasterBandH band) {
     found.least = is_signed(band) ? -count / 2 : 0;
     found.greatest = found.least + count - 1;
   }
-  if (is_misread_by_gdal(band)) found.gdal_options = fmt::format("-oo {} ", without_valid_range[0]);
   return found;
 }
 
@@ -177,9 +177,20 @@ Result<> check_alpha(GDALRasterBandH band, const RasterOptions& options,
       file_name, GDAL(GDALGetBandNumber)(band), shell_word(file_name));
 }
 
+std::string describe_scale(GDALRasterBandH band) {
+  const BandScale found = scale_of(band);
+  if (!found.changes_values()) return "";
+  return fmt::format("a scale of {:g} and an offset of {:g}", found.scale, found.offset);
+}
+
 Result<> check_thresholds(GDALRasterBandH band, const RasterOptions& options,
                           const std::string& file_name) {
-  return check_unit_is_clear(options.thresholds, scale_of(band), shell_word(file_name));
+  const std::string doubt = doubt_about_unit(options.thresholds, scale_of(band));
+  if (doubt.empty()) return {};
+  return fail(Problem::bad_input,
+              "{} {}; copy the real values with {}, or the stored ones with {}.", file_name, doubt,
+              copy_command(band, Values::real, file_name, "real.tif"),
+              copy_command(band, Values::stored, file_name, "stored.tif"));
 }
 
 GDALRasterBandH mask_of(GDALRasterBandH band) {

@@ -60,4 +60,7 @@ void warn_of_ignored_properties(GDALRasterBandH band, const RasterOptions& optio
 // Refuses a file whose own compression changes values, unless ranges make classes of its floats.
 [[nodiscard]] Result<> check_is_lossless(GDALDatasetH dataset, const std::string& name);
 
+// Such as "a scale of 0.01 and an offset of 0". Empty if they change no value.
+[[nodiscard]] std::string describe_scale(GDALRasterBandH band);
+
 }  // namespace patchcensus

@@ -16,6 +16,7 @@
 
 #include "raster/deflated_blocks.h"
 #include "raster/gdal.h"
+#include "raster/vrt/member_meanings.h"
 
 namespace patchcensus {
 
@@ -33,6 +34,9 @@ class ReadChecks {
   // Runs `read`, which reads cells of `band` or of its mask, and returns what that does. A GeoTIFF
   // needs no watching: see blocks.h.
   [[nodiscard]] Result<bool> watch(GDALRasterBandH band, const std::function<bool()>& read) const;
+
+  // Of the tiles whose values reach the map unchanged.
+  const std::shared_ptr<MemberMeanings> meanings = std::make_shared<MemberMeanings>();
 
  private:
   class Watch;

@@ -1,9 +1,9 @@
 #include "raster/valid_range.h"
 
 #include "base/text.h"
-#include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
+#include "raster/copy_advice.h"
 #include "raster/crs/coordinate_arrays.h"
 
 namespace patchcensus {
@@ -113,8 +113,8 @@ Result<> check_gdal_reads_rightly(GDALRasterBandH band, const std::string& name)
     return {};
   return fail(Problem::bad_input,
               "GDAL mistakes the sign or the valid range of {}, and loses cells; name that file "
-              "itself, or first copy it with: gdal_translate -oo {} {} fixed.tif",
-              name, without_valid_range[0], shell_word(name));
+              "itself, or first copy it with: {}",
+              name, copy_command(band, Values::real, name, "fixed.tif"));
 }
 
 }  // namespace patchcensus

@@ -209,7 +209,8 @@ def test_a_map_beside_the_origin_of_a_world_projection_may_be_in_kilometres(cli,
 
 
 @pytest.mark.parametrize("crs, doubtful, sure", [
-    ("+proj=aeqd +lat_0=47.3 +lon_0=8.5", 2, 9), ("+proj=lcc +lat_0=42.5 +lon_0=-100 +lat_1=42 +lat_2=44", 10, 125),
+    ("+proj=aeqd +lat_0=47.3 +lon_0=8.5", 2, 125), ("+proj=aeqd +lat_0=47.3 +lon_0=8.5", 9, 125),
+    ("+proj=laea +lat_0=52 +lon_0=9", 50, 250), ("+proj=lcc +lat_0=42.5 +lon_0=-100 +lat_1=42 +lat_2=44", 10, 125),
 ])
 def test_a_map_round_the_origin_of_its_own_projection_may_be_in_kilometres(cli, crs, doubtful, sure):
     cells = land(60, 60, codes=(1, 2))

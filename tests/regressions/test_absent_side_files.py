@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from osgeo import gdal
 from sample_maps import save, squares
 
 from .servers import Site, serving
@@ -47,3 +48,17 @@ def test_a_side_file_in_another_usual_spelling_is_not_left_out(site, attempt, sp
     site.files[spelling] = NO_DATA_IS_3
     done = attempt("run")
     assert done.returncode == 2 and spelling in done.stderr and "rename it to Land.tif.aux.xml" in done.stderr
+
+
+def test_workers_try_the_usual_spellings_too(site, small):
+    cluster = small("--set", f"import_url_prefixes={json.dumps([site.url + '/'])}")
+    world = b"30\n0\n0\n-30\n500015\n5799985\n"
+    for spelling, content in ("LAND.TFW", world), ("land.tfw", world), ("LAND.TIF.AUX.XML", NO_DATA_IS_3):
+        bare = gdal.GetDriverByName("GTiff").Create(str(cluster.dir / "bare.tif"), 100, 100)
+        bare.GetRasterBand(1).WriteArray(squares([1, 2, 3]))
+        del bare
+        site.files.update({"Land.tif": (cluster.dir / "bare.tif").read_bytes(), spelling: content})
+        done = cluster.run("import", f"{site.url}/Land.tif", "--name", "land", check=False)
+        assert done.returncode == 2 and spelling in done.stderr, (spelling, done.stderr)
+        del site.files[spelling]
+    cluster.run("import", f"{site.url}/Land.tif", "--name", "land")

@@ -9,6 +9,7 @@
 #include "census/imported_map.h"
 #include "edits/corrected_map.h"
 #include "grid/fill_inquiry.h"
+#include "grid/grid_bytes.h"
 #include "packed/write_map.h"
 #include "synth/synth.h"
 
@@ -63,16 +64,29 @@ bool is_gap(const std::shared_ptr<const CellSource>& source, const Rect& rect) {
   return is_upload ? source->uniform_code(rect).has_value() : source->is_gap(rect);
 }
 
-Result<PackList> decode_answer(std::string_view bytes) {
+struct Answer {
+  PackList packs;
+
+  // Some leaves that seem to hold fill. Only the classes of the whole map can settle that.
+  std::vector<Rect> in_doubt;
+};
+
+constexpr size_t most_leaves_in_doubt = 8;
+
+Result<Answer> decode_answer(std::string_view bytes) {
   Reader in(bytes);
-  PackList packs = read_pack_list(in);
-  if (in.finished()) return packs;
+  Answer answer{read_pack_list(in)};
+  while (in.ok() && !in.at_end()) answer.in_doubt.push_back(read_rect(in));
+  if (in.finished()) return answer;
   return fail(Problem::failed, "A worker sent a malformed list of packs; please report this bug.");
 }
 
-Product product_of(const PackList& packs) {
+Product product_of(const Answer& answer) {
   Writer out;
-  write(out, packs);
+  write(out, answer.packs);
+  const size_t count = std::min(answer.in_doubt.size(), most_leaves_in_doubt);
+  for (size_t i = 0; i < count; ++i)
+    write(out, answer.in_doubt[i * answer.in_doubt.size() / count]);
   return {out.take()};
 }
 
@@ -121,29 +135,33 @@ class Import final : public Workload {
     TRY_ASSIGN(const PackList packs, write_packs(*source_, rect, to, 1, [&](uint64_t cells) {
                  watch.add_progress(cells);
                }));
-    TRY(ask_about_fill(packs.classes, rect));
-    Product product = product_of(packs);
+    const Result<> verdict = ask_about_fill(packs.classes, rect);
+    if (!verdict && verdict.error().problem != Problem::bad_input) return fail(verdict.error());
+    Product product = product_of({packs, verdict ? std::vector<Rect>() : std::vector{rect}});
     product.effort.stored_bytes = watch.stored_bytes;
     return product;
   }
 
   Result<Product> combine(const std::vector<Part>& /*parts*/,
                           const std::vector<std::string>& answers) const override {
-    PackList all;
+    Answer all;
     for (const std::string& answer : answers) {
-      TRY_ASSIGN(const PackList part, decode_answer(answer));
-      TRY(all.add(part));
+      TRY_ASSIGN(const Answer part, decode_answer(answer));
+      TRY(all.packs.add(part.packs));
+      std::ranges::copy(part.in_doubt, std::back_inserter(all.in_doubt));
     }
     return product_of(all);
   }
 
   Result<Outcome> conclude(const std::string& answer) const override {
-    TRY_ASSIGN(PackList all, decode_answer(answer));
+    TRY_ASSIGN(Answer whole, decode_answer(answer));
+    PackList& all = whole.packs;
     TRY(source_->check_unchanged());
-    if (terms_) {
-      const FillQuestion question(*terms_, source_->info());
-      TRY(all.classes.empty() ? question.refuse_empty_map() : question.ask(tally_of(all.classes)));
-    }
+    if (terms_ && all.classes.empty())
+      TRY(FillQuestion(*terms_, source_->info()).refuse_empty_map());
+    whole.in_doubt.push_back(source_->info().rect());
+    for (const Rect& area : whole.in_doubt)
+      TRY(ask_about_fill(all.classes, intersect(area, source_->info().rect())));
     const PackGrid grid(source_->info().shape);
     for (auto& [pack, entry] : all.entries) {
       entry.is_gap = entry.uniform && pack < grid.count() && is_gap(source_, grid.rect_of(pack));
@@ -158,7 +176,9 @@ class Import final : public Workload {
   [[nodiscard]] Result<> ask_about_fill(std::span<const Code> classes, const Rect& area) const {
     if (!terms_) return {};
     const FillQuestion question(*terms_, source_->info());
-    if (!area.empty() && question.suspects_in(tally_of(classes)).empty()) return {};
+    if (!area.empty() && question.suspects_in(tally_of(classes)).empty()) {
+      return question.ask(tally_of(classes), [](double /*value*/) { return Lie(); });
+    }
     std::unique_lock lock(sample_mutex_);
     if (!inquiry_) {
       TRY_ASSIGN(inquiry_, FillInquiry::begin(source_, question));

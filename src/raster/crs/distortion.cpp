@@ -198,8 +198,7 @@ bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
 }
 
 bool may_be_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
-  constexpr double largest_cell_km = 120;          // One degree.
-  constexpr double largest_cell_of_a_site_km = 5;  // Satellites' cells of 10 m warp to 6 m or more.
+  constexpr double largest_cell_km = 120;  // One degree.
   const double cell = std::hypot(map.transform[1], map.transform[4]);
   if (!is_beside_the_origin(map) || GDAL(OSRGetLinearUnits)(crs, nullptr) != 1 ||
       cell > largest_cell_km) {
@@ -213,18 +212,7 @@ bool may_be_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
       std::abs(west) <= 180) {
     return east - west > 359 && south < 0 && north > 0;
   }
-  // A projection that was made for one site has its origin on the map, and on land.
-  const auto origin = Globe(crs).degrees_at(0, 0);
-  const auto [col, row] = transformed(inverse_of(map.transform), 0, 0);
-  const bool is_on_the_map = col > 0 && col < static_cast<double>(map.shape.cols) && row > 0 &&
-                             row < static_cast<double>(map.shape.rows);
-  const auto parallel = [&](const char* name) {
-    return GDAL(OSRGetNormProjParm)(crs, name, NAN, nullptr);
-  };
-  const bool is_for_a_country =
-      std::abs(parallel(SRS_PP_STANDARD_PARALLEL_1) - parallel(SRS_PP_STANDARD_PARALLEL_2)) > 1;
-  return origin && (!is_on_the_map || std::abs(origin->y) < 1e-6 || is_for_a_country ||
-                    cell <= largest_cell_of_a_site_km);
+  return Globe(crs).degrees_at(0, 0).has_value();
 }
 
 bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs) {

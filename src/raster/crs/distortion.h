@@ -26,7 +26,7 @@ namespace patchcensus {
 
 // Whether it lies beside the origin of a projection for the world, or for no stated area. That is
 // where kilometres put any map, but a made-up map in metres may lie there too. So does a site
-// in a projection of its own, which is taken to be in metres if its cells are over 5 units wide.
+// in a projection of its own.
 [[nodiscard]] bool may_be_kilometres(const MapInfo& map, OGRSpatialReferenceH crs);
 
 // Whether the western and eastern edges of a projected map are the same line on the ground, as

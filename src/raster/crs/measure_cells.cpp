@@ -168,7 +168,7 @@ void measure_cells(MapInfo& map, const Reference& reference) {
 }
 
 // An azimuthal projection keeps lengths to 1% within 1,800 km of its centre. No plane serves a
-// larger map.
+// larger map. The false origin keeps a small one from looking as if it were in kilometres.
 std::string advice_to_reproject(const MapInfo& map, const Reference& reference) {
   const auto centre = reference.crs == nullptr ? std::nullopt : centre_on_globe(map, reference.crs);
   if (!centre) return std::string(check_georeference);
@@ -176,10 +176,12 @@ std::string advice_to_reproject(const MapInfo& map, const Reference& reference) 
   const double span_m = std::hypot(map.cell.width_m * static_cast<double>(map.shape.cols),
                                    map.cell.height_m * static_cast<double>(map.shape.rows));
   const double stretch = 1 + map.distortion.value_or(Distortion()).length / 1000.0;
-  const std::string crs = map.cell.known && span_m * stretch > widest_plane_m
-                              ? "EPSG:4326"
-                              : fmt::format("+proj=laea +lon_0={:.1f} +lat_0={:.1f} +datum=WGS84",
-                                            (*centre)[0], (*centre)[1]);
+  const std::string crs =
+      map.cell.known && span_m * stretch > widest_plane_m
+          ? "EPSG:4326"
+          : fmt::format(
+                "+proj=laea +lon_0={:.1f} +lat_0={:.1f} +x_0=5000000 +y_0=5000000 +datum=WGS84",
+                (*centre)[0], (*centre)[1]);
   return fmt::format("{}reproject it with: {}", advice_about_distortion,
                      reference.remedies.reproject(crs));
 }

@@ -2,6 +2,7 @@
 
 #include <strings.h>
 
+#include "base/text.h"
 #include "net/url.h"
 #include "raster/files/shared_file.h"
 #include "raster/files/side_files.h"
@@ -57,6 +58,17 @@ bool can_have_side_files(std::string_view name) {
   return !has_query && name.find('/', host + 3) != name.npos;
 }
 
+std::string_view stem_of(std::string_view name) {
+  const size_t dot = name.find_last_of("./");
+  return dot != name.npos && name[dot] == '.' ? name.substr(0, dot) : name;
+}
+
+// Whether they are in one folder, and their names there differ at most in case.
+bool is_spelling_of(std::string_view name, std::string_view other) {
+  return name.starts_with(other.substr(0, other.rfind('/') + 1)) &&
+         in_lower_case(name) == in_lower_case(other);
+}
+
 bool is_shown_to_strangers(const std::string& name, const std::string& source,
                            const RasterOptions& options) {
   if (!is_side_file(name)) return source.ends_with('/') && name.starts_with(source);
@@ -66,7 +78,7 @@ bool is_shown_to_strangers(const std::string& name, const std::string& source,
   if (source.ends_with('/')) return name.starts_with(source);
   const std::string_view owner = owner_of(name);
   return can_have_side_files(source) &&
-         (owner == source || owner == source.substr(0, source.rfind('.')));
+         (is_spelling_of(owner, source) || is_spelling_of(owner, stem_of(source)));
 }
 
 // Returns whether any name has changed, in `node` or after it. GDAL ignores the case of a tag.
@@ -202,7 +214,8 @@ std::vector<std::string> names_of_metadata(const std::string& source) {
 bool may_be_fetched_for(std::string name, const std::string& source, const RasterOptions& options) {
   if (name.ends_with(ending_of_no_file)) name.resize(name.size() - ending_of_no_file.size());
   const std::string own = file_name_of(source, options);
-  if (name == own || std::ranges::count(names_of_metadata(source), name) > 0) return true;
+  const auto is_it = [&](const std::string& each) { return is_spelling_of(name, each); };
+  if (name == own || std::ranges::any_of(names_of_metadata(source), is_it)) return true;
   const size_t folder = own.rfind('/') + 1;
   const bool describes_a_tile = source.ends_with('/') && is_metadata(name);
   if (!name.starts_with(own.substr(0, folder)) ||

@@ -210,7 +210,7 @@ Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& h
   grid.info_.legend = headers.legend;
   grid.info_.nodata = headers.nodata;
   const std::string& type = headers.by_format.begin()->first.type;
-  grid.info_.has_wide_values = type != "Byte" && type != "Int8";
+  grid.info_.has_wide_values = !type.starts_with("Byte") && !type.starts_with("Int8");
   std::ranges::copy(headers.warnings, std::back_inserter(grid.info_.warnings));
   return grid;
 }

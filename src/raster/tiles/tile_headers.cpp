@@ -30,8 +30,11 @@ TileFormat format_of(const BandReader& reader, const RasterOptions& options) {
   OGRSpatialReferenceH crs = GDAL(GDALGetSpatialRef)(reader.dataset());
   const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
   const auto nodata = options.nodata ? std::nullopt : nodata_of(band);  // --nodata overrules it.
+  std::string cells =
+      type == GDT_Byte && is_signed(band) ? "Int8" : GDAL(GDALGetDataTypeName)(type);
+  if (const std::string scale = describe_scale(band); !scale.empty()) cells += " with " + scale;
   return {.crs_wkt = crs == nullptr ? "" : wkt_of(crs),
-          .type = type == GDT_Byte && is_signed(band) ? "Int8" : GDAL(GDALGetDataTypeName)(type),
+          .type = std::move(cells),
           .nodata = !nodata               ? "none"
                     : std::isnan(*nodata) ? "nan"
                                           : fmt::format("{}", *nodata)};

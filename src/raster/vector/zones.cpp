@@ -3,6 +3,8 @@
 #include <gdal_alg.h>
 
 #include "edits/sampling.h"
+#include "grid/fill_watch.h"
+#include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/band_reader.h"
 #include "raster/crs/georeference.h"
@@ -21,14 +23,34 @@ constexpr int32_t no_zone = INT32_MIN;
 // larger numbers than classes, so those of more than a byte come straight from the band.
 class Zones {
  public:
-  [[nodiscard]] static Result<Zones> open(const std::string& path) {
+  [[nodiscard]] static Result<Zones> open(GDALDatasetH raster, const std::string& path) {
     RasterOptions options = Snapshot::current()->options();
     options.reclass.others = 0;
-    TRY_ASSIGN(const auto files, Snapshot::of(path, options));
-    TRY_ASSIGN(StoredRaster stored, open_stored_raster(files));
+    if (const char* fill = GDAL(GDALGetMetadataItem)(raster, fill_of_zones, nullptr)) {
+      TRY_ASSIGN(options.fill, parse_fill(fill));
+    }
+    const auto is_transposed = std::make_shared<bool>();
+    const auto open_with = [=](const Reclass& reclass,
+                               ValueSink sink) -> Result<std::shared_ptr<const CellSource>> {
+      RasterOptions changed = options;
+      changed.reclass = reclass;
+      changed.on_values = std::move(sink);
+      TRY_ASSIGN(const auto files, Snapshot::of(path, changed));
+      TRY_ASSIGN(StoredRaster stored, open_stored_raster(files));
+      *is_transposed = stored.is_transposed;
+      return make_readable(std::move(stored), changed);
+    };
+    const FillTerms terms{.fill = options.fill,
+                          .reclass = options.reclass,
+                          .subject = "The raster of zones " + path,
+                          .may_be_empty = true,
+                          .command_for = std::bind_front(declare_fill_command, path)};
     Zones zones;
-    zones.is_transposed_ = stored.is_transposed;
-    TRY_ASSIGN(zones.map, make_readable(std::move(stored), options));
+    TRY_ASSIGN(zones.map, open_watched(terms, open_with, [](auto /*classes*/) {
+                 return std::vector<std::string>();
+               }));
+    zones.fill_ = options.fill;
+    zones.is_transposed_ = *is_transposed;
     TRY_ASSIGN(zones.reader_, BandReader::open(path, options));
     return zones;
   }
@@ -56,19 +78,20 @@ class Zones {
     for (size_t i = 0; i < numbers.size(); ++i) {
       const Code code = cells.palette[cells.data()[i]];
       if (code == no_data || !is_wide) numbers[i] = code == no_data ? std::nan("") : code;
-      if (numbers[i] != hidden) continue;
+      if (numbers[i] != hidden && !fill_.covers(numbers[i])) continue;
       return fail(
           Problem::bad_input,
           "The tiles of the zones {} hide each other; join them with gdalbuildvrt -srcnodata {}.",
-          Snapshot::current()->name(), *hidden);
+          Snapshot::current()->name(), numbers[i]);
     }
     return numbers;
   }
 
-  std::unique_ptr<CellSource> map;
+  std::shared_ptr<const CellSource> map;
 
  private:
   BandReader reader_;
+  Fill fill_;
   bool is_transposed_ = false;
 };
 
@@ -121,7 +144,7 @@ Result<Dataset> layer_of_zones(GDALDatasetH raster, const std::string& path,
   const auto unfit = fail(Problem::bad_input,
                           "As zones, the raster {} must have one band and a georeference.", path);
   if (count_bands_of_classes(raster) > 1) return unfit;
-  TRY_ASSIGN(const Zones zones, Zones::open(path));
+  TRY_ASSIGN(const Zones zones, Zones::open(raster, path));
   const MapInfo& map = zones.map->info();
   Geotransform t = map.transform;
   if (t == MapInfo().transform) return unfit;

@@ -17,6 +17,8 @@
 namespace patchcensus {
 namespace {
 
+using Meanings = std::shared_ptr<MemberMeanings>;
+
 constexpr double rounding = 1e-3;  // In cells. GDAL takes an edge that close for a whole number.
 
 // Those of which the member covers at least that share, along each axis.
@@ -201,16 +203,21 @@ Result<> check_mixes_no_classes(GDALRasterBandH band, const VrtBand& vrt) {
 // We learn that a member is needed when GDAL reads its file. That is sure only for a GeoTIFF that
 // comes through our file system, and that GDAL has not opened along with a warp.
 Result<> check_member(const VrtMember& member, const Conversion& conversion, bool is_warped,
-                      ReadChecks& checks) {
+                      ReadChecks& checks, const Meanings& meanings) {
   const bool can_wait = is_plain_geotiff(member.path) && gdal_path_of(member.path) == member.path;
   if (const auto source = is_warped ? open_dataset(member.path) : Dataset(); source && *source) {
     TRY(check_header(member, source->get()));
   }
-  const auto check = [member, conversion, can_wait]() -> Result<> {
+  const auto check = [member, conversion, can_wait, meanings]() -> Result<> {
     pin_member(member.path);
     const auto dataset = open_dataset(member.path);
     if (!dataset) return can_wait ? fail(dataset.error()) : Result<>();  // It may not be needed.
     TRY(check_header(member, dataset->get()));
+    if (member.band >= 1 && member.band <= GDAL(GDALGetRasterCount)(dataset->get()) &&
+        driver_of(dataset->get()) != "VRT") {
+      TRY(meanings->add(GDAL(GDALGetRasterBand)(dataset->get(), member.band),
+                        shown_name_of(member.path)));
+    }
     return check_values(member, conversion, dataset->get());
   };
   if (!can_wait) return check();
@@ -219,7 +226,13 @@ Result<> check_member(const VrtMember& member, const Conversion& conversion, boo
 }
 
 Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks, int depth,
-                   bool keeps_zeros, const std::vector<double>& left_out) {
+                   bool keeps_zeros, const std::vector<double>& left_out,
+                   const Meanings& meanings) {
+  // A VRT that changes a member's values may well bring them to the others' codes.
+  const auto meanings_for = [&](const VrtMember& member) {
+    return member.changes_values || vrt.has_function ? std::make_shared<MemberMeanings>()
+                                                     : meanings;
+  };
   const bool exposes_nodata = function_exposes_nodata(band, vrt);
   const bool is_warped = vrt.kind == VrtKind::warped;
   for (const VrtMember& member : vrt.members) {
@@ -230,7 +243,7 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
     TRY(check_vrt(
         inner.band, *inner.vrt, checks, depth + 1,
         keeps_zeros && (!member.changes_values || member.only_multiplies) && !exposes_nodata,
-        left_out_of_it));
+        left_out_of_it, meanings_for(member)));
     TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
   }
   TRY(check_marks_gaps(band, vrt, depth, keeps_zeros));
@@ -252,7 +265,7 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
     conversion.left_out = left_out;
     conversion.covers_another = covers[i];
     conversion.spills_masked = covers[i] && heeds_mask && !member.uses_mask;
-    TRY(check_member(member, conversion, is_warped, checks));
+    TRY(check_member(member, conversion, is_warped, checks, meanings_for(member)));
   }
   return {};
 }
@@ -263,7 +276,7 @@ Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks
                             int depth) {
   std::vector<double> left_out;
   if (vrt.nodata && !Snapshot::current()->options().nodata) left_out.push_back(*vrt.nodata);
-  return check_vrt(band, vrt, checks, depth, /*keeps_zeros=*/true, left_out);
+  return check_vrt(band, vrt, checks, depth, /*keeps_zeros=*/true, left_out, checks.meanings);
 }
 
 bool has_computed_cells(const VrtBand& vrt, int depth) {

@@ -186,12 +186,16 @@ TilePlace place_of(const Listed& tile, Point offset, const Rect& map) {
       .first_row = nearest(tile.origin, 1)};
 }
 
-Result<BandReader> open_tile(const Listed& tile, const TilePlace& place, size_t number) {
+Result<BandReader> open_tile(const Listed& tile, const TilePlace& place, size_t number,
+                             MemberMeanings& meanings) {
   Snapshot& files = *Snapshot::current();
   pin_member(tile.member.path);
   TRY_ASSIGN(BandReader reader, BandReader::open(tile.member.path, files.options(), &tile.reading));
-  TRY(files.check_once(fmt::format("tile {}", number),
-                       [&] { return check_header(tile.member, reader.dataset()); }));
+  const auto check = [&]() -> Result<> {
+    TRY(check_header(tile.member, reader.dataset()));
+    return meanings.add(reader.band(), shown_name_of(tile.member.path));
+  };
+  TRY(files.check_once(fmt::format("tile {}", number), check));
   if (tile.must_fill_its_place && !rect_of(reader.band()).contains(place.in_tile(place.rect))) {
     return fail(Problem::bad_input,
                 "{} is smaller than its place in the mosaic; build the VRT again.",
@@ -225,8 +229,8 @@ Result<TileList> open_tile_list(const BandReader& reader, const VrtBand& list, R
     places.push_back(place_of(tile, {col - std::ceil(col - half), row - std::ceil(row - half)},
                               {0, 0, opened.shape.cols, opened.shape.rows}));
   }
-  auto open = [tiles = std::move(tiles), places](size_t index) {
-    return open_tile(tiles[index], places[index], index);
+  auto open = [tiles = std::move(tiles), places, meanings = checks.meanings](size_t index) {
+    return open_tile(tiles[index], places[index], index, *meanings);
   };
   opened.tiles = std::make_unique<TileReader>(*Snapshot::current(), std::move(places),
                                               std::move(open), checks);
