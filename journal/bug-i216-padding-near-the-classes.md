@@ -18,7 +18,8 @@ We cut 1,090 parts from seven real maps, renumbered some, and padded a third in 
 
 Most misses lie between or next to the classes, as 15 does between CORINE's 12 and 18, or look like a coast.
 
-**What else was tried.** An island in a sea of 0 or 255 is still asked about. It has the very cells of a clip that was not cropped, so no rule on the cells can spare one and catch the other. Nor does the name `Sea` settle it: a warp pads a coastal map with the 0 that is its sea.
+**What else was tried.** The first form asked about a map of 10 rows, whose squares coincided, so that two corners counted as six. Each square now counts once.
+An island in a sea of 0 or 255 is still asked about. It has the very cells of a clip that was not cropped, so no rule on the cells can spare one and catch the other. Nor does the name `Sea` settle it: a warp pads a coastal map with the 0 that is its sea.
 
 **Tests.** `test_i216_*`, and `test_padding_that_leaves_a_gap_*` and `test_a_products_sea_*` in tests/cli/test_fill_of_any_value.py.
 

@@ -6,7 +6,7 @@ Found by the author of the earlier fix, as a case that it left out.
 
 **Cause.** [K116's fix](bug-k116-kilometres-round-a-site.md) guessed from the size of a cell. But a site in cells of 10 m has the same header.
 
-**Fix.** That exemption is deleted, so both are asked about. The projection that the program advises now has a false origin, so that its result is not.
+**Fix.** That exemption is deleted, so both are asked about. The projection that the program advises now has a false origin, so that its result is not. The maps of `synth` are known by their origin in the South Pacific.
 
 **What else was tried.** Warps have uneven cell sizes, which might tell them apart. But so do grids in kilometres, such as 12.19 and 25.067525.
 

@@ -129,6 +129,7 @@ Lie FillEvidence::lie_of(Code code) const {
   }
   const uint64_t faces_between_others = (all_.land_faces - 2 * own.land_faces) / 2;
   lie.is_matrix = faces_between_others <= std::min(own.land_faces / 8, 2 * all_.enclosed);
+  lie.has_little_land = all_.cells - own.cells < 8 * least_land_cells && own.corners < 4;
   lie.is_scarce_within_land = 3 * own.cells_within_land < all_.cells_within_land;
   // A 0 that leaves a corner to other values is often a sea.
   lie.surrounds =

@@ -14,6 +14,7 @@ struct Lie {
   bool is_only_outside = false;   // It has no patch inland, though that may be by chance.
   bool is_round_a_crop = false;   // The land within reaches all four sides, unlike an island.
   bool surrounds = false;         // It holds most of the rim, however much of it lies inland.
+  bool has_little_land = false;   // So little that a class may surround it by chance.
   bool is_scarce_within_land = false;
   bool is_matrix = false;   // The other values lie scattered in it, and seldom meet.
   bool is_stray = false;    // It is not mixed with the others as a class is, but lies as clouds do.

@@ -134,7 +134,7 @@ bool FillQuestion::is_padding(double value, const Standing& standing, const Lie&
   const bool has_rare_code = !standing.others().empty() && standing.others().back() > 100;
   if (standing.is_sea() && (!lie.is_round_a_crop || has_rare_code) && !is_foreign(value, standing))
     return false;
-  const bool encloses = lie.pads && lie.surrounds && !lie.is_matrix;
+  const bool encloses = lie.pads && lie.surrounds && !lie.is_matrix && !lie.has_little_land;
   if (encloses && standing.leaves_a_gap()) return true;
   const bool may_be_a_sea =
       !standing.is_marker() && !standing.is_among_amounts() && standing.gap() < 50;

@@ -245,9 +245,15 @@ Result<size_t> FillSample::read(const Rect& rect) {
 // `x` and `y` run from 0 to 1 across the map.
 Result<size_t> FillSample::read_square(double x, double y) {
   const Shape side{std::min(square_side, whole_.cols), std::min(square_side, whole_.rows)};
-  return read({static_cast<int64_t>(x * static_cast<double>(whole_.cols - side.cols)),
-               static_cast<int64_t>(y * static_cast<double>(whole_.rows - side.rows)), side.cols,
-               side.rows});
+  const Rect square{static_cast<int64_t>(x * static_cast<double>(whole_.cols - side.cols)),
+               static_cast<int64_t>(y * static_cast<double>(whole_.rows - side.rows)), side.cols, side.rows};
+  // In a narrow map, squares coincide. Their corners must not count twice.
+  const std::pair place(square.col, square.row);
+  if (!values_in_square_.contains(place)) {
+    TRY_ASSIGN(const size_t values, read(square));
+    values_in_square_[place] = values;
+  }
+  return values_in_square_[place];
 }
 
 // Where the rim is no-data, this goes towards the centre, to a square in which the data begins.

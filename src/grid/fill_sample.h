@@ -62,6 +62,7 @@ class FillSample {
   std::set<Code> with_blank_corners_;
   std::set<Code> round_a_crop_;
   std::set<Code> missed_;
+  std::map<std::pair<int64_t, int64_t>, size_t> values_in_square_;  // By its first column and row.
   int failed_reads_ = 0;
   std::vector<Cells> unweighed_;  // Most maps hold no suspect, and are never weighed.
   FillEvidence each_;

@@ -182,7 +182,6 @@ def test_tiles_that_name_a_code_differently_need_a_legend(cluster):
     assert cells_in(census(cluster, "run", "tiles", "--legend", "corine"))[12] == 2 * counts(CELLS)[12]
 
 
-@pytest.mark.xfail(reason="U110 is a known issue", strict=True)
 def test_u110_so_do_the_tiles_of_a_vrt(cluster):
     tiles = save_named("west.tif", CELLS, NAMES), save_named("east.tif", CELLS, NAMES | {12: "Town"}, at=(4e6 + 3000, 3e6))
     gdal.BuildVRT("tiles.vrt", list(tiles)).FlushCache()

@@ -212,7 +212,9 @@ bool may_be_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
       std::abs(west) <= 180) {
     return east - west > 359 && south < 0 && north > 0;
   }
-  return Globe(crs).degrees_at(0, 0).has_value();
+  // Only our synthetic maps are centred on that stretch of the South Pacific (synth/cover.cpp).
+  const auto origin = Globe(crs).degrees_at(0, 0);
+  return origin && std::hypot(origin->x + 125, origin->y + 45) > 1e-6;
 }
 
 bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs) {
