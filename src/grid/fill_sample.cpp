@@ -246,7 +246,8 @@ Result<size_t> FillSample::read(const Rect& rect) {
 Result<size_t> FillSample::read_square(double x, double y) {
   const Shape side{std::min(square_side, whole_.cols), std::min(square_side, whole_.rows)};
   const Rect square{static_cast<int64_t>(x * static_cast<double>(whole_.cols - side.cols)),
-               static_cast<int64_t>(y * static_cast<double>(whole_.rows - side.rows)), side.cols, side.rows};
+                    static_cast<int64_t>(y * static_cast<double>(whole_.rows - side.rows)),
+                    side.cols, side.rows};
   // In a narrow map, squares coincide. Their corners must not count twice.
   const std::pair place(square.col, square.row);
   if (!values_in_square_.contains(place)) {
