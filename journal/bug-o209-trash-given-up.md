@@ -12,4 +12,4 @@ Found by the independent test of the operator's tools.
 
 **Cost.** A record in the trash has a further field. If a collector was stopped midway and could leave no notice, as on a full store, the rest is reported as a loss until it is purged.
 
-**What is left.** A copy that lacks an item's whole folder looks just like a store in which it was collected (S204). The clients cannot purge an unlisted item (S201): they send the revision 0, which must go on meaning only the job of that id.
+**Afterwards.** This left out [a missing folder](bug-s204-folder-that-a-copy-lacks.md), and [the purge](bug-s201-purge-of-an-incomplete-item.md) of such an item.

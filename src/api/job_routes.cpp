@@ -5,6 +5,7 @@
 #include "api/documents.h"
 #include "api/routes.h"
 #include "control/admission/long_requests.h"
+#include "control/garbage/tombstones.h"
 
 namespace patchcensus {
 namespace {
@@ -69,6 +70,16 @@ void get_job(const Call& call) {
   call.context().ledger.reschedule_poll();
 }
 
+namespace {
+
+Result<bool> is_request_kept(KeyValue& ledger, const JobRecord& job) {
+  TRY_ASSIGN(const auto tombstone, ledger.get(key_of_requests_tombstone(job)));
+  TRY_ASSIGN(const auto clock, read_clock(ledger));
+  return tombstone && is_upload_kept(*tombstone, clock.record.clock_ms);
+}
+
+}  // namespace
+
 void get_job_request(const Call& call) {
   call.control().jobs.status(
       call.caller, call.parts.front(), [call](const Result<JobStatus>& status) {
@@ -88,6 +99,8 @@ void get_job_request(const Call& call) {
           if (job.state == JobState::pending || whole.error().problem != Problem::damaged) {
             return call.refuse(whole.error());
           }
+          const auto is_kept = is_request_kept(call.context().key_value, job);
+          if (is_kept != false) return call.refuse(is_kept ? whole.error() : is_kept.error());
           call.exchange->respond(problem_response(
               410, fmt::format("The long options of job {} are no longer kept; see its result's "
                                "\"run\", if it has one.",

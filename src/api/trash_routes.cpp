@@ -7,10 +7,10 @@
 namespace patchcensus {
 namespace {
 
-void respond_with_trash(const Call& call) {
+Json items_for(const Call& call, bool lack_objects) {
   Json items = Json::array();
   for (const auto& [id, record, left_ms, revision] :
-       list_trash(call.context().live(), call.caller)) {
+       list_trash(call.context().live(), call.caller, lack_objects)) {
     items.push_back({{"id", id},
                      {"revision", revision},
                      {"kind", record.is_map() ? "map" : "regions"},
@@ -20,8 +20,15 @@ void respond_with_trash(const Call& call) {
                      {"deleted", rfc3339(record.deleted_ms)},
                      {"seconds_left", left_ms / 1000}});
   }
-  call.exchange->respond(
-      json_response({{"trash", items}, {"revision", call.context().ledger.revision()}}));
+  return items;
+}
+
+void respond_with_trash(const Call& call) {
+  Json document{{"trash", items_for(call, /*lack_objects=*/false)},
+                {"revision", call.context().ledger.revision()}};
+  if (const Json items = items_for(call, /*lack_objects=*/true); !items.empty())
+    document["incomplete"] = items;
+  call.exchange->respond(json_response(document));
 }
 
 }  // namespace
@@ -40,7 +47,9 @@ void restore_trash_item(const Call& call) {
   const auto change = call.name_change(Call::ChangeKind::restore);
   if (!change) return call.refuse(change.error());
   call.control().trash_review.wait([call, change](const Result<>& reviewed) {
-    if (!reviewed) return call.refuse(reviewed.error());
+    // A restore looks at its own item anyway, so a damaged list of the take-over need not stop it.
+    if (!reviewed && reviewed.error().problem != Problem::damaged)
+      return call.refuse(reviewed.error());
     restore_from_trash(call.context(), *change, call.parts.front(), call.target.text("name"),
                        call.replying([] { return Response{204}; }));
   });

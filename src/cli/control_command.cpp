@@ -146,15 +146,19 @@ void add_check(CLI::App& store) {
     };
     const auto show_progress = [&](const StoreCheck& so_far) {
       if (isatty(STDERR_FILENO) == 0) return;
-      fmt::print(stderr, "\r\033[K{}", so_far.has_read_all() ? "" : extent(so_far));
+      fmt::print(stderr, "\r\033[K{}", so_far.has_tried_all() ? "" : extent(so_far));
     };
-    TRY_ASSIGN(const StoreCheck check, check_whole_store(config, show_progress));
+    TRY_ASSIGN(const CheckedStore checked, check_whole_store(config, show_progress));
+    const StoreCheck& check = checked.check;
     const std::vector<Loss> losses = check.losses();
     const std::vector<Loss> accepted = check.losses(/*are_accepted=*/true);
     TRY_ASSIGN(OutputFile out, OutputFile::stream("/dev/stdout"));
     for (const Loss& loss : losses) TRY(out.write(loss.line()));
     for (const Loss& loss : accepted) TRY(out.write(loss.line()));
     TRY(out.close());
+    for (const Need& need : check.put_off())
+      fmt::print(stderr, "The store keeps failing for {} of {}.\n", need.key, need.purpose->name);
+    TRY(checked.outcome);
     if (!losses.empty()) {
       return fail(Problem::damaged,
                   "{}, and found {} lost that nobody has accepted; put them back, or give this "

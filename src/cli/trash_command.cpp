@@ -16,6 +16,12 @@ Result<> show_trash(ApiClient& client, const std::string& format) {
                     item.at("bytes").dump(), item.at("deleted"),
                     fmt::format("{:.1f}", hours_left)});
   }
+  for (const Json& item : document.value("incomplete", Json::array())) {
+    fmt::print(stderr,
+               "{} ({}) lacked objects when the ledger was restored. Put back what `patchcensus "
+               "store check` names and restore it, or purge it.\n",
+               item.value("id", ""), item.value("name", ""));
+  }
   return print_list(document, rows, "llllrlr", format);
 }
 

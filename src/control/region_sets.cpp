@@ -72,10 +72,6 @@ Result<std::string> read_head(Store& store, const RegionSetRecord& set) {
                        fmt::format("upload the regions {} again", set.name), decode);
 }
 
-std::string key_of_directory_beside(const std::string& upload_id) {
-  return upload_folder(upload_id) + "pages.directory";
-}
-
 Result<> write_pages_beside(Store& store, const std::string& upload_id, std::string_view text) {
   const JsonView geojson = JsonView::of_checked_object(text);
   const auto layer = regions_from_geojson(geojson, default_region_field, Features::polygons,
@@ -105,6 +101,10 @@ Result<> write_region_set(Store& store, const std::string& upload_id, std::strin
   return write_head(store, upload_id, geojson);
 }
 
+std::string key_of_directory_beside(const std::string& upload_id) {
+  return upload_folder(upload_id) + "pages.directory";
+}
+
 Result<PagedSet> read_directory_beside_geojson(Store& store, const RegionSetRecord& set) {
   TRY_ASSIGN(PagedSet pages,
              store.get(key_of_directory_beside(set.upload_id)).and_then(decode_paged_set));
@@ -125,6 +125,15 @@ Result<PagedSet> read_directory(Store& store, const RegionSetRecord& set) {
   TRY_ASSIGN(PagedSet pages, read_head(store, set).and_then(decode_paged_set));
   pages.folder = upload_folder(set.upload_id);
   return pages;
+}
+
+Result<std::optional<PagedSet>> read_directory_if_paged(Store& store, const RegionSetRecord& set) {
+  TRY_ASSIGN(const std::string head, read_head(store, set));
+  auto pages = decode_paged_set(head);
+  if (!pages && set.is_paged) return fail(pages.error());
+  if (!pages) return std::nullopt;
+  pages->folder = upload_folder(set.upload_id);
+  return std::move(*pages);
 }
 
 Result<RegionLayer> read_all_pages(Store& store, const RegionSetRecord& set,

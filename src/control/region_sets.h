@@ -43,4 +43,10 @@ void refuse_region_set(Context& context, const NameChange& change, const RegionS
 void delete_region_set(Context& context, const NameChange& change, const std::string& name,
                        const Reply<Revision>& reply);
 
+[[nodiscard]] std::string key_of_directory_beside(const std::string& upload_id);
+
+// Blocks. It goes by the stored object, since `is_paged` is lost if 0.3.0 has rewritten the record.
+[[nodiscard]] Result<std::optional<PagedSet>> read_directory_if_paged(Store& store,
+                                                                      const RegionSetRecord& set);
+
 }  // namespace patchcensus

@@ -17,6 +17,16 @@ namespace {
 // No name of an uploaded file has a folder in it.
 const std::string notices_folder = "removing/";
 
+// A head that has all the bytes of its set is GeoJSON, and need not be read.
+Result<> check_set_is_whole(Store& store, const TrashRecord& item) {
+  const RegionSetRecord& set = item.region_set;
+  TRY_ASSIGN(const auto objects, store.list(item.folder));
+  const ObjectInfo* head = find_promised(objects, head_of(item));
+  if (head != nullptr && !set.is_paged && head->size_bytes >= set.size_bytes) return {};
+  TRY_ASSIGN(const auto pages, read_directory_if_paged(store, set));
+  return pages ? check_pages_are_present(store, *pages) : Result<>();
+}
+
 }  // namespace
 
 Result<Manifest> read_whole_map(Store& store, const std::string& folder, bool with_pictures) {
@@ -33,11 +43,7 @@ Result<Manifest> read_whole_map(Store& store, const std::string& folder, bool wi
 }
 
 Result<> check_whole(Store& store, const TrashRecord& item) {
-  if (item.region_set.is_paged) {
-    TRY_ASSIGN(const PagedSet set, read_directory(store, item.region_set));
-    return check_pages_are_present(store, set);
-  }
-  if (!item.is_map()) return check_present(store, item.folder, {head_of(item)});
+  if (!item.is_map()) return check_set_is_whole(store, item);
   TRY(read_whole_map(store, item.folder));
   return {};
 }

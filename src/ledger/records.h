@@ -306,8 +306,12 @@ struct HeartbeatRecord {
 
 // How long the cluster has been up, at least. A node adds to it only what it has seen pass on its
 // monotonic clock, so no jump of a wall clock can make a result expire early.
+// Time in which no node could have restored anything from the trash is left out.
 struct ClockRecord {
   uint64_t clock_ms = 0;
+
+  // For each length of step that the clock has taken, the reading that the last such step gave.
+  std::map<uint64_t, uint64_t> steps_ms;
 };
 
 // The results and uploads that were purged last, so that every node stops charging for them.

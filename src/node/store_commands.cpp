@@ -63,23 +63,21 @@ Result<> visit_cluster(const Config& config, const Work& work) {
 
 }  // namespace
 
-Result<StoreCheck> check_whole_store(const Config& config,
-                                     const std::function<void(const StoreCheck&)>& on_step) {
+Result<CheckedStore> check_whole_store(const Config& config,
+                                       const std::function<void(const StoreCheck&)>& on_step) {
   std::shared_ptr<const StoreCheck> so_far;
   const auto step = [&](const Visit& visit) -> Result<> {
     const auto check = std::make_shared<StoreCheck>(*so_far);
     const auto until = Clock::now() + longest_step;
-    const Result<> stepped =
-        visit.store->unchecked_at(visit.place).and_then([&](const auto& objects) {
-          return check->step(*visit.ledger, *objects,
-                             {.is_time_up = [=] { return Clock::now() > until; }});
-        });
+    Result<> stepped = visit.store->unchecked_at(visit.place).and_then([&](const auto& objects) {
+      return check->step(*visit.ledger, *objects,
+                         {.is_time_up = [=] { return Clock::now() > until; }});
+    });
     TRY_ASSIGN(const std::string place, place_of(visit.store));
     if (place != visit.place)
       return fail(Problem::conflict, "The store was replaced during the check; run it again.");
-    TRY(stepped);
-    so_far = check;
-    return {};
+    if (stepped || (check->has_tried_all() && !check->has_read_all())) so_far = check;
+    return stepped;
   };
   const auto all_steps = [&](const Visit& visit) -> Result<> {
     for (so_far = std::make_shared<StoreCheck>(visit.place); !so_far->has_read_all();) {
@@ -88,8 +86,11 @@ Result<StoreCheck> check_whole_store(const Config& config,
     }
     return {};
   };
-  TRY(visit_cluster(config, all_steps));
-  return *so_far;
+  const Result<> outcome = visit_cluster(config, all_steps);
+  const bool is_stuck = !outcome && outcome.error().problem == Problem::unavailable && so_far &&
+                        so_far->has_tried_all();
+  if (!is_stuck) TRY(outcome);
+  return CheckedStore{*so_far, outcome};
 }
 
 Result<> accept_losses_of(const Config& config, const std::vector<Loss>& losses) {

@@ -7,8 +7,13 @@
 
 namespace patchcensus {
 
-// Gives the check once it has read everything. `on_step` is called every second or so.
-[[nodiscard]] Result<StoreCheck> check_whole_store(
+struct CheckedStore {
+  StoreCheck check;
+  Result<> outcome;  // An error if a bucket keeps failing for the objects that were put off.
+};
+
+// Gives the check once it has tried everything. `on_step` is called every second or so.
+[[nodiscard]] Result<CheckedStore> check_whole_store(
     const Config& config, const std::function<void(const StoreCheck&)>& on_step);
 
 [[nodiscard]] Result<> accept_losses_of(const Config& config, const std::vector<Loss>& losses);

@@ -60,10 +60,17 @@ Result<std::string> get_promised_range(Store& store, const std::string& key,
   return promised(on_object_or_spare(store, key, get), key, remedy);
 }
 
+Result<> copy_and_compare(Store& store, const std::string& from, const std::string& to) {
+  TRY(store.copy(from, to));
+  if (!store.is_remote()) return {};  // Those bytes have passed through here.
+  TRY_ASSIGN(const std::string original, store.get(from));
+  return store.get(to) == original ? Result<>() : store.put(to, original);
+}
+
 Result<> make_spare(Store& store, const std::string& key, uint64_t generation) {
   const std::string spare = key + spares_ending + std::to_string(generation);
   auto copied = on_object_or_spare(store, key, [&](const std::string& from) {
-    return from == spare ? Result<>() : store.copy(from, spare);
+    return from == spare ? Result<>() : copy_and_compare(store, from, spare);
   });
   if (copied || copied.error().problem != Problem::not_found) return copied;
   return damaged_object(key, "is missing", "restore it");

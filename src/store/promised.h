@@ -37,6 +37,10 @@ inline constexpr std::string_view submit_again = "submit the job again";
                                                      std::string_view remedy, uint64_t offset,
                                                      uint64_t size_bytes);
 
+// As Store::copy, but a bucket's copy is read back, and written again if it differs.
+[[nodiscard]] Result<> copy_and_compare(Store& store, const std::string& from,
+                                        const std::string& to);
+
 [[nodiscard]] Result<> make_spare(Store& store, const std::string& key, uint64_t generation);
 [[nodiscard]] bool is_spare(const std::string& key);
 

@@ -139,7 +139,7 @@ Result<> copy_region_set(Store& store, const std::string& key, const std::string
   FirstError error;
   in_parallel(slices_at_once, slices.size(), [&](const auto& next) {
     for (auto i = next(); i && !error.failed(); i = next()) {
-      error.note(store.copy(slices[*i].key, key_of_copy(slices[*i].key, folder)));
+      error.note(copy_and_compare(store, slices[*i].key, key_of_copy(slices[*i].key, folder)));
     }
   });
   return error.result();

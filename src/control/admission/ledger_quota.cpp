@@ -23,6 +23,9 @@ constexpr Duration more_time_for_each_record = 20us;
 constexpr uint64_t closed_upload_bytes = 1 << 10;
 constexpr Duration closed_upload_time = 20min;
 
+constexpr size_t restores_per_window = 32;
+constexpr Duration longest_restore_window = 20min;
+
 template <class Record, class Owner>
 uint64_t count_owned(const Table<Record>& table, const std::string& user, Owner owner) {
   return std::ranges::count_if(
@@ -89,6 +92,21 @@ Result<> LedgerQuota::check(const std::string& user) {
               "{}.",
               account.counted_records + account.later_records, share_bytes() >> 10,
               shorten_expiries);
+}
+
+Result<> LedgerQuota::admit_restore(const std::string& user, Duration time_left) {
+  const Result<> room = check(user);
+  const Duration window = std::min(longest_restore_window, context_.settings.trash_expiry / 4);
+  if (room || time_left <= 2 * window + context_.settings.clock_step()) return {};
+  const Instant now = context_.loop.now();
+  std::deque<Instant>& recent = accounts_[user].restores_without_room;
+  while (!recent.empty() && now - recent.front() > window) recent.pop_front();
+  if (recent.size() >= restores_per_window) {
+    return fail(Problem::overloaded, "{} Until then you can restore {} items in {} seconds.",
+                room.error().message, restores_per_window, window / 1s);
+  }
+  recent.push_back(now);
+  return {};
 }
 
 Result<> LedgerQuota::check_ledger() const {

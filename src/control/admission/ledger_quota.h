@@ -35,7 +35,11 @@ class LedgerQuota {
   // Whether the user may add a record. Problem::overloaded if not.
   [[nodiscard]] Result<> check(const std::string& user);
 
-  // Whether anybody may.
+  // Without room, a user's restores from the trash are only slowed, and no item's time runs out for
+  // that. Problem::overloaded if this one must wait.
+  [[nodiscard]] Result<> admit_restore(const std::string& user, Duration time_left);
+
+  // Whether anybody may add a record.
   [[nodiscard]] Result<> check_ledger() const;
 
   // Before a job or a receipt is sent to the ledger, and after the answer, whatever that is.
@@ -55,6 +59,7 @@ class LedgerQuota {
     uint64_t records_in_flight = 0;
     std::optional<Instant> counted_at;
     std::deque<Instant> recent_uploads;
+    std::deque<Instant> restores_without_room;
     std::vector<Reply<>> waiting;  // For the count that is under way.
   };
 

@@ -36,14 +36,17 @@ void BackgroundCheck::on_poll() {
   if (!last_step_ || now - *last_step_ < context_.settings.clock_step()) return;
   if (context_.settings.store_check_objects == 0 || !context_.proof().doubt().empty()) return;
   last_step_.reset();
-  const bool begins_again = check_->has_read_all() && now - began_ >= begin_again_after;
+  const bool begins_again = check_->has_tried_all() && now - began_ >= begin_again_after;
   offload_for(
       context_.loop,
       [this, so_far = check_, begins_again]() -> Result<StoreCheck> {
         StoreCheck check = *so_far;
         if (begins_again) TRY(check.begin_again(context_.key_value));
-        TRY(check.step(context_.key_value, context_.store,
-                       {.objects = context_.settings.store_check_objects, .uses_threads = false}));
+        const Result<> stepped =
+            check.step(context_.key_value, context_.store,
+                       {.objects = context_.settings.store_check_objects, .uses_threads = false});
+        if (!check.has_tried_all() || check.has_read_all()) TRY(stepped);
+        if (!stepped) spdlog::warn("Checking the store cannot end: {}", stepped.error().message);
         return check;
       },
       [this, begins_again](Result<StoreCheck> check) {

@@ -3,6 +3,8 @@
 #include "analyses/regions/region_attachments.h"
 #include "census/region_rows.h"
 #include "control/admission/long_requests.h"
+#include "control/garbage/hold.h"
+#include "control/garbage/kept_folders.h"
 #include "control/garbage/tombstones.h"
 #include "control/region_sets.h"
 #include "control/result_file.h"
@@ -42,6 +44,17 @@ Need decoded(const For& purpose, const std::string& key, auto decode) {
               [=](Store& store) { return read_promised(store, key, import_again, decode); });
 }
 
+// For an object whose absence is no loss.
+Need if_present(Need need) {
+  need.verify = [key = need.key, verify = need.verify](Store& store) -> Result<Needs> {
+    auto named = verify(store);
+    if (named) return named;
+    const auto first_byte = store.get_prefix(key, 1);
+    return !first_byte && first_byte.error().problem == Problem::not_found ? Needs() : named;
+  };
+  return need;
+}
+
 Need pack(const For& map, const Manifest& manifest, size_t index) {
   const PackEntry& entry = manifest.packs[index];
   return decoded(map, map->folder + pack_name(index, entry.checksum),
@@ -61,11 +74,28 @@ Need view(const For& map, const Manifest& manifest, size_t index) {
                      std::string_view bytes) { return decode_view(bytes, rect, entry); });
 }
 
+// Only some stores and releases have them, and a query can do without.
+Result<Needs> tables(Store& store, const For& map, const Manifest& manifest) {
+  Needs needs;
+  if (std::ranges::none_of(manifest.packs, gets_a_table)) return needs;
+  TRY_ASSIGN(const auto listed, store.list(map->folder));
+  for (size_t index = 0; index < manifest.packs.size(); ++index) {
+    const PackEntry& entry = manifest.packs[index];
+    const std::string key = map->folder + pack_name(index, entry.checksum) + table_ending;
+    if (find_promised(listed, key) == nullptr) continue;
+    needs.push_back(if_present(
+        decoded(map, key, [entry, rect = manifest.grid().rect_of(index)](std::string_view bytes) {
+          return decode_table(bytes, rect, entry);
+        })));
+  }
+  return needs;
+}
+
 Need map(const For& purpose) {
   const std::string key = purpose->folder + manifest_name;
   return {purpose, key, [=](Store& store) -> Result<Needs> {
             TRY_ASSIGN(Manifest manifest, read_promised(store, key, import_again, decode_manifest));
-            Needs needs;
+            TRY_ASSIGN(Needs needs, tables(store, purpose, manifest));
             for (size_t index = 0; index < manifest.packs.size(); ++index) {
               if (manifest.packs[index].uniform) continue;
               needs.push_back(pack(purpose, manifest, index));
@@ -79,28 +109,34 @@ Need map(const For& purpose) {
           }};
 }
 
+Needs pages_of(const For& purpose, const PagedSet& set) {
+  Needs needs;
+  for (const SetPage& page : set.objects()) {
+    needs.push_back(
+        leaf(purpose, set.folder + page.name(),
+             [page, folder = set.folder](Store& store) { return read_page(store, folder, page); }));
+  }
+  return needs;
+}
+
 // `read` is given the store, and returns a PagedSet.
 Need directory(const For& purpose, std::string key, auto read) {
   return {purpose, std::move(key), [=](Store& store) -> Result<Needs> {
             TRY_ASSIGN(const PagedSet set, read(store));
-            Needs needs;
-            for (const SetPage& page : set.objects()) {
-              needs.push_back(
-                  leaf(purpose, set.folder + page.name(), [page, folder = set.folder](Store& same) {
-                    return read_page(same, folder, page);
-                  }));
-            }
-            return needs;
+            return pages_of(purpose, set);
           }};
 }
 
 Need region_set(const std::string& name, const RegionSetRecord& set) {
-  if (set.is_paged) {
-    return directory(purpose(name, upload_folder(set.upload_id)), geojson_key(set.upload_id),
-                     [set](Store& store) { return read_directory(store, set); });
-  }
-  return leaf(purpose(name, upload_folder(set.upload_id)), geojson_key(set.upload_id),
-              [set](Store& store) { return read_region_set(store, set); });
+  const For of = purpose(name, upload_folder(set.upload_id));
+  return {of, geojson_key(set.upload_id), [=](Store& store) -> Result<Needs> {
+            TRY_ASSIGN(const auto pages, read_directory_if_paged(store, set));
+            if (pages) return pages_of(of, *pages);
+            if (set.features <= most_regions_without_pages) return {};
+            return Needs{if_present(directory(
+                of, key_of_directory_beside(set.upload_id),
+                [set](Store& same) { return read_directory_beside_geojson(same, set); }))};
+          }};
 }
 
 Need polygons(const For& purpose, const std::string& key) {
@@ -124,22 +160,77 @@ Needs parts_of(const For& purpose, ResultFile result) {
   return needs;
 }
 
-std::optional<Need> result(const Entry& ended, uint64_t clock_ms) {
-  const auto stored = decode_record<JobRecord>(ended);
-  if (!stored) return std::nullopt;
-  const JobRecord& job = stored->record;
+std::optional<Need> result(const JobRecord& job, uint64_t clock_ms) {
   if (job.state != JobState::done || (job.expired && job.due_clock_ms <= clock_ms))
     return std::nullopt;
   const For of = purpose(fmt::format("the result of the job {}", job.id),
-                         result_folder(job.id, job.attempt), ended.key);
+                         result_folder(job.id, job.attempt), keys::ended + job.id);
   return Need{of, result_key(of->folder),
-              [of, regions_key = job.regions_key](Store& store) -> Result<Needs> {
+              [of, regions_key = job.regions_key,
+               further = job.further_regions_keys](Store& store) -> Result<Needs> {
                 TRY_ASSIGN(ResultFile head, read_result(store, of->folder));
                 Needs needs = parts_of(of, std::move(head));
                 if (!regions_key.empty())
                   needs.push_back(polygons(of, key_of_copy(regions_key, of->folder)));
+                // Earlier releases kept only those of the first grid.
+                for (const auto& [map_name, key] : further) {
+                  if (key != regions_key)
+                    needs.push_back(if_present(polygons(of, key_of_copy(key, of->folder))));
+                }
                 return needs;
               }};
+}
+
+// A long request stays for as long as the tombstone of its upload says.
+Result<> add_long_requests(KeyValue& ledger, const std::vector<JobRecord>& jobs, uint64_t clock_ms,
+                           Needs& needs) {
+  Transaction reading{.may_be_slow = true};
+  for (const JobRecord& job : jobs)
+    reading.reads.push_back({.key = key_of_requests_tombstone(job)});
+  TRY_ASSIGN(const Answer answer, ledger.transact(reading));
+  for (size_t i = 0; i < jobs.size(); ++i) {
+    const JobRecord& job = jobs[i];
+    if (answer.found[i].empty() || !is_upload_kept(answer.found[i].front(), clock_ms)) continue;
+    const For of =
+        purpose("the request of the job " + job.id, job.request_key, keys::ended + job.id);
+    needs.push_back(
+        leaf(of, job.request_key, [job](Store& store) { return read_long_request(store, job); }));
+  }
+  return {};
+}
+
+Result<Needs> needs_of_ended(KeyValue& ledger, const std::vector<Entry>& entries) {
+  TRY_ASSIGN(const auto clock, read_clock(ledger));
+  Needs needs;
+  std::vector<JobRecord> with_long_requests;
+  for (const Entry& entry : entries) {
+    auto job = decode_record<JobRecord>(entry);
+    if (!job) continue;
+    if (auto need = result(job->record, clock.record.clock_ms)) needs.push_back(std::move(*need));
+    if (!job->record.request_key.empty()) with_long_requests.push_back(std::move(job->record));
+  }
+  if (!with_long_requests.empty())
+    TRY(add_long_requests(ledger, with_long_requests, clock.record.clock_ms, needs));
+  return needs;
+}
+
+// They must be there if the ledger has read them before. Version 0.2.0 wrote only one.
+Result<> add_lists_of_take_over(KeyValue& ledger, uint64_t clock_ms, Needs& needs) {
+  TRY_ASSIGN(const Answer answer, ledger.transact({.reads = {{.key = keys::hold}}}));
+  if (answer.generation == 0) return {};
+  const std::vector<Entry>& found = answer.found.front();
+  const auto hold = decode_record<HoldRecord>(found.empty() ? Entry{keys::hold} : found.front());
+  const auto add = [&](const std::string& key, bool is_needed, auto read) {
+    const Need list = leaf(purpose("the last take-over", key), key, [=](Store& store) {
+      return get_promised(store, key, "restore it", 1).and_then([&](const auto&) {
+        return read(store);
+      });
+    });
+    needs.push_back(is_needed ? list : if_present(list));
+  };
+  add(kept_key, hold.has_value(), read_kept_folders);
+  add(held_key, hold && clock_ms < hold->record.until_clock_ms, read_held);
+  return {};
 }
 
 // A user may have sent too little. So only the bytes that the upload had as it closed tell whether
@@ -192,6 +283,12 @@ void add_inputs(const JobRecord& job, Needs& needs) {
 
 }  // namespace
 
+Need need_of(const TrashRecord& item) {
+  const std::string name =
+      fmt::format("the {} {} in the trash", item.is_map() ? "map" : "regions", item.name());
+  return item.is_map() ? map(purpose(name, item.folder)) : region_set(name, item.region_set);
+}
+
 Result<Needs> live_needs(KeyValue& ledger) {
   TRY_ASSIGN(const auto entries, ledger.list(keys::live));
   LiveRecords live;
@@ -202,16 +299,13 @@ Result<Needs> live_needs(KeyValue& ledger) {
   for (const auto& [name, each] : live.region_sets)
     needs.push_back(region_set("the regions " + name, each.record));
   for (const auto& [id, each] : live.trash) {
-    const TrashRecord& item = each.record;
-    if (item.due_clock_ms <= live.clock.record.clock_ms) continue;
-    const std::string name =
-        fmt::format("the {} {} in the trash", item.is_map() ? "map" : "regions", item.name());
-    needs.push_back(item.is_map() ? map(purpose(name, item.folder))
-                                  : region_set(name, item.region_set));
+    if (each.record.due_clock_ms > live.clock.record.clock_ms)
+      needs.push_back(need_of(each.record));
   }
   for (const auto& [id, each] : live.pending) {
     if (!each.record.cancelled) add_inputs(each.record, needs);
   }
+  TRY(add_lists_of_take_over(ledger, live.clock.record.clock_ms, needs));
   Needs distinct;
   std::set<std::string> keys;
   for (Need& need : needs) {
@@ -225,11 +319,8 @@ Result<ResultNeeds> result_needs(KeyValue& ledger, const std::string& page) {
   TRY_ASSIGN(const Answer answer, ledger.transact({.reads = {read}, .may_be_slow = true}));
   const std::vector<Entry>& entries = answer.found.front();
   if (entries.empty()) return {};
-  TRY_ASSIGN(const auto clock, read_clock(ledger));
   ResultNeeds found{.next_page = entries.size() < jobs_per_page ? "" : entries.back().key};
-  for (const Entry& entry : entries) {
-    if (auto need = result(entry, clock.record.clock_ms)) found.needs.push_back(std::move(*need));
-  }
+  TRY_ASSIGN(found.needs, needs_of_ended(ledger, entries));
   return found;
 }
 
@@ -246,11 +337,11 @@ Result<std::set<std::string>> still_needed(KeyValue& ledger, const Needs& needs)
     while (!result_keys.empty() && reading.reads.size() < jobs_per_page)
       reading.reads.push_back({.key = result_keys.extract(result_keys.begin()).value()});
     TRY_ASSIGN(const Answer answer, ledger.transact(reading));
-    TRY_ASSIGN(const auto clock, read_clock(ledger));
-    for (const std::vector<Entry>& found : answer.found) {
-      const auto need = found.empty() ? std::nullopt : result(found.front(), clock.record.clock_ms);
-      if (need) folders.insert(need->purpose->folder);
-    }
+    std::vector<Entry> entries;
+    for (const std::vector<Entry>& found : answer.found)
+      std::ranges::copy(found, std::back_inserter(entries));
+    TRY_ASSIGN(const Needs ended, needs_of_ended(ledger, entries));
+    for (const Need& need : ended) folders.insert(need.purpose->folder);
   }
   return folders;
 }

@@ -1,5 +1,6 @@
 // What the ledger needs from the store: every object of a map, a set of regions or a result, also
-// in the trash, and of a pending job's input.
+// in the trash, and of a pending job's input; the long requests of ended jobs; and the lists of the
+// last take-over.
 //
 // A record names only the first object, such as a map's manifest. Reading that one gives the rest.
 // Each object is read by the code that a job or a download would use. These functions block.
@@ -8,7 +9,7 @@
 #include <functional>
 #include <set>
 
-#include "ledger/key_value.h"
+#include "ledger/records.h"
 #include "store/store.h"
 
 namespace patchcensus {
@@ -17,7 +18,7 @@ namespace patchcensus {
 struct Purpose {
   std::string name;        // Such as "the map land".
   std::string folder;      // Or a key. It tells this purpose from all others.
-  std::string result_key;  // For a result: its job's key in the ledger.
+  std::string result_key;  // For what an ended job has: that job's key in the ledger.
 };
 
 struct Need {
@@ -28,6 +29,9 @@ struct Need {
   std::string key;
   Verify verify;
 };
+
+// The first object of an item of the trash.
+[[nodiscard]] Need need_of(const TrashRecord& item);
 
 // The first objects of all but results, as of one moment.
 [[nodiscard]] Result<std::vector<Need>> live_needs(KeyValue& ledger);

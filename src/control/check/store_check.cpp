@@ -83,7 +83,7 @@ Result<> StoreCheck::step(KeyValue& ledger, Store& store, const Limits& limits) 
   TRY(read_losses_again(ledger, store, limits, objects_left));
   const size_t losses_before = lost_.size();
   // Something is done even if time is up, or one slow object would hold the check up for good.
-  for (bool is_first = true; objects_left > 0 && !has_read_all(); is_first = false) {
+  for (bool is_first = true; objects_left > 0 && !has_tried_all(); is_first = false) {
     if (!is_first && limits.is_time_up()) break;
     if (unread_.empty()) TRY(find_more(ledger));
     const size_t count = std::min({unread_.size(), objects_left, most_objects_in_a_batch});
@@ -95,7 +95,21 @@ Result<> StoreCheck::step(KeyValue& ledger, Store& store, const Limits& limits) 
     if (!gone.empty())
       std::erase_if(unread_, [&](const Need& need) { return gone.contains(need.purpose->folder); });
   }
-  return lost_.size() == losses_before ? Result<>() : note_acceptances(ledger);
+  auto outcome =
+      has_tried_all() ? read_those_put_off(ledger, store, limits, objects_left) : Result<>();
+  if (lost_.size() != losses_before) TRY(note_acceptances(ledger));
+  return outcome;
+}
+
+Result<> StoreCheck::read_those_put_off(KeyValue& ledger, Store& store, const Limits& limits,
+                                        size_t most) {
+  const size_t before = put_off_.size();
+  const size_t count = std::min({before, most, most_objects_in_a_batch});
+  if (count == 0) return {};
+  const auto after = [&](size_t n) { return put_off_.begin() + static_cast<ptrdiff_t>(n); };
+  TRY_ASSIGN(const size_t done, read(ledger, store, limits, {after(0), after(count)}));
+  put_off_.erase(after(0), after(done));
+  return put_off_.size() < before ? Result<>() : fail(last_failure_);
 }
 
 Result<> StoreCheck::begin_again(KeyValue& ledger) {
@@ -105,6 +119,7 @@ Result<> StoreCheck::begin_again(KeyValue& ledger) {
   stage_ = Stage::live;
   next_page_.clear();
   unread_.clear();
+  put_off_.clear();
   return {};
 }
 
@@ -179,17 +194,20 @@ Result<size_t> StoreCheck::read(KeyValue& ledger, Store& store, const Limits& li
       if (has_failed || limits.is_time_up()) break;
     }
   });
-  // A failure is reported once it is the first, so that what came before it is not read again.
-  if (!needs.empty() && !*readings.front()) return fail(readings.front()->error());
-  readings.erase(std::ranges::find_if(readings, [](auto& each) { return !each || !*each; }),
-                 readings.end());
+  readings.erase(std::ranges::find_if(readings, [](auto& each) { return !each; }), readings.end());
   std::vector<Need> lost;
   for (size_t i = 0; i < readings.size(); ++i) {
-    if ((*readings[i])->loss) lost.push_back(needs[i]);
+    if (!*readings[i] || (*readings[i])->loss) lost.push_back(needs[i]);
   }
   if (!lost.empty()) TRY(check_has_an_identity(store));  // Or else all of the store is away.
   TRY_ASSIGN(const auto needed, still_needed(ledger, lost));
   for (size_t i = 0; i < readings.size(); ++i) {
+    if (!*readings[i]) {
+      last_failure_ = readings[i]->error();
+      if (needed.contains(needs[i].purpose->folder) && !lost_.contains(needs[i].key))
+        put_off_.push_back(needs[i]);
+      continue;
+    }
     Reading& reading = **readings[i];
     ++objects_read_;
     bytes_read_ += reading.bytes;

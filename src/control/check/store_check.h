@@ -32,7 +32,12 @@ class StoreCheck {
   // Each loss stays until its object has been read again. It blocks.
   [[nodiscard]] Result<> begin_again(KeyValue& ledger);
 
-  [[nodiscard]] bool has_read_all() const { return stage_ == Stage::over && unread_.empty(); }
+  // An object for which a bucket fails is put off until all others have been read. A step that then
+  // gets none of those fails, and names one.
+  [[nodiscard]] bool has_tried_all() const { return stage_ == Stage::over && unread_.empty(); }
+  [[nodiscard]] bool has_read_all() const { return has_tried_all() && put_off_.empty(); }
+  [[nodiscard]] const std::deque<Need>& put_off() const { return put_off_; }
+
   [[nodiscard]] uint64_t objects_read() const { return objects_read_; }
   [[nodiscard]] uint64_t bytes_read() const { return bytes_read_; }
 
@@ -54,6 +59,8 @@ class StoreCheck {
   [[nodiscard]] Result<> read_losses_again(KeyValue& ledger, Store& store, const Limits& limits,
                                            size_t& objects_left);
   [[nodiscard]] Result<> find_more(KeyValue& ledger);
+  [[nodiscard]] Result<> read_those_put_off(KeyValue& ledger, Store& store, const Limits& limits,
+                                            size_t most);
 
   // Gives how many it got to, from the first.
   [[nodiscard]] Result<size_t> read(KeyValue& ledger, Store& store, const Limits& limits,
@@ -63,6 +70,8 @@ class StoreCheck {
   Stage stage_ = Stage::live;
   std::string next_page_;
   std::deque<Need> unread_;
+  std::deque<Need> put_off_;
+  Error last_failure_;                // Of those.
   std::set<std::string> unneeded_;    // Purposes that have gone, but may still be among the unread.
   std::map<std::string, Lost> lost_;  // By the need's key.
   uint64_t objects_read_ = 0;

@@ -4,12 +4,14 @@
 
 #include <algorithm>
 
+#include "control/garbage/removal_notes.h"
 #include "control/garbage/tombstones.h"
 #include "control/garbage/tripwire.h"
 #include "control/spare_clock.h"
 #include "control/store_layout.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
+#include "store/circuit_breaker.h"
 #include "store/files.h"
 #include "store/s3_store.h"
 
@@ -112,17 +114,22 @@ void Collector::on_poll() {
   has_clock_moved_ |= has_moved;
   is_round_due_ |= has_moved && !collecting_;
   if (is_round_due_ && !collecting_ && context_.proof().has_begun()) begin_round();
-  if (now - clock_seen_ < context_.settings.clock_step()) return;
+  // A step of no length still starts a round. It comes later, so that any fit node is there first.
+  const bool could_restore = context_.proof().doubt().empty() &&
+                             context_.surroundings.store_silence() < store_silence_limit;
+  const Duration step = context_.settings.clock_step();
+  if (now - clock_seen_ < (could_restore ? step : 2 * step)) return;
   clock_seen_ = now;
-  advance_clock();
+  advance_clock(could_restore ? step : Duration());
 }
 
-void Collector::advance_clock() {
+void Collector::advance_clock(Duration step) {
   ClockRecord clock = context_.live().clock.record;
-  clock.clock_ms += context_.settings.clock_step() / 1ms;
-  Transaction step{.conditions = {{keys::clock, clock_revision_}}};
-  set_clock(step, clock);
-  context_.ledger.transact(step, [](const Result<Answer>& /*the_next_poll_tells*/) {});
+  clock.clock_ms += step / 1ms;
+  clock.steps_ms[step / 1ms] = clock.clock_ms;
+  Transaction stepping{.conditions = {{keys::clock, clock_revision_}}};
+  set_clock(stepping, clock);
+  context_.ledger.transact(stepping, [](const Result<Answer>& /*the_next_poll_tells*/) {});
 }
 
 void Collector::begin_round() {
@@ -204,11 +211,11 @@ void Collector::next_suspect() {
       [this, suspect](Result<Finding> found) {
         if (!found) return skip_suspect(found.error());
         visits_.settle(*suspect, found->due_clock_ms);
-        remove_if_confirmed(std::move(found->dead_folders));
+        remove_if_confirmed(suspect->id, std::move(found->dead_folders));
       });
 }
 
-void Collector::remove_if_confirmed(std::vector<std::string> dead_folders) {
+void Collector::remove_if_confirmed(const std::string& id, std::vector<std::string> dead_folders) {
   // Whoever removes them, their users' quotas and the other nodes' reports wait for a listing.
   if (!dead_folders.empty()) changed_ = context_.loop.now();
   std::vector<std::string> confirmed;
@@ -220,10 +227,17 @@ void Collector::remove_if_confirmed(std::vector<std::string> dead_folders) {
     }
   }
   if (confirmed.empty()) return remove({});
+  const auto* item = find_in(inventory_->due_trash, id);
+  const bool is_of_the_trash = item && std::ranges::count(confirmed, item->record.folder) > 0;
   offload_for(
       context_.loop,
-      [this, generation = generation_, confirmed, may_be_full = may_be_full_] {
-        return announce_removal(context_, generation, confirmed, may_be_full);
+      [this, generation = generation_, confirmed, may_be_full = may_be_full_, id, is_of_the_trash,
+       clock_ms = inventory_->clock_ms] {
+        auto keys = announce_removal(context_, generation, confirmed, may_be_full);
+        // Without the note, a restored ledger names a loss too many. A full store takes none.
+        if (keys && is_of_the_trash && !may_be_full)
+          std::ignore = note_removal(context_.store, id, clock_ms, context_.settings);
+        return keys;
       },
       [this](Result<std::vector<std::string>> keys) {
         keys ? remove(std::move(*keys)) : skip_suspect(keys.error());
@@ -271,8 +285,7 @@ void Collector::report_and_forget() {
   offload_for(
       context_.loop,
       [&ledger = context_.key_value, inventory = inventory_, slice = slice_,
-       report = GarbageRecord{settings.node_name, unconfirmed_},
-       expiry = expiry + settings.clock_step()]() -> Result<int> {
+       report = GarbageRecord{settings.node_name, unconfirmed_}, expiry]() -> Result<int> {
         TRY(publish(ledger, *inventory, report));
         TRY(forget_old_tombstones(ledger, *inventory));
         TRY(forget_old_receipts(ledger, *inventory, expiry));

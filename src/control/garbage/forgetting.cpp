@@ -74,7 +74,9 @@ Result<int> forget_old_jobs(KeyValue& ledger, const Inventory& inventory, Ledger
   for (const Entry& entry : answer.found.front()) {
     const auto job = decode_record<JobRecord>(entry);
     if (!job || with_folders.contains(job->record.id)) continue;
-    if (!has_passed(job_expiry, job->record.ended_clock_ms, inventory.clock_ms)) continue;
+    if (!has_passed(job_expiry, inventory.latest_moment_of(job->record.ended_clock_ms),
+                    inventory.clock_ms))
+      continue;
     if (due++ % jobs_per_transaction == 0) batches.emplace_back();
     add_removal(*job, batches.back());
   }
@@ -87,11 +89,13 @@ Result<int> forget_old_jobs(KeyValue& ledger, const Inventory& inventory, Ledger
 
 Result<> forget_old_receipts(KeyValue& ledger, const Inventory& inventory, Duration expiry) {
   TRY(forget_where<FreedRecord>(ledger, keys::freed, [&](auto& key, auto& freed) {
-    return has_passed(expiry, freed.made_clock_ms, inventory.clock_ms) &&
+    return has_passed(expiry, inventory.latest_moment_of(freed.made_clock_ms),
+                      inventory.clock_ms) &&
            !inventory.keys_being_imported.contains(key.substr(keys::freed.size()));
   }));
   return forget_where<ReceiptRecord>(ledger, keys::receipts, [&](auto& /*key*/, auto& receipt) {
-    return has_passed(expiry, receipt.made_clock_ms, inventory.clock_ms);
+    return has_passed(expiry, inventory.latest_moment_of(receipt.made_clock_ms),
+                      inventory.clock_ms);
   });
 }
 

@@ -25,28 +25,30 @@ Result<LiveRecords> read_live_records(KeyValue& ledger, Revision& last_change) {
   return live;
 }
 
-// A record's time is the clock's last step before the event. So here and below, each expiry is
-// lengthened by a step, and nothing goes early.
-Result<> close_old_uploads(KeyValue& ledger, const LiveRecords& live,
+Result<> close_old_uploads(KeyValue& ledger, const LiveRecords& live, const Inventory& inventory,
                            const ControlSettings& settings) {
-  const Duration expiry = settings.upload_expiry + settings.clock_step();
   for (const auto& [id, upload] : live.uploads) {
-    const Duration span = upload.record.is_brief ? std::min(expiry, brief_upload_expiry) : expiry;
-    if (!has_passed(span, upload.record.begun_clock_ms, live.clock.record.clock_ms)) continue;
+    const uint64_t begun_ms = upload.record.begun_clock_ms;
+    if (!has_passed(settings.upload_expiry, inventory.latest_moment_of(begun_ms),
+                    inventory.clock_ms) &&
+        !(upload.record.is_brief && has_passed(brief_upload_expiry, begun_ms, inventory.clock_ms)))
+      continue;
     TRY(ledger.transact(closing_of_upload(live, id, upload.revision)));
   }
   return {};
 }
 
-uint64_t expiry_of(const JobRecord& job, const ControlSettings& settings) {
-  return job.ended_clock_ms +
-         (settings.result_expiry + settings.clock_step()) / std::chrono::milliseconds(1);
+uint64_t expiry_of(const JobRecord& job, const Inventory& inventory,
+                   const ControlSettings& settings) {
+  return inventory.latest_moment_of(job.ended_clock_ms) +
+         settings.result_expiry / std::chrono::milliseconds(1);
 }
 
-Result<> expire_if_old(Stored<JobRecord> job, uint64_t clock_ms, KeyValue& ledger,
+Result<> expire_if_old(Stored<JobRecord> job, const Inventory& inventory, KeyValue& ledger,
                        const ControlSettings& settings) {
   JobRecord& record = job.record;
-  if (record.state != JobState::done || record.expired || clock_ms < expiry_of(record, settings))
+  if (record.state != JobState::done || record.expired ||
+      inventory.clock_ms < expiry_of(record, inventory, settings))
     return {};
   // A long round's inventory may be hours old, and the time in the trash counts from now.
   TRY_ASSIGN(const auto now, read_clock(ledger));
@@ -144,7 +146,7 @@ Result<Finding> dead_attempts(const Suspect& suspect, const Inventory& inventory
   const JobRecord& job = stored.record;
   if (job.id != suspect.id || job.state == JobState::pending) return {};
   const bool is_result = suspect.area == results_area;
-  if (is_result) TRY(expire_if_old(stored, inventory.clock_ms, ledger, settings));
+  if (is_result) TRY(expire_if_old(stored, inventory, ledger, settings));
   if (is_held(suspect, inventory) && !job.is_purged()) return Finding{.due_clock_ms = 0};
   const bool winner_is_dead = is_result && job.expired && inventory.clock_ms >= job.due_clock_ms;
 
@@ -153,7 +155,7 @@ Result<Finding> dead_attempts(const Suspect& suspect, const Inventory& inventory
   TRY_ASSIGN(found.dead_folders, list_attempt_folders(store, suspect));
   if (!winner_is_dead) std::erase(found.dead_folders, winner);
   if (is_result && job.state == JobState::done && !winner_is_dead)
-    found.due_clock_ms = job.expired ? job.due_clock_ms : expiry_of(job, settings);
+    found.due_clock_ms = job.expired ? job.due_clock_ms : expiry_of(job, inventory, settings);
   return found;
 }
 
@@ -163,18 +165,28 @@ Result<Inventory> add_the_ledgers_part(Inventory found, KeyValue& ledger,
   TRY(read_reports(ledger, settings.node_name, found));
   TRY_ASSIGN(const LiveRecords live, read_live_records(ledger, found.last_change));
   found.clock_ms = live.clock.record.clock_ms;
+  found.steps_ms = live.clock.record.steps_ms;
+  found.steps_ms[settings.clock_step() / std::chrono::milliseconds(1)] = UINT64_MAX;
   note_uses(live, found);
   found.purged_ids = {live.purges.record.ids.begin(), live.purges.record.ids.end()};
   std::erase_if(found.suspects, [&](const Suspect& suspect) {
     return suspect.area == uploads_area ? found.folders_in_use.contains(upload_folder(suspect.id))
                                         : live.pending.contains(suspect.id);
   });
-  TRY(close_old_uploads(ledger, live, settings));
+  TRY(close_old_uploads(ledger, live, found, settings));
   TRY(prolong_maps_in_use(ledger, live, settings));
   return found;
 }
 
 }  // namespace
+
+uint64_t Inventory::latest_moment_of(uint64_t reading_ms) const {
+  uint64_t longest_ms = 0;
+  for (const auto& [step_ms, last_reading_ms] : steps_ms) {
+    if (last_reading_ms > reading_ms) longest_ms = step_ms;
+  }
+  return reading_ms + longest_ms;
+}
 
 bool has_passed(Duration span, uint64_t since_clock_ms, uint64_t clock_ms) {
   const auto span_ms = std::chrono::duration_cast<std::chrono::milliseconds>(span).count();

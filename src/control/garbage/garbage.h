@@ -35,11 +35,16 @@ struct Inventory {
   std::set<std::string> purged_ids;           // Of the last purges.
   Table<TrashRecord> due_trash;
   uint64_t clock_ms = 0;
+  std::map<uint64_t, uint64_t> steps_ms;  // As in the ClockRecord, and today's for all readings.
   Revision last_change = absent;  // Of a live record, other than by the nodes' routine writes.
 
   // What the control nodes found dead in their last rounds.
   std::set<std::string> reported_here;
   std::set<std::string> reported_by_others;
+
+  // A record's time is the clock's last reading before the event, which can be up to a step later.
+  // Every expiry counts from then, so that nothing goes early.
+  [[nodiscard]] uint64_t latest_moment_of(uint64_t reading_ms) const;
 };
 
 [[nodiscard]] bool has_passed(Duration span, uint64_t since_clock_ms, uint64_t clock_ms);

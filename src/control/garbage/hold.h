@@ -11,10 +11,12 @@
 #include <string>
 
 #include "control/settings.h"
-#include "ledger/key_value.h"
+#include "ledger/records.h"
 #include "store/store.h"
 
 namespace patchcensus {
+
+inline constexpr const char* held_key = "held";
 
 // Requires: no other take-over has this id.
 [[nodiscard]] Result<> hold_present_folders(Store& store, const std::string& take_over_id);
@@ -23,15 +25,17 @@ namespace patchcensus {
 //
 // The first call after a take-over starts the hold's time on the ledger's clock. It also reviews
 // the trash, whose times went back with that clock: an item whose files have been collected since
-// leaves it, and any other stays for as long as the hold. One that lacks some objects, as in a
-// faulty copy of the store, is not listed. But `store check` names them, and it can be restored
-// once they are back.
+// leaves it, and any other stays for as long as the hold, as does an expired result. An item that
+// lacks objects, as in a faulty copy of the store, is listed apart. `store check` names them, and
+// it can be restored once they are back.
 [[nodiscard]] Result<std::set<std::string>> folders_on_hold(KeyValue& ledger, Store& store,
                                                             const ControlSettings& settings);
 
 struct HeldFolders {
   std::string take_over_id;
   std::set<std::string> folders;
+
+  [[nodiscard]] bool has_result_of(const JobRecord& job) const;
 };
 
 // What the last take-over found, whether or not that is still on hold.

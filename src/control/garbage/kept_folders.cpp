@@ -12,7 +12,6 @@ namespace patchcensus {
 namespace {
 
 constexpr FormatTag kept_tag = "PCkep001";
-constexpr const char* kept_key = "kept";
 
 }  // namespace
 

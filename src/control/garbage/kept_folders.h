@@ -14,6 +14,8 @@
 
 namespace patchcensus {
 
+inline constexpr const char* kept_key = "kept";
+
 [[nodiscard]] Result<> keep_present_folders(Store& store);
 
 // Empty if the ledger was never restored.

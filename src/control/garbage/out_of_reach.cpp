@@ -4,10 +4,12 @@
 #include "base/first_error.h"
 #include "base/in_parallel.h"
 #include "base/text.h"
+#include "control/check/needs.h"
 #include "control/garbage/tripwire.h"
 #include "control/store_layout.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
+#include "store/promised.h"
 #include "store/stamps.h"
 
 namespace patchcensus {
@@ -46,6 +48,45 @@ Result<> copy_what_is_missing(Store& store, const std::string& from, const std::
   return error.result();
 }
 
+// A damaged copy is made again through this node. If that is no better, it is removed, so that the
+// next restore copies the object anew. Gives the objects that it names.
+Result<std::vector<Need>> verify_copy(Store& store, const Need& copy, const std::string& from) {
+  auto named = copy.verify(store);
+  if (named || named.error().problem != Problem::damaged) return named;
+  const std::string original = from + copy.key.substr(copy.purpose->folder.size());
+  named = get_promised(store, original, "put it back")
+              .and_then([&](const std::string& bytes) { return store.put(copy.key, bytes); })
+              .and_then([&] { return copy.verify(store); });
+  if (named || named.error().problem != Problem::damaged) return named;
+  TRY(store.remove(copy.key));
+  return damaged_object(original, "is not whole", "put it back");
+}
+
+// Damage fails it only if the item cannot do without the object, as it can without a picture.
+Result<> verify_copies(Store& store, const TrashRecord& item, const std::string& from) {
+  FirstError damage;
+  for (std::vector<Need> copies{need_of(item)}; !copies.empty();) {
+    std::vector<Result<std::vector<Need>>> named(copies.size());
+    FirstError error;
+    in_parallel(store.puts_at_once(), copies.size(), [&](const auto& next) {
+      for (auto at = next(); at && !error.failed(); at = next()) {
+        const auto& outcome = named[*at] = verify_copy(store, copies[*at], from);
+        if (outcome) continue;
+        (outcome.error().problem == Problem::damaged ? damage : error)
+            .note(Result<>(fail(outcome.error())));
+      }
+    });
+    TRY(error.result());
+    copies.clear();
+    for (auto& more : named) {
+      if (more) std::ranges::move(*more, std::back_inserter(copies));
+    }
+  }
+  if (!damage.failed()) return {};
+  const Result<> whole = check_whole(store, item);
+  return whole || whole.error().problem != Problem::damaged ? whole : damage.result();
+}
+
 }  // namespace
 
 // That version wrote no stamps.
@@ -69,6 +110,7 @@ Result<std::optional<TrashRecord>> copy_out_of_reach(Store& store, TrashRecord i
     item.folder = upload_folder(id);
   }
   TRY(copy_what_is_missing(store, from, item.folder));
+  TRY(verify_copies(store, item, from));
   return item;
 }
 

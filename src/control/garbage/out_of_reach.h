@@ -15,7 +15,7 @@ namespace patchcensus {
 [[nodiscard]] Result<> note_if_collector_is_unfenced(Store& store, uint64_t generation);
 
 // The item as it is in its new folder, or nothing if it can stay where it is. A second call goes on
-// where the first was broken off.
+// where the first was broken off. Each copy is compared with its checksum.
 [[nodiscard]] Result<std::optional<TrashRecord>> copy_out_of_reach(Store& store, TrashRecord item);
 
 // Problem::conflict if such a ledger had let the result expire, at that revision.

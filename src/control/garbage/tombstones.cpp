@@ -54,6 +54,16 @@ Put tombstone_of_upload(const std::string& upload_id, uint64_t due_clock_ms,
           encode_record(ClosedUploadRecord{upload_id, due_clock_ms, user})};
 }
 
+std::string key_of_requests_tombstone(const JobRecord& job) {
+  const std::vector<std::string> uploads = uploads_of({.request_key = job.request_key});
+  return keys::closed + (uploads.empty() ? "" : uploads.front());
+}
+
+bool is_upload_kept(const Entry& tombstone, uint64_t clock_ms) {
+  const auto closed = decode_record<ClosedUploadRecord>(tombstone);
+  return closed && !closed->record.purged && clock_ms < closed->record.due_clock_ms;
+}
+
 Transaction closing_of_upload(const LiveRecords& live, const std::string& upload_id,
                               Revision revision) {
   Transaction closing = removal_of(keys::uploads + upload_id, revision);

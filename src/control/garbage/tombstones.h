@@ -32,6 +32,12 @@ namespace patchcensus {
 [[nodiscard]] Put tombstone_of_upload(const std::string& upload_id, uint64_t due_clock_ms,
                                       const std::string& user = "");
 
+// Requires: the job has a long request.
+[[nodiscard]] std::string key_of_requests_tombstone(const JobRecord& job);
+
+// Whether the upload with that tombstone must still be in the store.
+[[nodiscard]] bool is_upload_kept(const Entry& tombstone, uint64_t clock_ms);
+
 // Closes an open upload for good, if its record is still at that revision. No job was ever
 // acknowledged on it, so it is due at once.
 [[nodiscard]] Transaction closing_of_upload(const LiveRecords& live, const std::string& upload_id,

@@ -131,8 +131,7 @@ Result<> secure_result(Store& store, const JobRecord& job) {
   if (result) TRY(check_whole(store, folder, result->outputs, result->entries));
   // No former ledger can be removing a folder that the last take-over did not find.
   const auto held = read_held(store);
-  const std::string of_job = folder.substr(0, folder.find('/', results_area.size()));
-  if (held && *held && !(*held)->folders.contains(of_job)) return {};
+  if (held && *held && !(*held)->has_result_of(job)) return {};
   return secure_head(store, result_key(folder), 0);
 }
 
@@ -301,11 +300,13 @@ void purge_result(Context& context, const NameChange& change, const std::string&
 
 }  // namespace
 
-std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller) {
+std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller,
+                                  bool lack_objects) {
   std::vector<TrashItem> items;
   for (const auto& [id, item] : live.trash) {
     const uint64_t left_ms = time_left_ms(live, item.record.due_clock_ms);
-    if (left_ms > 0 && !item.record.lacks_objects && caller.may_act_for(item.record.owner())) {
+    if (left_ms > 0 && item.record.lacks_objects == lack_objects &&
+        caller.may_act_for(item.record.owner())) {
       items.push_back({id, item.record, left_ms, revision_of(item)});
     }
   }
@@ -327,7 +328,8 @@ void restore_from_trash(Context& context, const NameChange& change, const std::s
     if (freed_key(item, name) != key) return changed_meanwhile(wanted);
     TRY(check_free_since(wanted, freed, change.free_since));
     // Deleting is never refused, so this is what bounds the receipts of one who does both in turn.
-    TRY(context.ledger_quota.check(caller.user));
+    TRY(context.ledger_quota.admit_restore(
+        caller.user, std::chrono::milliseconds(time_left_ms(context.live(), item.due_clock_ms))));
     return restoring;
   };
   const std::string request = fmt::format("restore {} {}", id, name);

@@ -16,8 +16,10 @@ struct TrashItem {
   Revision revision = absent;  // Of the delete. An item that is deleted again has another.
 };
 
-// What the caller can still restore, newest first. Expired results are not listed.
-[[nodiscard]] std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller);
+// What the caller can still restore, newest first, or else what lacked objects at the last
+// take-over. Expired results are not listed.
+[[nodiscard]] std::vector<TrashItem> list_trash(const LiveRecords& live, const Caller& caller,
+                                                bool lack_objects = false);
 
 // `id` is an item's, or that of a job whose result has expired. An empty `name` means the old one.
 // The name must be free in any case, so `if_revision` is the item's, and 0 is not looked at.

@@ -101,10 +101,12 @@ TEST_F(StoreCheckTest, ABusyBucketLosesNothingAndTheCheckGoesOnWhereItWas) {
   bucket.faults = {{head(1), Problem::unavailable}, {head(2), Problem::denied}};
   EXPECT_FALSE(step());
   EXPECT_FALSE(check.has_read_all());
+  EXPECT_EQ(losses(), Ids{"unreadable/" + head(2)});
+  EXPECT_EQ(check.objects_read(), 2);
   bucket.faults.erase(head(1));
   ASSERT_TRUE(step());
   EXPECT_EQ(losses(), Ids{"unreadable/" + head(2)});
-  EXPECT_EQ(check.objects_read(), 3);
+  EXPECT_EQ(check.objects_read(), 4) << "Each step reads one loss again.";
 }
 
 TEST_F(StoreCheckTest, AStoreThatIsAwayHasLostNothing) {
