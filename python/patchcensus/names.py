@@ -9,8 +9,8 @@ from .connection import Connection
 
 def condition_for(connection: Connection, kind: str, name: str) -> dict[str, int]:
     """Says that the name among "maps" or "regions" is still as it is now."""
-    listed = connection.ask("GET", f"/v1/{kind}").json()
-    for each in listed[kind]:
+    listed = connection.ask("GET", f"/v1/{kind}", params={"partial": "true"} if kind == "maps" else None).json()
+    for each in listed[kind] + listed.get("unconfirmed", []):
         if each["name"] == name:
             return {"if_revision": each["revision"]}
     return {"if_revision": 0, "free_since": listed["revision"]}

@@ -2,12 +2,15 @@
 
 #include "api/responses.h"
 #include "base/check.h"
-#include "control/proof/confirming.h"
+#include "store/promised.h"
 
 namespace patchcensus {
 
 void ConfirmedExchange::respond(Response response) {
-  if (!response.missing_key.empty()) return respond_if_missing(response);
+  if (!response.missing_key.empty())
+    return respond_on_proof(response, response.missing_key, prove_missing);
+  const std::string unreadable = response.status == 500 ? unreadable_object_in(response.body) : "";
+  if (!unreadable.empty()) return respond_on_proof(response, unreadable, prove_unreadable);
 
   // A client that repeats a DELETE takes 404 for its success.
   const bool confirms =
@@ -31,12 +34,14 @@ void ConfirmedExchange::respond(Response response) {
                       });
 }
 
-void ConfirmedExchange::respond_if_missing(const Response& response) {
-  context_.loop.after({}, [&context = context_, inner = inner_, user = user_, response] {
-    prove_missing(context, {user, {response.missing_key}}, [=](const Result<>& proven) {
-      inner->respond(proven ? response : problem_response(proven.error()));
-    });
-  });
+void ConfirmedExchange::respond_on_proof(const Response& response, const std::string& key,
+                                         decltype(&prove_missing) prove) {
+  context_.loop.after({},
+                      [&context = context_, inner = inner_, user = user_, response, key, prove] {
+                        prove(context, {user, {key}}, [=](const Result<>& proven) {
+                          inner->respond(proven ? response : problem_response(proven.error()));
+                        });
+                      });
 }
 
 void ConfirmedExchange::begin_stream(Response response, std::function<void()> then) {

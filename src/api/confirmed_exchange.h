@@ -6,7 +6,7 @@
 #pragma once
 
 #include "api/exchange.h"
-#include "control/context.h"
+#include "control/proof/confirming.h"
 
 namespace patchcensus {
 
@@ -36,7 +36,8 @@ class ConfirmedExchange final : public Exchange {
   void end_stream() override { inner_->end_stream(); }
 
  private:
-  void respond_if_missing(const Response& response);
+  void respond_on_proof(const Response& response, const std::string& key,
+                        decltype(&prove_missing) prove);
 
   const SharedExchange inner_;
   Context& context_;

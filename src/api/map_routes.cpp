@@ -30,6 +30,21 @@ void respond_once_marked(const Call& call, Revision revision, const Json& docume
       revision, call.replying([response = json_response(document)] { return response; }));
 }
 
+using ListedMap = std::pair<Revision, Json>;  // When it got its name, and its entry.
+
+Json list_of(const std::vector<ListedMap>& maps, Revision marked, Revision revision) {
+  Json list{{"maps", Json::array()}, {"revision", revision}};
+  for (const auto& [named, entry] : maps) {
+    if (named <= marked) {
+      list["maps"].push_back(entry);
+    } else {
+      list["unconfirmed"].push_back(
+          {{"name", entry.at("name")}, {"revision", entry.value("revision", absent)}});
+    }
+  }
+  return list;
+}
+
 // Reads the body as a file of an upload, and charges it before `store` gets it.
 void take_into_upload(const Call& call, uint64_t most_bytes, uint64_t memory_per_byte,
                       const std::function<Result<>(Store&, std::string_view)>& store) {
@@ -58,14 +73,24 @@ void take_into_upload(const Call& call, uint64_t most_bytes, uint64_t memory_per
 }  // namespace
 
 void list_maps(const Call& call) {
-  Json maps = Json::array();
+  const auto may_be_partial = call.target.flag("partial");
+  if (!may_be_partial) return call.refuse(may_be_partial.error());
+  const auto listed = std::make_shared<std::vector<ListedMap>>();
   Revision newest = absent;
   for (const auto* map : call.visible().maps("*")) {
-    maps.push_back(as_shown_to(call.caller, entry_of(*map, call.context().runner)));
+    listed->emplace_back(naming_of(*map),
+                         as_shown_to(call.caller, entry_of(*map, call.context().runner)));
     newest = std::max(newest, naming_of(*map));
   }
-  respond_once_marked(call, newest,
-                      {{"maps", maps}, {"revision", call.context().ledger.revision()}});
+  const Revision revision = call.context().ledger.revision();
+  const auto respond = [=](const Result<>& marked) {
+    // A store that is only full takes no mark until something is deleted, which takes a list.
+    if (!marked && !(*may_be_partial && call.control().marked_changes.is_store_full()))
+      return call.refuse(marked.error());
+    const Revision shown = marked ? newest : call.control().marked_changes.marked();
+    call.exchange->respond(json_response(list_of(*listed, shown, revision)));
+  };
+  call.control().marked_changes.wait_for(newest, respond, /*waits_for_room=*/!*may_be_partial);
 }
 
 void get_map(const Call& call) {

@@ -30,7 +30,8 @@ std::shared_ptr<Options> add_config_options(CLI::App& command) {
   auto options = std::make_shared<Options>();
   command.add_option("--config", options->config_file, "A control node's file from `cluster init`")
       ->required();
-  command.add_option("--dir", options->overrides.dir, "The node's folder, if not the file's");
+  command.add_option("--dir", options->overrides.dir, "The node's folder, if not the file's")
+      ->envname("PATCHCENSUS_NODE_DIR");
   return options;
 }
 

@@ -5,7 +5,7 @@ namespace patchcensus {
 namespace {
 
 Result<> list_maps(ApiClient& client, const std::string& format) {
-  TRY_ASSIGN(const Json document, client.ask({.path = "/v1/maps"}));
+  TRY_ASSIGN(const Json document, client.ask({.path = "/v1/maps?partial=true"}));
   std::vector<TableRow> rows{
       {"name", "cols", "rows", "bytes", "warm", "copies", "owner", "imported", "version"}};
   for (const Json& map : document.at("maps")) {
@@ -13,6 +13,12 @@ Result<> list_maps(ApiClient& client, const std::string& format) {
                     map.at("bytes").dump(), fmt::format("{:.0f}%", 100 * map.value("warm", 0.0)),
                     fmt::format("{:.1f}", map.value("copies", 0.0)), map.at("owner"),
                     map.at("imported"), map.at("version")});
+  }
+  for (const Json& map : document.value("unconfirmed", Json::array())) {
+    fmt::print(stderr,
+               "The map {} is left out, as the store is too full to confirm it; delete and purge "
+               "it or another.\n",
+               map.value("name", ""));
   }
   return print_list(document, rows, "lrrrrrlll", format);
 }

@@ -93,9 +93,10 @@ std::string SeenName::as_query() const {
 }
 
 Result<SeenName> look_up(ApiClient& client, const std::string& kind, const std::string& name) {
-  TRY_ASSIGN(const Json listed, client.ask({.path = "/v1/" + kind}));
+  TRY_ASSIGN(const Json listed,
+             client.ask({.path = "/v1/" + kind + (kind == "maps" ? "?partial=true" : "")}));
   const auto of_list = listed.at("revision").get<int64_t>();
-  for (const char* list : {kind.c_str(), "incomplete"}) {
+  for (const char* list : {kind.c_str(), "incomplete", "unconfirmed"}) {
     for (const Json& named : listed.value(list, Json::array())) {
       if (named.value(kind == "trash" ? "id" : "name", "") == name)
         return SeenName{.revision = named.value("revision", int64_t{0}), .of_list = of_list};

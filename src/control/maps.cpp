@@ -24,19 +24,32 @@ uint64_t charged_bytes(const MapRecord& map) {
   return std::max<uint64_t>(map.size_bytes, map.shape.cols * map.shape.rows / most_cells_per_byte);
 }
 
+// An upload that stays empty may be one whose node died before it could tell its client. Nobody can
+// close such a one, so only a wider limit counts it.
+Result<> check_room_for_upload(const LiveRecords& live, const UploadRecord& upload) {
+  constexpr uint64_t idle_after_ms = 600'000;
+  const int64_t most = upload.is_brief ? max_brief_uploads_per_user : max_uploads_per_user;
+  int64_t open = 0;
+  int64_t idle = 0;
+  for (const auto& [id, stored] : live.uploads) {
+    const UploadRecord& other = stored.record;
+    if (other.user != upload.user || other.is_brief != upload.is_brief) continue;
+    ++open;
+    if (!other.is_brief && other.upload_bytes == 0 &&
+        live.clock.record.clock_ms >= other.begun_clock_ms + idle_after_ms)
+      ++idle;
+  }
+  if (open - std::min(idle, 3 * most) < most) return {};
+  return fail(Problem::overloaded,
+              "You have {} unfinished uploads; finish some, or wait until they expire.", open);
+}
+
 void enter_upload(Context& context, const Caller& caller, const UploadRecord& upload,
                   const Reply<std::string>& reply) {
   const std::string id = context.surroundings.random_id();
   const auto plan = [&context, upload, id]() -> Result<Transaction> {
     const LiveRecords& live = context.live();
-    const auto open = std::ranges::count_if(live.uploads, [&](const auto& other) {
-      return other.second.record.user == upload.user &&
-             other.second.record.is_brief == upload.is_brief;
-    });
-    if (open >= (upload.is_brief ? max_brief_uploads_per_user : max_uploads_per_user)) {
-      return fail(Problem::overloaded,
-                  "You have {} unfinished uploads; finish some, or wait until they expire.", open);
-    }
+    TRY(check_room_for_upload(live, upload));
     TRY(context.ledger_quota.check(upload.user));
     context.ledger_quota.add_upload(upload.user);
     UploadRecord begun = upload;

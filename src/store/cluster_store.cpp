@@ -8,6 +8,7 @@
 #include "store/files.h"
 #include "store/folder_store.h"
 #include "store/keys.h"
+#include "store/promised.h"
 #include "store/s3_store.h"
 
 namespace patchcensus {
@@ -288,7 +289,8 @@ Result<std::string> ClusterStore::unless_unreadable(const std::string& key,
   }
   FailedReads& reads = unreadable_.try_emplace(key, FailedReads{now, now}).first->second;
   reads.last = now;
-  if (now - reads.first >= unreadable_is_damaged_after) bytes.error().problem = Problem::damaged;
+  if (now - reads.first >= unreadable_is_damaged_after)
+    return unreadable_object(key, bytes.error().message);
   return bytes;
 }
 
@@ -320,6 +322,12 @@ Result<> ClusterStore::copy(const std::string& from, const std::string& to) {
 Result<> ClusterStore::remove(const std::string& key) {
   TRY(check_no_doubt(key));
   return between_checks([&] { return store_->remove(key); });
+}
+
+Result<> ClusterStore::remove_markers(const std::string& folder) {
+  if (kind_ == Kind::folder) return {};
+  TRY(check_no_doubt(folder));
+  return between_checks([&] { return store_->remove_markers(folder); });
 }
 
 // Whoever else may write to the store can leave names that none of our calls would take. Both kinds

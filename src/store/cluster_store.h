@@ -83,6 +83,7 @@ class ClusterStore final : public Store {
                                 uint64_t size_bytes) override;
   Result<> copy(const std::string& from, const std::string& to) override;
   Result<> remove(const std::string& key) override;
+  Result<> remove_markers(const std::string& folder) override;
   Result<std::vector<ObjectInfo>> list(const std::string& folder) override;
   Result<std::vector<std::string>> list_folders(const std::string& folder) override;
   [[nodiscard]] std::optional<std::filesystem::path> file_of(

@@ -156,6 +156,9 @@ class TimelyStore final : public Store {
     return in_time<void>(nullptr, !is_bucket_,
                          [&] { return std::bind_front(&Store::remove, store_, key); });
   }
+  Result<> remove_markers(const std::string& folder) override {
+    return store_->remove_markers(folder);
+  }
   Result<std::string> get(const std::string& key) override { return read(&Store::get, key); }
   Result<std::string> get_range(const std::string& key, uint64_t offset,
                                 uint64_t size_bytes) override {

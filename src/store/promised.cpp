@@ -6,6 +6,7 @@ namespace patchcensus {
 namespace {
 
 constexpr std::string_view before_a_key = "The stored object ";
+constexpr std::string_view after_an_unreadable_key = " stays unreadable. ";
 const std::string spares_ending = ".spare/";
 
 // `call` is given the key, and then that of a spare if the object is missing.
@@ -35,6 +36,17 @@ std::string missing_object_of(const Error& error) {
   const bool is_missing =
       rest.starts_with(key + " is missing") || rest.starts_with(key + " was written,");
   return is_missing ? key : "";
+}
+
+tl::unexpected<Error> unreadable_object(std::string_view key, std::string_view cause) {
+  return fail(Problem::damaged, "{}{}{}{}", before_a_key, key, after_an_unreadable_key, cause);
+}
+
+std::string unreadable_object_in(std::string_view text) {
+  const size_t end = text.find(after_an_unreadable_key);
+  const size_t at = text.substr(0, end).rfind(before_a_key);
+  if (end == text.npos || at == text.npos) return "";
+  return std::string(text.substr(0, end).substr(at + before_a_key.size()));
 }
 
 Result<std::string> promised(Result<std::string> outcome, std::string_view key,

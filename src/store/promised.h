@@ -23,6 +23,12 @@ inline constexpr std::string_view submit_again = "submit the job again";
 // The key, if the error is that of damaged_object() for an object that is not there. Else empty.
 [[nodiscard]] std::string missing_object_of(const Error& error);
 
+// For a file that this node has long failed to read. `cause` is a sentence.
+[[nodiscard]] tl::unexpected<Error> unreadable_object(std::string_view key, std::string_view cause);
+
+// The key, if the text has the sentence of unreadable_object(). Else empty.
+[[nodiscard]] std::string unreadable_object_in(std::string_view text);
+
 // `outcome` is what the store answered when it was asked for the object.
 [[nodiscard]] Result<std::string> promised(Result<std::string> outcome, std::string_view key,
                                            std::string_view remedy);

@@ -114,6 +114,21 @@ class S3Store final : public Store {
     return {};
   }
 
+  Result<> remove_markers(const std::string& folder) override {
+    TRY_ASSIGN(const S3Page all, all_pages(folder, /*stop_at_slashes=*/false));
+    // Some servers remove all that lies below a marker with it.
+    if (!std::ranges::all_of(all.objects, [](auto& object) { return object.key.ends_with('/'); }))
+      return {};
+    for (const ObjectInfo& object : all.objects) {
+      if (!object.key.starts_with(prefix_ + folder)) continue;
+      const std::string marker = object.key.substr(prefix_.size());
+      if (!check_folder(marker)) continue;
+      const auto outcome = call("DELETE", path_of(marker), {});
+      if (!outcome && outcome.error().problem != Problem::not_found) return fail(outcome.error());
+    }
+    return {};
+  }
+
   Result<std::vector<ObjectInfo>> list(const std::string& folder) override {
     TRY_ASSIGN(S3Page all, all_pages(folder, /*stop_at_slashes=*/false));
     // Other tools leave empty objects that stand for folders.

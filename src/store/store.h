@@ -64,6 +64,10 @@ class Store {
   // Removing what is not there succeeds.
   [[nodiscard]] virtual Result<> remove(const std::string& key) = 0;
 
+  // Other tools leave empty objects in a bucket that stand for folders. list() leaves those out,
+  // but they keep their folders in list_folders(). This removes them, if `folder` has nothing else.
+  [[nodiscard]] virtual Result<> remove_markers(const std::string& /*folder*/) { return {}; }
+
   // All objects below `folder`, which ends in a slash, at any depth, sorted by key. It includes
   // what interrupted puts left behind, so that they can be removed.
   [[nodiscard]] virtual Result<std::vector<ObjectInfo>> list(const std::string& folder) = 0;

@@ -87,3 +87,9 @@ def test_s209_keys_without_an_expiry_serve_while_renewal_fails(new_cluster, s3_s
     time.sleep(3)
 
     assert_done_without_a_complaint(cluster, begin(cluster, ceph_bucket))
+
+
+def test_an_object_with_blanks_in_its_key_is_imported(new_cluster, ceph_bucket, tmp_path):
+    ceph_bucket.call("PUT", "/our%20maps/land%202020.tif", geotiff(tmp_path, noise(600)).read_bytes())
+    cluster = new_cluster(*ceph_bucket.as_source(), *ONE_NODE, workers=1)
+    cluster.run("import", f"s3://{ceph_bucket.name}/our maps/land 2020.tif", "--name", "land")

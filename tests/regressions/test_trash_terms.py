@@ -82,6 +82,22 @@ def test_a_user_without_room_in_the_ledger_can_restore_but_not_without_end(new_c
     assert 1 <= restores <= 32 and got.status_code == 429, got.text
 
 
+def test_no_marker_of_a_collected_folder_is_left(new_cluster, bucket):
+    cluster = new_cluster(*bucket.options, *ONE, *QUICK_COLLECTOR, workers=1)
+    deleted_map(cluster)
+    assert answer(cluster, "PUT", "/v1/regions/town", json=SQUARE).ok
+    cluster.run("regions", "delete", "town")
+
+    def left():
+        return [name for name in list(bucket.objects) if name.startswith(("maps/", "uploads/"))]
+
+    for parts in (name.split("/") for name in left()):
+        bucket.objects.update({"/".join(parts[:depth]) + "/": b"" for depth in range(2, len(parts))})
+    for item in trash(cluster)["trash"]:
+        cluster.run("trash", "purge", item["id"])
+    eventually(lambda: not left())
+
+
 def spoil_copies(bucket):
     """Returns the keys of the copies, as they come."""
     usual, spoilt = bucket.answer, []

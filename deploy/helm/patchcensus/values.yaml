@@ -25,6 +25,7 @@ control:
   replicas: 3 # As many as `cluster init` was given hosts.
   resources:
     requests: {cpu: 4, memory: 8Gi}
+  stopped: false # The pods keep their disks but run no node. That is for a restore.
   disk: 20Gi
   storageClass: ""
   serviceAccountAnnotations: {} # Such as eks.amazonaws.com/role-arn.

@@ -108,7 +108,9 @@ Result<Json> url_source(const Json& fields, const std::vector<std::string>& pref
 }
 
 bool could_lead_elsewhere(const std::string& url) {
-  if (std::ranges::any_of(url, [](unsigned char byte) { return byte <= ' ' || byte == '\\'; })) {
+  // A bucket's key is sent encoded, so it may have blanks.
+  const unsigned char least = url.starts_with("s3://") ? ' ' : '!';
+  if (std::ranges::any_of(url, [=](unsigned char byte) { return byte < least || byte == '\\'; })) {
     return true;
   }
   // Only to a web server does a question mark end the path.

@@ -78,6 +78,8 @@ Result<> remove_all(Context& context, uint64_t generation, const std::vector<std
     }
     TRY(context.store.remove(*key));
     if (is_head_or_its_spare(*key)) checked.reset();
+    if (const std::string notice = removal_notice("", generation); key->ends_with("/" + notice))
+      TRY(context.store.remove_markers(key->substr(0, key->size() - notice.size())));
   }
   return {};
 }

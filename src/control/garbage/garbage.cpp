@@ -153,6 +153,7 @@ Result<Finding> dead_attempts(const Suspect& suspect, const Inventory& inventory
   const std::string winner = suspect.folder() + job.attempt + "/";
   Finding found;
   TRY_ASSIGN(found.dead_folders, list_attempt_folders(store, suspect));
+  if (found.dead_folders.empty()) TRY(store.remove_markers(suspect.folder()));
   if (!winner_is_dead) std::erase(found.dead_folders, winner);
   if (is_result && job.state == JobState::done && !winner_is_dead)
     found.due_clock_ms = job.expired ? job.due_clock_ms : expiry_of(job, inventory, settings);

@@ -13,6 +13,7 @@
 #include "control/store_layout.h"
 #include "control/whole.h"
 #include "ledger/keys.h"
+#include "store/promised.h"
 #include "store/s3_store.h"
 
 namespace patchcensus {
@@ -117,7 +118,9 @@ Result<JobRecord> job_to_restore(const LiveRecords& live, const Caller& caller,
 }
 
 Result<> unless_gone(const std::string& id, const Result<>& whole) {
-  if (whole || whole.error().problem != Problem::damaged) return whole;
+  if (whole || whole.error().problem != Problem::damaged ||
+      !unreadable_object_in(whole.error().message).empty())
+    return whole;
   return fail(Problem::not_found, "The files of {} are gone, so it cannot be restored. {}", id,
               whole.error().message);
 }

@@ -21,6 +21,15 @@ void look_for(Context& context, const Objects& objects, const Reply<>& reply) {
       reply);
 }
 
+// A store that is only full gives no proof, but is not in doubt.
+void look_after_proof(Context& context, const Objects& objects, const Reply<>& on_look,
+                      const Reply<>& on_doubt) {
+  context.proof().prove([=, &context](const Result<std::string>& proven) {
+    if (!proven && !context.proof().doubt().empty()) return on_doubt(fail(proven.error()));
+    look_for(context, objects, on_look);
+  });
+}
+
 void prove_until(Context& context, Instant last_try, const Objects& written, const Reply<>& reply) {
   const auto on_outcome = [=, &context](const auto& proven) {
     if (proven) return reply({});
@@ -86,11 +95,22 @@ void prove_missing(Context& context, const Objects& objects, const Reply<>& repl
                 "the store itself and not a copy of it.",
                 objects.keys.front()));
   };
-  // A store that is only full gives no proof, but is not in doubt.
-  context.proof().prove([=, &context](const Result<std::string>& proven) {
-    if (!proven && !context.proof().doubt().empty()) return answer(fail(proven.error()));
-    look_for(context, objects, on_look);
-  });
+  look_after_proof(context, objects, on_look, answer);
+}
+
+void prove_unreadable(Context& context, const Objects& objects, const Reply<>& reply) {
+  if (context.settings.control_nodes == 1) return reply({});
+  const Reply<> answer = in_time_for_a_client(context, reply);
+  const auto on_look = [=, &context](const Result<>& here) {
+    if (here) return answer({});  // The fault is a worker's, or lies further into the file.
+    context.proof().ask_others(
+        objects.keys, /*are_stored=*/true, [=, &context](const Result<>& there) {
+          if (!there) return answer({});
+          answer(fail(Problem::unavailable, "Other control nodes can read {}, but {} cannot. {}",
+                      objects.keys.front(), context.settings.node_name, here.error().message));
+        });
+  };
+  look_after_proof(context, objects, on_look, answer);
 }
 
 void prove_for_a_client(Context& context, const Reply<>& reply, const Objects& written) {

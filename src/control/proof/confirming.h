@@ -18,6 +18,10 @@ void prove_stored(Context& context, const std::vector<std::string>& keys,
 // Succeeds if the live store does lack one. Call it before anything fails for that reason.
 void prove_missing(Context& context, const Objects& objects, const Reply<>& reply);
 
+// Fails if this node cannot read the object, but the others can. Call it before anything fails for
+// an object that stays unreadable.
+void prove_unreadable(Context& context, const Objects& objects, const Reply<>& reply);
+
 // For how long a client is kept waiting for the store.
 [[nodiscard]] Duration patience_of_a_client(const Context& context);
 

@@ -30,10 +30,10 @@ Revision MarkedChanges::marked() const {
   return std::max(live.marked.record.revision, context_.proof().marked_revision(live.generation));
 }
 
-void MarkedChanges::wait_for(Revision revision, Reply<> reply) {
+void MarkedChanges::wait_for(Revision revision, Reply<> reply, bool waits_for_room) {
   if (revision <= marked()) return reply({});
   if (revision <= given_up_) return reply(fail(refusal()));
-  waiters_[++tickets_] = {revision, std::move(reply)};
+  waiters_[++tickets_] = {revision, std::move(reply), waits_for_room};
   context_.loop.after(patience_of_a_client(context_),
                       [this, ticket = tickets_] { give_up_on(ticket); });
   mark();
@@ -46,6 +46,13 @@ void MarkedChanges::mark() {
     trouble_ = outcome ? "" : outcome.error().message;
     if (outcome || marked() >= given_up_) given_up_ = absent;
     answer_covered();
+    std::vector<uint64_t> impatient;
+    for (const auto& [ticket, waiter] : waiters_) {
+      if (!waiter.waits_for_room && is_store_full()) impatient.push_back(ticket);
+    }
+    for (const uint64_t ticket : impatient) {
+      if (const auto waiter = waiters_.extract(ticket)) waiter.mapped().reply(fail(refusal()));
+    }
     if (waiters_.upper_bound(last_ticket) != waiters_.end()) mark();
   });
 }

@@ -19,8 +19,15 @@ class MarkedChanges {
   explicit MarkedChanges(Context& context) : context_(context) {}
 
   // `revision` is from an answer that the ledger has given this node. Problem::unavailable after a
-  // few seconds without marks.
-  void wait_for(Revision revision, Reply<> reply);
+  // few seconds without marks, or unless it `waits_for_room`, as soon as the store turns out full.
+  void wait_for(Revision revision, Reply<> reply, bool waits_for_room = true);
+
+  [[nodiscard]] Revision marked() const;
+
+  // At the last try, the store was the live one but took no mark.
+  [[nodiscard]] bool is_store_full() const {
+    return !trouble_.empty() && context_.proof().doubt().empty();
+  }
 
   void on_poll();
 
@@ -28,9 +35,9 @@ class MarkedChanges {
   struct Waiter {
     Revision revision = absent;
     Reply<> reply;
+    bool waits_for_room = true;
   };
 
-  [[nodiscard]] Revision marked() const;
   void mark();
   void answer_covered();
   void give_up_on(uint64_t ticket);

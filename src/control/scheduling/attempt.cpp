@@ -402,7 +402,14 @@ void Attempt::on_failure(const Error& error) {
 }
 
 void Attempt::end_as_failed(const Error& error) {
-  end([this, error] { return ending_as_failed(context_, job_, error); });
+  const auto on_outcome = [this, error](const Result<>& proven) {
+    if (!proven) return on_stray(proven.error());
+    end([this, error] { return ending_as_failed(context_, job_, error); });
+  };
+  const std::string key =
+      error.problem == Problem::damaged ? unreadable_object_in(error.message) : "";
+  if (key.empty()) return on_outcome({});
+  prove_unreadable(context_, {job_.record.user, {key}}, while_alive(on_outcome));
 }
 
 void Attempt::end(const std::function<Transaction()>& plan) {

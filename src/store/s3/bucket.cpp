@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "net/base64.h"
 #include "store/s3/endpoint.h"
+#include "store/s3/refusal.h"
 #include "store/s3_xml.h"
 
 namespace patchcensus {
@@ -101,15 +102,41 @@ Result<HttpResponse> Bucket::send(HttpRequest request, const AwsKeys& keys,
   auto response = http_call(request);
   // Amazon's refusals quote the request.
   if (response && response->status >= 300) hide_secret(response->body, keys.session_token);
+  // Readers of ranges go by the status, which is 400 for a key that is too long to exist.
+  if (response && response->status == 400 && refusal_in(request, *response) == Refusal::absent)
+    response->status = 404;
   return response;
+}
+
+std::string Bucket::last_path_read(const std::string& learnt) const {
+  static std::mutex mutex;
+  static auto* const all = new std::map<std::string, std::string>;  // Threads may outlive main.
+  const std::lock_guard lock(mutex);
+  std::string& path = (*all)[settings_.endpoint + " " + name_ + " " + settings_.profile];
+  if (!learnt.empty()) path = learnt;
+  return path;
+}
+
+bool Bucket::still_reads(const AwsKeys& keys, HttpRequest like, const Demands& demands) const {
+  like.url = last_path_read();
+  if (like.url.empty()) return false;
+  like.headers = {"Range: bytes=0-0"};
+  like.on_body = [](std::string_view /*unwanted*/) { return true; };
+  like.on_headers = nullptr;
+  const auto response = send(std::move(like), keys, demands);
+  return response && response->status < 300;
 }
 
 // Only a request that was turned away is sent again, so none takes effect twice.
 Result<HttpResponse> Bucket::call(const HttpRequest& request) const {
   TRY_ASSIGN(FoundKeys used, keys());
   Demands met = demands();
+  const bool is_read =
+      (request.method == "GET" || request.method == "HEAD") && request.url.starts_with('/');
+  bool are_keys_proven = false;
   for (int corrections = 0;; ++corrections) {
     TRY_ASSIGN(HttpResponse response, send(request, used.keys, met));
+    if (response.status < 300 && is_read && found_keys_) std::ignore = last_path_read(request.url);
     if (response.status < 300 || response.status > 403) return response;
     const bool may_correct = corrections < most_corrections;
     if (const Demands asked = demands_in(response, met); asked != met && may_correct) {
@@ -120,6 +147,12 @@ Result<HttpResponse> Bucket::call(const HttpRequest& request) const {
     // Ceph says no more than AccessDenied to keys that have expired.
     if (found_keys_ && (are_bad || response.status > 400)) {
       const auto fresh = found_keys_->fresh_keys();
+      // Keys that may not list get 403 for an absent object. Such an answer stands if the same keys
+      // read another object just before and just after it.
+      if (!fresh && !are_bad && is_read && still_reads(used.keys, request, met)) {
+        if (std::exchange(are_keys_proven, true)) return response;
+        continue;
+      }
       if (!fresh) {
         const auto& [problem, message] = fresh.error();
         return fail(problem == Problem::not_found ? Problem::denied : problem, "{} answered {}. {}",

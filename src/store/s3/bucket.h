@@ -40,6 +40,11 @@ class Bucket {
   [[nodiscard]] Demands demands(const std::optional<Demands>& learnt = {}) const;
   [[nodiscard]] Demands demands_in(const HttpResponse& refusal, Demands before) const;
   [[nodiscard]] Result<FoundKeys> keys() const;
+
+  // Of the object that this process last read from the bucket with the keys that it finds.
+  [[nodiscard]] std::string last_path_read(const std::string& learnt = "") const;
+  [[nodiscard]] bool still_reads(const AwsKeys& keys, HttpRequest like,
+                                 const Demands& demands) const;
   [[nodiscard]] Result<HttpResponse> send(HttpRequest request, const AwsKeys& keys,
                                           const Demands& demands) const;
 

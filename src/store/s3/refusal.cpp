@@ -18,6 +18,9 @@ Verdict judge(const HttpRequest& request, const HttpResponse& response) {
     return request.url.starts_with('?') ? Verdict{Refusal::wrong_address, advice_if_named_twice}
                                         : Verdict{Refusal::absent, "it has no such object"};
   }
+  // Of Ceph, Amazon and MinIO.
+  if (code == "InvalidObjectName" || code == "KeyTooLongError" || code == "XMinioInvalidObjectName")
+    return {Refusal::absent, "no object can have that name"};
   if (code == "QuotaExceeded" || status == 507) return {Refusal::try_again, advice_if_full};
   if (code == "RequestTimeTooSkewed") return {Refusal::try_again, "set this machine's clock"};
   if (code == "NotImplemented" || code == "MethodNotAllowed" || status == 501 || status == 405)

@@ -1,3 +1,4 @@
+#include "control/garbage/removal_notes.h"
 #include "control/maps.h"
 #include "control/store_layout.h"
 #include "ledger/keys.h"
@@ -135,6 +136,29 @@ TEST_F(CollectorTest, SlicesAdaptToALargeLedgerAndReachEveryOldJob) {
   for (const Entry& entry : left) {
     ASSERT_EQ(decode_record<JobRecord>(entry).value().record.ended_clock_ms, 9'000);
   }
+}
+
+TEST_F(CollectorTest, UploadsThatNobodyWasToldOfDoNotUseUpTheirUsersShare) {
+  settings.collect_every = 1h;
+  Context& context = add_node().control.context;
+  uint64_t clock_ms = 0;
+  for (const int room : {64, 64, 64, 64, 0}) {
+    int opened = 0;
+    while (await<std::string>([&](auto reply) { begin_upload(context, admin, reply); })) ++opened;
+    EXPECT_EQ(opened, room);
+    clock_ms += 10min / 1ms;
+    ASSERT_TRUE(etcd.transact({.puts = {{keys::clock, encode_record(ClockRecord{clock_ms})}}}));
+    ASSERT_TRUE(await<void>([&](auto reply) { context.ledger.catch_up(reply); }));
+  }
+}
+
+TEST_F(CollectorTest, ANoteOfARemovalOutlivesEveryWholeBackupAndThenGoes) {
+  settings.trash_expiry = 7 * 24h;
+  ASSERT_TRUE(note_removal(*store, "first", 23h / 1ms, settings));
+  ASSERT_TRUE(note_removal(*store, "second", (23h + 7 * 24h) / 1ms, settings));
+  EXPECT_EQ(ids_noted_as_removed(*store), (std::set<std::string>{"first", "second"}));
+  ASSERT_TRUE(note_removal(*store, "third", 9 * 24h / 1ms, settings));
+  EXPECT_EQ(ids_noted_as_removed(*store), (std::set<std::string>{"second", "third"}));
 }
 
 TEST_F(CollectorTest, AnAbandonedUploadExpires) {

@@ -45,6 +45,10 @@ name: {{ last . }}
 image: {{ required "Set image to one that you have built from the Containerfile." $values.image | quote }}
 env:
   - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+  {{- if eq (last .) "control" }}
+  # So that a restore in this pod fills the folder that the node uses.
+  - {name: PATCHCENSUS_NODE_DIR, value: /var/lib/patchcensus/control}
+  {{- end }}
   {{- range $values.env }}
   - {{ toJson . }}
   {{- end }}

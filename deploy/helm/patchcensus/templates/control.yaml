@@ -45,11 +45,16 @@ spec:
           labelSelector:
             matchLabels: {{- include "patchcensus.labels" $self | nindent 14 }}
       containers:
+        {{- if $own.stopped }}
+        - command: [sleep, infinity]
+        {{- else }}
         - args: [control, --config, /etc/patchcensus/$(POD_NAME).json, --dir, /var/lib/patchcensus/control]
+        {{- end }}
           {{- include "patchcensus.container" $self | nindent 10 }}
           resources: {{ toJson $own.resources }}
           ports:
             - {name: api, containerPort: 7420}
+          {{- if not $own.stopped }}
           # A node may first check or copy its ledger, which can take minutes.
           startupProbe:
             httpGet: {path: /healthz, port: api, scheme: HTTPS}
@@ -64,6 +69,7 @@ spec:
             httpGet: {path: "/readyz?votes", port: api, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 5
+          {{- end }}
   volumeClaimTemplates:
     - metadata: {name: disk}
       spec:
