@@ -170,6 +170,24 @@ def check_one_place(results: Mapping[str, dict[str, Any]], options: Mapping[str,
             )
 
 
+def check_one_cell_size(results: Mapping[str, dict[str, Any]], options: Mapping[str, Any]) -> None:
+    """Likewise. A result's job also has the sizes that were only implied."""
+    (first, ours), *others = ((name, each["run"]["map"]) for name, each in results.items())
+    job = results[first]["run"]["job"] | {name: value for name, value in options.items() if value is not None}
+    in_cells = [
+        name
+        for name in ("edge_depth", "edge_width", "radius", "side", "mmu")
+        if name in job and not str(job[name]).endswith(("m", "m2", "ha"))
+    ]
+    for name, theirs in others if in_cells else []:
+        sides = zip(ours["cell_size"], theirs["cell_size"], strict=True)
+        if ours["unit"] != theirs["unit"] or any(abs(a - b) > a / 100 for a, b in sides):
+            raise BadInput(
+                f"The maps {first} and {name} have different cells, so the {in_cells[0]} in cells has another size "
+                "in each; give it with a unit if it takes one, or take one map at a time."
+            )
+
+
 def document_of_layers(results: Mapping[str, dict[str, Any]]) -> dict[str, Any]:
     """Of maps that were counted one by one, in the form that the program gives to several."""
     usual = next(iter(results.values()))["run"]

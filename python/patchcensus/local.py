@@ -24,7 +24,7 @@ from .edits import as_file, shapes_in
 from .errors import BadInput
 from .from_rasterio import is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
-from .layers import Layers, check_one_place, document_of_layers
+from .layers import Layers, check_one_cell_size, check_one_place, document_of_layers
 from .options import FilePath, JobOptions, flags_of, request_of
 from .patch_table import has_pyarrow
 from .program import call_program
@@ -233,6 +233,7 @@ def _run_layers(
         except BadInput as error:
             raise BadInput(f"The map {member.name}: {error}") from None
     check_one_place(results, options)
+    check_one_cell_size(results, options)
     return Layers(document_of_layers(results), kept, regions)
 
 

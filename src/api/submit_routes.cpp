@@ -26,7 +26,8 @@ bool needs_its_maps(const Json& request, const LiveRecords& live) {
   if (const auto* map =
           raster.is_string() ? find_in(live.maps, raster.get<std::string>()) : nullptr) {
     // Only the manifest tells whether a legend fits, or how much a part of the map is distorted.
-    const bool has_a_window = request.contains("window") || request.contains("bbox");
+    const bool has_a_window = request.contains("window") || request.contains("bbox") ||
+                              request.value("kind", Json()) == "focal";
     if (request.contains("legend") || (has_a_window && map->record.distortion.spoils().any()))
       return true;
   }

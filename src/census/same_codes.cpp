@@ -2,6 +2,7 @@
 
 #include "base/some_of.h"
 #include "census/class_options.h"
+#include "census/edit_options.h"
 #include "grid/class_names.h"
 #include "grid/known_legends.h"
 #include "packed/packed_map.h"
@@ -86,6 +87,17 @@ bool has_a_rule_for(Code code, const Job& job) {
   return job.request.contains("reclass") && job.asked_reclass().singles.contains(code);
 }
 
+// Only a rule that keeps the code says so. Any other is an ordinary regrouping.
+bool confirms(Code code, const Job& job) {
+  return has_a_rule_for(code, job) && reclassed(job.asked_reclass(), code) == code;
+}
+
+// Whether a rule gives the class the code that it has in the other map.
+bool translates(Code code, const CodedMap& map, const CodedMap& other, const Job& job) {
+  const Code target = reclassed(job.asked_reclass(), code);
+  return has_a_rule_for(code, job) && has(other.classes, target) && !has(map.classes, target);
+}
+
 // A class of `map` would seem to come or go, only because `other` cannot hold it.
 Result<> check_classes_of(const CodedMap& map, const CodedMap& other, const Job& job) {
   const Reclass& asked = job.asked_reclass();
@@ -94,11 +106,14 @@ Result<> check_classes_of(const CodedMap& map, const CodedMap& other, const Job&
   const auto of_our_legend = rules_of_legend(saved_legend_of(map));
   const auto of_their_legend = rules_of_legend(saved_legend_of(other));
   for (const Code code : map.classes) {
-    if (!is_class(code) || of_our_legend.contains(code) || has_a_rule_for(code, job)) continue;
+    if (!is_class(code) || of_our_legend.contains(code) || confirms(code, job) ||
+        translates(code, map, other, job))
+      continue;
+    const bool is_left_out = of_their_legend.contains(code) && !has_a_rule_for(code, job);
     const bool is_their_no_data =
         has(other.info.recoding.left_out, code) ||
         (has(other.info.nodata.values, code) && !map.info.nodata.is_stated && !theirs.made(code));
-    if (of_their_legend.contains(code) || (is_their_no_data && is_class(reclassed(asked, code)))) {
+    if (is_left_out || (is_their_no_data && is_class(reclassed(asked, code)))) {
       return fail(
           Problem::bad_input,
           "One map holds the class {0}, which is no-data in the other; leave it out of both "
@@ -119,35 +134,63 @@ Result<> check_classes_of(const CodedMap& map, const CodedMap& other, const Job&
   return {};
 }
 
-// Rules for two products have nothing in common. Those that agree in part are rather for one.
+// Rules for two products have nothing in common. Those for one agree in part, or name the very same
+// values, or are both thresholds.
+bool are_for_one_product(Reclass ours, Reclass theirs) {
+  ours.others.reset();
+  theirs.others.reset();
+  const auto is_open = [](const Reclass::Range& range) {
+    return std::isinf(range.high - range.low) && is_class(range.to);
+  };
+  std::set<double> values = values_named_in(ours);
+  if (values == values_named_in(theirs) ||
+      (std::ranges::any_of(ours.ranges, is_open) && std::ranges::any_of(theirs.ranges, is_open))) {
+    return true;
+  }
+  values.merge(values_named_in(theirs));
+  return std::ranges::any_of(values, [&](double value) {
+    const auto code = ours.target_of(value);
+    return code && is_class(*code) && code == theirs.target_of(value);
+  });
+}
+
 Result<> check_rules_of_imports(const Import& ours, const Import& theirs, const Job& job) {
-  if (ours.rules().empty() || theirs.rules().empty()) return {};
-  const auto without_star = [](Reclass rules) {
-    rules.others.reset();
-    return rules;
-  };
-  const Reclass ours_by_name = without_star(ours.rules());
-  const Reclass theirs_by_name = without_star(theirs.rules());
-  std::set<double> values = values_named_in(ours_by_name);
-  values.merge(values_named_in(theirs_by_name));
-  const auto is_shared = [&](double value) {
-    const auto code = ours_by_name.target_of(value);
-    return code && is_class(*code) && code == theirs_by_name.target_of(value);
-  };
-  if (std::ranges::none_of(values, is_shared)) return {};
+  if (ours.rules().empty() || theirs.rules().empty() ||
+      !are_for_one_product(ours.rules(), theirs.rules())) {
+    return {};
+  }
+  std::set<double> values = values_named_in(ours.rules());
+  values.merge(values_named_in(theirs.rules()));
   for (const double value : values) {
     const auto one = ours.rules().target_of(value);
     const auto other = theirs.rules().target_of(value);
     if (!one || !other ||
         reclassed(job.asked_reclass(), *one) == reclassed(job.asked_reclass(), *other))
       continue;
-    const Code code = std::min(*one, *other);
-    if (has_a_rule_for(code, job)) continue;
+    const Code code =
+        is_class(std::min(*one, *other)) ? std::min(*one, *other) : std::max(*one, *other);
+    if (confirms(code, job)) continue;
     return fail(
         Problem::bad_input,
         "One map's import turned {0} into {1}, and the other's into {2}; import both with "
         "the same rules, or if their codes do mean the same, confirm with --reclass {3}={3}.",
         value, text_of(*one), text_of(*other), code);
+  }
+  return {};
+}
+
+Result<> check_no_data_of_mask(const Reclass& rule, const MapInfo& mask, const Import& import) {
+  const std::set<double> named = values_named_in(rule);
+  for (const double value : mask.nodata.values) {
+    if (std::isnan(value) || !named.contains(value) || rule.target_of(value) == no_data ||
+        import.made(value))
+      continue;
+    return fail(
+        Problem::bad_input,
+        "The mask's rule names {0}, but that is its no-data value, and such cells are never "
+        "kept; leave {0} out of the rule, or make it a value with: gdal_translate -a_nodata "
+        "none INPUT fixed.vrt",
+        value);
   }
   return {};
 }
@@ -171,7 +214,9 @@ Result<> check_codes_of_dates(const CodeOptions& options, const CodedMap& before
 
 Result<> SeriesOfCodes::add(const CodeOptions& options, const CodedMap& map) {
   const auto is_given = [&](const char* option) { return options.job.request.contains(option); };
-  const bool may_name_any = std::ranges::any_of(options_with_classes, is_given);
+  const bool may_name_any =
+      std::ranges::any_of(options_with_classes, is_given) ||
+      is_class(sieve_of(options.job).value_or(Sieve()).fill.value_or(no_data));
   if (options.names_a_legend || !(may_name_any || is_given("reclass") || is_given("group")))
     return {};
   const Legend names = names_in(map);
@@ -244,6 +289,7 @@ Result<> check_code_to_rank(const Job& job, const CodedMap& map) {
 
 Result<> check_codes_of_mask(const Reclass& rule, const CodedMap& mask) {
   const Import import(mask.info);
+  TRY(check_no_data_of_mask(rule, mask.info, import));
   const auto keeps = [&](double value) {
     return value != no_data && rule.target_of(value) != no_data;
   };

@@ -8,6 +8,7 @@
 #include "edits/corrected_map.h"
 #include "edits/edited_source.h"
 #include "grid/grid_bytes.h"
+#include "grid/unrecorded.h"
 #include "net/base64.h"
 #include "raster/vector/place_changes.h"
 #include "raster/vector/read_shapes.h"
@@ -23,9 +24,13 @@ std::set<Code> classes_made_by(const Reclass& reclass) {
 
 Result<> check_no_data(const RasterArgument& raster, const MapInfo& tile, const Reclass& reclass,
                        const OldMap& map) {
+  // A class that the rules of both the map and the tile make is none of their source's.
+  std::set<Code> made = parse_reclass(map.recoding.rules).value_or(Reclass()).merged_into();
+  if (is_unrecorded(map.recoding)) made = map.classes;
+  std::erase_if(made, [ours = reclass.merged_into()](Code code) { return !ours.contains(code); });
   for (const Code code : map.classes) {
     if (tile.nodata.is_stated || raster.fill || std::ranges::count(tile.nodata.values, code) == 0 ||
-        !reclass.merged_into().empty())
+        made.contains(code))
       continue;
     return fail(
         Problem::bad_input,

@@ -38,8 +38,9 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
 Result<std::shared_ptr<const CellSource>> open_and_ask_about_fill(const RasterArgument& raster,
                                                                   const RasterOptions& options,
                                                                   const Job& job) {
-  // The watch also serves to compare the legend with the map.
-  if (options.settles_fill() && job.legend.empty()) return open_files(raster.path, options);
+  // The watch also serves to compare the legend with the map, and the two maps of a change.
+  if (options.settles_fill() && job.legend.empty() && raster.role != "map")
+    return open_files(raster.path, options);
   const auto open_with = [path = raster.path, options](const Reclass& reclass, ValueSink sink) {
     RasterOptions changed = options;
     changed.reclass = reclass;
