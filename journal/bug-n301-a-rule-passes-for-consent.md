@@ -6,4 +6,8 @@ Found by the independent test of the core.
 
 **Cause.** `has_a_rule_for` (src/census/same_codes.cpp) takes any single rule for the code as the confirmation `20=20`. An ordinary regrouping confirms nothing.
 
-**Test.** `test_n301_*` in `tests/regressions/test_rules_that_confirm_nothing.py`.
+**Fix.** Only a rule that keeps the code, such as `20=20`, confirms it. So does one that gives it a code that only the other map holds, since that translates between the two.
+
+**Cost.** A job cannot both confirm a code and regroup it. Import the maps with the same rules.
+
+**Tests.** `tests/cluster/test_same_codes.py`, and `test_n301_*` in `tests/regressions/test_rules_that_confirm_nothing.py`.

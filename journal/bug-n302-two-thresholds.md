@@ -6,4 +6,8 @@ Found by the independent test of the core.
 
 **Cause.** `check_rules_of_imports` (src/census/same_codes.cpp) compares only rules that agree on some named value, without `*`. It probes only the ends of ranges, and `..<50` does not hold 50, nor `..<30` 30, so the stretch that both send to 0 is missed. Rules that name the very same codes and agree on none pass as two products.
 
-**Test.** `test_n302_*` in `tests/regressions/test_imports_with_two_thresholds.py`.
+**Fix.** Rules are also taken to be for one product if both are thresholds, or if they name the very same values.
+
+**Cost.** Two products with such rules need the confirmation that the message gives.
+
+**Tests.** `tests/cluster/test_same_codes.py`, and `test_n302_*` in `tests/regressions/test_imports_with_two_thresholds.py`.

@@ -6,4 +6,9 @@ Found by the independent test of the core.
 
 **Cause.** `codes_of` (src/census/same_codes.cpp) takes a file's classes from the sample for fill, and `open_and_ask_about_fill` (src/cli/raster_options.cpp) takes no sample once fill is settled. Checking the finished transitions would need no sample.
 
-**Test.** `test_n303_*` in `tests/regressions/test_no_data_of_two_dates.py`.
+**Fix.** The two files of a change are always watched, and their classes are compared again when the cells have been read ([N210](bug-n210-rare-codes-in-a-change.md)).
+`--fill 255` also counted as stating the map's no-data, which excused the conflict. Now the user must have stated both maps'.
+
+**Cost.** With `--fill`, a change reads the sample that it reads without.
+
+**Tests.** `tests/cluster/test_same_codes.py`, and `test_n303_*` in `tests/regressions/test_no_data_of_two_dates.py`.

@@ -6,4 +6,8 @@ Found by the independent test of the core.
 
 **Cause.** `check_no_data` (src/cli/import_corrections.cpp) passes if `reclass.merged_into()` is not empty, whichever codes the rules are about. Only a rule that makes or names that code should excuse it.
 
-**Test.** `test_n304_*` in `tests/regressions/test_reclassed_corrections.py`.
+**Fix.** The code is excused only if the rules of both the old map and the tile make it, as `10=1,*=0` does. It is then no code of their source.
+
+**Cost.** None.
+
+**Tests.** `tests/cluster/test_same_codes.py`, and `test_n304_*` in `tests/regressions/test_reclassed_corrections.py`.

@@ -6,4 +6,8 @@ Found by the independent test of the core.
 
 **Cause.** `heed_the_mask` (src/analyses/open_inputs.cpp) compares the rule with the source's no-data values, and does not ask whether the import made that code, as `check_codes_of_edits` does. Admission does not run it.
 
-**Test.** `test_n305_*` in `tests/regressions/test_masks_with_a_new_zero.py`.
+**Fix.** The check moved to `check_codes_of_mask`, which knows what the import made, and which a cluster asks before it accepts a job.
+
+**Cost.** None.
+
+**Tests.** `tests/cluster/test_same_codes.py`, and `test_n305_*` in `tests/regressions/test_masks_with_a_new_zero.py`.

@@ -6,4 +6,8 @@ Found by the independent test of the core.
 
 **Cause.** `options_with_classes` (src/census/same_codes.cpp) lacks `mmu_fill`, which names a class if it is a number.
 
-**Test.** `test_n306_*` in `tests/regressions/test_mapping_units_in_a_series.py`.
+**Fix.** A fill that is a class counts as an option that names classes.
+
+**Cost.** None.
+
+**Tests.** `tests/cluster/test_same_codes.py`, and `test_n306_*` in `tests/regressions/test_mapping_units_in_a_series.py`.

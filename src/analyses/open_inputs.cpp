@@ -76,22 +76,6 @@ Result<> heed_the_mask(const CellSource& mask, Job& job) {
     job.warnings.push_back("The mask: " + warning);
   }
   const Reclass rule = mask_of(job)->rule;
-  for (const double value : mask.info().nodata.values) {
-    const auto ends_there = [&](const auto& range) {
-      return range.low == value || range.high == value;
-    };
-    const auto is_it = [&](const auto& single) { return single.first == value; };
-    if (rule.target_of(value) == no_data || (std::ranges::none_of(rule.ranges, ends_there) &&
-                                             std::ranges::none_of(rule.singles, is_it))) {
-      continue;
-    }
-    return fail(
-        Problem::bad_input,
-        "The mask's rule names {0}, but that is its no-data value, and such cells are never "
-        "kept; leave {0} out of the rule, or make it a value with: gdal_translate -a_nodata "
-        "none INPUT fixed.vrt",
-        value);
-  }
   return check_thresholds(rule, mask);
 }
 

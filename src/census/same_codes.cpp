@@ -103,6 +103,7 @@ Result<> check_classes_of(const CodedMap& map, const CodedMap& other, const Job&
   const Reclass& asked = job.asked_reclass();
   const Import ours(map.info);
   const Import theirs(other.info);
+  const bool are_both_stated = map.info.nodata.is_stated && other.info.nodata.is_stated;
   const auto of_our_legend = rules_of_legend(saved_legend_of(map));
   const auto of_their_legend = rules_of_legend(saved_legend_of(other));
   for (const Code code : map.classes) {
@@ -112,7 +113,7 @@ Result<> check_classes_of(const CodedMap& map, const CodedMap& other, const Job&
     const bool is_left_out = of_their_legend.contains(code) && !has_a_rule_for(code, job);
     const bool is_their_no_data =
         has(other.info.recoding.left_out, code) ||
-        (has(other.info.nodata.values, code) && !map.info.nodata.is_stated && !theirs.made(code));
+        (has(other.info.nodata.values, code) && !are_both_stated && !theirs.made(code));
     if (is_left_out || (is_their_no_data && is_class(reclassed(asked, code)))) {
       return fail(
           Problem::bad_input,

@@ -26,6 +26,10 @@ IMPORTS = {
     "narrower": "land.tif --group forest=23 --group other=*",
     "wetter": f"land.tif {GROUPS} --group bog=48",
     "harmonised": "renumbered.tif --group forest=53,54 --group other=*",
+    "lowland": "heights.tif --reclass ..<300=1,*=2",
+    "upland": "heights.tif --reclass 400..=2,*=1",
+    "inverted": "land.tif --reclass 23=2,24=2,*=1",
+    "zeroed": "holed.tif --reclass 23=1,*=48",
     "heights": "heights.tif --reclass ..<500=1,500..=2",
 }
 
@@ -85,6 +89,14 @@ def save_legend(cluster, name, legend, file="land.tif"):
     ("plain exchanged --kind change", "23, which the other's import turned into 24", "--reclass 23=23,24=24"),
     ("grouped wetter --kind change", "3, which the other's import turned into 2", "--reclass 3=2"),
     ("grouped narrower --kind change", "turned 24 into 1, and the other's into 2", "--reclass 1=1"),
+    ("joined plain --kind change --reclass 23=1,24=2,12=2", "24, which the other's import turned into 23", None),
+    ("grouped narrower --kind change --reclass 1=5,2=6", "turned 24 into 1, and the other's into 2", None),
+    ("plain holed --kind change --reclass 48=12", "48, which is no-data in the other", None),
+    ("lowland heights --kind change", "turned 300 into 2, and the other's into 1", "--reclass 1=1"),
+    ("lowland upland --kind change", "turned 300 into 2, and the other's into 1", "--reclass 1=1"),
+    ("grouped inverted --kind change", "turned 23 into 1, and the other's into 2", "--reclass 1=1"),
+    ("named swapped --mmu 30cells --mmu-fill 12", "name their classes differently", "--legend dynamicworld"),
+    ("plain --mask holed:48", "its no-data value", None),
     ("grouped --edits clear.geojson", "turned any 12 into 2", "--reclass 12=12"),
     ("grouped grouped --kind change --edits clear.geojson", "turned any 12 into 2", "--reclass 12=2"),
     ("grouped --kind rank --candidates clear.geojson --to-class 12", "turned any 12 into 2", "--reclass 12=12"),
@@ -105,6 +117,7 @@ def test_a_conflict_is_refused_until_an_option_settles_it(cluster, job, words, r
 def test_files_are_compared_like_their_imports(cluster):
     assert "differently" in refusal(cluster, "change", "named.tif", "swapped.tif")
     assert "no-data in the other" in refusal(cluster, "change", "holed.tif", "land.tif")
+    assert "no-data in the other" in refusal(cluster, "change", "holed.tif", "land.tif", "--fill", "none")
     assert "turned into 23" in refusal(cluster, "change", "joined", "land.tif")
     cluster.run("change", "named.tif", "spelt.tif")
 
@@ -123,6 +136,7 @@ def test_a_series_may_follow_several_schemes_and_a_mask_its_present_codes(cluste
         assert [cells_in(each) for each in joined] == [counts(np.where(CELLS == 24, 23, CELLS))] * 2
         assert cells_in(census(cluster, verb, "plain", "--mask", "heights:1")) == counts(CELLS[:, :50])
         assert cells_in(census(cluster, verb, "plain", "--mask", "heights:2..")) == counts(CELLS[:, 50:])
+        assert cells_in(census(cluster, verb, "plain", "--mask", "zeroed:48")).keys() == {12, 24}
         assert cells_in(census(cluster, verb, "plain", "--mask", "joined:20..30")).keys() == {23, 24}
 
 
@@ -191,6 +205,8 @@ def test_u110_so_do_the_tiles_of_a_vrt(cluster):
 @pytest.mark.parametrize(("correction", "words", "remedy"), [
     ("swapped.tif --from named", "12 is 'Crop' in one and 'Bog' in the other", "--reclass 12=48,48=12"),
     ("holed.tif --from plain", "declares 48 as no-data", "--nodata none"),
+    ("holed.tif --from plain --reclass 9=12", "declares 48 as no-data", "--nodata none"),
+    ("holed.tif --from plain --reclass 9=48", "declares 48 as no-data", "--nodata none"),
     ("--edits clear.geojson --from grouped", "turned any 12 into 2", "--reclass 12=12"),
     ("--edits clear.geojson --from plain --reclass 12=23", "only to tiles", "land.tif"),
     ("--edits clear.geojson --from plain --fill 48", "only to tiles", "land.tif"),
