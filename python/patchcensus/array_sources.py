@@ -5,7 +5,6 @@ can tell whether it still is what was read.
 """
 
 import contextlib
-import gc
 import warnings
 from collections.abc import Iterator
 from typing import Any
@@ -21,6 +20,29 @@ def open_source(source: str) -> Any:
     with warnings.catch_warnings():
         warnings.simplefilter("ignore", rasterio.errors.NotGeoreferencedWarning)
         return rasterio.open(source)
+
+
+def was_read_by_rioxarray(array: Any) -> bool:
+    return {"source", "rasterio_dtype"} <= {*array.encoding}
+
+
+def declared_nodata(array: Any) -> list[float]:
+    """The values that xarray has not already replaced by NaN."""
+    if array.dtype.kind == "b":  # No-data cannot be True or False, whatever it has inherited.
+        return []
+    keys = "_FillValue", "missing_value", "fill_value", "nodata", "nodatavals"
+    declared = [array.attrs.get(key) for key in keys]
+    if hasattr(array, "rio") and array.encoding.get("_FillValue") is None:
+        declared.insert(0, array.rio.nodata)
+    values = [value for each in declared for value in np.ravel(each) if value is not None]
+    return list(dict.fromkeys(float(value) for value in values if not np.isnan(float(value))))
+
+
+def gaps_in(cells: Any, nodata: list[float]) -> Any:
+    gaps = np.isnan(np.ma.getdata(cells)) | np.ma.getmask(cells)
+    for value in nodata:
+        gaps |= np.ma.getdata(cells) == value
+    return gaps
 
 
 def places_in_file(layer: Any, file: Any) -> tuple[Any, Any] | None:
@@ -42,12 +64,18 @@ def _beside_the_files(layer: Any, file: Any, band: int) -> Iterator[tuple[Any, A
     """Strips of the layer's cells, each with the file's as a masked array."""
     if (places := places_in_file(layer, file)) is None:
         return
-    (rows, cols), cells = places, layer.transpose("y", "x").values
+    cells = layer.transpose("y", "x").values
+    for own, strip in _strips_of(file, band, *places):
+        yield cells[own], strip
+
+
+def _strips_of(file: Any, band: int, rows: Any, cols: Any) -> Iterator[tuple[Any, Any]]:
+    """Each with its places among `rows`."""
     for strip in np.unique(rows // ROWS_AT_ONCE):
         own = np.flatnonzero(rows // ROWS_AT_ONCE == strip)
         top, left = rows[own].min(), cols.min()
         stored = file.read(band, window=((top, rows[own].max() + 1), (left, cols.max() + 1)), masked=True)
-        yield cells[own], stored.take(rows[own] - top, 0).take(cols - left, 1)
+        yield own, stored.take(rows[own] - top, 0).take(cols - left, 1)
 
 
 def has_files_classes(layer: Any, file: Any, band: int, nodata: list[float]) -> bool:
@@ -72,27 +100,46 @@ def has_values_of_its_own(cells: Any, file: Any) -> bool:
     return True
 
 
-def origin_of(layer: Any) -> Any:
-    """The array that rioxarray read: the layer, or the one that it was computed from. None if that has left the memory.
+def band_beneath(layer: Any, file: Any, band: int) -> Any:
+    """The file's cells at the places of the layer's, as a masked array. None if those places are unknown."""
+    if (places := places_in_file(layer, file)) is None:
+        stored = _warped_beneath(layer, file, band)
+    else:
+        stored = np.ma.masked_all([len(each) for each in places], file.dtypes[band - 1])
+        for own, strip in _strips_of(file, band, *places):
+            stored[own] = strip
+    return stored.T if stored is not None and layer.dims[0] == "x" else stored
 
-    Computing drops the name of the file. But it hands on the very string that holds the geotransform, which
-    rioxarray makes anew for each file that it opens.
-    """
 
-    def mark_of(array: Any) -> Any:
-        return array.coords["spatial_ref"].attrs.get("GeoTransform") if "spatial_ref" in array.coords else None
+def _warped_beneath(layer: Any, file: Any, band: int) -> Any:
+    """For a layer that rioxarray has put on another grid. The way of resampling is unknown, so the layer's
+    own cell stands wherever it lies between the least and the greatest of the file's cells round it."""
+    from rasterio import band as band_of
+    from rasterio.warp import Resampling, reproject
 
-    def was_read(array: Any) -> bool:
-        return {"source", "rasterio_dtype"} <= {*array.encoding}
+    if not ({*layer.dims} == {"x", "y"} <= {*layer.indexes} and min(layer.shape) > 1 and hasattr(layer, "rio")):
+        return None
+    cells, crs = layer.transpose("y", "x").values, layer.rio.crs
+    if not (crs and file.crs):
+        return None
+    width, height = (float(axis[-1] - axis[0]) / (axis.size - 1) for axis in (layer.x.values, layer.y.values))
+    if crs == file.crs and (cells.shape == file.shape or _has_files_geotransform(layer, file)):
+        return None  # It was moved, and not warped.
+    # With a rim of one cell.
+    grid = type(file.transform)(width, 0, float(layer.x[0]) - 1.5 * width, 0, height, float(layer.y[0]) - 1.5 * height)
+    ends = []
+    for resampling, pick in (Resampling.min, np.fmin), (Resampling.max, np.fmax):
+        end = np.full(np.add(cells.shape, 2), np.nan, np.result_type(np.float32, file.dtypes[band - 1]))
+        reproject(band_of(file, band), end, dst_transform=grid, dst_crs=crs, dst_nodata=np.nan, resampling=resampling)
+        end = pick(pick(end[:-2], end[1:-1]), end[2:])
+        ends.append(pick(pick(end[:, :-2], end[:, 1:-1]), end[:, 2:]))
+    gaps = np.isnan(ends[0])
+    return None if gaps.all() else np.ma.masked_array(np.fmin(np.fmax(cells, ends[0]), ends[1]), gaps)
 
-    if was_read(layer):
-        return layer
-    for each in gc.get_objects() if isinstance(mark := mark_of(layer), str) else []:
-        if type(each) is type(layer):
-            with contextlib.suppress(AttributeError):  # Another thread may be building it.
-                if was_read(each) and mark_of(each) is mark:
-                    return each
-    return None
+
+def _has_files_geotransform(layer: Any, file: Any) -> bool:
+    text = layer.coords["spatial_ref"].attrs.get("GeoTransform", "") if "spatial_ref" in layer.coords else ""
+    return tuple(map(float, text.split())) in ((), file.transform.to_gdal())
 
 
 def _only_renumbers(layer: Any, file: Any, band: int) -> bool:
@@ -106,9 +153,9 @@ def _only_renumbers(layer: Any, file: Any, band: int) -> bool:
     return 0 < len(values) == len({*values.values()})
 
 
-def had_no_gaps(layer: Any) -> bool:
+def had_no_gaps(layer: Any, origin: Any) -> bool:
     """Whether a computed layer's file shows that no gap became a class, be it a gap of a clip or of a second map."""
-    if (origin := origin_of(layer)) is None:
+    if origin is None:
         return False
     # In arithmetic, only NaN carries a second map's gaps over. Those may well be just one class of this map.
     carries_gaps = layer.dtype.kind == "f" and layer.dtype == origin.dtype and "dtype" in origin.encoding

@@ -47,6 +47,7 @@ class ArrayMap:
     warnings: list[str] = field(default_factory=list)
     has_lost_crs: bool = False
     has_stale_transform: bool = False
+    may_have_corners: bool = False  # As its coordinates, in place of centres.
 
     def place(
         self, cell_size: CellSize | None, origin: tuple[float, float] | None, crs: Any
@@ -62,11 +63,18 @@ class ArrayMap:
         if cell_size is None and origin is None:
             if self.has_stale_transform:
                 raise BadInput(
-                    "The array has no coordinates, and is no longer the whole of its file, whose geotransform it "
+                    "The array has no coordinates, and may no longer be the whole of its file, whose geotransform it "
                     "still has; open it with its coordinates, or pass cell_size= and origin=."
                 )
+            if self.may_have_corners:
+                raise BadInput(
+                    "This cube from stackstac no longer shows whether its coordinates are its cells' corners or their "
+                    "centres; pass cell_size=, and its upper left corner as origin=."
+                )
             return
-        if has_coordinates or (self.transform is not None and not self.coordinates):
+        if self.may_have_corners:
+            self._turn_north_up()
+        elif has_coordinates or (self.transform is not None and not self.coordinates):
             raise BadInput("This map says where it lies; leave out cell_size and origin.")
         if cell_size is None:
             raise BadInput("An origin does not place an array by itself; give cell_size too.")
@@ -78,6 +86,13 @@ class ArrayMap:
         self.transform = (x, width, 0, y, 0, -abs(height))
         self.coordinates = []
         self.lacks_origin = origin is None
+
+    def _turn_north_up(self) -> None:
+        cols, rows = self.coordinates[:2]
+        for axis, name, values in (1, cols["name"], cols["across"]), (0, rows["name"], rows["down"]):
+            if (values[0] < values[-1]) == (name == "y"):
+                self.cells = np.flip(self.cells, axis)
+        self.cells = self.cells.T if rows["name"] == "x" else self.cells
 
     def replace_nodata(self, nodata: float | str) -> None:
         try:

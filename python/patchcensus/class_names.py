@@ -25,8 +25,20 @@ class ClassNames:
         self._source = dataset.name
         self.exist = len(items) > 0 or len(parts) > 1 or os.path.isfile(self._source + ".vat.dbf")
 
+    @classmethod
+    def in_attributes(cls, attributes: Any, codes: Any) -> "ClassNames | None":
+        """rioxarray keeps a band's metadata, even through computing. So they hold only if they name all these codes."""
+        if not all(f"CLASS_{code:.0f}" in attributes for code in codes) or {*codes} <= {0, 1}:
+            return None
+        items = ElementTree.Element("Metadata")
+        for key in (key for key in attributes if str(key).startswith("CLASS_")):
+            ElementTree.SubElement(items, "MDI", key=key).text = str(attributes[key])
+        names = cls.__new__(cls)
+        names.xml, names._source, names.exist = ElementTree.tostring(items, encoding="unicode"), "", True
+        return names
+
     def copy_side_files(self, copy: Path) -> None:
         """ArcGIS keeps the names in a table that GDAL passes over."""
         for ending in ".vat.dbf", ".vat.cpg":
-            if os.path.isfile(self._source + ending):
+            if self._source and os.path.isfile(self._source + ending):
                 shutil.copyfile(self._source + ending, f"{copy}{ending}")

@@ -5,19 +5,23 @@ from typing import Any
 
 import numpy as np
 
+from .array_origins import descends_from, follows_from_file, likely_files, made_land_of_gaps, opened_arrays, origin_of
 from .array_sources import (
+    band_beneath,
     covers_gaps_of_variable,
+    declared_nodata,
     fills_files_gaps,
+    gaps_in,
     grid_mapping_in_file,
     had_no_gaps,
     has_files_classes,
     has_values_of_its_own,
     open_source,
-    origin_of,
     places_in_file,
 )
 from .arrays import ArrayMap
 from .class_names import ClassNames
+from .corner_coordinates import grid_in_attributes, with_centres
 from .errors import BadInput
 from .from_rasterio import alpha_band, hides_data
 from .source_checks import check_mosaic, check_no_zeros, check_not_cut_short, gdal_name_of
@@ -37,8 +41,8 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
     mapping = _grid_mapping(array)
     stored = _stored_transform(array, mapping)
     array, layer = _with_declared_sign(array, _one_layer(array, band), nodata)
-    if in_attributes := _stored_transform(array, {}):
-        layer = _with_centres(layer, in_attributes)
+    centred = with_centres(layer)
+    layer = layer if centred is None else centred
     rows, cols = layer.dims
     others = [name for name in layer.coords if layer[name].ndim and name not in layer.dims]
     source = str(array.encoding.get("source", ""))
@@ -50,9 +54,10 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
         crs=_crs_of(array, mapping),
         coordinates=[_coordinate(layer, name, stored) for name in (cols, rows, *others)],
         read_by_gdal_from=source if may_be_misplaced else "",
-        nodata=_nodata_values(array) + _encoded_nodata(array, layer, nodata),
+        nodata=declared_nodata(array) + _encoded_nodata(array, layer, nodata),
         scale=float(array.attrs.get("scale_factor", 1)),
         offset=float(array.attrs.get("add_offset", 0)),
+        may_have_corners=centred is None,
     )
     needs_its_mapping = not source and "grid_mapping" in array.attrs and not {"lon", "longitude"} & {rows, cols}
     found.has_lost_crs = not found.crs and not mapping and bool(needs_its_mapping or _names_of_grid_mappings(array))
@@ -66,26 +71,48 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
             _heed_the_file(found, array, layer, source, nodata)
         elif source:
             check_not_cut_short(source)
-        elif (origin := origin_of(layer)) is not None:
-            with open_source(origin.encoding["source"]) as file:
-                found.names = _names_in(file, layer, 1, found.nodata) if places_in_file(layer, file) else None
-    if nodata is None and _may_have_lost_nodata(found, array, layer) and not had_no_gaps(layer):
+    if not source and layer.dtype.kind in "buif" and layer.size:
+        _heed_the_origin(found, layer, nodata)
+    if nodata is None and _may_have_lost_nodata(found, array, layer) and not had_no_gaps(layer, origin_of(layer)):
         raise _lost_nodata(found)
+    is_from_a_map = source or _was_once_read(layer) or "GeoTransform" in mapping or (not mapping and _names_of_grid_mappings(array))
+    if nodata is None and is_from_a_map and layer.dtype.kind in "uif" and _shows_nodata(found):
+        if not found.has_stale_transform and made_land_of_gaps(layer, ~gaps_in(found.cells, found.nodata)):
+            raise _lost_nodata(found)
     return found
 
 
-def _with_centres(layer: Any, stored: tuple[float, ...]) -> Any:
-    """stackstac labels each cell by its upper left corner, and has the grid in attrs["transform"]."""
-    centres = {}
-    for name, corner, step in ("x", stored[0], stored[1]), ("y", stored[3], stored[5]):
-        if name not in layer.indexes or not step or layer[name].dtype.kind not in "uif":
-            return layer
-        lines = (layer[name].values - corner) / step
-        # The centres of cells that are twice as wide lie on the grid's lines too.
-        if not np.all(abs(lines - lines.round()) < 0.01) or not np.all(np.diff(lines.round()) % 2):
-            return layer
-        centres[name] = (name, layer[name].values + step / 2, layer[name].attrs)
-    return layer.assign_coords(centres)
+def _heed_the_origin(found: ArrayMap, layer: Any, nodata: float | str | None) -> None:
+    """For a layer that was masked or computed, and so no longer names its file."""
+    for source in likely_files(layer) if _names_of_grid_mappings(layer) else []:
+        with contextlib.suppress(OSError), open_source(source) as file:  # The file may be gone.
+            if not found.names and file.count and places_in_file(layer, file):
+                found.names = _names_in(file, layer, 1, found.nodata)
+                if nodata is None and _shows_hidden_cells(layer, file, 1, found.nodata) and _own_band(layer, file, 1, found.nodata):
+                    raise BadInput(
+                        "The array's file has a mask, which the array lacks; open it with masked=True. "
+                        'To count the array as it is, pass nodata="none".'
+                    )
+    has_names = any(str(key).startswith("CLASS_") for key in layer.attrs)
+    if has_names and not found.names and origin_of(layer) is None:
+        found.names = ClassNames.in_attributes(layer.attrs, np.unique(found.cells[~gaps_in(found.cells, found.nodata)]))
+    if found.transform and not any("across" in each for each in found.coordinates):
+        found.has_stale_transform = _may_have_left_its_grid(found, layer)
+
+
+def _may_have_left_its_grid(found: ArrayMap, layer: Any) -> bool:
+    """For a layer that has no coordinates, and names no file."""
+    # Unlike the geotransform, this string outlasts rio.write_transform.
+    for origin in (each for each in opened_arrays(layer) if descends_from(layer, each) or descends_from(layer, each, "crs_wkt")):
+        with contextlib.suppress(OSError), open_source(origin.encoding["source"]) as file:  # The file may be gone.
+            return _has_stale_transform(found, layer, file, 1)
+    if shape := getattr(layer.attrs.get("spec"), "shape", None):  # stackstac's.
+        return bool(shape != layer.shape)
+    return _was_once_read(layer)
+
+
+def _was_once_read(layer: Any) -> bool:
+    return "band" in layer.coords or "AREA_OR_POINT" in layer.attrs or any("dtype" in layer[dim].encoding for dim in layer.dims)
 
 
 def _with_declared_sign(array: Any, layer: Any, nodata: float | str | None) -> tuple[Any, Any]:
@@ -96,7 +123,7 @@ def _with_declared_sign(array: Any, layer: Any, nodata: float | str | None) -> t
         return array, layer
     stored_type = array.encoding.get("dtype")
     if layer.dtype.kind not in "ui" or stored_type is None or layer.dtype != stored_type:
-        if kind == "u" and not np.isin(layer.values[layer.values < 0], _nodata_values(array)).all():
+        if kind == "u" and not np.isin(layer.values[layer.values < 0], declared_nodata(array)).all():
             raise BadInput(
                 "The array has negative cells, but says that they are unsigned; open its file with "
                 'mask_and_scale=True. To count it as it is, delete its attrs["_Unsigned"].'
@@ -155,11 +182,22 @@ def _compare_with_the_file(found: ArrayMap, array: Any, layer: Any, file: Any, b
         layer = array.isel({dim: 0 for dim in array.dims if dim not in layer.dims})
     if nodata is None and not _shows_nodata(found) and _has_new_cells(found, layer, file, band):
         raise _lost_nodata(found)
-    if not any("across" in each for each in found.coordinates) and found.transform == file.transform.to_gdal():
-        turned = layer[::-1], layer[:, ::-1], layer[::-1, ::-1]
-        found.has_stale_transform = places_in_file(layer, file) is None or (
-            not _own_band(layer, file, band, found.nodata) and any(_own_band(each, file, band, found.nodata) for each in turned)
-        )
+    if not any("across" in each for each in found.coordinates):
+        found.has_stale_transform = _has_stale_transform(found, layer, file, band)
+
+
+def _has_stale_transform(found: ArrayMap, layer: Any, file: Any, band: int) -> bool:
+    """Whether it has the file's geotransform, but another shape, or has been turned over."""
+    if found.transform != file.transform.to_gdal():
+        return False
+    if places_in_file(layer, file) is None:
+        return True
+
+    def fits(part: Any) -> int:
+        """2 if it has the file's classes, and 1 if it was computed from them."""
+        return 2 if _own_band(part, file, band, found.nodata) else int(follows_from_file(part, file, found.nodata))
+
+    return (own := fits(layer)) < 2 and any(fits(each) > own for each in (layer[::-1], layer[:, ::-1], layer[::-1, ::-1]))
 
 
 def _has_new_cells(found: ArrayMap, layer: Any, file: Any, band: int) -> bool:
@@ -167,9 +205,12 @@ def _has_new_cells(found: ArrayMap, layer: Any, file: Any, band: int) -> bool:
     if _is_scaled(found, file):
         return fills_files_gaps(layer, file, band)
     if places_in_file(layer, file) is None:
-        cells = layer.values
-        return has_values_of_its_own(cells[~np.isnan(cells) & ~np.isin(cells, found.nodata)], file)
-    return not _own_band(layer, file, band, found.nodata) and not had_no_gaps(layer)
+        has_data = ~gaps_in(layer.values, found.nodata)
+        bands = (band_beneath(layer, file, each) for each in dict.fromkeys([band, *file.indexes]))
+        return has_values_of_its_own(layer.values[has_data], file) or all(
+            stored is not None and np.any((stored != layer.values).filled(True) & has_data) for stored in bands
+        )
+    return not _own_band(layer, file, band, found.nodata) and not had_no_gaps(layer, layer)
 
 
 def _is_scaled(found: ArrayMap, file: Any) -> bool:
@@ -208,7 +249,7 @@ def _with_the_files_mask(array: Any, layer: Any, file: Any, band: int, nodata: f
         is_masked = bool(np.isnan(layer.values).any())
     is_decoded = layer.dtype.kind == "f" and "dtype" in array.encoding
     if is_masked and (not is_decoded or layer.dtype == array.encoding["rasterio_dtype"]):
-        is_masked = not _shows_hidden_cells(layer, file, band)
+        is_masked = not _shows_hidden_cells(layer, file, band, [])
     # GDAL's own mask overlooks an alpha band where there is a no-data value too.
     flags = {flag.name for flag in file.mask_flag_enums[band - 1]}
     if (is_masked and (not alpha or "alpha" in flags)) or not hides_data(file, band, alpha):
@@ -225,7 +266,7 @@ def _with_the_files_mask(array: Any, layer: Any, file: Any, band: int, nodata: f
     )
 
 
-def _shows_hidden_cells(layer: Any, file: Any, band: int) -> bool:
+def _shows_hidden_cells(layer: Any, file: Any, band: int, nodata: list[float]) -> bool:
     """Whether it has a value where the file's mask hides one. It is believed if it has left that grid."""
     if "per_dataset" not in {flag.name for flag in file.mask_flag_enums[band - 1]}:
         return False
@@ -234,7 +275,7 @@ def _shows_hidden_cells(layer: Any, file: Any, band: int) -> bool:
     rows, cols = places
     for row, values in zip(rows, layer.transpose("y", "x").values, strict=True):
         shown = file.read_masks(band, window=((row, row + 1), (cols.min(), cols.max() + 1)))[0, cols - cols.min()]
-        if not np.isnan(values[shown == 0]).all():
+        if not gaps_in(values[shown == 0], nodata).all():
             return True
     return False
 
@@ -313,10 +354,7 @@ def _grid_mapping(array: Any) -> dict[str, Any]:
 def _stored_transform(array: Any, mapping: dict[str, Any]) -> tuple[float, ...] | None:
     if "GeoTransform" in mapping:
         return tuple(float(term) for term in str(mapping["GeoTransform"]).split())
-    if "transform" in array.attrs:
-        a, b, c, d, e, f = tuple(array.attrs["transform"])[:6]  # In the order of Affine.
-        return c, a, b, f, d, e
-    return None
+    return grid_in_attributes(array)
 
 
 def _crs_of(array: Any, mapping: dict[str, Any]) -> Any:
@@ -331,18 +369,6 @@ def _crs_of(array: Any, mapping: dict[str, Any]) -> Any:
     except ImportError as error:
         raise BadInput("Reading this array's CRS needs pyproj; install it.") from error
     return pyproj.CRS.from_cf(mapping)
-
-
-def _nodata_values(array: Any) -> list[float]:
-    """Those that xarray has not already replaced by NaN."""
-    if array.dtype.kind == "b":  # No-data cannot be True or False, whatever it has inherited.
-        return []
-    keys = "_FillValue", "missing_value", "fill_value", "nodata", "nodatavals"
-    declared = [array.attrs.get(key) for key in keys]
-    if hasattr(array, "rio") and array.encoding.get("_FillValue") is None:
-        declared.insert(0, array.rio.nodata)
-    values = [value for each in declared for value in np.ravel(each) if value is not None]
-    return list(dict.fromkeys(float(value) for value in values if not np.isnan(float(value))))
 
 
 def _encoded_nodata(array: Any, layer: Any, nodata: float | str | None) -> list[float]:
@@ -428,7 +454,7 @@ def _may_have_lost_nodata(found: ArrayMap, array: Any, layer: Any) -> bool:
 def _lost_nodata(found: ArrayMap) -> BadInput:
     none = f"{found.nodata[0]:.17g}" if found.nodata else '"none"'
     return BadInput(
-        "The array was computed from a map, whose no-data would now count as a class; mask it again with "
+        "The array was computed from a map, whose no-data would now count as a class; mask that map's no-data with "
         f".where(), or pass the value that those cells have now as nodata=. If it has no such cells, pass nodata={none}."
     )
 

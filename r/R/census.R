@@ -10,7 +10,7 @@ census <- function(x, ...) {
   check_one_place(jobs, options)
   table <- metrics_by_layer(jobs, keeps_names = length(maps) == 1 || !is.null(files))
   # The program names layers only if it is given several maps.
-  if (!is.null(files) && is.numeric(table$layer)) table$layer <- sub("[.][^.]*$", "", basename(files))[table$layer]
+  if (!is.null(files) && is.numeric(table$layer)) table$layer <- stems_of(files)[table$layer]
   table
 }
 
@@ -115,9 +115,11 @@ run_job <- function(map, options, files = character(), overwrite = FALSE,
 }
 
 by_layer <- function(x, table_of) {
-  layers <- layers_of(x)
+  files <- files_matching(x)
+  layers <- if (is.null(files)) layers_of(x) else as.list(files)
+  names <- if (is.null(files)) seq_along(layers) else stems_of(files)
   tables <- lapply(seq_along(layers), function(layer) {
-    tibble::add_column(table_of(layers[[layer]]), layer = layer, .before = 1)
+    tibble::add_column(table_of(layers[[layer]]), layer = names[layer], .before = 1)
   })
   if (length(tables) == 1) tables[[1]] else do.call(rbind, tables)
 }

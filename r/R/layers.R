@@ -46,6 +46,12 @@ files_matching <- function(x) {
   if (length(files) > 0) sort(files, method = "radix")
 }
 
+# As the program names layers: by their paths, if two have the same stem.
+stems_of <- function(files) {
+  stems <- sub("[.][^.]*$", "", basename(files))
+  if (anyDuplicated(stems)) files else stems
+}
+
 # Maps on this machine as one series, if one command can read them, and otherwise as they are.
 # A command gives all its files the same band and the same window.
 in_fewest_commands <- function(maps, options) {

@@ -10,6 +10,7 @@ layers_of <- function(x) {
   if (inherits(x, "stars_proxy")) x <- as_stars_means_it(x)
   if (inherits(x, "stars") && !inherits(x, "stars_proxy")) {
     check_warp_kept_classes(x)
+    x <- without_former_factors(x)
     if (!any(vapply(x, is.factor, NA))) return(layers_of_numbers(x))
     return(do.call(c, lapply(seq_along(x), function(each) {
       with_names_of_levels(layers_of_numbers(with_classes_as_numbers(x[each])), x[[each]])
@@ -101,6 +102,26 @@ check_warp_kept_classes <- function(x) {
              "confirm that with names(x) <- \"cover\".")
     }
   }
+}
+
+# c(along =) turns a factor into the text of its levels, and aperm() into their positions. A file's
+# own numbers are never integers in stars.
+without_former_factors <- function(x) {
+  for (layer in which(!vapply(x, is.factor, NA))) {
+    cells <- x[[layer]]
+    if (is.integer(cells) && grepl("[.](tiff?|img|vrt)$", names(x)[layer], ignore.case = TRUE) && !any(cells < 1, na.rm = TRUE)) {
+      refuse("Steps such as aperm() number the classes of a factor afresh, and this stars map may hold such numbers; ",
+             "give its file. If they are its classes, confirm that with names(x) <- \"cover\".")
+    }
+    if (!is.character(cells)) next
+    numbers <- suppressWarnings(as.numeric(cells))
+    if (any(is.na(numbers) & !is.na(cells))) {
+      refuse("This stars map holds only the names of its classes, as after c(along =), so their numbers are lost, and ",
+             "whole classes may be; give the files, or a list of the maps as they were read.")
+    }
+    x[[layer]] <- array(numbers, dim(x))
+  }
+  x
 }
 
 # stars holds a map with categories or colours as a factor, whose positions are not its classes.
