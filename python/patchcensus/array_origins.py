@@ -13,7 +13,14 @@ from typing import Any, NamedTuple
 import numpy as np
 import pandas as pd
 
-from .array_sources import ROWS_AT_ONCE, band_beneath, declared_nodata, gaps_in, open_source, was_read_by_rioxarray
+from .array_sources import (
+    ROWS_AT_ONCE,
+    band_beneath,
+    declared_nodata,
+    gaps_in,
+    open_source,
+    was_read_by_rioxarray,
+)
 
 MOST_LAYERS = 200  # Of one other array or file. A series has no more.
 
@@ -103,7 +110,7 @@ def _is_a_comparison(layer: Any, has_data: Any) -> bool:
     values = layer.values[has_data]
     if not (np.all((values == 0) | (values == 1)) and values.any() and not values.all()):
         return False
-    return not layer.attrs or layer.dtype.itemsize > type(layer)(np.uint8([0])).where(False).dtype.itemsize
+    return not layer.attrs or layer.dtype.itemsize > type(layer)(np.zeros(1, "uint8")).where(False).dtype.itemsize
 
 
 def follows_from_file(layer: Any, file: Any, nodata: list[float]) -> bool:

@@ -5,7 +5,14 @@ from typing import Any
 
 import numpy as np
 
-from .array_origins import descends_from, follows_from_file, likely_files, made_land_of_gaps, opened_arrays, origin_of
+from .array_origins import (
+    descends_from,
+    follows_from_file,
+    likely_files,
+    made_land_of_gaps,
+    opened_arrays,
+    origin_of,
+)
 from .array_sources import (
     band_beneath,
     covers_gaps_of_variable,
