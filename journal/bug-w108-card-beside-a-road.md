@@ -7,7 +7,8 @@
 **Cause.** With any change to the cells, the card asked about the whole map. A job's record does not hold its shapes.
 
 **Fix.** The card first asks about the surroundings of the patch that the page has traced, and takes that answer if it is that patch. Only otherwise does it ask about the whole area.
-The tab that keeps a job remembers its shapes, for the card and for Change and run again. In any other tab the card says that the job does not keep them.
+The browser remembers a job's shapes beside the token, for the card and for Change and run again, and a user's tabs ask each other for them.
+In another browser the card says that the job does not keep them. Mending that would take a new stored format and a new route.
 
 **Test.** The tests named W108 in `web/tests/whole_form.spec.ts`.
 

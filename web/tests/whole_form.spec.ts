@@ -104,10 +104,30 @@ test("W108: a kept job's card has its road, or says why it cannot", async ({ pag
   await page.getByRole("link", { name: "Change and run again" }).click();
   await expect.poll(() => requestIn(page).barriers).toEqual(ROAD);
 
+  const beside = await page.context().newPage();
+  await cluster.signIn(beside, place);
+  await expect(card(beside).getByTitle("cells: 750", { exact: true })).toBeVisible();
+
   const elsewhere = await page.context().newPage();
+  await Promise.all([page.close(), beside.close()]);
   await cluster.signIn(elsewhere, place);
   await expect(card(elsewhere)).toContainText("A job does not keep its roads and edits");
   await expect(card(elsewhere)).not.toContainText("Following");
+});
+
+test("W108: a job's road outlasts its tab until the user signs out", async ({ page, cluster }) => {
+  addMap(cluster, "roads", stripes(1, 2, 3, 4));
+  await cluster.visit(page, formOf("roads", { barriers: ROAD }));
+  await page.getByLabel("Your token").fill(cluster.roster.token);
+  await page.getByLabel("Stay signed in").check();
+  await button(page, "Sign in").click();
+  const place = `jobs/${await keptJob(page)}?patch=5,5`;
+  const later = await page.context().newPage();
+  await page.close();
+  await cluster.visit(later, place);
+  await expect(card(later).getByTitle("cells: 750", { exact: true })).toBeVisible();
+  await button(later, "Sign out").click();
+  expect(await later.evaluate(() => localStorage.length + sessionStorage.length)).toBe(0);
 });
 
 test("W109: many plantings outlast Back, and are undone in turn", async ({ page, cluster }) => {

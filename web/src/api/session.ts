@@ -13,11 +13,27 @@ export const session = {
   token: () => token,
   begin(given: string, remember: boolean) {
     token = given;
+    if (remember && localStorage.getItem(TOKEN_KEY) !== given) forgetRemembered();
     (remember ? localStorage : sessionStorage).setItem(TOKEN_KEY, given);
+  },
+  /** Beside the token, and no longer than that. It is not kept if the storage is full. */
+  keep(key: string, text: string) {
+    for (const storage of ownStorages()) {
+      try {
+        return storage.setItem(key, text);
+      } catch {
+        continue;
+      }
+    }
+  },
+  kept(key: string) {
+    return ownStorages()
+      .map((each) => each.getItem(key))
+      .find((text) => text !== null);
   },
   /** For a token that was refused. The address stays, so that a new token leads back to the form. */
   end(reason = "") {
-    if (localStorage.getItem(TOKEN_KEY) === token) localStorage.removeItem(TOKEN_KEY);
+    if (localStorage.getItem(TOKEN_KEY) === token) forgetRemembered();
     sessionStorage.clear();
     token = null;
     dispatchEvent(new CustomEvent("signedout", { detail: reason }));
@@ -25,10 +41,23 @@ export const session = {
   /** In all of this user's tabs. */
   signOut() {
     otherTabs.postMessage({ token, user: session.user });
-    localStorage.removeItem(TOKEN_KEY);
+    forgetRemembered();
     leave();
   },
 };
+
+function ownStorages(): Storage[] {
+  if (!token) return [];
+  return localStorage.getItem(TOKEN_KEY) === token
+    ? [localStorage, sessionStorage]
+    : [sessionStorage];
+}
+
+function forgetRemembered() {
+  for (const key of Object.keys(localStorage)) {
+    if (key.startsWith("patchcensus-")) localStorage.removeItem(key);
+  }
+}
 
 /** The address holds the form, which may name what only this user may see. */
 function leave() {

@@ -5,7 +5,7 @@ import { Groups } from "../map/classes";
 import { Plane } from "../map/plane";
 import { useLoad } from "../ui/use_load";
 import { withAbsentClasses } from "./absent_classes";
-import { drawnFor } from "./drawn_for_jobs";
+import { askOtherTabs, drawnFor, lacksItsShapes } from "./drawn_for_jobs";
 
 /**
  * A job's record may lack long options, and has its window in cells only if it was given so.
@@ -63,8 +63,11 @@ export function useJob(id = "", layerName?: string) {
     isShortened ? get<CensusRequest>(`${jobPath(id)}/request`) : undefined,
   );
   const isKnown = !isShortened || !!(whole.value ?? whole.error);
+  const ran = job && isKnown ? asItRan(job, whole.value, result?.run.job) : undefined;
+  const lacksShapes = !!ran && lacksItsShapes(ran.request);
+  useLoad(`${id} ${lacksShapes}`, async (signal) => lacksShapes && askOtherTabs(id, signal));
   return {
-    job: job && isKnown ? asItRan(job, whole.value, result?.run.job) : undefined,
+    job: ran,
     result: isKnown ? result : undefined,
     map: job && mapsOf(job)[layer],
     error: status.error ?? loaded.error,
