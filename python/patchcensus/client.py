@@ -340,7 +340,7 @@ class Job:
                 raise JobFailed(status["reason"], self.id, status["cause"])
             may_be_large = {"region_field", "grid"} & status["request"].keys()
             takes_seconds = 0.4 if may_be_large else 0  # For each piece of it, not for the whole.
-            answer = self._connection.ask("GET", self._path + "/result", takes_seconds, _patience(give_up))
+            answer = self._connection.ask("GET", self._path + "/result", takes_seconds, _patience(give_up), can_be_checked=True)
         except Unavailable as error:
             raise Unavailable(f'{error} The job goes on; see Client.job("{self.id}").') from error
         document = parse_result(answer.content)

@@ -1,5 +1,6 @@
 """Asks whichever control node answers. Only requests that may safely be repeated come here."""
 
+import contextlib
 import io
 import itertools
 import os
@@ -51,11 +52,13 @@ class Connection:
         takes_seconds: float = 0,
         retry_seconds: float = 0,
         unless: threading.Event | None = None,
+        can_be_checked: bool = False,
         **more: Any,
     ) -> requests.Response:
         """Stays with the node that answers, and grows more patient each time that all have failed.
 
-        Another thread can end the retries by setting `unless`.
+        Another thread can end the retries by setting `unless`. A stream cannot say why it breaks off,
+        so if it `can_be_checked`, a node is then asked to look for damage.
         """
         give_up = time.monotonic() + max(retry_seconds, self._retry_seconds)
         patience = FIRST_PATIENCE_WITHOUT_BUDGET_SECONDS if self._budget.is_spent else FIRST_PATIENCE_SECONDS
@@ -63,6 +66,7 @@ class Connection:
         if "Idempotency-Key" in more.get("headers", {}):
             more["auth"] = self._signer_that_numbers_tries()
         refusal = ""  # A node's own words say more than another's silence.
+        breaks = 0
         while True:
             pause, silence = 0.0, ""
             for step in range(len(self.servers)):
@@ -76,6 +80,7 @@ class Connection:
                     response = self._ask_node(method, url, path, (patience, takes_seconds + patience), more)
                 except requests.RequestException as error:
                     silence = f"No control node answers; check the address {url} ({error})."
+                    breaks += isinstance(error, requests.exceptions.ChunkedEncodingError)
                     continue
                 if response.status_code not in (429, 502, 503, 504):
                     self._favourite = server
@@ -85,6 +90,10 @@ class Connection:
                 if response.status_code == 429:  # All nodes share one queue.
                     pause = _retry_after(response) * random.uniform(1, 1.5)
                     break
+            if can_be_checked and breaks > 1:
+                breaks = 0
+                with contextlib.suppress(Unavailable):
+                    self.ask("GET", path + "?check=1", takes_seconds=max(0, give_up - time.monotonic()))
             self._budget.on_failure()
             pause = max(pause, next(pauses))
             if time.monotonic() + pause > give_up or (unless and unless.is_set()):
@@ -220,6 +229,11 @@ def _insist_on_length(response: requests.Response, **_: Any) -> None:
         says_length = False
     if not says_length and response.status_code != 204 and not response.content:
         raise requests.ConnectionError("the answer broke off")
+    if not says_length and response.content and headers.get("Content-Type", "").startswith("application/json"):
+        try:
+            response.json()
+        except ValueError as error:
+            raise requests.exceptions.ChunkedEncodingError("the answer broke off") from error
 
 
 def _whole_stream(response: requests.Response) -> Iterator[bytes]:

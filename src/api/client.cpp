@@ -46,8 +46,22 @@ tl::unexpected<Error> changed_meanwhile() {
               "restored; fetch it again.");
 }
 
-// Every node sends the same bytes, so a stream is resumed by passing over what has come already.
-// A checksum shows that they are indeed the same.
+std::string_view without_weakness(std::string_view tag) {
+  return tag.substr(tag.starts_with("W/") ? 2 : 0);
+}
+
+// Behind a proxy that drops an answer's length, only its text shows that it broke off.
+bool is_cut_json(const HttpResponse& response) {
+  const auto& headers = response.headers;
+  const auto type = headers.find("content-type");
+  return !headers.contains("content-length") && !headers.contains("transfer-encoding") &&
+         type != headers.end() && type->second.starts_with("application/json") &&
+         response.status != 204 && !Json::accept(response.body);
+}
+
+// Every node sends the same bytes. So a file that has ranges is resumed by asking for its rest, and
+// any other stream by passing over what has come already. The file's tag, or else a checksum, shows
+// that the bytes are indeed the same.
 struct Resumable {
   const std::function<Result<>(std::string_view)>& take;
   uint64_t taken_bytes = 0;
@@ -55,10 +69,34 @@ struct Resumable {
   Result<> state;
   uLong taken_checksum = 0;
   uLong seen_checksum = 0;
+  std::string version;      // The ETag.
+  uint64_t file_bytes = 0;  // Zero unless it has ranges.
 
-  void begin_try() { seen_bytes = seen_checksum = 0; }
+  void begin_try(HttpRequest& request) {
+    seen_bytes = seen_checksum = 0;
+    const bool wants_rest = taken_bytes > 0 && taken_bytes < file_bytes;
+    // Unlike `request.range`, this lets a proxy answer with the whole file.
+    if (wants_rest) request.headers.push_back(fmt::format("Range: bytes={}-", taken_bytes));
+    request.accepts_compression = !wants_rest;
+  }
+
+  void receive_head(std::map<std::string, std::string> headers) {
+    const std::string tag(without_weakness(headers["etag"]));
+    if (taken_bytes == 0) {
+      version = tag;
+      const bool has_ranges = headers["accept-ranges"] == "bytes" && !tag.empty();
+      file_bytes = has_ranges ? parse_number<uint64_t>(headers["file-bytes"]).value_or(0) : 0;
+    } else if (const std::string& range = headers["content-range"]; !range.empty()) {
+      if (tag != version || !range.starts_with(fmt::format("bytes {}-", taken_bytes))) {
+        state = changed_meanwhile();
+      }
+      seen_bytes = taken_bytes;
+      seen_checksum = taken_checksum;
+    }
+  }
 
   bool receive(std::string_view bytes) {
+    if (!state) return false;
     const uint64_t old = std::min<uint64_t>(bytes.size(), taken_bytes - seen_bytes);
     see(bytes.substr(0, old));
     if (seen_bytes < taken_bytes) return true;
@@ -80,10 +118,6 @@ struct Resumable {
     seen_bytes += bytes.size();
   }
 };
-
-std::string_view without_weakness(std::string_view tag) {
-  return tag.substr(tag.starts_with("W/") ? 2 : 0);
-}
 
 }  // namespace
 
@@ -171,7 +205,11 @@ Result<HttpResponse> ApiClient::ask_patiently(const Question& question) {
     if (request.body.size() > quickly_sent_bytes) {
       request.timeout_after_sending = std::exchange(request.timeout, {});
     }
-    return http_call(request);
+    auto response = http_call(request);
+    if (response && is_cut_json(*response)) {
+      response = fail(Problem::unavailable, "The answer of {} broke off; try again.", request.url);
+    }
+    return response;
   });
 }
 
@@ -200,6 +238,7 @@ Result<> ApiClient::remove(const std::string& path, bool was_there) {
   const auto response =
       persist({.method = "DELETE", .path = path}, [&](HttpRequest request, milliseconds patience) {
         ++tries;
+        request.is_sent_once = true;  // So that each try is counted.
         request.timeout = patience;
         return http_call(request);
       });
@@ -216,14 +255,19 @@ Result<HttpResponse> ApiClient::download(const std::string& path,
     request.timeout = {};
     request.answer_timeout = patience;
     request.stall_timeout = std::chrono::ceil<std::chrono::seconds>(2 * patience);
-    request.accepts_compression = true;
+    request.on_headers = [&](const auto& headers) { stream.receive_head(headers); };
     request.on_body = [&](std::string_view bytes) { return stream.receive(bytes); };
-    stream.begin_try();
+    stream.begin_try(request);
     const uint64_t taken_before = stream.taken_bytes;
     auto response = http_call(request);
     TRY(stream.state);
     if (response && response->status == 200 && stream.seen_bytes < taken_before)
       return changed_meanwhile();
+    // Behind a proxy, a stream that broke off may just end.
+    if (response && response->status / 100 == 2 && stream.taken_bytes < stream.file_bytes) {
+      response =
+          fail(Problem::unavailable, "The answer to GET {} is cut short; fetch it again.", path);
+    }
     // Broken off twice at one place: the cause is in the store, and a node can name it.
     if (!response && taken_before > 0 && stream.seen_bytes == taken_before) {
       TRY(ask({.path = path + "?check=1", .takes = 10min}));
