@@ -6,4 +6,8 @@ Found by the independent test of the core.
 
 **Cause.** `Zones::numbers_in` (src/raster/vector/zones.cpp, from d0c14264) takes the grid and the no-data from the list of tiles, but wide numbers from GDAL's own mosaic. That paints NaN over the lower tile, and places the tiles on the rounded grid.
 
+**Fix.** The second reader is deleted. The reader of maps gives the numbers digit by digit, to the base 120, each digit as a map of classes. The zones' warnings now reach the result too.
+
+**Cost.** Wide zones are read once for numbers under 60, twice under 7,200, and up to five times. Before, they were read twice. That was not timed.
+
 **Test.** `test_i301_*` in `tests/regressions/test_wide_zones_in_mosaics.py`.

@@ -8,6 +8,6 @@ Found by a tester of [E83](bug-e83-invalid-cells-beneath-a-vrt.md), whose fix ca
 
 **Why it stayed open in 0.3.0.** No fix was tried. It would have to carry the VRT's bounds back into the source. E83's wrong answer was worse than this refusal, so its fix stays.
 
-**Settled** by [one rule for mosaics](mosaics.md). This is a limit now. A `_FillValue` works, and so does a crop by `gdal_translate`, in which invalid cells are no-data.
+**Fix.** A warp within one CRS states two geotransforms, which give the part of its source exactly. Only that part of any member is checked now. A warp to another CRS, or by a method that mixes cells, is still judged by its whole source.
 
-**Tests.** `test_i83_` in `tests/regressions/test_cropped_warp_of_a_valid_range.py` asks for the count, and is expected to fail. The remedies are in `test_cells_outside_a_valid_range_*` in `tests/cli/test_mosaics.py`.
+**Tests.** `test_i83_` in `tests/regressions/test_cropped_warp_of_a_valid_range.py`. The remedies are in `test_cells_outside_a_valid_range_*` in `tests/cli/test_mosaics.py`.

@@ -84,6 +84,8 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
     reader.reclass_ = has_floats ? options.reclass.with_float_ends() : options.reclass;
   }
   reader.signed_ = is_signed(reader.band_);
+  reader.is_listed_ = listed != nullptr;
+  reader.code_of_ = options.code_of;
   reader.on_values_ = options.on_values;
   reader.hides_negatives_ = options.fill.has_negatives;
   // This makes GDAL list a GeoTIFF's folder, which it must do before it first looks for a mask. It
@@ -172,21 +174,33 @@ Result<> BandReader::read(const Rect& rect, Cells& cells, const ReadChecks& chec
   cells.reset(rect);
   if (rect.empty()) return {};
   const ErrorTrap trap;
-  TRY_ASSIGN(bool done, checks.watch(band_, [&] { return read_validity(rect); }));
+  TRY_ASSIGN(const bool done, checks.watch(band_, [&] { return read_validity(rect); }));
   if (!done) return unreadable(name_, trap);
 
   const bool ready_as_stored = value_bytes_of(band_) == 1 && validity.empty() && reclass_.empty();
   if (!ready_as_stored) stored_values.resize(rect.cell_count() * value_bytes_of(band_));
   uint8_t* values = ready_as_stored ? cells.data() : stored_values.data();
-  TRY_ASSIGN(done,
-             checks.watch(band_, [&] { return read_values(band_, rect, values, rect.cols); }));
-  if (!done || trap.sprung()) return unreadable(name_, trap);
+  TRY(read_stored(rect, values, checks));
+  if (trap.sprung()) return unreadable(name_, trap);
   if (ready_as_stored) {
     name_bytes(cells.palette);
   } else {
     TRY(encode(cells));
   }
   return check_doubts(cells);
+}
+
+Result<> BandReader::read_stored(const Rect& rect, uint8_t* values, const ReadChecks& checks) {
+  const ErrorTrap trap;
+  if (!reads_variable_) {
+    TRY_ASSIGN(const bool done,
+               checks.watch(band_, [&] { return read_values(band_, rect, values, rect.cols); }));
+    if (done && !trap.sprung()) return {};
+    // Beneath a VRT, the order of the rows is GDAL's secret.
+    reads_variable_ = !is_listed_ && is_about_the_sign(trap);
+  }
+  if (reads_variable_ && read_from_variable(band_, rect, values)) return {};
+  return unreadable(name_, trap);
 }
 
 Result<> BandReader::check_doubts(const Cells& cells) const {
@@ -301,7 +315,7 @@ Result<> BandReader::encode_as(Cells& cells) const {
     if constexpr (Reclasses) {
       const bool is_no_data = means_no_data(value);
       if (!is_no_data) runs.add(value);
-      const auto to = is_no_data ? no_data : reclass_.target_of(value);
+      const auto to = is_no_data ? no_data : code_of_ ? code_of_(value) : reclass_.target_of(value);
       if (to == no_data) {
         out[i] = is_no_data ? 0 : left_out_;
         continue;

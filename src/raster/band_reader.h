@@ -57,6 +57,7 @@ class BandReader {
   void adopt(const TileReading& listed, const RasterOptions& options);
   [[nodiscard]] Error doubt_about_leftover(double value) const;
   [[nodiscard]] bool read_validity(const Rect& rect);
+  [[nodiscard]] Result<> read_stored(const Rect& rect, uint8_t* values, const ReadChecks& checks);
   [[nodiscard]] Result<> encode(Cells& cells) const;
   template <class Value, bool Reclasses = false>
   [[nodiscard]] Result<> encode_as(Cells& cells) const;
@@ -70,6 +71,8 @@ class BandReader {
   Dataset dataset_;
   GDALRasterBandH band_ = nullptr;
   GDALRasterBandH mask_ = nullptr;
+  bool is_listed_ = false;
+  bool reads_variable_ = false;  // See read_from_variable().
   bool signed_ = false;
   bool is_nodata_stated_ = false;
   bool hides_negatives_ = false;
@@ -78,6 +81,7 @@ class BandReader {
   std::vector<Doubt> doubts_;
   std::optional<double> hidden_;
   Reclass reclass_;  // Empty unless it is applied here.
+  std::function<Code(double)> code_of_;
   std::function<void(const ValueTally&)> on_values_;
 
   // The byte for the cells that `reclass_` leaves out. In a listed tile they differ from no-data,

@@ -106,12 +106,17 @@ Result<Dataset> open_dataset(const std::string& name) {
   return dataset;
 }
 
+bool is_about_the_sign(const ErrorTrap& trap) {
+  return trap.reason().find("NetCDF: Numeric conversion not representable") != std::string::npos;
+}
+
 tl::unexpected<Error> unreadable(const std::string& name, const ErrorTrap& trap) {
-  if (trap.reason().find("NetCDF: Numeric conversion not representable") != std::string::npos) {
+  if (is_about_the_sign(trap)) {
     return fail(
         Problem::bad_input,
         "GDAL reads bytes that are marked _Unsigned only in netCDF's classic model, which {} "
-        "does not have; convert it with: nccopy -k nc7 INPUT fixed.nc",
+        "does not have; name the netCDF file in place of its VRT, or convert it with: nccopy -k "
+        "nc7 INPUT fixed.nc",
         without_remote_prefix(name));
   }
   return fail(Problem::bad_input,

@@ -23,4 +23,7 @@ namespace patchcensus {
 // snapshot. This pins its version first, so that Snapshot::check_unchanged still covers it.
 void pin_member(const std::string& name);
 
+// Whether netCDF-4 has refused to hand over signed cells as the unsigned ones that they stand for.
+[[nodiscard]] bool is_about_the_sign(const ErrorTrap& trap);
+
 }  // namespace patchcensus

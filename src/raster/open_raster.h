@@ -45,6 +45,9 @@ struct RasterOptions {
   // read.
   Reclass reclass;
 
+  // If set, it is called from any thread in place of those rules, where they would be applied.
+  std::function<Code(double value)> code_of;
+
   // Told, from any thread, of the values to which a read has applied that.
   std::function<void(const ValueTally&)> on_values;
 

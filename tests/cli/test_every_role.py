@@ -73,6 +73,18 @@ def test_the_same_cells_have_data_in_every_role(any_cli, trouble):
     assert cells_by_class(cli, "new") == cells_by_class(cli, "expected") != counts(LAND)
 
 
+@pytest.mark.parametrize("dtype, gap, options", [("float32", np.nan, ""), ("int32", 0, "-vrtnodata 0")])
+def test_a_lower_tile_of_zones_shows_through_as_that_of_a_map_does(any_cli, dtype, gap, options):
+    shell(f"gdalbuildvrt {options} it.vrt {save('lower.tif', LAND.astype(dtype) * 70_000)} {save('upper.tif', with_gap(gap, dtype) * 70_000)}")
+    zones = any_cli.census(save("land.tif", LAND), "--regions", "it.vrt")["regions"]
+    assert {int(zone["region"]) / 70_000: zone["landscape"]["cells"] for zone in zones} == counts(LAND)
+
+
+def test_the_warnings_of_zones_name_their_file(cli):
+    shell(f"gdal_translate -a_scale 2 {save('land.tif', LAND)} it.tif")
+    assert "The zones it.tif: The band has a scale of 2" in str(cli.census("land.tif", "--regions", "it.tif")["warnings"])
+
+
 def test_a_file_that_is_cut_short_is_refused_in_every_role(cli):
     cli("import", save("land.tif", LAND), "--to", "old")
     shell("gdal_translate -of ENVI land.tif it.bil")

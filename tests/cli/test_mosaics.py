@@ -217,14 +217,15 @@ def test_a_mosaic_that_was_resampled_to_an_aligned_grid_needs_a_warp(cli):
 def test_cells_outside_a_valid_range_are_no_data_in_a_list_and_need_a_fill_value_beneath_a_warp(cli):
     cells = np.repeat(np.uint8([1, 2, 3, 100]), 100).reshape(20, 20)
 
-    def write(nodata):
+    def write(nodata, south=2999700):
         shell(f"gdal_translate {tile('map.tif', cells, 0, nodata=nodata)} map.nc")
         with netCDF4.Dataset("map.nc", "a") as file:
             file["Band1"].valid_range = np.uint8([1, 3])
-        shell("gdalwarp -overwrite -dstnodata 255 -te 4000000 2999700 4000600 3000000 map.nc warp.vrt")
+        shell(f"gdalwarp -overwrite -dstnodata 255 -te 4000000 {south} 4000600 3000000 map.nc warp.vrt")
         return "warp.vrt"
 
-    assert "give it a _FillValue" in cli.refusal("run", write(None))
+    assert "give it a _FillValue" in cli.refusal("run", write(None, south=2999520))  # One row of them shows.
+    assert cells_of(cli.census(write(None, south=2999550))) == counts_of(cells, but=(100,))
     assert cells_of(cli.census(joined(["map.nc"]))) == counts_of(cells, but=(100,))
     assert cells_of(cli.census(write(255))) == {1: 100, 2: 100}
 

@@ -49,9 +49,29 @@ def test_the_valid_range_of_unsigned_bytes_holds_for_their_unsigned_values(any_c
         assert cells_by_class(any_cli, name) == counts(CCI[(CCI <= 220) & (CCI.view("int8") != fill)]), name
 
 
-def test_unsigned_bytes_that_gdal_cannot_read_are_refused_for_that(any_cli):
+def test_unsigned_bytes_that_gdal_cannot_read_are_refused_for_that_only_in_a_vrt(any_cli):
     netcdf(CCI.view("int8"), 0, "NETCDF4", _Unsigned="true", valid_min=np.int32(1), valid_max=np.int32(220))
-    assert "marked _Unsigned" in any_cli.refusal("run", "map.nc")
+    assert cells_by_class(any_cli, "map.nc") == counts(CCI[CCI <= 220])
+    shell("gdalbuildvrt list.vrt map.nc")
+    assert "marked _Unsigned" in any_cli.refusal("run", "list.vrt")
+
+
+@pytest.mark.parametrize("way", [1, -1], ids=["from the north", "from the south"])
+@pytest.mark.parametrize("dtype, codes", [("uint8", [10, 50, 130, 210]), ("uint16", [10_000, 20_000, 40_000, 50_000])])
+def test_unsigned_cells_of_netcdf_4_lie_in_their_places(any_cli, dtype, codes, way):
+    cells = squares(codes, 1200, dtype=dtype)
+    cells[:300] = squares(codes[:2], 1200, dtype=dtype)[:300]
+    with netCDF4.Dataset("map.nc", "w", format="NETCDF4") as file:
+        file.createDimension("time", 2)
+        for name, unit, centres in ("lat", "degrees_north", (52 - np.arange(1200) / 360)[::way]), ("lon", "degrees_east", np.arange(1200) / 360):
+            file.createDimension(name, 1200)
+            file.createVariable(name, "f8", (name,))[:] = centres
+            file[name].units = unit
+        cover = file.createVariable("cover", dtype[1:], ("time", "lat", "lon"), zlib=True, chunksizes=(1, 250, 250), fill_value=0)
+        cover[:] = np.stack([cells.T, cells[::way]]).view(dtype[1:])
+        cover.setncattr("_Unsigned", "true")
+    assert cells_by_class(any_cli, "map.nc", "--band", 2) == counts(cells)
+    assert cells_by_class(any_cli, "map.nc", "--band", 2, "--window", "33,111,400,500") == counts(cells[111:611, 33:433])
 
 
 def test_a_warp_of_bytes_whose_sign_gdal_mistakes_is_refused_with_a_remedy(cli):

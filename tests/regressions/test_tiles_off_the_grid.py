@@ -90,9 +90,9 @@ def test_e80_a_window_that_cuts_cells_is_counted_as_gdal_shows_it(cli):
     assert cells_by_class(cli.census("part.vrt")) == counts_of(gdal.Open("part.vrt").ReadAsArray())
 
 
-def test_e80_such_a_window_without_a_no_data_value_is_counted_once_its_zeros_are_explained(cli):
+def test_e80_such_a_window_without_a_no_data_value_is_counted_too(cli):
     gdal.Translate(here("part.vrt"), write_map(here("land.tif")), options="-srcwin 10.7 20.3 100 100 -r mode").FlushCache()
-    check_asks_for_no_data(cli, "part.vrt")
+    assert cli.census("part.vrt")["classes"] == cli.census("part.vrt", "--nodata", "none")["classes"]
     assert cells_by_class(cli.census("part.vrt", "--nodata", "none")) == counts_of(gdal.Open(here("part.vrt")).ReadAsArray())
 
 
@@ -176,7 +176,10 @@ def halved(cols, west=500_040, nodata=255, **how):
 
 @pytest.mark.parametrize("cols", [pytest.param(100, marks=control), 101])
 def test_f82_a_coarsened_map_of_odd_width_can_be_resampled(cli, cols):
-    check_asks_for_no_data(cli, halved(cols, nodata=None))
+    if cols % 2:
+        check_asks_for_no_data(cli, halved(cols, nodata=None))
+    else:
+        assert cells_by_class(cli.census(halved(cols, nodata=None))) == {1: 625}
     assert cells_by_class(cli.census(halved(cols))) == {1: 625}
 
 

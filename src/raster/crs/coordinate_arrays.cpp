@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/json.h"
+#include "raster/blocks.h"
 #include "raster/valid_range.h"
 
 namespace patchcensus {
@@ -289,6 +290,44 @@ Dataset with_known_row_order(Dataset dataset) {
                                  without_valid_range, nullptr));
   GDAL(CPLSetThreadLocalConfigOption)(setting, nullptr);
   return again;
+}
+
+bool read_from_variable(GDALRasterBandH band, const Rect& rect, uint8_t* values) {
+  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
+  const Variable variable = variable_of(dataset);
+  if (!variable.array) return false;
+  const Coordinates stored = coordinates_of(variable.array);
+  if (std::ranges::none_of(stored, &Coordinate::has_values) && was_written_by_gdal(dataset))
+    return false;
+  const auto type =
+      owned(GDAL(GDALMDArrayGetDataType)(variable.array.get()), GDAL(GDALExtendedDataTypeRelease));
+  const int64_t bytes = value_bytes_of(band);
+  const std::vector<Dimension> dimensions = dimensions_of(variable.array);
+  if (dimensions.size() < 2 ||
+      std::cmp_not_equal(GDAL(GDALExtendedDataTypeGetSize)(type.get()), bytes))
+    return false;
+
+  const size_t y = dimensions.size() - 2;
+  std::vector<GUInt64> start(dimensions.size());
+  std::vector<size_t> count(dimensions.size(), 1);
+  for (size_t i = y, rest = GDAL(GDALGetBandNumber)(band) - 1; i-- > 0;) {
+    const size_t size = GDAL(GDALDimensionGetSize)(dimensions[i].get());
+    start[i] = rest % size;
+    rest /= size;
+  }
+  const bool is_reversed = reverses_rows(dataset, stored);
+  start[y] = is_reversed ? rect_of(band).rows - rect.end_row() : rect.row;
+  start[y + 1] = rect.col;
+  count[y] = rect.rows;
+  count[y + 1] = rect.cols;
+  const ErrorTrap trap;
+  const int done = GDAL(GDALMDArrayRead)(variable.array.get(), start.data(), count.data(), nullptr,
+                                         nullptr, type.get(), values, nullptr, 0);
+  const auto row = [&](int64_t number) { return values + number * rect.cols * bytes; };
+  for (int64_t top = 0; is_reversed && top < rect.rows / 2; ++top) {
+    std::swap_ranges(row(top), row(top + 1), row(rect.rows - 1 - top));
+  }
+  return done != 0 && !trap.sprung();
 }
 
 bool is_turned_over_by_gdal(GDALDatasetH dataset) {

@@ -4,6 +4,7 @@
 // and it takes the last dimension for x whatever that is called.
 #pragma once
 
+#include "grid/rect.h"
 #include "raster/crs/coordinates.h"
 #include "raster/gdal.h"
 
@@ -36,5 +37,9 @@ namespace patchcensus {
 
 // Whether GDAL would put the rows in that order by itself. It looks at y only if that has a unit.
 [[nodiscard]] bool gdal_knows_row_order(GDALDatasetH dataset);
+
+// Reads a band's cells from its variable, as they are stored. GDAL cannot read them as a raster if
+// they are marked _Unsigned in netCDF-4. Requires: its dataset is from with_known_row_order().
+[[nodiscard]] bool read_from_variable(GDALRasterBandH band, const Rect& rect, uint8_t* values);
 
 }  // namespace patchcensus

@@ -242,6 +242,8 @@ Result<RegionLayer> read_layer(const std::string& path, const std::string& field
   if (std::string_view(GDAL(OGR_L_GetName)(layer)) == zones_layer) {
     for (Region& zone : found.regions) zone.is_merged = false;  // Its parts need no warning.
     cut_long_edges(found.regions);
+    for (const std::string& each : Snapshot::current()->warnings())
+      found.warnings.push_back(fmt::format("The zones {}: {}", path, each));
   }
   if (!is_utf8) found.warnings.push_back(warning_of_encoding(path));
   if (const auto fields = fields_of(layer); is_numbered && number > 1 && !fields.empty()) {

@@ -41,13 +41,56 @@ bool only_describes_a_file(const VrtBand& vrt, const Rect& map) {
          cells_of(file, 1 - rounding, map) == map;
 }
 
+bool is_covered(const Rect& rect, std::span<const Rect> covers) {
+  if (rect.empty() || covers.empty()) return rect.empty();
+  const Rect cut = intersect(rect, covers.front());
+  if (cut.empty()) return is_covered(rect, covers.subspan(1));
+  const std::array rest{Rect{rect.col, rect.row, rect.cols, cut.row - rect.row},
+                        Rect{rect.col, cut.row, cut.col - rect.col, cut.rows},
+                        Rect{cut.end_col(), cut.row, rect.end_col() - cut.end_col(), cut.rows},
+                        Rect{rect.col, cut.end_row(), rect.cols, rect.end_row() - cut.end_row()}};
+  return std::ranges::all_of(rest,
+                             [&](const Rect& part) { return is_covered(part, covers.subspan(1)); });
+}
+
+bool fills_its_place(const VrtMember& member, VrtKind kind) {
+  if (!member.used || member.hidden || member.changes_values) return false;
+  if (kind != VrtKind::warped) {
+    return !member.uses_mask && !member.built_from.empty() &&
+           Rect{0, 0, member.built_shape.cols, member.built_shape.rows}.contains(*member.used);
+  }
+  const auto source = open_dataset(member.path);
+  if (!source || member.band < 1 || member.band > GDAL(GDALGetRasterCount)(source->get()))
+    return false;
+  GDALRasterBandH band = GDAL(GDALGetRasterBand)(source->get(), member.band);
+  return !marks_gaps(band) && rect_of(band).contains(*member.used);
+}
+
+// A gap would lie next to some member. A finer VRT above would show even a sliver of a cell.
+bool has_no_gap(const VrtBand& vrt, const Rect& map, int depth) {
+  const double share = depth == 0 ? 0.5 - rounding : 1 - 1e-9;
+  std::vector<Rect> places;
+  for (const VrtMember& member : vrt.members) {
+    if (vrt.has_function || !fills_its_place(member, vrt.kind)) return false;
+    const Rect place = vrt.kind == VrtKind::warped ? map : cells_of(member, share, map);
+    if (!place.empty()) places.push_back(place);
+  }
+  const TileIndex index(places);
+  return !places.empty() && std::ranges::all_of(places, [&](const Rect& place) {
+    const Rect around = intersect(grown(place, 1), map);
+    std::vector<Rect> near;
+    for (const size_t other : index.touching(around)) near.push_back(places[other]);
+    return is_covered(around, near);
+  });
+}
+
 // We suggest --nodata only for the VRT that was named. Another's own value would become a class.
 // Without `keeps_zeros`, a VRT above this one turns its zeros into another value.
 Result<> check_marks_gaps(GDALRasterBandH band, const VrtBand& vrt, int depth, bool keeps_zeros) {
   const RasterOptions& options = Snapshot::current()->options();
   if (vrt.marks_gaps || options.nodata == no_data) return {};
   if (keeps_zeros && options.says_what_zero_is()) return {};
-  if (only_describes_a_file(vrt, rect_of(band))) return {};
+  if (only_describes_a_file(vrt, rect_of(band)) || has_no_gap(vrt, rect_of(band), depth)) return {};
   const std::string path = text_of(GDAL(GDALGetDescription)(GDAL(GDALGetBandDataset)(band)));
   const char* remedy =
       "make it again with gdalbuildvrt -vrtnodata VALUE or gdal_translate -a_nodata";
@@ -152,18 +195,6 @@ bool function_exposes_nodata(GDALRasterBandH band, const VrtBand& vrt) {
                         1);
   return !std::isnan(value) && value != (options.nodata ? options.nodata : vrt.nodata) &&
          !options.fill.covers(value);
-}
-
-bool is_covered(const Rect& rect, std::span<const Rect> covers) {
-  if (rect.empty() || covers.empty()) return rect.empty();
-  const Rect cut = intersect(rect, covers.front());
-  if (cut.empty()) return is_covered(rect, covers.subspan(1));
-  const std::array rest{Rect{rect.col, rect.row, rect.cols, cut.row - rect.row},
-                        Rect{rect.col, cut.row, cut.col - rect.col, cut.rows},
-                        Rect{cut.end_col(), cut.row, rect.end_col() - cut.end_col(), cut.rows},
-                        Rect{rect.col, cut.end_row(), rect.cols, rect.end_row() - cut.end_row()}};
-  return std::ranges::all_of(rest,
-                             [&](const Rect& part) { return is_covered(part, covers.subspan(1)); });
 }
 
 Result<> check_makes_up_no_cells(const VrtBand& vrt, const Rect& map) {

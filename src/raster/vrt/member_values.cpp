@@ -29,17 +29,21 @@ enum class Among : uint8_t { shown, masked };
 
 // `check` gets the values of those cells, as GDAL reads them. `mask` may be null.
 Result<> check_each_value(GDALRasterBandH band, GDALRasterBandH mask, Among cells,
-                          const std::string& name, const std::function<Result<>(double)>& check) {
+                          const VrtMember& member, const std::function<Result<>(double)>& check) {
+  // A method that mixes cells reaches further.
+  const Rect used = member.used && !member.mixes_cells ? *member.used : rect_of(band);
   TRY_ASSIGN(const Layout layout, choose_layout(band));
   const int bytes = value_bytes_of(band);
   double passed = NAN;
-  for (const Rect& rect : tiles_of(rect_of(band), layout.chunk)) {
+  for (const Rect& chunk : tiles_of(rect_of(band), layout.chunk)) {
+    const Rect rect = intersect(chunk, used);
+    if (rect.empty()) continue;
     std::vector<uint8_t> stored(rect.cell_count() * bytes);
     std::vector<uint8_t> valid(rect.cell_count(), 1);
     const ErrorTrap trap;
     if (!read_values(band, rect, stored.data(), rect.cols) ||
         (mask != nullptr && !read_mask(mask, rect, valid.data())) || trap.sprung()) {
-      return unreadable(name, trap);
+      return unreadable(shown_name_of(member.path), trap);
     }
     std::vector<double> row(rect.cols);
     for (size_t start = 0; start < valid.size(); start += row.size()) {
@@ -58,7 +62,7 @@ Result<> check_masked_cells_are_clear(const VrtMember& member, GDALRasterBandH b
   GDALRasterBandH mask = mask_of(band);
   if (mask == nullptr) return {};
   const std::string name = shown_name_of(member.path);
-  return check_each_value(band, mask, Among::masked, name, [&](double value) -> Result<> {
+  return check_each_value(band, mask, Among::masked, member, [&](double value) -> Result<> {
     if (is_same_value(value, member.hidden)) return {};
     return fail(Problem::bad_input,
                 "The masked cells of {} would replace those of the tile beneath it, as class {}; "
@@ -79,7 +83,7 @@ Result<> check_fill_is_clear(const VrtMember& member, const Conversion& into,
     return {};
   const std::string name = shown_name_of(member.path);
   GDALRasterBandH mask = member.uses_mask ? mask_of(band) : nullptr;
-  return check_each_value(band, mask, Among::shown, name, [&](double value) -> Result<> {
+  return check_each_value(band, mask, Among::shown, member, [&](double value) -> Result<> {
     const auto is_it = [&](double each) { return is_same_value(each, value); };
     if (value == member.hidden || (std::ranges::none_of(left_out, is_it) &&
                                    value != options.nodata && !options.fill.covers(value)))
@@ -140,7 +144,7 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
       member.hidden == 0 ||
       (into.keeps_values && (into.nodata == 0 || Snapshot::current()->options().nodata == 0));
   GDALRasterBandH mask = member.uses_mask && !invalid ? mask_of(band) : nullptr;
-  return check_each_value(band, mask, Among::shown, name, [&](double read) -> Result<> {
+  return check_each_value(band, mask, Among::shown, member, [&](double read) -> Result<> {
     const double value = wraps && read > INT8_MAX ? read - 256 : read;
     if (value == invalid && !leaves_zeros_out) {
       return fail(Problem::bad_input,

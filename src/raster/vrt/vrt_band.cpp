@@ -56,6 +56,40 @@ std::string describe(std::string_view cols, std::string_view rows, std::string_v
   return fmt::format("{} x {} cells of {}", cols, rows, type == "Int8" ? "Byte" : type);
 }
 
+std::optional<Rect> cells_between(double left, double top, double right, double bottom) {
+  constexpr double rounding = 1e-6;
+  if (!(std::abs(left) + std::abs(top) + std::abs(right) + std::abs(bottom) < 1e12))
+    return std::nullopt;
+  const int64_t col = std::llrint(std::floor(std::min(left, right) + rounding));
+  const int64_t row = std::llrint(std::floor(std::min(top, bottom) + rounding));
+  return Rect{col, row, std::llrint(std::ceil(std::max(left, right) - rounding)) - col,
+              std::llrint(std::ceil(std::max(top, bottom) - rounding)) - row};
+}
+
+// Only of a warp that neither reprojects, rotates nor cuts.
+std::optional<Rect> cells_used_by(const CPLXMLNode* warp, const Rect& map) {
+  const CPLXMLNode* base = child_of(warp, "Transformer");
+  if (const CPLXMLNode* rough = child_of(base, "ApproxTransformer"))
+    base = child_of(rough, "BaseTransformer");
+  const CPLXMLNode* steps = child_of(base, "GenImgProjTransformer");
+  const auto is_affine = [](const CPLXMLNode* step) {
+    return std::string_view(step->pszValue).ends_with("GeoTransform");
+  };
+  if (steps == nullptr || has(warp, "Cutline") ||
+      !std::ranges::all_of(children_of(steps), is_affine))
+    return std::nullopt;
+  std::array edges{0.0, 0.0, static_cast<double>(map.cols), static_cast<double>(map.rows)};
+  for (const char* step : {"DstGeoTransform", "SrcInvGeoTransform"}) {
+    std::vector<double> t;
+    for (const std::string_view term : split(text_at(steps, step), ','))
+      t.push_back(parse_number<double>(term).value_or(NAN));
+    if (t.size() != 6 || t[2] != 0 || t[4] != 0) return std::nullopt;
+    edges = {t[0] + t[1] * edges[0], t[3] + t[5] * edges[1], t[0] + t[1] * edges[2],
+             t[3] + t[5] * edges[3]};
+  }
+  return cells_between(edges[0], edges[1], edges[2], edges[3]);
+}
+
 VrtMember member_of(const CPLXMLNode* source, const Rect& map,
                     const std::filesystem::path& folder) {
   static const std::set<std::string_view> placing{
@@ -132,6 +166,11 @@ Result<> compare_with_its_text(GDALRasterBandH band, const Elements& loaded, Vrt
     vrt.members[i].built_from = describe(text_at(written[i], "SourceProperties.RasterXSize"),
                                          text_at(written[i], "SourceProperties.RasterYSize"),
                                          text_at(written[i], "SourceProperties.DataType"));
+    const auto side = [&](const char* key) {
+      return parse_number<int>(text_at(written[i], key)).value_or(0);
+    };
+    vrt.members[i].built_shape = {side("SourceProperties.RasterXSize"),
+                                  side("SourceProperties.RasterYSize")};
   }
   return {};
 }
@@ -155,6 +194,9 @@ Result<> add_members(GDALRasterBandH band, const CPLXMLNode* element, VrtBand& v
     VrtMember& member = vrt.members[i];
     member.has_stated_unit = has_stated_unit;
     member.crs_unit_m = crs_unit_m;
+    if (const auto& [x, y] = member.spans; member.has_place) {
+      member.used = cells_between(x.from, y.from, x.from + x.from_size, y.from + y.from_size);
+    }
     const bool is_averaged = sources[i]->pszValue == std::string_view("AveragedSource");
     member.mixes_cells = (member.is_resampled() || !is_on_grid(member)) &&
                          (is_averaged || mixes(text_at(sources[i], "resampling")));
@@ -187,7 +229,8 @@ void add_warp(GDALRasterBandH band, const CPLXMLNode* warp, VrtBand& vrt) {
                   .band = band_at(mapping, "src"),
                   .hidden = number_at(mapping, "SrcNoDataReal"),
                   .uses_mask = true,
-                  .mixes_cells = mixes(text_at(warp, "ResampleAlg"))}};
+                  .mixes_cells = mixes(text_at(warp, "ResampleAlg")),
+                  .used = cells_used_by(warp, rect_of(band))}};
   vrt.marks_gaps = has(warp, "DstAlphaBand") || has(mapping, "DstNoDataReal");
   vrt.working_type = GDAL(GDALGetDataTypeByName)(text_at(warp, "WorkingDataType").data());
   vrt.avoids_nodata =

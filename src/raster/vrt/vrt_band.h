@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "grid/rect.h"
 #include "raster/gdal.h"
 
 namespace patchcensus {
@@ -41,6 +42,11 @@ struct VrtMember {
 
   // Its columns, rows and type of cells when the VRT was built. Empty if the VRT does not say.
   std::string built_from;
+  Shape built_shape;
+
+  // The member's cells that the VRT draws on, which may reach beyond it. Nothing if that is not
+  // known, as for a warp to another CRS.
+  std::optional<Rect> used;
 
   // Whether the VRT says in what unit its coordinates are, apart from its CRS.
   bool has_stated_unit = false;
