@@ -8,8 +8,8 @@
 
 **Fix.** The coordinates are held against `attrs["transform"]` whenever that is there. That mended `rio.write_crs`, but a clip deletes that attribute.
 A run of stackstac 0.5.1 itself showed that its cubes also have `attrs["spec"]`, with the same grid, which outlasts a clip. That is now read too (`corner_coordinates.py`).
-Where corners and centres look alike, the user is asked for `cell_size` and `origin`. That is so after thinning or coarsening by an even step, and for a cube that has only its coordinate `epsg` left.
+Where corners and centres look alike, the user is asked for `cell_size` and `origin`. That is so after thinning or coarsening by an even step, and for a cube that has only its coordinate `epsg` left. So it is for an array with no sign at all, if a cube in memory has its coordinates as corners.
 
-**Test.** `tests/cli/test_origins_of_arrays.py`. The handmade cube of `test_c203_` lacked `spec`, so after its clip it equalled a sound map. It now has it.
+**Test.** `test_c203_`, and `tests/cli/test_origins_of_arrays.py`.
 
 **Cost.** A thinned or coarsened cube is asked about even if it was made with `xy_coords="center"`.

@@ -43,8 +43,8 @@ def descends_from(layer: Any, array: Any, key: str = "GeoTransform") -> bool:
     return layer is array or (isinstance(mark := _mark_of(layer, key), str) and _mark_of(array, key) is mark)
 
 
-def opened_arrays(layer: Any) -> list[Any]:
-    """Those in memory that name a file and have the layer's dimensions. Its origins come first."""
+def arrays_in_memory(layer: Any) -> list[Any]:
+    """Those that have the layer's dimensions."""
     import xarray
 
     found = []
@@ -52,7 +52,13 @@ def opened_arrays(layer: Any) -> list[Any]:
     for each in [each for each in gc.get_objects() if type(each) in kinds]:
         with contextlib.suppress(AttributeError):  # Another thread may be building it.
             arrays = each.data_vars.values() if type(each) is xarray.Dataset else [each]
-            found += [array for array in arrays if array.encoding.get("source") and {*layer.dims} <= {*array.dims}]
+            found += [array for array in arrays if {*layer.dims} <= {*array.dims}]
+    return found
+
+
+def opened_arrays(layer: Any) -> list[Any]:
+    """Those of them that name a file. The layer's origins come first."""
+    found = (array for array in arrays_in_memory(layer) if array.encoding.get("source"))
     return sorted(found, key=lambda array: (array is not layer, not descends_from(layer, array)))
 
 

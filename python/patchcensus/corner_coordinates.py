@@ -4,6 +4,8 @@ from typing import Any
 
 import numpy as np
 
+from .array_origins import arrays_in_memory
+
 
 def grid_in_attributes(array: Any) -> tuple[float, ...] | None:
     """In GDAL's order. A clip in rioxarray deletes `transform`, and leaves stackstac's `spec`."""
@@ -23,7 +25,7 @@ def with_centres(layer: Any) -> Any:
     if (grid := grid_in_attributes(layer)) is None:
         # Computing may drop the attributes. stackstac lays the grid's lines on multiples of the cell size.
         are_centres = all(_are_whole(axis / (axis[1] - axis[0]) + 0.5) for axis in (x, y) if np.any(np.diff(axis[:2])))
-        return layer if are_centres or not is_from_stackstac else None
+        return None if (is_from_stackstac and not are_centres) or _is_cut_from_corners(layer) else layer
     if not (grid[1] and grid[5]):
         return layer
     axes = (x - grid[0]) / grid[1], (y - grid[3]) / grid[5]
@@ -34,6 +36,16 @@ def with_centres(layer: Any) -> Any:
     if not _are_whole(lines):
         return layer
     return layer.assign_coords(x=("x", x + grid[1] / 2, layer.x.attrs), y=("y", y + grid[5] / 2, layer.y.attrs))
+
+
+def _is_cut_from_corners(layer: Any) -> bool:
+    """Whether a cube in memory has these very coordinates, and shows that they are corners."""
+    if "source" in layer.encoding or "AREA_OR_POINT" in layer.attrs:  # A reader of files gives centres.
+        return False
+    cubes = (each for each in arrays_in_memory(layer) if hasattr(each.attrs.get("transform"), "to_gdal"))
+    return any(
+        all(np.isin(layer[name], cube[name]).all() for name in "xy") and with_centres(cube) is not cube for cube in cubes
+    )
 
 
 def _are_whole(numbers: Any) -> bool:

@@ -1,13 +1,18 @@
 # What a job can give: metrics, tables of patches, and maps.
 
 census <- function(x, ...) {
-  options <- list(...)
+  metrics_from(x, list(...))
+}
+
+# `per_map` names the options that count each map's own cells, whatever their size.
+metrics_from <- function(x, options, per_map = NULL) {
   if (identical(options[["kind"]], "change")) refuse("Compare two maps with compare_maps().")
   files <- files_matching(x)
   maps <- if (is.null(files)) layers_of(x) else as.list(files)
   if (length(maps) == 0) refuse("Give at least one map.")
-  jobs <- lapply(in_fewest_commands(maps, options), run_job, options)
+  jobs <- lapply(if (is.null(per_map)) in_fewest_commands(maps, options) else maps, run_job, options)
   check_one_place(jobs, options)
+  check_one_cell_size(jobs, options, per_map)
   table <- metrics_by_layer(jobs, keeps_names = length(maps) == 1 || !is.null(files))
   # The program names layers only if it is given several maps.
   if (!is.null(files) && is.numeric(table$layer)) table$layer <- stems_of(files)[table$layer]
@@ -31,15 +36,21 @@ patch_links <- function(x, radius, ...) {
   table_from(x, list(..., radius = radius), "links")
 }
 
-table_from <- function(x, options, output) {
+table_from <- function(x, options, output, per_map = NULL) {
   options[[output]] <- TRUE
-  by_layer(x, function(map) {
+  files <- files_matching(x)
+  jobs <- lapply(if (is.null(files)) layers_of(x) else files, function(map) {
     file <- tempfile(fileext = ".csv")
     on.exit(unlink(file))
     job <- run_job(map, options, files = structure(file, names = output))
     table <- with_region_values(read_rows(file), job$region_values)
-    if (output == "polygons") with_outlines(table, job$result$run$map$crs) else table
+    c(job, list(table = if (output == "polygons") with_outlines(table, job$result$run$map$crs) else table))
   })
+  check_one_place(jobs, options)
+  check_one_cell_size(jobs, options, per_map)
+  names <- if (is.null(files)) seq_along(jobs) else stems_of(files)
+  tables <- Map(function(job, name) tibble::add_column(job$table, layer = name, .before = 1), unname(jobs), names)
+  if (length(tables) == 1) tables[[1]] else do.call(rbind, tables)
 }
 
 patch_map <- function(x, with = "id", filename = tempfile(fileext = ".tif"), overwrite = FALSE,
@@ -112,16 +123,6 @@ run_job <- function(map, options, files = character(), overwrite = FALSE,
   for (sentence in unique(unlist(lapply(results, warnings_in)))) caution(sentence)
   # A buffer is named by its point and its radius, as in "A 500m".
   list(result = result, region_values = if (is.null(options[["radii"]])) regions[c("names", "values")])
-}
-
-by_layer <- function(x, table_of) {
-  files <- files_matching(x)
-  layers <- if (is.null(files)) layers_of(x) else as.list(files)
-  names <- if (is.null(files)) seq_along(layers) else stems_of(files)
-  tables <- lapply(seq_along(layers), function(layer) {
-    tibble::add_column(table_of(layers[[layer]]), layer = names[layer], .before = 1)
-  })
-  if (length(tables) == 1) tables[[1]] else do.call(rbind, tables)
 }
 
 # The job's JSON, as a list. The program judges the names and the values.

@@ -39,6 +39,23 @@ check_one_place <- function(jobs, options) {
   }
 }
 
+# Likewise. A result's job also has the sizes that were only implied.
+check_one_cell_size <- function(jobs, options, per_map) {
+  if (length(jobs) < 2) return()
+  runs <- lapply(jobs, function(job) results_in(job$result)[[1]]$run)
+  given <- c(Filter(Negate(is.null), options), runs[[1]]$job)
+  sizes <- intersect(setdiff(c("edge_depth", "edge_width", "radius", "side", "mmu"), per_map), names(given))
+  in_cells <- Filter(function(name) !all(grepl("(m|m2|ha)$", given[[name]])), sizes)
+  first <- runs[[1]]$map
+  differs <- vapply(runs, function(run) {
+    !identical(run$map$unit, first$unit) || any(abs(unlist(run$map$cell_size) / unlist(first$cell_size) - 1) > 0.01)
+  }, NA)
+  if (length(in_cells) > 0 && any(differs)) {
+    refuse("The maps 1 and ", which(differs)[1], " have different cells, so the ", in_cells[1], " in cells has ",
+           "another size in each; give it with a unit if it takes one, or take one map at a time.")
+  }
+}
+
 # As on a cluster, only * is special. NULL if `x` is no pattern or matches no file.
 files_matching <- function(x) {
   if (!is.character(x) || length(x) != 1 || !grepl("*", x, fixed = TRUE) || file.exists(x)) return(NULL)

@@ -25,10 +25,10 @@ calculate_lsm <- function(landscape, level = NULL, metric = NULL, what = NULL, d
   options <- list(convention = "landscapemetrics", map_units = map_units, connectivity = directions,
                   count_boundary = count_boundary, max_classes = classes_max,
                   edge_depth = if (any(wanted$needs_cores)) edge_depth)
-  job <- c(list(landscape), options, list(...))
+  options <- c(options, list(...))
   is_patch <- wanted$level == "patch"
-  table <- rbind(if (any(is_patch)) patch_rows(job, wanted[is_patch, ]),
-                 if (!all(is_patch)) summary_rows(job, wanted[!is_patch, ]))
+  table <- rbind(if (any(is_patch)) patch_rows(landscape, options, wanted[is_patch, ]),
+                 if (!all(is_patch)) summary_rows(landscape, options, wanted[!is_patch, ]))
   table[order(table$layer, table$level, table$metric, table$class, table$id, method = "radix"), ]
 }
 
@@ -63,15 +63,20 @@ metric_catalogue <- function(map) {
   jsonlite::parse_json(call_program(c("metrics", "--format=json")))
 }
 
-summary_rows <- function(job, wanted) {
-  table <- do.call(census, c(job, list(metrics = unique(wanted$metric))))
+# That package defines the edge depth in each landscape's own cells. A series is refused if those differ.
+summary_rows <- function(landscape, options, wanted) {
+  options <- c(options, list(metrics = unique(wanted$metric)))
+  table <- tryCatch(metrics_from(landscape, options), patchcensus_error = function(error) {
+    if (!grepl("edge depth counts cells|edge_depth in cells", conditionMessage(error))) stop(error)
+    metrics_from(landscape, options, per_map = "edge_depth")
+  })
   table[paste(table$level, table$metric) %in% paste(wanted$level, wanted$metric), ]
 }
 
-patch_rows <- function(job, wanted) {
+patch_rows <- function(landscape, options, wanted) {
   more <- setdiff(wanted$metric, names(patch_columns))
-  options <- list(metrics = "np", patch_metrics = if (length(more) > 0) more)
-  patches <- do.call(patch_table, c(job, options))
+  options <- c(options, list(metrics = "np", patch_metrics = if (length(more) > 0) more))
+  patches <- table_from(landscape, options, "patches", per_map = "edge_depth")
   columns <- c(patch_columns, structure(more, names = more))
   id <- sequence(rle(patches$layer)$lengths)
   do.call(rbind, lapply(wanted$metric, function(name) {
