@@ -20,6 +20,9 @@ constexpr int sip_bytes = 64 << 10;
 constexpr int connect_timeout_ms = 2'000;
 constexpr uint16_t usual_port = 4222;
 
+constexpr int notices_per_subscription = 2;
+constexpr std::chrono::seconds renew_notices_after(20);  // In case one was lost.
+
 template <class T, void (*destroy)(T*)>
 using Owned = std::unique_ptr<T, std::integral_constant<void (*)(T*), destroy>>;
 
@@ -63,12 +66,8 @@ class Connection final : public NatsConnection {
     natsConnection* connection = nullptr;
     TRY(check(natsConnection_Connect(&connection, options), Problem::unavailable));
     connection_.reset(connection);
-    for (const std::string& subject : subjects) {
-      natsSubscription* subscription = nullptr;
-      TRY(check(natsConnection_SubscribeSync(&subscription, connection, subject.c_str()),
-                Problem::unavailable));
-      subscriptions_.emplace_back(subscription);
-    }
+    for (const std::string& subject : subjects)
+      TRY(subscribe(subscriptions_.emplace_back(Subscription{subject})));
     return {};
   }
 
@@ -96,20 +95,46 @@ class Connection final : public NatsConnection {
 
   Result<> read(const std::function<void(const Incoming&)>& take) override {
     natsConnection_ProcessReadEvent(connection_.get());
-    for (const auto& subscription : subscriptions_) {
+    for (Subscription& subscription : subscriptions_) {
       uint64_t count = 0;
-      natsSubscription_QueuedMsgs(subscription.get(), &count);
+      natsSubscription_QueuedMsgs(subscription.handle.get(), &count);
       for (; count > 0; --count) {
         natsMsg* message = nullptr;
-        if (natsSubscription_NextMsg(&message, subscription.get(), 0) != NATS_OK) continue;
+        if (natsSubscription_NextMsg(&message, subscription.handle.get(), 0) != NATS_OK) continue;
         const Owned<natsMsg, natsMsg_Destroy> owned(message);
         take(incoming_from(message));
+        ++subscription.messages;
       }
+      if (subscription.subject.starts_with(notice_prefix) &&
+          (subscription.messages >= notices_per_subscription ||
+           std::chrono::steady_clock::now() > subscription.since + renew_notices_after))
+        TRY(subscribe(subscription));
     }
     return check_open();
   }
 
  private:
+  struct Subscription {
+    std::string subject;
+    Owned<natsSubscription, natsSubscription_Destroy> handle;
+    uint64_t messages = 0;
+    std::chrono::steady_clock::time_point since;
+  };
+
+  Result<> subscribe(Subscription& subscription) {
+    subscription.handle.reset();
+    natsSubscription* handle = nullptr;
+    TRY(check(
+        natsConnection_SubscribeSync(&handle, connection_.get(), subscription.subject.c_str()),
+        Problem::unavailable));
+    subscription.handle.reset(handle);
+    subscription.messages = 0;
+    subscription.since = std::chrono::steady_clock::now();
+    if (!subscription.subject.starts_with(notice_prefix)) return {};
+    return check(natsSubscription_AutoUnsubscribe(handle, notices_per_subscription),
+                 Problem::unavailable);
+  }
+
   static natsStatus attach(void** context, void* self, natsConnection*, natsSock socket) {
     *context = self;
     fcntl(socket, F_SETFD, FD_CLOEXEC);  // The servers that we start must not inherit it.
@@ -135,7 +160,7 @@ class Connection final : public NatsConnection {
   }
 
   Owned<natsConnection, natsConnection_Destroy> connection_;
-  std::vector<Owned<natsSubscription, natsSubscription_Destroy>> subscriptions_;
+  std::vector<Subscription> subscriptions_;
   std::deque<Outgoing> waiting_;
   uint64_t published_bytes_ = 0;
   uint64_t departed_bytes_ = 0;

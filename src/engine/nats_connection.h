@@ -49,6 +49,11 @@ class NatsConnection {
   [[nodiscard]] virtual int socket() const = 0;
 };
 
+// The server does not ping a client to which it has just delivered something, so regular notices to
+// all would keep a frozen one connected. A subscription to a subject that begins with this
+// therefore lasts for only a few messages, and the connection renews it as it reads.
+inline constexpr std::string_view notice_prefix = "in.notice.";
+
 class NatsDialer {
  public:
   virtual ~NatsDialer() = default;

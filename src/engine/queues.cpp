@@ -85,7 +85,7 @@ std::string prefix_for_making_queues(const std::string& control_password) {
 }
 
 std::string subject_for_unpulled_queues(uint32_t format_version) {
-  return fmt::format("in.unpulled.{}", format_version);
+  return fmt::format("{}unpulled.{}", notice_prefix, format_version);
 }
 
 Instant QueueSetup::advance(Instant now) {
