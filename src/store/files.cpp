@@ -41,6 +41,15 @@ std::error_code last_error() {
   return {errno, std::generic_category()};
 }
 
+// One put syncs its file and each folder above it, and on a busy disk each takes seconds. So may
+// the calls between them.
+bool sync_file(const OpenFile& file) {
+  show_life();
+  if (fsync(file.descriptor()) != 0) return false;
+  show_life();
+  return true;
+}
+
 std::error_code write_new_file(const fs::path& path, std::string_view bytes, mode_t mode) {
   const OpenFile file(path, O_WRONLY | O_CREAT | O_EXCL, mode);
   if (!file.is_open()) return last_error();
@@ -51,7 +60,7 @@ std::error_code write_new_file(const fs::path& path, std::string_view bytes, mod
     bytes.remove_prefix(count);
     if (!bytes.empty()) show_life();
   }
-  return fsync(file.descriptor()) == 0 ? std::error_code() : last_error();
+  return sync_file(file) ? std::error_code() : last_error();
 }
 
 }  // namespace
@@ -92,7 +101,7 @@ Result<> write_file(const fs::path& path, std::string_view bytes, mode_t mode) {
 
 Result<> sync_folder(const fs::path& folder) {
   const OpenFile file(folder, O_RDONLY | O_DIRECTORY);
-  if (!file.is_open() || fsync(file.descriptor()) != 0) {
+  if (!file.is_open() || !sync_file(file)) {
     return file_error("sync", folder, last_error());
   }
   return {};
@@ -107,7 +116,7 @@ Result<> sync_tree(const fs::path& path) {
   }
   if (cause) return file_error("sync", path, cause);
   const OpenFile file(path, O_RDONLY);
-  if (!file.is_open() || fsync(file.descriptor()) != 0) {
+  if (!file.is_open() || !sync_file(file)) {
     return file_error("sync", path, last_error());
   }
   return {};
