@@ -10,9 +10,11 @@ Known from [the failure policy](failure-policy.md), and shown by the independent
 - A task that has lost a worker makes the next keep a note, with the kernel's count of kills for lack of memory. If that count has grown when the worker starts again, the death counts.
   So a job that is too large for its workers' machines fails at the fourth. The count is the whole machine's, so three other kills at just those times would fail a sound job.
   This was tested with a stand-in for `/proc/vmstat`, and not under a real limit.
+- A watchdog for memory leaves no such count. So that note also counts if the machine had under an eighth of its memory left, and less than the worker held. This was tested with a stand-in for `/proc/meminfo`.
 
-**Open.** A watchdog outside the kernel leaves no such trace. To the cluster, its kills are the same events as an operator's that happen to hit one task in turn.
-Those must not fail a sound job, and the simulator demands that one outlives 27 of them. Such a job still ends at its deadline.
+**Open.** A watchdog may also kill while memory is plentiful, as in `test_k109_`. To the cluster, those are the very same events as an operator's kills that happen to hit one task in turn:
+the same signal, at the same point of the same task. So any rule fails both jobs or neither.
+An operator's kills must not fail a sound job, and the simulator demands that one outlives 27 of them. Such a job still ends at its deadline.
 
 **Cost.** One more field in a task, and one more message. A task that has lost a worker writes a small file on the next.
 

@@ -6,7 +6,7 @@ Found by the independent tests of queries, and under load and faults.
 
 **Cause.** A node kept a set only for picks, and read it again for every other use.
 
-**Fix.** It keeps sets' texts, and paged sets that were read whole, by their upload's id. `job:ID` still reads the store.
+**Fix.** It keeps sets' texts, and paged sets that were read whole, by their upload's id. [H304](bug-h304-regions-of-a-job-without-the-store.md) did the same for `job:ID`.
 
 **Cost.** Two more caches of 128 MiB on a control node.
 

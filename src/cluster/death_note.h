@@ -7,6 +7,8 @@
 //
 // A machine may also have less memory than that budget. So a task that has lost workers before gets
 // a note too, which counts only if the kernel has since killed a process for lack of memory.
+// A watchdog leaves no such count. So the note also counts if the worker was about to use up its
+// machine's memory.
 #pragma once
 
 #include <optional>

@@ -205,7 +205,7 @@ void Driver::place(const std::shared_ptr<Drive>& drive, Lane lane) {
         if (!same->root->workload()) return end_query(*same, *product);
         conclude(same, std::make_shared<Product>(std::move(*product)));
       },
-      goes_direct(drive->order) ? live_pools(lane) : nullptr, "", drive->goes_first);
+      goes_direct(drive->order) ? live_pools(lane) : nullptr, /*scope=*/nullptr, drive->goes_first);
 }
 
 // A worker has concluded it already.

@@ -132,11 +132,11 @@ bool Lead::hand_over_query() {
   return true;
 }
 
-void Lead::start(std::string attachment) {
+void Lead::start(std::shared_ptr<const TaskScope> scope) {
   if (!branch_ && order_.form != OrderForm::job && !order_.map_rect.empty() && hand_over_query())
     return;
   if (branch_)
-    scope_ = std::make_shared<const TaskScope>(TaskScope{branch_->rect, std::move(attachment)});
+    scope_ = scope ? std::move(scope) : std::make_shared<const TaskScope>(TaskScope{branch_->rect});
   persist(/*answer_bytes=*/0,
           [&workloads = runtime_.workloads, order = order_, plan = plan_, branch = branch_,
            scope = scope_]() -> Result<Layout> {
@@ -464,8 +464,8 @@ std::string Lead::waiting_for() const {
 
 std::shared_ptr<Lead> Leads::start(Lane lane, const Order& order, const PlanSettings& plan,
                                    const std::optional<Branch>& branch, Lead::Done done,
-                                   std::shared_ptr<const LivePools> pools, std::string attachment,
-                                   bool goes_first) {
+                                   std::shared_ptr<const LivePools> pools,
+                                   std::shared_ptr<const TaskScope> scope, bool goes_first) {
   if (next_id_ % 64 == 0)
     std::erase_if(leads_, [](const auto& entry) { return entry.second.expired(); });
   auto lead =
@@ -473,7 +473,7 @@ std::shared_ptr<Lead> Leads::start(Lane lane, const Order& order, const PlanSett
   leads_[next_id_++] = lead;
   if (goes_first) lead->go_first();
   if (pools) lead->set_pools(std::move(pools));
-  lead->start(std::move(attachment));
+  lead->start(std::move(scope));
   return lead;
 }
 

@@ -46,8 +46,8 @@ class Lead : public std::enable_shared_from_this<Lead> {
   Lead(Runtime& runtime, Lane lane, uint64_t id, Order order, PlanSettings plan,
        std::optional<Branch> branch, Done done);
 
-  // `done` is called once, later. The attachment is that of the branch's task.
-  void start(std::string attachment);
+  // `done` is called once, later. The scope is that of the branch's task.
+  void start(std::shared_ptr<const TaskScope> scope);
 
   // Others then make room for it in memory. Requires: it has not been started.
   void go_first() { answers_meter_.goes_first = meter_->goes_first = true; }
@@ -187,7 +187,8 @@ class Leads {
   [[nodiscard]] std::shared_ptr<Lead> start(Lane lane, const Order& order, const PlanSettings& plan,
                                             const std::optional<Branch>& branch, Lead::Done done,
                                             std::shared_ptr<const LivePools> pools = nullptr,
-                                            std::string attachment = "", bool goes_first = false);
+                                            std::shared_ptr<const TaskScope> scope = nullptr,
+                                            bool goes_first = false);
 
   // Passes on a message from a worker to its lead, and ignores any other.
   void deliver(Lane lane, Message& message);

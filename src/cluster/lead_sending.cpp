@@ -23,6 +23,7 @@ Task Lead::task_for(uint32_t part, size_t most_body_bytes) const {
   const std::string& attachment = layout_.attachments[part];
   task.lacks_body = order_.request.size() + attachment.size() > most_body_bytes;
   if (task.lacks_body) {
+    task.body_bytes = order_.request.size() + attachment.size();
     task.order.request.clear();
   } else {
     task.attachment = attachment;
@@ -175,8 +176,11 @@ LivePools Lead::pools_for(uint32_t part) const {
 
 void Lead::send_body(const std::string& worker, const Ticket& ticket) {
   Engine& engine = runtime_.engine;
-  if (!slots_[ticket.part].take_wish_for_body(worker, runtime_.loop.now(), engine.lag(lane_)))
-    return;
+  // Both sides hold each copy whole, so a long body gets time to arrive before the next is sent.
+  const Duration lag =
+      engine.lag(lane_) +
+      timing::time_to_send(order_.request.size() + layout_.attachments[ticket.part].size());
+  if (!slots_[ticket.part].take_wish_for_body(worker, runtime_.loop.now(), lag)) return;
   engine.send(
       lane_, worker,
       encode(TaskBody{runtime_.address, ticket, order_.request, layout_.attachments[ticket.part]}));

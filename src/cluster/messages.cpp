@@ -44,7 +44,7 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Task>) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,
                     v.may_be_referred, v.owners, v.reply_lanes, v.lacks_body, v.is_spare, v.pools,
-                    v.shard, v.likely_microseconds, v.has_lost_workers);
+                    v.shard, v.likely_microseconds, v.has_lost_workers, v.body_bytes);
   }
   if constexpr (is_same_v<Plain, Heartbeat>)
     return std::tie(v.worker, v.ticket, v.cells_done, v.waiting_for, v.asks, v.next_in_ms,

@@ -102,6 +102,7 @@ struct Task {
   uint32_t shard = 0;                // As in Part, for a leaf in a queue.
   uint32_t likely_microseconds = 0;  // What the answered leaves of a large query took on average.
   bool has_lost_workers = false;     // One that had it fell silent. See death_note.h.
+  uint64_t body_bytes = 0;           // Of its request and attachment, if they come apart.
 };
 
 // The parts of a task that a user can make large. All users' queues share one lane's memory, so

@@ -80,6 +80,9 @@ inline constexpr Duration referral_timeout = 2s;
 
 // A worker asks with every heartbeat, and a large body takes a while.
 inline constexpr Duration send_body_again_after = 1s;
+[[nodiscard]] constexpr Duration time_to_send(size_t bytes) {
+  return 20ms * static_cast<int64_t>(bytes >> 20);
+}
 
 // Choosing a worker (Dispatcher) [direct-dispatch]
 

@@ -43,6 +43,14 @@ Worker::Worker(Runtime& runtime, WorkerSettings settings)
   announce();
 }
 
+std::shared_ptr<const TaskScope> Worker::Held::share_scope() {
+  if (!scope) {
+    scope = std::make_shared<const TaskScope>(
+        TaskScope{task.branch.rect, std::exchange(task.attachment, {})});
+  }
+  return scope;
+}
+
 void Worker::announce() {
   for (const auto& [lane, pulls] : pulls_) {
     send_presence(lane);
@@ -171,6 +179,23 @@ void Worker::on_decision(const Decision& decision) {
     if (held->lead) held->lead->set_pools(std::make_shared<LivePools>(decision.pools));
   }
   carry_on();
+}
+
+// No meter counts a body while its task waits, so large ones take turns. Leaves and whole queries
+// do so apart, since a query waits for its leaves. The branches between could wait for each other.
+bool Worker::has_room_for_body(const Held& held) const {
+  const auto takes_turns = [is_leaf = held.task.branch.is_leaf()](const Task& task) {
+    return task.body_bytes > timing::most_body_bytes_with_task &&
+           (is_leaf ? task.branch.is_leaf() : task.branch.leaves == all_leaves);
+  };
+  if (!takes_turns(held.task)) return true;
+  uint64_t bytes_ahead = 0;
+  for (const Held& other : held_) {
+    if (&other == &held) break;
+    if (takes_turns(other.task) && !hangs(other)) bytes_ahead += other.task.body_bytes;
+  }
+  return bytes_ahead == 0 ||
+         bytes_ahead + held.task.body_bytes <= settings_.memory.worker_bytes(settings_.cores) / 16;
 }
 
 void Worker::on_body(TaskBody& body) {
@@ -306,9 +331,10 @@ void Worker::update_death_note() {
     failures.push_back({held.lane, held.task.reply_to,
                         encode(Failure{runtime_.address, held.task.ticket, error})});
   }
+  const bool always_counts =
+      is_over_budget_ || failures.empty() || settings_.exhausts_its_machine();
   const std::string note = encode_death_note(
-      failures,
-      is_over_budget_ || failures.empty() ? std::nullopt : std::optional(settings_.kernel_kills()));
+      failures, always_counts ? std::nullopt : std::optional(settings_.kernel_kills()));
   if (std::exchange(death_note_, note) != note) settings_.keep_note(note);
 }
 
@@ -328,7 +354,7 @@ void Worker::send_heartbeat(Held& held) {
   held.heartbeat_due = now + period;
   Heartbeat heartbeat{runtime_.address, held.task.ticket};
   heartbeat.asks = !held.may_start || now - held.confirmed > timing::ask_lead_every;
-  heartbeat.lacks_body = held.task.lacks_body;
+  heartbeat.lacks_body = held.task.lacks_body && has_room_for_body(held);
   heartbeat.load = load_like(held.task.order);
   heartbeat.next_in_ms = static_cast<uint16_t>(period / 1ms);
   if (held.watch) {
@@ -498,7 +524,7 @@ void Worker::start_lead(Held& held) {
     release_if([&](const Held& other) { return &other == &held; });
   };
   held.lead = leads_.start(held.lane, held.task.order, held.task.plan, held.task.branch, on_end,
-                           std::make_shared<LivePools>(held.task.pools), held.task.attachment);
+                           std::make_shared<LivePools>(held.task.pools), held.share_scope());
   held.lead->passes_so_far = held.passes_so_far;
 }
 
@@ -617,6 +643,7 @@ void Worker::pull_what_we_can() {
 }
 
 void Worker::run_leaf(Held& held) {
+  const auto scope = held.share_scope();
   const auto task = std::make_shared<const Task>(held.task);
   const auto place = held.place = std::make_shared<LeafPlace>();
   take_place(*place, task->order);
@@ -628,7 +655,8 @@ void Worker::run_leaf(Held& held) {
     return began_alone && leaves_begun_ == number;
   };
   held.watch = std::make_shared<LeafWatch>();
-  const auto work = [this, &workloads = runtime_.workloads, task, place, watch = held.watch] {
+  const auto work = [this, &workloads = runtime_.workloads, task, place, watch = held.watch,
+                     scope] {
     const StoreWait::Listener on_wait = [&](bool is_waiting) {
       MemoryMeter unlimited;
       const MeteredMemory not_the_tasks(unlimited);
@@ -638,10 +666,7 @@ void Worker::run_leaf(Held& held) {
     const StoreWait::Listening listening(goes_direct(task->order) && task->order.urgent ? &on_wait
                                                                                         : nullptr);
     const WorkingFor working(task->order.job_id);
-    return metered([&] {
-      return workloads.run_leaf(task->order, task->plan, {task->branch.rect, task->attachment},
-                                *watch);
-    });
+    return metered([&] { return workloads.run_leaf(task->order, task->plan, *scope, *watch); });
   };
   const auto on_end = [this, place, has_run_alone, number, task, watch = held.watch,
                        refusals = refusals_by_data_limit()](Result<Product> outcome) {

@@ -50,6 +50,7 @@ struct WorkerSettings {
 
   // See death_note.h. Keeping a note replaces the one before.
   std::function<uint64_t()> kernel_kills = [] { return 0; };  // For lack of memory, so far.
+  std::function<bool()> exhausts_its_machine = [] { return false; };
   std::string last_lifes_note;
   std::function<void(const std::string&)> keep_note = [](const std::string& /*note*/) {};
 };
@@ -103,7 +104,9 @@ class Worker final : public EngineListener {
     std::shared_ptr<const Outcome> passes_so_far;  // As in Lead.
     Effort effort_so_far;
     std::shared_ptr<LeafPlace> place;
+    std::shared_ptr<const TaskScope> scope;  // Has the attachment, once the task has begun.
 
+    [[nodiscard]] std::shared_ptr<const TaskScope> share_scope();
     [[nodiscard]] bool is_for(const std::string& lead_address, const Ticket& ticket) const {
       return task.reply_to == lead_address && task.ticket == ticket;
     }
@@ -113,6 +116,7 @@ class Worker final : public EngineListener {
   void announce();
   void send_presence(Lane lane);
   [[nodiscard]] Held* find(const Task& task);
+  [[nodiscard]] bool has_room_for_body(const Held& held) const;
   void on_direct_task(Lane lane, Task task);
   [[nodiscard]] bool has_core_for_spare(const Order& order) const;
   [[nodiscard]] uint32_t load_like(const Order& order) const;

@@ -17,10 +17,14 @@ constexpr int halvings_when_lost = 3;
 // Where PROJ changes from one datum shift to another, a line takes a step. It must not open there.
 constexpr double longest_step_m = 2'000;
 
+// In a part, in its copy in cells, and among all lines, whose list grows by doubling.
+constexpr uint64_t copies_of_vertices = 4;
+
 class LineMover {
  public:
-  LineMover(const Transform& to_map, const Plane& plane, const MapInfo& map, double widest_m)
-      : to_map_(to_map), plane_(plane), to_cells_(inverse_of(map.transform)) {
+  LineMover(const Transform& to_map, const Plane& plane, const MapInfo& map, double widest_m,
+            const Reserve& reserve)
+      : to_map_(to_map), reserve_(reserve), plane_(plane), to_cells_(inverse_of(map.transform)) {
     const Geotransform& t = map.transform;
     cell_ = std::min(std::hypot(t[1], t[4]), std::hypot(t[2], t[5]));
     const Vertex reach = reach_in_cells(widest_m, map, 0, static_cast<double>(map.shape.rows));
@@ -73,7 +77,7 @@ class LineMover {
           (halvings == most_halvings && length * plane_.metres_per_unit < longest_step_m)) {
         if (part_.empty()) part_.push_back(a);
         part_.push_back(b);
-        return part_.size() > max_shape_vertices ? too_many_vertices() : Result<>();
+        return part_.size() > max_shape_vertices ? too_many_vertices() : reserve();
       }
       if (plane_.shifts_onto(grown({m, m}, {length, length}), near_).empty()) return end_part();
     }
@@ -97,10 +101,15 @@ class LineMover {
       moved.add_line(pen_, line);
     }
     part_.clear();
-    return moved.vertices.size() > 2 * max_shape_vertices ? too_many_vertices() : Result<>();
+    return moved.vertices.size() > 2 * max_shape_vertices ? too_many_vertices() : reserve();
+  }
+
+  Result<> reserve() const {
+    return reserve_(sizeof(Vertex) * (moved.vertices.size() + part_.size()));
   }
 
   const Transform& to_map_;
+  const Reserve& reserve_;
   Plane plane_;
   Geotransform to_cells_;
   double cell_ = 0;  // These two are in the map's coordinates, as is the part.
@@ -127,10 +136,15 @@ Vertex reach_in_cells(double width_m, const MapInfo& map, double top, double bot
   return reach;
 }
 
-Result<> move_lines(Shapes& shapes, const Transform& to_map, const Plane& plane,
-                    const MapInfo& map) {
+Result<> move_lines(Shapes& shapes, const Transform& to_map, const Plane& plane, const MapInfo& map,
+                    const Reserve& reserve_extra) {
   if (shapes.lines.empty()) return {};
-  LineMover mover(to_map, plane, map, std::ranges::max(shapes.pens, {}, &Pen::width_m).width_m);
+  const Reserve reserve = in_steps([&](uint64_t bytes) {
+    return reserve_extra(copies_of_vertices *
+                         (bytes - std::min(bytes, sizeof(Vertex) * shapes.vertices.size())));
+  });
+  LineMover mover(to_map, plane, map, std::ranges::max(shapes.pens, {}, &Pen::width_m).width_m,
+                  reserve);
   for (const Shapes::Line& line : shapes.lines) TRY(mover.add(line.pen, shapes.vertices_of(line)));
   shapes.lines = std::move(mover.moved.lines);
   shapes.vertices = std::move(mover.moved.vertices);

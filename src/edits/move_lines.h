@@ -5,6 +5,7 @@
 // or ends, halving never gets there, and the line is cut.
 #pragma once
 
+#include "base/reserve.h"
 #include "edits/shapes.h"
 #include "grid/map_info.h"
 #include "regions/plane.h"
@@ -13,8 +14,9 @@ namespace patchcensus {
 
 // `to_map` is null for lines in the map's own CRS, whose plane is `plane`. Where x repeats, a line
 // is put at every turn at which it meets the map. Lines far from the map are dropped.
+// `reserve_extra` is asked for the memory of the vertices that are added.
 [[nodiscard]] Result<> move_lines(Shapes& shapes, const Transform& to_map, const Plane& plane,
-                                  const MapInfo& map);
+                                  const MapInfo& map, const Reserve& reserve_extra);
 
 // The most columns and rows that a line of this width reaches beyond its middle, if that lies
 // between these two values of y.

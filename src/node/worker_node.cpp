@@ -65,16 +65,27 @@ std::jthread keep_closing_idle_inputs(Workloads& workloads) {
   });
 }
 
+// Zero if the file lacks that word.
+uint64_t number_after(std::string_view name, const char* path) {
+  std::ifstream file(path);
+  std::string word;
+  while (word != name && file) file >> word;
+  uint64_t number = 0;
+  file >> number;
+  return number;
+}
+
 // On the whole machine, those at a cgroup's limit too. A cgroup's own count goes with its
 // container.
 uint64_t kernel_kills() {
-  std::ifstream file("/proc/vmstat");
-  std::string name;
-  uint64_t count = 0;
-  while (file >> name >> count) {
-    if (name == "oom_kill") return count;
-  }
-  return 0;
+  return number_after("oom_kill", "/proc/vmstat");
+}
+
+// Watchdogs begin to kill when about a tenth is left.
+bool exhausts_its_machine() {
+  const uint64_t left_kib = number_after("MemAvailable:", "/proc/meminfo");
+  return left_kib < number_after("MemTotal:", "/proc/meminfo") / 8 &&
+         left_kib << 10 < memory_with_sandboxes_bytes();
 }
 
 void set_up_heap(uint32_t cores) {
@@ -130,6 +141,7 @@ Result<> run_worker_node(const Config& config) {
                  .is_behind_with_sending = is_behind_with_sending,
                  .on_heap_in_pieces = on_heap_in_pieces,
                  .kernel_kills = kernel_kills,
+                 .exhausts_its_machine = exhausts_its_machine,
                  .last_lifes_note = take_note(config),
                  .keep_note = [&config](const std::string& note) { keep_note(config, note); }});
   // The worker takes no work until the store has shown that it is this cluster's.

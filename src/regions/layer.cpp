@@ -47,6 +47,7 @@ uint64_t memory_bytes_of(const std::vector<Region>& regions) {
   uint64_t bytes = 0;
   for (const Region& region : regions) {
     for (const Polygon& polygon : region.polygons) bytes += memory_bytes_of(polygon);
+    if (region.disc) bytes += sizeof(Region) + region.name.size();
   }
   return bytes;
 }

@@ -234,9 +234,14 @@ double RegionSet::covered_cells() const {
 
 size_t RegionSet::memory_bytes() const {
   constexpr size_t bytes_per_part = 128;
-  size_t bytes = count_vertices(regions()) * sizeof(Vertex);
+  size_t bytes = count_vertices(regions()) * sizeof(Vertex) +
+                 held_.regions.capacity() * sizeof(Region) +
+                 held_.boxes.capacity() * (sizeof(Rect) + sizeof(uint32_t)) +
+                 held_.placed_polygons.capacity() * sizeof(PlacedPolygon);
   for (const Region& region : regions()) {
-    bytes += region.name.size() + (1 + region.polygons.size()) * bytes_per_part;
+    bytes += region.name.size();
+    for (const Polygon& polygon : region.polygons)
+      bytes += polygon.size() * memory_bytes_of_ring(0);
   }
   for (const SkippedRegion& each : skipped()) bytes += each.flaw.size() + bytes_per_part;
   return bytes;

@@ -62,6 +62,26 @@ def test_a_job_whose_workers_the_kernel_kills_for_memory_fails_after_a_few_death
 
 
 @pytest.mark.quiet
+@pytest.mark.parametrize(("left_kib", "state"), [(1000, "failed"), (3_000_000, "pending")])
+def test_a_watchdogs_kills_count_only_while_the_worker_uses_up_its_machine(small, tmp_path, left_kib, state):
+    (facts := tmp_path / "meminfo").write_text(f"MemTotal: 4000000 kB\nMemFree: 900 kB\nMemAvailable: {left_kib} kB\n")
+    with_facts = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /proc/meminfo && mount --bind "$0" /proc/vmstat && exec "$@"', facts]
+    if subprocess.run([*with_facts, "true"], check=False).returncode:
+        pytest.skip("a file cannot be mounted here")
+    cluster = cluster_with(small, "checkerboard")
+    cluster.kill("worker-0")
+    job = cluster.submit(PROXIMITY)
+    words = [cluster.program, "worker", "--config", cluster.config_file("worker"), "--name", "own", "--dir", tmp_path / "own"]
+    for _ in range(8):
+        with subprocess.Popen(with_facts + words) as worker:
+            try:
+                comes_to_compute(worker.pid, lambda: state_of(cluster, job) != "pending")
+            finally:
+                worker.kill()
+    assert state_of(cluster, job) == state
+
+
+@pytest.mark.quiet
 def test_a_query_that_crashed_workers_through_one_node_is_refused_by_the_others(new_cluster):
     cluster = cluster_with(lambda: new_cluster(workers=1), "checkerboard")
     for node in cluster.names("control"):

@@ -20,6 +20,7 @@
 #include "raster/vector/zones.h"
 #include "regions/geojson.h"
 #include "regions/long_edges.h"
+#include "store/remembering_store.h"
 
 namespace patchcensus {
 namespace {
@@ -71,6 +72,13 @@ Result<> check_is_one_place(const Resolved& resolved, std::span<const PlacedMap>
     if (!same) return fail(about_layer(resolved, layer, same.error()));
   }
   return {};
+}
+
+// A sandbox that finds no room speaks of the workers.
+Error about_this_node(Error error) {
+  if (!is_short_of_room(error)) return error;
+  return {Problem::unavailable,
+          "This control node is placing as many shapes as its memory holds; try again."};
 }
 
 }  // namespace
@@ -143,8 +151,9 @@ Result<PagedSet> Placer::pages_for(const Placing& placing, MapInfo map, Store& s
   const uint64_t usual_bytes = (placing.geojson ? placing.geojson->size() : 0) +
                                (copies_while_moving + 1) * memory_bytes_of(layer.regions);
   TRY(reserve(usual_bytes));
-  TRY(check_and_reproject(layer, map, flawed_regions_of(job),
-                          [&](uint64_t bytes) { return reserve(usual_bytes + bytes); }));
+  TRY(check_and_reproject(layer, map, flawed_regions_of(job), [&](uint64_t bytes) {
+        return reserve(usual_bytes + bytes);
+      }).map_error(about_this_node));
   TRY_ASSIGN(PagedSet set, write_pages(store, folder, layer, /*field=*/"", job.features()));
   return pages_on_the_map(std::move(set), job, map);
 }
@@ -247,8 +256,12 @@ Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record,
     return reserve(text_bytes + copies_of_polygons * memory_bytes_of(regions));
   };
   if (placing.earlier) {
+    RememberingStore remembering(store_, texts_);
+    Store& store = placing.earlier->expired || placing.earlier->state == JobState::failed
+                       ? store_
+                       : remembering;
     TRY_ASSIGN(RegionSet set,
-               read_earlier_regions(store_, *placing.earlier, job, map, record.version, reserve));
+               read_earlier_regions(store, *placing.earlier, job, map, record.version, reserve));
     TRY(reserve_for(set.regions()));
     if (!picks_regions(job)) return set;
     TRY_ASSIGN(RegionLayer picked, regions_picked_by(job, {.regions = set.regions()}));
@@ -260,7 +273,8 @@ Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record,
   const uint64_t usual_bytes = text_bytes + copies * memory_bytes_of(layer.regions);
   const auto reserve_extra = [&](uint64_t bytes) { return reserve(usual_bytes + bytes); };
   TRY(reserve(usual_bytes));
-  TRY_ASSIGN(auto moved, regions_on_the_map(std::move(layer), job, map.info, reserve_extra));
+  TRY_ASSIGN(auto moved, regions_on_the_map(std::move(layer), job, map.info, reserve_extra)
+                             .map_error(about_this_node));
   TRY(reserve_for(moved.regions));
   return std::move(moved).place(job, map.info, seconds_for_discs);
 }
@@ -276,7 +290,8 @@ Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reser
     });
   };
   TRY_ASSIGN(const auto tail,
-             place_changes_of(placing, std::bind_front(&Placer::text_of, this), facts_of, reserve));
+             place_changes_of(placing, std::bind_front(&Placer::text_of, this), facts_of, reserve)
+                 .map_error(about_this_node));
   for (const auto& map : resolved.maps) {
     TRY_ASSIGN(placed.emplace_back().facts, facts_of(map.record.folder));
     placed.back().request_tail = tail;

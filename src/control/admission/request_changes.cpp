@@ -89,7 +89,8 @@ Result<std::shared_ptr<const std::string>> place_changes_of(const Placing& placi
                   max_grids);
     }
     TRY(reserve(bytes += copies_of_shapes * given.memory_bytes()));
-    TRY_ASSIGN(const PlacedChanges placed, place_changes(given, map));
+    TRY_ASSIGN(const PlacedChanges placed,
+               place_changes(given, map, [&](uint64_t extra) { return reserve(bytes + extra); }));
     const uint64_t placed_bytes = changes.on_each_grid.emplace_back(encode(placed)).size();
     TRY(reserve(bytes +=
                 copies_of_shapes * (placed_bytes - std::min(placed_bytes, given.memory_bytes()))));

@@ -43,6 +43,8 @@ constexpr uint64_t most_remembered_bytes_of_piece = 4 << 20;
 constexpr uint32_t misses_before_landmarks = 1;
 constexpr Duration longest_unawaited_work = 60s;
 
+constexpr std::string_view held_up_visitors = "\nheld up";  // No account's name ends so.
+
 constexpr std::array counts_of_effort{"cache_misses", "reused_cells",     "tasks",
                                       "retries",      "store_bytes_read", "cache_bytes_read"};
 
@@ -80,6 +82,12 @@ uint64_t largest_order_bytes(const QueryPlan& plan) {
       bytes = std::max(bytes, memory_bytes_of(*layer.order));
   }
   return bytes;
+}
+
+std::shared_ptr<const QueryPlan> as_large(QueryPlan plan) {
+  plan.is_small = false;
+  plan.has_outrun_its_price = true;
+  return std::make_shared<const QueryPlan>(std::move(plan));
 }
 
 void add_effort(Json& run, const Json& of_piece) {
@@ -155,6 +163,7 @@ struct Answers::Piece : QueryPiece, std::enable_shared_from_this<Piece> {
   Answers& answers;
   std::shared_ptr<const QueryPlan> plan;
   std::vector<Waiter> waiters;  // The first has ordered it.
+  std::string account;          // Whose share it takes.
   QueryQueue::Ticket ticket;
   std::string landmarks;  // Of each layer, for its order to carry.
   std::string id;         // Empty until its turn.
@@ -286,12 +295,16 @@ bool Answers::Gathering::can_stand_in_for(const Gathering& other) const {
          std::ranges::equal(plan->layers, other.plan->layers, {}, &LayerPlan::key, &LayerPlan::key);
 }
 
-// A small query must not wait in the queue of the large ones.
+// A small query must not wait in the queue of the large ones, unless it would soon be moved there
+// too.
 bool Answers::join(const std::shared_ptr<Gathering>& gathering, size_t layer) {
   const auto found = in_flight_.find(gathering->plan->layers[layer].key);
   if (found == in_flight_.end()) return false;
   const auto [piece, number] = found->second;
-  if (gathering->plan->is_small && !piece->plan->is_small) return false;
+  if (gathering->plan->is_small && !piece->plan->is_small) {
+    if (!piece->plan->has_outrun_its_price) return false;
+    gathering->plan = as_large(*gathering->plan);
+  }
   if (piece->waiters.back().gathering.lock() != gathering) {
     piece->waiters.push_back({gathering});
     gathering->pieces.push_back(piece->shared_from_this());
@@ -306,6 +319,7 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
   if (cores == 0) {
     return fail(Problem::unavailable, "No workers are alive; try again when one joins.");
   }
+  std::ignore = leaves_its_account(*gathering);
   QueryQueue& queue = gathering->plan->is_small ? small_ : large_;
   TRY(queue.check_room(gathering->asker));
   const uint64_t most_cost = pieces_ <= cores / 4 ? cost_of_piece_when_idle : cost_of_piece;
@@ -317,6 +331,7 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
                          std::min<uint64_t>(at_once, parts.size()) * piece_bytes));
   for (QueryPiece& part : parts) {
     const auto piece = std::make_shared<Piece>(*this, std::move(part), gathering->plan);
+    piece->account = gathering->asker.account;
     Waiter& waiter = piece->waiters.emplace_back(Waiter{gathering});
     for (size_t number = 0; number < piece->layers.size(); ++number) {
       waiter.layers.emplace_back(number, piece->layers[number]);
@@ -342,6 +357,7 @@ void Answers::start(const std::shared_ptr<Piece>& piece) {
   order.carried += piece->landmarks;
   order.job_id = piece->id = "query-" + context_.surroundings.random_id();
   order.submitted_ms = context_.surroundings.wall_clock_ms();
+  order.user = piece->account;
   order.urgent = piece->plan->is_small;
   context_.runner.start(order, [this, weak = std::weak_ptr(piece)](Result<Outcome> outcome) {
     const auto same = weak.lock();
@@ -426,9 +442,26 @@ void Answers::on_failure(const Piece& piece, const Error& error) {
 
 // Its other pieces are likely to be as slow, so they give up their places too.
 void Answers::order_as_large(const std::shared_ptr<Gathering>& gathering) {
-  const auto large = std::make_shared<QueryPlan>(*gathering->plan);
-  large->is_small = false;
-  gathering->plan = large;
+  gathering->plan = as_large(*gathering->plan);
+  order_again(gathering);
+}
+
+// Workers interrupt no piece and know only accounts. So the visitors who would wait behind
+// another's long piece count as one further account.
+bool Answers::leaves_its_account(Gathering& gathering) const {
+  if (gathering.plan->is_small || gathering.asker.account.ends_with(held_up_visitors) ||
+      !large_.is_held_up_by_another_visitor(gathering.asker))
+    return false;
+  gathering.asker.account += held_up_visitors;
+  return true;
+}
+
+void Answers::pass_long_pieces(const std::shared_ptr<Gathering>& whole) {
+  const auto step = &present_step_of(*whole) == whole.get() ? whole : whole->landmarks;
+  if (step->reply && leaves_its_account(*step)) order_again(step);
+}
+
+void Answers::order_again(const std::shared_ptr<Gathering>& gathering) {
   for (const auto& piece : std::exchange(gathering->pieces, {})) {
     for (Waiter& waiter : piece->waiters) {
       if (waiter.gathering.lock() == gathering) waiter.gathering.reset();

@@ -61,6 +61,9 @@ class Answers {
   // What its pieces wait for, such as a store that is away. Those give up their places to others.
   std::string set_aside_if_stuck(const Gathering& gathering);
 
+  // Call it now and then for a query that is slow. It may reply.
+  void pass_long_pieces(const std::shared_ptr<Gathering>& whole);
+
  private:
   struct Waiter {
     std::weak_ptr<Gathering> gathering;
@@ -82,6 +85,8 @@ class Answers {
   void do_without_missing_landmarks(Gathering& gathering,
                                     const std::shared_ptr<const QueryPlan>& of_landmarks,
                                     std::vector<size_t>& needy);
+  void order_again(const std::shared_ptr<Gathering>& gathering);
+  [[nodiscard]] bool leaves_its_account(Gathering& gathering) const;
   void order_as_large(const std::shared_ptr<Gathering>& gathering);
   void start(const std::shared_ptr<Piece>& piece);
   void withdraw(Piece& piece);

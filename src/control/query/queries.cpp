@@ -71,7 +71,7 @@ struct Queries::Preparation {
   std::shared_ptr<const QueryPlan> plan;
   Result<> outcome;
 
-  Result<> run(Placer& placer, uint64_t tiny_cells) {
+  Result<> run(Placer& placer, uint64_t tiny_cells, uint64_t task_bytes) {
     if (!body) {
       TRY_ASSIGN(JobBody parsed, std::exchange(parse, nullptr)());
       body = std::make_shared<const JobBody>(std::move(parsed));
@@ -88,6 +88,7 @@ struct Queries::Preparation {
     placing = std::make_shared<const Placing>(std::move(found));
     TRY_ASSIGN(const auto placed, placer.place(*placing, reserve));
     TRY(check_still_wanted());
+    TRY(check_polygons_fit_a_task(placed, task_bytes));
     TRY_ASSIGN(QueryPlan made,
                plan_query(caller.user, placing, placed, tiny_cells, in_steps(reserve)));
     plan = std::make_shared<const QueryPlan>(std::move(made));
@@ -222,9 +223,11 @@ void Queries::begin(Asked& asked, std::optional<JobRecord> earlier) {
   asked.while_wanted = {pulse.get(), [pulse](Pulse* same) { same->call_off(); }};
   // A query that is called off must not keep its body in the gate's queue.
   const auto prepare = [wanted = std::weak_ptr(asked.preparation), placer = placer_, pulse,
-                        tiny_cells = context_.settings.tiny_job_cells] {
+                        tiny_cells = context_.settings.tiny_job_cells,
+                        task_bytes = context_.settings.memory.task_bytes] {
     const Pulse::Scope watched(pulse.get());
-    if (const auto still = wanted.lock()) still->outcome = still->run(*placer, tiny_cells);
+    if (const auto still = wanted.lock())
+      still->outcome = still->run(*placer, tiny_cells, task_bytes);
     return Result<>();
   };
   gate_.offload(asked.user_at_gates(), for_job(asked.name(), prepare),
@@ -335,7 +338,10 @@ void Queries::sweep_later() {
       if (context_.loop.now() - asked->came < may_be_stuck_after) break;
       slow.push_back(asked);
     }
-    for (const auto& asked : slow) end_if_late(*asked);
+    for (const auto& asked : slow) {
+      if (const auto gathering = asked->gathering) answers_.pass_long_pieces(gathering);
+      if (find(asked->number)) end_if_late(*asked);
+    }
     sweep_later();
   });
 }

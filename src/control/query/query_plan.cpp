@@ -203,6 +203,21 @@ Result<> check_is_a_query(const Job& job) {
               outputs.begin()->first);
 }
 
+Result<> check_polygons_fit_a_task(std::span<const PlacedMap> placed, uint64_t task_bytes) {
+  const uint64_t most = task_bytes / (2 * sizeof(Vertex));
+  std::set<const RegionSet*> seen{nullptr};
+  for (const PlacedMap& map : placed) {
+    if (!seen.insert(map.regions.get()).second) continue;
+    if (const size_t vertices = count_vertices(map.regions->regions()); vertices > most) {
+      return fail(Problem::bad_input,
+                  "On the map these regions have {} vertices, and a query's may have {}; submit it "
+                  "as a job.",
+                  vertices, most);
+    }
+  }
+  return {};
+}
+
 Result<QueryPlan> plan_query(const std::string& account,
                              const std::shared_ptr<const Placing>& placing,
                              std::span<const PlacedMap> placed, uint64_t tiny_cells,

@@ -42,8 +42,9 @@ struct QueryPiece {
 struct QueryPlan {
   std::shared_ptr<const Placing> placing;
   std::vector<LayerPlan> layers;
-  bool is_small = false;      // Its tasks pass those of larger work.
-  uint64_t memory_bytes = 0;  // Of its orders and polygons.
+  bool is_small = false;              // Its tasks pass those of larger work.
+  bool has_outrun_its_price = false;  // It was small until then.
+  uint64_t memory_bytes = 0;          // Of its orders and polygons.
 
   // Layers are added to a whole piece while it costs no more than `most_cost`.
   [[nodiscard]] std::vector<QueryPiece> pieces_of(std::span<const size_t> some_layers,
@@ -62,6 +63,10 @@ struct QueryPlan {
 
 // Refuses a job that only the store could answer, because it has outputs.
 [[nodiscard]] Result<> check_is_a_query(const Job& job);
+
+// A job's tasks get only their own polygons. A query's first task gets all, and decodes them.
+[[nodiscard]] Result<> check_polygons_fit_a_task(std::span<const PlacedMap> placed,
+                                                 uint64_t task_bytes);
 
 // Refuses a query that costs too much. `tiny_cells` is ControlSettings::tiny_job_cells.
 [[nodiscard]] Result<QueryPlan> plan_query(const std::string& account,

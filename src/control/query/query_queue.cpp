@@ -13,6 +13,9 @@ constexpr double fading = 63.0 / 64;
 // A piece that stays this long shows a backlog at the workers, where no limit sees it.
 constexpr Duration slow_stay = std::chrono::seconds(2);
 
+// The costliest piece that one worker does whole is priced at less.
+constexpr Duration long_stay = std::chrono::seconds(5);
+
 }  // namespace
 
 tl::unexpected<Error> too_much_waiting() {
@@ -58,6 +61,13 @@ Result<> QueryQueue::check_room(const Asker& asker) {
   if (waiting_cost_ == 0) return {};
   const auto wait = duration_cast<Duration>(Seconds(seconds_to_wait(asker, present_limits())));
   return wait_limit_.refuses(wait, loop_.now()) ? too_much_waiting() : Result<>();
+}
+
+bool QueryQueue::is_held_up_by_another_visitor(const Asker& asker) const {
+  const auto own = accounts_.find(asker.account);
+  if (own == accounts_.end() || own->second.started.empty() || asker.visitor.empty()) return false;
+  const Piece& oldest = *own->second.started.front();
+  return oldest.asker.visitor != asker.visitor && loop_.now() - oldest.started > long_stay;
 }
 
 // All take turns, so no other gets further meanwhile than the asker itself. A busy visitor or
@@ -114,6 +124,7 @@ void QueryQueue::leave(const std::shared_ptr<Piece>& piece) {
     waiting_cost_ -= piece->cost;
     if (visitor->waiting.empty()) account.turns.erase(visitor);
   } else {
+    account.started.erase(piece->among_started);
     account.running.remove(*piece, loop_.now());
     running_.remove(*piece, loop_.now());
     earned_room_ =
@@ -188,6 +199,7 @@ std::function<void()> QueryQueue::give_place(const Turn& turn, const Limits& lim
   piece->weight = std::clamp(piece->cost, limits.least_weight, limits.most_weight);
   account.waiting_cost -= piece->cost;
   account.running.add(*piece);
+  piece->among_started = account.started.insert(account.started.end(), piece.get());
   account.served_at = ++events_;
   waiting_cost_ -= piece->cost;
   running_.add(*piece);

@@ -52,6 +52,10 @@ class QueryQueue {
   [[nodiscard]] Ticket enter(const Asker& asker, uint64_t query, uint64_t cost,
                              std::function<void()> start, uint64_t most_at_once = UINT64_MAX);
 
+  // Whether the account's oldest piece with the workers has been there for long, and is not this
+  // visitor's.
+  [[nodiscard]] bool is_held_up_by_another_visitor(const Asker& asker) const;
+
   [[nodiscard]] bool is_overloaded() const { return wait_limit_.is_overloaded(loop_.now()); }
 
   // Call this when the limits have given it more room.
@@ -66,6 +70,7 @@ class QueryQueue {
     uint64_t most_at_once = UINT64_MAX;
     Instant started;
     uint64_t weight = 0;
+    std::list<const Piece*>::iterator among_started;
   };
   struct Visitor {
     std::string name;
@@ -91,7 +96,8 @@ class QueryQueue {
     std::list<Visitor> turns;  // The visitors with waiting pieces.
     uint64_t waiting_cost = 0;
     Running running;
-    uint64_t served_at = 0;  // By `events_`.
+    std::list<const Piece*> started;  // Those pieces, the oldest first.
+    uint64_t served_at = 0;           // By `events_`.
   };
   struct Turn {
     Account* account = nullptr;

@@ -17,7 +17,7 @@ namespace {
 // A sandbox's limits. Placing takes about a microsecond for each vertex.
 constexpr double least_seconds = 30;
 constexpr double seconds_per_byte = 1e-6;
-constexpr uint64_t most_added_bytes = 256 << 20;
+constexpr uint64_t most_added_bytes = 1 << 30;
 constexpr uint64_t copies_in_reply = 3;
 constexpr uint64_t copies_in_memory = 12;
 
@@ -98,21 +98,33 @@ std::optional<Plane> plane_shared_by(GivenChanges& given, const MapInfo& map) {
   return plane;
 }
 
-Result<Shapes> place(Shapes shapes, const MapInfo& map, const std::optional<Plane>& shared) {
+// Adds up what several steps reserve, one after another.
+struct Growth {
+  Reserve reserve;
+  uint64_t bytes = 0;
+
+  Reserve next_step() {
+    return [this, before = bytes](uint64_t more) { return reserve(bytes = before + more); };
+  }
+};
+
+Result<Shapes> place(Shapes shapes, const MapInfo& map, const std::optional<Plane>& shared,
+                     Growth& growth) {
   if (shapes.empty()) return shapes;
   if (shared) {
     TRY_ASSIGN(shapes.areas, place_as_drawn({shapes.crs, std::move(shapes.areas)}, *shared, map,
-                                            reserve_nothing));
+                                            growth.next_step()));
     TRY(check_flaws(shapes.areas, Flawed::refused));
   } else if (!shapes.areas.empty()) {
     TRY(check_polygons(shapes.areas));
-    TRY_ASSIGN(shapes.areas, reproject({shapes.crs, std::move(shapes.areas)}, map));
+    TRY_ASSIGN(shapes.areas,
+               reproject({shapes.crs, std::move(shapes.areas)}, map, {}, growth.next_step()));
   }
   if (!shapes.lines.empty()) {
     TRY_ASSIGN(const CrsPair way, way_onto(map, shapes.crs, shared));
     TRY(check_degrees(shapes.vertices, way.drawn));
     TRY(check_edges(shapes, way.drawn));
-    TRY(move_lines(shapes, way.to_map, way.map, map));
+    TRY(move_lines(shapes, way.to_map, way.map, map, growth.next_step()));
   }
   shapes.crs.clear();
   if (any_line_meets(shapes, map) || any_meets(shapes.areas, map)) return shapes;
@@ -162,6 +174,7 @@ Result<Sampling> sample(const MapInfo& mask, const MapInfo& map) {
 }
 
 Result<PlacedChanges> place_here(GivenChanges given, const MapInfo& map,
+                                 const Reserve& reserve_extra,
                                  const std::optional<Plane>& shared = {}) {
   std::optional<ErrorTrap> for_points_without_a_place;
   if (!shared) {
@@ -169,11 +182,12 @@ Result<PlacedChanges> place_here(GivenChanges given, const MapInfo& map,
     for_points_without_a_place.emplace();
   }
   PlacedChanges placed;
-  TRY_ASSIGN(placed.edits, place(std::move(given.edits), map, shared)
+  Growth growth{in_steps(reserve_extra)};
+  TRY_ASSIGN(placed.edits, place(std::move(given.edits), map, shared, growth)
                                .map_error(std::bind_front(about_shapes, ShapeUse::edits)));
-  TRY_ASSIGN(placed.barriers,
-             place(as_barriers(std::move(given.barriers), given.barrier_width_m), map, shared)
-                 .map_error(std::bind_front(about_shapes, ShapeUse::barriers)));
+  TRY_ASSIGN(placed.barriers, place(as_barriers(std::move(given.barriers), given.barrier_width_m),
+                                    map, shared, growth)
+                                  .map_error(std::bind_front(about_shapes, ShapeUse::barriers)));
   TRY_ASSIGN(placed.at, place_points(std::move(given.at), map, shared)
                             .map_error(std::bind_front(about_shapes, ShapeUse::at)));
   if (given.mask) {
@@ -201,9 +215,10 @@ Result<CrsPair> way_between(const std::string& from, const std::string& to) {
               trap.reason());
 }
 
-Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map) {
+Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map,
+                                    const Reserve& reserve_extra) {
   const auto shared = plane_shared_by(given, map);
-  if (shared || !uses_sandboxes()) return place_here(std::move(given), map, shared);
+  if (shared || !uses_sandboxes()) return place_here(std::move(given), map, reserve_extra, shared);
   const uint64_t bytes = given.memory_bytes();
   const std::chrono::duration<double> seconds(least_seconds +
                                               seconds_per_byte * static_cast<double>(bytes));
@@ -214,7 +229,8 @@ Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map) {
                            .activity = "Placing the edits, barriers or mask on the map",
                            .advice = "check their CRS and the map's, or give fewer at a time",
                            .processor_time = std::chrono::duration_cast<Duration>(seconds),
-                           .memory_bytes = 4 * most_added_bytes + copies_in_memory * bytes};
+                           .memory_bytes = most_added_bytes + copies_in_memory * bytes,
+                           .reserve_extra = reserve_extra};
   Writer out = request_for(Operation::place_changes);
   write_map_info(out, map);
   for (const ShapeUse use : all_shape_uses) write_shapes(out, std::exchange(given.of(use), {}));
@@ -232,7 +248,7 @@ Result<std::string> answer_about_changes(Reader& in) {
   GivenChanges given{read_shapes(in), read_shapes(in), read_shapes(in), in.fixed<double>()};
   if (!in.at_end()) given.mask = read_map_info(in);
   if (!in.finished()) return fail(Problem::bad_input, "The shapes are malformed; check them.");
-  TRY_ASSIGN(const PlacedChanges placed, place_here(std::move(given), map));
+  TRY_ASSIGN(const PlacedChanges placed, place_here(std::move(given), map, reserve_in_node));
   return encode(placed);
 }
 

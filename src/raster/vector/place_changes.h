@@ -6,8 +6,10 @@
 
 namespace patchcensus {
 
-// In a node, a sandbox does the work (raster/sandboxed/operations.h).
-[[nodiscard]] Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map);
+// In a node, a sandbox does the work (raster/sandboxed/operations.h). `reserve_extra` is asked for
+// the memory by which the shapes grow.
+[[nodiscard]] Result<PlacedChanges> place_changes(GivenChanges given, const MapInfo& map,
+                                                  const Reserve& reserve_extra = reserve_nothing);
 
 // The way from one CRS to another. It has no transforms if they are the same, or either is empty.
 // Not for a node's own process.
