@@ -12,4 +12,4 @@ Found by the independent test of the operator's tools and that of buckets, which
 
 **Cost.** One more listing for each large map, and one more read of the ledger for each page of jobs with long requests.
 
-**What is left.** A table, a `pages.directory` and a further grid's polygons are not named if they are missing, since sound stores of earlier releases lack them too. Without the first two, answers are only slower. Without the third, `job:ID` refuses that grid.
+**What is left.** A table or a `pages.directory` is not named if it is missing, since sound stores may lack them too. Without them, answers are only slower.

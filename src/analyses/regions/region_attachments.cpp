@@ -112,6 +112,10 @@ std::string label_of_grid(const MapInfo& map) {
   return fmt::format("grid-{:016x}-", checksum(out.take()));
 }
 
+bool has_label_of_grid(const std::string& key) {
+  return key.find("grid-") != std::string::npos;
+}
+
 Result<std::string> store_region_set(Store& store, const std::string& folder, const RegionSet& set,
                                      bool is_transposed, const std::string& label) {
   const std::string sealed = encode(set);

@@ -21,6 +21,7 @@ namespace patchcensus {
                                                    const RegionSet& set, bool is_transposed = false,
                                                    const std::string& label = "");
 [[nodiscard]] std::string label_of_grid(const MapInfo& map);
+[[nodiscard]] bool has_label_of_grid(const std::string& key);
 
 // A job with a table of regions has the directory of its pages in their place.
 [[nodiscard]] Result<std::string> store_directory(Store& store, const std::string& folder,

@@ -172,10 +172,12 @@ std::optional<Need> result(const JobRecord& job, uint64_t clock_ms) {
                 Needs needs = parts_of(of, std::move(head));
                 if (!regions_key.empty())
                   needs.push_back(polygons(of, key_of_copy(regions_key, of->folder)));
-                // Earlier releases kept only those of the first grid.
+                // Earlier releases gave no labels, and kept only those of the first grid.
+                std::set<std::string> seen{regions_key};
                 for (const auto& [map_name, key] : further) {
-                  if (key != regions_key)
-                    needs.push_back(if_present(polygons(of, key_of_copy(key, of->folder))));
+                  const Need copy = polygons(of, key_of_copy(key, of->folder));
+                  if (seen.insert(key).second)
+                    needs.push_back(has_label_of_grid(key) ? copy : if_present(copy));
                 }
                 return needs;
               }};
