@@ -78,9 +78,12 @@ Result<std::string> ask(HttpRequest request, const std::string& secret = "") {
   TRY_ASSIGN(HttpResponse response, http_call(request));
   if (response.status == 200) return std::move(response.body);
   hide_secret(response.body, secret);
-  return fail(
-      response.status >= 500 || response.status == 429 ? Problem::unavailable : Problem::denied,
-      "{} answered {}", without_secrets(request.url), describe_refusal(response));
+  // STS says 400 when it throttles, or cannot reach the provider of an identity.
+  const std::string code = xml_text(response.body, "ErrorResponse.Error.Code");
+  const bool may_pass = response.status >= 500 || response.status == 429 ||
+                        code.starts_with("Throttl") || code == "IDPCommunicationError";
+  return fail(may_pass ? Problem::unavailable : Problem::denied, "{} answered {}",
+              without_secrets(request.url), describe_refusal(response));
 }
 
 Result<std::string> read_token(const std::string& file) {
