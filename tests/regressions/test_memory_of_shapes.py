@@ -93,4 +93,5 @@ def test_a111_reading_a_jobs_request_does_not_hold_its_barriers_but_checks_them(
     with stored.open("r+b") as file:
         file.seek(30 * MIB)
         file.write(b"damage")
-    assert cluster.request("GET", f"/v1/jobs/{job}/request").status_code == 410
+    refused = cluster.request("GET", f"/v1/jobs/{job}/request")
+    assert refused.status_code == 500 and "does not match its checksum" in refused.text
