@@ -4,6 +4,7 @@
 #include "api/routes.h"
 #include "base/text.h"
 #include "census/edit_options.h"
+#include "census/idle_options.h"
 
 namespace patchcensus {
 namespace {
@@ -79,6 +80,8 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
 
 void submit_census(const Call& call) {
   with_job_body(call, max_job_bytes, [](const Call& parsed, const JobPolygons& polygons) {
+    if (const auto used = check_no_idle_options(*parsed.body); !used)
+      return parsed.refuse(used.error());
     submit(parsed, /*is_import=*/false, polygons);
   });
 }

@@ -68,28 +68,6 @@ class Chooser {
   const Job& job_;
 };
 
-// Such an option changes no figure, and scripts share one set of options among jobs.
-void warn_of_idle_options(const Job& job, const std::vector<const Metric*>& metrics,
-                          MeasureChoice& choice) {
-  const auto wants = [&](const std::string& name) {
-    if (job.request.contains("metric"))
-      return job.request["metric"] == name;  // Of a moving window.
-    const auto measure = find_measure(name);
-    return measure ? choice.has(*measure) : std::ranges::count(metrics, name, &Metric::name) > 0;
-  };
-  const auto warn = [&](const char* option, const char* users, const auto& is_used) {
-    if (!job.request.contains(option) || is_used()) return;
-    choice.warnings.push_back(fmt::format("{} changes nothing here, because it is only for {}.",
-                                          flag_named(option), users));
-  };
-  warn("radius", "prox, simi, connect and links",
-       [&] { return choice.needs.neighbours || job.request.contains("metric"); });
-  warn("similarity", "simi", [&] { return wants("simi"); });
-  warn("contrast", "cwed, teci and econ",
-       [&] { return wants("cwed") || wants("teci") || wants("econ"); });
-  warn("max_classes", "rpr", [&] { return wants("rpr"); });
-}
-
 }  // namespace
 
 Result<MeasureChoice> choose_measures(const Job& job) {
@@ -113,7 +91,6 @@ Result<MeasureChoice> choose_measures(const Job& job) {
   }
   if (job.request.contains("links")) TRY(chooser.add_links());
   if (job.request.contains("polygons")) chooser.choice.needs |= {.cells = true, .outlines = true};
-  warn_of_idle_options(job, metrics, chooser.choice);
   return std::move(chooser.choice);
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/parse_json.h"
 #include "base/valid_text.h"
+#include "census/idle_options.h"
 #include "census/table_filters.h"
 #include "cli/output_file.h"
 #include "cli/output_files.h"
@@ -203,7 +204,9 @@ Result<Job> JobOptions::job() const {
   TRY_ASSIGN(const Analysis* analysis, analysis_named_in(request));
   TRY(put_flags_into(request, *analysis));
   TRY(regions.put_into(request));
-  return read_job(request);
+  TRY_ASSIGN(Job job, read_job(request));
+  TRY(check_no_idle_options(request));
+  return job;
 }
 
 }  // namespace patchcensus

@@ -12,6 +12,7 @@ from sample_maps import land, save
 from scipy import ndimage
 
 MORE = ("--contrast", "0:7=0.25", "--max-classes", 9)
+NEEDS = {"cwed": MORE[:2], "teci": MORE[:2], "rpr": MORE[2:]}
 AMOUNTS = ("ca", "pland", "te", "ed", "cwed", "np", "pd", "lpi", "mesh")
 MAPS = {"oblong": {"cell": (30, 20)}, "degrees": {"cell": (0.5, 1), "epsg": 4326, "at": (0, 80)}}
 
@@ -47,7 +48,7 @@ def test_each_metric_is_that_of_a_census_of_the_window(cli, place, more):
         assert codes, metric
         for code in codes:
             of_class = () if code is None else ("--class", code)
-            found = focal(cli, "map.tif", "--metric", metric, *of_class, "--side", 11, *MORE, *more)
+            found = focal(cli, "map.tif", "--metric", metric, *of_class, "--side", 11, *NEEDS.get(metric, ()), *more)
             assert np.isnan(found[cells == 255]).all()
             for cell, census in censuses.items():
                 absent = 0 if metric in AMOUNTS else None

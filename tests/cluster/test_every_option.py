@@ -101,7 +101,7 @@ KINDS_AND_OPTIONS = [
     ("census", "points region_field radii min_cells patches"),
     ("census", "window radius patch_metrics min_area min_cells patch_classes patches polygons links"),
     ("census", "window min_cells patches"),
-    ("census", "window min_cells geoparquet polygons"),  # A table of patches as CSV refuses it.
+    ("census", "window min_cells geoparquet polygons"),
     ("census", "window connectivity labels"),
     ("change", "window connectivity fates"),
     ("change", f"reclass legend window {MEASURED}"),
@@ -115,7 +115,8 @@ KINDS_AND_OPTIONS = [
     ("density", "forest side grid window"),
     ("density", "forest side group window no_reuse density"),
     ("focal", "metric of_class side stride window count_boundary convention focal"),
-    ("focal", "metric radius reclass legend bbox connectivity contrast max_classes map_units focal"),
+    ("focal", "metric radius reclass legend bbox connectivity contrast map_units focal"),
+    ("focal", "metric side window max_classes focal"),
     ("focal", "metric side group window no_reuse focal"),
     ("morphology", "forest edge_width connectivity window morphology"),
     ("morphology", "forest reclass legend bbox map_units tile morphology"),
@@ -157,6 +158,9 @@ class Job:
         self.files = {name: f"{number}-{name}.{ENDINGS[name]}" for name in names.split() if name in ENDINGS}
         # A ranking has no metric that takes two passes.
         self.values = VALUES | ({"metrics": ("eca,np", "eca,np", 'c("eca", "np")')} if kind == "rank" else {})
+        for option, metric in ("contrast", "cwed"), ("max_classes", "rpr"):
+            if kind == "focal" and option in self.options:
+                self.values["metric"] = metric, metric, f'"{metric}"'
         self.is_in_qgis = NOT_IN_QGIS[kind].isdisjoint(self.options)
 
 

@@ -26,10 +26,10 @@ def cluster(new_module_cluster):
     ("--max-classes 9", "--metrics rpr"),
     ("--max-classes 9", ""),
 ])
-def test_the_result_says_that_no_metric_uses_an_option(cluster, option, user):
+def test_an_option_that_no_metric_uses_is_refused(cluster, option, user):
     for route in ROUTES:
-        (warning,) = census(cluster, *route, *option.split(), "--metrics", "np,enn_mn")["warnings"]
-        assert warning.startswith(f"{option.split()[0]} changes nothing")
+        done = cluster.run(*route, *option.split(), "--metrics", "np,enn_mn", check=False)
+        assert done.returncode == 2 and f"{option.split()[0]} would change nothing" in done.stderr
         assert census(cluster, *route, *option.split(), *user.split())["warnings"] == []
 
 
@@ -41,6 +41,14 @@ def test_an_option_that_cannot_be_obeyed_is_refused(cluster, job, routes):
     for route in routes:
         done = cluster.run(*route, *job.format(route[1]).split(), check=False)
         assert done.returncode == 2 and job.split()[0] in done.stderr, route
+
+
+@pytest.mark.parametrize("body", [
+    {"radius": 3}, {"similarity": {"1:2": 0.5}}, {"metrics": ["np"], "contrast": {"1:2": 0.5}},
+    {"kind": "focal", "metric": "shdi", "side": 3, "max_classes": 9}])
+def test_the_api_refuses_such_an_option_itself(cluster, body):
+    for path in "/v1/jobs", "/v1/query":
+        assert "would change nothing" in problem(cluster.request("POST", path, json={"raster": "land"} | body), 400)
 
 
 def test_a_query_has_no_geoparquet(cluster):

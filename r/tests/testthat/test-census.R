@@ -109,7 +109,7 @@ test_that("links join the patch table by id", {
   row <- draw("1.1..1")
   links <- patch_links(row, "250m")
   expect_equal(unlist(links[c("from_id", "to_id", "distance_m")], use.names = FALSE), c(1, 3, 200))
-  expect_warning(rows <- patch_table(row, radius = "250m"), "changes nothing")
+  expect_silent(rows <- patch_table(row, radius = "250m"))
   expect_equal(rows$id, c(1, 3, 6))
 })
 

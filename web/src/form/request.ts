@@ -12,11 +12,29 @@ const OF_FILES = names(`patches polygons links labels geoparquet patch_metrics p
 const OF_METRICS = names("metrics medians edge_depth radius similarity contrast max_classes tile");
 const OF_REGIONS = names("regions region region_field invalid radii grid grid_origin");
 
+/** Options that the cluster refuses unless the job has one of these metrics, or sets of them. */
+const USERS: Record<string, RegExp> = {
+  radius: /^(prox|simi|connect|measures|everything|all|links|patches)/,
+  similarity: /^(simi|measures|everything|all)/,
+  contrast: /^(cwed|teci|econ|default|measures|everything|all)/,
+  max_classes: /^(rpr|default|everything|all)/,
+};
+
+function isUnused(name: string, request: CensusRequest): boolean {
+  const { metrics, patch_metrics = [], labels, links, patches } = request;
+  const asked = [
+    ...(metrics?.length ? metrics : ["default"]),
+    ...patch_metrics,
+    ...[labels, links && "links", patches && "patches"].map(String),
+  ];
+  return name in USERS && !asked.some((each) => USERS[name].test(each));
+}
+
 /** For each use of the form, its kind of job, and the options that cannot change its answer. */
 const USES = {
   job: ["census", []],
   query: ["census", OF_FILES],
-  patch: ["census", [...OF_FILES, ...OF_REGIONS, "metrics", "medians"]],
+  patch: ["census", [...OF_FILES, ...OF_REGIONS, "metrics", "medians", ...Object.keys(USERS)]],
   change: ["change", OF_FILES],
   focal: ["focal", [...OF_FILES, ...OF_METRICS]],
   density: ["density", [...OF_FILES, ...OF_METRICS, "count_boundary", "convention"]],
@@ -39,8 +57,11 @@ export function requestFor(
   // An option that not even a census has is sent, for the cluster to refuse.
   const isTaken = (name: string) =>
     OPTIONS_OF[kind].includes(name) || !OPTIONS_OF.census.includes(name);
+  const taken = options.filter(([name]) => isTaken(name));
   return {
-    request: Object.fromEntries(options.filter(([name]) => isTaken(name))),
+    request: Object.fromEntries(
+      taken.filter(([name]) => !isUnused(name, Object.fromEntries(taken))),
+    ),
     untaken: options.map(([name]) => name as OptionName).filter((name) => !isTaken(name)),
   };
 }
