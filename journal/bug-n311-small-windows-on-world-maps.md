@@ -6,4 +6,6 @@ Found by the independent test of the fixes to sizes and codes.
 
 **Cause.** `area_scale_at` in `src/grid/window_distortion.cpp` leaves out a scale that is off the Earth and divides by the other weights. So it jumps at such a place, between the values of neighbours a 32nd of the map away. `middles_to_try` puts its windows on just those places.
 
+**Fix.** A scale is interpolated only between four that are on the Earth, and geometrically.
+
 **Test.** `test_n311_*` in `tests/regressions/test_small_windows_on_world_maps.py`.

@@ -6,4 +6,6 @@ Found by the independent test of the fixes to sizes and codes.
 
 **Cause.** `is_partly_off` in `src/regions/off_the_map.cpp` adds up the areas of a region's polygons, so an overlap counts twice. The lattice before it took their union.
 
+**Fix.** Where a region of several polygons lies on both sides of the map's edge, its overlaps are estimated in up to 128 strips, and taken off. A region without any keeps its exact share.
+
 **Test.** `test_n312_*` in `tests/regressions/test_overlapping_features_off_the_map.py`.

@@ -6,4 +6,6 @@ Found by the independent test of the fixes to sizes and codes.
 
 **Cause.** `have_cells_of_one_size` in `src/census/same_place.cpp` compares `cell_on_the_map()` and `is_cylindrical`, whatever the two CRSs and the job's `map_units`.
 
+**Fix.** Cells in different CRSs are compared as the job measures them, in the middle of each map.
+
 **Test.** `test_n314_*` in `tests/regressions/test_cells_of_cylindrical_maps.py`.

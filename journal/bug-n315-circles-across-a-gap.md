@@ -6,4 +6,6 @@ Found by the independent test of the fixes to sizes and codes.
 
 **Cause.** A moving window goes round the Earth only if the map wraps, and `CircleRows` looks at most half a turn along a row. A buffer also reaches across a gap.
 
+**Fix.** Such a job is refused, with the advice to pad or cut the map. Reading across the gap would serve only maps whose turn is a whole number of columns.
+
 **Test.** `test_n315_*` in `tests/regressions/test_circles_across_a_gap.py`.

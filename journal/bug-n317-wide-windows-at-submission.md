@@ -6,4 +6,6 @@ Found by the independent test of the fixes to sizes and codes.
 
 **Cause.** `check_distortion` passes on a ledger's record, which has no CRS. Nothing makes admission read the manifest for a focal job on the whole map.
 
+**Fix.** A cluster reads a distorted map's manifest before it accepts a focal job on it.
+
 **Test.** `test_n317_*` in `tests/regressions/test_wide_windows_at_submission.py`.

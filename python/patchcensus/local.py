@@ -227,6 +227,8 @@ def _run_layers(
                 layer["layer"] = facts["name"] = member.name
         return Layers(document, kept, regions)
     results = {}
+    if options.get("kind") == "focal":
+        options = {**options, "focal": False}
     for member, each in zip(members, maps, strict=True):
         try:
             results[member.name], kept, regions = _run([each], place, threads, progress, options, has_outputs=bool(outputs))

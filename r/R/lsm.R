@@ -23,7 +23,7 @@ calculate_lsm <- function(landscape, level = NULL, metric = NULL, what = NULL, d
   if (consider_boundary) refuse("The map's edge always erodes cores; leave out consider_boundary.")
   wanted <- only_offered(choose_functions(level, metric, what), named = what, landscape, verbose)
   options <- list(convention = "landscapemetrics", map_units = map_units, connectivity = directions,
-                  count_boundary = count_boundary, max_classes = classes_max,
+                  count_boundary = count_boundary,
                   edge_depth = if (any(wanted$needs_cores)) edge_depth)
   options <- c(options, list(...))
   is_patch <- wanted$level == "patch"

@@ -109,7 +109,8 @@ Result<Cost> fit_job(Job& job, std::span<const MapInfo> as_opened) {
 std::map<std::string, OutputKind> outputs_asked_for(const Job& job) {
   std::map<std::string, OutputKind> kinds;
   for (const Option& option : analysis_of(job).options) {
-    if (option.output != OutputKind::none && job.has(option)) kinds[option.name] = option.output;
+    if (option.output != OutputKind::none && job.has(option) && job.get(option) != false)
+      kinds[option.name] = option.output;
   }
   return kinds;
 }

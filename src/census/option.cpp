@@ -28,7 +28,8 @@ Result<Json> check_request(std::span<const Option> options, const Json& request)
       if (const Result<> sound = option.type.check(value); !sound) {
         return fail(Problem::bad_input, "The job's {} {}.", option.name, sound.error().message);
       }
-      if (value != false) checked[option.name] = value;
+      // A default that is turned off must stay so when the request is read again.
+      if (value != false || option.fallback == true) checked[option.name] = value;
     }
     if (option.is_required && !checked.contains(option.name)) {
       return fail(Problem::bad_input, "The job needs \"{}\" ({}): {}", option.name, option.flag(),

@@ -77,15 +77,23 @@ std::array<double, 2> sides_of_a_cell(const MapInfo& map) {
   return {std::hypot(t[1], t[4]), std::hypot(t[2], t[5])};
 }
 
-bool have_cells_of_one_size(const MapInfo& a, const MapInfo& b) {
-  return a.cell.known == b.cell.known && a.is_cylindrical == b.is_cylindrical &&
-         std::ranges::equal(sides_of_a_cell(a), sides_of_a_cell(b), [](double one, double other) {
-           return std::abs(one - other) <= negligible_distortion * one;
-         });
+// In one CRS, or in degrees, equal cells are equal at each place. Otherwise they are compared as
+// the job measures them, in the middle of each map.
+Result<bool> have_cells_of_one_size(const Job& job, const MapInfo& a, const MapInfo& b) {
+  TRY_ASSIGN(const bool share_a_crs, is_same_crs(a.crs_wkt, b.crs_wkt));
+  const bool are_alike = share_a_crs || !(a.cell_on_the_map().known || b.cell_on_the_map().known);
+  const auto sides = [&](const MapInfo& map) {
+    if (are_alike || !map.ground || (map.is_cylindrical && job.map_units))
+      return sides_of_a_cell(map);
+    const auto [width, height] = circle_on(map, 0).cell_m(map.shape.rows / 2);
+    return std::array{width, height};
+  };
+  return std::ranges::equal(sides(a), sides(b), [](double one, double other) {
+    return std::abs(one - other) <= negligible_distortion * one;
+  });
 }
 
-Result<> check_same_lengths(const Job& job, const MapInfo& first, const MapInfo& other) {
-  if (have_cells_of_one_size(first, other)) return {};
+Result<> check_no_size_in_cells(const Job& job) {
   const auto refuse = [](std::string_view what, std::string_view remedy) {
     return fail(Problem::bad_input,
                 "The {} counts cells, and so would have another size here than on the first map, "
@@ -117,7 +125,10 @@ bool agree_on(const Rect& rect, const Geotransform& a, const Geotransform& b) {
 
 Result<> check_same_place(const Job& job, const MapInfo& first, const MapInfo& other) {
   TRY(check_same_rectangles(job, first, other));
-  return check_same_lengths(job, first, other);
+  Result<> on_any_cells = check_no_size_in_cells(job);
+  if (on_any_cells) return {};
+  TRY_ASSIGN(const bool are_equal, have_cells_of_one_size(job, first, other));
+  return are_equal ? Result<>() : on_any_cells;
 }
 
 Result<> check_same_place(std::string_view what, const std::string& crs,

@@ -127,7 +127,7 @@ Result<> JobOptions::put_flags_into(Json& request, const Analysis& analysis) con
     const auto given = unused.extract(option.flag());
     // A flag such as --label-with only chooses an output's content, and does not ask for the
     // output. On one machine, the only way to ask for an output is to name its file.
-    const bool is_asked_for = option.fallback == true || is_set(request, option.name);
+    const bool is_asked_for = is_set(request, option.name);
     const bool is_lacking = option.output != OutputKind::none && !files_.contains(option.name);
     if (is_lacking && (given || (is_asked_for && !keeps_outputs))) {
       return fail(Problem::bad_input,
@@ -206,6 +206,10 @@ Result<Job> JobOptions::job() const {
   TRY(regions.put_into(request));
   TRY_ASSIGN(Job job, read_job(request));
   TRY(check_no_idle_options(request));
+  // Whether an output is made by default depends on the number of maps.
+  for (const auto& [name, kind] : outputs_asked_for(job)) {
+    if (!is_set(request, name)) job.request.erase(name);
+  }
   return job;
 }
 

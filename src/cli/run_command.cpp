@@ -223,9 +223,17 @@ Result<ResultDocument> count_into_table(const RunOptions& options, const LocalLa
 }
 
 Result<ResultDocument> count(const RunOptions& options, const std::vector<RasterArgument>& rasters,
-                             const Job& job, CommonInputs& known) {
+                             Job job, CommonInputs& known) {
   const bool has_layers =
       (rasters.size() > 1 || takes_all_bands(options.raster)) && analysis_of(job).maps.size() == 1;
+  for (const Option& option : analysis_of(job).options) {
+    if (option.output == OutputKind::none || option.fallback != true || job.has(option)) continue;
+    if (!has_layers) {
+      return fail(Problem::bad_input, "Ask for the output '{}' with {} FILE.", option.name,
+                  flag_named(option.name));
+    }
+    job.request[option.name] = false;
+  }
   if (has_region_table(job)) {
     TRY_ASSIGN(const LocalLayers named, has_layers ? layers_in(rasters) : LocalLayers{rasters});
     return count_into_table(options, named, job, known);

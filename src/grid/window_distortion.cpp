@@ -15,22 +15,18 @@ std::pair<int64_t, double> place_among_scales(int64_t cell, int64_t cells) {
   return {before, place - static_cast<double>(before)};
 }
 
-// Between those of the four scales round the cell that are on the Earth. NaN if none is.
+// Between the four scales round the cell. NaN if any of them is off the Earth.
 double area_scale_at(const MapInfo& map, int64_t col, int64_t row) {
   const auto [left, across] = place_among_scales(col, map.shape.cols);
   const auto [top, down] = place_among_scales(row, map.shape.rows);
-  double sum = 0;
-  double weights = 0;
+  double scale = 1;
   for (const int64_t y : {0, 1}) {
     for (const int64_t x : {0, 1}) {
-      const double area = map.scales.at((top + y) * scales_per_side + left + x).area;
-      if (!std::isfinite(area)) continue;
       const double weight = (x == 0 ? 1 - across : across) * (y == 0 ? 1 - down : down);
-      sum += weight * area;
-      weights += weight;
+      scale *= std::pow(map.scales.at((top + y) * scales_per_side + left + x).area, weight);
     }
   }
-  return weights > 0 ? sum / weights : NAN;
+  return scale;
 }
 
 uint16_t unevenness_in(const Rect& window, const MapInfo& map) {

@@ -1,5 +1,7 @@
 #include "regions/off_the_map.h"
 
+#include <set>
+
 #include "grid/trigonometry.h"
 #include "regions/tile_projector.h"
 
@@ -99,7 +101,7 @@ struct Clipper {
     const Box box = box_around(polygon.front());
     const double thickness = area_of(polygon, Plane()) / std::hypot(box.width(), box.height());
     const bool is_last = cuts_left == 0 || area < least_area;
-    const double tolerance = is_last ? (box.width() + box.height()) / 4 : thickness / 200;
+    const double tolerance = is_last ? std::min(box.width(), box.height()) / 4 : thickness / 200;
     if (const auto to_cells = affine_to_cells(box, tolerance, crs, map)) {
       Polygon moved = polygon;
       for (Ring& ring : moved) transform_ring(*to_cells, ring);
@@ -120,6 +122,74 @@ struct Clipper {
   }
 };
 
+// The lines between a region's strips. Some follow its vertices, so that no thin part is missed.
+std::vector<double> lines_across(const Region& region) {
+  constexpr size_t count = 64;
+  std::vector<double> levels;
+  for (const Polygon& polygon : region.polygons) {
+    for (const Vertex vertex : polygon.front()) levels.push_back(vertex.y);
+  }
+  std::ranges::sort(levels);
+  std::set<double> lines;
+  for (size_t i = 0; i <= count; ++i) {
+    lines.insert({levels[i * (levels.size() - 1) / count],
+                  std::lerp(levels.front(), levels.back(), static_cast<double>(i) / count)});
+  }
+  return {lines.begin(), lines.end()};
+}
+
+// From west to east, where the line at `y` enters a polygon (1) or leaves one (-1).
+std::vector<std::pair<double, int>> crossings_at(double y, const Region& region) {
+  std::vector<std::pair<double, int>> crossings;
+  for (const Polygon& polygon : region.polygons) {
+    const auto first = std::ssize(crossings);
+    for (const Ring& ring : polygon) {
+      for (size_t i = 1; i < ring.size(); ++i) {
+        if ((ring[i - 1].y > y) == (ring[i].y > y)) continue;
+        const auto [a, b] = std::ranges::minmax(ring[i - 1], ring[i], {}, &Vertex::y);
+        crossings.emplace_back(a.x + (b.x - a.x) * (y - a.y) / (b.y - a.y), 1);
+      }
+    }
+    std::sort(crossings.begin() + first, crossings.end());
+    for (size_t i = first + 1; i < crossings.size(); i += 2) crossings[i].second = -1;
+  }
+  std::ranges::sort(crossings);
+  return crossings;
+}
+
+struct Areas {
+  double all = 0;
+  double on_the_map = 0;
+};
+
+// What the sum of a region's polygons counts too often, estimated along the middle of each strip.
+Areas overlaps_in(const Region& region, const CrsPair& crs, const MapInfo& map) {
+  Areas areas;
+  double place = 0.5;  // Steps of the golden ratio spread the points evenly.
+  const std::vector<double> lines = lines_across(region);
+  for (size_t line = 1; line < lines.size(); ++line) {
+    const double y = (lines[line - 1] + lines[line]) / 2;
+    const auto crossings = crossings_at(y, region);
+    for (int i = 1, depth = 0; i < std::ssize(crossings); ++i) {
+      depth += crossings[i - 1].second;
+      if (depth < 2) continue;
+      const Box box{{crossings[i - 1].first, lines[line - 1]}, {crossings[i].first, lines[line]}};
+      Ring points(8);
+      for (Vertex& point : points) {
+        place = std::fmod(place + std::numbers::phi, 1);
+        point = {box.min.x + place * box.width(), y};
+      }
+      const double each =
+          (depth - 1) * area_of(box.outline(), crs.drawn) / static_cast<double>(points.size());
+      for (const Vertex cell : in_cells(std::move(points), crs, map)) {
+        areas.all += each;
+        if (box_of(map.rect()).contains({cell, cell})) areas.on_the_map += each;
+      }
+    }
+  }
+  return areas;
+}
+
 bool is_partly_off(const Region& region, const CrsPair& crs, const MapInfo& map,
                    const TimeLimit& limit) {
   constexpr int most_cuts = 6;
@@ -133,6 +203,12 @@ bool is_partly_off(const Region& region, const CrsPair& crs, const MapInfo& map,
     on_the_map += clipper.area_on_the_map(polygon, most_cuts);
   }
   constexpr double rounding = 1e-5;  // So that exactly a tenth is never over a tenth.
+  if (region.polygons.size() > 1 && on_the_map > 0 && on_the_map < (1 - rounding) * all &&
+      !limit.has_passed()) {
+    const Areas twice = overlaps_in(region, crs, map);
+    all -= twice.all;
+    on_the_map -= twice.on_the_map;
+  }
   return on_the_map < (1 - tolerated_share_off_the_map - rounding) * all;
 }
 
@@ -141,6 +217,12 @@ bool is_partly_off(const Region& region, const CrsPair& crs, const MapInfo& map,
 void mark_regions_partly_off(std::vector<Region>& regions, const CrsPair& crs, const MapInfo& map,
                              const TimeLimit& limit) {
   const std::vector<Box> edge = boxes_along_the_edge(crs, map);
+  // If a corner is off the Earth, the map may also end within its rectangle, at the projection's
+  // edge.
+  Ring corners = box_of(map.rect()).outline();
+  transform_ring(map.transform, corners);
+  const bool ends_at_its_edge =
+      std::ranges::all_of(corners, [&](Vertex corner) { return is_on_the_earth(corner, crs); });
   for (Region& region : regions) {
     Box box;
     for (const Polygon& polygon : region.polygons) box.add(box_around(polygon.front()));
@@ -149,7 +231,7 @@ void mark_regions_partly_off(std::vector<Region>& regions, const CrsPair& crs, c
       const double x = piece.centre().x;
       return box.meets(piece.shifted(crs.drawn.unwrap(x, box.centre().x) - x));
     };
-    if (std::ranges::none_of(edge, is_near)) continue;
+    if (ends_at_its_edge && std::ranges::none_of(edge, is_near)) continue;
     if (limit.has_passed()) return;  // Placing the regions then fails.
     region.is_partly_off_the_map = is_partly_off(region, crs, map, limit);
   }

@@ -60,15 +60,14 @@ Ring moved_back(std::span<const Vertex> drawn, const CrsPair& crs) {
   return returned;
 }
 
-// By the map's CRS alone.
+}  // namespace
+
 bool is_on_the_earth(Vertex on_map, const CrsPair& crs) {
   if (!crs.round_the_earth) return true;
   Vertex returned = on_map;
   crs.round_the_earth({&returned, 1});
   return crs.map.metres_between(on_map, returned) <= max_round_trip_m;
 }
-
-}  // namespace
 
 Box box_on_the_map(const Rect& cells, const MapInfo& map) {
   Ring corners = box_of(cells).outline();

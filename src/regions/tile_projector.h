@@ -76,4 +76,7 @@ class TileProjector {
 // Around `cells`, in the map's coordinates.
 [[nodiscard]] Box box_on_the_map(const Rect& cells, const MapInfo& map);
 
+// By the map's CRS alone.
+[[nodiscard]] bool is_on_the_earth(Vertex on_map, const CrsPair& crs);
+
 }  // namespace patchcensus

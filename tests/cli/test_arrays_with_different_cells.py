@@ -27,3 +27,8 @@ def test_a_size_in_cells_is_refused(years, options):
 def test_sizes_on_the_ground_are_taken(years):
     result = patchcensus.run(years, edge_depth="60m", mmu="0.5ha", convention="landscapemetrics")
     assert [each["layer"] for each in result.document["layers"]] == ["coarse", "fine"]
+
+
+def test_moving_windows_give_each_map_s_range(years):
+    result = patchcensus.run(years, kind="focal", metric="pr", radius="90m")
+    assert [each["values"]["most"] for each in result.document["layers"]] == [3, 3]

@@ -53,7 +53,8 @@ def test_metrics_are_listed_and_can_be_chosen(cli):
     measured = {name for _, name in metrics_of(cli.census(path, "--metrics", "measures,medians"))}
     assert names == usual | measured | {"mesh_cbc", "eca"}
     for name in names:
-        alone = metrics_of(cli.census(path, "--metrics", name, *weights))
+        needs = weights[:2] * name.startswith(("cwed", "teci", "econ")) + weights[2:] * name.startswith(("prox", "simi", "connect"))
+        alone = metrics_of(cli.census(path, "--metrics", name, *needs))
         assert alone == {key: value for key, value in everything.items() if key[1] == name}
 
 

@@ -100,7 +100,7 @@ KINDS_AND_OPTIONS = [
     ("census", "regions region_field region invalid"),
     ("census", "points region_field radii min_cells patches"),
     ("census", "window radius patch_metrics min_area min_cells patch_classes patches polygons links"),
-    ("census", "window min_cells patches"),
+    ("census", "window min_cells geoparquet patches"),
     ("census", "window min_cells geoparquet polygons"),
     ("census", "window connectivity labels"),
     ("change", "window connectivity fates"),

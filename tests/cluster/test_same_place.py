@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from api_checks import census
 from osgeo import gdal
+from program import read_csv
 from sample_maps import land, save
 from sample_shapes import box, geojson_on, line
 
@@ -117,3 +118,26 @@ def test_sizes_on_the_ground_suit_any_cells(cluster):
         layers = census(cluster, *words, *["--wait"] * (words[0] == "submit"))["layers"]
         first, fine = (layer["landscape"]["metrics"] for layer in layers)
         assert fine["ta"] == pytest.approx(first["ta"])
+
+
+def test_a_grid_in_metres_on_different_cells_is_the_same_by_every_route(cluster):
+    job = "--grid", "600m", "--tile", 4
+    expected = census(cluster, "run", "first.tif", "fine.tif", *job)
+    assert census(cluster, "query", "first", "fine", *job) == expected
+    assert census(cluster, "submit", "first", "fine", *job, "--wait") == expected
+    cluster.run("run", "first.tif", "fine.tif", *job, "--region-table", "here.csv", "--overwrite")
+    name = cluster.run("submit", "first", "fine", *job, "--keep-region-table").stdout.strip()
+    cluster.run("download", name, "region_table", "there.csv", "--wait", "--overwrite")
+    assert sorted(map(str, read_csv("there.csv"))) == sorted(map(str, read_csv("here.csv")))
+
+
+def test_moving_windows_on_several_maps_give_each_one_s_range(cluster):
+    job = "--kind focal --metric ed --radius 90m"
+    alone = [census(cluster, "run", name, *job.split(), "--focal", "out.tif", "--overwrite")["values"] for name in ("first.tif", "fine.tif")]
+    for words in routes("fine", job):
+        words += ["--wait"] * (words[0] == "submit")
+        assert [layer["values"] for layer in census(cluster, *words)["layers"]] == alone
+        for form in "table", "csv":
+            assert "fine" in cluster.run(*words, "--format", form).stdout
+    assert "one map at a time" in cluster.run("submit", "first", "fine", *job.split(), "--keep-focal", check=False).stderr
+    assert "--focal FILE" in cluster.run("run", "first.tif", *job.split(), check=False).stderr

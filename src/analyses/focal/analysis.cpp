@@ -191,6 +191,18 @@ Result<> check_distortion(const FocalQuestion& asked, const Job& job, MapInfo ma
       relied_on, fmt::format("the metric {} in so wide a moving window", asked.metric->name), map);
 }
 
+// A moving window goes round the Earth only on a map of exactly one turn.
+Result<> check_reaches_no_other_side(const FocalQuestion& asked, const Rect& middles,
+                                     const MapInfo& map) {
+  if (asked.on_ground.ground == nullptr || map.wraps) return {};
+  const int64_t furthest_cols = std::max(middles.end_col(), map.shape.cols - middles.col) - 1;
+  if (static_cast<double>(furthest_cols + asked.reach) < turn_cols_of(map)) return {};
+  return fail(
+      Problem::bad_input,
+      "Circles would reach round the Earth to the map's other side, but its sides do not meet; "
+      "pad or cut it to exactly 360 degrees, or give a --bbox that keeps away from its sides.");
+}
+
 // Rows between those of the windows' middles are only read.
 Cost cost_of(const FocalQuestion& asked) {
   constexpr int64_t reading = 50;
@@ -204,12 +216,10 @@ Cost cost_of(const FocalQuestion& asked) {
 }
 
 Result<Cost> check(const Job& job, std::span<const MapInfo> maps) {
-  if (!job.has(focal)) {
-    return fail(Problem::bad_input, "A focal job always makes its map; leave out \"focal\".");
-  }
   Job copy = job;
   TRY_ASSIGN(const FocalQuestion asked, question_of(copy, maps.front()));
   TRY(check_distortion(asked, job, maps.front()));
+  TRY(check_reaches_no_other_side(asked, job.frame(maps.front()).bounds, maps.front()));
   TRY(check_focal_size(job.frame(maps.front()).bounds, asked.stride));
   const Cost cost = cost_of(asked);
   const auto cells = static_cast<double>(job.frame(maps.front()).bounds.cell_count());

@@ -43,6 +43,10 @@ struct FocalTotals {
   }
 };
 
+Result<> write_if_wanted(Outputs& outputs, const auto& part) {
+  return outputs.wants(focal_output) ? outputs.write(focal_output, part) : Result<>();
+}
+
 Cells cut_out(const Cells& cells, const Rect& rect) {
   Cells part;
   part.reset(rect);
@@ -135,7 +139,7 @@ class FocalPass final : public TilePass<FocalTotals> {
   Result<> visit(const Rect& tile, FocalTotals& totals, Outputs& outputs,
                  const TileProgress& progress) const override {
     if (is_blank(cells_under(tile))) {
-      return outputs.write(focal_output, compress_uniform(tile, undefined, layout_));
+      return write_if_wanted(outputs, compress_uniform(tile, undefined, layout_));
     }
     if (asked_.stride == 1) return visit_each_cell(tile, totals, outputs, progress);
     Canvas<float> canvas{tile, FocalValues(tile.cell_count())};
@@ -147,7 +151,7 @@ class FocalPass final : public TilePass<FocalTotals> {
       }
     }
     totals.add_values(canvas.values);
-    return outputs.write(focal_output, canvas);
+    return write_if_wanted(outputs, canvas);
   }
 
   // A tile of a file in strips is very wide. It is read once, but its values, which take four times
@@ -161,7 +165,7 @@ class FocalPass final : public TilePass<FocalTotals> {
       Canvas<float> canvas{part};
       TRY_ASSIGN(canvas.values, slide(part, cut_out(near, grown(part, asked_.reach)), progress));
       totals.add_values(canvas.values);
-      TRY(outputs.write(focal_output, canvas));
+      TRY(write_if_wanted(outputs, canvas));
     }
     return {};
   }
@@ -228,7 +232,7 @@ Result<ResultDocument> map_plainly(const Inputs& inputs, const FocalQuestion& as
   totals.add_values(canvas.values);
   TRY(totals.seen.look_at_all(inputs, bounds));
   Outputs outputs(inputs.outputs);
-  TRY(outputs.write(focal_output, canvas));
+  TRY(write_if_wanted(outputs, canvas));
   TRY(outputs.finish());
   ResultDocument result;
   TRY_ASSIGN(result.json, result_of(inputs, asked, totals));

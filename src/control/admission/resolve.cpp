@@ -177,6 +177,10 @@ Result<Resolved> resolve(const Visible& live, Json request) {
   TRY(check_map_count(found.job, found.maps_per_layer()));
   if (found.has_layers) {
     TRY(check_each_is_named_once(found.maps));
+    for (const Option& option : analysis_of(found.job).options) {
+      if (option.output == OutputKind::none || option.fallback != true) continue;
+      if (request.value(option.name, Json()).is_null()) found.job.request[option.name] = false;
+    }
     TRY(check_may_have_layers(found.job));
   }
   TRY(add_mask(live, found, request));
