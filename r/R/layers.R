@@ -28,7 +28,6 @@ metrics_by_layer <- function(jobs, keeps_names) {
 
 # For maps that were counted one by one, so that the program never saw two of their grids.
 check_one_place <- function(jobs, options) {
-  if (length(jobs) > 1) check_one_cell_size(jobs, options)
   is_on_the_ground <- !is.null(options[["grid_origin"]]) && is.character(options[["grid"]])
   in_cells <- intersect(c("window", if (!is_on_the_ground) "grid"), names(Filter(Negate(is.null), options)))
   if (length(in_cells) == 0) return()
@@ -52,20 +51,6 @@ check_one_cell_size <- function(jobs, options, per_map) {
     !identical(run$map$unit, first$unit) || any(abs(unlist(run$map$cell_size) / unlist(first$cell_size) - 1) > 0.01)
   }, NA)
   if (length(in_cells) > 0 && any(differs)) {
-    refuse("The maps 1 and ", which(differs)[1], " have different cells, so the ", in_cells[1], " in cells has ",
-           "another size in each; give it with a unit if it takes one, or take one map at a time.")
-  }
-}
-
-# A result's job also has the sizes that were only implied.
-check_one_cell_size <- function(jobs, options) {
-  job <- c(Filter(Negate(is.null), options), jobs[[1]]$result$run$job)
-  sizes <- job[intersect(c("edge_depth", "edge_width", "radius", "side", "mmu"), names(job))]
-  in_cells <- names(sizes)[!grepl("(m|m2|ha)$", as.character(sizes))]
-  if (length(in_cells) == 0) return()
-  sides <- lapply(jobs, function(job) unlist(job$result$run$map$cell_size))
-  differs <- vapply(sides, function(each) any(abs(each - sides[[1]]) > sides[[1]] / 100), NA)
-  if (any(differs)) {
     refuse("The maps 1 and ", which(differs)[1], " have different cells, so the ", in_cells[1], " in cells has ",
            "another size in each; give it with a unit if it takes one, or take one map at a time.")
   }
