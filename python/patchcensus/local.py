@@ -227,8 +227,6 @@ def _run_layers(
                 layer["layer"] = facts["name"] = member.name
         return Layers(document, kept, regions)
     results = {}
-    if options.get("kind") == "focal":
-        options = {**options, "focal": False}
     for member, each in zip(members, maps, strict=True):
         try:
             results[member.name], kept, regions = _run([each], place, threads, progress, options, has_outputs=bool(outputs))
@@ -284,11 +282,14 @@ def _run(
     has_outputs: bool = True,
 ) -> tuple[dict[str, Any], Scratch, Regions | None]:
     request = request_of(options)
+    defaults = DEFAULT_OUTPUTS.get(request.get("kind", "census"), [])
+    if not has_outputs:
+        request |= dict.fromkeys(defaults, False)
     flags: dict[str, Any] = {"job": json.dumps(request, default=str), "threads": threads}
     kept = Scratch()
     paths: list[str] = []
     warnings: list[str] = []
-    outputs = {*request, *DEFAULT_OUTPUTS.get(request.get("kind", "census"), [])} if has_outputs else set()
+    outputs = {*request, *defaults} if has_outputs else set()
     for name in OUTPUTS.keys() & outputs:
         extension = "tif" if OUTPUTS[name] == "raster" else "parquet" if has_pyarrow() else "csv"
         flags[name] = kept.folder / f"{name}.{extension}"

@@ -28,7 +28,7 @@ calculate_lsm <- function(landscape, level = NULL, metric = NULL, what = NULL, d
   options <- c(options, list(...))
   is_patch <- wanted$level == "patch"
   table <- rbind(if (any(is_patch)) patch_rows(landscape, options, wanted[is_patch, ]),
-                 if (!all(is_patch)) summary_rows(landscape, options, wanted[!is_patch, ]))
+                 if (!all(is_patch)) summary_rows(landscape, options, wanted[!is_patch, ], classes_max))
   table[order(table$layer, table$level, table$metric, table$class, table$id, method = "radix"), ]
 }
 
@@ -64,7 +64,8 @@ metric_catalogue <- function(map) {
 }
 
 # That package defines the edge depth in each landscape's own cells. A series is refused if those differ.
-summary_rows <- function(landscape, options, wanted) {
+summary_rows <- function(landscape, options, wanted, classes_max) {
+  if ("rpr" %in% wanted$metric) options <- c(options, list(max_classes = classes_max))
   options <- c(options, list(metrics = unique(wanted$metric)))
   table <- tryCatch(metrics_from(landscape, options), patchcensus_error = function(error) {
     if (!grepl("edge depth counts cells|edge_depth in cells", conditionMessage(error))) stop(error)

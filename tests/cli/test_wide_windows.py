@@ -13,7 +13,7 @@ GEOD = pyproj.Geod(ellps="WGS84")
 @pytest.mark.parametrize("epsg, at, cell, km", [
     (4326, (-45, 80), (1, 1), 1000),
     (4326, (100, -78), (2, 0.25), 420),
-    (4326, (0, 90), (3, 0.125), 200),
+    (4326, (0, 90), (1.9, 0.125), 200),
     (6933, (0, 7_300_000), (100_000, 20_000), 500),
 ])
 def test_a_circle_holds_the_cells_within_a_geodesic(cli, verb, epsg, at, cell, km):

@@ -50,6 +50,7 @@ JOBS = [
     ["--regions", "REGIONS"],
     ["--regions", "REGIONS", "--tile", "4", "--edge-depth", "30m"],
     ["--regions", "REGIONS", "--metrics", "mesh_cbc,area_md,enn_mn"],
+    ["--regions", "REGIONS", "--tile", "4", "--edge-depth=2"],
     ["--grid", "200"],
     ["--grid", "100", "--tile", "4"],
     ["--kind", "density", "--forest", "10", "--side", "7", "--regions", "REGIONS"],
@@ -60,7 +61,7 @@ JOBS = [
 @pytest.mark.parametrize("job", JOBS, ids=" ".join)
 def test_a_query_a_job_and_one_machine_give_the_same(cluster, job):
     job = [cluster.regions if word == "REGIONS" else word for word in job]
-    count = 2 if {"--window", "--grid", "--side", "morphology"} & set(job) else 3  # Those count cells, so they need one grid.
+    count = 2 if {"--window", "--grid", "--side", "--edge-depth=2", "morphology"} & set(job) else 3  # Those count cells, so they need one grid.
     expected = census(cluster, "run", *cluster.files[:count], *job)
     assert census(cluster, "query", *(["land_*"] if count == 3 else YEARS[:count]), *job) == expected
     assert census(cluster, "submit", *YEARS[:count], *job, "--wait") == expected

@@ -141,3 +141,9 @@ def test_moving_windows_on_several_maps_give_each_one_s_range(cluster):
             assert "fine" in cluster.run(*words, "--format", form).stdout
     assert "one map at a time" in cluster.run("submit", "first", "fine", *job.split(), "--keep-focal", check=False).stderr
     assert "--focal FILE" in cluster.run("run", "first.tif", *job.split(), check=False).stderr
+
+
+def test_morphology_in_metres_on_different_cells_is_the_same_by_every_route(cluster):
+    first, *others = (census(cluster, *words, *["--wait"] * (words[0] == "submit"))
+                      for words in routes("fine", "--kind morphology --forest 7 --edge-width 60m"))
+    assert others == [first] * 3
