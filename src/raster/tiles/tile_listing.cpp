@@ -153,8 +153,9 @@ bool may_hold_a_missing_tile(const std::string& name,
     return std::ranges::count(split(endings, ' '),
                               in_lower_case(fs::path(name).extension().string())) > 0;
   };
-  if (is_side_file(name) ||
-      ends_in(".cpg .csv .dbf .html .jpg .json .md .md5 .pdf .png .prj .qml .sha1 .sha256 .txt")) {
+  if (is_side_file(name) || in_lower_case(name).ends_with(".shp.zip") ||
+      ends_in(
+          ".cpg .csv .dbf .html .jpg .json .md .md5 .pdf .png .prj .qml .sha1 .sha256 .txt .vrt")) {
     return false;
   }
   const std::string tile =

@@ -83,7 +83,10 @@ Result<> check_coordinates(std::string_view text, const std::string& path) {
 
 // For GDAL, a quote within a cell may open a text, which then swallows the rows below.
 Result<> check_quotes(const std::string& path) {
-  const auto table = table_from_text(text_in(path));
+  const std::string text = text_in(path);
+  // GDAL takes spaces for separators if the header has no others.
+  const bool has_spaces = text.find_first_of(",;\t") > text.find_first_of("\r\n");
+  const auto table = table_from_text(text, has_spaces ? std::optional(' ') : std::nullopt);
   if (!table) return fail(Problem::bad_input, "{} {}.", path, table.error().message);
   const auto row = std::ranges::find_if(table->rows, &TextRow::has_bare_quote);
   if (row == table->rows.end()) return {};
