@@ -94,11 +94,11 @@ Result<RegionSet> RegionsOnTheMap::place(const Job& job, const MapInfo& map,
 }
 
 Result<RegionsOnTheMap> regions_on_the_map(RegionLayer layer, const Job& job, const MapInfo& map,
-                                           const Reserve& reserve_extra) {
+                                           const Reserve& reserve_extra, bool is_traced) {
   TRY(check_region_count(layer.regions.size()));
   RegionsOnTheMap found;
-  TRY_ASSIGN(found.regions,
-             check_and_reproject(std::move(layer), map, flawed_regions_of(job), reserve_extra));
+  TRY_ASSIGN(found.regions, check_and_reproject(std::move(layer), map, flawed_regions_of(job),
+                                                reserve_extra, is_traced));
   found.skipped = take_flawed(found.regions);
   if (!job.radii.empty()) {
     TRY_ASSIGN(found.regions, discs_round(found.regions, job.radii, map));

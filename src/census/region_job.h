@@ -34,7 +34,7 @@ struct RegionsOnTheMap {
 // `reserve_extra` is as for check_and_reproject.
 [[nodiscard]] Result<RegionsOnTheMap> regions_on_the_map(
     RegionLayer layer, const Job& job, const MapInfo& map,
-    const Reserve& reserve_extra = reserve_nothing);
+    const Reserve& reserve_extra = reserve_nothing, bool is_traced = false);
 
 // Lists the regions that the set has skipped, if any.
 void add_skipped_regions(const RegionSet& set, Json& document);

@@ -21,7 +21,7 @@ constexpr size_t longest_quotation = 60;
 
 // As plain_title() gives them. Of the titles for names, an earlier one is preferred.
 constexpr std::string_view class_titles =
-    "value code class gridcode pixelvalue rastervalue classvalue classcode classid dn";
+    "value code class gridcode pixel pixelvalue rastervalue classvalue classcode classid dn";
 constexpr std::string_view name_titles = "name classname label label3 description";
 constexpr std::string_view colour_titles = "colour color hex hexcode hexcolor hexcolour rgb";
 constexpr std::string_view other_titles =

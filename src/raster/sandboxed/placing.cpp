@@ -81,11 +81,12 @@ void read_places(Reader& in, std::vector<Region>& regions) {
   }
 }
 
-std::string request_to_place(const RegionLayer& layer, MapInfo map) {
+std::string request_to_place(const RegionLayer& layer, MapInfo map, bool is_traced) {
   Writer out = request_for(Operation::check_and_reproject);
   map.legend.clear();
   map.warnings.clear();
   write_map_info(out, map);
+  out.number(is_traced ? 1 : 0);
   out.text(layer.crs);
   out.number(layer.regions.size());
   for (const Region& region : layer.regions) {
@@ -106,13 +107,13 @@ Result<> check_are_no_degrees(const RegionLayer& layer, const MapInfo& map) {
 
 // Regions that are not valid stay, with their flaws.
 Result<std::vector<Region>> mark_and_reproject(RegionLayer layer, const MapInfo& map,
-                                               const Reserve& reserve_extra) {
+                                               const Reserve& reserve_extra, bool is_traced) {
   if (!uses_sandboxes()) {
-    TRY(check_polygons(layer.regions, {}, Flawed::kept));
+    if (!is_traced) TRY(check_polygons(layer.regions, {}, Flawed::kept));
     return Reprojector()(std::move(layer), map, {}, in_steps(reserve_extra));
   }
   const auto plane = shared_plane(layer.crs, map.crs_wkt);
-  if (plane && are_surely_valid(layer.regions)) {
+  if (plane && (is_traced || are_surely_valid(layer.regions))) {
     return place_as_drawn(std::move(layer), *plane, map, in_steps(reserve_extra));
   }
   // The two steps keep to their own limits where they can, and then name the region at fault.
@@ -126,7 +127,7 @@ Result<std::vector<Region>> mark_and_reproject(RegionLayer layer, const MapInfo&
                            .memory_bytes = 2 * most_added_bytes + copies_in_memory * bytes,
                            .reserve_extra = reserve_extra,
                            .wants_spares = true};
-  std::string request = request_to_place(layer, map);
+  std::string request = request_to_place(layer, map, is_traced);
   for (Region& region : layer.regions) region.polygons = std::vector<Polygon>();
   TRY_ASSIGN(const std::string reply, call_sandbox(terms, std::exchange(request, {}),
                                                    most_added_bytes + copies_in_reply * bytes));
@@ -139,15 +140,17 @@ Result<std::vector<Region>> mark_and_reproject(RegionLayer layer, const MapInfo&
 }  // namespace
 
 Result<std::vector<Region>> check_and_reproject(RegionLayer layer, const MapInfo& map,
-                                                Flawed flawed, const Reserve& reserve_extra) {
+                                                Flawed flawed, const Reserve& reserve_extra,
+                                                bool is_traced) {
   TRY(check_are_no_degrees(layer, map));
-  TRY_ASSIGN(auto regions, mark_and_reproject(std::move(layer), map, reserve_extra));
+  TRY_ASSIGN(auto regions, mark_and_reproject(std::move(layer), map, reserve_extra, is_traced));
   TRY(check_flaws(regions, flawed));
   return regions;
 }
 
 Result<std::string> answer_about_regions(Reader& in) {
   const MapInfo map = read_map_info(in);
+  const bool is_traced = in.number() == 1;
   RegionLayer layer{std::string(in.text()), std::vector<Region>(in.count())};
   for (Region& region : layer.regions) {
     region.name = in.text();
@@ -156,7 +159,8 @@ Result<std::string> answer_about_regions(Reader& in) {
   read_places(in, layer.regions);
   if (!in.finished()) return fail(Problem::bad_input, "The regions are malformed; check them.");
   const double more_seconds = seconds_for_size(layer);
-  TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + more_seconds), Flawed::kept));
+  if (!is_traced)
+    TRY(check_polygons(layer.regions, TimeLimit(checking_seconds + more_seconds), Flawed::kept));
   static Reprojector reprojector;
   TRY_ASSIGN(const auto regions,
              reprojector(std::move(layer), map, TimeLimit(placing_seconds + more_seconds),
