@@ -6,7 +6,7 @@ Found by the independent test of the core. The fixes of [I102](bug-i102-inch-mar
 
 **Cause.** The check of quotes knew no such separator, though GDAL does. The check of folders went by `.zip` and `.tif`.
 
-**Fix.** Spaces separate if the header has no other separator. Those two kinds of file are skipped, with the usual warning.
+**Fix.** Spaces separate if the header has no other separator. A current GDAL finds no shapes in such a file, which is then refused for that. Those two kinds of file are skipped, with the usual warning.
 
 **Tests.** tests/cli/test_files_as_saved.py.
 

@@ -31,7 +31,7 @@ struct RegionsOnTheMap {
                                         double seconds_for_discs = HUGE_VAL) &&;
 };
 
-// `reserve_extra` is as for check_and_reproject.
+// The last two are as for check_and_reproject.
 [[nodiscard]] Result<RegionsOnTheMap> regions_on_the_map(
     RegionLayer layer, const Job& job, const MapInfo& map,
     const Reserve& reserve_extra = reserve_nothing, bool is_traced = false);

@@ -6,18 +6,18 @@ from pathlib import Path
 import pytest
 from sample_maps import counts, save, squares
 from test_fill import cells_by_class
-from test_stored_values import any_cli, shell  # noqa: F401
+from test_stored_values import shell
 
 LAND = squares([1, 2, 3], 60)
 SQUARE = '"POLYGON ((4000000 3000000,4000300 3000000,4000300 2999700,4000000 2999700,4000000 3000000))"'
 
 
-def test_quotes_between_spaces_are_taken_but_an_inch_mark_is_not(any_cli):
+def test_quotes_between_spaces_are_taken_but_an_inch_mark_is_not(cli):
     job = save("land.tif", LAND), "--regions", "plots.csv"
     Path("plots.csv").write_text(f'name WKT\n"Old mill" {SQUARE}\n')
-    assert [(each["region"], each["landscape"]["cells"]) for each in any_cli.census(*job)["regions"]] == [("Old mill", 100)]
+    assert [(each["region"], each["landscape"]["cells"]) for each in cli.census(*job)["regions"]] == [("Old mill", 100)]
     Path("plots.csv").write_text(f'name WKT\na6" {SQUARE}\nb8" {SQUARE}\n')
-    assert "quote" in any_cli.refusal("run", *job)
+    assert "quote" in cli.refusal("run", *job)
 
 
 @pytest.mark.parametrize("name", ["index.shp.zip", "mosaic.tif.vrt"])

@@ -273,7 +273,8 @@ Result<RegionSet> Placer::place_on(const MapFacts& map, const MapRecord& record,
   const uint64_t usual_bytes = text_bytes + copies * memory_bytes_of(layer.regions);
   const auto reserve_extra = [&](uint64_t bytes) { return reserve(usual_bytes + bytes); };
   TRY(reserve(usual_bytes));
-  TRY_ASSIGN(auto moved, regions_on_the_map(std::move(layer), job, map.info, reserve_extra)
+  TRY_ASSIGN(auto moved, regions_on_the_map(std::move(layer), job, map.info, reserve_extra,
+                                            placing.zones.has_value())
                              .map_error(about_this_node));
   TRY(reserve_for(moved.regions));
   return std::move(moved).place(job, map.info, seconds_for_discs);
