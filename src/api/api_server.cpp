@@ -53,7 +53,8 @@ Response preflight(const ControlSettings& settings, const RequestHead& head,
   return {204,
           {{"Access-Control-Allow-Methods", allowed_methods},
            {"Access-Control-Allow-Headers",
-            "Authorization, Content-Type, Idempotency-Key, If-Range, Patchcensus-Visitor, Range"},
+            "Authorization, Content-Type, Idempotency-Key, If-Range, Patchcensus-Try, "
+            "Patchcensus-Visitor, Range"},
            {"Access-Control-Max-Age", "7200"}}};
 }
 
