@@ -89,9 +89,10 @@ std::string nats_server_config(const NatsServerSettings& settings) {
       {"max_pending", int64_t{2} << 30},
       {"write_deadline", "30s"},
 
-      // A frozen or cut-off client is dropped after 20 to 30 seconds.
-      {"ping_interval", "10s"},
-      {"ping_max", 2}};
+      // A frozen or cut-off client is dropped after 20 to 30 seconds. Each task that it swallows
+      // puts that off by up to one interval.
+      {"ping_interval", "5s"},
+      {"ping_max", 4}};
   if (!settings.tls.cert_file.empty()) config["tls"] = tls_section(settings.tls);
   return config.dump(2) + "\n";
 }
