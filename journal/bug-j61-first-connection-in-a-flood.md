@@ -13,6 +13,8 @@ That saved a user who had sent nothing yet. But a flood that sent one byte each 
 **Why no fix is possible.** A flood can send exactly what the user has sent so far, from addresses that are just as new. No rule can then tell them apart, and a table of any size can be filled.
 Only a secret in the first packet would do, and browsers send none.
 
+The two means that mended [B80](bug-b80-flood-of-connections.md) do not reach it. The kernel's filter needs a known address, and a connection without a TLS stream still takes a file descriptor.
+
 **Test.** `test_j61_` in `tests/regressions/test_hostile_requests.py`.
 
 **Second reader.** The argument holds. Accepting no connection until an older one has had its time would only make the user wait behind the flood, which breaks SEC1 too.

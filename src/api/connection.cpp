@@ -369,11 +369,18 @@ class HttpConnection final : public Connection,
 }  // namespace
 
 void serve_connection(Site& site, asio::ip::tcp::socket socket) {
-  if (site.tls) {
-    std::make_shared<HttpConnection<TlsStream>>(site, std::move(socket), *site.tls)->start();
-  } else {
-    std::make_shared<HttpConnection<beast::tcp_stream>>(site, std::move(socket))->start();
-  }
+  if (!site.tls)
+    return std::make_shared<HttpConnection<beast::tcp_stream>>(site, std::move(socket))->start();
+  const std::string address = peer_of(socket);
+  const auto start =
+      [&site, &tls = *site.tls,
+       kept = std::make_shared<asio::ip::tcp::socket>(std::move(socket))](bool may_go_on) {
+        if (may_go_on)
+          std::make_shared<HttpConnection<TlsStream>>(site, std::move(*kept), tls)->start();
+        return true;
+      };
+  // Making a TLS stream takes far longer than accepting, so a stranger gets one only in its turn.
+  site.connections.knows(address) ? void(start(true)) : site.handshakes.add(address, start);
 }
 
 }  // namespace patchcensus

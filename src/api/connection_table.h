@@ -45,6 +45,7 @@ class ConnectionTable {
   void remove(Place& place);
   void assign(Place& place, const std::string& user);
   [[nodiscard]] bool knows(const std::string& address) const { return known_.contains(address); }
+  [[nodiscard]] KnownAddresses& known() { return known_; }
   static void note_activity(Place& place) { move_to_end(*place.group, place); }
 
   // Runs a connection's next read or write later. Users take turns, one step each, so a user with a

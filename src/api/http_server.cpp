@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "api/connection.h"
+#include "api/second_listener.h"
 
 // After connection.h, which mends Asio's includes.
 #include <boost/asio/post.hpp>
@@ -45,8 +46,9 @@ class Listener final : public HttpServer {
               handshake_queue(settings), handshake_queue(settings)} {
     if (!settings.certificate.empty()) site_.tls = tls_context(settings);
     site_.mailbox = std::make_shared<Mailbox>(poster());
-    listen(*tcp::resolver(io_).resolve(settings.host, std::to_string(settings.port)).begin());
-    accept();
+    listen(for_strangers_,
+           *tcp::resolver(io_).resolve(settings.host, std::to_string(settings.port)).begin());
+    listen_for_known_addresses();
     thread_ = std::thread([this] { io_.run(); });
   }
 
@@ -67,34 +69,75 @@ class Listener final : public HttpServer {
     return {std::max<size_t>(1, affordable_connections(settings.max_connections) / 8), poster()};
   }
 
-  void listen(const tcp::endpoint& endpoint) {
-    acceptor_.open(endpoint.protocol());
-    fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
-    acceptor_.set_option(tcp::acceptor::reuse_address(true));
-    acceptor_.bind(endpoint);
-    acceptor_.listen();
-    acceptor_.non_blocking(true);
-    port_ = acceptor_.local_endpoint().port();
+  struct Entrance {
+    explicit Entrance(asio::io_context& io) : acceptor(io), pause(io) {}
+    tcp::acceptor acceptor;
+    asio::steady_timer pause;
+  };
+
+  static void share_port(tcp::acceptor& acceptor) {
+    const int on = 1;
+    setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &on, sizeof on);
   }
 
-  void accept() {
-    acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
-      if (!error) {
-        admit(std::move(socket));
-        admit_those_waiting();
-        return accept();
-      }
-      pause_.expires_after(std::chrono::milliseconds(50));  // Most likely out of files.
-      pause_.async_wait([this](boost::system::error_code /*error*/) { accept(); });
-    });
+  void listen(Entrance& entrance, const tcp::endpoint& endpoint) {
+    tcp::acceptor& acceptor = entrance.acceptor;
+    acceptor.open(endpoint.protocol());
+    fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    // The first must fail if another process has the port, so it shares that only afterwards.
+    if (&entrance == &for_known_) {
+      share_port(for_strangers_.acceptor);
+      share_port(acceptor);
+    }
+    acceptor.bind(endpoint);
+    acceptor.listen();
+    acceptor.non_blocking(true);
+    port_ = acceptor.local_endpoint().port();
+    accept(entrance);
+  }
+
+  void listen_for_known_addresses() {
+    try {
+      listen(for_known_, for_strangers_.acceptor.local_endpoint());
+    } catch (const boost::system::system_error&) {
+      return;  // On such a system, all share one queue.
+    }
+    steer();
+    site_.connections.known().on_new_address = [this] {
+      if (std::exchange(is_steering_due_, true)) return;
+      next_steering_.async_wait([this](boost::system::error_code /*error*/) { steer(); });
+    };
+  }
+
+  // Should that fail, either socket still serves whoever comes.
+  void steer() {
+    steer_to_second_listener(for_strangers_.acceptor.native_handle(),
+                             site_.connections.known().latest(most_steered_addresses));
+    is_steering_due_ = false;
+    next_steering_.expires_after(std::chrono::milliseconds(100));
+  }
+
+  void accept(Entrance& entrance) {
+    entrance.acceptor.async_accept(
+        [this, &entrance](boost::system::error_code error, tcp::socket socket) {
+          if (!error) {
+            admit(std::move(socket));
+            admit_those_waiting(entrance.acceptor);
+            return accept(entrance);
+          }
+          entrance.pause.expires_after(std::chrono::milliseconds(50));  // Most likely out of files.
+          entrance.pause.async_wait(
+              [this, &entrance](boost::system::error_code /*error*/) { accept(entrance); });
+        });
   }
 
   // The kernel's queue knows no users, so a newcomer waits there behind a whole flood. One round of
   // this thread's other work for each of them took seconds.
-  void admit_those_waiting() {
+  void admit_those_waiting(tcp::acceptor& acceptor) {
     boost::system::error_code error;
     for (int count = 0; count < accepts_in_a_round && !error; ++count) {
-      if (tcp::socket socket = acceptor_.accept(error); !error) admit(std::move(socket));
+      if (tcp::socket socket = acceptor.accept(error); !error) admit(std::move(socket));
     }
   }
 
@@ -109,8 +152,10 @@ class Listener final : public HttpServer {
 
   asio::io_context io_{1};
   Site site_;
-  tcp::acceptor acceptor_{io_};
-  asio::steady_timer pause_{io_};
+  Entrance for_strangers_{io_};
+  Entrance for_known_{io_};
+  asio::steady_timer next_steering_{io_};
+  bool is_steering_due_ = false;
   uint16_t port_ = 0;
   std::thread thread_;
 };

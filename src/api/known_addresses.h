@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -14,14 +15,30 @@ class KnownAddresses {
  public:
   void note(const std::string& user, const std::string& address) {
     std::deque<std::string>& own = by_user_[user];
+    const bool is_new = !contains(address);
     if (std::erase(own, address) == 0) all_.insert(address);
     own.push_back(address);
-    if (own.size() <= most_per_user) return;
-    all_.erase(all_.find(own.front()));
-    own.pop_front();
+    if (own.size() > most_per_user) {
+      all_.erase(all_.find(own.front()));
+      own.pop_front();
+    }
+    if (is_new && on_new_address) on_new_address();
   }
 
   [[nodiscard]] bool contains(const std::string& address) const { return all_.contains(address); }
+
+  // Each user's latest comes before anybody's second.
+  [[nodiscard]] std::set<std::string> latest(size_t most) const {
+    std::set<std::string> found;
+    for (size_t age = 1; age <= most_per_user; ++age) {
+      for (const auto& [user, own] : by_user_) {
+        if (age <= own.size() && found.size() < most) found.insert(own[own.size() - age]);
+      }
+    }
+    return found;
+  }
+
+  std::function<void()> on_new_address;
 
  private:
   // So that a user cannot make a whole flood known.

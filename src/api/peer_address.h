@@ -13,8 +13,9 @@ namespace patchcensus {
   boost::system::error_code ignored;
   const auto address = socket.remote_endpoint(ignored).address();
   if (address.is_v4() || address.to_v6().is_v4_mapped()) return address.to_string();
-  const auto bytes = address.to_v6().to_bytes();
-  return {bytes.begin(), bytes.begin() + 8};
+  auto bytes = address.to_v6().to_bytes();
+  std::fill(bytes.begin() + 8, bytes.end(), 0);
+  return boost::asio::ip::address_v6(bytes).to_string();
 }
 
 }  // namespace patchcensus

@@ -10,6 +10,7 @@ import struct
 import time
 
 import pytest
+from local_cluster import eventually
 
 from .test_hostile_requests import client_hello
 
@@ -52,7 +53,29 @@ def median_wait_while_flooding(cluster, port):
         return statistics.median(cluster.request("GET", "/v1/maps").elapsed.total_seconds() for _ in range(9))
 
 
-@pytest.mark.xfail(run=IS_QUIET, strict=False, reason="B80 is a known issue; QUIET_MACHINE=1 runs its flood")
+def test_a_full_queue_of_strangers_in_the_kernel_leaves_room_for_a_known_address(small):
+    cluster = small()
+    server = "127.0.0.1", int(cluster.roster["servers"][0].rsplit(":", 1)[1])
+
+    def connects(source, seconds):
+        with contextlib.suppress(TimeoutError), socket.create_connection(server, seconds, (source, 0)):
+            return True
+        return False
+
+    def passes_a_full_queue():
+        eventually(lambda: cluster.request("GET", "/v1/me").ok)
+        cluster.freeze("control-0")
+        try:
+            while connects("127.0.0.2", 2):
+                pass
+            return connects("127.0.0.1", 5)
+        finally:
+            cluster.thaw("control-0")
+
+    eventually(passes_a_full_queue, 30)  # The kernel may be told of an address a moment later.
+
+
+@pytest.mark.skipif(not IS_QUIET, reason="QUIET_MACHINE=1 runs its flood")
 def test_b80_a_flood_of_new_connections_does_not_slow_a_known_user(new_cluster):
     cluster = new_cluster("--tls", "--control-nodes", 1, workers=1)
     assert cluster.request("GET", "/v1/maps").ok
