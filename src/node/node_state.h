@@ -7,6 +7,8 @@
 #include <mutex>
 #include <stop_token>
 #include <string>
+#include <thread>
+#include <vector>
 
 namespace patchcensus {
 
@@ -14,8 +16,7 @@ namespace patchcensus {
 class NodeState {
  public:
   // `local_dir` is the folder of the local cluster that this node belongs to, or empty.
-  NodeState(std::string name, std::filesystem::path local_dir)
-      : name_(std::move(name)), local_dir_(std::move(local_dir)) {}
+  NodeState(std::string name, std::filesystem::path local_dir);
 
   // Zero while it does not run.
   void set_ledger_pid(pid_t pid) { set_pid(ledger_pid_, pid); }
@@ -27,7 +28,9 @@ class NodeState {
 
  private:
   void set_pid(pid_t& part, pid_t pid);
+  [[nodiscard]] std::vector<pid_t> pids() const;
   void update_roster() const;
+  void keep_roster_true(const std::stop_token& stop) const;
 
   const std::string name_;
   const std::filesystem::path local_dir_;
@@ -36,6 +39,7 @@ class NodeState {
   pid_t ledger_pid_ = 0;
   pid_t engine_pid_ = 0;
   std::string waiting_for_;
+  std::jthread roster_watch_;
 };
 
 inline constexpr const char* still_starting = "The node is starting.";
