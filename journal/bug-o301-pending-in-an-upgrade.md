@@ -1,0 +1,9 @@
+# O301: a job that was pending in the upgrade ends as done with a wrong number
+
+**Found by** the independent test of the operator's tools.
+
+**How it showed.** Jobs that 0.3.0 or 7bab56d9 had accepted, and that the new release ran, differ from the same requests sent afterwards. `density`, `morphology` and `focal` counted the no-data of a saved legend: 21,600 cells in place of 17,208. From 7bab56d9, so did a mask and zones. A window or a grid in cells on two maps of different grids was done, though a fresh one is refused. With a legend that has no such code, the pending job equals a fresh one.
+
+**Cause.** By reading: these rules and refusals apply only at admission (`resolve.cpp`, `placer.cpp`). `EarlierRecords` corrects nothing of a pending job but its window's axes. Such a job should be admitted again, or fail with a reason. The changelog tells users to repeat stored results, but these are computed after the upgrade.
+
+**Test.** `test_o301_` in `tests/regressions/test_pending_in_an_upgrade.py`.
