@@ -1,0 +1,9 @@
+# O304: a map that 0.3.0 imported with a legend counts that legend's no-data
+
+**Found by** the independent test of the operator's tools.
+
+**How it showed.** 0.3.0 runs `import map.tif --legend corine`. The new release counts 48 as a class of that map, with no warning: 5,400 ha in place of 4,296.96. So it does with MapBiomas's 0, and with a class that the map's own legend calls "No data". The same happens if a client of 0.3.0 imports to a new cluster. The file with the same legend is right, and so is the import if the job names the legend again. The changelog says that the rule "also holds for imported maps".
+
+**Cause.** By reading: `rules_of_legend` is applied to a job's legend and to one saved in the ledger, never to the one in a manifest. New imports apply it to their cells, and those of 0.3.0 did not. For a product, the manifest has only the classes' names, so the product must be recognised by those.
+
+**Test.** `test_o304_` in `tests/regressions/test_legends_of_earlier_imports.py`.
