@@ -1,6 +1,7 @@
 #include "census/legend_rules.h"
 
 #include "base/some_of.h"
+#include "census/earlier_imports.h"
 #include "grid/known_legends.h"
 #include "packed/packed_map.h"
 
@@ -52,9 +53,10 @@ Result<> check_legend(const Job& job, const MapInfo& map) {
 }
 
 Result<> compare_legend(Job& job, const CellSource& map) {
-  if (job.legend.empty()) return {};
   const PackedMap* const packed = map.imported();
   const auto& classes = packed != nullptr ? packed->manifest().classes : map.info().sampled_classes;
+  TRY(check_earlier_import(job, map.info(), classes));
+  if (job.legend.empty()) return {};
   const auto [named, lacking] = match_of(job, classes);
   const Reclass& reclass = job.asked_reclass();
   const auto dropped = std::ranges::find_if(classes, [&](Code code) {

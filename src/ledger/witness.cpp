@@ -253,6 +253,15 @@ bool Witness::has_note_of_release() const {
   return contains(names_, release_name_);
 }
 
+std::vector<std::string> Witness::noted_releases() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> releases;
+  for (const std::string& name : names_) {
+    if (name.starts_with("release_")) releases.push_back(name.substr(name.find('_') + 1));
+  }
+  return releases;
+}
+
 Result<> Witness::leave_bait(const std::string& word) {
   return put("bait_" + word);
 }

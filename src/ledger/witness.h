@@ -100,6 +100,7 @@ class Witness {
   // Says that this release has had a quorum here. Each release removes the notes of all others.
   [[nodiscard]] Result<> note_release();
   [[nodiscard]] bool has_note_of_release() const;
+  [[nodiscard]] std::vector<std::string> noted_releases() const;
 
   // An object that means nothing, so that any running node removes it.
   [[nodiscard]] Result<> leave_bait(const std::string& word);

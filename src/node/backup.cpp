@@ -17,6 +17,7 @@
 #include "node/membership.h"
 #include "node/node_dir.h"
 #include "node/release.h"
+#include "raster/publishing/cleanup.h"
 #include "store/cluster_store.h"
 #include "store/deadlines.h"
 #include "store/files.h"
@@ -72,9 +73,13 @@ Comparison compare_until_most_agree(const std::vector<EtcdGateway>& members) {
 Result<> save_snapshot(const Config& config, const TlsFiles& tls, const fs::path& file) {
   const std::vector<EtcdGateway> members = ledger_members(config, tls);
   const Comparison comparison = compare_until_most_agree(members);
-  // A name of its own, since another backup may be writing the same file.
-  const fs::path unchecked =
+  // A folder of its own, since another backup may be writing the same file.
+  const fs::path folder =
       file.parent_path() / fmt::format("{}.{}.unchecked", random_hex(4), file.filename().string());
+  const Cleanup cleanup([&] { std::ignore = remove_folder(folder); });
+  std::error_code cause;
+  if (fs::create_directory(folder, cause); cause) return file_error("write", file, cause);
+  const fs::path unchecked = folder / file.filename();
   Error error{Problem::unavailable,
               "The ledger has no quorum of members that agree; start the control nodes."};
   for (size_t member = 0; member < members.size(); ++member) {
@@ -213,10 +218,9 @@ Result<> as_visitor(const Config& config, const std::function<Result<>(const Con
   TRY(control_node_number(config));
   Config visitor = config;
   visitor.dir = fs::temp_directory_path() / ("patchcensus-" + random_hex(8));
+  const Cleanup cleanup([&] { std::ignore = remove_folder(visitor.dir); });
   TRY(make_private_folder(visitor.dir));
-  auto outcome = work(visitor);
-  TRY(remove_folder(visitor.dir));
-  return outcome;
+  return work(visitor);
 }
 
 // The nightly backup must go on between the installing of a new package and the restart.
@@ -224,8 +228,8 @@ Result<> back_up_ledger(const Config& config, const fs::path& file) {
   return as_visitor(config, [&](const Config& visitor) -> Result<> {
     TRY(write_tls_files(visitor));
     auto saved = save_snapshot(visitor, ledger_tls_files(visitor), file);
-    if (saved || check_no_older_release_runs(visitor)) return saved;
-    return save_snapshot(visitor, tls_files(visitor), file);
+    const auto other = saved ? std::nullopt : tls_of_other_running_release(visitor);
+    return other ? save_snapshot(visitor, *other, file) : saved;
   });
 }
 

@@ -9,6 +9,9 @@
 #include "node/credentials.h"
 #include "node/etcd_command.h"
 #include "node/node_dir.h"
+#include "store/cluster_store.h"
+#include "store/deadlines.h"
+#include "store/files.h"
 
 namespace patchcensus {
 namespace {
@@ -21,14 +24,34 @@ constexpr auto time_for_a_look = 250ms;
 // For the last removals of a ledger that has just been stopped to reach the store.
 constexpr auto quiet_time = 60s;
 
+Result<TlsFiles> write_tls_files_of(const Config& config, const std::string& release) {
+  TRY_ASSIGN(const CertificateAndKey derived,
+             derive_certificate(config.credentials.certificate,
+                                secret_of_release(config, "ledger", release)));
+  const TlsFiles ours = ledger_tls_files(config);
+  TlsFiles files{ours.ca_file + ".other", ours.cert_file + ".other", ours.key_file + ".other"};
+  TRY(write_file(files.cert_file, derived.certificate, 0600));
+  TRY(write_file(files.key_file, derived.key, 0600));
+  return files;
+}
+
+std::vector<std::string> releases_noted_in_store(const Config& config) {
+  const auto store = open_cluster_store(config.store, config.cluster_id);
+  if (!store) return {};
+  Witness witness(with_deadlines_if_folder(*store), config.cluster_id, config.control.size());
+  std::ignore = witness.refresh();
+  return witness.noted_releases();
+}
+
 }  // namespace
 
 std::string this_release() {
   return fmt::format("{}-{}", PATCHCENSUS_VERSION, format_version);
 }
 
-std::string secret_of_release(const Config& config, std::string_view purpose) {
-  return sha256_of(fmt::format("{} {} {}", purpose, this_release(), config.credentials.key));
+std::string secret_of_release(const Config& config, std::string_view purpose,
+                              const std::string& release) {
+  return sha256_of(fmt::format("{} {} {}", purpose, release, config.credentials.key));
 }
 
 bool runs_older_release(const Config& config, size_t node, std::chrono::milliseconds timeout) {
@@ -44,6 +67,20 @@ Result<> check_no_older_release_runs(const Config& config) {
                 config.control[node].name);
   }
   return {};
+}
+
+std::optional<TlsFiles> tls_of_other_running_release(const Config& config) {
+  const auto is_let_in = [&](const TlsFiles& files) {
+    return std::ranges::any_of(ledger_members(config, files),
+                               [](const EtcdGateway& member) { return member.is_running(); });
+  };
+  if (is_let_in(tls_files(config))) return tls_files(config);
+  for (const std::string& release : releases_noted_in_store(config)) {
+    if (release == this_release()) continue;
+    if (const auto files = write_tls_files_of(config, release); files && is_let_in(*files))
+      return *files;
+  }
+  return std::nullopt;
 }
 
 // A running node of any release moves the marks as it works, and removes strange names beside them

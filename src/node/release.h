@@ -17,8 +17,9 @@ namespace patchcensus {
 // Such as "0.3.0-45": the version and the format.
 [[nodiscard]] std::string this_release();
 
-// A secret that only this cluster's control nodes of this release have, in hexadecimal.
-[[nodiscard]] std::string secret_of_release(const Config& config, std::string_view purpose);
+// A secret that only this cluster's control nodes of that release have, in hexadecimal.
+[[nodiscard]] std::string secret_of_release(const Config& config, std::string_view purpose,
+                                            const std::string& release = this_release());
 
 // Whether a member of 0.3.0 or earlier runs at that node's address. Those use the cluster's own
 // certificate. Requires: write_tls_files has succeeded.
@@ -28,6 +29,10 @@ namespace patchcensus {
 
 // Problem::conflict, with the steps of an upgrade, if a control node is seen to run such a release.
 [[nodiscard]] Result<> check_no_older_release_runs(const Config& config);
+
+// What lets a command into a ledger that another release runs, if one does. The store tells which
+// release that is. Requires: write_tls_files has succeeded.
+[[nodiscard]] std::optional<TlsFiles> tls_of_other_running_release(const Config& config);
 
 // Before a take-over. A former ledger of this release stops by itself, and leaves a notice of each
 // removal. Of one of another release we assume neither, and we may not know its addresses. So this

@@ -48,6 +48,17 @@ def test_down_spares_a_stranger_who_has_a_listed_pid(cluster):
         assert stranger.poll() is None
 
 
+def test_a_control_node_corrects_what_a_slow_writer_undid_in_the_roster(cluster):
+    cluster.wait_until_all_vote()
+    roster, pids = cluster.roster, sorted(cluster.pids())
+    roster["nodes"][0]["waiting_for"] = "The node is starting."
+    del roster["nodes"][1]["pids"][1:]
+    (cluster.dir / "late.json").write_text(json.dumps(roster))
+    (cluster.dir / "late.json").replace(cluster.dir / "cluster.json")
+    cluster.wait_until_all_vote()
+    assert sorted(cluster.pids()) == pids
+
+
 def test_up_resumes_with_other_workers_though_every_port_is_taken(cluster):
     job = cluster.submit_synth()
     cluster.kill()
