@@ -4,6 +4,9 @@
 
 **How it showed.** Jobs that 0.3.0 or 7bab56d9 had accepted, and that the new release ran, differ from the same requests sent afterwards. `density`, `morphology` and `focal` counted the no-data of a saved legend: 21,600 cells in place of 17,208. From 7bab56d9, so did a mask and zones. A window or a grid in cells on two maps of different grids was done, though a fresh one is refused. With a legend that has no such code, the pending job equals a fresh one.
 
-**Cause.** By reading: these rules and refusals apply only at admission (`resolve.cpp`, `placer.cpp`). `EarlierRecords` corrects nothing of a pending job but its window's axes. Such a job should be admitted again, or fail with a reason. The changelog tells users to repeat stored results, but these are computed after the upgrade.
+**Cause.** As the tester read it, these rules and refusals apply only at admission (`resolve.cpp`, `placer.cpp`). `EarlierRecords` corrects nothing of a pending job but its window's axes. Such a job should be admitted again, or fail with a reason. The changelog tells users to repeat stored results, but these are computed after the upgrade.
+
+**Fix.** A job's record says which format admitted it. Any other is judged again before each attempt (`admission/earlier_jobs.h`), by the checks of codes and places that admission has. It fails with their reason, or if a saved legend would now leave out cells that it counts.
+We did not rewrite such a request, since a long one is in the store, and zones are already placed. Failing every earlier job would have been simpler, but nearly all of them are sound.
 
 **Test.** `test_o301_` in `tests/regressions/test_pending_in_an_upgrade.py`.

@@ -6,4 +6,6 @@
 
 **Cause.** `add_backup` in `cli/control_command.cpp` does not compare the target with the file of `--config`.
 
+**Fix.** The target may be neither that file nor one in the ledger's folder.
+
 **Test.** `test_o303_` in `tests/regressions/test_backup_over_its_config.py`.

@@ -6,4 +6,6 @@
 
 **Cause.** `as_visitor` and `save_snapshot` in `node/backup.cpp` clean up only when they return. By reading, `store check` leaves the keys likewise.
 
+**Fix.** Both folders are removed by a `Cleanup`, as other outputs are. The copy is made in a folder of its own, so that `etcdctl` cannot write it again afterwards.
+
 **Test.** `test_o307_` in `tests/regressions/test_interrupted_backups.py`.

@@ -2,6 +2,7 @@
 
 #include "base/some_of.h"
 #include "census/class_options.h"
+#include "census/earlier_imports.h"
 #include "census/edit_options.h"
 #include "grid/class_names.h"
 #include "grid/known_legends.h"
@@ -291,6 +292,7 @@ Result<> check_code_to_rank(const Job& job, const CodedMap& map) {
 Result<> check_codes_of_mask(const Reclass& rule, const CodedMap& mask) {
   const Import import(mask.info);
   TRY(check_no_data_of_mask(rule, mask.info, import));
+  TRY(check_earlier_mask(rule, mask.info, mask.classes));
   const auto keeps = [&](double value) {
     return value != no_data && rule.target_of(value) != no_data;
   };

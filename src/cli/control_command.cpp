@@ -7,6 +7,7 @@
 #include "cli/output_file.h"
 #include "node/backup.h"
 #include "node/control_node.h"
+#include "node/etcd_command.h"
 #include "node/store_commands.h"
 #include "node/store_watch.h"
 #include "store/files.h"
@@ -66,6 +67,12 @@ void add_backup(CLI::App& ledger) {
           Problem::bad_input,
           "A backup is checked before it is kept, so it needs a plain file, which {} is not.",
           options->backup_file);
+    }
+    if (are_one_file(options->backup_file, options->config_file) ||
+        lies_in(options->backup_file, ledger_dir(config))) {
+      return fail(Problem::bad_input,
+                  "{} is one of the node's own files; save the backup elsewhere.",
+                  options->backup_file);
     }
     TRY_ASSIGN(const std::filesystem::path file, behind_links(options->backup_file));
     if (std::error_code ignored; !options->overwrite && std::filesystem::exists(file, ignored)) {

@@ -77,8 +77,9 @@ struct JobRecord {
   Revision if_revision = any_revision;  // The one that an import's name must still have at its end.
   Revision free_since = any_revision;   // If that is `absent`. See control/freed_names.h.
 
-  std::string driver;      // The control node that is to run it.
-  bool is_fenced = false;  // False if an earlier release accepted it. See apart_ending.
+  std::string driver;        // The control node that is to run it.
+  bool is_fenced = false;    // False if an earlier release accepted it. See apart_ending.
+  uint32_t admitted_by = 0;  // The format_version of that node. See admission/earlier_jobs.h.
   uint32_t takeovers = 0;
   uint32_t crashes = 0;                // Of control nodes, in this job's own work.
   std::vector<std::string> crash_ids;  // Of those, so that none is counted twice.

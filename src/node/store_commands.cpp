@@ -7,6 +7,7 @@
 #include "node/backup.h"
 #include "node/etcd_command.h"
 #include "node/node_dir.h"
+#include "node/release.h"
 #include "store/cluster_store.h"
 #include "store/deadlines.h"
 
@@ -53,6 +54,11 @@ Result<> visit_from(const Config& visitor, const Work& work) {
     return {};
   });
   if (answers) return work(visit);
+  if (tls_of_other_running_release(visitor)) {
+    return fail(Problem::conflict,
+                "The control nodes run another release; use that one's program, or restart them "
+                "with this one.");
+  }
   return fail(answers.error().problem, "The ledger does not answer; start the control nodes. {}",
               answers.error().message);
 }

@@ -35,12 +35,21 @@ def pytest_collection_modifyitems(items):
                     item.add_marker(pytest.mark.quiet)
 
 
+def released_program(release, variable):
+    path = Path(os.environ.get(variable, ROOT / f"build-{release}" / "patchcensus"))
+    if not path.is_file():
+        pytest.skip(f"it needs the program that `tools/build_release.sh {release}` builds")
+    return path
+
+
 @pytest.fixture(scope="session")
 def program_of_0_3_0():
-    path = Path(os.environ.get("PATCHCENSUS_0_3_0", ROOT / "build-0.3.0" / "patchcensus"))
-    if not path.is_file():
-        pytest.skip("it needs the program that `tools/build_release.sh 0.3.0` builds")
-    return path
+    return released_program("0.3.0", "PATCHCENSUS_0_3_0")
+
+
+@pytest.fixture(scope="session")
+def program_of_7bab56d9():
+    return released_program("7bab56d9", "PATCHCENSUS_7BAB56D9")
 
 
 @pytest.fixture

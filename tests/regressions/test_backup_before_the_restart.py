@@ -1,21 +1,9 @@
 """The time between the installing of a new package and the restart of the control nodes."""
 
-import os
-from pathlib import Path
-
 import pytest
 
 from .operator_steps import back_up
-from .small_maps import ROOT
 from .test_across_releases import Releases
-
-
-@pytest.fixture
-def program_of_7bab56d9():
-    path = Path(os.environ.get("PATCHCENSUS_7BAB56D9", ROOT / "build-7bab56d9" / "patchcensus"))
-    if not path.is_file():
-        pytest.skip("it needs the program that `tools/build_release.sh 7bab56d9` builds")
-    return path
 
 
 @pytest.mark.parametrize("running", [pytest.param("program_of_0_3_0", marks=pytest.mark.control), "program_of_7bab56d9"])

@@ -1,8 +1,11 @@
 """Jobs that an earlier release accepted, and that this one runs."""
 
+import json
+
+import numpy as np
 import pytest
 
-from .test_across_releases import Releases, ask, land, tif
+from .test_across_releases import X0, Y0, Releases, ask, land, tif
 
 
 @pytest.mark.parametrize("name_of_5", [pytest.param("Water", marks=pytest.mark.control), "No data"])
@@ -22,3 +25,70 @@ def test_o301_a_job_that_was_pending_gives_the_numbers_of_a_fresh_one(new_cluste
 
     expected = landscape_of(cluster.submit(request))
     assert "legend" in cluster.wait(pending).get("reason", "") or landscape_of(pending) == expected
+
+
+def planting(code):
+    ring = [[X0, Y0], [X0, Y0 - 200], [X0 + 200, Y0 - 200], [X0, Y0]]
+    feature = {"type": "Feature", "properties": {"class": code}, "geometry": {"type": "Polygon", "coordinates": [ring]}}
+    return {"type": "FeatureCollection", "crs": {"type": "name", "properties": {"name": "EPSG:3035"}}, "features": [feature]}
+
+
+PENDING = [
+    ({"raster": "saved"}, None),
+    ({"raster": ["plain", "saved", "moved"]}, None),
+    ({"raster": ["saved", "saved"], "kind": "change"}, None),
+    ({"raster": "plain", "mask": "saved:1,2", "edits": planting(2)}, None),
+    ({"raster": "saved", "regions": "map:plain"}, None),
+    ({"raster": "saved", "kind": "morphology", "forest": [1]}, "legend of saved"),
+    ({"raster": ["plain", "saved"], "kind": "change"}, "legend of saved"),
+    ({"raster": "plain", "mask": "saved"}, "legend of its mask"),
+    ({"raster": "plain", "regions": "map:saved"}, "legend of its zones"),
+    ({"raster": ["plain", "moved"], "window": [0, 0, 30, 30]}, "bbox"),
+    ({"raster": ["plain", "joined"], "kind": "change"}, "turned into 1"),
+    ({"raster": "joined", "edits": planting(2)}, "turned the class 2"),
+]
+
+
+def test_o301_only_the_jobs_that_are_now_judged_otherwise_fail(new_cluster, program_of_7bab56d9, tmp_path):
+    releases = Releases(new_cluster, program_of_7bab56d9, "--control-nodes", 1)
+    cluster, file = releases.cluster, tif(tmp_path / "land.tif", land(1))
+    for words in "plain", "saved", "joined --reclass 2=1":
+        cluster.run("import", file, "--name", *words.split())
+    cluster.run("import", tif(tmp_path / "moved.tif", land(1), col=7), "--name", "moved")
+    assert ask(cluster, "PUT", "/v1/maps/saved/legend", json={"legend": {"1": "Forest", "5": "No data"}}).ok
+    cluster.kill("worker-0")
+    jobs = [cluster.submit(request) for request, _ in PENDING]
+    releases.upgrade()
+
+    def result_of(job):
+        assert (ended := cluster.wait(job))["state"] == "done", ended
+        return ask(cluster, "GET", f"/v1/jobs/{job}/result").json() | {"run": None}
+
+    for job, (request, reason) in zip(jobs, PENDING, strict=True):
+        if reason:
+            assert reason in cluster.wait(job).get("reason", ""), request
+        else:
+            assert result_of(job) == result_of(cluster.submit(request))
+
+
+def test_o304_a_cluster_asks_before_it_accepts_and_a_saved_legend_answers(new_cluster, program_of_0_3_0, tmp_path):
+    releases = Releases(new_cluster, program_of_0_3_0, "--control-nodes", 1)
+    cluster, cells = releases.cluster, np.array([1, 2, 3, 4, 48], "u1")[land(1) - 1]
+    cluster.run("import", tif(tmp_path / "land.tif", cells), "--name", "old", "--legend", "corine")
+    cluster.run("import", tif(tmp_path / "sound.tif", land(1)), "--name", "sound", "--legend", "corine")
+    releases.upgrade()
+
+    def counted(**request):
+        result = ask(cluster, "POST", "/v1/query", json=request).json()
+        assert "detail" not in result, json.dumps(result)
+        return sum(each["cells"] for each in result.get("layers", [result])[0]["classes"])
+
+    for request in {"raster": "old"}, {"raster": ["sound", "old"]}, {"raster": "sound", "mask": "old"}:
+        refused = ask(cluster, "POST", "/v1/jobs", json=request)
+        assert refused.status_code == 400 and "kept 48 as a class" in refused.text
+    land_cells = (cells != 48).sum()
+    assert counted(raster="sound") == counted(raster="old", reclass={"48": 48}) == cells.size
+    assert counted(raster="old", reclass={"48": None}) == counted(raster="old", legend="corine") == land_cells
+    assert counted(raster="sound", mask="old:1..4") == land_cells
+    assert ask(cluster, "PUT", "/v1/maps/old/legend", json={"legend": "corine"}).ok
+    assert counted(raster="old") == counted(raster=["old", "sound"]) == land_cells

@@ -1,6 +1,7 @@
 #include "control/admission/admission.h"
 
 #include "census/class_options.h"
+#include "cluster/messages.h"
 #include "control/admission/long_requests.h"
 #include "control/freed_names.h"
 #include "control/garbage/tombstones.h"
@@ -107,6 +108,7 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
   proposal.job.stored_upload_bytes = submission.stored_upload_bytes.value_or(0);
   proposal.job.driver = context_.settings.node_name;
   proposal.job.is_fenced = true;
+  proposal.job.admitted_by = format_version;
   return proposal;
 }
 

@@ -8,7 +8,9 @@
 #include "analyses/request_tail.h"
 #include "base/working_for.h"
 #include "census/report.h"
+#include "cluster/messages.h"
 #include "cluster/timing.h"
+#include "control/admission/earlier_jobs.h"
 #include "control/admission/long_requests.h"
 #include "control/earlier_records.h"
 #include "control/maps.h"
@@ -96,7 +98,7 @@ void Attempt::start() {
 void Attempt::begin() {
   const auto go_on = [this](const std::string& stamp) {
     stamp_ = stamp;
-    job_.record.request_key.empty() ? compute() : load_request();
+    job_.record.request_key.empty() ? judge_again() : load_request();
   };
   is_ending_ = false;
   Proof& proof = context_.proof();
@@ -133,8 +135,24 @@ void Attempt::load_request() {
                is_loading_request_ = false;
                if (!request) return on_failure(request.error());
                request_ = *request;
-               compute();
+               judge_again();
              });
+}
+
+void Attempt::judge_again() {
+  if (job_.record.admitted_by == format_version || job_.record.maps.empty()) return compute();
+  waiting_since_ = context_.loop.now();
+  is_loading_request_ = true;
+  call_store(
+      [&store = context_.store, job = job_.record, order = order(),
+       legends = legends_saved_for(job_.record, context_.live())] {
+        return check_earlier_job(store, job, order, legends);
+      },
+      [this](const Result<>& judged) {
+        if (retries(judged, &Attempt::judge_again)) return;
+        is_loading_request_ = false;
+        judged ? compute() : on_failure(judged.error());
+      });
 }
 
 void Attempt::compute() {

@@ -45,6 +45,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   [[nodiscard]] Duration overdue_for() const;
   void begin();
   void load_request();
+  void judge_again();
   [[nodiscard]] Order order() const;
 
   // Whether the store was merely unavailable. If so, `step` is called again after a pause.
