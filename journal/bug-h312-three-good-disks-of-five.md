@@ -1,0 +1,10 @@
+# H312: three good disks of five stay down if one holds forgotten entries
+
+Found by the independent test of the control nodes' fixes.
+
+**How it showed.** A, C and D go on without the store. C returns on an old disk, and confirms a job with B and E. Then A, B and E run. They answered 503 for all the 120 s that we waited, while A stood aside again and again.
+They serve if C keeps its disk, or if D runs too.
+
+**Cause.** `speaks_for_a_majority` counts only the node itself and those that stand behind, which is two of five. E is sound and current, so it never stands aside or lends B its vote.
+
+**Test.** `test_h312_` in `tests/regressions/test_three_good_disks_of_five.py`.
