@@ -7,4 +7,6 @@ They serve if C keeps its disk, or if D runs too.
 
 **Cause.** `speaks_for_a_majority` counts only the node itself and those that stand behind, which is two of five. E is sound and current, so it never stands aside or lends B its vote.
 
+**Fix.** Once those that run and those that stand behind are a majority, a current node stands behind too, and so lends its vote. That is as safe: nothing was seen by all while the first stood behind, and nothing can be while the lender does.
+
 **Test.** `test_h312_` in `tests/regressions/test_three_good_disks_of_five.py`.

@@ -6,4 +6,6 @@ Found by the independent test of the control nodes' fixes.
 
 **Cause.** The fix of [O205](bug-o205-slow-name-server.md) caused it. The address book keeps the `%zone` that getnameinfo writes, and libcurl refuses a whole entry for one such address.
 
+**Fix.** Link-local addresses are left out. A name that has no others is left to libcurl and libnats.
+
 **Test.** `test_h313_` in `tests/regressions/test_link_local_addresses.py`.

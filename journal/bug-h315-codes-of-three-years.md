@@ -6,4 +6,6 @@ Found by the independent test of the control nodes' fixes.
 
 **Cause.** `SeriesOfCodes::add` keeps only the first name of each code. That was enough while every conflict was refused. Now b's conflict with a is let pass, and b's name for 12 is forgotten.
 
+**Fix.** Each map is compared with every distinct legend before it.
+
 **Test.** `test_h315_` in `tests/regressions/test_codes_of_three_years.py`.

@@ -221,20 +221,27 @@ Result<> SeriesOfCodes::add(const CodeOptions& options, const CodedMap& map) {
       is_class(sieve_of(options.job).value_or(Sieve()).fill.value_or(no_data));
   if (options.names_a_legend || !(may_name_any || is_given("reclass") || is_given("group")))
     return {};
-  const Legend names = names_in(map);
-  auto conflicts = conflicts_between(names_, names);
-  if (!may_name_any) {
-    conflicts.merge(conflicts_between(names, names_));  // A name that has moved has two codes.
-    const Reclass& rules = options.job.asked_reclass();
-    const std::set<Code> targets = rules.merged_into();
-    std::erase_if(conflicts, [&](const auto& each) {
-      return !rules.target_of(each.first) && !targets.contains(each.first);
+  Legend names = names_in(map);
+  const auto has_the_same = [&](const Legend& earlier) {
+    return std::ranges::equal(earlier, names, [](const auto& a, const auto& b) {
+      return a.first == b.first && a.second.name == b.second.name;
     });
+  };
+  if (std::ranges::any_of(names_, has_the_same)) return {};
+  const Reclass& rules = options.job.asked_reclass();
+  const std::set<Code> targets = rules.merged_into();
+  for (const Legend& earlier : names_) {
+    auto conflicts = conflicts_between(earlier, names);
+    if (conflicts.empty()) continue;
+    if (!may_name_any) {
+      conflicts.merge(conflicts_between(names, earlier));  // A name that has moved has two codes.
+      std::erase_if(conflicts, [&](const auto& each) {
+        return !rules.target_of(each.first) && !targets.contains(each.first);
+      });
+    }
+    TRY(check_names(conflicts));
   }
-  TRY(check_names(conflicts));
-  for (const auto& [code, style] : names) {
-    if (!style.name.empty()) names_.try_emplace(code, style);
-  }
+  names_.push_back(std::move(names));
   return {};
 }
 

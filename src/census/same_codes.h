@@ -34,7 +34,7 @@ class SeriesOfCodes {
   [[nodiscard]] Result<> add(const CodeOptions& options, const CodedMap& map);
 
  private:
-  Legend names_;  // Of the maps so far.
+  std::vector<Legend> names_;  // Of the maps so far, each once.
 };
 
 // For the classes of edits, to which `rules` are applied next.

@@ -204,7 +204,9 @@ class Dialer final : public NatsDialer {
     TRY_ASSIGN(const auto addresses,
                addresses_of(host.name, std::chrono::milliseconds(connect_timeout_ms)));
     const std::string url =
-        fmt::format("nats://{}:{}", addresses[tries_++ % addresses.size()], port_);
+        fmt::format("nats://{}:{}",
+                    addresses.empty() ? host.name : addresses[tries_ % addresses.size()], port_);
+    ++tries_;
     return check(natsOptions_SetURL(options_.get(), url.c_str()), Problem::unavailable);
   }
 

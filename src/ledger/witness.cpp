@@ -283,6 +283,11 @@ KnownTerms Witness::known_terms() const {
   return {.marked = highest(marks_).term, .skipped = highest_skip_};
 }
 
+bool Witness::is_before_a_skip(LogPosition position) const {
+  constexpr uint64_t shortest_skip = 10;
+  return position.term + shortest_skip <= highest(marks()).term;
+}
+
 // A single node has no rival that could know more than its disk.
 Marks Witness::markable(Marks positions) const {
   if (positions.size() == 1) return positions;

@@ -75,7 +75,7 @@ class Witness {
 
   // A node whose disk is sound, but has had nothing since the latest skip, says so as it stands
   // aside. All that the others have shown since then had to be marked first, so it can vouch for
-  // any disk that holds every mark, as its vote would.
+  // any disk that holds every mark, as its vote would. Of five nodes, a current one may join it.
   [[nodiscard]] Result<> stand_behind(size_t node);
   [[nodiscard]] bool stands_behind(size_t node) const;
 
@@ -109,6 +109,9 @@ class Witness {
   // A term to which a node skips may never show in a mark, so the node notes it first.
   [[nodiscard]] Result<> note_skip(uint64_t term);
   [[nodiscard]] KnownTerms known_terms() const;
+
+  // Whether the marks have since moved on by a skip, so that it may hold forgotten entries.
+  [[nodiscard]] bool is_before_a_skip(LogPosition position) const;
 
   // Leaves out the positions in terms that must not be marked. See known_terms.h.
   [[nodiscard]] Marks markable(Marks positions) const;

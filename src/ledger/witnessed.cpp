@@ -176,7 +176,10 @@ void Witnessed::follow(size_t node) {
     lock.lock();
     has_had_trouble_ |=
         !status || !status->has_leader || status->applied.term != earlier.applied.term;
-    if (status && is_of_our_generation(*status)) {
+    // Its revisions may count other writes than ours.
+    const bool has_strayed = status && witness_.is_before_a_skip(status->applied) &&
+                             generation_of(status->applied) == witness_.generation();
+    if (status && is_of_our_generation(*status) && !has_strayed) {
       // A member tells of a commit before its own copy is on disk, but applies it only afterwards.
       for (const MemberStatus& claim : {earlier, *status}) {
         if (status->applied.index < claim.committed_index) continue;

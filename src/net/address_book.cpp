@@ -5,6 +5,7 @@
 #include <netdb.h>
 #include <array>
 #include <condition_variable>
+#include <cstring>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -28,6 +29,7 @@ Result<Addresses> look_up(const std::string& name) {
     std::array<char, NI_MAXHOST> text{};
     getnameinfo(each->ai_addr, each->ai_addrlen, text.data(), text.size(), nullptr, 0,
                 NI_NUMERICHOST);
+    if (std::strchr(text.data(), '%') != nullptr) continue;  // Neither library takes such a zone.
     addresses.push_back(each->ai_family == AF_INET6 ? fmt::format("[{}]", text.data())
                                                     : text.data());
   }

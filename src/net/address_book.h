@@ -26,7 +26,8 @@ struct NamedHost {
 [[nodiscard]] std::optional<NamedHost> named_host_of(const std::string& url);
 
 // They are written as in a URL, in the order in which to try them. Only until the name's first
-// lookup has ended does this wait, and for `patience` at most.
+// lookup has ended does this wait, and for `patience` at most. Link-local addresses are left
+// out, so there may be none.
 [[nodiscard]] Result<std::vector<std::string>> addresses_of(const std::string& name,
                                                             std::chrono::milliseconds patience);
 

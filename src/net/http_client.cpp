@@ -222,6 +222,7 @@ Result<HeaderList> known_addresses(const HttpRequest& request, Session& session)
   const auto host = asks_book ? named_host_of(request.url) : std::nullopt;
   if (!host) return HeaderList(nullptr, curl_slist_free_all);
   TRY_ASSIGN(const auto addresses, addresses_of(host->name, request.lookup_timeout));
+  if (addresses.empty()) return HeaderList(nullptr, curl_slist_free_all);
   const std::set<std::string> now(addresses.begin(), addresses.end());
   if (!std::ranges::includes(now, std::exchange(session.addresses[host->name], now))) {
     session.handle.reset(curl_easy_init());

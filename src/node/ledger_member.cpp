@@ -81,7 +81,6 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   const auto needs_skip = [&] { return may_have_forgotten_ && !others_have_quorum(stop); };
   if (!learning_) TRY(skipper_.prepare_start(needs_skip));
   may_have_forgotten_ = false;
-  end_at_start_ = end_of_raft_log(ledger_dir(config_));
   TRY_ASSIGN(Child etcd, Child::start(command));
   state_.set_ledger_pid(etcd.pid());
   const auto start = Clock::now();
@@ -101,6 +100,7 @@ LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& sto
   auto last_well = start;
   auto last_answer = start;
   voting_ = false;
+  end_when_left_out_.reset();
   left_out_for_ = {};
   while (!etcd.ends_within(voting_ ? 200ms : 25ms)) {
     if (stop.stop_requested() || audit_.damage_of(member_id_)) return Ending::by_us;
@@ -114,6 +114,15 @@ LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& sto
     if (attend(status)) last_well = last_answer = Clock::now();
     if (Clock::now() - last_well < (learning_ ? quiet_time_of_learner : quiet_time)) continue;
     state_.set_waiting_for(why_no_quorum());
+    if (!end_when_left_out_ && !learning_)
+      end_when_left_out_ = end_of_raft_log(ledger_dir(config_));
+    // It would acknowledge entries that it does not take.
+    if (status && !learning_ && witness_.is_before_a_skip(status->applied) &&
+        passes_for_current()) {
+      spdlog::warn("etcd holds entries that the ledger has done without; joining it afresh.");
+      failures_ = failures_before_rejoining;
+      return Ending::by_us;
+    }
     if (may_go_on_alone()) return Ending::to_go_on_alone;
     look_around(stop);
     if (is_mute(last_answer)) return Ending::by_us;
@@ -175,19 +184,21 @@ void LedgerMember::look_around(const std::stop_token& stop, bool has_failed) {
   bool some_node_is_unfit = has_failed;
   bool some_node_is_missing = false;
   size_t running = 1;
+  size_t behind = 0;
   for (size_t other = 0; other < members_.size(); ++other) {
     if (other == node_) continue;
     if (witness_.stands_aside(other)) {
       some_node_is_unfit = true;
+      behind += witness_.stands_behind(other) ? 1 : 0;
     } else if (stop.stop_requested() || !members_[other].is_running()) {
       some_node_is_missing = true;
     } else {
       ++running;
     }
   }
-  // We wait for a node that is missing, unless it is our own log that keeps a majority from
-  // working.
-  if (some_node_is_missing ? 2 * running > members_.size() && is_stuck_behind()
+  // We wait for a node that is missing, unless a forgotten log keeps a majority from working.
+  if (some_node_is_missing ? 2 * (running + behind) > members_.size() && running > 1 &&
+                                 (behind > 0 || is_stuck_behind())
                            : some_node_is_unfit && members_.size() > 1)
     deadlocked_for_ += step;
 }
@@ -210,7 +221,9 @@ Result<> LedgerMember::make_way(const std::stop_token& stop) {
       "The control nodes that are left form no quorum. This one stands aside for a while.");
   const auto until = Clock::now() + doubled(time_to_make_way, times_made_way_++);
   deadlocked_for_ = {};
-  const bool is_behind = is_stuck_behind();
+  bool is_behind = is_stuck_behind();
+  for (size_t other = 0; other < members_.size() && failures_ == 0; ++other)
+    is_behind |= witness_.stands_behind(other);
   vouched_ = false;  // So that we look at the store before we step back in.
   while (!stop.stop_requested() && Clock::now() < until && witness_.generation() == generation_ &&
          !others_have_quorum(stop)) {
@@ -329,29 +342,22 @@ Result<> LedgerMember::vouch_for_disk() {
   return check_nobody_goes_alone();
 }
 
-// A member that took part in forgotten elections has committed entries which the others lack. etcd
-// then follows their leader but takes nothing from it, and no restart helps. One that is only cut
-// off or slow must keep its vote, so we want a sign: it passes for current although it lacks the
-// leader's term, or the others hear it and its log ends in a term that was never marked for it. If
-// only entries were forgotten, it ends beyond its mark, and has not grown since etcd started.
+// A member may have committed entries which the others have forgotten. etcd then follows their
+// leader but takes nothing from it, and no restart helps. One that is only cut off or slow must
+// keep its vote, so we want a sign: it passes for current although it lacks the leader's term, or
+// the others hear it and its log does not grow.
 bool LedgerMember::holds_forgotten_terms() const {
-  const bool passes_for_current = members_[node_].reach_quorum().has_value();
-  const LogPosition end = end_of_raft_log(ledger_dir(config_));
-  if (!is_before_a_skip(end)) return false;
-  const LogPosition mark = witness_.marks()[node_].value_or(end);
-  const bool holds_more = end.term > mark.term || (end > mark && end == end_at_start_);
-  return passes_for_current || (holds_more && is_heard_by_others(config_, node_));
+  return passes_for_current() || (is_stuck_behind() && is_heard_by_others(config_, node_));
+}
+
+bool LedgerMember::passes_for_current() const {
+  return members_[node_].reach_quorum() &&
+         witness_.is_before_a_skip(end_of_raft_log(ledger_dir(config_)));
 }
 
 bool LedgerMember::is_stuck_behind() const {
-  return vouched_ && !learning_ && is_before_a_skip(end_at_start_) &&
-         end_at_start_ > witness_.marks()[node_] &&
-         end_of_raft_log(ledger_dir(config_)) == end_at_start_;
-}
-
-bool LedgerMember::is_before_a_skip(LogPosition position) const {
-  constexpr uint64_t shortest_skip = 10;
-  return position.term + shortest_skip <= highest(witness_.marks()).term;
+  return !learning_ && end_when_left_out_ && witness_.is_before_a_skip(*end_when_left_out_) &&
+         end_of_raft_log(ledger_dir(config_)) == end_when_left_out_;
 }
 
 // A twin confirms a change by writing the marks and then reading the claims. We do it the other way
@@ -388,7 +394,7 @@ bool LedgerMember::attend(const Result<MemberStatus>& status) {
   if (!status || !status->has_leader) return false;
   member_id_ = status->id;
   if (!voting_ && !take_our_place(*status)) return false;
-  if (is_before_a_skip(status->applied)) return false;
+  if (witness_.is_before_a_skip(status->applied)) return false;
   // A disk learns that an entry is committed only with the next one. Members that were killed
   // before that would take us for a learner, and need the third for a quorum.
   if (was_learner_ && members_[node_].commit_idle_entry()) was_learner_ = false;
@@ -398,6 +404,7 @@ bool LedgerMember::attend(const Result<MemberStatus>& status) {
   if (std::exchange(times_given_up_, 0) > 0) failures_ = 0;
   times_made_way_ = times_mute_ = 0;
   left_out_for_ = deadlocked_for_ = {};
+  end_when_left_out_.reset();
   learning_ = false;
   state_.set_waiting_for("");
   return true;

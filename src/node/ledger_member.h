@@ -57,7 +57,7 @@ class LedgerMember {
   Result<> vouch_for_disk();
   [[nodiscard]] bool holds_forgotten_terms() const;
   [[nodiscard]] bool is_stuck_behind() const;
-  [[nodiscard]] bool is_before_a_skip(LogPosition position) const;
+  [[nodiscard]] bool passes_for_current() const;
   Result<> claim_node(LogPosition end);
   [[nodiscard]] Result<> check_for_damage() const;
   [[nodiscard]] Result<> check_nobody_goes_alone() const;
@@ -90,7 +90,6 @@ class LedgerMember {
 
   uint64_t generation_ = 0;          // Of the ledger that etcd was last started for.
   uint64_t member_id_ = 0;           // Of the data on the disk, once etcd has told it.
-  LogPosition end_at_start_;         // Of the log, when etcd last started.
   bool vouched_ = false;             // For the disk, since this process began.
   bool learning_ = false;            // From a rejoin until the vote.
   bool was_learner_ = false;         // Until an entry has followed its promotion.
@@ -101,6 +100,7 @@ class LedgerMember {
   std::chrono::steady_clock::time_point next_try_alone_;
 
   // Since the last vote.
+  std::optional<LogPosition> end_when_left_out_;  // Of the log, in the last run of etcd.
   int times_given_up_ = 0;
   int times_made_way_ = 0;
   int times_mute_ = 0;
