@@ -45,14 +45,14 @@ PENDING = [
     ({"raster": "plain", "regions": "map:saved"}, "legend of its zones"),
     ({"raster": ["plain", "moved"], "window": [0, 0, 30, 30]}, "bbox"),
     ({"raster": ["plain", "joined"], "kind": "change"}, "turned into 1"),
-    ({"raster": "joined", "edits": planting(2)}, "turned the class 2"),
+    ({"raster": "joined", "edits": planting(2)}, "turned any 2"),
 ]
 
 
 def test_o301_only_the_jobs_that_are_now_judged_otherwise_fail(new_cluster, program_of_7bab56d9, tmp_path):
     releases = Releases(new_cluster, program_of_7bab56d9, "--control-nodes", 1)
     cluster, file = releases.cluster, tif(tmp_path / "land.tif", land(1))
-    for words in "plain", "saved", "joined --reclass 2=1":
+    for words in "plain", "saved", "joined --reclass 2..=1":
         cluster.run("import", file, "--name", *words.split())
     cluster.run("import", tif(tmp_path / "moved.tif", land(1), col=7), "--name", "moved")
     assert ask(cluster, "PUT", "/v1/maps/saved/legend", json={"legend": {"1": "Forest", "5": "No data"}}).ok
