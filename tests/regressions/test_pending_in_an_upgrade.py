@@ -71,19 +71,31 @@ def test_o301_only_the_jobs_that_are_now_judged_otherwise_fail(new_cluster, prog
             assert result_of(job) == result_of(cluster.submit(request))
 
 
-def test_o304_a_cluster_asks_before_it_accepts_and_a_saved_legend_answers(new_cluster, program_of_0_3_0, tmp_path):
+@pytest.fixture
+def upgraded(new_cluster, program_of_0_3_0, tmp_path):
     releases = Releases(new_cluster, program_of_0_3_0, "--control-nodes", 1)
     cluster, cells = releases.cluster, np.array([1, 2, 3, 4, 48], "u1")[land(1) - 1]
     cluster.run("import", tif(tmp_path / "land.tif", cells), "--name", "old", "--legend", "corine")
     cluster.run("import", tif(tmp_path / "sound.tif", land(1)), "--name", "sound", "--legend", "corine")
     releases.upgrade()
+    return cluster, cells
+
+
+def test_o309_a_plain_job_on_such_a_map_is_refused_before_it_is_accepted(upgraded):
+    assert ask(upgraded[0], "POST", "/v1/jobs", json={"raster": "old"}).status_code == 400
+
+
+def test_o304_a_cluster_asks_too_and_a_saved_legend_answers(upgraded):
+    cluster, cells = upgraded
 
     def counted(**request):
         result = ask(cluster, "POST", "/v1/query", json=request).json()
         assert "detail" not in result, json.dumps(result)
         return sum(each["cells"] for each in result.get("layers", [result])[0]["classes"])
 
-    for request in {"raster": "old"}, {"raster": ["sound", "old"]}, {"raster": "sound", "mask": "old"}:
+    assert "kept 48 as a class" in cluster.run("submit", "old", "--wait", check=False).stderr
+    assert "kept 48 as a class" in ask(cluster, "POST", "/v1/query", json={"raster": "old"}).text
+    for request in {"raster": ["sound", "old"]}, {"raster": "sound", "mask": "old"}:
         refused = ask(cluster, "POST", "/v1/jobs", json=request)
         assert refused.status_code == 400 and "kept 48 as a class" in refused.text
     land_cells = (cells != 48).sum()

@@ -8,9 +8,9 @@
 #include "census/imported_map.h"
 #include "census/region_job.h"
 #include "census/region_rows.h"
-#include "census/same_codes.h"
 #include "census/same_place.h"
 #include "census/zones.h"
+#include "control/admission/maps_agree.h"
 #include "control/admission/request_changes.h"
 #include "control/admission/saved_legends.h"
 #include "control/maps.h"
@@ -40,39 +40,6 @@ constexpr double seconds_for_discs = 12;  // Of the processor, as for polygons.
 
 // Each takes as much time and memory as the first.
 constexpr size_t max_grids = 8;
-
-Result<std::shared_ptr<const MapFacts>> read_facts(Store& store, const std::string& folder) {
-  TRY_ASSIGN(const auto map, open_imported_map(borrowed(store), folder));
-  return std::make_shared<const MapFacts>(
-      MapFacts{map->info(), map->manifest().classes, map->is_transposed(), grid_key(map->info())});
-}
-
-Result<> check_codes(const Resolved& resolved, std::span<const PlacedMap> maps) {
-  const CodeOptions options{resolved.job, resolved.names_a_legend};
-  const auto codes_in = [&](size_t i) {
-    CodedMap map{maps[i].facts->info, maps[i].facts->classes};
-    if (!resolved.names_a_legend) map.saved_legend = resolved.maps[i].record.legend;
-    return map;
-  };
-  if (resolved.maps_per_layer() > 1) return check_codes_of_dates(options, codes_in(0), codes_in(1));
-  SeriesOfCodes series;
-  for (size_t i = 0; i < maps.size(); ++i) {
-    Result<> agreed = check_code_to_rank(resolved.job, codes_in(i));
-    if (agreed && maps.size() > 1) agreed = series.add(options, codes_in(i));
-    if (!agreed) return fail(about_layer(resolved, i, agreed.error()));
-  }
-  return {};
-}
-
-Result<> check_is_one_place(const Resolved& resolved, std::span<const PlacedMap> maps) {
-  for (size_t layer = 1; layer < resolved.layer_count(); ++layer) {
-    const MapFacts& map = *maps[layer].facts;
-    if (map.grid_key == maps[layer - 1].facts->grid_key) continue;
-    const Result<> same = check_same_place(resolved.job, maps.front().facts->info, map.info);
-    if (!same) return fail(about_layer(resolved, layer, same.error()));
-  }
-  return {};
-}
 
 // A sandbox that finds no room speaks of the workers.
 Error about_this_node(Error error) {
@@ -302,8 +269,7 @@ Result<std::vector<PlacedMap>> Placer::place(const Placing& placing, const Reser
     side_by_side(rest.size(), [&](size_t i) { std::ignore = facts_of(rest[i].record.folder); });
     manifests_read = 0;
   }
-  TRY(check_is_one_place(resolved, placed));
-  TRY(check_codes(resolved, placed));
+  TRY(check_maps_agree(resolved, placed));
   if (!placing.has_polygons() || (has_region_table(resolved.job) && !placing.earlier))
     return placed;
 
