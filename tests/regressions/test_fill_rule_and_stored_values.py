@@ -164,3 +164,14 @@ def test_i214_workers_import_a_map_that_run_takes(cli, shared_cluster, in_the_ea
 def test_i215_arable_land_round_other_classes_of_corine_is_not_asked_about(cli, codes):
     cells = np.where(np.hypot(ROWS - 150, COLS - 150) > 105, 211, land(codes))
     assert cells_by_class(cli.census(write_map("map.tif", cells))) == counts_of(cells)
+
+
+@pytest.mark.parametrize("fill", [0, 77, 255])
+def test_workers_ask_about_fill_that_only_one_leaf_meets(shared_cluster, fill):
+    cells = land([1, 2, 3], (600, 9000)).astype("uint8")
+    cells[:150, 6500:7500] = fill
+    write_map("map.tif", cells, options=["TILED=YES", "COMPRESS=DEFLATE"])
+    has_ended = start_import(shared_cluster, f"bay{fill}", Path("map.tif").read_bytes())
+    assert any(has_ended() for _ in range(300))
+    assert shared_cluster.request("GET", f"/v1/maps/bay{fill}").status_code == 404
+    assert f"--fill {fill} " in shared_cluster.request("GET", "/v1/jobs").text
