@@ -8,6 +8,6 @@ Found by the independent test of the core.
 
 **Fix.** The second reader is deleted. The reader of maps gives the numbers digit by digit, to the base 120, each digit as a map of classes. The zones' warnings now reach the result too.
 
-**Cost.** Wide zones are read once for numbers under 60, twice under 7,200, and up to five times. Before, they were read twice. That was not timed.
+**Cost.** Wide zones are read once for numbers under 60, twice under 7,200, and up to five times. Before, they were read twice. That was not timed. The reader's new branch is within the noise: a threshold on 16 million random floats took 1.15 to 1.55 s of processor time before and 1.23 to 1.36 s after, in five turns on a busy machine.
 
 **Test.** `test_i301_*` in `tests/regressions/test_wide_zones_in_mosaics.py`.
