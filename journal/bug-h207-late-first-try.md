@@ -16,5 +16,6 @@ Found by the independent check of clients' records, where it showed once.
 **Cost.** One more condition in a submission, and a record of the user's share for each refused retry.
 
 **What is left.** Without the header, a late try is the same bytes as a new submission, so no node can stop it. A 429 or a 503 stops nothing, since clients go on after those.
+Nor does a refusal before admission, as of a malformed body or a revoked token, which the first try would meet too.
 
 **Tests.** `tests/regressions/test_refused_retries.py`.

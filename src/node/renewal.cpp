@@ -13,6 +13,7 @@
 
 #include "base/bundle.h"
 #include "base/hang_watch.h"
+#include "node/logging.h"
 #include "sandbox/sandbox.h"
 #include "sandbox/sandbox_process.h"
 #include "store/deadlines.h"
@@ -85,6 +86,7 @@ void execute_anew() {
   execv(std::filesystem::read_symlink("/proc/self/exe", ignored).c_str(), pointers.data());
   execv("/proc/self/exe", pointers.data());
   spdlog::error("This node cannot start anew ({}), and ends.", std::strerror(errno));
+  finish_logging();
   _exit(1);
 }
 
