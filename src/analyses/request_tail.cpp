@@ -2,6 +2,7 @@
 
 #include "base/memory_ceiling.h"
 #include "base/recent.h"
+#include "base/shortcuts.h"
 #include "census/edit_options.h"
 #include "census/region_job.h"
 #include "edits/drawing_cost.h"
@@ -58,6 +59,7 @@ Result<PlacedChanges> load(const Tail& tail, const std::string& folder, Store& s
     if (stored.hash != tail.hash) return fail(Problem::damaged, "holds other edits");
     return decode_changes(changes_on(folder, stored.body));
   };
+  note_taken(Shortcut::changes_from_the_store);
   return read_promised(store, std::string(tail.key), submit_again, decode);
 }
 

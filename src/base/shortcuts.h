@@ -29,6 +29,7 @@ enum class Shortcut : uint8_t {
   both_sides_of_border,
   remembered_border,
   landmark,
+  weighing_begun_again,
 
   // Whole patches.
   stored_node_of_tree,
@@ -36,6 +37,14 @@ enum class Shortcut : uint8_t {
   settled_outside_of_node,
   dropped_tiles_of_finder,
   early_whole_areas,
+
+  // Measures within a tile.
+  known_shape,
+  neighbour_two_cols_east,
+
+  // Shapes on their way to the workers.
+  shared_lattice,
+  changes_from_the_store,
 
   count
 };

@@ -1,5 +1,6 @@
 #include "measuring/measure_set.h"
 
+#include "base/shortcuts.h"
 #include "measuring/known_shapes.h"
 
 namespace patchcensus {
@@ -114,6 +115,7 @@ void MeasureSet::finish_whole(std::span<const CellRun> runs, const Rect& box, co
   const auto small = known_shapes_ ? SmallShape::of(piece) : std::nullopt;
   const auto [known, is_known] =
       small ? known_shapes_->find(*small, shape_measures_) : std::pair<double*, bool>();
+  if (is_known) note_taken(Shortcut::known_shape);
   if (!is_known) facts.centre = centre_of(piece);
   const std::span<double> row = add_row(sums, rows);
   for (const auto [i, first, count] : std::span(columns_).subspan(is_known ? shape_measures_ : 0)) {

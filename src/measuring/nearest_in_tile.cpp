@@ -1,5 +1,7 @@
 #include "measuring/nearest_in_tile.h"
 
+#include "base/shortcuts.h"
+
 #include "measuring/run_tree.h"
 
 // Highway compiles this file once for each instruction set, and picks one at run time.
@@ -254,6 +256,7 @@ void nearest_on_target(const TilePieces& pieces, const TilePieces::Class& all, C
         is_settled = has_neighbour_two_cols_east(pieces, piece, plane);
       }
       if (is_settled) {
+        note_taken(Shortcut::neighbour_two_cols_east);
         nearest[last].squared = two_cols;
         continue;
       }

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/shortcuts.h"
 #include "regions/densify.h"
 
 namespace patchcensus {
@@ -116,6 +117,8 @@ const std::optional<Lattice>& TileProjector::lattice_of_squares_round(const Box&
   if (is_new) {
     Lattice to_map(squares, crs_.to_map, crs_.map, limits_.tolerance);
     if (is_one_to_one(to_map)) entry->second = std::move(to_map);
+  } else if (entry->second) {
+    note_taken(Shortcut::shared_lattice);
   }
   return entry->second;
 }

@@ -6,6 +6,7 @@ from program import read_csv
 from sample_maps import land, save
 from sample_shapes import point, save_shapes
 from scipy import ndimage
+from shapely import wkt
 
 CELLS = land(60, 80, codes=(3, 7, 20))
 WEIGHTS = "--radius", 3, "--contrast", "3:7=0.5", "--similarity", "3:7=0.5"
@@ -64,3 +65,55 @@ def test_each_column_is_what_a_job_for_it_alone_gives(table, rows):
         alone = table("--patch-metrics", name, *needs.get(name, ()), *ROWS[rows])
         assert only(alone[0], together) == alone, name
         assert only(alone[0], table("--patch-metrics", name, *ROWS[rows], *COMPANY["everything"])) == alone, name
+
+def patches_of(cells):
+    """Each patch's cells, and the columns that name it, in the order of their ids."""
+    found = []
+    for code in np.unique(cells):
+        labels, count = ndimage.label(cells == code, np.ones((3, 3)))
+        for inside in (labels == number + 1 for number in range(count)):
+            row, col = np.argwhere(inside)[0]
+            found.append((inside, {"class": code, "row": row, "col": col, "id": row * cells.shape[1] + col + 1,
+                                   "cells": inside.sum(), "area_ha": inside.sum() * 0.09}))
+    return sorted(found, key=lambda each: each[1]["id"])
+
+
+def assert_rows_are(found, expected):
+    """A column that is not expected fails too."""
+    for row, right in zip(sorted(found, key=lambda row: int(row["id"])), expected, strict=True):
+        assert {name: text if text.isalpha() else float(text) for name, text in row.items()} == pytest.approx(right)
+
+
+@pytest.mark.parametrize("verb", ["run", "verify"])
+@pytest.mark.parametrize("company", COMPANY)
+def test_the_usual_columns_of_patches_and_polygons_are_scipys(table, company, verb):
+    expected = []
+    for inside, columns in patches_of(CELLS):
+        faces = sum(np.diff(np.pad(inside, 1), axis=axis).sum() for axis in (0, 1))
+        core = ndimage.binary_erosion(inside)
+        expected.append(columns | {"faces": faces, "perimeter_m": 30 * faces, "core_ha": core.sum() * 0.09,
+                                   "cores": ndimage.label(core, np.ones((3, 3)))[1]})
+    assert_rows_are(table("--edge-depth", 1, "--polygons", "polygons.csv", *COMPANY[company], verb=verb), expected)
+    polygons = read_csv("polygons.csv")
+    for row in polygons:
+        outline = wkt.loads(row.pop("geometry"))
+        assert (outline.area, outline.length) == pytest.approx((900 * int(row["cells"]), 30 * int(row["faces"])))
+    assert_rows_are(polygons, expected)
+
+
+@pytest.mark.parametrize("verb", ["run", "verify"])
+@pytest.mark.parametrize("company", ["enn", "everything"])
+def test_each_column_of_the_fates_is_scipys(cli, company, verb):
+    dates = {"before": CELLS, "after": np.roll(CELLS, 2, axis=1)}
+    before, after = map(patches_of, dates.values())
+    expected = {"before": [], "after": []}
+    for date, own, others, fates in ("before", before, after, "lost continued split"), ("after", after, before, "new continued merged"):
+        for inside, columns in own:
+            shared = inside & (dates["before"] == dates["after"])
+            linked = [other["id"] for cells, other in others if (cells & shared).any()]
+            expected[date].append(columns | {"shared_cells": shared.sum(), "shared_ha": shared.sum() * 0.09, "date": date,
+                                             "linked_id": min(linked, default=0), "fate": fates.split()[min(len(linked), 2)]})
+    cli(verb, *(save(f"{date}.tif", cells) for date, cells in dates.items()), "--kind", "change", "--fates", "fates.csv",
+        "--tile", 16, *COMPANY[company])
+    for date, rows in expected.items():
+        assert_rows_are([row for row in read_csv("fates.csv") if row["date"] == date], rows)

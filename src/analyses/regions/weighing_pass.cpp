@@ -4,6 +4,7 @@
 // another follows it through a wider rectangle, and reads only the rims of that patch's class.
 #include "analyses/census/census_workload.h"
 #include "analyses/regions/across_borders.h"
+#include "base/shortcuts.h"
 #include "census/landmarks.h"
 #include "grid/grid_bytes.h"
 #include "merge/summary_bytes.h"
@@ -197,7 +198,10 @@ class WeighingPass final : public Pass<WeighedAnswer> {
     if (!weighing_.focus.empty()) {
       return Outcome{.layers = {{encode_landmarks(std::move(all.landmarks))}}};
     }
-    if (next.anchors.size() > most_anchors) return Outcome{.next_pass = carrying({landscape})};
+    if (next.anchors.size() > most_anchors) {
+      note_taken(Shortcut::weighing_begun_again);
+      return Outcome{.next_pass = carrying({landscape})};
+    }
     if (next.anchors.empty()) {
       Writer out;
       out.fixed(Step::regions);

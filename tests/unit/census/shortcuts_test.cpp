@@ -6,10 +6,13 @@
 
 #include "analyses/open_inputs.h"
 #include "analyses/regions/across_borders.h"
+#include "analyses/request_tail.h"
 #include "analyses/whole/patch_finder.h"
 #include "packed/chores.h"
 #include "packed/write_map.h"
+#include "raster/vector/place_changes.h"
 #include "regions/box.h"
+#include "regions/project.h"
 #include "store/memory_store.h"
 #include "support/full_census.h"
 #include "support/local_run.h"
@@ -53,6 +56,24 @@ class Trial {
         codes.push_back(col < plain_cols ? 1 : blocks[row / side * across + col / side]);
       }
     }
+    import_cells(shape, std::move(codes));
+  }
+
+  // Bars, one cell wide, cross the southern and the eastern side of the first two packs.
+  void import_bars() {
+    constexpr Shape shape{2 * pack_side + 3, pack_side + 3};
+    std::vector<Code> codes(shape.cols * shape.rows, no_data);
+    for (int64_t at = 0; at < 2 * pack_side - 2; ++at) {
+      const auto code = static_cast<Code>(1 + at % 2);
+      for (auto end = static_cast<int64_t>(dice_() % 3); end >= -4; --end) {
+        codes[(pack_side + end) * shape.cols + at] = code;
+        if (at < pack_side - 2) codes[at * shape.cols + 2 * pack_side + end] = code;
+      }
+    }
+    import_cells(shape, std::move(codes));
+  }
+
+  void import_cells(Shape shape, std::vector<Code> codes) {
     land_ = std::make_shared<DrawnMap>(shape, std::move(codes));
     store_->contents.clear();
     ASSERT_TRUE(write_packed_map(*land_, {.store = *store_, .cache = cache_.get()}, 1));
@@ -69,7 +90,8 @@ class Trial {
     inputs.is_query = is_query;
     inputs.landmarks = landmarks_;
     is_taken_ = false;
-    const ResultDocument fast = run_locally(inputs, 1).value();
+    const ResultDocument fast =
+        has_passes_of_a_cluster ? run_passes(inputs) : run_locally(inputs, 1).value();
     const bool was_taken = is_taken_;
     Inputs plain = open(land_, regions, request);
     plain.polygons = regions;
@@ -125,6 +147,78 @@ class Trial {
     return is_taken_;
   }
 
+  // Triangles in a CRS that bends. Each must keep the cells whose centres it holds.
+  bool project(int triangles) {
+    const auto bend = [](double sign) {
+      return [sign](std::span<Vertex> points) {
+        for (Vertex& point : points) point.y += sign * point.x * point.x / 1e7;
+      };
+    };
+    const CrsPair crs{.to_map = bend(1), .to_drawn = bend(-1)};
+    const MapInfo map{
+        .shape = {100, 100}, .cell = {1000, 1000}, .transform = {0, 1000, 0, 0, 0, 1000}};
+    const auto any = [&] { return static_cast<double>(dice_() % 90'000); };
+    std::vector<Region> drawn;
+    for (int i = 0; i < triangles; ++i) {
+      const Vertex first{any(), any()};
+      drawn.push_back({std::to_string(i), {{{first, {any(), any()}, {any(), any()}, first}}}});
+    }
+    is_taken_ = false;
+    const auto moved = project_regions(drawn, crs, map, {}, reserve_nothing).value();
+    for (size_t i = 0; i < drawn.size(); ++i) {
+      for (int64_t cell = 0; cell < 10'000; ++cell) {
+        const auto [x, y] = map.centre_of(cell % 100, cell / 100);
+        // Edges are true to a hundredth of a cell.
+        Ring near = Box{{x - 10, y - 10}, {x + 10, y + 10}}.outline();
+        crs.to_drawn(near);
+        const bool is_held = contains(moved[i].polygons.at(0), {x, y});
+        EXPECT_TRUE(std::ranges::any_of(
+            near, [&](Vertex each) { return contains(drawn[i].polygons[0], each) == is_held; }));
+      }
+    }
+    return is_taken_;
+  }
+
+  // So many single cells become class 9, in a job whose request is in the store.
+  bool edit(int cells) {
+    const Shape shape = land_->info().shape;
+    GivenChanges given;
+    given.edits.pens = {{.code = 9}};
+    std::set<std::pair<int64_t, int64_t>> edited_cells;
+    for (int i = 0; i < cells; ++i) {
+      const Rect cell{static_cast<int64_t>(dice_() % shape.cols),
+                      static_cast<int64_t>(dice_() % shape.rows), 1, 1};
+      edited_cells.emplace(cell.col, cell.row);
+      given.edits.pen_of_area.push_back(0);
+      given.edits.areas.push_back({std::to_string(i + 1), boxed(cell).front().polygons});
+    }
+    const std::string placed = encode(place_changes(given, map_->info()).value());
+    const std::string request = "{}" + tail_with({"", {{"", 0}}, {placed}});
+    EXPECT_TRUE(store_->put(std::to_string(cells), seal(request_tag, request)));
+    Order order;
+    order.request = with_tail_left_in_store(request, std::to_string(cells));
+    order.map_folders = {""};
+    const auto changes_for = [&](const Job& job, const MapInfo& map) {
+      return changes_in(
+          order, job, map, *store_, [&](const std::string& /*folder*/) { return map_; },
+          /*is_root=*/true);
+    };
+    is_taken_ = false;
+    const Inputs inputs =
+        open_inputs(read_job({{"edits", "plots"}}).value(), {map_}, {}, changes_for).value();
+    Cells before;
+    Cells after;
+    EXPECT_TRUE(land_->read(land_->info().rect(), before));
+    EXPECT_TRUE(inputs.map->read(land_->info().rect(), after));
+    for (int64_t row = 0; row < shape.rows; ++row) {
+      for (int64_t col = 0; col < shape.cols; ++col) {
+        EXPECT_EQ(after.code_at(col, row),
+                  edited_cells.contains({col, row}) ? 9 : before.code_at(col, row));
+      }
+    }
+    return is_taken_;
+  }
+
   void find_landmarks(const std::vector<Region>& regions) {
     Inputs inputs = open(map_, regions, {{"region_field", "name"}, {"metrics", {"mesh_cbc"}}});
     inputs.is_query = true;
@@ -135,8 +229,25 @@ class Trial {
   }
 
   bool is_query = false;
+  bool has_passes_of_a_cluster = false;
 
  private:
+  static ResultDocument run_passes(Inputs inputs) {
+    ResultDocument result;
+    result.regions.resize(inputs.regions->size());
+    inputs.sinks.entries = [&](auto region, auto entry) {
+      result.regions.at(region) = std::move(entry);
+      return Result<>();
+    };
+    std::string carried;
+    do {
+      LeafWatch watch;
+      const auto pass = analysis_of(inputs.job).open_pass(inputs, carried).value();
+      carried = pass->run_locally(1, watch).value().next_pass.value_or("");
+    } while (!carried.empty());
+    return result;
+  }
+
   Inputs open(const std::shared_ptr<const CellSource>& map, const std::vector<Region>& regions,
               const Json& request) const {
     const auto regions_for = [&](const Job& /*job*/, const CellSource& on) {
@@ -276,6 +387,38 @@ TEST_P(Shortcuts, EachAgreesWithThePlainRouteWhetherItIsTakenOrNot) {
       EXPECT_FALSE(trial.whole_areas());
       trial.import({700, 700}, 1);
       EXPECT_TRUE(trial.whole_areas());
+      break;
+    case weighing_begun_again: {
+      trial.import_bars();
+      trial.is_query = trial.has_passes_of_a_cluster = true;
+      std::vector rim = boxed({0, pack_side - 4, 2 * pack_side - 3, 1});
+      EXPECT_FALSE(trial.mesh(rim));
+      rim.push_back({"east", boxed({2 * pack_side - 4, 0, 1, pack_side - 3}).front().polygons});
+      EXPECT_TRUE(trial.mesh(rim));
+      break;
+    }
+    case known_shape: {
+      const Json request{{"metrics", {"circle", "contig", "gyrate"}}};
+      trial.import({260, 260}, 13);
+      EXPECT_FALSE(trial.census(boxed({0, 0, 260, 260}), request));
+      trial.import({260, 260}, 2);
+      EXPECT_TRUE(trial.census(boxed({0, 0, 260, 260}), request));
+      break;
+    }
+    case neighbour_two_cols_east:
+      trial.import({120, 120}, 2);
+      EXPECT_FALSE(trial.census(boxed({0, 0, 120, 120}), {{"metrics", {"enn"}}}));
+      trial.import({120, 120}, 1);
+      EXPECT_TRUE(trial.census(boxed({0, 0, 120, 120}), {{"metrics", {"enn"}}}));
+      break;
+    case shared_lattice:
+      EXPECT_FALSE(trial.project(1));
+      EXPECT_TRUE(trial.project(20));
+      break;
+    case changes_from_the_store:
+      trial.import({200, 200});
+      EXPECT_FALSE(trial.edit(100));
+      EXPECT_TRUE(trial.edit(5000));
       break;
     case count:
       FAIL();
