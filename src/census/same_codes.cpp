@@ -34,6 +34,8 @@ class Import {
   [[nodiscard]] bool made(double value) const { return std::ranges::count(made_, value) > 0; }
   [[nodiscard]] bool removed(double value) const { return turned(value) != value && !made(value); }
 
+  [[nodiscard]] bool kept(Code code) const { return named(code) && turned(code) == code; }
+
   // By a rule without an open end.
   [[nodiscard]] bool named(Code code) const {
     return rules_.singles.contains(code) ||
@@ -123,7 +125,8 @@ Result<> check_classes_of(const CodedMap& map, const CodedMap& other, const Job&
           code);
     }
     const Code now = reclassed(theirs.rules(), code);
-    if (reclassed(asked, now) == reclassed(asked, code) || (ours.made(code) && theirs.made(code)))
+    if (reclassed(asked, now) == reclassed(asked, code) ||
+        ((ours.made(code) || ours.kept(code)) && theirs.made(code)))
       continue;
     // A correction has added it to one of two maps that were imported alike.
     if (map.info.recoding.rules == other.info.recoding.rules) continue;
@@ -303,6 +306,10 @@ Result<> check_codes_of_mask(const Reclass& rule, const CodedMap& mask) {
   const auto keeps = [&](double value) {
     return value != no_data && rule.target_of(value) != no_data;
   };
+  // An import that keeps one group and leaves out the rest has made the choice itself.
+  const bool is_one_group =
+      import.rules().others == no_data && std::ranges::count_if(mask.classes, is_class) == 1;
+  if (is_one_group && rule.others != no_data && !import.named(0)) return {};
   std::set<double> meant = values_named_in(rule);
   std::erase_if(meant,
                 [&](double value) { return !keeps(value) && import.turned(value) == no_data; });

@@ -30,6 +30,9 @@ IMPORTS = {
     "upland": "heights.tif --reclass 400..=2,*=1",
     "inverted": "land.tif --reclass 23=2,24=2,*=1",
     "zeroed": "holed.tif --reclass 23=1,*=48",
+    "low": "heights.tif --group low=..<500",
+    "kept": "land.tif --reclass 12=12,*=99",
+    "translated": "renumbered.tif --reclass 42=12,*=99",
     "heights": "heights.tif --reclass ..<500=1,500..=2",
 }
 
@@ -122,7 +125,7 @@ def test_files_are_compared_like_their_imports(cluster):
     cluster.run("change", "named.tif", "spelt.tif")
 
 
-@pytest.mark.parametrize("dates", ["named spelt", "plain named", "grouped harmonised", "exchanged exchanged"])
+@pytest.mark.parametrize("dates", ["named spelt", "plain named", "grouped harmonised", "kept translated", "exchanged exchanged"])
 def test_maps_of_one_scheme_show_no_change(cluster, dates):
     for verb in "run", "query":
         transitions = census(cluster, verb, *dates.split(), "--kind", "change")["transitions"]
@@ -135,6 +138,7 @@ def test_a_series_may_follow_several_schemes_and_a_mask_its_present_codes(cluste
         joined = census(cluster, verb, "named", "swapped", "--reclass", "24=23")["layers"]
         assert [cells_in(each) for each in joined] == [counts(np.where(CELLS == 24, 23, CELLS))] * 2
         assert cells_in(census(cluster, verb, "plain", "--mask", "heights:1")) == counts(CELLS[:, :50])
+        assert cells_in(census(cluster, verb, "plain", "--mask", "low")) == counts(CELLS[:, :50])
         assert cells_in(census(cluster, verb, "plain", "--mask", "heights:2..")) == counts(CELLS[:, 50:])
         assert cells_in(census(cluster, verb, "plain", "--mask", "zeroed:48")).keys() == {12, 24}
         assert cells_in(census(cluster, verb, "plain", "--mask", "joined:20..30")).keys() == {23, 24}
