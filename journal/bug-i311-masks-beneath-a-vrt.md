@@ -6,4 +6,8 @@ Found by the independent test of the fixes to inputs.
 
 **Cause.** `fills_its_place` (src/raster/vrt/computed_vrt.cpp) asks the member whether it marks gaps only beneath a warp. Otherwise it goes by the VRT's `NODATA` and `UseMaskBand`, which those commands leave out. A list of tiles goes by `UseMaskBand` too.
 
+**Fix.** In a list, a tile's mask now always holds. A computed VRT is refused if a cell that its member masks would count, or one that holds a no-data value of which the VRT knows nothing.
+
+**Cost.** Such a member is read once more. `gdal_translate -mask none` to a VRT no longer unmasks a file; `--nodata none` does.
+
 **Test.** `test_i311_*` in `tests/regressions/test_masks_beneath_a_vrt.py`.

@@ -6,4 +6,8 @@ Found by the independent test of the fixes to inputs.
 
 **Cause.** `copy_command` (src/raster/copy_advice.cpp) takes the limits and markers from the band that was named. For a list, the reader takes them from each tile.
 
+**Fix.** For a list of other files than GeoTIFFs, no copy of the list is advised. If it shows one file unchanged, the message has that file's command. Otherwise it sends the user to each file.
+
+**Cost.** More steps for the user of such a mosaic.
+
 **Test.** `test_i312_*` in `tests/regressions/test_advised_copies_of_lists.py`.

@@ -6,4 +6,8 @@ Found by the independent test of the fixes to inputs.
 
 **Cause.** `ZoneNumbers::open` asks the whole question of a map of classes or amounts. But numbers of zones are names, so gaps between them and the codes of products mean nothing, and a zone on the rim seldom has a patch inland.
 
+**Fix.** Zones are asked only about markers, and about 0 only where it pads them.
+
+**Cost.** Padding with an ordinary number, such as 77, is a zone again. Nothing tells it from an outer ring.
+
 **Test.** `test_i313_*` in `tests/regressions/test_zones_with_scattered_numbers.py`.

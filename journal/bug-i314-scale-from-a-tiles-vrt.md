@@ -6,4 +6,6 @@ Found by the independent test of the fixes to inputs.
 
 **Cause.** `MemberMeanings::add` gets the band of the innermost file, and not what the VRT above it says.
 
+**Fix.** A VRT of one member overrules that member's scale. It costs nothing.
+
 **Test.** `test_i314_*` in `tests/regressions/test_scale_from_a_tiles_vrt.py`.

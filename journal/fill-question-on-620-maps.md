@@ -27,7 +27,7 @@ Since 6f179e1d, 17 more padded maps are caught, and 9 more sound ones are refuse
 The drawn map is an NDVI that was clamped at -0.2, a value that is then said to lie round its rim.
 
 Of the 47 misses, 21 are padded on one side. Eight each have 0 round a mask of 0 and 1, 3 round 0 to 2, and 17 or 44 round 1 to 3. One has 200 round a part of WorldCover, and one 0 round tree cover.
-Outside this set, 200 round a disc of 20, 30, 40 and 50 was caught by 6f179e1d, and is now taken for Copernicus's sea.
+Outside this set, 200 round a disc of 20, 30, 40 and 50 was caught by 6f179e1d, and 05536420 took it for Copernicus's sea. That sea has since needed one of its forests beside it.
 
 ## Method
 

@@ -79,6 +79,10 @@ bool FillQuestion::is_under_an_open_rule(double value) const {
 }
 
 bool FillQuestion::is_answered(double value) const {
+  // The numbers of zones are names, so only a marker can stand out among them.
+  if (terms_.command_for && value > 0 && !is_round_limit(value) &&
+      !names_no_data(name_in(map_.legend, value)))
+    return true;
   return terms_.fill.is_complete || terms_.fill.covers(value) ||
          !is_class(terms_.reclass.target_of(value).value_or(0)) ||
          (terms_.is_mask && !is_under_an_open_rule(value));
@@ -173,6 +177,7 @@ std::string FillQuestion::why_no_class(double value, const Standing& standing,
   if (value == -9'999 || (is_huge && is_under_an_open_rule(value) && !numbers_a_zone)) {
     return "is usually no-data, but is not declared so";
   }
+  if (terms_.command_for && value == 0) return "";  // Zones are often numbered from there.
   // A legend's file may well leave out a true class with a small code.
   const auto& others = standing.others();
   if (standing.is_marker() && (value == 0 || value >= INT8_MAX || value <= -99) &&

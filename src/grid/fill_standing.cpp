@@ -101,7 +101,9 @@ bool Standing::is_remote() const {
 }
 
 bool Standing::is_sea() const {
-  return others_.size() >= 2 && is_sea_of_a_product(value_, others_);
+  // Only its forests, from 111 up, tell Copernicus's codes from WorldCover's in a fill of 200.
+  return others_.size() >= 2 && (value_ != 200 || others_.back() > 100) &&
+         is_sea_of_a_product(value_, others_);
 }
 
 // A short count, such as 1, 2, 4, is nobody's in particular.

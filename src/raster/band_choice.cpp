@@ -187,10 +187,7 @@ Result<> check_thresholds(GDALRasterBandH band, const RasterOptions& options,
                           const std::string& file_name) {
   const std::string doubt = doubt_about_unit(options.thresholds, scale_of(band));
   if (doubt.empty()) return {};
-  return fail(Problem::bad_input,
-              "{} {}; copy the real values with {}, or the stored ones with {}.", file_name, doubt,
-              copy_command(band, Values::real, file_name, "real.tif"),
-              copy_command(band, Values::stored, file_name, "stored.tif"));
+  return fail(Problem::bad_input, "{} {}; {}.", file_name, doubt, advice_to_copy(band, file_name));
 }
 
 GDALRasterBandH mask_of(GDALRasterBandH band) {

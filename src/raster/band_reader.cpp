@@ -92,9 +92,7 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   // would otherwise miss one whose name differs in case.
   std::ignore = nodata_of(reader.band_);
   if (listed == nullptr) TRY(check_alpha(reader.band_, options, name));
-  if (options.nodata != no_data && (listed == nullptr || listed->uses_mask)) {
-    reader.mask_ = mask_of(reader.band_);
-  }
+  if (options.nodata != no_data) reader.mask_ = mask_of(reader.band_);
   if (reader.masked()) TRY(check_block_sizes(reader.mask_, options, name));
   reader.nodata_ = nodata_values(reader.band_, options);
   for (const double value : leftover_markers(reader.band_, options)) {

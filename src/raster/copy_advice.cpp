@@ -5,7 +5,10 @@
 #include "raster/advice.h"
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
+#include "raster/open_dataset.h"
 #include "raster/valid_range.h"
+#include "raster/vrt/other_mosaics.h"
+#include "raster/vrt/sources.h"
 
 namespace patchcensus {
 namespace {
@@ -36,6 +39,18 @@ std::vector<std::string> conditions_for_data(GDALRasterBandH band, Values values
   return conditions;
 }
 
+bool have_one_header(GDALRasterBandH one, GDALRasterBandH other) {
+  const auto header = [](GDALRasterBandH band) {
+    GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
+    std::array<double, 6> transform{};
+    GDAL(GDALGetGeoTransform)(dataset, transform.data());
+    return std::tuple(rect_of(band), nodata_of(band), describe_scale(band),
+                      fmt::format("{:.12g}", fmt::join(transform, " ")),
+                      text_of(GDAL(GDALGetProjectionRef)(dataset)));
+  };
+  return header(one) == header(other);
+}
+
 }  // namespace
 
 std::string copy_command(GDALRasterBandH band, Values values, std::string_view from,
@@ -58,6 +73,31 @@ std::string copy_command(GDALRasterBandH band, Values values, std::string_view f
       "{0} && gdal_calc.py --calc 'where({1},A,nan)' -A {2} --overwrite --outfile valid-{2} && mv "
       "valid-{2} {2}",
       command, fmt::join(conditions, "&"), to);
+}
+
+// The tiles of a list keep their own limits, of which a copy of the list would know nothing.
+std::string advice_to_copy(GDALRasterBandH band, const std::string& name) {
+  const auto both = [](GDALRasterBandH from, const std::string& path) {
+    return fmt::format("copy the real values with {}, or the stored ones with {}",
+                       copy_command(from, Values::real, path, "real.tif"),
+                       copy_command(from, Values::stored, path, "stored.tif"));
+  };
+  const auto vrt = read_vrt_band(band).value_or(std::nullopt);
+  if (!vrt || vrt->kind != VrtKind::tile_list ||
+      std::ranges::all_of(vrt->members, is_plain_geotiff, &VrtMember::path)) {
+    return both(band, name);
+  }
+  const VrtMember& first = vrt->members.front();
+  if (const auto file = open_dataset(first.path); file && vrt->members.size() == 1 &&
+                                                  GDAL(GDALGetRasterCount)(file->get()) == 1 &&
+                                                  driver_of(file->get()) != "VRT") {
+    GDALRasterBandH own = GDAL(GDALGetRasterBand)(file->get(), 1);
+    if (have_one_header(band, own)) return both(own, shown_name_of(first.path));
+  }
+  return fmt::format(
+      "run this job on each of its files, such as {}, to see the gdal_translate command that "
+      "copies it, and make the VRT again from the copies",
+      shown_name_of(first.path));
 }
 
 }  // namespace patchcensus

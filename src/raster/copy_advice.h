@@ -16,4 +16,7 @@ enum class Values : uint8_t {
 [[nodiscard]] std::string copy_command(GDALRasterBandH band, Values values, std::string_view from,
                                        std::string_view to);
 
+// The part of a sentence that offers both copies.
+[[nodiscard]] std::string advice_to_copy(GDALRasterBandH band, const std::string& name);
+
 }  // namespace patchcensus

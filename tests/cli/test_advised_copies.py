@@ -31,6 +31,12 @@ def test_a_copy_for_a_threshold_has_only_the_valid_cells(any_cli, attributes, ha
     assert cells_by_class(any_cli, "stored.tif", *rules) == counts(valid >= 30)
 
 
+def test_no_copy_of_a_list_is_advised_whose_files_may_have_limits(cli):
+    netcdf(STORED, scale_factor=np.float32(0.5), valid_max=np.int16(100))
+    shell("gdal_translate -srcwin 0 0 30 30 map.nc part.vrt")
+    assert "run this job on each of its files" in cli.refusal("run", "part.vrt", "--reclass", "30..=1,*=0")
+
+
 def test_a_copy_for_a_warp_has_only_the_valid_cells(cli):
     netcdf(CCI.view("int8"), 130 - 256, _Unsigned="true", valid_min=np.int32(1), valid_max=np.int32(220))
     shell("gdalwarp -dstnodata 0 map.nc warp.vrt")

@@ -31,7 +31,8 @@ def test_the_fill_of_zones_is_asked_about(any_cli, dtype, first, side, fill):
     ROWS // 50 * 4 + COLS // 50, ROWS // 10 * 20 + COLS // 10, 32_600 + ROWS // 10 * 20 + COLS // 10, disc(200),
     np.array([4, 250, 276, 840])[ROWS // 100 * 2 + COLS // 100],
     np.array([2 - 2**31, -7201, 864_000, 2**31 - 2])[ROWS // 100 * 2 + COLS // 100],
-], ids=["from 0", "over 255", "over 32767", "in and out", "countries", "vast"])
+    10 * (ROWS // 100 * 2 + COLS // 100), np.array([100, 200, 500, 1000])[np.minimum(3, np.hypot(ROWS - 100, COLS - 100) // 25).astype(int)],
+], ids=["from 0", "over 255", "over 32767", "in and out", "countries", "vast", "tens", "rings"])
 def test_zones_without_fill_are_not_asked_about(cli, zones):
     save("land.tif", squares([1, 2], 200))
     assert cells_by_zone(cli, save("zones.tif", zones.astype("int32"))) == counts(zones.astype(int))

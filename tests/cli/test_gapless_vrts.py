@@ -34,3 +34,13 @@ def test_one_without_a_gap_is_counted(any_cli, command):
 def test_one_with_a_gap_is_refused(any_cli, command):
     assert 0 in make(command, [1, 2, 3])
     assert "would fill any gap" in any_cli.refusal("run", "it.vrt")
+
+
+def test_one_that_drops_the_gaps_of_its_member_makes_no_class_of_them(any_cli):
+    cells = make("gdalwarp -srcnodata 3 -dstalpha a.tif alpha.tif && gdal_translate -b 1 alpha.tif it.vrt", [1, 2, 3])
+    assert cells_by_class(any_cli, "it.vrt") == counts(cells[cells > 0]) != counts(cells)
+    shell("gdal_translate -b 1 -tr 15 15 alpha.tif it.vrt")
+    assert "would count as class 0" in any_cli.refusal("run", "it.vrt")
+    assert cells_by_class(any_cli, "it.vrt", "--nodata", 0) == counts(cells[cells > 0].repeat(4))
+    shell("gdal_translate -tr 15 15 a.tif it.vrt && gdal_edit.py -a_nodata 3 a.tif")
+    assert "would count as class 3" in any_cli.refusal("run", "it.vrt")

@@ -246,8 +246,7 @@ Result<> check_member(const VrtMember& member, const Conversion& conversion, boo
     TRY(check_header(member, dataset->get()));
     if (member.band >= 1 && member.band <= GDAL(GDALGetRasterCount)(dataset->get()) &&
         driver_of(dataset->get()) != "VRT") {
-      TRY(meanings->add(GDAL(GDALGetRasterBand)(dataset->get(), member.band),
-                        shown_name_of(member.path)));
+      TRY(meanings->add(GDAL(GDALGetRasterBand)(dataset->get(), member.band), member.path));
     }
     return check_values(member, conversion, dataset->get());
   };
@@ -269,6 +268,8 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
   for (const VrtMember& member : vrt.members) {
     TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
     if (!inner.vrt) continue;
+    if (inner.vrt->members.size() == 1)
+      meanings->pass_on_scale(inner.band, member.path, inner.vrt->members[0].path);
     std::vector<double> left_out_of_it = member.changes_values ? std::vector<double>() : left_out;
     if (member.hidden) left_out_of_it.push_back(*member.hidden);
     TRY(check_vrt(
@@ -294,6 +295,8 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
     Conversion conversion = conversion_of(member, vrt, band);
     conversion.exposes_nodata = exposes_nodata;
     conversion.left_out = left_out;
+    conversion.drops_mask = !heeds_mask && !member.uses_mask;
+    conversion.drops_nodata = vrt.kind == VrtKind::computed && !vrt.marks_gaps;
     conversion.covers_another = covers[i];
     conversion.spills_masked = covers[i] && heeds_mask && !member.uses_mask;
     TRY(check_member(member, conversion, is_warped, checks, meanings_for(member)));

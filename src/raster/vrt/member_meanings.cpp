@@ -4,13 +4,23 @@
 #include "raster/band_choice.h"
 #include "raster/files/snapshot.h"
 #include "raster/legend.h"
+#include "raster/vrt/other_mosaics.h"
 
 namespace patchcensus {
 
-Result<> MemberMeanings::add(GDALRasterBandH tile, const std::string& name) {
+void MemberMeanings::pass_on_scale(GDALRasterBandH vrt, const std::string& path,
+                                   const std::string& member) {
+  const std::string own = describe_scale(vrt);
+  const std::lock_guard lock(mutex_);
+  scale_by_vrt_[member] = scale_by_vrt_.contains(path) ? scale_by_vrt_[path] : own;
+}
+
+Result<> MemberMeanings::add(GDALRasterBandH tile, const std::string& path) {
+  const std::string name = shown_name_of(path);
   const Legend legend = Snapshot::current()->options().has_legend ? Legend() : read_legend(tile);
   std::string scale = describe_scale(tile);
   const std::lock_guard lock(mutex_);
+  if (scale_by_vrt_.contains(path)) scale = scale_by_vrt_[path];
   if (scale.empty()) scale = "no scale";
   if (scale_.empty()) scale_ = scale;
   if (scale != scale_) {

@@ -71,6 +71,24 @@ Result<> check_masked_cells_are_clear(const VrtMember& member, GDALRasterBandH b
   });
 }
 
+Result<> check_gaps_stay_out(const VrtMember& member, const Conversion& into,
+                             GDALRasterBandH band) {
+  const RasterOptions& options = Snapshot::current()->options();
+  GDALRasterBandH mask = into.drops_mask ? mask_of(band) : nullptr;
+  if (mask == nullptr && into.drops_nodata && nodata_of(band)) mask = GDAL(GDALGetMaskBand)(band);
+  if (mask == nullptr || options.nodata == no_data) return {};
+  return check_each_value(band, mask, Among::masked, member, [&](double value) -> Result<> {
+    const bool is_left_out = std::isnan(value) || std::ranges::count(into.left_out, value) > 0 ||
+                             value == options.nodata || options.fill.covers(value);
+    if (is_same_value(value, member.hidden) || (into.keeps_values && is_left_out)) return {};
+    return fail(Problem::bad_input,
+                "The cells of {} that have no data would count as class {}, since its VRT drops "
+                "its mask or its no-data value; name that file itself, or make the VRT with "
+                "gdalwarp -dstnodata VALUE.",
+                shown_name_of(member.path), value);
+  });
+}
+
 // No lower member shows through the cells that --fill, --nodata or a VRT leaves out afterwards.
 Result<> check_fill_is_clear(const VrtMember& member, const Conversion& into,
                              GDALRasterBandH band) {
@@ -124,6 +142,7 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
   if (member.band < 1 || member.band > GDAL(GDALGetRasterCount)(dataset)) return {};
   GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, member.band);
   if (into.spills_masked) TRY(check_masked_cells_are_clear(member, band));
+  TRY(check_gaps_stay_out(member, into, band));
   if (into.covers_another && into.keeps_values) TRY(check_fill_is_clear(member, into, band));
   const GDALDataType type = GDAL(GDALGetRasterDataType)(band);
   const std::string name = shown_name_of(member.path);

@@ -17,6 +17,8 @@ struct Conversion {
   bool keeps_values = true;       // Or else the VRT computes others, and nothing more is known.
   bool exposes_nodata = false;    // The VRT's pixel function would make a class of no-data.
   bool spills_masked = false;     // Its masked cells would replace valid ones of a lower member.
+  bool drops_mask = false;        // The VRT knows nothing of a mask that the member may have.
+  bool drops_nodata = false;      // Nor of a no-data value, and it marks no gap at all.
   bool covers_another = false;    // GDAL paints it over part of a lower member.
   std::vector<double> left_out;   // By this VRT or one above it, once GDAL has painted them.
 };

@@ -113,6 +113,9 @@ class TileLister {
     for (const VrtMember& member : list.members) {
       Listed tile = inside(within, list, member);
       TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
+      if (inner.vrt && inner.vrt->members.size() == 1) {
+        checks_.meanings->pass_on_scale(inner.band, member.path, inner.vrt->members[0].path);
+      }
       if (inner.vrt && inner.vrt->kind == VrtKind::tile_list) {
         TRY(check_header(member, inner.dataset.get()));
         TRY(add(*inner.vrt, tile, depth + 1));
@@ -193,7 +196,7 @@ Result<BandReader> open_tile(const Listed& tile, const TilePlace& place, size_t 
   TRY_ASSIGN(BandReader reader, BandReader::open(tile.member.path, files.options(), &tile.reading));
   const auto check = [&]() -> Result<> {
     TRY(check_header(tile.member, reader.dataset()));
-    return meanings.add(reader.band(), shown_name_of(tile.member.path));
+    return meanings.add(reader.band(), tile.member.path);
   };
   TRY(files.check_once(fmt::format("tile {}", number), check));
   if (tile.must_fill_its_place && !rect_of(reader.band()).contains(place.in_tile(place.rect))) {
