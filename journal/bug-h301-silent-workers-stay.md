@@ -20,6 +20,7 @@ So the silent workers' requests stand until they expire. Each swallows a task fo
 If workers asked for the list instead, an idle cluster would pay for that all the time.
 
 With 998 of 1,000 frozen as above, the server dropped them after 35 to 65 s. A census that was sent 0, 20, 40 and 70 s after the freeze took 54, 35, 12 and 0.1 s.
+Each swallowed task also skips one ping, so the server now pings every 5 s, and allows twice as many. It then dropped them after 30 to 50 s, and the censuses took 42, 23, 2.9 and 0.2 s. Each is one run.
 
 **Cost.** Each worker renews one subscription on each lane every 4 to 20 s.
 
