@@ -19,10 +19,13 @@ from .array_sources import (
     declared_nodata,
     gaps_in,
     open_source,
+    places_in_file,
     was_read_by_rioxarray,
 )
 
 MOST_LAYERS = 200  # Of one other array or file. A series has no more.
+MOST_WARPED_LAYERS = 4  # Of files that may have nothing to do with the array. Each takes two warps.
+LEAST_FILLED_CELLS = 20  # Fewer may well be of one class by chance.
 
 
 class Beneath(NamedTuple):
@@ -32,6 +35,7 @@ class Beneath(NamedTuple):
     gaps: Any
     is_origin: bool  # Otherwise it only lies on the same ground.
     is_as_stored: bool  # Otherwise it may have been given other cells since.
+    is_warped: bool = False  # Then only its gaps are certain.
 
 
 def _mark_of(array: Any, key: str = "GeoTransform") -> Any:
@@ -76,7 +80,7 @@ def likely_files(layer: Any) -> list[str]:
     return list(dict.fromkeys(each.encoding["source"] for each in origins or opened))
 
 
-def made_land_of_gaps(layer: Any, has_data: Any) -> bool:
+def made_land_of_gaps(layer: Any, has_data: Any, is_from_a_map: bool) -> bool:
     """For a layer that shows no-data, which may be only that of a later mask."""
     cells = layer.values
 
@@ -96,19 +100,26 @@ def made_land_of_gaps(layer: Any, has_data: Any) -> bool:
         covers_gaps |= bool(np.any(other.gaps & has_data))
     if (has_origin and not covers_gaps) or (not has_origin and "source" in layer.encoding):
         return False
-    is_suspect = not has_origin and _is_a_comparison(layer, has_data)
-    is_computed, is_explained = has_origin or is_suspect, False
+    is_lone_comparison = is_from_a_map and not has_origin and _is_a_comparison(layer, has_data)
+    is_computed = has_origin or is_lone_comparison
+    if not (covers_gaps or is_lone_comparison):
+        return False
+    is_explained = is_suspect = False
     for other in itertools.filterfalse(is_only_masked, _maps_beneath(layer, opened)):
-        follows = _follows_from(cells, has_data, other)
-        if not np.any(other.gaps & has_data):
+        follows = not other.is_warped and _follows_from(cells, has_data, other)
+        filled = cells[other.gaps & has_data]
+        if filled.size == 0:
             is_explained |= follows
+            is_lone_comparison = False
+        elif other.is_warped and not other.is_origin:
+            is_suspect |= filled.size >= LEAST_FILLED_CELLS and len(pd.unique(filled)) == 1 < len(pd.unique(cells[has_data]))
         elif follows and other.is_origin and not other.is_as_stored:
             return True
         elif follows:
             is_suspect |= is_computed or len(pd.unique(cells[has_data])) > 1
         elif is_computed:
             is_suspect |= _is_no_other_year(layer, has_data, other)
-    return is_suspect and not is_explained
+    return (is_suspect or is_lone_comparison) and not is_explained
 
 
 def _is_a_comparison(layer: Any, has_data: Any) -> bool:
@@ -152,6 +163,7 @@ def _is_no_other_year(layer: Any, has_data: Any, other: Beneath) -> bool:
 
 def _maps_beneath(layer: Any, opened: list[Any]) -> Iterator[Beneath]:
     files = set()
+    warps_left = 0 if any(descends_from(layer, array) for array in opened) else MOST_WARPED_LAYERS
     for array in opened:
         places = {dim: _places_along(dim, layer, array) for dim in layer.dims}
         is_aligned = all(each is not None for each in places.values())
@@ -162,6 +174,13 @@ def _maps_beneath(layer: Any, opened: list[Any]) -> Iterator[Beneath]:
             # The array may have nothing to do with this census, and its file may be gone or damaged.
             with contextlib.suppress(OSError, RuntimeError, ValueError, IndexError):
                 yield from _layers_beneath(layer, array, places)
+    # A warp or a pad hides the origin, and leaves its grid.
+    for array in filter(was_read_by_rioxarray, opened):
+        if array.encoding["source"] not in files:
+            files.add(array.encoding["source"])
+            for band in itertools.islice(_bands_beneath(layer, array), warps_left):
+                warps_left -= 1
+                yield band
 
 
 def _bands_beneath(layer: Any, array: Any) -> Iterator[Beneath]:
@@ -172,7 +191,8 @@ def _bands_beneath(layer: Any, array: Any) -> Iterator[Beneath]:
                 return
             scale, offset = array.encoding.get("scale_factor", 1), array.encoding.get("add_offset", 0)
             cells = stored.data if (scale, offset) == (1, 0) else stored.data * scale + offset
-            yield Beneath(cells, np.ma.getmaskarray(stored) | np.isnan(cells), descends_from(layer, array), is_as_stored=True)
+            is_warped = places_in_file(layer, file) is None
+            yield Beneath(cells, gaps_in(stored, []), descends_from(layer, array), is_as_stored=True, is_warped=is_warped)
 
 
 def _layers_beneath(layer: Any, array: Any, places: dict[Any, Any]) -> Iterator[Beneath]:

@@ -115,16 +115,20 @@ def _warped_beneath(layer: Any, file: Any, band: int) -> Any:
     """For a layer that rioxarray has put on another grid. The way of resampling is unknown, so the layer's
     own cell stands wherever it lies between the least and the greatest of the file's cells round it."""
     from rasterio import band as band_of
-    from rasterio.warp import Resampling, reproject
+    from rasterio.warp import Resampling, reproject, transform_bounds
 
     if not ({*layer.dims} == {"x", "y"} <= {*layer.indexes} and min(layer.shape) > 1 and hasattr(layer, "rio")):
         return None
     cells, crs = layer.transpose("y", "x").values, layer.rio.crs
-    if not (crs and file.crs):
+    if not all(each and (each.is_projected or each.is_geographic) for each in (crs, file.crs)):
         return None
     width, height = (float(axis[-1] - axis[0]) / (axis.size - 1) for axis in (layer.x.values, layer.y.values))
-    if crs == file.crs and (cells.shape == file.shape or _has_files_geotransform(layer, file)):
+    is_part = _has_files_geotransform(layer, file) and np.all(np.less_equal(cells.shape, file.shape))
+    if crs == file.crs and (cells.shape == file.shape or (is_part and np.allclose(np.abs([width, height]), file.res, atol=0))):
         return None  # It was moved, and not warped.
+    west, south, east, north = transform_bounds(file.crs, crs, *file.bounds)
+    if min(south, north) > layer.y.max() or max(south, north) < layer.y.min() or west > layer.x.max() or east < layer.x.min():
+        return None
     # With a rim of one cell.
     grid = type(file.transform)(width, 0, float(layer.x[0]) - 1.5 * width, 0, height, float(layer.y[0]) - 1.5 * height)
     ends = []

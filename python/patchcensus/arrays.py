@@ -40,6 +40,7 @@ class ArrayMap:
     coordinates: list[dict[str, Any]] = field(default_factory=list)
     read_by_gdal_from: str = ""  # A netCDF file, whose coordinates GDAL may have misread.
     lacks_origin: bool = False
+    has_stated_unit: bool = False  # The caller gave its place, in the units of its CRS.
     nodata: list[float] = field(default_factory=list)
     scale: float = 1
     offset: float = 0
@@ -86,6 +87,7 @@ class ArrayMap:
         self.transform = (x, width, 0, y, 0, -abs(height))
         self.coordinates = []
         self.lacks_origin = origin is None
+        self.has_stated_unit = bool(_crs_text(self.crs))
 
     def _turn_north_up(self) -> None:
         cols, rows = self.coordinates[:2]
@@ -143,6 +145,7 @@ class ArrayMap:
             "coordinates": self.coordinates,
             "read_by_gdal_from": self.read_by_gdal_from,
             "lacks_origin": self.lacks_origin,
+            "has_stated_unit": self.has_stated_unit,
         }
         terms = ", ".join(str(float(term)) for term in self.transform or ())
         return (

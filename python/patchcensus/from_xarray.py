@@ -83,8 +83,10 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
     if nodata is None and _may_have_lost_nodata(found, array, layer) and not had_no_gaps(layer, origin_of(layer)):
         raise _lost_nodata(found)
     is_from_a_map = source or _was_once_read(layer) or "GeoTransform" in mapping or (not mapping and _names_of_grid_mappings(array))
-    if nodata is None and is_from_a_map and layer.dtype.kind in "uif" and _shows_nodata(found):
-        if not found.has_stale_transform and made_land_of_gaps(layer, ~gaps_in(found.cells, found.nodata)):
+    # After xarray.where, the CRS is written by hand, and the cells have 64 bits.
+    may_be_from_a_map = is_from_a_map or (mapping and layer.dtype.itemsize == 8)
+    if nodata is None and may_be_from_a_map and layer.dtype.kind in "uif" and _shows_nodata(found):
+        if not found.has_stale_transform and made_land_of_gaps(layer, ~gaps_in(found.cells, found.nodata), bool(is_from_a_map)):
             raise _lost_nodata(found)
     return found
 

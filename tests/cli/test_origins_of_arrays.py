@@ -77,6 +77,8 @@ def test_a_later_mask_hides_no_loss_of_no_data(answers, masked):
         "hectares(east((land == 41).where(land < 255)))": 54,
         "hectares(east((land != later).where((land < 255) & (later < 255))))": 45,
         "hectares(east(whole == 41))": 90,
+        "hectares((land == 41).where(land < 255).rio.write_nodata(np.nan).rio.reproject(3035))": 60,
+        "hectares((land != later).where(land < 255).rio.write_nodata(np.nan).rio.reproject(3035))": "nodata=",
         "hectares(east(land))": 54,
         "hectares(east(later))": 81,
     })

@@ -41,6 +41,7 @@ Result<> add_facts_of_array(const char* text, Evidence& evidence) try {
   evidence.read_by_gdal_from = facts.at("read_by_gdal_from");
   evidence.lacks_origin = facts.at("lacks_origin");
   if (evidence.lacks_origin) evidence.inherited_unit = AxisUnit::named("m");
+  evidence.has_stated_unit = facts.value("has_stated_unit", false);
   evidence.is_array = true;
   evidence.remedies = remedies_for_arrays();
   return {};

@@ -32,6 +32,7 @@ struct Evidence {
 
   // The user gave an array only its cell size, which is in metres unless there is a CRS.
   bool lacks_origin = false;
+  bool has_stated_unit = false;
 
   // Holds `crs` if that is stated where GDAL does not look.
   Crs overlooked_crs;

@@ -128,7 +128,7 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
   map.transform = grid ? grid->transform : *evidence.transform;
   TRY(check_transform(map.transform, "The map"));
   Reference reference{crs.get(), grid ? grid->unit : evidence.inherited_unit, evidence.remedies,
-                      evidence.lacks_origin};
+                      evidence.lacks_origin, evidence.has_stated_unit};
   if (!grid && !evidence.is_array && is_projected(crs.get())) {
     const auto doubt = doubt_about(reference.unit, crs.get(), map.shape, map.transform);
     if (doubt) return fail(refusal_of(*doubt, path));

@@ -145,7 +145,7 @@ void measure_projected(MapInfo& map, const Reference& reference) {
 
 // The map has no CRS, or a local one, which many formats write when they were given none.
 void measure_unlocated(MapInfo& map, const Reference& reference) {
-  const auto& [local_crs, unit, remedies, lacks_origin] = reference;
+  const auto& [local_crs, unit, remedies, lacks_origin, has_stated_unit] = reference;
   if (!unit.metres && (unit.is_angle || looks_like_degrees(map))) {
     return doubt_units(map, "The map has no CRS", remedies);
   }
@@ -189,7 +189,8 @@ std::string advice_to_reproject(const MapInfo& map, const Reference& reference) 
 std::string doubt_about_kilometres(const MapInfo& map, const Reference& reference,
                                    std::string_view input) {
   if (reference.unit.metres || !is_projected(reference.crs) || suggests_degrees(map) ||
-      !(looks_like_kilometres(map, reference.crs) || may_be_kilometres(map, reference.crs))) {
+      !(looks_like_kilometres(map, reference.crs) ||
+        (!reference.has_stated_unit && may_be_kilometres(map, reference.crs)))) {
     return "";
   }
   Geotransform in_metres = map.transform;

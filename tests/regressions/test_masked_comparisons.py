@@ -1,0 +1,22 @@
+"""A comparison that has been given its no-data again is sound, whatever follows."""
+
+import pytest
+
+from .test_what_objects_know import clipped
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.mark.parametrize("array, hectares", [
+    pytest.param("(land == 41).where(land.notnull())", 60, marks=pytest.mark.control),
+    pytest.param("(land == 41).where(land.notnull()).rio.reproject(3035), nodata='none'", 60, marks=pytest.mark.control),
+    ("(land == 41).where(land.notnull()).rio.reproject(3035)", 60),
+    ("(land == 41).where(land.notnull()).coarsen(x=2, y=2).max()", 60),
+])
+def test_c322_a_masked_comparison_is_counted_on_another_grid(in_python, array, hectares):
+    clipped()
+    assert in_python(f"""
+        import rioxarray, xarray
+        land = rioxarray.open_rasterio("land.tif", masked=True).squeeze(drop=True)
+        answer = unless_refused(lambda: round(patchcensus.run({array}).landscape["ta"].item()))
+    """) == hectares
