@@ -1,0 +1,9 @@
+# H325: sound pending jobs fail in the upgrade for an untrue reason
+
+**Found by** the independent test of the later cluster fixes.
+
+**How it showed.** A job of 7bab56d9 has a mask or zones with the saved legend `corine`, and that map holds no code for no-data. It fails with "It would count cells that the saved legend of its mask leaves out", though there are none. A `change` that names a legend equal to the first map's saved one fails, and is told to name a legend. Each is done when sent afresh, or when no legend is saved.
+
+**Cause.** In `earlier_jobs.cpp`, the checks of the mask and the zones do not ask whether the map holds such a code, as `check_takes_legend` does. And `as_resolved` takes a named legend that equals the saved one as not named; the record may not tell those apart, so there only the message may be mendable.
+
+**Test.** `test_h325_` in `tests/regressions/test_sound_jobs_in_an_upgrade.py`, with a control case.
