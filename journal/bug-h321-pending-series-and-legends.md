@@ -6,4 +6,6 @@
 
 **Cause.** `check_takes_legend` in `earlier_jobs.cpp` passes any job with layers. As we read it, the earlier release put `map_legends` only into a census. So each layer's saved legend should be held against the request's `map_legends`, which `as_resolved` erases unread.
 
+**Fix.** A layer whose saved legend matters must be named in the request's `map_legends`.
+
 **Test.** `test_h321_` in `tests/regressions/test_pending_series_in_an_upgrade.py`, with a control case.

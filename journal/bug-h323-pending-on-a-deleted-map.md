@@ -6,4 +6,6 @@
 
 **Cause.** `legends_saved_for` looks only among the live maps, and takes a version that is gone as having no legend. It should look in the trash too. As we read it, a replaced map, a mask and zones have the same gap.
 
+**Fix.** The legend is taken from that version under any name, or in the trash. A job does not record the version of its zones, so those are still found only by their name.
+
 **Test.** `test_h323_` in `tests/regressions/test_pending_on_a_deleted_map.py`, with a control case.

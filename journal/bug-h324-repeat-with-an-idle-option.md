@@ -6,4 +6,6 @@
 
 **Cause.** `submit_census` calls `check_no_idle_options` before admission looks up the key. The refusal of `regions` beside `points` comes too early in the same way.
 
+**Fix.** Admission now gives the refusal of an idle option, after it has looked up the key. That of `regions` beside `points` still comes first.
+
 **Test.** `test_h324_` in `tests/regressions/test_repeats_across_an_upgrade.py`, with a control case.

@@ -6,4 +6,6 @@
 
 **Cause.** In `earlier_jobs.cpp`, the checks of the mask and the zones do not ask whether the map holds such a code, as `check_takes_legend` does. And `as_resolved` takes a named legend that equals the saved one as not named; the record may not tell those apart, so there only the message may be mendable.
 
+**Fix, in part.** A mask or zones fail a job only if they hold such a code. The `change` is open: 7bab56d9 wrote the first map's saved legend into the request, so its record equals that of a job which must be refused.
+
 **Test.** `test_h325_` in `tests/regressions/test_sound_jobs_in_an_upgrade.py`, with a control case.

@@ -6,4 +6,6 @@
 
 **Cause.** `Placer::layer_for` drops only the zones that a saved legend leaves out. Nothing in `earlier_imports.h` is called for a map of zones.
 
+**Fix.** Such zones are refused, unless a saved legend leaves the code out.
+
 **Test.** `test_h326_` in `tests/regressions/test_zones_of_earlier_imports.py`, with a control case.

@@ -7,7 +7,7 @@
 **Cause.** As the tester read it, `rules_of_legend` is applied to a job's legend and to one saved in the ledger, never to the one in a manifest. New imports apply it to their cells, and those of 0.3.0 did not. For a product, the manifest has only the classes' names, so the product must be recognised by those.
 
 **Fix.** A job on such a map, or with it as a mask, is refused until a rule or a legend names the code (`census/earlier_imports.h`). A legend that is saved with the map answers for all jobs.
-We first meant to leave the code out unasked. But 0.3.0 kept no record of its reclass, so after `--legend mapbiomas --reclass 15=0`, the class 0 is land and looks the same. As zones, such a map still has a zone of that code, in a row of its own.
+We first meant to leave the code out unasked. But 0.3.0 kept no record of its reclass, so after `--legend mapbiomas --reclass 15=0`, the class 0 is land and looks the same.
 
 **Left open as O309.** A job on one map, with no legend or shapes, is admitted without reading the manifest. So it is accepted, and then fails with the question. The record of the map would have to say which maps are in doubt.
 

@@ -66,7 +66,10 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
     if (!caller) return call.exchange->respond(problem_response(401, caller.error().message));
     call.refuse(status.error());
   };
-  if (!is_import && (geojson || needs_its_maps(*call.body, call.context().live()))) {
+  // Admission gives that refusal, unless the key has made a job already.
+  if (const auto used = is_import ? Result<>() : check_no_idle_options(*call.body); !used) {
+    submission.regions = fail(used.error());
+  } else if (!is_import && (geojson || needs_its_maps(*call.body, call.context().live()))) {
     submission.pulse = std::make_shared<Pulse>();
     call.exchange->when_gone([pulse = submission.pulse] { pulse->call_off(); });
     return call.run_in_turn(call.services.region_throttle, [=] {
@@ -80,8 +83,6 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
 
 void submit_census(const Call& call) {
   with_job_body(call, max_job_bytes, [](const Call& parsed, const JobPolygons& polygons) {
-    if (const auto used = check_no_idle_options(*parsed.body); !used)
-      return parsed.refuse(used.error());
     submit(parsed, /*is_import=*/false, polygons);
   });
 }

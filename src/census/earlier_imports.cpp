@@ -62,4 +62,13 @@ Result<> check_earlier_mask(const Reclass& rule, const MapInfo& mask,
   return {};
 }
 
+Result<> check_earlier_zones(const MapInfo& map, std::span<const Code> zones) {
+  const std::vector<Code> codes = codes_in_doubt(map, zones);
+  if (codes.empty()) return {};
+  return fail(Problem::bad_input,
+              "An earlier version imported the zones, and kept {} as a class although their legend "
+              "has it as no-data; save that legend with the map, or import it again.",
+              codes.front());
+}
+
 }  // namespace patchcensus

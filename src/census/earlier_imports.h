@@ -17,4 +17,7 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_earlier_mask(const Reclass& rule, const MapInfo& mask,
                                           std::span<const Code> classes);
 
+// The same for the codes of the zones that a saved legend has left.
+[[nodiscard]] Result<> check_earlier_zones(const MapInfo& map, std::span<const Code> zones);
+
 }  // namespace patchcensus

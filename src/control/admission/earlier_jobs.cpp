@@ -9,6 +9,7 @@
 #include "census/zones.h"
 #include "control/admission/maps_agree.h"
 #include "control/admission/saved_legends.h"
+#include "control/scheduling/ending.h"
 
 namespace patchcensus {
 namespace {
@@ -40,14 +41,44 @@ Result<Resolved> as_resolved(const JobRecord& job, const Order& order,
   return resolved;
 }
 
-Result<> check_takes_legend(const Resolved& resolved, const MapRecord& map, const MapFacts& facts) {
-  if (resolved.names_a_legend || resolved.has_layers) return {};
-  for (const auto& [code, to] : rules_of(map.legend)) {
-    if (std::ranges::binary_search(facts.classes, code) &&
-        !resolved.job.asked_reclass().of_legend.contains(code))
-      return ignores_legend_of(map.name);
+bool gives_layer_a_legend(const Order& order, const std::string& name) {
+  const Json request = Json::parse(json_of_request(order.request));
+  return std::ranges::any_of(request.value(map_legends, Json::array()), [&](const Json& each) {
+    return std::ranges::count(each.at("maps"), Json(name)) > 0;
+  });
+}
+
+// The map's classes for which that legend has a rule.
+std::vector<Code> held_and_ruled(const std::string& saved, std::span<const Code> classes) {
+  std::vector<Code> codes;
+  for (const auto& [code, to] : rules_of(saved)) {
+    if (std::ranges::binary_search(classes, code)) codes.push_back(code);
+  }
+  return codes;
+}
+
+Result<> check_takes_legend(const Resolved& resolved, const Order& order, const MapRecord& map,
+                            const MapFacts& facts) {
+  if (resolved.names_a_legend) return {};
+  for (const Code code : held_and_ruled(map.legend, facts.classes)) {
+    const bool is_taken = resolved.has_layers
+                              ? gives_layer_a_legend(order, map.name)
+                              : resolved.job.asked_reclass().of_legend.contains(code);
+    if (!is_taken) return ignores_legend_of(map.name);
   }
   return {};
+}
+
+// The job has its shapes only as they were placed, which no longer shows an edge of over 180
+// degrees.
+bool may_go_the_long_way(const ShapeIndex& shapes, const Rect& map) {
+  constexpr int64_t strips = 16;
+  int64_t touched = 0;
+  for (int64_t strip = 0; strip < strips; ++strip) {
+    touched +=
+        shapes.may_touch({map.cols * (2 * strip + 1) / (2 * strips), 0, 1, map.rows}) ? 1 : 0;
+  }
+  return 2 * touched >= strips;
 }
 
 Result<> check_edits_and_mask(Store& store, const Resolved& resolved, const Order& order,
@@ -65,9 +96,18 @@ Result<> check_edits_and_mask(Store& store, const Resolved& resolved, const Orde
     TRY(check_codes_of_edits(changes.indexed->classes, job.reclass,
                              {map.facts->info, map.facts->classes}));
   }
+  if (may_go_the_long_way(changes.indexed->edits, first.rect()) ||
+      may_go_the_long_way(changes.indexed->barriers, first.rect())) {
+    return fail(Problem::bad_input,
+                "Its shapes span half of the map, as they would if they had been drawn the long "
+                "way round the Earth; submit it again.");
+  }
   const auto mask = mask_of(job);
   if (!mask) return {};
-  if (!mask_without_no_data(*mask, legend_of_mask).empty()) return ignores_legend_of("its mask");
+  for (const Code code : held_and_ruled(legend_of_mask, codes_of(*changes.mask).classes)) {
+    if (!mask->rule.singles.contains(code) && reclassed(mask->rule, code) != no_data)
+      return ignores_legend_of("its mask");
+  }
   return check_codes_of_mask(mask->rule, codes_of(*changes.mask));
 }
 
@@ -77,10 +117,14 @@ Result<> check_as_if_new(Store& store, const JobRecord& job, const Order& order,
   std::vector<PlacedMap> maps(job.maps.size());
   for (size_t i = 0; i < maps.size(); ++i) {
     TRY_ASSIGN(maps[i].facts, read_facts(store, job.maps[i].folder));
-    TRY(check_takes_legend(resolved, resolved.maps[i].record, *maps[i].facts));
+    TRY(check_takes_legend(resolved, order, resolved.maps[i].record, *maps[i].facts));
   }
   TRY(check_maps_agree(resolved, maps));
-  if (!rules_of(legends.of_zones).empty()) return ignores_legend_of("its zones");
+  if (!legends.of_zones.empty()) {
+    TRY_ASSIGN(const auto zones, read_facts(store, legends.zones_folder));
+    if (!held_and_ruled(legends.of_zones, zones->classes).empty())
+      return ignores_legend_of("its zones");
+  }
   return check_edits_and_mask(store, resolved, order, maps, legends.of_mask);
 }
 
@@ -88,8 +132,8 @@ Result<> check_as_if_new(Store& store, const JobRecord& job, const Order& order,
 
 LegendsOfJob legends_saved_for(const JobRecord& job, const LiveRecords& live) {
   const auto saved_with = [&](const BoundMap& bound) {
-    const auto* map = find_in(live.maps, bound.name);
-    return map != nullptr && map->record.version == bound.version ? map->record.legend : "";
+    const MapRecord* map = record_of_version(live, bound.version);
+    return map != nullptr ? map->legend : "";
   };
   LegendsOfJob legends;
   for (const BoundMap& map : job.maps) legends.of_maps.push_back(saved_with(map));
@@ -98,8 +142,10 @@ LegendsOfJob legends_saved_for(const JobRecord& job, const LiveRecords& live) {
   const bool names_a_set = request.contains("regions") && request["regions"].is_string();
   const std::string set = names_a_set ? request["regions"].get<std::string>() : "";
   if (!set.starts_with(zones_prefix)) return legends;
-  if (const auto* zones = find_in(live.maps, set.substr(zones_prefix.size())))
+  if (const auto* zones = find_in(live.maps, set.substr(zones_prefix.size()))) {
     legends.of_zones = zones->record.legend;
+    legends.zones_folder = zones->record.folder;
+  }
   return legends;
 }
 

@@ -7,11 +7,12 @@
 
 namespace patchcensus {
 
-// Each is as in a MapRecord, and is empty if the job's version of that map is gone.
+// Each legend is as in a MapRecord.
 struct LegendsOfJob {
   std::vector<std::string> of_maps;
   std::string of_mask;
   std::string of_zones;
+  std::string zones_folder;
 };
 
 [[nodiscard]] LegendsOfJob legends_saved_for(const JobRecord& job, const LiveRecords& live);

@@ -4,6 +4,7 @@
 
 #include "analyses/rank/candidates.h"
 #include "analyses/regions/region_batches.h"
+#include "census/earlier_imports.h"
 #include "census/fit_to_map.h"
 #include "census/imported_map.h"
 #include "census/region_job.h"
@@ -178,6 +179,12 @@ Result<RegionLayer> Placer::layer_for(const Placing& placing, const Reserve& res
     TRY(reserve(memory_bytes_of(all->regions)));
     RegionLayer kept = *all;
     drop_zones_of_no_data(kept, zones->legend);
+    TRY_ASSIGN(const auto facts,
+               maps_.get(zones->folder, [&] { return read_facts(store_, zones->folder); }));
+    std::vector<Code> codes;
+    codes.reserve(kept.regions.size());
+    for (const Region& zone : kept.regions) codes.push_back(parse_code(zone.name).value());
+    TRY(check_earlier_zones(facts->info, codes));
     if (kept.regions.empty())
       return fail(Problem::bad_input, "By its legend, the map of zones has no data; name another.");
     return regions_picked_by(job, std::move(kept));

@@ -44,7 +44,8 @@ Result<> check_not_overtaken(const Stored<MapRecord>& holder, const Stored<JobRe
               holder.record.name, holder.record.version);
 }
 
-// Under any name, or in the trash. Even a purged map's record outlasts the jobs that use it.
+}  // namespace
+
 const MapRecord* record_of_version(const LiveRecords& live, const std::string& version) {
   for (const auto& [name, map] : live.maps) {
     if (map.record.version == version) return &map.record;
@@ -52,8 +53,6 @@ const MapRecord* record_of_version(const LiveRecords& live, const std::string& v
   const auto* deleted = find_in(live.trash, version);
   return deleted != nullptr ? &deleted->record.map : nullptr;
 }
-
-}  // namespace
 
 Transaction rewriting(const Stored<JobRecord>& job) {
   const std::string key = keys::pending + job.record.id;

@@ -34,4 +34,8 @@ namespace patchcensus {
 // Whether an import may take its name, as things stand.
 [[nodiscard]] Result<> check_may_take_name(const LiveRecords& live, const JobRecord& import);
 
+// Under any name, or in the trash. Even a purged map's record outlasts the jobs that use it.
+[[nodiscard]] const MapRecord* record_of_version(const LiveRecords& live,
+                                                 const std::string& version);
+
 }  // namespace patchcensus
