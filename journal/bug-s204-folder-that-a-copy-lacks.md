@@ -10,4 +10,4 @@ Found by the independent test of the store's fixes.
 
 **Test.** `test_s204_`, and `test_a_collected_item_is_told_from_one_that_a_copy_lacks` in `tests/regressions/test_trash_terms.py`.
 
-**Cost.** One empty object for each collected map or set, for some nine days at least. Earlier releases and full stores leave none, so what they collected after the backup is named as lost until it is purged.
+**Cost.** One empty object for each collected map, set, [result or long request](bug-s312-collected-since-a-backup.md), for some nine days at least. Earlier releases and full stores leave none, so what they collected after the backup is named as lost until it is purged.

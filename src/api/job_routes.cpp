@@ -5,6 +5,7 @@
 #include "api/documents.h"
 #include "api/routes.h"
 #include "control/admission/long_requests.h"
+#include "control/garbage/removal_notes.h"
 #include "control/garbage/tombstones.h"
 
 namespace patchcensus {
@@ -72,10 +73,12 @@ void get_job(const Call& call) {
 
 namespace {
 
-Result<bool> is_request_kept(KeyValue& ledger, const JobRecord& job) {
+Result<bool> is_request_kept(KeyValue& ledger, Store& store, const JobRecord& job) {
   TRY_ASSIGN(const auto tombstone, ledger.get(key_of_requests_tombstone(job)));
   TRY_ASSIGN(const auto clock, read_clock(ledger));
-  return tombstone && is_upload_kept(*tombstone, clock.record.clock_ms);
+  if (!tombstone || !is_upload_kept(*tombstone, clock.record.clock_ms)) return false;
+  const std::string folder = job.request_key.substr(0, job.request_key.rfind('/') + 1);
+  return is_noted_as_removed(store, folder).map(std::logical_not());
 }
 
 }  // namespace
@@ -99,7 +102,7 @@ void get_job_request(const Call& call) {
           if (job.state == JobState::pending || whole.error().problem != Problem::damaged) {
             return call.refuse(whole.error());
           }
-          const auto is_kept = is_request_kept(call.context().key_value, job);
+          const auto is_kept = is_request_kept(call.context().key_value, call.context().store, job);
           if (is_kept != false) return call.refuse(is_kept ? whole.error() : is_kept.error());
           call.exchange->respond(problem_response(
               410, fmt::format("The long options of job {} are no longer kept; see its result's "

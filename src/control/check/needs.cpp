@@ -5,6 +5,7 @@
 #include "control/admission/long_requests.h"
 #include "control/garbage/hold.h"
 #include "control/garbage/kept_folders.h"
+#include "control/garbage/removal_notes.h"
 #include "control/garbage/tombstones.h"
 #include "control/region_sets.h"
 #include "control/result_file.h"
@@ -51,6 +52,18 @@ Need if_present(Need need) {
     if (named) return named;
     const auto first_byte = store.get_prefix(key, 1);
     return !first_byte && first_byte.error().problem == Problem::not_found ? Needs() : named;
+  };
+  return need;
+}
+
+// For what was on its way out at a backup, and may have been collected before the restore.
+Need unless_collected(Need need) {
+  need.verify = [key = need.key, verify = need.verify](Store& store) -> Result<Needs> {
+    auto named = verify(store);
+    if (named || missing_object_of(named.error()).empty()) return named;
+    TRY_ASSIGN(const bool is_collected,
+               is_noted_as_removed(store, key.substr(0, key.rfind('/') + 1)));
+    return is_collected ? Needs() : verify(store);  // A check names the key of the last read.
   };
   return need;
 }
@@ -195,8 +208,8 @@ Result<> add_long_requests(KeyValue& ledger, const std::vector<JobRecord>& jobs,
     if (answer.found[i].empty() || !is_upload_kept(answer.found[i].front(), clock_ms)) continue;
     const For of =
         purpose("the request of the job " + job.id, job.request_key, keys::ended + job.id);
-    needs.push_back(
-        leaf(of, job.request_key, [job](Store& store) { return read_long_request(store, job); }));
+    needs.push_back(unless_collected(
+        leaf(of, job.request_key, [job](Store& store) { return read_long_request(store, job); })));
   }
   return {};
 }
@@ -208,7 +221,8 @@ Result<Needs> needs_of_ended(KeyValue& ledger, const std::vector<Entry>& entries
   for (const Entry& entry : entries) {
     auto job = decode_record<JobRecord>(entry);
     if (!job) continue;
-    if (auto need = result(job->record, clock.record.clock_ms)) needs.push_back(std::move(*need));
+    if (const auto need = result(job->record, clock.record.clock_ms))
+      needs.push_back(job->record.expired ? unless_collected(*need) : *need);
     if (!job->record.request_key.empty()) with_long_requests.push_back(std::move(job->record));
   }
   if (!with_long_requests.empty())

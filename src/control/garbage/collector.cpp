@@ -47,10 +47,14 @@ bool is_in_the_way(const std::vector<ObjectInfo>& objects, const std::string& no
                                     &ObjectInfo::key);
 }
 
+bool is_named_by_a_record(const std::string& key) {
+  return is_head_or_its_spare(key) || key.ends_with("/request");
+}
+
 // Gives the keys to remove, from the back. The heads go first, and the notices last.
 Result<std::vector<std::string>> announce_removal(Context& context, uint64_t generation,
                                                   const std::vector<std::string>& folders,
-                                                  bool may_be_full) {
+                                                  bool may_be_full, uint64_t clock_ms) {
   std::vector<std::string> keys;
   for (const std::string& folder : folders) {
     TRY(context.proof().check_ownership(generation));
@@ -61,6 +65,9 @@ Result<std::vector<std::string>> announce_removal(Context& context, uint64_t gen
     if (!put && !is_for_lack_of_room(put.error(), may_be_full) && !is_in_the_way(objects, notice))
       return fail(put.error());
     if (!put && context.store.is_remote()) TRY(break_tripwires(context.store, generation));
+    // Without the note, a restored ledger names a loss too many.
+    if (put && std::ranges::any_of(objects, is_named_by_a_record, &ObjectInfo::key))
+      std::ignore = note_removal(context.store, folder, clock_ms, context.settings);
     for (ObjectInfo& object : objects) keys.push_back(std::move(object.key));
   }
   std::ranges::stable_sort(keys, {}, [](const std::string& key) {
@@ -117,11 +124,12 @@ void Collector::on_poll() {
   is_round_due_ |= has_moved && !collecting_;
   if (is_round_due_ && !collecting_ && context_.proof().has_begun()) begin_round();
   // A step of no length still starts a round. It comes later, so that any fit node is there first.
-  const bool could_restore = context_.proof().doubt().empty() &&
-                             context_.surroundings.store_silence() < store_silence_limit;
+  const bool could_restore =
+      context_.proof().is_current() && context_.surroundings.store_silence() < store_silence_limit;
   const Duration step = context_.settings.clock_step();
   if (now - clock_seen_ < (could_restore ? step : 2 * step)) return;
   clock_seen_ = now;
+  if (!could_restore) context_.proof().prove([](const auto& /*a_later_poll_tells*/) {});
   advance_clock(could_restore ? step : Duration());
 }
 
@@ -213,11 +221,11 @@ void Collector::next_suspect() {
       [this, suspect](Result<Finding> found) {
         if (!found) return skip_suspect(found.error());
         visits_.settle(*suspect, found->due_clock_ms);
-        remove_if_confirmed(suspect->id, std::move(found->dead_folders));
+        remove_if_confirmed(std::move(found->dead_folders));
       });
 }
 
-void Collector::remove_if_confirmed(const std::string& id, std::vector<std::string> dead_folders) {
+void Collector::remove_if_confirmed(std::vector<std::string> dead_folders) {
   // Whoever removes them, their users' quotas and the other nodes' reports wait for a listing.
   if (!dead_folders.empty()) changed_ = context_.loop.now();
   std::vector<std::string> confirmed;
@@ -229,17 +237,11 @@ void Collector::remove_if_confirmed(const std::string& id, std::vector<std::stri
     }
   }
   if (confirmed.empty()) return remove({});
-  const auto* item = find_in(inventory_->due_trash, id);
-  const bool is_of_the_trash = item && std::ranges::count(confirmed, item->record.folder) > 0;
   offload_for(
       context_.loop,
-      [this, generation = generation_, confirmed, may_be_full = may_be_full_, id, is_of_the_trash,
+      [this, generation = generation_, confirmed, may_be_full = may_be_full_,
        clock_ms = inventory_->clock_ms] {
-        auto keys = announce_removal(context_, generation, confirmed, may_be_full);
-        // Without the note, a restored ledger names a loss too many. A full store takes none.
-        if (keys && is_of_the_trash && !may_be_full)
-          std::ignore = note_removal(context_.store, id, clock_ms, context_.settings);
-        return keys;
+        return announce_removal(context_, generation, confirmed, may_be_full, clock_ms);
       },
       [this](Result<std::vector<std::string>> keys) {
         keys ? remove(std::move(*keys)) : skip_suspect(keys.error());

@@ -5,8 +5,8 @@
 // damaged. So it removes a folder only if a second node has also found it dead (garbage.h). The
 // other dead folders it reports in the ledger, for a second node to confirm.
 //
-// A node that could restore nothing from the trash adds no time, so nothing expires in an outage of
-// the store, or while a copy of it is checked.
+// A node that could restore nothing from the trash adds no time, so nothing expires while the store
+// is away or takes no writes, or while a copy of it is checked.
 //
 // What is dead in this ledger may be alive in one that has taken over the store. So each step of
 // removals first reads that we still own the store, after the listing that found those objects.
@@ -36,7 +36,7 @@ class Collector {
   void take_stock();
   void update_stock();
   void next_suspect();
-  void remove_if_confirmed(const std::string& id, std::vector<std::string> dead_folders);
+  void remove_if_confirmed(std::vector<std::string> dead_folders);
   void remove(std::vector<std::string> keys);
   void skip_suspect(const Error& error);
   void report_and_forget();

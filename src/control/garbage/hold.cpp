@@ -19,24 +19,24 @@ constexpr size_t jobs_per_transaction = 128;
 
 // Only a collector's word gives an item up. A store may refuse one folder, and still answer for the
 // rest.
-Result<bool> is_uncollected(Store& store, const TrashRecord& item, bool is_noted_as_removed) {
+Result<bool> is_uncollected(Store& store, const TrashRecord& item) {
   const Result<> spared = check_no_removal_began(store, item.folder, item.generation);
   if (!spared && spared.error().problem == Problem::damaged) return false;
-  if (const auto objects = store.list(item.folder))
-    return !objects->empty() || !is_noted_as_removed;
+  const auto is_gone = store.list(item.folder).and_then([&](const auto& objects) {
+    return objects.empty() ? is_noted_as_removed(store, item.folder) : Result<bool>(false);
+  });
+  if (is_gone) return !*is_gone;
   TRY(store.get_prefix(held_key, 1));
   return true;
 }
 
 Result<> review_trash(KeyValue& ledger, Store& store, uint64_t clock_ms, uint64_t until_clock_ms) {
   TRY_ASSIGN(const auto entries, ledger.list(keys::trash));
-  TRY_ASSIGN(const auto removed, ids_noted_as_removed(store));
   for (const Entry& entry : entries) {
     TRY_ASSIGN(auto stored, decode_record<TrashRecord>(entry));
     TrashRecord& item = stored.record;
     if (item.due_clock_ms <= clock_ms) continue;
-    TRY_ASSIGN(const bool is_kept,
-               is_uncollected(store, item, removed.contains(entry.key.substr(keys::trash.size()))));
+    TRY_ASSIGN(const bool is_kept, is_uncollected(store, item));
     const Result<> whole = is_kept ? check_whole(store, item) : Result<>();
     item.lacks_objects = !whole && whole.error().problem == Problem::damaged;
     item.due_clock_ms = is_kept ? std::max(item.due_clock_ms, until_clock_ms) : clock_ms;

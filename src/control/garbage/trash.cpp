@@ -150,7 +150,8 @@ void prove_copy(Context& context, const std::string& user, const TrashRecord& co
     context.trash_gate.offload(user, find, [=, &context](const Result<Copy>& found) {
       if (!found) return reply(found);
       context.proof().ask_others(
-          {copy.is_map() ? copy.folder : head_of(copy)}, /*are_stored=*/true,
+          {copy.is_map() ? copy.folder + std::string(without_pictures) : head_of(copy)},
+          /*are_stored=*/true,
           [=](const Result<>& seen) { reply(seen ? found : fail(seen.error())); });
     });
   });

@@ -48,9 +48,19 @@ Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::st
   }
   TRY(check_whole(store, folder, outcome.outputs, outcome.entries));
   if (job.regions_key.empty()) return {};
-  auto has_polygons = check_slices_are_present(store, key_of_copy(job.regions_key, folder));
-  if (has_polygons || is_outage(has_polygons.error())) return has_polygons;
-  TRY(copy_region_set(store, job.regions_key, folder));
+  std::set<std::string> keys{job.regions_key};
+  for (const auto& [map_name, key] : job.further_regions_keys) {
+    if (has_label_of_grid(key)) keys.insert(key);
+  }
+  bool has_all = true;
+  for (const std::string& key : keys) {
+    auto has_polygons = check_slices_are_present(store, key_of_copy(key, folder));
+    if (has_polygons) continue;
+    if (is_outage(has_polygons.error())) return has_polygons;
+    TRY(copy_region_set(store, key, folder));
+    has_all = false;
+  }
+  if (has_all) return {};
   return fail(Problem::unavailable, "The job's polygons had to be stored again.");
 }
 

@@ -156,9 +156,10 @@ TEST_F(CollectorTest, ANoteOfARemovalOutlivesEveryWholeBackupAndThenGoes) {
   settings.trash_expiry = 7 * 24h;
   ASSERT_TRUE(note_removal(*store, "first", 23h / 1ms, settings));
   ASSERT_TRUE(note_removal(*store, "second", (23h + 7 * 24h) / 1ms, settings));
-  EXPECT_EQ(ids_noted_as_removed(*store), (std::set<std::string>{"first", "second"}));
+  EXPECT_EQ(is_noted_as_removed(*store, "first"), true);
   ASSERT_TRUE(note_removal(*store, "third", 9 * 24h / 1ms, settings));
-  EXPECT_EQ(ids_noted_as_removed(*store), (std::set<std::string>{"second", "third"}));
+  for (const std::string folder : {"first", "second", "third"})
+    EXPECT_EQ(is_noted_as_removed(*store, folder), folder != "first");
 }
 
 TEST_F(CollectorTest, AnAbandonedUploadExpires) {
