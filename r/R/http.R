@@ -155,7 +155,9 @@ keep_received <- function(received, file, headers, begun) {
     suppressWarnings(if (is.null(range)) file.rename(received, file) else file.append(file, received))
     if (!isTRUE(file.size(file) == bytes)) refuse_full_disk(file)
   }
-  has_ranges <- length(version) == 1 && (!is.null(range) || identical(headers[["accept-ranges"]], "bytes"))
+  # A proxy that compresses gives that form another tag than the ranges have.
+  has_ranges <- length(version) == 1 && is.null(headers[["content-encoding"]]) &&
+    (!is.null(range) || identical(headers[["accept-ranges"]], "bytes"))
   begun$version <- if (has_ranges && isTRUE(file.size(file) < as.numeric(headers[["file-bytes"]]))) version
 }
 

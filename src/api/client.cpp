@@ -84,7 +84,9 @@ struct Resumable {
     const std::string tag(without_weakness(headers["etag"]));
     if (taken_bytes == 0) {
       version = tag;
-      const bool has_ranges = headers["accept-ranges"] == "bytes" && !tag.empty();
+      // A proxy that compresses gives that form another tag than the ranges have.
+      const bool has_ranges = headers["accept-ranges"] == "bytes" && !tag.empty() &&
+                              headers["content-encoding"].empty();
       file_bytes = has_ranges ? parse_number<uint64_t>(headers["file-bytes"]).value_or(0) : 0;
     } else if (const std::string& range = headers["content-range"]; !range.empty()) {
       if (tag != version || !range.starts_with(fmt::format("bytes {}-", taken_bytes))) {
