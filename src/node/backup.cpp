@@ -79,7 +79,7 @@ Result<> save_snapshot(const Config& config, const TlsFiles& tls, const fs::path
   const Cleanup cleanup([&] { std::ignore = remove_folder(folder); });
   std::error_code cause;
   if (fs::create_directory(folder, cause); cause) return file_error("write", file, cause);
-  const fs::path unchecked = folder / file.filename();
+  const fs::path unchecked = folder / folder.filename();
   Error error{Problem::unavailable,
               "The ledger has no quorum of members that agree; start the control nodes."};
   for (size_t member = 0; member < members.size(); ++member) {

@@ -76,13 +76,6 @@ std::jthread watch_store(const std::shared_ptr<ClusterStore>& store, const Confi
   });
 }
 
-std::jthread keep_trimming(std::shared_ptr<DiskCache> cache) {
-  if (!cache) return {};
-  return std::jthread([cache = std::move(cache)](const std::stop_token& stop) {
-    while (!stop.stop_requested()) rest(stop, cache->trim());
-  });
-}
-
 Result<> claim_store_of(const Config& config) {
   TRY_ASSIGN(const auto store, open_store(config.store));
   return claim_store(*store, config.store.location, config.cluster_id);

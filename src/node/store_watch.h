@@ -22,9 +22,6 @@ namespace patchcensus {
 // Why the node that runs in this folder takes no work. Empty if it does, or if none runs.
 [[nodiscard]] std::string read_refusal(const std::filesystem::path& node_dir);
 
-// Makes a worker's cache, which may be null, give way to a store or a ledger on the same disk.
-[[nodiscard]] std::jthread keep_trimming(std::shared_ptr<DiskCache> cache);
-
 // Gives the configured store to the configured cluster.
 [[nodiscard]] Result<> claim_store_of(const Config& config);
 

@@ -55,12 +55,23 @@ RenewalSettings renewal_settings(const Config& config) {
           .most_process_bytes = budget_bytes + cores * (uint64_t{320} << 20)};
 }
 
-// An import's source and a job's edits, after 10 s. If a further task comes, it opens them again.
-std::jthread keep_closing_idle_inputs(Workloads& workloads) {
-  return std::jthread([&workloads](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); rest(stop, 2s)) {
-      workloads.close_idle_imports(/*rounds=*/5);
-      drop_idle_changes(/*rounds=*/5);
+// Trims the cache, and closes an import's source and a job's edits after 10 idle seconds. If a
+// further task comes, it opens them again. One thread does both, to keep an idle worker small.
+std::jthread keep_tidy(Workloads& workloads) {
+  return std::jthread([&workloads, cache = workloads.cache().files](const std::stop_token& stop) {
+    auto until_trim = 0ms;
+    auto until_closing = 0ms;
+    while (!stop.stop_requested()) {
+      if (until_trim == 0ms) until_trim = cache ? cache->trim() : 1h;
+      if (until_closing == 0ms) {
+        workloads.close_idle_imports(/*rounds=*/5);
+        drop_idle_changes(/*rounds=*/5);
+        until_closing = 2s;
+      }
+      const auto pause = std::min(until_trim, until_closing);
+      rest(stop, pause);
+      until_trim -= pause;
+      until_closing -= pause;
     }
   });
 }
@@ -152,8 +163,7 @@ Result<> run_worker_node(const Config& config) {
   };
   const std::jthread store_watch =
       watch_store(store, config, on_change, [&] { return worker.has_tasks(); });
-  const std::jthread trimming = keep_trimming(workloads.cache().files);
-  const std::jthread closing = keep_closing_idle_inputs(workloads);
+  const std::jthread tidying = keep_tidy(workloads);
   loop.on_stop_signal([&] { worker.drain([&] { loop.stop(); }); });
   bool must_renew = false;
   renew = [&] {
