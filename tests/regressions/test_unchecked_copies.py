@@ -71,7 +71,8 @@ def test_g72_a_copy_that_0_2_0_has_taken_over_may_lack_what_was_collected_since_
     shutil.copytree(store.rename(tmp_path / "original"), store, ignore=shutil.ignore_patterns("results"))
     ledger(cluster, "restore", "--from-disk")
     ledger(cluster, "take-over")
-    for file in [store / "held", *store.glob("ledger/stamps/void_*")]:  # That version wrote neither.
+    (store / "held").unlink()  # That version wrote none, so its ledger has no record of having read one.
+    for file in store.glob("ledger/stamps/void_*"):  # Nor did it write these.
         file.unlink()
     cluster.start(A)
     (lost,) = (tmp_path / "original").glob("results/*/*/result")
@@ -84,7 +85,8 @@ def test_v72_a_store_that_0_2_0_has_taken_over_is_checked_if_it_moves_with_the_u
     cluster.kill()
     ledger(cluster, "restore", "--from-disk")
     ledger(cluster, "take-over")
-    for file in [store / "held", *store.glob("ledger/stamps/void_*")]:  # That version wrote neither.
+    (store / "held").unlink()  # That version wrote none, so its ledger has no record of having read one.
+    for file in store.glob("ledger/stamps/void_*"):  # Nor did it write these.
         file.unlink()
     assert is_refused_after_a_move_without(cluster, tmp_path, left_out)
 
@@ -94,12 +96,13 @@ def test_g72_a_part_of_a_map_from_after_a_take_over_of_0_2_0_is_missed(as_of_0_2
     cluster.kill()
     ledger(cluster, "restore", "--from-disk")
     ledger(cluster, "take-over")
+    (store / "held").unlink()  # That version wrote none, so its ledger has no record of having read one.
     cluster.start(A, "worker-0")
     later = cluster.wait(cluster.submit_synth("sea"))["id"]
     cluster.kill("worker-0")
     assert int(etcdctl(cluster, A, "del", "--prefix", "stamps/")) > 0
     cluster.kill()
-    for file in [store / "held", *store.glob("ledger/stamps/void_*")]:  # That version wrote neither.
+    for file in store.glob("ledger/stamps/void_*"):  # Nor did it write these.
         file.unlink()
     assert is_refused_after_a_move_without(cluster, tmp_path, f"maps/{later}/*/*.cells")
 
@@ -110,12 +113,13 @@ def test_g72_a_folder_from_after_a_take_over_of_0_2_0_is_missed_if_the_copy_keep
     cluster.kill()
     ledger(cluster, "restore", "--from-disk")
     ledger(cluster, "take-over")
+    (store / "held").unlink()  # That version wrote none, so its ledger has no record of having read one.
     cluster.start(A, "worker-0")
     later = cluster.wait(cluster.submit_synth("sea"))["id"]
     cluster.kill("worker-0")
     assert int(etcdctl(cluster, A, "del", "--prefix", "stamps/")) > 0
     cluster.kill()
-    for file in [store / "held", *store.glob("ledger/stamps/void_*")]:  # That version wrote neither.
+    for file in store.glob("ledger/stamps/void_*"):  # Nor did it write these.
         file.unlink()
     shutil.copytree(store.rename(tmp_path / "original"), store)
     (store / area / later).rename(tmp_path / "left-out")
