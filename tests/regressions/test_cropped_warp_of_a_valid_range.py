@@ -13,7 +13,8 @@ control = pytest.mark.control
 @pytest.mark.parametrize("tool", [pytest.param("translate", marks=control), "warp"])
 def test_i83_a_crop_to_valid_cells_is_counted(cli, tool):
     cells = np.repeat(np.uint8([1, 2, 3, 100]), 100).reshape(20, 20)
-    gdal.Translate(here("map.nc"), write_map(here("map.tif"), cells, (500_000, 30, 0, 5_800_000, 0, -30))).FlushCache()
+    # Without a format, GDAL takes the last one that netCDF4 wrote in this process.
+    gdal.Translate(here("map.nc"), write_map(here("map.tif"), cells), options="-co FORMAT=NC2").FlushCache()
     with netCDF4.Dataset("map.nc", "a") as file:
         file["Band1"].valid_range = np.uint8([1, 3])
     if tool == "warp":
