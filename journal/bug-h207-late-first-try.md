@@ -19,3 +19,5 @@ Found by the independent check of clients' records, where it showed once.
 Nor does a refusal before admission, as of a malformed body or a revoked token, which the first try would meet too.
 
 **Tests.** `tests/regressions/test_refused_retries.py`.
+
+**Still open: R308.** With the key alone, a try that arrives after the 404 gets 202 once the map exists. See `test_r308_*` in `tests/regressions/test_tries_that_leave_something.py`.

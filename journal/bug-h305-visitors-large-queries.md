@@ -15,3 +15,6 @@ Their queries that already wait are ordered again. A share for each visitor woul
 **What is left.** Two visitors with long queries can fill both shares, until their queries' deadline.
 
 **Test.** `test_h305_` in `tests/regressions/test_visitors_large_queries.py`.
+
+**Still open: R310.** Beside two visitors' long queries, a third's has no answer after 8 s of the worker's processor time. Without the second visitor, the same steps pass.
+See `test_r310_*` in `tests/regressions/test_two_visitors_long_queries.py`.

@@ -24,3 +24,5 @@ An island in a sea of 0 or 255 is still asked about. It has the very cells of a 
 **Tests.** `test_i216_*`, and `test_padding_that_leaves_a_gap_*` and `test_a_products_sea_*` in tests/cli/test_fill_of_any_value.py.
 
 **Cost.** An island in codes of its own, whose sea leaves a gap and has no lake, needs `--fill none`.
+
+**Still open: R303.** A round island of 1 to 5, whose legend names its sea, is counted if the sea is 6, and asked about if it is 0 or 255. See `test_r303_*` in `tests/regressions/test_sound_but_refused.py`.

@@ -24,3 +24,5 @@ The page and R's `calculate_lsm` do so by themselves. The command line and the A
 **Tests.** `tests/cluster/test_idle_options.py` and `test_same_codes.py`.
 
 **Cost.** Those two kinds of job read their map's manifest before they are accepted.
+
+**Still open: R302.** `run --patches rows.csv --geoparquet` writes no points, and says nothing. See `test_r302_*` in `tests/regressions/test_geoparquet_beside_csv.py`.

@@ -725,6 +725,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Q203: an anchored grid was refused with the advice to give what was given](bug-q203-advice-for-grids.md)
 - [Q204: `--mmu-fill neighbour` did not end where equal small patches form long chains](bug-q204-chains-of-small-patches.md)
 - [Q205: a job with too many polygons as barriers got advice that could not help](bug-q205-advice-for-barriers.md)
+- [R306: zones in a folder of tiles are refused](bug-r306-zones-in-a-folder.md)
 - [S101, K102: on a bucket, `import --from` confirmed a map with a damaged pack](bug-s101-damaged-pack-copied.md)
 - [S102: a side file that seemed absent for a moment was left out for good](bug-s102-side-file-absent-for-a-moment.md)
 - [S103: a control node with a wrong clock failed imports from a bucket](bug-s103-wrong-clock.md)
