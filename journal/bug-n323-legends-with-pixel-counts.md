@@ -1,0 +1,9 @@
+# N323: a legend's count of cells, titled `Pixel`, is taken for its classes
+
+Found by the independent test of the later fixes to inputs and clients.
+
+**How it showed.** With the columns `Klasse,Name,Pixel` or `ID,Name,Pixel`, the counts were taken for the classes, so the map's classes got no names, or that of a row whose count is their code. That legend was refused before, with advice. `Class,Name,Pixel` was read rightly before, and is now refused.
+
+**Cause.** `class_titles` in `src/raster/legend_table.cpp` has `pixel` as an equal of `class` and `value`, though it as often titles a count.
+
+**Test.** `test_n323_*` in `tests/regressions/test_legends_with_pixel_counts.py`.
