@@ -6,4 +6,6 @@ Found by the independent test of the later fixes to inputs and clients.
 
 **Cause.** `table_from` now calls `check_one_place` (`r/R/layers.R`), which wants equal transforms. The program compares the squares themselves.
 
+**Fix.** R compares the transforms of the grids' squares, as the program does. Python had the same mistake for rasters in memory, and has the same fix.
+
 **Test.** `test_c332_*` in `tests/regressions/test_one_grid_at_two_grains_in_r.py`.

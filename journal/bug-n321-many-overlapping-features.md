@@ -6,4 +6,6 @@ Found by the independent test of the later fixes to inputs and clients.
 
 **Cause.** `is_partly_off` in `src/regions/off_the_map.cpp` takes an estimate of the overlaps from the exact sum of the polygons. The estimate's error grows with the depth of the overlap, while the union that remains does not.
 
+**Fix.** The same strips also estimate the union. Where the overlaps are larger than the union, its own estimate is used, so the error no longer grows with their depth.
+
 **Test.** `test_n321_*` in `tests/regressions/test_many_overlapping_features.py`.

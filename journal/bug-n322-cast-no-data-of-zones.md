@@ -6,4 +6,6 @@ Found by the independent test of the later fixes to inputs and clients.
 
 **Cause.** `FillQuestion::is_answered` in `src/grid/fill_question.cpp` passes any positive number of a zone that is no round limit, before `is_cast_of` is asked. But such a value is no ordinary number: the file's own no-data value gives it away.
 
+**Fix.** A zone's number is not passed if a cast makes it of the file's no-data value.
+
 **Test.** `test_n322_*` in `tests/regressions/test_cast_no_data_of_zones.py`.

@@ -6,4 +6,6 @@ Found by the independent test of the later fixes to inputs and clients.
 
 **Cause.** `class_titles` in `src/raster/legend_table.cpp` has `pixel` as an equal of `class` and `value`, though it as often titles a count.
 
+**Fix.** `Pixel` is again no title for classes. It stays a rival of the column that has such a title, and the file is refused, if it has no repeats and either all its numbers are under 256 or that column only numbers the rows. Plainly undoing the change would have brought back I224.
+
 **Test.** `test_n323_*` in `tests/regressions/test_legends_with_pixel_counts.py`.

@@ -6,4 +6,6 @@ Found by the independent test of the later fixes to inputs and clients.
 
 **Cause.** `area_scale_at` in `src/grid/window_distortion.cpp` gives NaN if any of the four scales round a cell is off the Earth, and NaN counts as no unevenness. That leaves out up to a 32nd of the map's side, just where it distorts most.
 
+**Fix.** A scale just off the Earth is extrapolated, by parabolas through the logarithms of the three scales that lead to it from each side. The surface stays continuous, which N311 needs. It is an estimate, since a map keeps only 33 by 33 scales, and leaves [N326](bug-n326-small-windows-at-the-earths-edge.md).
+
 **Test.** `test_n324_*` in `tests/regressions/test_windows_near_the_earths_edge.py`.

@@ -6,4 +6,6 @@ Found by the independent test of the later fixes to inputs and clients.
 
 **Cause.** `pass_on_scale` (`src/raster/vrt/member_meanings.cpp`) is called only for a VRT of one member, so the scale stops at the list beneath it.
 
+**Fix.** A list that gets its scale from a VRT is compared with the other tiles as one, and its own tiles with each other. Handing the scale down to each tile would have hidden a difference between them.
+
 **Test.** `test_n325_*` in `tests/regressions/test_scale_from_a_lists_vrt.py`.

@@ -155,15 +155,27 @@ class Layers(Result):
         return f"<Result: {len(names)} layers, from {names[0]!r} to {names[-1]!r}>"
 
 
+def _transform_of(what: str, run: dict[str, Any]) -> list[float]:
+    """Of a grid's squares, or of the cells that a window counts."""
+    x, a, b, y, c, d = run["map"]["transform"]
+    if what != "grid" or "grid" not in run:
+        return [x, a, b, y, c, d]
+    (col, row, *_), side = run["grid"]["window"], run["grid"]["side_cells"]
+    x, y = x + col * a + row * b, y + col * c + row * d
+    return list(run["grid"].get("transform", [x, a * side, b * side, y, c * side, d * side]))
+
+
 def check_one_place(results: Mapping[str, dict[str, Any]], options: Mapping[str, Any]) -> None:
     """For maps that were counted one by one, so that the program never saw two of their grids."""
-    (first, ours), *others = ((name, each["run"]["map"]) for name, each in results.items())
     in_cells = [name for name in ("window", "grid") if options.get(name) is not None]
     if options.get("grid_origin") is not None and isinstance(options.get("grid"), str):
         in_cells.remove("grid")
-    for name, theirs in others if in_cells else []:
-        cell = max(map(abs, ours["transform"][1:3]))
-        if any(abs(a - b) > cell / 1e6 for a, b in zip(ours["transform"], theirs["transform"], strict=True)):
+    if not in_cells:
+        return
+    (first, ours), *others = ((name, _transform_of(in_cells[0], each["run"])) for name, each in results.items())
+    for name, theirs in others:
+        cell = max(map(abs, ours[1:3]))
+        if any(abs(a - b) > cell / 1e6 for a, b in zip(ours, theirs, strict=True)):
             raise BadInput(
                 f"The maps {first} and {name} have different grids, so the {in_cells[0]} is another place in each; "
                 "use bbox or regions."

@@ -26,12 +26,22 @@ metrics_by_layer <- function(jobs, keeps_names) {
   with_region_values(table, jobs[[1]]$region_values)
 }
 
+# As of a map whose cells are the grid's squares.
+transform_of_squares <- function(run) {
+  if (!is.null(run$grid$transform)) return(unlist(run$grid$transform))
+  cells <- matrix(as.numeric(unlist(run$map$transform)), 3)
+  c(rbind(c(1, unlist(run$grid$window)[1:2]) %*% cells, cells[2:3, ] * run$grid$side_cells))
+}
+
 # For maps that were counted one by one, so that the program never saw two of their grids.
 check_one_place <- function(jobs, options) {
   is_on_the_ground <- !is.null(options[["grid_origin"]]) && is.character(options[["grid"]])
   in_cells <- intersect(c("window", if (!is_on_the_ground) "grid"), names(Filter(Negate(is.null), options)))
   if (length(in_cells) == 0) return()
-  grids <- lapply(jobs, function(job) unlist(job$result$run$map$transform))
+  grids <- lapply(jobs, function(job) {
+    run <- results_in(job$result)[[1]]$run
+    if (in_cells[1] == "grid" && !is.null(run[["grid"]])) transform_of_squares(run) else unlist(run$map$transform)
+  })
   differs <- vapply(grids, function(each) any(abs(each - grids[[1]]) > max(abs(each[2:3])) / 1e6), NA)
   if (any(differs)) {
     refuse("The maps 1 and ", which(differs)[1], " have different grids, so the ", in_cells[1],

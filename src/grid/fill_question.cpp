@@ -79,9 +79,11 @@ bool FillQuestion::is_under_an_open_rule(double value) const {
 }
 
 bool FillQuestion::is_answered(double value) const {
+  const auto is_its_origin = [&](double nodata) { return is_cast_of(nodata, value, map_); };
   // The numbers of zones are names, so only a marker can stand out among them.
   if (terms_.command_for && value > 0 && !is_round_limit(value) &&
-      !names_no_data(name_in(map_.legend, value)))
+      !names_no_data(name_in(map_.legend, value)) &&
+      std::ranges::none_of(map_.nodata.values, is_its_origin))
     return true;
   return terms_.fill.is_complete || terms_.fill.covers(value) ||
          !is_class(terms_.reclass.target_of(value).value_or(0)) ||

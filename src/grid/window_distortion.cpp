@@ -15,18 +15,40 @@ std::pair<int64_t, double> place_among_scales(int64_t cell, int64_t cells) {
   return {before, place - static_cast<double>(before)};
 }
 
-// Between the four scales round the cell. NaN if any of them is off the Earth.
+// The logarithm of a map's scale of areas. One that is just off the Earth continues the lines of
+// scales that lead to it, so that the cells up to the Earth's edge lie between four.
+double log_area_scale(const MapInfo& map, int64_t col, int64_t row) {
+  const auto stated = [&](int64_t x, int64_t y) -> double {
+    if (std::min(x, y) < 0 || std::max(x, y) > steps) return NAN;
+    return std::log(map.scales.at(y * scales_per_side + x).area);
+  };
+  if (const double own = stated(col, row); std::isfinite(own)) return own;
+  double sum = 0;
+  int lines = 0;
+  for (const int64_t y : {-1, 0, 1}) {
+    for (const int64_t x : {-1, 0, 1}) {
+      const auto away = [&](int64_t by) { return stated(col + by * x, row + by * y); };
+      const double on_a_parabola = 3 * away(1) - 3 * away(2) + away(3);
+      if (!std::isfinite(on_a_parabola)) continue;
+      sum += on_a_parabola;
+      ++lines;
+    }
+  }
+  return lines > 0 ? sum / lines : NAN;
+}
+
+// Between the four scales round the cell. NaN far off the Earth.
 double area_scale_at(const MapInfo& map, int64_t col, int64_t row) {
   const auto [left, across] = place_among_scales(col, map.shape.cols);
   const auto [top, down] = place_among_scales(row, map.shape.rows);
-  double scale = 1;
+  double sum = 0;
   for (const int64_t y : {0, 1}) {
     for (const int64_t x : {0, 1}) {
       const double weight = (x == 0 ? 1 - across : across) * (y == 0 ? 1 - down : down);
-      scale *= std::pow(map.scales.at((top + y) * scales_per_side + left + x).area, weight);
+      sum += weight * log_area_scale(map, left + x, top + y);
     }
   }
-  return scale;
+  return std::exp(sum);
 }
 
 uint16_t unevenness_in(const Rect& window, const MapInfo& map) {

@@ -21,7 +21,7 @@ constexpr size_t longest_quotation = 60;
 
 // As plain_title() gives them. Of the titles for names, an earlier one is preferred.
 constexpr std::string_view class_titles =
-    "value code class gridcode pixel pixelvalue rastervalue classvalue classcode classid dn";
+    "value code class gridcode pixelvalue rastervalue classvalue classcode classid dn";
 constexpr std::string_view name_titles = "name classname label label3 description";
 constexpr std::string_view colour_titles = "colour color hex hexcode hexcolor hexcolour rgb";
 constexpr std::string_view other_titles =
@@ -139,6 +139,16 @@ void prefer(Columns& columns, const Test& test) {
   if (std::ranges::any_of(columns, test)) std::erase_if(columns, std::not_fn(test));
 }
 
+// A column Pixel holds the map's values or counts its cells. It is taken for a count only if it has
+// large numbers, and the column of `classes` does more than number the rows.
+bool may_hold_values(const TextTable& table, size_t pixel, size_t classes) {
+  const auto is_large = [&](const TextRow& row) {
+    return class_in(row.at(pixel)).value_or(0) > UINT8_MAX;
+  };
+  return most_cells(table, pixel, is_class) && !has_repeats(table, pixel) &&
+         (numbers_the_rows(table, classes) || std::ranges::none_of(table.rows, is_large));
+}
+
 Result<size_t> column_of_classes(const TextTable& table) {
   const auto has_title = [&](size_t column) {
     return is_titled(table.titles[column], class_titles);
@@ -159,6 +169,10 @@ Result<size_t> column_of_classes(const TextTable& table) {
   prefer(found, [&](size_t column) {
     return is_titled(table.titles[column], "id") && !numbers_the_rows(table, column);
   });
+  for (const size_t pixel : table.columns_titled("pixel")) {
+    if (found.size() == 1 && found.front() != pixel && may_hold_values(table, pixel, found.front()))
+      found.push_back(pixel);
+  }
   const auto is_like_the_first = [&](size_t column) {
     return std::ranges::all_of(
         table.rows, [&](const TextRow& row) { return row.at(column) == row.at(found.front()); });

@@ -162,9 +162,14 @@ struct Areas {
   double on_the_map = 0;
 };
 
-// What the sum of a region's polygons counts too often, estimated along the middle of each strip.
-Areas overlaps_in(const Region& region, const CrsPair& crs, const MapInfo& map) {
-  Areas areas;
+struct Cover {
+  Areas once;   // The union of a region's polygons.
+  Areas again;  // What their sum counts too often.
+};
+
+// Estimated along the middle of each strip.
+Cover cover_of(const Region& region, const CrsPair& crs, const MapInfo& map) {
+  Cover cover;
   double place = 0.5;  // Steps of the golden ratio spread the points evenly.
   const std::vector<double> lines = lines_across(region);
   for (size_t line = 1; line < lines.size(); ++line) {
@@ -172,22 +177,24 @@ Areas overlaps_in(const Region& region, const CrsPair& crs, const MapInfo& map) 
     const auto crossings = crossings_at(y, region);
     for (int i = 1, depth = 0; i < std::ssize(crossings); ++i) {
       depth += crossings[i - 1].second;
-      if (depth < 2) continue;
+      if (depth < 1 || crossings[i - 1].first == crossings[i].first) continue;
       const Box box{{crossings[i - 1].first, lines[line - 1]}, {crossings[i].first, lines[line]}};
       Ring points(8);
       for (Vertex& point : points) {
         place = std::fmod(place + std::numbers::phi, 1);
         point = {box.min.x + place * box.width(), y};
       }
-      const double each =
-          (depth - 1) * area_of(box.outline(), crs.drawn) / static_cast<double>(points.size());
+      const double each = area_of(box.outline(), crs.drawn) / static_cast<double>(points.size());
       for (const Vertex cell : in_cells(std::move(points), crs, map)) {
-        areas.all += each;
-        if (box_of(map.rect()).contains({cell, cell})) areas.on_the_map += each;
+        cover.once.all += each;
+        cover.again.all += (depth - 1) * each;
+        if (!box_of(map.rect()).contains({cell, cell})) continue;
+        cover.once.on_the_map += each;
+        cover.again.on_the_map += (depth - 1) * each;
       }
     }
   }
-  return areas;
+  return cover;
 }
 
 bool is_partly_off(const Region& region, const CrsPair& crs, const MapInfo& map,
@@ -205,9 +212,10 @@ bool is_partly_off(const Region& region, const CrsPair& crs, const MapInfo& map,
   constexpr double rounding = 1e-5;  // So that exactly a tenth is never over a tenth.
   if (region.polygons.size() > 1 && on_the_map > 0 && on_the_map < (1 - rounding) * all &&
       !limit.has_passed()) {
-    const Areas twice = overlaps_in(region, crs, map);
-    all -= twice.all;
-    on_the_map -= twice.on_the_map;
+    const auto [once, again] = cover_of(region, crs, map);
+    const bool is_deep = again.all > once.all;  // The smaller estimate has the smaller error.
+    all = is_deep ? once.all : all - again.all;
+    on_the_map = is_deep ? once.on_the_map : on_the_map - again.on_the_map;
   }
   return on_the_map < (1 - tolerated_share_off_the_map - rounding) * all;
 }

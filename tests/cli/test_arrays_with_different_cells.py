@@ -32,3 +32,10 @@ def test_sizes_on_the_ground_are_taken(years):
 def test_moving_windows_give_each_map_s_range(years):
     result = patchcensus.run(years, kind="focal", metric="pr", radius="90m")
     assert [each["values"]["most"] for each in result.document["layers"]] == [3, 3]
+
+
+def test_a_grid_is_taken_only_if_its_squares_agree(years):
+    assert len(patchcensus.run(years, grid="300m").document["layers"]) == 2
+    for side in 10, "315m":
+        with pytest.raises(patchcensus.BadInput, match="different grids"):
+            patchcensus.run(years, grid=side)

@@ -77,6 +77,14 @@ def test_a_products_sea_is_not_asked_about_unless_the_legend_lacks_it(cli, class
     assert f"--fill {sea} " in cli.refusal("run", "map.tif", "--legend", "legend.csv")
 
 
+@pytest.mark.parametrize("size", [100, 700])
+def test_a_sea_of_200_along_a_straight_coast_is_not_asked_about_unless_the_legend_lacks_it(cli, size):
+    cells = np.uint8(np.where(np.indices((size, size))[1] > size / 3, squares([20, 30, 40], size), 200))
+    assert cells_by_class(cli, save("map.tif", cells)) == counts(cells)
+    Path("legend.csv").write_text("value,name\n20,Cover A\n30,Cover B\n40,Cover C\n")
+    assert "--fill 200 " in cli.refusal("run", "map.tif", "--legend", "legend.csv")
+
+
 def test_padding_that_the_legend_lacks_is_asked_about_however_near_its_value_is(cli):
     Path("legend.csv").write_text("value,name\n1,Water\n2,Town\n3,Forest\n")
     check_is_asked(cli, np.uint8(np.where(disc(), squares([1, 2, 3]), 4)), 4, "--legend", "legend.csv")

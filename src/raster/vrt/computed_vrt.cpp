@@ -268,14 +268,14 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
   for (const VrtMember& member : vrt.members) {
     TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
     if (!inner.vrt) continue;
-    if (inner.vrt->members.size() == 1)
-      meanings->pass_on_scale(inner.band, member.path, inner.vrt->members[0].path);
+    const Meanings of_member = meanings_for(member);
+    TRY(of_member->pass_on_scale(inner.band, member.path, inner.vrt->members));
     std::vector<double> left_out_of_it = member.changes_values ? std::vector<double>() : left_out;
     if (member.hidden) left_out_of_it.push_back(*member.hidden);
     TRY(check_vrt(
         inner.band, *inner.vrt, checks, depth + 1,
         keeps_zeros && (!member.changes_values || member.only_multiplies) && !exposes_nodata,
-        left_out_of_it, meanings_for(member)));
+        left_out_of_it, of_member));
     TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
   }
   TRY(check_marks_gaps(band, vrt, depth, keeps_zeros));

@@ -8,27 +8,45 @@
 
 namespace patchcensus {
 
-void MemberMeanings::pass_on_scale(GDALRasterBandH vrt, const std::string& path,
-                                   const std::string& member) {
-  const std::string own = describe_scale(vrt);
+const std::set<std::string>& MemberMeanings::lists_of(const std::string& path) {
+  return lists_.try_emplace(path, std::set{std::string()}).first->second;
+}
+
+Result<> MemberMeanings::check_scale(const std::string& path, std::string scale) {
+  if (scale.empty()) scale = "no scale";
+  for (const std::string& list : lists_of(path)) {
+    const std::string& first = scales_.try_emplace(list, scale).first->second;
+    if (scale == first) continue;
+    return fail(Problem::bad_input,
+                "The tile {} has {}, and another has {}; copy the real values of each with "
+                "gdal_translate -unscale -ot Float32, and join those.",
+                shown_name_of(path), scale, first);
+  }
+  return {};
+}
+
+Result<> MemberMeanings::pass_on_scale(GDALRasterBandH vrt, const std::string& path,
+                                       const std::vector<VrtMember>& members) {
+  std::string scale = members.size() == 1 ? describe_scale(vrt) : "";
   const std::lock_guard lock(mutex_);
-  scale_by_vrt_[member] = scale_by_vrt_.contains(path) ? scale_by_vrt_[path] : own;
+  if (scale_by_vrt_.contains(path)) scale = scale_by_vrt_[path];
+  std::set<std::string> lists = lists_of(path);
+  if (members.size() == 1) {
+    scale_by_vrt_[members[0].path] = scale;
+  } else if (!scale.empty()) {
+    TRY(check_scale(path, scale));
+    lists = {path};
+  }
+  for (const VrtMember& member : members) lists_[member.path].insert(lists.begin(), lists.end());
+  return {};
 }
 
 Result<> MemberMeanings::add(GDALRasterBandH tile, const std::string& path) {
   const std::string name = shown_name_of(path);
   const Legend legend = Snapshot::current()->options().has_legend ? Legend() : read_legend(tile);
-  std::string scale = describe_scale(tile);
+  const std::string own = describe_scale(tile);
   const std::lock_guard lock(mutex_);
-  if (scale_by_vrt_.contains(path)) scale = scale_by_vrt_[path];
-  if (scale.empty()) scale = "no scale";
-  if (scale_.empty()) scale_ = scale;
-  if (scale != scale_) {
-    return fail(Problem::bad_input,
-                "The tile {} has {}, and another has {}; copy the real values of each with "
-                "gdal_translate -unscale -ot Float32, and join those.",
-                name, scale, scale_);
-  }
+  TRY(check_scale(path, scale_by_vrt_.contains(path) ? scale_by_vrt_[path] : own));
   // A tile in conflict is not added, so that it fails again if it is tried again.
   if (const auto conflicts = conflicts_between(legend_, legend); !conflicts.empty()) {
     return tiles_conflict(fmt::format("{} ({})", conflicts.begin()->second, name));

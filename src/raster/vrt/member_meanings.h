@@ -3,9 +3,11 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "grid/map_info.h"
 #include "raster/gdal.h"
+#include "raster/vrt/vrt_band.h"
 
 namespace patchcensus {
 
@@ -15,14 +17,20 @@ class MemberMeanings {
   // Fails if the tile differs from one that was added before.
   [[nodiscard]] Result<> add(GDALRasterBandH tile, const std::string& path);
 
-  // A VRT of one member overrules that member's scale. Call it from the outermost VRT inwards.
-  void pass_on_scale(GDALRasterBandH vrt, const std::string& path, const std::string& member);
+  // A VRT of one member overrules that member's scale. A list that gets its scale so counts as one
+  // tile, whose members need only agree with each other. Call it from the outermost VRT inwards.
+  [[nodiscard]] Result<> pass_on_scale(GDALRasterBandH vrt, const std::string& path,
+                                       const std::vector<VrtMember>& members);
 
  private:
+  [[nodiscard]] const std::set<std::string>& lists_of(const std::string& path);
+  [[nodiscard]] Result<> check_scale(const std::string& path, std::string scale);
+
   std::mutex mutex_;
   Legend legend_;
-  std::string scale_;                                // Of the first tile.
-  std::map<std::string, std::string> scale_by_vrt_;  // By the member's path.
+  std::map<std::string, std::string> scales_;  // Of each list's first tile. The outermost is "".
+  std::map<std::string, std::set<std::string>> lists_;  // In which a member is compared.
+  std::map<std::string, std::string> scale_by_vrt_;     // By the member's path.
 };
 
 }  // namespace patchcensus

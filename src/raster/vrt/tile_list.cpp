@@ -113,8 +113,8 @@ class TileLister {
     for (const VrtMember& member : list.members) {
       Listed tile = inside(within, list, member);
       TRY_ASSIGN(const InnerVrt inner, open_inner_vrt(member, depth));
-      if (inner.vrt && inner.vrt->members.size() == 1) {
-        checks_.meanings->pass_on_scale(inner.band, member.path, inner.vrt->members[0].path);
+      if (inner.vrt) {
+        TRY(checks_.meanings->pass_on_scale(inner.band, member.path, inner.vrt->members));
       }
       if (inner.vrt && inner.vrt->kind == VrtKind::tile_list) {
         TRY(check_header(member, inner.dataset.get()));
