@@ -189,3 +189,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 - [The independent test of the analyses](testing-the-analyses.md)
 - [The independent test of the operator's tools](testing-the-operators-tools.md)
 - [Features and speed work that are not shipped](unshipped-0.4.md)
+- [The independent test of stopped work](breaking-stopped-work.md)
+- [The question about fill, on 620 independent maps](fill-question-on-620-maps.md)
+- [The twelfth check of the promises](promise-check-12.md)
+- [Faults that strain a busy cluster](strained-clusters.md)

@@ -636,9 +636,12 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [A105: abandoned requests with wide buffers locked everyone out](bug-a105-wide-buffers.md)
 - [A106: abandoned queries for `prox` kept the workers busy](bug-a106-neighbour-search.md)
 - [A107: a worker kept its last job's barriers beyond its budget](bug-a107-kept-barriers.md)
+- [A108: zones with very many holes were refused on a cluster](bug-a108-zones-with-many-holes.md)
 - [A109: a named set was ignored beside `points` or `candidates`](bug-a109-two-kinds-of-regions.md)
 - [A110, K112: a request that could not succeed was accepted, and failed later](bug-a110-late-refusals.md)
 - [A111: 24 reads of one job's request killed a control node](bug-a111-reading-a-request.md)
+- [A201: quick queries were refused for their price](bug-a201-overpriced-queries.md)
+- [A202: three more ways round the meters of memory](bug-a202-growing-shapes.md)
 - [C101: QGIS took selected features in a random order](bug-c101-order-of-a-selection.md)
 - [C102, C103: The no-data of a computed array was counted as land](bug-c102-no-data-of-computed-arrays.md)
 - [C104: After `xarray.where`, feet and Mercator were taken as metres](bug-c104-emptied-crs.md)
@@ -658,7 +661,20 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [C204: A class named "No data" was counted in a masked or warped array](bug-c204-names-after-masking.md)
 - [C205: A masked netCDF variable in feet was measured in metres](bug-c205-crs-of-a-masked-variable.md)
 - [C206: Years that were only opened and stacked were refused](bug-c206-stacks-of-years.md)
+- [C207: A stack of stars maps lost a class](bug-c207-stacks-in-stars.md)
+- [C208: an edge depth in cells was another depth in a year with finer cells](bug-c208-sizes-in-cells.md)
 - [C209: Plantings stayed locked after a year with another CRS](bug-c209-sketches-and-another-crs.md)
+- [C210: A later mask hid an array's loss of no-data](bug-c210-a-later-mask.md)
+- [C213: In R, files of one name became one layer](bug-c213-layers-of-one-name.md)
+- [C214: A cut answer without a length was not asked for again](bug-c214-cut-answers-without-a-length.md)
+- [C311: `calculate_lsm` refused landscapes whose cells differ](bug-c311-landscapes-of-two-grains.md)
+- [C312: R took a size in cells on maps whose cells differ](bug-c312-sizes-in-cells-in-r.md)
+- [C321, C322: A warp hid an array's origin](bug-c321-losses-before-a-warp.md)
+- [C322: a comparison that was masked as the guide says is refused after a warp](bug-c322-sound-comparisons-refused.md)
+- [C323: A renamed stars factor gets wrong classes after a flip (open)](bug-c323-renamed-factors.md)
+- [C324: A plain array beside its projection's origin was refused](bug-c324-plain-arrays-round-a-site.md)
+- [C332: R's `patch_table` refuses a grid that is the same on both maps](bug-c332-one-grid-at-two-grains-in-r.md)
+- [Copies that a bucket made were confirmed unread](bug-copies-in-a-bucket.md)
 - [E101: on a map of a wide type, edits with groups were refused, and the advice gave a wrong answer](bug-e101-edits-of-wide-maps.md)
 - [E102: a mask's undeclared fill was kept by an open range](bug-e102-fill-of-a-mask.md)
 - [E103: an edit in a code that the import's `*` had replaced became a new class](bug-e103-edits-in-replaced-codes.md)
@@ -668,8 +684,31 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [E107: barriers that all missed the map were accepted](bug-e107-shapes-round-the-map.md)
 - [H102, K104: after a rest, a large cluster left jobs pending](bug-h102-lost-pulls.md)
 - [H104: `import --from` burnt tiles into a version that they were not checked against](bug-h104-corrections-of-another-version.md)
+- [H105: a good disk among old ones took 140 s to vote](bug-h105-forgotten-entries.md)
 - [H201: on a folder whose syncs took over 2 s, no change was ever confirmed](bug-h201-drafts-of-marks.md)
+- [H202: one control node that could not read a map failed jobs for good](bug-h202-one-nodes-rights.md)
+- [H203: on a full store, one restore made `maps` and `maps delete` fail](bug-h203-list-on-a-full-store.md)
+- [H204: one visitor's polygons got a portal's other visitors refused](bug-h204-visitors-polygons.md)
+- [H205: a worker whose log had stalled did not reconnect](bug-h205-stalled-log.md)
 - [H206: `--mmu-fill neighbour` did not end on a speckled map](bug-h206-forgotten-patches.md)
+- [H207: a retry got 404, and its first try then made a job](bug-h207-late-first-try.md)
+- [H301: on a busy cluster, silent workers are never dropped, and small jobs wait behind them](bug-h301-silent-workers-stay.md)
+- [H302: the syncs of one put count as one silent call](bug-h302-many-slow-syncs.md)
+- [H303: identical queries are each computed anew once the first has outrun its price](bug-h303-slow-identical-queries.md)
+- [H304: while the store is away, a warm query on `job:ID` fails](bug-h304-regions-of-a-job-without-the-store.md)
+- [H305: one visitor's long queries lock out the other visitors' large ones](bug-h305-visitors-large-queries.md)
+- [H311: a node that was paused with forgotten entries keeps the ledger down](bug-h311-paused-with-forgotten-entries.md)
+- [H312: three good disks of five stay down if one holds forgotten entries](bug-h312-three-good-disks-of-five.md)
+- [H313: a name with a link-local IPv6 address could not be reached](bug-h313-link-local-addresses.md)
+- [H314: a page on another site cannot send Patchcensus-Try](bug-h314-tries-from-other-sites.md)
+- [H315: an earlier year hides that a class was renumbered](bug-h315-codes-of-three-years.md)
+- [H316: a node with forgotten entries spoils a sound one, and all three stay down for 90 s](bug-h316-false-acknowledgements.md)
+- [H321: a series that was pending in the upgrade counts a saved legend's no-data](bug-h321-pending-series-and-legends.md)
+- [H322: pending edits and barriers still go the long way round the Earth after the upgrade](bug-h322-pending-shapes-the-long-way.md)
+- [H323: a pending job on a deleted map counts its legend's no-data after the upgrade](bug-h323-pending-on-a-deleted-map.md)
+- [H324: a repeat across the upgrade gets 400 though its key has made a job](bug-h324-repeat-with-an-idle-option.md)
+- [H325: sound pending jobs fail in the upgrade for an untrue reason](bug-h325-sound-jobs-fail-in-an-upgrade.md)
+- [H326: the no-data of a map that 0.3.0 imported becomes a zone](bug-h326-zones-of-an-earlier-import.md)
 - [I101: fill round a continuous map was counted under a threshold](bug-i101-fill-round-amounts.md)
 - [I102: two inch marks made a table's rows vanish](bug-i102-inch-marks.md)
 - [I103: a legend's "Sin datos" made land of the padding](bug-i103-named-padding.md)
@@ -683,6 +722,22 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [I206, I210, I212: the check of a scaled band's thresholds missed two routes, and refused R's probe](bug-i206-scale-of-imported-maps.md)
 - [I208: a corrected tile that only erases was refused](bug-i208-tile-that-erases.md)
 - [I213: islands and coasts were asked about](bug-i213-seas-with-a-late-code.md)
+- [I214: workers asked about fill in a map that `run` takes](bug-i214-fill-judged-by-a-leaf.md)
+- [I216: padding near the classes was counted round a clip that was not cropped](bug-i216-padding-near-the-classes.md)
+- [I217: the undeclared fill of zones became a zone](bug-i217-fill-of-zones.md)
+- [I218: cells of over 5 km round a site's origin were taken as metres](bug-i218-coarse-kilometres-round-a-site.md)
+- [I219: the advised copy of a netCDF map counted invalid cells](bug-i219-invalid-cells-in-a-copy.md)
+- [I220: workers missed a side file such as LAND.TFW](bug-i220-side-files-on-workers.md)
+- [I221: a resampled VRT without a no-data value was refused though it had no gap](bug-i221-gapless-vrts.md)
+- [I222: signed cells that are marked `_Unsigned` were refused in netCDF-4](bug-i222-unsigned-cells-of-netcdf-4.md)
+- [I223: quotes between spaces, and an index among tiles, were refused](bug-i223-needless-refusals-of-files.md)
+- [I224: a legend's column `Pixel` was passed over](bug-i224-pixel-column.md)
+- [I301: zones of a wide type in a VRT are not read as the map is](bug-i301-wide-zones-in-a-mosaic.md)
+- [I302: a world raster of zones in Mollweide, Robinson or Goode is refused](bug-i302-zones-of-the-world.md)
+- [I311: a VRT that drops its member's mask counts the masked cells as class 0](bug-i311-masks-beneath-a-vrt.md)
+- [I312: the advised copy of a VRT of netCDF tiles counts invalid cells, or loses valid ones](bug-i312-advised-copy-of-a-list.md)
+- [I313: zones are refused because one on the rim has a number far from the others](bug-i313-sound-zones-refused.md)
+- [I314: a tile that gets its scale from a VRT is said to have none](bug-i314-scale-from-a-tiles-vrt.md)
 - [Some options were passed over in silence, and some jobs were accepted only to fail](bug-idle-options.md)
 - [K101: a 0 beside three classes of a product was counted](bug-k101-zero-beside-few-classes.md)
 - [K103: `import --from` took original codes on a reclassed map of 0.3.0](bug-k103-unrecorded-imports.md)
@@ -705,8 +760,35 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [N104: `--regions-out` asked for the `--regions` that was given](bug-n104-regions-on-the-cluster.md)
 - [N105: 255 classes and barriers were called more than 255 classes](bug-n105-barriers-among-255-classes.md)
 - [N106: `verify --region-table` refused a metric that nobody named](bug-n106-verify-on-a-distorted-map.md)
+- [N201: a focal radius gave another window if a cell's sides differed in their last digit](bug-n201-last-digits.md)
+- [N202: `--min-area` dropped the patches of exactly that area](bug-n202-least-area.md)
+- [N203: a wide circle in degrees lacked cells at its east and west](bug-n203-wide-circles.md)
+- [N204: `focal` gave shares of cells where the projection spoils shares](bug-n204-shares-in-wide-windows.md)
+- [N205: moving windows on several maps were always refused](bug-n205-focal-on-several-maps.md)
 - [N206: Python's `Result.metrics` looked only at the first region](bug-n206-metrics-of-a-result.md)
 - [N207: `of_class=False` mapped the whole landscape's metric](bug-n207-the-class-false.md)
+- [N208: a scattered region that lay half off the map was `ok`](bug-n208-scattered-regions.md)
+- [N209: degrees under `x` and `y` were taken for metres](bug-n209-degrees-as-points.md)
+- [N210: `change` compared the codes of a file's sample only](bug-n210-rare-codes-in-a-change.md)
+- [N301: any single rule for a code turns off `change`'s check of two imports](bug-n301-a-rule-passes-for-consent.md)
+- [N302: `change` compares imports with different thresholds or exchanged codes](bug-n302-two-thresholds.md)
+- [N303: with any `--fill`, `change` takes a class that is no-data in the other file](bug-n303-fill-hides-a-lost-class.md)
+- [N304: with any `--reclass`, a corrected tile erases the class that it declares as no-data](bug-n304-a-tile-erases-a-class.md)
+- [N305: a mask cannot keep the class 0 that its import made](bug-n305-a-masks-new-zero.md)
+- [N306: `--mmu-fill CLASS` is taken on maps that name that class differently](bug-n306-mmu-fill-in-a-series.md)
+- [N311: `focal` refuses shares in a window of 3 cells on a Robinson or Winkel map of the world](bug-n311-small-windows-on-world-maps.md)
+- [N312: a region of overlapping features is `ok` though over a tenth of it is off the map](bug-n312-overlapping-features-off-the-map.md)
+- [N313: a region that leaves a sinusoidal map across 180 degrees is `ok`](bug-n313-regions-beyond-the-seam.md)
+- [N314: sizes in cells on several maps go by a cylindrical map's own metres, and not those on the ground](bug-n314-cells-of-cylindrical-maps.md)
+- [N315: a focal circle stops at the side of a map that is a little short of 360 degrees](bug-n315-circles-across-a-gap.md)
+- [N316: a raster of counties from two states is refused as holding fill](bug-n316-zones-from-two-states.md)
+- [N317: a cluster accepts a moving window that is too wide for the projection, and the job then fails](bug-n317-wide-windows-at-submission.md)
+- [N321: a region of many overlapping features gets a wrong `partly_off` status](bug-n321-many-overlapping-features.md)
+- [N322: the no-data of zones that were cast to another type becomes a region](bug-n322-cast-no-data-of-zones.md)
+- [N323: a legend's count of cells, titled `Pixel`, is taken for its classes](bug-n323-legends-with-pixel-counts.md)
+- [N324: `focal` no longer judges its windows near the edge of the Earth](bug-n324-windows-near-the-earths-edge.md)
+- [N325: tiles that get their scale from a VRT of their list are said to have none](bug-n325-scale-from-a-lists-vrt.md)
+- [N326: `focal` underrates the distortion of small windows at the very edge of the Earth](bug-n326-small-windows-at-the-earths-edge.md)
 - [O101: a token never expired if control nodes of 0.3.0 made it](bug-o101-ignored-expiry.md)
 - [O102: back on 0.3.0, a pending `import --from` was done with a wrong map](bug-o102-misread-by-0.3.0.md)
 - [O103: a large set that 0.3.0 had restored crashed a control node](bug-o103-set-that-lost-its-flag.md)
@@ -714,8 +796,25 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [O105: after a restore, the collector removed a map whose import was pending in the upgrade](bug-o105-kept-under-another-name.md)
 - [O106: deleting a map with a legend failed a pending `import --from`](bug-o106-legend-of-a-deleted-map.md)
 - [O107: a purged set could stay in the store for good](bug-o107-purged-set-stays.md)
+- [O201: a host's name led to another control node](bug-o201-names-that-lag.md)
+- [O202: a former address was used for a minute](bug-o202-cached-addresses.md)
+- [O203: after a restore, an expired result got no new term in the trash](bug-o203-term-of-an-expired-result.md)
+- [O204: lowering `collect_every_seconds` made results expire early](bug-o204-shorter-steps.md)
+- [O205: a slow name server stopped the cluster](bug-o205-slow-name-server.md)
+- [O206: `labels`, `download` and R began a broken download afresh](bug-o206-downloads-begun-afresh.md)
 - [O207: R reported a damaged output as an outage](bug-o207-damage-in-r.md)
+- [O208: `store check` left out several kinds of object](bug-o208-kinds-that-were-not-checked.md)
 - [O209: after a restore, a map in the trash that lacked an object was given up in silence](bug-o209-trash-given-up.md)
+- [O210: `cluster up` gave up during a sound restore](bug-o210-impatient-cluster-up.md)
+- [O211: a local cluster's roster lost a change](bug-o211-lost-change-of-the-roster.md)
+- [O301: a job that was pending in the upgrade ends as done with a wrong number](bug-o301-pending-in-an-upgrade.md)
+- [O302: once the new package is installed, a running 7bab56d9 cannot be backed up](bug-o302-backup-before-the-restart.md)
+- [O303: `ledger backup --overwrite` replaces the file of its own `--config`](bug-o303-backup-over-its-config.md)
+- [O304: a map that 0.3.0 imported with a legend counts that legend's no-data](bug-o304-legends-of-earlier-imports.md)
+- [O305: Python and R called a damaged large result an outage](bug-o305-damaged-large-results.md)
+- [O306: `trash purge` failed for its own purge](bug-o306-purge-without-an-answer.md)
+- [O307: an interrupted backup leaves a partial file and the node's private keys](bug-o307-interrupted-backups.md)
+- [O308: `store check` misses a result's polygons on any grid but the first](bug-o308-unchecked-further-grids.md)
 - [Q102: `change` read the later map by the earlier one's legend](bug-q102-legends-of-two-dates.md)
 - [Q103: three analyses, masks and zones counted a saved legend's no-data](bug-q103-saved-legends.md)
 - [Q104, H101: `job:ID` ended with the job's old map](bug-q104-regions-of-an-earlier-job.md)
@@ -725,24 +824,42 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Q203: an anchored grid was refused with the advice to give what was given](bug-q203-advice-for-grids.md)
 - [Q204: `--mmu-fill neighbour` did not end where equal small patches form long chains](bug-q204-chains-of-small-patches.md)
 - [Q205: a job with too many polygons as barriers got advice that could not help](bug-q205-advice-for-barriers.md)
+- [Q206: a cancel did not stop the sieve](bug-q206-cancelled-sieve.md)
 - [R306: zones in a folder of tiles are refused](bug-r306-zones-in-a-folder.md)
 - [S101, K102: on a bucket, `import --from` confirmed a map with a damaged pack](bug-s101-damaged-pack-copied.md)
 - [S102: a side file that seemed absent for a moment was left out for good](bug-s102-side-file-absent-for-a-moment.md)
 - [S103: a control node with a wrong clock failed imports from a bucket](bug-s103-wrong-clock.md)
 - [S104: a 400 that means "try again" failed an import](bug-s104-400-that-passes.md)
 - [S105, S209, S206: keys that are still valid stop serving while their renewal fails](bug-s105-valid-keys.md)
+- [S106: the collector never finished with a folder that had a marker](bug-s106-markers-of-folders.md)
 - [S107: `init --renew` undid edits of the store's settings](bug-s107-renewal-undid-edits.md)
 - [S108, K107: a `credential_process` that hung was blamed on a mount](bug-s108-hung-credential-process.md)
+- [S109: one object that always got 500 hid all losses from `store check`](bug-s109-one-failing-object.md)
 - [S110: on a Ceph that encrypts, jobs with regions failed, and a restored cluster lost its trash](bug-s110-buckets-that-cannot-copy.md)
 - [S111: the remedy for a full ledger did nothing for a week](bug-s111-remedy-for-a-full-ledger.md)
 - [S112: the Slurm script failed in a folder with `%` in its name](bug-s112-percent-in-a-folder.md)
+- [S201: an item that lacked objects could not be purged](bug-s201-purge-of-an-incomplete-item.md)
 - [S202: back on 0.3.0, a pending import with `--fill` counted its fill](bug-s202-pending-fill.md)
 - [S203: a token did not expire while the store's folder was away](bug-s203-expiry-in-an-outage.md)
+- [S204: an item of the trash whose whole folder a copy lacked was given up in silence](bug-s204-folder-that-a-copy-lacks.md)
+- [S205: `store check` blamed the wrong object of a large set that 0.3.0 had restored](bug-s205-set-restored-by-0-3-0.md)
 - [S207: an import failed with the former error of a `credential_process`](bug-s207-former-error.md)
+- [S208: an object with a key of over 1,016 bytes could not be imported](bug-s208-long-keys.md)
 - [S210: back on 0.3.0, `jobs` failed if a job had been pending in the upgrade](bug-s210-unlisted-jobs.md)
+- [S311: items expired from the trash while a bucket took no writes](bug-s311-store-without-writes.md)
+- [S311: an item expires from the trash, and is collected, while a bucket that takes no writes lets nobody restore it](bug-s311-trash-without-writes.md)
+- [S312: after a restore, a long request that was duly collected is called a loss, and a whole copy of the store is refused](bug-s312-collected-request.md)
+- [S312, S313: what was duly collected since a backup was called a loss](bug-s312-collected-since-a-backup.md)
+- [S313: after a restore, an expired result that was duly collected is called a loss, and a whole copy of the store is refused](bug-s313-collected-result.md)
+- [S314: with three control nodes, a damaged picture kept a map from being restored as a copy](bug-s314-copy-without-a-picture.md)
+- [S314: with three control nodes, one damaged picture keeps a map from being restored as a copy](bug-s314-damaged-picture.md)
+- [S315: Behind a proxy that compresses, one break failed a download](bug-s315-downloads-behind-a-compressor.md)
+- [S316: `result` does not ask again for a cut result of a grid that has no length](bug-s316-cut-result.md)
 - [T101: a unit test of the shared memory limit failed by chance](bug-t101-race-in-a-test-of-memory.md)
 - [T102: the tests' S3 server now and then did not start](bug-t102-ceph-that-did-not-start.md)
 - [T103: the other tests that came and went](bug-t103-tests-that-come-and-go.md)
+- [An import failed at once if STS was busy at a node's first search for keys](bug-throttled-first-keys.md)
+- [Items expired from the trash while they could not be restored](bug-trash-that-cannot-be-restored.md)
 - [U101: netCDF in the form of ESA CCI was read as all no-data](bug-u101-unsigned-netcdf.md)
 - [U102, C115: `change` paired codes that the two maps name differently](bug-u102-names-of-two-dates.md)
 - [U103: tiles that name a code differently were joined](bug-u103-names-of-tiles.md)
@@ -750,6 +867,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [U106: a part of a GeoJSON shape that lacked brackets was dropped](bug-u106-missing-brackets.md)
 - [U107: a map and its copy did not lie on the same grid](bug-u107-order-of-axes.md)
 - [U109, U108: zones were not read as maps are](bug-u109-zones-and-the-reader-of-maps.md)
+- [U110: a VRT joined tiles that name a code differently](bug-u110-names-in-a-vrt.md)
+- [An upload whose node died while opening it used up its user's room](bug-untold-uploads.md)
 - [W101: Compare paired unrelated classes by their codes](bug-w101-false-pairs.md)
 - [W102: A moving window dropped the form's circle, edits, mask and mapping unit](bug-w102-dropped-options.md)
 - [W103: After Sign out, another tab still showed a private result](bug-w103-other-tabs.md)

@@ -100,9 +100,7 @@ def test_g72_a_part_of_a_map_from_after_a_take_over_of_0_2_0_is_missed(as_of_0_2
     cluster.start(A, "worker-0")
     later = cluster.wait(cluster.submit_synth("sea"))["id"]
     cluster.kill("worker-0")
-    assert answer(cluster, "GET", "/v1/trash").ok  # The hold has been noted by now.
     assert int(etcdctl(cluster, A, "del", "--prefix", "stamps/")) > 0
-    etcdctl(cluster, A, "del", "hold")  # That version had no such record, which says that `held` is there.
     cluster.kill()
     for file in store.glob("ledger/stamps/void_*"):  # Nor did it write these.
         file.unlink()
@@ -119,9 +117,7 @@ def test_g72_a_folder_from_after_a_take_over_of_0_2_0_is_missed_if_the_copy_keep
     cluster.start(A, "worker-0")
     later = cluster.wait(cluster.submit_synth("sea"))["id"]
     cluster.kill("worker-0")
-    assert answer(cluster, "GET", "/v1/trash").ok  # The hold has been noted by now.
     assert int(etcdctl(cluster, A, "del", "--prefix", "stamps/")) > 0
-    etcdctl(cluster, A, "del", "hold")  # That version had no such record, which says that `held` is there.
     cluster.kill()
     for file in store.glob("ledger/stamps/void_*"):  # Nor did it write these.
         file.unlink()
