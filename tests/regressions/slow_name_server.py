@@ -1,7 +1,7 @@
 """Starts three control nodes beside a name server, and prints what each says once all vote or a minute is over.
-If all vote, it adds what became of an import and a job, which a client and a worker with TLS do by name too.
+If all vote, it adds what became of an import and a job, which a client and a worker do by name too.
 
-    slow_name_server.py PROGRAM SECONDS_FOR_AN_ANSWER
+    slow_name_server.py PROGRAM SECONDS_FOR_AN_ANSWER http|https
 
 Start this in new namespaces of network, mounts and processes.
 """
@@ -15,7 +15,7 @@ import subprocess
 import sys
 import threading
 import time
-from http.client import HTTPSConnection
+from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
 
 
@@ -29,21 +29,22 @@ def answer_with_loopback(server, delay_seconds):
         threading.Timer(delay_seconds, server.sendto, (answer, asker)).start()
 
 
-def readiness_of(node):
+def readiness_of(node, scheme):
     trust = ssl.create_default_context(cafile="secrets/ca.pem")
     trust.check_hostname = False
     try:
-        connection = HTTPSConnection("127.0.0.1", 7420 + 4 * node, timeout=10, context=trust)
+        host = f"127.0.0.1:{7420 + 4 * node}"
+        connection = HTTPConnection(host, timeout=10) if scheme == "http" else HTTPSConnection(host, timeout=10, context=trust)
         connection.request("GET", "/readyz?votes")
         return json.load(connection.getresponse()).get("detail", "ready")
     except OSError as error:
         return str(error)
 
 
-def state_of_a_job(program):
+def state_of_a_job(program, scheme):
     subprocess.Popen([program, "worker", "--config", "secrets/worker.json", "--dir", "nodes/worker"])
     token = json.loads(Path("secrets/control-0.json").read_text())["credentials"]["first_admin_token"]
-    as_admin = {"PATCHCENSUS_SERVER": "https://ledger.test:7420", "PATCHCENSUS_TOKEN": token,
+    as_admin = {"PATCHCENSUS_SERVER": f"{scheme}://ledger.test:7420", "PATCHCENSUS_TOKEN": token,
                 "PATCHCENSUS_CA_FILE": "secrets/ca.pem"}
     for words in "synth --name land --size 300x200", "submit land --wait":
         done = subprocess.run([program, *words.split()], env=as_admin, capture_output=True, text=True, timeout=120, check=False)
@@ -52,7 +53,7 @@ def state_of_a_job(program):
     return "done"
 
 
-def main(program, delay_seconds):
+def main(program, delay_seconds, scheme):
     Path("resolv.conf").write_text("nameserver 127.0.0.1\n")
     subprocess.run("ip link set lo up && mount --bind resolv.conf /etc/resolv.conf", shell=True, check=True)
     server = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -60,13 +61,14 @@ def main(program, delay_seconds):
     threading.Thread(target=answer_with_loopback, args=(server, float(delay_seconds)), daemon=True).start()
     os.mkdir("store")
     subprocess.run([program, "cluster", "init", "--dir", "secrets", "--control", ",".join(["ledger.test"] * 3),
-                    "--listen", "0.0.0.0", "--tls", "--store", "store"], check=True, capture_output=True)
+                    "--listen", "0.0.0.0", "--allow-plain-text" if scheme == "http" else "--tls",
+                    "--store", "store"], check=True, capture_output=True)
     for node in range(3):
         subprocess.Popen([program, "control", "--config", f"secrets/control-{node}.json", "--dir", f"nodes/{node}"])
     give_up = time.monotonic() + 60
-    while (said := [readiness_of(node) for node in range(3)]) != ["ready"] * 3 and time.monotonic() < give_up:
+    while (said := [readiness_of(node, scheme) for node in range(3)]) != ["ready"] * 3 and time.monotonic() < give_up:
         time.sleep(0.2)
-    print(json.dumps([*said, state_of_a_job(program)] if said == ["ready"] * 3 else said))
+    print(json.dumps([*said, state_of_a_job(program, scheme)] if said == ["ready"] * 3 else said))
 
 
 if __name__ == "__main__":

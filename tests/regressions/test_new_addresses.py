@@ -164,9 +164,9 @@ def test_o201_a_worker_that_started_while_two_names_were_crossed_reaches_every_n
     eventually(lambda: f"pid={nodes.processes['w'].pid}," in connections())
 
 
-@pytest.mark.parametrize("seconds", [pytest.param(0, marks=control), 1.5])
-def test_o205_nodes_vote_although_the_name_server_is_slow(patchcensus_path, seconds):
+@pytest.mark.parametrize("seconds, scheme", [pytest.param(0, "http", marks=control), (1.5, "http"), (1.5, "https")])
+def test_o205_nodes_vote_although_the_name_server_is_slow(patchcensus_path, seconds, scheme):
     said = last_line_as_json(["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc", sys.executable,
-                              Path(__file__).with_name("slow_name_server.py"), patchcensus_path, str(seconds)])
+                              Path(__file__).with_name("slow_name_server.py"), patchcensus_path, str(seconds), scheme])
     shutil.rmtree("nodes")
     assert said == ["ready"] * 3 + ["done"]

@@ -39,8 +39,8 @@ PENDING = [
     ({"raster": ["saved", "saved"], "kind": "change"}, None),
     ({"raster": "plain", "mask": "saved:1,2", "edits": planting(2)}, None),
     ({"raster": "saved", "regions": "map:plain"}, None),
-    ({"raster": "plain", "mask": "moved"}, None),
-    ({"raster": "plain", "regions": "map:moved"}, None),
+    ({"raster": "plain", "mask": "corine"}, None),
+    ({"raster": "plain", "regions": "map:corine"}, None),
     ({"raster": "saved", "kind": "morphology", "forest": [1]}, "legend of saved"),
     ({"raster": ["plain", "saved"], "kind": "change"}, "legend of saved"),
     ({"raster": "plain", "mask": "saved"}, "legend of its mask"),
@@ -54,11 +54,11 @@ PENDING = [
 def test_o301_only_the_jobs_that_are_now_judged_otherwise_fail(new_cluster, program_of_7bab56d9, tmp_path):
     releases = Releases(new_cluster, program_of_7bab56d9, "--control-nodes", 1)
     cluster, file = releases.cluster, tif(tmp_path / "land.tif", land(1))
-    for words in "plain", "saved", "joined --reclass 2..=1":
+    for words in "plain", "saved", "corine", "joined --reclass 2..=1":
         cluster.run("import", file, "--name", *words.split())
     cluster.run("import", tif(tmp_path / "moved.tif", land(1), col=7), "--name", "moved")
     assert ask(cluster, "PUT", "/v1/maps/saved/legend", json={"legend": {"1": "Forest", "5": "No data"}}).ok
-    assert ask(cluster, "PUT", "/v1/maps/moved/legend", json={"legend": "corine"}).ok  # It holds none of its no-data.
+    assert ask(cluster, "PUT", "/v1/maps/corine/legend", json={"legend": "corine"}).ok  # It holds none of its no-data.
     cluster.kill("worker-0")
     jobs = [cluster.submit(request) for request, _ in PENDING]
     releases.upgrade()

@@ -157,6 +157,8 @@ TEST_F(CollectorTest, ANoteOfARemovalOutlivesEveryWholeBackupAndThenGoes) {
   ASSERT_TRUE(note_removal(*store, "first", 23h / 1ms, settings));
   ASSERT_TRUE(note_removal(*store, "second", (23h + 7 * 24h) / 1ms, settings));
   EXPECT_EQ(is_noted_as_removed(*store, "first"), true);
+  EXPECT_EQ(is_noted_as_removed(*store, "second"), true);
+  EXPECT_EQ(is_noted_as_removed(*store, "third"), false);
   ASSERT_TRUE(note_removal(*store, "third", 9 * 24h / 1ms, settings));
   for (const std::string folder : {"first", "second", "third"})
     EXPECT_EQ(is_noted_as_removed(*store, folder), folder != "first");
