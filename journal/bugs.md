@@ -667,6 +667,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [C210: A later mask hid an array's loss of no-data](bug-c210-a-later-mask.md)
 - [C213: In R, files of one name became one layer](bug-c213-layers-of-one-name.md)
 - [C214: A cut answer without a length was not asked for again](bug-c214-cut-answers-without-a-length.md)
+- [C215: A point got another's name, and two arguments had no clear answer](bug-c215-unclear-arguments.md)
 - [C311: `calculate_lsm` refused landscapes whose cells differ](bug-c311-landscapes-of-two-grains.md)
 - [C312: R took a size in cells on maps whose cells differ](bug-c312-sizes-in-cells-in-r.md)
 - [C321, C322: A warp hid an array's origin](bug-c321-losses-before-a-warp.md)

@@ -1,0 +1,33 @@
+"""Arguments of Python and R that cannot be taken as they are meant."""
+
+import geopandas
+import patchcensus
+import pytest
+from shapely.geometry import Point
+
+from .test_what_objects_know import X, Y, halves, in_r, write_map
+
+
+def test_c215_a_point_without_a_name_does_not_get_that_of_another():
+    write_map("land.tif", halves())
+
+    def names_of(*names):
+        points = geopandas.GeoDataFrame({"name": names}, geometry=[Point(X + 5, Y - 5), Point(X + 905, Y - 5)], crs=32632)
+        return patchcensus.run("land.tif", at=points, patches=True).patches()["name"].tolist()
+
+    assert names_of("7", None) == ["7", "2"]
+    assert names_of("2", "2") == ["2", "2"]
+    for names in ("2", None), (None, "1"):
+        with pytest.raises(patchcensus.BadInput, match="has no name"):
+            names_of(*names)
+
+
+def test_c215_a_layer_of_regions_needs_regions():
+    write_map("land.tif", halves())
+    with pytest.raises(patchcensus.BadInput, match="region_layer"):
+        patchcensus.run("land.tif", region_layer="parks")
+
+
+def test_c215_a_length_of_the_package_units_is_refused_in_our_own_words(r_package):
+    write_map("land.tif", halves())
+    assert in_r('census("land.tif", grid = units::set_units(500, m))') == "refused"
