@@ -2,7 +2,8 @@
 //
 // Everything that a control node does begins with the ledger. So a node that is cut off from it
 // here admits nothing, answers nothing and sends no heartbeat, and the other nodes take over its
-// jobs. If its folder is only away, it may still read, as in the outage of a bucket.
+// jobs. If its folder is only away, it may still read, cancel, revoke and purge, as in the outage
+// of a bucket.
 #pragma once
 
 #include "control/surroundings.h"
@@ -19,8 +20,8 @@ class LedgerWhileFit final : public KeyValue {
 
   [[nodiscard]] Result<Answer> transact(const Transaction& transaction) override {
     std::string reason = refusal_();
-    if (reason.empty() || (!transaction.writes() && is_away_()))
-      return ledger_.transact(transaction);
+    const bool needs_store = transaction.writes() && !transaction.only_withdraws;
+    if (reason.empty() || (!needs_store && is_away_())) return ledger_.transact(transaction);
     return fail(Error{Problem::unavailable, std::move(reason)});
   }
 

@@ -39,7 +39,8 @@ Result<Transaction> revoking(const LiveRecords& live, const std::string& token_i
   }
   // The second condition keeps two admins from locking each other out at the same moment.
   Transaction transaction{.conditions = {{keys::tokens + token->first, token->second.revision},
-                                         {keys::tokens + admin->first, admin->second.revision}}};
+                                         {keys::tokens + admin->first, admin->second.revision}},
+                          .only_withdraws = true};
   remove_live(transaction, keys::tokens + token->first);
   return transaction;
 }

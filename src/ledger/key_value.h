@@ -65,6 +65,9 @@ struct Transaction {
   // Its answer may have megabytes, so it gets more time than others.
   bool may_be_slow = false;
 
+  // It only stops or frees something, so it needs no store. See control/ledger_while_fit.h.
+  bool only_withdraws = false;
+
   [[nodiscard]] bool writes() const { return !puts.empty() || !removals.empty(); }
 };
 

@@ -1,8 +1,10 @@
 """A store's folder that has gone from every node, or from one."""
 
+import pytest
+from api_checks import bearer
 from local_cluster import eventually
 
-from .operator_steps import A
+from .operator_steps import CONTROL, A, answer
 from .test_proof import set_store
 
 
@@ -32,4 +34,39 @@ def test_p72_a_node_that_alone_has_lost_the_folder_reads_on_and_gives_its_jobs_a
     cluster.start("worker-0")
     assert cluster.wait(job, via=A)["state"] == "done"
     link.symlink_to(cluster.dir / "store")
+    assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
+
+
+@pytest.mark.parametrize("leaves_a_mount_point", [False, True])
+def test_r401_a_cancel_a_revocation_and_a_purge_take_effect_without_the_folder(new_cluster, leaves_a_mount_point):
+    cluster = new_cluster(workers=1)
+    for name in ("land", "old"):
+        cluster.wait(cluster.submit_synth(name))
+    done = cluster.wait(cluster.submit({"raster": "land"}))["id"]
+    cluster.run("maps", "delete", "old")
+    (item,) = answer(cluster, "GET", "/v1/trash").json()["trash"]
+    token = answer(cluster, "POST", "/v1/tokens", json={"user": "ann", "role": "analyst"}).json()
+    cluster.kill("worker-0")
+    pending = cluster.submit({"raster": "land"})
+
+    def answers_to_the_token():
+        return {answer(cluster, "GET", "/v1/maps", node, headers=bearer(token["token"])).status_code for node in CONTROL}
+
+    assert answers_to_the_token() == {200}
+    store = cluster.dir / "store"
+    away = store.rename(cluster.dir / "away")
+    if leaves_a_mount_point:
+        store.mkdir()
+    eventually(lambda: all(cluster.request("GET", "/readyz", node).status_code == 503 for node in CONTROL))
+    assert cluster.request("POST", f"/v1/jobs/{pending}/cancel").status_code == 503
+    for path in (f"tokens/{token['id']}", f"trash/{item['id']}", f"trash/{done}", "maps/land"):
+        assert cluster.request("DELETE", f"/v1/{path}").status_code == 503, path
+    assert answers_to_the_token() == {401}
+
+    away.replace(store)
+    cluster.start("worker-0")
+    assert "cancelled" in cluster.wait(pending).get("reason", "")
+    assert answer(cluster, "GET", "/v1/trash").json()["trash"] == []
+    assert answer(cluster, "GET", f"/v1/jobs/{done}/result").status_code == 410
+    assert answers_to_the_token() == {401}
     assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"

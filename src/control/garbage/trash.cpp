@@ -242,7 +242,7 @@ Result<Transaction> purging_result(const LiveRecords& live, const NameChange& ch
                 "still want to.",
                 id);
   }
-  Transaction purging{.conditions = {{keys::ended + id, stored.revision}}};
+  Transaction purging{.conditions = {{keys::ended + id, stored.revision}}, .only_withdraws = true};
   for (const std::string& upload : uploads) {
     const ClosedUploadRecord closed{
         .upload_id = upload, .due_clock_ms = live.clock.record.clock_ms, .purged = true};
@@ -388,7 +388,8 @@ void purge_from_trash(Context& context, const NameChange& change, const std::str
     item.record.due_clock_ms = context.live().clock.record.clock_ms;
     item.record.purged = true;
     return Transaction{.conditions = {{keys::trash + id, item.revision}},
-                       .puts = {{keys::trash + id, encode_record(item.record)}}};
+                       .puts = {{keys::trash + id, encode_record(item.record)}},
+                       .only_withdraws = true};
   };
   update_for(context, caller, plan, reply);
 }

@@ -81,7 +81,9 @@ Transaction ending_as_failed(const Context& context, const Stored<JobRecord>& jo
 Transaction cancelling(Stored<JobRecord> job, const std::string& by_user) {
   job.record.cancelled = true;
   job.record.error = {Problem::failed, fmt::format("The job was cancelled by {}.", by_user)};
-  return rewriting(job);
+  Transaction transaction = rewriting(job);
+  transaction.only_withdraws = true;
+  return transaction;
 }
 
 Transaction counting_a_crash(const Context& context, Stored<JobRecord> job,
