@@ -193,3 +193,4 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 - [The question about fill, on 620 independent maps](fill-question-on-620-maps.md)
 - [The twelfth check of the promises](promise-check-12.md)
 - [Faults that strain a busy cluster](strained-clusters.md)
+- [The targets for speed on 800 cores](speed-targets.md)

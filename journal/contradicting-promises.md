@@ -1,8 +1,6 @@
 # Promises that the documents contradict or have weakened
 
-The independent review of the promises found these by reading the documents of 7bab56d9. The ids are those of [the list of promises](../tests/promises/README.md). None is settled yet.
-
-In each case, test the stronger wording.
+The independent review of the promises found these by reading the documents of 7bab56d9. The ids are those of [the list of promises](../tests/promises/README.md). [The last section](#how-each-was-settled) has the verdicts.
 
 ## Where documents disagree
 
@@ -31,3 +29,24 @@ In each case, test the stronger wording.
 | X16 | 15: "A token works until it is revoked, and then on no node." SECURITY: "tokens do not expire". | "until it is revoked or has expired". T1 keeps the old words for tokens without an expiry. |
 | X17 | M6: "What cannot be measured gets `null` and a warning, as does a projection that distorts areas by over 1%." | The row was rewritten: distortion is stated from 1%, and figures are `null` or refused only over a tenth. |
 | X18 | SECURITY: "GeoTIFFs, their side files, polygons and CRSs go to child processes". | Only "polygons that need PROJ or GEOS" do, so a node handles the others itself. |
+
+## How each was settled
+
+| Id | Verdict |
+|---|---|
+| X1, X14 | Promise 6 has its old words again. G20 breaks it, and is a known issue with a failing test. |
+| X2 | The program broke the stronger wording, for cancels and purges too. It is mended as [R401](bug-r401-withdrawals-without-the-folder.md). An expiry is still recorded only once the folder is back, but the token gets 503 from its date on. |
+| X3 | V81 is mended. |
+| X4 | It stays a limit, since [no program can tell](bug-v86-stray-writes.md#what-no-program-can-do) such a copy from the store. |
+| X5 | The text was too short. A read must not show what two old disks could undo (promises 6 and 13), and those promises come first. recovery.md now names the conditions, as P103 always did. |
+| X6 | 25 is a promise again. What breaks it is among the known issues. |
+| X7 | P159 and P170 cannot both hold for the file of `--regions-out`. P170 is the one about that file, so it stands, and regions.md names the exception. The file is written in parts, before any worker knows which classes the other regions have. Programs that count a class's rows, to learn how many farms have it, would also become wrong in silence. |
+| X8 | limits.md was stale. |
+| X9 | Today's program equals `gdal_rasterize`. `cluster/test_centres_on_edges.py` shows that on four maps in degrees, for 300 polygons each, most with their vertices on centres, edges and corners: from a GeoPackage, from GeoJSON, in a job and in a query. |
+| X10 | The text was too short. A mask of two values is not asked about for its 0 or 1, but -9999 is no class of a mask. |
+| X11 | The guides to Python and R were stale. |
+| X12 | O19 is the older and shorter wording. The manual keeps the stronger one. |
+| X13 | **Not mended.** Row 27's second and P297's 25 calls a minute cannot both hold for an idle node on a bucket. With clients, or on a folder, it looks every second. An idle one takes up to ten, and confirms nothing meanwhile. |
+| X15, X16 | Background and tokens that expire are features. Both rows keep their old meaning for jobs and tokens that use neither. |
+| X17 | The new row promises no less. Distortion is still stated from 1%, and figures that were once given with a warning are now `null` or refused. |
+| X18 | The text is true: a node never loads those libraries. It reads plain polygons with its own code, which `tests/fuzz/regions.cpp` fuzzes. |
