@@ -64,8 +64,8 @@ uint16_t unevenness_in(const Rect& window, const MapInfo& map) {
   return Distortion::over(scales).unevenness;
 }
 
-// Evenly spaced middles along one axis. A window that the map's edge cuts is a part of one further
-// in.
+}  // namespace
+
 std::vector<int64_t> middles_to_try(int64_t first, int64_t last, int64_t reach, int64_t cells) {
   first = std::clamp(reach, first, last);
   last = std::clamp(cells - 1 - reach, first, last);
@@ -76,8 +76,6 @@ std::vector<int64_t> middles_to_try(int64_t first, int64_t last, int64_t reach, 
   }
   return middles;
 }
-
-}  // namespace
 
 Distortion distortion_of_windows(const MapInfo& map, const Rect& middles, int64_t reach) {
   const auto seen_from = [&](const Rect& cells) {

@@ -1,5 +1,7 @@
 """Shares in a moving window are refused where the projection spoils them most, too."""
 
+from pathlib import Path
+
 import numpy as np
 import pyproj
 import pytest
@@ -24,3 +26,24 @@ def test_n324_an_uneven_window_near_the_pole_is_refused(cli, row):
 @pytest.mark.parametrize("row, side", [pytest.param(24, 31, marks=pytest.mark.control), (12, 7)])
 def test_n326_a_small_uneven_window_next_to_the_pole_is_refused(cli, row, side):
     check_is_refused(cli, row, side)
+
+
+WORLDS = {"ESRI:54030": (17.1e6, 8.7e6), "+proj=geos +h=35785831 +ellps=WGS84": (5.5e6, 5.5e6), "+proj=ortho +R=6371000": (6.4e6, 6.4e6)}
+
+
+@pytest.mark.parametrize("crs", WORLDS)
+def test_n326_small_windows_are_judged_as_proj_does_by_every_route(cli, new_cluster, crs):
+    (east, north), projection = WORLDS[crs], pyproj.Proj(crs)
+    middle = round(east / 2e4)
+    world = write_map("world.tif", np.ones((round(north / 1e4), 2 * middle), "u1"), (-east, 2e4, 0, north, 0, -2e4), crs, nodata=0)
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    cluster.run("import", Path(world).absolute(), "--name", "world")
+    lon, lat = projection(np.full(60, 1e4), north - 2e4 * (np.arange(60) + 0.5), inverse=True)
+    first = np.isfinite(lat).argmax()
+    scales = projection.get_factors(lon[first:], lat[first:]).areal_scale
+    for inward, is_uneven in (1, True), (4, True), (40, False):
+        seen = scales[inward - 1 : inward + 2]
+        assert (seen.max() / seen.min() > 1.1) == is_uneven
+        job = f"--kind focal --metric pland --class 1 --side 3 --window {middle},{first + inward},1,1".split()
+        for done in cli.attempt("run", world, *job, "--focal", "out.tif", "--overwrite"), cluster.run("submit", "world", *job, "--wait", check=False):
+            assert (done.returncode, "too much for" in done.stderr) == ((2, True) if is_uneven else (0, False)), (inward, done.stderr)

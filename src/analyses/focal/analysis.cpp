@@ -4,6 +4,7 @@
 #include "census/fit_to_map.h"
 #include "census/measured_map.h"
 #include "grid/window_distortion.h"
+#include "raster/crs/judge_projection.h"
 #include "raster/qgis_style.h"
 
 namespace patchcensus {
@@ -186,6 +187,11 @@ Result<> check_distortion(const FocalQuestion& asked, const Job& job, MapInfo ma
   relied_on.lengths |= asked.is_circle && distance_from(job.get(radius)).metres > 0;
   if (!map.scales.empty() && relied_on.any()) {
     map.set_distortion(distortion_of_windows(map, job.frame(map).bounds, asked.reach));
+    if (relied_on.shares && !(relied_on & map.cell.spoiled).any()) {
+      TRY_ASSIGN(const Distortion outermost,
+                 judge_outermost_windows(map, job.frame(map).bounds, asked.reach));
+      if (outermost.spoils().shares) map.set_distortion(outermost);
+    }
   }
   return check_unspoiled(
       relied_on, fmt::format("the metric {} in so wide a moving window", asked.metric->name), map);

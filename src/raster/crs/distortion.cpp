@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "grid/trigonometry.h"
+#include "grid/window_distortion.h"
 #include "raster/crs/crs_pair.h"
 
 namespace patchcensus {
@@ -93,6 +94,43 @@ LocalScale scale_at(const Globe& globe, double x, double y, double side) {
   return east && north ? scale_of_square(*east, *north) : LocalScale{NAN, NAN};
 }
 
+using Cell = std::array<int64_t, 2>;
+
+// The last cell on the Earth, on the way from one that is to one that is not.
+Cell last_on_the_earth(Cell on, Cell off, const auto& is_on_the_earth) {
+  while (std::max(std::abs(on[0] - off[0]), std::abs(on[1] - off[1])) > 1) {
+    const Cell between{(on[0] + off[0]) / 2, (on[1] + off[1]) / 2};
+    (is_on_the_earth(between) ? on : off) = between;
+  }
+  return on;
+}
+
+// Some of the outermost middles, and of those whose windows end at the Earth's edge or lie on it.
+std::vector<Cell> outermost_of(const Rect& middles, int64_t reach, Shape map,
+                               const auto& is_on_the_earth) {
+  const auto cols = middles_to_try(middles.col, middles.end_col() - 1, reach, map.cols);
+  const auto rows = middles_to_try(middles.row, middles.end_row() - 1, reach, map.rows);
+  std::vector<Cell> found;
+  for (int64_t y = 0; y < std::ssize(rows); ++y) {
+    for (int64_t x = 0; x < std::ssize(cols); ++x) {
+      const Cell cell{cols[x], rows[y]};
+      if (!is_on_the_earth(cell)) continue;
+      for (const auto& [across, down] : {Cell{-1, 0}, {1, 0}, {0, -1}, {0, 1}}) {
+        if (std::min(x + across, y + down) < 0 || x + across == std::ssize(cols) ||
+            y + down == std::ssize(rows)) {
+          found.push_back(cell);
+        } else if (const Cell next{cols[x + across], rows[y + down]}; !is_on_the_earth(next)) {
+          const auto [col, row] = last_on_the_earth(cell, next, is_on_the_earth);
+          found.push_back({col, row});
+          found.push_back({std::clamp(col - across * reach, cols.front(), cols.back()),
+                           std::clamp(row - down * reach, rows.front(), rows.back())});
+        }
+      }
+    }
+  }
+  return found;
+}
+
 std::array<std::array<double, 2>, 4> corners_times(double factor, const MapInfo& map) {
   std::array<std::array<double, 2>, 4> corners{};
   for (int64_t i = 0; i < 4; ++i) {
@@ -133,6 +171,30 @@ std::vector<LocalScale> local_scales(const MapInfo& map, OGRSpatialReferenceH cr
     if (!Distortion::over(few).spoils().any()) return few;
   }
   return scales_at(scales_per_side);
+}
+
+Distortion distortion_of_outermost_windows(const MapInfo& map, OGRSpatialReferenceH crs,
+                                           const Rect& middles, int64_t reach) {
+  constexpr int64_t parts = 2;
+  const Globe globe(crs);
+  const double side = square_side_m / GDAL(OSRGetLinearUnits)(crs, nullptr);
+  const auto is_on_the_earth = [&](const Cell& cell) {
+    const auto [x, y] = map.centre_of(cell[0], cell[1]);
+    return globe.returns_to(x, y, 10 * side);
+  };
+  Distortion worst;
+  for (const auto& [col, row] : outermost_of(middles, reach, map.shape, is_on_the_earth)) {
+    const Rect window = intersect(grown({col, row, 1, 1}, reach), map.rect());
+    std::vector<LocalScale> scales;
+    for (int64_t i = 0; i < (parts + 1) * (parts + 1); ++i) {
+      const Cell cell{window.col + (window.cols - 1) * (i % (parts + 1)) / parts,
+                      window.row + (window.rows - 1) * (i / (parts + 1)) / parts};
+      const auto [x, y] = map.centre_of(cell[0], cell[1]);
+      if (is_on_the_earth(cell)) scales.push_back(scale_at(globe, x, y, side));
+    }
+    worst = std::ranges::max(worst, Distortion::over(scales), {}, &Distortion::unevenness);
+  }
+  return worst;
 }
 
 bool confirms_ground(const MapInfo& map, OGRSpatialReferenceH crs) {

@@ -15,6 +15,11 @@ namespace patchcensus {
 // Row by row, `scales_per_side` across and down. Here and below, `crs` must be projected.
 [[nodiscard]] std::vector<LocalScale> local_scales(const MapInfo& map, OGRSpatialReferenceH crs);
 
+// Of the most uneven among the moving windows that lie furthest out (grid/window_distortion.h).
+[[nodiscard]] Distortion distortion_of_outermost_windows(const MapInfo& map,
+                                                         OGRSpatialReferenceH crs,
+                                                         const Rect& middles, int64_t reach);
+
 // Whether PROJ puts some rows of a cylindrical map where its ground has them.
 [[nodiscard]] bool confirms_ground(const MapInfo& map, OGRSpatialReferenceH crs);
 

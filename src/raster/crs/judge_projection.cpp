@@ -47,6 +47,10 @@ void do_without_proj(MapInfo& map) {
       "keeps lengths; install GDAL.");
 }
 
+tl::unexpected<Error> misread() {
+  return fail(Problem::failed, "The map's projection was misread; please report this as a bug.");
+}
+
 }  // namespace
 
 void judge_projection(MapInfo& map, const Reference& reference) {
@@ -104,9 +108,7 @@ Result<> judge_stored_projection(MapInfo& map) {
   const MapInfo judged = read_map_info(in);
   if (judged.cell.spoiled.any()) map.scales.resize(scales_per_side * scales_per_side);
   for (LocalScale& scale : map.scales) scale = in.fixed<LocalScale>();
-  if (!in.finished()) {
-    return fail(Problem::failed, "The map's projection was misread; please report this as a bug.");
-  }
+  if (!in.finished()) return misread();
   if (map.distortion) return {};  // Its warning has the advice that fits its source.
   if (judged.is_cylindrical) measure_on_cylinder(map);
   if (judged.distortion) map.set_distortion(*judged.distortion);
@@ -115,6 +117,31 @@ Result<> judge_stored_projection(MapInfo& map) {
   map.warnings.insert(old == map.warnings.end() ? old : map.warnings.erase(old),
                       judged.warnings.begin(), judged.warnings.end());
   return {};
+}
+
+Result<Distortion> judge_outermost_windows(const MapInfo& map, const Rect& middles, int64_t reach) {
+  Writer windows;
+  write_map_info(windows, grid_of(map));
+  write(windows, middles);
+  windows.number(reach);
+  TRY_ASSIGN(const std::string answer,
+             uses_sandboxes() ? ask_about_crs(Operation::judge_windows, map.crs_wkt, windows.take())
+                              : answer_about_windows(map.crs_wkt, windows.take()));
+  return Reader(answer).fixed<Distortion>();
+}
+
+Result<std::string> answer_about_windows(const std::string& crs_wkt, std::string_view windows) {
+  TRY(load_gdal());
+  const ErrorTrap ignored;
+  Reader in(windows);
+  const MapInfo map = read_map_info(in);
+  const Rect middles = read_rect(in);
+  const auto reach = static_cast<int64_t>(in.number_up_to(max_side_cells));
+  const Crs crs = crs_from(crs_wkt);
+  if (!in.finished() || !is_projected(crs.get())) return misread();
+  Writer out;
+  out.fixed(distortion_of_outermost_windows(map, crs.get(), middles, reach));
+  return out.take();
 }
 
 }  // namespace patchcensus

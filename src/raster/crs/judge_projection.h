@@ -18,4 +18,13 @@ void judge_projection(MapInfo& map, const Reference& reference);
 [[nodiscard]] Result<std::string> answer_about_projection(const std::string& crs_wkt,
                                                           std::string_view grid);
 
+// Towards the Earth's edge a scale may grow or shrink without bound, which the map's `scales`
+// cannot show. So this asks PROJ about the outermost moving windows. Requires: the map has scales.
+[[nodiscard]] Result<Distortion> judge_outermost_windows(const MapInfo& map, const Rect& middles,
+                                                         int64_t reach);
+
+// The sandbox's part of that.
+[[nodiscard]] Result<std::string> answer_about_windows(const std::string& crs_wkt,
+                                                       std::string_view windows);
+
 }  // namespace patchcensus

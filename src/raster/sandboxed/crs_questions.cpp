@@ -38,6 +38,7 @@ Result<std::string> answer_about_crs(Operation operation, Reader& in) {
   if (operation == Operation::projjson) return projjson_text_of(wkt);
   if (operation == Operation::sample_geotiff) return sample_geotiff(wkt);
   if (operation == Operation::judge_projection) return answer_about_projection(wkt, in.text());
+  if (operation == Operation::judge_windows) return answer_about_windows(wkt, in.text());
   if (operation == Operation::shared_plane) return answer_about_plane(wkt, std::string(in.text()));
   if (operation == Operation::period) {
     TRY_ASSIGN(const double period, period_by_proj(wkt));

@@ -19,6 +19,7 @@ enum class Operation : uint8_t {
   period,
   shared_plane,
   judge_projection,
+  judge_windows,
   // placing.h
   check_and_reproject,
   // vector/place_changes.h
