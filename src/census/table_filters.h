@@ -12,6 +12,10 @@ namespace patchcensus {
     return fail(Problem::bad_input,
                 "--geoparquet is about the table of patches; ask for that, or leave it out.");
   }
+  if (has("patch_classes") && job.filter.classes.empty()) {
+    return fail(Problem::bad_input,
+                "--patch-classes names no class; name some, or leave it out to keep all.");
+  }
   if (job.filter.keeps_all() || has("patches") || has("polygons") || has("links")) return {};
   return fail(Problem::bad_input,
               "{} only chooses the rows of a table of patches, and changes no metric or map; ask "

@@ -178,6 +178,14 @@ Result<> JobOptions::check_outputs(const Job& job) const {
   }
   TRY(check_no_option_names(output_paths()));
   TRY(check_filters_have_a_table(job));
+  const auto has_shapes = [&](const char* table) {
+    return files_.contains(table) && table_format_of(files_.at(table)) != TableFormat::csv;
+  };
+  if (job.geoparquet && !keeps_outputs && !has_shapes("patches") && !has_shapes("polygons")) {
+    return fail(
+        Problem::bad_input,
+        "--geoparquet needs a Parquet file; end the table's name with .parquet, or leave it out.");
+  }
   return regions.check_output(job);
 }
 

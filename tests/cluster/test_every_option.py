@@ -3,6 +3,7 @@
 web/tests/run_again.spec.ts does this for the page.
 """
 
+import importlib.util
 import json
 import os
 import subprocess
@@ -100,8 +101,8 @@ KINDS_AND_OPTIONS = [
     ("census", "regions region_field region invalid"),
     ("census", "points region_field radii min_cells patches"),
     ("census", "window radius patch_metrics min_area min_cells patch_classes patches polygons links"),
-    ("census", "window min_cells geoparquet patches"),
-    ("census", "window min_cells geoparquet polygons"),
+    ("census", "window min_cells patches"),
+    ("census", "window min_cells polygons"),
     ("census", "window connectivity labels"),
     ("change", "window connectivity fates"),
     ("change", f"reclass legend window {MEASURED}"),
@@ -250,6 +251,7 @@ def test_no_option_is_left_out():
         sent = {name for job in JOBS if job.kind == kind for name in (*job.options, *job.files)}
         sent_by_qgis = {name for job in JOBS if job.kind == kind and job.is_in_qgis for name in (*job.options, *job.files)}
         declared = {option["name"] for option in DECLARED[kind]}
+        sent.add("geoparquet")  # By test_geoparquet, since the tables of these jobs are CSV.
         assert declared <= sent and declared - NOT_IN_QGIS[kind] <= sent_by_qgis, kind
 
 
@@ -303,6 +305,30 @@ def test_r(expected, r_package):
         assert figures(rounded(line)) == answer
     assert_same_files("r-1")
     assert_same_files("r-2")
+
+
+def test_geoparquet(cluster, r_package):
+    def has_points(name):
+        return b'"geometry_types":["Point"]' in Path(name).read_bytes()
+
+    for is_asked in False, True:
+        names = [f"{route}-{is_asked}.parquet" for route in ("run", "submit", "python", "r-here", "r-there")]
+        flags = ["--geoparquet"] * is_asked
+        cluster.run("run", Path("land.tif").absolute(), "--patches", Path(names[0]).absolute(), *flags)
+        job = cluster.run("submit", "land", "--keep-patches", *flags).stdout.strip()
+        cluster.wait(job)
+        cluster.run("download", job, "patches", Path(names[1]).absolute())
+        patchcensus.Client().run("land", patches=True, geoparquet=is_asked).save("patches", names[2])
+        options = f"list(patches = TRUE, geoparquet = {str(is_asked).upper()})"
+        output_of("Rscript", "-e", "; ".join(f'x <- patchcensus:::run_job({place}, {options}, c(patches = "{name}"))'
+                                              for place, name in zip(['"land.tif"', 'patchcensus::cluster_map("land")'], names[3:], strict=True)))
+        assert list(map(has_points, names)) == [is_asked] * len(names)
+    if importlib.util.find_spec("pyarrow"):
+        patchcensus.run("land.tif", patches=True, geoparquet=True).save("patches", "here.parquet")
+        assert has_points("here.parquet")
+    else:
+        with pytest.raises(patchcensus.BadInput, match="needs a Parquet file"):
+            patchcensus.run("land.tif", patches=True, geoparquet=True)
 
 
 def in_qgis(job, folder):

@@ -1,5 +1,7 @@
 """No option is passed over in silence, and nothing that must fail is accepted."""
 
+import json
+
 import pytest
 from api_checks import census, problem
 from sample_maps import save, squares
@@ -49,6 +51,24 @@ def test_an_option_that_cannot_be_obeyed_is_refused(cluster, job, routes):
 def test_the_api_refuses_such_an_option_itself(cluster, body):
     for path in "/v1/jobs", "/v1/query":
         assert "would change nothing" in problem(cluster.request("POST", path, json={"raster": "land"} | body), 400)
+
+
+def test_geoparquet_needs_a_table_that_can_hold_it(cluster):
+    for route in ROUTES[:2]:
+        for table in "--patches", "--polygons":
+            done = cluster.run(*route, "--geoparquet", table, "table.csv", check=False)
+            assert done.returncode == 2 and "needs a Parquet file" in done.stderr
+            cluster.run(*route, "--geoparquet", table, "table.parquet", "--overwrite")
+    cluster.run(*ROUTES[3], "--geoparquet", "--keep-patches")
+
+
+def test_an_empty_list_of_classes_is_not_taken_for_all(cluster):
+    job = {"patches": True, "patch_classes": []}
+    for path in "/v1/jobs", "/v1/query":
+        assert "names no class" in problem(cluster.request("POST", path, json={"raster": "land"} | job), 400)
+    for route in ROUTES[:2]:
+        done = cluster.run(*route, "--patches", "none.csv", "--job", json.dumps(job), check=False)
+        assert done.returncode == 2 and "names no class" in done.stderr
 
 
 def test_a_query_has_no_geoparquet(cluster):
