@@ -21,7 +21,7 @@ export function paletteOf(groups: Groups, focus?: number): Uint32Array {
   return new Uint32Array(channels.buffer);
 }
 
-/** The browser's cache keeps these. */
+/** The browser's cache keeps these. An import that runs again after a restore keeps its version. */
 export async function fetchPicture(
   plane: Plane,
   level: number,
@@ -29,7 +29,7 @@ export async function fetchPicture(
   down: number,
   signal?: AbortSignal,
 ) {
-  const path = `/v1/maps/${plane.map.name}/${plane.map.version}/pictures/${level}/${across}/${down}`;
+  const path = `/v1/maps/${plane.map.name}/${plane.map.version}/pictures/${level}/${across}/${down}?imported=${encodeURIComponent(plane.map.imported)}`;
   return new Uint8Array(await (await send(path, { signal })).arrayBuffer());
 }
 
