@@ -41,6 +41,8 @@ enum class Shortcut : uint8_t {
   // Measures within a tile.
   known_shape,
   neighbour_two_cols_east,
+  search_shared_by_a_patch,
+  search_shared_by_a_square,
 
   // Shapes on their way to the workers.
   shared_lattice,

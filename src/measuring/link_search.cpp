@@ -1,6 +1,7 @@
 #include "measuring/link_search.h"
 
 #include "base/called_off.h"
+#include "base/shortcuts.h"
 
 namespace patchcensus {
 namespace {
@@ -162,6 +163,10 @@ class LinkSearch {
       Rect box = rect_of(*first);
       for (; end != runs.end() && (is_small || square_of(*end) == square_of(*first)); ++end) {
         box = box_around(box, rect_of(*end));
+      }
+      if (end - first > 1) {
+        note_taken(is_small ? Shortcut::search_shared_by_a_patch
+                            : Shortcut::search_shared_by_a_square);
       }
       others.for_each_in(
           job_.ruler.reach(box, job_.squared_radius), first->entry, [&](const LabelledRun& other) {

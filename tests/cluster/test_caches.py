@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import shutil
+import subprocess
 import uuid
 from collections import Counter
 
@@ -146,6 +147,27 @@ def test_neither_an_import_nor_a_job_waits_for_a_dead_pool(new_cluster, s3_serve
     eventually(lambda: warmth(cluster)[0] == 1)
     cluster.kill("worker-0")
     assert [census(cluster, job) | {"run": None} for job in KINDS] == alone
+
+
+def test_a_leaf_that_spills_gives_what_its_home_does(patchcensus_path, new_cluster, s3_server, tmp_path):
+    folder, dice = tmp_path / "land", random.Random(7)
+    subprocess.run([patchcensus_path, "synth", "--size", "{}x{}".format(*SIZE), "--to", folder], check=True)
+    cells = sum(path.stat().st_size for path in folder.glob("*.cells"))
+    cluster = cluster_on_s3(new_cluster, s3_server, workers=2, pools=2, cache_bytes=int(0.9 * cells))
+    cluster.run("import", folder, "--name", "land")
+    eventually(lambda: len({path.name for path in cluster.dir.glob("nodes/worker-?/cache/*.cells")}) == PACKS)
+
+    def reads_the_store(pack):
+        window = f"{4096 * (pack % 3) + dice.randrange(1000, 2000)},{4096 * (pack // 3) + dice.randrange(1000, 2000)},700,600"
+        found, plain = (json.loads(cluster.run(*route, "--window", window, "--format", "json").stdout)
+                        for route in (("query", "land"), ("verify", folder)))
+        assert found["digest"] == plain["digest"]
+        return found["run"]["store_bytes_read"] > 0
+
+    for pack in range(PACKS):
+        eventually(lambda pack=pack: not reads_the_store(pack))
+    cluster.kill("worker-0")  # The other has no room for all packs.
+    assert sum(map(reads_the_store, range(PACKS))) > 0
 
 
 def test_a_job_needs_no_cache_and_brings_lost_ones_back(cluster):

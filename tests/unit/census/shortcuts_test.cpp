@@ -147,6 +147,42 @@ class Trial {
     return is_taken_;
   }
 
+  bool links(const Rect& window) {
+    const Json request{{"links", true},
+                       {"radius", 5},
+                       {"window", {window.col, window.row, window.cols, window.rows}}};
+    using Rows = std::multiset<std::vector<double>>;
+    const auto with_table = [&](Inputs inputs, Rows& rows) {
+      const auto take = [&rows](const TableBatch& batch) {
+        for (size_t i = 0; i < batch.rows; ++i) {
+          std::vector<double> row;
+          for (const auto& column : batch.columns) {
+            if (const auto* reals = std::get_if<RealValues>(&column)) row.push_back(reals->at(i));
+            if (const auto* wholes = std::get_if<IntegerValues>(&column))
+              row.push_back(static_cast<double>(wholes->at(i)));
+          }
+          rows.insert(row);
+        }
+        return Result<>();
+      };
+      inputs.outputs["links"] = {.form = output_forms(inputs).at("links"), .rows = take};
+      return inputs;
+    };
+    Rows fast;
+    Rows plain;
+    is_taken_ = false;
+    EXPECT_TRUE(run_locally(with_table(open(map_, {}, request), fast), 1));
+    const bool was_taken = is_taken_;
+    const Inputs inputs = with_table(open(land_, {}, request), plain);
+    const auto on_pass = [](const char* /*activity*/, uint64_t /*cells*/) {
+      return [](uint64_t /*done*/) {};
+    };
+    EXPECT_TRUE(analysis_of(inputs.job).verify(inputs, on_pass));
+    EXPECT_FALSE(plain.empty());
+    EXPECT_EQ(fast, plain);
+    return was_taken;
+  }
+
   // Triangles in a CRS that bends. Each must keep the cells whose centres it holds.
   bool project(int triangles) {
     const auto bend = [](double sign) {
@@ -411,6 +447,17 @@ TEST_P(Shortcuts, EachAgreesWithThePlainRouteWhetherItIsTakenOrNot) {
       trial.import({120, 120}, 1);
       EXPECT_TRUE(trial.census(boxed({0, 0, 120, 120}), {{"metrics", {"enn"}}}));
       break;
+    case search_shared_by_a_patch:
+    case search_shared_by_a_square: {
+      // In one row, each patch is one run.
+      const Json request{{"metrics", {"prox", "connect"}}, {"radius", 5}};
+      trial.import({120, 120}, 2);
+      EXPECT_FALSE(trial.census(boxed({0, 0, 120, 1}), request));
+      EXPECT_TRUE(trial.census(boxed({0, 0, 120, 120}), request));
+      EXPECT_FALSE(trial.links({0, 0, 120, 1}));
+      EXPECT_TRUE(trial.links({0, 0, 120, 120}));
+      break;
+    }
     case shared_lattice:
       EXPECT_FALSE(trial.project(1));
       EXPECT_TRUE(trial.project(20));
