@@ -9,3 +9,5 @@ Found by the independent test of the fixes to sizes and codes.
 **Fix.** A scale is interpolated only between four that are on the Earth, and geometrically.
 
 **Test.** `test_n311_*` in `tests/regressions/test_small_windows_on_world_maps.py`.
+
+**Cost.** Not timed. It is a few logarithms for each of at most 1,089 windows, before a focal job on a distorted map.

@@ -9,3 +9,5 @@ Found by the independent test of the fixes to sizes and codes.
 **Fix.** Where a region of several polygons lies on both sides of the map's edge, its overlaps are estimated in up to 128 strips, and taken off. A region without any keeps its exact share.
 
 **Test.** `test_n312_*` in `tests/regressions/test_overlapping_features_off_the_map.py`.
+
+**Cost.** Not timed. Only a region of several polygons that crosses the map's edge pays for the strips.

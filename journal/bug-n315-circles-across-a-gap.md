@@ -9,3 +9,5 @@ Found by the independent test of the fixes to sizes and codes.
 **Fix.** Such a job is refused, with the advice to pad or cut the map. Reading across the gap would serve only maps whose turn is a whole number of columns.
 
 **Test.** `test_n315_*` in `tests/regressions/test_circles_across_a_gap.py`.
+
+**Cost.** None in time, since it is one comparison. Such a job is no longer answered.

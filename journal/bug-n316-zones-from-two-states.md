@@ -9,3 +9,5 @@ Found by the independent test of the fixes to sizes and codes.
 **Fix.** That of [I313](bug-i313-sound-zones-refused.md).
 
 **Test.** `test_n316_*` in `tests/regressions/test_zones_from_two_states.py`.
+
+**Cost.** As for I313. It was not timed by itself.

@@ -9,3 +9,5 @@ Found by the independent test of the fixes to sizes and codes.
 **Fix.** A cluster reads a distorted map's manifest before it accepts a focal job on it.
 
 **Test.** `test_n317_*` in `tests/regressions/test_wide_windows_at_submission.py`.
+
+**Cost.** Such a submission waits for one read of the store, unless the node remembers that manifest. That was not timed.

@@ -9,3 +9,5 @@ Found by the independent test of the later fixes to inputs and clients.
 **Fix.** The same strips also estimate the union. Where the overlaps are larger than the union, its own estimate is used, so the error no longer grows with their depth.
 
 **Test.** `test_n321_*` in `tests/regressions/test_many_overlapping_features.py`.
+
+**Cost.** Not timed. It uses the strips that were already made.

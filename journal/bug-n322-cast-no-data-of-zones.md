@@ -9,3 +9,5 @@ Found by the independent test of the later fixes to inputs and clients.
 **Fix.** A zone's number is not passed if a cast makes it of the file's no-data value.
 
 **Test.** `test_n322_*` in `tests/regressions/test_cast_no_data_of_zones.py`.
+
+**Cost.** Not timed. It is a few comparisons for each zone, and such a file now gets a question.

@@ -9,3 +9,5 @@ Found by the independent test of the later fixes to inputs and clients.
 **Fix.** `Pixel` is again no title for classes. It stays a rival of the column that has such a title, and the file is refused, if it has no repeats and either all its numbers are under 256 or that column only numbers the rows. Plainly undoing the change would have brought back I224.
 
 **Test.** `test_n323_*` in `tests/regressions/test_legends_with_pixel_counts.py`.
+
+**Cost.** Not timed. It is one pass over the legend's rows, and a sound file of that form is still refused.

@@ -9,3 +9,5 @@ Found by the independent test of the later fixes to inputs and clients.
 **Fix.** A scale just off the Earth is extrapolated, by parabolas through the logarithms of the three scales that lead to it from each side. The surface stays continuous, which N311 needs. It is an estimate, since a map keeps only 33 by 33 scales, and leaves [N326](bug-n326-small-windows-at-the-earths-edge.md).
 
 **Test.** `test_n324_*` in `tests/regressions/test_windows_near_the_earths_edge.py`.
+
+**Cost.** Not timed. It is up to nine parabolas for each scale that is off the Earth, before a focal job.

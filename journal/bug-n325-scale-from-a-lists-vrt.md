@@ -9,3 +9,5 @@ Found by the independent test of the later fixes to inputs and clients.
 **Fix.** A list that gets its scale from a VRT is compared with the other tiles as one, and its own tiles with each other. Handing the scale down to each tile would have hidden a difference between them.
 
 **Test.** `test_n325_*` in `tests/regressions/test_scale_from_a_lists_vrt.py`.
+
+**Cost.** Not timed. It changes only which tiles are compared.

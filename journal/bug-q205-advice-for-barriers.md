@@ -9,3 +9,5 @@ Found by the independent test of [the fix of A103](bug-a103-index-for-each-map.m
 **Fix.** That sentence now also advises to simplify any edits and barriers. The job still fails on a worker of one core, of which it used to take over 1 GB.
 
 **Test.** `test_q205_` in `tests/regressions/test_barriers_that_do_not_fit.py`.
+
+**Cost.** None, since only a message changed.

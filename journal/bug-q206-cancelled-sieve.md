@@ -10,3 +10,5 @@ Noted by the independent tests that found H206 and Q204.
 walked its whole chain of largest neighbours. A chain now stops where it meets an earlier one.
 
 **Test.** `test_the_sieve_ends_with_its_job` in `tests/regressions/test_abandoned_work.py`.
+
+**Cost.** Not timed. It adds one look at a flag for each tile, and for each patch that is followed.
