@@ -7,6 +7,15 @@ Two more pending jobs were done though a fresh one is refused: barriers that all
 
 **Cause.** `check_edits_and_mask` in `earlier_jobs.cpp` checks only codes. The shapes are used as the earlier release placed them, so no newer rule of placing applies. An earlier job with placed shapes could be failed, at least on a map in degrees.
 
-**Fix.** The shapes as they were sent are gone. So an earlier job fails if its edits or barriers touch half of 16 columns across the map, as an edge of over 180 degrees does. That also fails a sound job with long roads, which must be sent again. Barriers that miss the map, and a set beside `points`, still run as the earlier release accepted them.
+**Fix.** The shapes as they were sent are gone, so `earlier_shapes.cpp` judges them as they were placed, on each grid. Shapes that miss the map, and a long edge in the map's own CRS, get a new job's refusal.
+From another CRS, a long edge has become even pieces that are cut at the map's edge, or that run for over 2,000 km. Such shapes fail the job, even [some sound ones](bug-h325-sound-jobs-fail-in-an-upgrade.md).
+A region carries a mark of its long edge. That now fails the job, or refuses a later one with `job:ID`, where it gave a warning.
+A request with `points` or `candidates` beside a set keeps only the set's name. So the set is placed again, and compared with the job's regions.
 
-**Test.** `test_h322_` in `tests/regressions/test_pending_shapes_in_an_upgrade.py`, with a control case.
+**What was tried.** At first, a job failed if its shapes touched half of 16 columns across the map. That failed sound roads, and passed all four long edges that we then tried on a map of Fiji in UTM.
+
+**What it cannot see.** A set that was purged meanwhile, `candidates` beside `job:ID`, and polygons that were sent as `points` without radii: those jobs give right figures for the shapes that were sent. Nor a long edge on a map of a few hundred cells, or beyond 84 degrees of latitude.
+
+**Cost.** Not timed. Before each attempt at such a job, its control node reads its shapes once more, and places its points or candidates again.
+
+**Test.** `test_h322_` in `tests/regressions/test_pending_shapes_in_an_upgrade.py`, with a control case, and `test_pending_as_fresh.py` beside it.

@@ -6,6 +6,8 @@
 
 **Cause.** `submit_census` calls `check_no_idle_options` before admission looks up the key. The refusal of `regions` beside `points` comes too early in the same way.
 
-**Fix.** Admission now gives the refusal of an idle option, after it has looked up the key. That of `regions` beside `points` still comes first.
+**Fix.** Admission now gives the refusal of an idle option, after it has looked up the key. So it does for `regions` beside `points`. A refused request with regions gets its `region_field` before it is hashed, as the accepted one did.
 
-**Test.** `test_h324_` in `tests/regressions/test_repeats_across_an_upgrade.py`, with a control case.
+**Test.** `test_h324_` in `tests/regressions/test_repeats_across_an_upgrade.py`, with a control case, and the repeats in `test_pending_as_fresh.py` beside it.
+
+**Cost.** Such a refusal waits for the ledger. That was not timed.

@@ -8,4 +8,10 @@
 
 **Fix, in part.** A mask or zones fail a job only if they hold such a code. The `change` is open: 7bab56d9 wrote the first map's saved legend into the request, so its record equals that of a job which must be refused.
 
+**Why the rest stays.** We sent 7bab56d9 both forms of that `change`, and its two records held the same request, byte for byte.
+Likewise, a road from 179.2 to -179.2 degrees and one with a vertex at 0 between them were placed on a map in UTM as the same bytes, yet only the first is refused today.
+Only hashes of what was sent differ. So no rule on the job's record can run the one and fail the other, and we fail both. A shape in degrees with a long straight edge that leaves a projected map fails for that reason, as does a polygon that ends exactly at the map's edge, within a cell, or is the map's outline.
+
+**Cost.** Those jobs must be submitted again.
+
 **Test.** `test_h325_` in `tests/regressions/test_sound_jobs_in_an_upgrade.py`, with a control case.

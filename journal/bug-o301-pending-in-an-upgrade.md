@@ -6,7 +6,7 @@
 
 **Cause.** As the tester read it, these rules and refusals apply only at admission (`resolve.cpp`, `placer.cpp`). `EarlierRecords` corrects nothing of a pending job but its window's axes. Such a job should be admitted again, or fail with a reason. The changelog tells users to repeat stored results, but these are computed after the upgrade.
 
-**Fix.** A job's record says which format admitted it. Any other is judged again before each attempt (`admission/earlier_jobs.h`), by the checks of codes and places that admission has. It fails with their reason, or if a saved legend would now leave out cells that it counts.
+**Fix.** A job's record says which format admitted it. One without that is judged again before each attempt (`admission/earlier_jobs.h`), by the checks of codes and places that admission has. It fails with their reason, or if a saved legend would now leave out cells that it counts.
 We did not rewrite such a request, since a long one is in the store, and zones are already placed. Failing every earlier job would have been simpler, but nearly all of them are sound.
 
 **Test.** `test_o301_` in `tests/regressions/test_pending_in_an_upgrade.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** `result` in `control/check/needs.cpp` asks for the copy of `regions_key`, but not for those of `further_regions_keys`, which `find_on_grid` reads. A moved store is checked by the same list.
 
-**Fix.** The check needs each grid's polygons. A job's end still looks only for the first grid's. 7bab56d9 kept only the first grid's. Its keys have no label of a grid, so those may be absent.
+**Fix.** The check needs each grid's polygons. A job's end looks for each grid's too, and has the other nodes do so. 7bab56d9 kept only the first grid's. Its keys have no label of a grid, so those may be absent.
 
 **Test.** `test_o308_` in `tests/regressions/test_unchecked_further_grids.py`.

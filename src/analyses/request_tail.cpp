@@ -140,6 +140,11 @@ std::string with_tail_left_in_store(std::string request, const std::string& key)
   return std::string(json_of_request(request)) + tail.text();
 }
 
+Result<PlacedChanges> placed_changes_in(std::string_view request, const std::string& folder,
+                                        Store& store) {
+  return load(Tail(request), folder, store);
+}
+
 Result<double> cost_of_tail(std::string_view request, const std::string& folder, const MapInfo& map,
                             const Rect& rect) {
   TRY_ASSIGN(const PlacedChanges placed, decode_changes(changes_on(folder, Tail(request).body)));

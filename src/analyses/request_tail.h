@@ -39,6 +39,10 @@ struct ChangesOnMaps {
 // A long tail is not sent with each task. Workers read it once from the request under this key.
 [[nodiscard]] std::string with_tail_left_in_store(std::string request, const std::string& key);
 
+// As they lie on the map in that folder.
+[[nodiscard]] Result<PlacedChanges> placed_changes_in(std::string_view request,
+                                                      const std::string& folder, Store& store);
+
 // As cost_of_drawing, for the map in that folder. Requires: the tail is not left in the store.
 [[nodiscard]] Result<double> cost_of_tail(std::string_view request, const std::string& folder,
                                           const MapInfo& map, const Rect& rect);

@@ -2,6 +2,7 @@
 
 #include "api/geojson_body.h"
 #include "base/bytes.h"
+#include "census/idle_options.h"
 #include "edits/shapes.h"
 #include "net/sha256.h"
 
@@ -45,18 +46,16 @@ Result<JobBody> parse_job_body(std::string text) {
   }
   TRY_ASSIGN(const JsonView whole, JsonView::of_object(text));
   std::string_view regions;
-  bool has_regions = false;
+  bool names_regions = false;
   SentShapes shapes;
   std::string rest = "{";
   for (auto member = whole.begin(); member != whole.end(); ++member) {
     const std::string key = member.key().string();
     const bool gives_regions =
         (key == "regions" || key == "points" || key == "candidates") && !(*member).is_null();
-    if (gives_regions && std::exchange(has_regions, true)) {
-      return fail(
-          Problem::bad_input,
-          R"(A job has only one of "regions", "points" and "candidates"; leave the others out.)");
-    }
+    if (gives_regions &&
+        ((*member).is_object() ? !regions.empty() : std::exchange(names_regions, true)))
+      return has_two_kinds_of_regions();
     if (gives_regions && (*member).is_object()) {
       regions = (*member).text();
     } else if ((*member).is_object() && shape_use_named(key)) {
@@ -77,6 +76,13 @@ Result<JobBody> parse_job_body(std::string text) {
   const size_t start = regions.data() - text.data();
   body.geojson = cut_down(std::move(text), start, regions.size());
   return body;
+}
+
+Result<> check_all_is_used(const Json& request, const SharedGeoJson& geojson) {
+  for (const char* key : {"regions", "points"}) {
+    if (geojson && !request.value(key, Json()).is_null()) return has_two_kinds_of_regions();
+  }
+  return check_no_idle_options(request);
 }
 
 bool may_hold_geojson(std::string_view body) {

@@ -8,6 +8,10 @@ namespace patchcensus {
 // A large body takes long, so this is not for the loop's thread.
 [[nodiscard]] Result<JobBody> parse_job_body(std::string text);
 
+// Refuses a parsed body of which a part would be ignored. Earlier releases accepted those, so a
+// job's idempotency key is looked up first.
+[[nodiscard]] Result<> check_all_is_used(const Json& request, const SharedGeoJson& geojson);
+
 // As problem_response, but with 413 for a body that parse_job_body found too long.
 [[nodiscard]] Response refusal_of_job(const Error& error);
 

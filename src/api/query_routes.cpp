@@ -2,7 +2,6 @@
 #include "api/content_coding.h"
 #include "api/job_body.h"
 #include "api/routes.h"
-#include "census/idle_options.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
@@ -27,7 +26,7 @@ Response response_to(Result<std::string> answer) {
 
 Result<JobBody> parse_query(std::string text) {
   TRY_ASSIGN(JobBody body, parse_job_body(std::move(text)));
-  TRY(check_no_idle_options(body.request));
+  TRY(check_all_is_used(body.request, body.geojson));
   if (body.geojson || !body.request.value("regions", Json()).is_null()) {
     name_region_field(body.request);
   }

@@ -4,7 +4,6 @@
 #include "api/routes.h"
 #include "base/text.h"
 #include "census/edit_options.h"
-#include "census/idle_options.h"
 
 namespace patchcensus {
 namespace {
@@ -29,7 +28,8 @@ bool needs_its_maps(const Json& request, const LiveRecords& live) {
     // Only the manifest tells whether a legend fits, or how much a part of the map is distorted.
     const bool has_a_window = request.contains("window") || request.contains("bbox") ||
                               request.value("kind", Json()) == "focal";
-    if (request.contains("legend") || (has_a_window && map->record.distortion.spoils().any()))
+    if (request.contains("legend") || map->record.may_have_codes_in_doubt ||
+        (has_a_window && map->record.distortion.spoils().any()))
       return true;
   }
   return needs_placing(request) || !request.value("regions", Json()).is_null() || is_pattern ||
@@ -67,8 +67,10 @@ void submit(const Call& call, bool is_import, const JobPolygons& polygons = {}) 
     call.refuse(status.error());
   };
   // Admission gives that refusal, unless the key has made a job already.
-  if (const auto used = is_import ? Result<>() : check_no_idle_options(*call.body); !used) {
+  if (const auto used = is_import ? Result<>() : check_all_is_used(*call.body, geojson); !used) {
     submission.regions = fail(used.error());
+    if (geojson || !submission.request.value("regions", Json()).is_null())
+      name_region_field(submission.request);  // As that job's request was hashed.
   } else if (!is_import && (geojson || needs_its_maps(*call.body, call.context().live()))) {
     submission.pulse = std::make_shared<Pulse>();
     call.exchange->when_gone([pulse = submission.pulse] { pulse->call_off(); });

@@ -34,6 +34,14 @@ std::vector<Code> codes_in_doubt(const MapInfo& map, std::span<const Code> class
 
 }  // namespace
 
+bool may_have_codes_in_doubt(const MapInfo& map) {
+  std::vector<Code> codes;
+  for (const KnownLegend& product : known_legends())
+    codes.insert(codes.end(), product.no_data_codes.begin(), product.no_data_codes.end());
+  for (const auto& [code, style] : map.legend) codes.push_back(code);
+  return !codes_in_doubt(map, codes).empty();
+}
+
 Result<> check_earlier_import(const Job& job, const MapInfo& map, std::span<const Code> classes) {
   const Reclass& rules = job.asked_reclass();
   for (const Code code : codes_in_doubt(map, classes)) {

@@ -9,6 +9,9 @@
 
 namespace patchcensus {
 
+// Whether any cells could make it so.
+[[nodiscard]] bool may_have_codes_in_doubt(const MapInfo& map);
+
 // Refuses a job that would count such a code, unless a rule or the job's legend names it.
 [[nodiscard]] Result<> check_earlier_import(const Job& job, const MapInfo& map,
                                             std::span<const Code> classes);

@@ -59,4 +59,10 @@ Result<> check_no_idle_options(const Json& request) {
   return {};
 }
 
+tl::unexpected<Error> has_two_kinds_of_regions() {
+  return fail(
+      Problem::bad_input,
+      R"(A job has only one of "regions", "points" and "candidates"; leave the others out.)");
+}
+
 }  // namespace patchcensus

@@ -10,4 +10,6 @@ namespace patchcensus {
 // takes any JSON object, and leaves whatever is malformed to the job's own checks.
 [[nodiscard]] Result<> check_no_idle_options(const Json& request);
 
+[[nodiscard]] tl::unexpected<Error> has_two_kinds_of_regions();
+
 }  // namespace patchcensus

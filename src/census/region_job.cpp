@@ -9,6 +9,7 @@
 #include "metrics/catalogue.h"
 #include "raster/sandboxed/placing.h"
 #include "regions/box.h"
+#include "regions/plane.h"
 
 namespace patchcensus {
 namespace {
@@ -146,7 +147,14 @@ Result<> check_region_options(const Job& job, const MapInfo& map) {
   return check_result_size(job, grid.squares());
 }
 
+Result<> check_none_goes_the_long_way(const RegionSet& set) {
+  const auto found = std::ranges::find_if(set.regions(), &Region::goes_the_long_way);
+  if (found == set.regions().end()) return {};
+  return fail(Problem::bad_input, "The region '{}' {}", found->name, about_edge_in_doubt);
+}
+
 Result<> check_regions(const RegionSet& set, const Job& job, const MapInfo& map) {
+  TRY(check_none_goes_the_long_way(set));
   const auto map_cells = static_cast<double>(map.rect().cell_count());
   if (set.covered_cells() > std::max(cells_always_allowed, max_coverings * map_cells)) {
     return fail(Problem::bad_input,

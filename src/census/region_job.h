@@ -60,4 +60,7 @@ inline constexpr std::array few_metrics{"np", "ca", "ta", "pland", "area_mn", "e
 // job that names no metrics gets `few_metrics`.
 [[nodiscard]] std::vector<std::string> metrics_for_regions(const Job& job, size_t regions);
 
+// Only earlier releases have placed such a region.
+[[nodiscard]] Result<> check_none_goes_the_long_way(const RegionSet& set);
+
 }  // namespace patchcensus

@@ -87,7 +87,8 @@ void EarlierRecords::on_poll() {
   };
   const Stored<MapRecord>* next = nullptr;
   for (const auto& [name, map] : context_.live().maps) {
-    if (!may_be_outdated(map.record) || !is_due(map.record.folder)) continue;
+    if ((map.record.has_judged_codes && !may_be_outdated(map.record)) || !is_due(map.record.folder))
+      continue;
     if (next == nullptr || rank(map) < rank(*next)) next = &map;
   }
   if (next != nullptr) correct(next->record.folder, *next);

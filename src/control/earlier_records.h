@@ -4,7 +4,7 @@
 // read transposed (grid/way_round.h). Only the manifest can tell. So a node reads the manifest for
 // each record that has not been corrected, and rewrites the record:
 //
-//     a map          gets the grid that its import would record today, and keeps its revision
+//     a map          gets what its import would record today, and keeps its revision
 //     a pending job  has its window transposed, if its map is
 //
 // The rest of the control node needs only the two questions below.

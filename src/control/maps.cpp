@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "census/class_options.h"
+#include "census/earlier_imports.h"
 #include "census/fit_to_map.h"
 #include "control/earlier_records.h"
 #include "control/freed_names.h"
@@ -96,7 +97,8 @@ Result<Stored<MapRecord>> find_map(const Visible& live, const std::string& name)
 }
 
 void describe_grid(MapRecord& record, const MapInfo& map) {
-  record.has_current_grid = true;
+  record.has_current_grid = record.has_judged_codes = true;
+  record.may_have_codes_in_doubt = may_have_codes_in_doubt(map);
   record.shape = map.shape;
   record.cell = map.cell_on_the_map();
   record.transform = map.transform;

@@ -47,7 +47,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version,
                                                 cell, transform, lon_lat, size_bytes, imported_ms,
                                                 accepted, legend, generation, named, wraps,
                                                 turn_cols, has_current_grid, shown, is_cylindrical,
-                                                spacing, distortion)
+                                                spacing, distortion, has_judged_codes,
+                                                may_have_codes_in_doubt)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegionSetRecord, name, owner, upload_id, features,
                                                 size_bytes, checksum, stored_ms, is_paged,
                                                 generation, is_private)

@@ -123,6 +123,10 @@ struct MapRecord {
 
   // False in the records of earlier releases. See control/earlier_records.h.
   bool has_current_grid = false;
+  bool has_judged_codes = false;
+
+  // Whether only its manifest tells if a job must be asked about them (census/earlier_imports.h).
+  bool may_have_codes_in_doubt = true;
 
   uint64_t size_bytes = 0;
   int64_t imported_ms = 0;

@@ -79,14 +79,12 @@ std::vector<std::string> warnings_about(const RegionSet& set, const MapInfo& map
   std::vector<std::string> empty;
   std::vector<std::string> partly_off;
   std::vector<std::string> merged;
-  std::vector<std::string> long_way;
   for (size_t i = 0; i < set.size(); ++i) {
     const Region& region = set.regions()[i];
     if (!has_cells[i]) empty.push_back(fmt::format("'{}'", region.name));
     if (has_cells[i] && region.is_partly_off_the_map)
       partly_off.push_back(fmt::format("'{}'", region.name));
     if (region.is_merged) merged.push_back(fmt::format("'{}'", region.name));
-    if (region.goes_the_long_way) long_way.push_back(fmt::format("'{}'", region.name));
   }
   std::vector<std::string> warnings;
   const auto is_on_the_map = [&](const Region& region) { return lies_on_the_map(region, map); };
@@ -123,12 +121,6 @@ std::vector<std::string> warnings_about(const RegionSet& set, const MapInfo& map
         "Features that share a name were merged into one region: {}; to keep them apart, choose a "
         "--region-field whose values are unique.",
         some_of(merged)));
-  }
-  if (!long_way.empty()) {
-    warnings.push_back(fmt::format(
-        "An edge of over 180 degrees of longitude was taken the long way round the Earth in: {}; "
-        "to cross the antimeridian, write 183 for -177, or split the polygon at 180.",
-        some_of(long_way)));
   }
   return warnings;
 }

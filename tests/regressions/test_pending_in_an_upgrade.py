@@ -1,9 +1,12 @@
 """Jobs that an earlier release accepted, and that this one runs."""
 
+import base64
 import json
 
 import numpy as np
 import pytest
+from cluster.test_full_ledger import call_etcd
+from local_cluster import eventually
 
 from .test_across_releases import X0, Y0, Releases, ask, land, tif
 
@@ -86,6 +89,10 @@ def upgraded(new_cluster, program_of_0_3_0, tmp_path):
 
 def test_o309_a_plain_job_on_such_a_map_is_refused_before_it_is_accepted(upgraded):
     assert ask(upgraded[0], "POST", "/v1/jobs", json={"raster": "old"}).status_code == 400
+    cluster = upgraded[0]
+    eventually(lambda: b'"has_judged_codes":true' in base64.b64decode(call_etcd(cluster, "range", key=b"live/maps/old").json()["kvs"][0]["value"]))
+    assert cluster.wait(cluster.submit({"raster": "sound"}))["state"] == "done"
+    assert "kept 48 as a class" in ask(cluster, "POST", "/v1/jobs", json={"raster": "old"}).text
 
 
 def test_o304_a_cluster_asks_too_and_a_saved_legend_answers(upgraded):

@@ -272,6 +272,7 @@ Result<RegionSet> regions_for(const TaskScope* scope, const Order& order, const 
   TRY_ASSIGN(RegionSet set, packed.is_transposed()
                                 ? fetch_transposed_region_set(store, order.regions_key, map, window)
                                 : fetch_region_set(store, order.regions_key, window));
+  TRY(check_none_goes_the_long_way(set));
   return with_buffers_measured_on(as_measured_by(job, map), window, std::move(set));
 }
 

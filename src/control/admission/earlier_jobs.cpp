@@ -1,15 +1,21 @@
 #include "control/admission/earlier_jobs.h"
 
 #include "analyses/layer_orders.h"
+#include "analyses/regions/region_attachments.h"
 #include "analyses/request_tail.h"
 #include "census/class_options.h"
+#include "census/earlier_imports.h"
 #include "census/fit_to_map.h"
-#include "census/imported_map.h"
+#include "census/idle_options.h"
+#include "census/region_job.h"
+#include "census/region_rows.h"
 #include "census/same_codes.h"
 #include "census/zones.h"
+#include "control/admission/earlier_shapes.h"
 #include "control/admission/maps_agree.h"
 #include "control/admission/saved_legends.h"
 #include "control/scheduling/ending.h"
+#include "store/memory_store.h"
 
 namespace patchcensus {
 namespace {
@@ -25,18 +31,19 @@ tl::unexpected<Error> ignores_legend_of(std::string_view what) {
 }
 
 Result<Resolved> as_resolved(const JobRecord& job, const Order& order,
-                             const LegendsOfJob& legends) {
+                             std::span<const std::string> legends) {
   Json request = Json::parse(json_of_request(order.request), nullptr, false);
   if (request.is_object()) request.erase(map_legends);
   Resolved resolved{.has_layers = job.has_layers};
-  const Json of_first = joint_legend(legends.of_maps.front(), "");
+  const Json of_first = joint_legend(legends.front(), "");
   resolved.names_a_legend =
       request.contains("legend") && (job.has_layers || request["legend"] != of_first);
   TRY_ASSIGN(resolved.job, read_job(std::move(request)));
   for (size_t i = 0; i < job.maps.size(); ++i) {
     MapRecord& map = resolved.maps.emplace_back().record;
     map.name = job.maps[i].name;
-    map.legend = legends.of_maps[i];
+    map.folder = job.maps[i].folder;
+    map.legend = legends[i];
   }
   return resolved;
 }
@@ -69,89 +76,160 @@ Result<> check_takes_legend(const Resolved& resolved, const Order& order, const 
   return {};
 }
 
-// The job has its shapes only as they were placed, which no longer shows an edge of over 180
-// degrees.
-bool may_go_the_long_way(const ShapeIndex& shapes, const Rect& map) {
-  constexpr int64_t strips = 16;
-  int64_t touched = 0;
-  for (int64_t strip = 0; strip < strips; ++strip) {
-    touched +=
-        shapes.may_touch({map.cols * (2 * strip + 1) / (2 * strips), 0, 1, map.rows}) ? 1 : 0;
+Result<> check_shapes(Store& store, const Resolved& resolved, const Order& order,
+                      std::span<const PlacedMap> maps) {
+  std::set<std::string> grids;
+  std::set<Code> codes;
+  for (size_t i = 0; i < maps.size(); ++i) {
+    const MapFacts& facts = *maps[i].facts;
+    Job job = resolved.job;
+    MapInfo map = facts.info;
+    TRY(fit_to_map(job, map));
+    if (grids.insert(facts.grid_key).second) {
+      TRY_ASSIGN(const auto changes, placed_changes_in(order.request, order.map_folders[i], store));
+      TRY(check_earlier_shapes(changes, map));
+      for (const Pen& pen : changes.edits.pens) codes.insert(pen.code);
+    }
+    if (resolved.has_layers || i + 1 == maps.size())
+      TRY(check_codes_of_edits(codes, job.reclass, {map, facts.classes}));
   }
-  return 2 * touched >= strips;
+  return {};
 }
 
-Result<> check_edits_and_mask(Store& store, const Resolved& resolved, const Order& order,
-                              std::span<const PlacedMap> maps, const std::string& legend_of_mask) {
-  if (!needs_placing(resolved.job.request)) return {};
-  Job job = resolved.job;
-  MapInfo first = maps.front().facts->info;
-  TRY(fit_to_map(job, first));
-  const OpenMap open = [&](const std::string& folder) -> Result<std::shared_ptr<const PackedMap>> {
-    return open_imported_map(borrowed(store), folder);
-  };
-  TRY_ASSIGN(const OpenChanges changes,
-             changes_in(order, job, first, store, open, /*is_root=*/true));
-  for (const PlacedMap& map : resolved.has_layers ? maps : maps.last(1)) {
-    TRY(check_codes_of_edits(changes.indexed->classes, job.reclass,
-                             {map.facts->info, map.facts->classes}));
-  }
-  if (may_go_the_long_way(changes.indexed->edits, first.rect()) ||
-      may_go_the_long_way(changes.indexed->barriers, first.rect())) {
-    return fail(Problem::bad_input,
-                "Its shapes span half of the map, as they would if they had been drawn the long "
-                "way round the Earth; submit it again.");
-  }
-  const auto mask = mask_of(job);
-  if (!mask) return {};
-  for (const Code code : held_and_ruled(legend_of_mask, codes_of(*changes.mask).classes)) {
-    if (!mask->rule.singles.contains(code) && reclassed(mask->rule, code) != no_data)
+Result<> check_mask(const Reclass& rule, const MapFacts& mask, const std::string& saved) {
+  for (const Code code : held_and_ruled(saved, mask.classes)) {
+    if (rules_of(saved).at(code) == no_data && !rule.singles.contains(code) &&
+        reclassed(rule, code) != no_data)
       return ignores_legend_of("its mask");
   }
-  return check_codes_of_mask(mask->rule, codes_of(*changes.mask));
+  return check_codes_of_mask(rule, {mask.info, mask.classes});
+}
+
+Result<> check_zones(Store& store, const Job& job, const MapRecord& zones) {
+  TRY_ASSIGN(const auto facts, read_facts(store, zones.folder));
+  std::vector<Code> codes = facts->classes;
+  if (picks_regions(job)) {
+    std::erase_if(codes, [picked = names_picked_by(job)](Code code) {
+      return std::ranges::count(picked, std::to_string(code)) == 0;
+    });
+  }
+  for (const Code code : held_and_ruled(zones.legend, codes)) {
+    if (rules_of(zones.legend).at(code) == no_data) return ignores_legend_of("its zones");
+  }
+  return check_earlier_zones(facts->info, codes);
+}
+
+// Releases may round differently, and measure a buffer in other ways.
+bool are_the_same(const RegionSet& ours, const RegionSet& theirs) {
+  if (!std::ranges::equal(ours.regions(), theirs.regions(), {}, &Region::name, &Region::name))
+    return false;
+  for (size_t i = 0; i < ours.size(); ++i) {
+    const auto place_in = [i](const RegionSet& set) {
+      const auto& disc = set.disc_of(i);
+      return disc ? Box{disc->centre, disc->centre} : box_of(set.box_of(i));
+    };
+    const Box a = place_in(ours);
+    const Box b = place_in(theirs);
+    if (std::max({std::abs(a.min.x - b.min.x), std::abs(a.min.y - b.min.y),
+                  std::abs(a.max.x - b.max.x), std::abs(a.max.y - b.max.y)}) > 1)
+      return false;
+  }
+  return true;
+}
+
+// Earlier releases took "points" or "candidates" in place of a set that was named beside them. The
+// request keeps only that name, so the set is placed again, and compared with what the job holds.
+Result<bool> holds_what_it_names(Store& store, const JobRecord& record, Placing placing) {
+  placing.resolved.maps.resize(placing.resolved.maps_per_layer());
+  Job& job = placing.resolved.job;
+  for (const ShapeUse use : all_shape_uses) job.request.erase(name_of(use));
+  Placer placer(store);
+  TRY_ASSIGN(const auto placed, placer.place(placing, reserve_nothing));
+  MapInfo map = placed.front().facts->info;
+  if (has_region_table(job)) {
+    MemoryStore scratch;
+    TRY_ASSIGN(const auto named, placer.pages_for(placing, map, scratch, "", reserve_nothing));
+    TRY_ASSIGN(const auto held, fetch_directory(store, record.regions_key));
+    return std::ranges::equal(named.pages, held.pages, {}, &SetPage::checksum, &SetPage::checksum);
+  }
+  TRY(fit_to_map(job, map));
+  const Rect window = job.frame(map).bounds;
+  TRY_ASSIGN(const RegionSet held,
+             placed.front().facts->is_transposed
+                 ? fetch_transposed_region_set(store, record.regions_key, map, window)
+                 : fetch_region_set(store, record.regions_key, window));
+  return are_the_same(*placed.front().regions, held);
+}
+
+Result<> check_named_regions(Store& store, const JobRecord& record, const Resolved& resolved,
+                             const RecordsOfJob& records) {
+  const Job& job = resolved.job;
+  const Placing placing{.resolved = resolved, .set = records.set, .zones = records.zones};
+  const bool names_no_points =
+      job_with_regions(job.request) || job.region_set.starts_with(zones_prefix);
+  if (names_no_points && !job.radii.empty()) return has_two_kinds_of_regions();
+  if (records.zones) TRY(check_zones(store, job, *records.zones));
+  const bool may_have_others = !job.radii.empty() || job.request.contains("to_class");
+  if (!may_have_others || !placing.has_polygons() || !record.paged_set.empty()) return {};
+  TRY_ASSIGN(const bool is_sound, holds_what_it_names(store, record, placing));
+  return is_sound ? Result<>() : has_two_kinds_of_regions();
 }
 
 Result<> check_as_if_new(Store& store, const JobRecord& job, const Order& order,
-                         const LegendsOfJob& legends) {
-  TRY_ASSIGN(const Resolved resolved, as_resolved(job, order, legends));
+                         const RecordsOfJob& records) {
+  TRY_ASSIGN(const Resolved resolved, as_resolved(job, order, records.legends));
   std::vector<PlacedMap> maps(job.maps.size());
   for (size_t i = 0; i < maps.size(); ++i) {
     TRY_ASSIGN(maps[i].facts, read_facts(store, job.maps[i].folder));
     TRY(check_takes_legend(resolved, order, resolved.maps[i].record, *maps[i].facts));
   }
   TRY(check_maps_agree(resolved, maps));
-  if (!legends.of_zones.empty()) {
-    TRY_ASSIGN(const auto zones, read_facts(store, legends.zones_folder));
-    if (!held_and_ruled(legends.of_zones, zones->classes).empty())
-      return ignores_legend_of("its zones");
-  }
-  return check_edits_and_mask(store, resolved, order, maps, legends.of_mask);
+  TRY(check_named_regions(store, job, resolved, records));
+  if (needs_placing(resolved.job.request)) TRY(check_shapes(store, resolved, order, maps));
+  const auto mask = mask_of(resolved.job);
+  if (!mask) return {};
+  TRY_ASSIGN(const auto facts, read_facts(store, job.further_inputs.at(0).folder));
+  return check_mask(mask->rule, *facts, records.legend_of_mask);
 }
 
 }  // namespace
 
-LegendsOfJob legends_saved_for(const JobRecord& job, const LiveRecords& live) {
+RecordsOfJob records_of(const JobRecord& job, const LiveRecords& live) {
   const auto saved_with = [&](const BoundMap& bound) {
     const MapRecord* map = record_of_version(live, bound.version);
     return map != nullptr ? map->legend : "";
   };
-  LegendsOfJob legends;
-  for (const BoundMap& map : job.maps) legends.of_maps.push_back(saved_with(map));
-  if (!job.further_inputs.empty()) legends.of_mask = saved_with(job.further_inputs.front());
+  RecordsOfJob records;
+  for (const BoundMap& map : job.maps) records.legends.push_back(saved_with(map));
+  if (!job.further_inputs.empty()) records.legend_of_mask = saved_with(job.further_inputs.front());
   const Json request = Json::parse(json_of_request(job.request), nullptr, false);
-  const bool names_a_set = request.contains("regions") && request["regions"].is_string();
-  const std::string set = names_a_set ? request["regions"].get<std::string>() : "";
-  if (!set.starts_with(zones_prefix)) return legends;
-  if (const auto* zones = find_in(live.maps, set.substr(zones_prefix.size()))) {
-    legends.of_zones = zones->record.legend;
-    legends.zones_folder = zones->record.folder;
+  if (!request.contains("regions") || !request["regions"].is_string()) return records;
+
+  // A job has only the name, which meant the last version from before it.
+  const std::string name = request["regions"];
+  const auto consider_map = [&](const MapRecord& map) {
+    if (std::string(zones_prefix) + map.name == name && map.imported_ms <= job.submitted_ms &&
+        (!records.zones || map.imported_ms > records.zones->imported_ms))
+      records.zones = map;
+  };
+  const auto consider_set = [&](const RegionSetRecord& set) {
+    if (set.name == name && set.stored_ms <= job.submitted_ms &&
+        set.stored_ms >= records.set.stored_ms)
+      records.set = set;
+  };
+  for (const auto& [id, deleted] : live.trash) {
+    if (deleted.record.purged || deleted.record.deleted_ms < job.submitted_ms) continue;
+    consider_map(deleted.record.map);
+    consider_set(deleted.record.region_set);
   }
-  return legends;
+  for (const auto& [key, map] : live.maps) consider_map(map.record);
+  for (const auto& [key, set] : live.region_sets) consider_set(set.record);
+  return records;
 }
 
 Result<> check_earlier_job(Store& store, const JobRecord& job, const Order& order,
-                           const LegendsOfJob& legends) {
-  return check_as_if_new(store, job, order, legends).map_error([](Error error) {
+                           const RecordsOfJob& records) {
+  return check_as_if_new(store, job, order, records).map_error([](Error error) {
     if (error.problem == Problem::bad_input)
       error.message.insert(0, "An earlier release accepted this job. ");
     return error;

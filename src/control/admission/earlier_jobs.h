@@ -7,18 +7,20 @@
 
 namespace patchcensus {
 
-// Each legend is as in a MapRecord.
-struct LegendsOfJob {
-  std::vector<std::string> of_maps;
-  std::string of_mask;
-  std::string of_zones;
-  std::string zones_folder;
+// What the ledger has of a job's inputs. Each legend is as in a MapRecord.
+struct RecordsOfJob {
+  std::vector<std::string> legends;
+  std::string legend_of_mask;
+
+  // What its "regions" meant when it was submitted, unless that has left the trash.
+  std::optional<MapRecord> zones;
+  RegionSetRecord set;
 };
 
-[[nodiscard]] LegendsOfJob legends_saved_for(const JobRecord& job, const LiveRecords& live);
+[[nodiscard]] RecordsOfJob records_of(const JobRecord& job, const LiveRecords& live);
 
 // Reads the store.
 [[nodiscard]] Result<> check_earlier_job(Store& store, const JobRecord& job, const Order& order,
-                                         const LegendsOfJob& legends);
+                                         const RecordsOfJob& records);
 
 }  // namespace patchcensus

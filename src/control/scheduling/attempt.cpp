@@ -37,6 +37,16 @@ bool has_parts(const Outcome& outcome) {
   return !outcome.outputs.empty() || !outcome.entries.parts.empty();
 }
 
+// Those of which its result keeps a copy. Earlier releases gave no labels, and kept only the first.
+std::set<std::string> keys_of_polygons(const JobRecord& job) {
+  if (job.regions_key.empty()) return {};
+  std::set<std::string> keys{job.regions_key};
+  for (const auto& [map_name, key] : job.further_regions_keys) {
+    if (has_label_of_grid(key)) keys.insert(key);
+  }
+  return keys;
+}
+
 // The job has every output that it asked for, and the store has every part of those and its result.
 Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::string& folder,
                                const Outcome& outcome) {
@@ -47,13 +57,8 @@ Result<> check_result_is_whole(Store& store, const JobRecord& job, const std::st
     }
   }
   TRY(check_whole(store, folder, outcome.outputs, outcome.entries));
-  if (job.regions_key.empty()) return {};
-  std::set<std::string> keys{job.regions_key};
-  for (const auto& [map_name, key] : job.further_regions_keys) {
-    if (has_label_of_grid(key)) keys.insert(key);
-  }
   bool has_all = true;
-  for (const std::string& key : keys) {
+  for (const std::string& key : keys_of_polygons(job)) {
     auto has_polygons = check_slices_are_present(store, key_of_copy(key, folder));
     if (has_polygons) continue;
     if (is_outage(has_polygons.error())) return has_polygons;
@@ -150,13 +155,13 @@ void Attempt::load_request() {
 }
 
 void Attempt::judge_again() {
-  if (job_.record.admitted_by == format_version || job_.record.maps.empty()) return compute();
+  if (job_.record.admitted_by != 0 || job_.record.maps.empty()) return compute();
   waiting_since_ = context_.loop.now();
   is_loading_request_ = true;
   call_store(
       [&store = context_.store, job = job_.record, order = order(),
-       legends = legends_saved_for(job_.record, context_.live())] {
-        return check_earlier_job(store, job, order, legends);
+       records = records_of(job_.record, context_.live())] {
+        return check_earlier_job(store, job, order, records);
       },
       [this](const Result<>& judged) {
         if (retries(judged, &Attempt::judge_again)) return;
@@ -299,7 +304,7 @@ void Attempt::prove_saved() {
     on_saved(stored.map([] { return Manifest{}; }));
   };
   std::vector keys{has_parts(*result_) ? folder : result_key(folder)};
-  if (const std::string& polygons = job_.record.regions_key; !polygons.empty())
+  for (const std::string& polygons : keys_of_polygons(job_.record))
     keys.push_back(key_of_copy(polygons, folder));
   prove_stored(context_, keys, while_alive(look), while_alive(on_outcome));
 }

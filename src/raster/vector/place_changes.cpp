@@ -127,8 +127,8 @@ Result<Shapes> place(Shapes shapes, const MapInfo& map, const std::optional<Plan
     TRY(move_lines(shapes, way.to_map, way.map, map, growth.next_step()));
   }
   shapes.crs.clear();
-  if (any_line_meets(shapes, map) || any_meets(shapes.areas, map)) return shapes;
-  return none_on_the_map();
+  TRY(check_any_on_the_map(shapes, map));
+  return shapes;
 }
 
 Result<Shapes> place_points(Shapes shapes, const MapInfo& map, const std::optional<Plane>& shared) {
@@ -197,6 +197,11 @@ Result<PlacedChanges> place_here(GivenChanges given, const MapInfo& map,
 }
 
 }  // namespace
+
+Result<> check_any_on_the_map(const Shapes& placed, const MapInfo& map) {
+  if (any_line_meets(placed, map) || any_meets(placed.areas, map)) return {};
+  return none_on_the_map();
+}
 
 Result<CrsPair> way_between(const std::string& from, const std::string& to) {
   if (to.empty()) return CrsPair();
