@@ -1,6 +1,6 @@
 # R302: `--geoparquet` beside a CSV table was ignored
 
-Found by the independent test of the core's numbers.
+It was a lead of the independent test of the core's numbers.
 
 **How it showed.** `run --patches table.csv --geoparquet` wrote the same table as without the option, and said nothing.
 
