@@ -6,15 +6,27 @@ export interface Year {
   map: MapEntry;
 }
 
-const LAST_YEAR_IN_A_NAME = /^(.*\D)?((?:1[6-9]|2[0-2])\d\d)(\D.*)?$/;
+/** Each year in the map's name, and the name with a star in its place. */
+function yearsIn({ name }: MapEntry) {
+  return [...name.matchAll(/\d+/g)]
+    .filter(([digits]) => /^(1[6-9]|2[0-2])\d\d$/.test(digits))
+    .map(({ 0: year, index }) => ({
+      year,
+      name: `${name.slice(0, index)}*${name.slice(index + 4)}`,
+    }));
+}
 
 /** By a name such as "brazil_*". Each has at least two years, the earliest first. */
 export function seriesIn(maps: MapEntry[]): Map<string, Year[]> {
   const found = new Map<string, Year[]>();
+  const counts = new Map<string, number>();
+  for (const { name } of maps.flatMap(yearsIn)) counts.set(name, (counts.get(name) ?? 0) + 1);
   for (const map of maps) {
-    const [, before = "", year, after = ""] = LAST_YEAR_IN_A_NAME.exec(map.name) ?? [];
-    const name = `${before}*${after}`;
-    if (year) found.set(name, [...(found.get(name) ?? []), { year: Number(year), map }]);
+    const { name, year } =
+      yearsIn(map)
+        .filter(({ name }) => counts.get(name)! > 1)
+        .at(-1) ?? {};
+    if (name) found.set(name, [...(found.get(name) ?? []), { year: Number(year), map }]);
   }
   for (const years of found.values()) years.sort((a, b) => a.year - b.year);
   return new Map([...found].filter(([, years]) => years.length > 1));

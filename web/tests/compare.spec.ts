@@ -57,3 +57,34 @@ test("W110: a class that one of two like maps lacks has no patches there", async
     ["Class 3", "0", "2"],
   ]);
 });
+
+test("W404: a map that is gone is paired with its later version, but not with another product", async ({
+  page,
+  cluster,
+}) => {
+  const codes = [11, 21, 41, 42, 52, 71, 81, 82, 90];
+  addMap(cluster, "bare", stripes(...codes, 95));
+  const old = doneJob(cluster, "bare");
+  addMap(cluster, "bare", stripes(...codes, 43));
+  await cluster.signIn(page, `jobs/${old}/${doneJob(cluster, "bare")}`);
+  expect(paired(await rowsOn(page))).toHaveLength(11);
+  await cluster.visit(page, `jobs/${old}/${doneJob(cluster, "hanover")}`);
+  expect(paired(await rowsOn(page))).toEqual([]);
+});
+
+test("W406: codes that two imports exchanged are not paired", async ({ page, cluster }) => {
+  const land = stripes(10, 20, 10);
+  addMap(cluster, "one-way", land, "--reclass=10=1,*=2");
+  addMap(cluster, "other-way", land, "--reclass=10=2,*=1");
+  await cluster.signIn(
+    page,
+    `jobs/${doneJob(cluster, "one-way")}/${doneJob(cluster, "other-way")}`,
+  );
+  expect(paired(await rowsOn(page)).filter(([, a, b]) => a !== b)).toEqual([]);
+});
+
+test("W405: a job with a table of regions has nothing to compare", async ({ page, cluster }) => {
+  const job = doneJob(cluster, "hanover", "--grid=1000", "--keep-region-table");
+  await cluster.signIn(page, `jobs/${job}/${job}`);
+  await expect(page.getByText("has no census to compare")).toBeVisible();
+});

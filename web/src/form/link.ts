@@ -1,4 +1,5 @@
 // The form of a census as a link. Whatever a link cannot restore, it names.
+import { replacedSince } from "../api/named_inputs";
 import type { CensusRequest, Job, RegionFile } from "../api/types";
 import { parseJson } from "../json";
 import { href, param, withParams } from "../route";
@@ -13,9 +14,10 @@ export function jobWithRegions({ regions }: CensusRequest): string | undefined {
   return typeof regions === "string" ? /^job:(.*)/.exec(regions)?.[1] : undefined;
 }
 
-/** A job keeps its points as circles. */
+/** A job keeps the points that it picked as circles, under other names. */
 function withRegionsOf(job: string, request: CensusRequest): CensusRequest {
-  return { ...request, regions: `job:${job}`, radii: undefined };
+  const region = request.radii ? undefined : request.region;
+  return { ...request, regions: `job:${job}`, region, radii: undefined };
 }
 
 const MOST_LETTERS_OF_A_FILE = 4000;
@@ -48,10 +50,11 @@ export function hasTooMuchDrawn(request: CensusRequest): boolean {
   );
 }
 
-export function linkToFormOf({ id, raster, version, request, request_omits = [] }: Job): string {
+export function linkToFormOf(job: Job): string {
+  const { id, raster, version, request, request_omits = [], submitted } = job;
   const hasOwnPolygons = request.region_field && (!request.regions || jobWithRegions(request));
   const params = paramsOf(request, request_omits, hasOwnPolygons ? id : undefined);
-  return withParams(href("maps", raster), { ...params, version });
+  return withParams(href("maps", raster), { ...params, version, since: submitted });
 }
 
 export interface Restored {
@@ -61,6 +64,8 @@ export interface Restored {
   version?: string;
   years?: string;
   mask?: string;
+  /** The time of the link's job, if a mask or a set that it names has been replaced since. */
+  since?: string;
 }
 
 function requestInLink(): CensusRequest {
@@ -76,7 +81,9 @@ function requestInLink(): CensusRequest {
 export async function formInLink(): Promise<Restored> {
   const request = requestInLink();
   const lost = (param("lost")?.split(",") ?? []) as OptionName[];
-  const versions = { version: param("version"), years: param("years"), mask: param("mask") };
+  const [version, years, mask, since] = ["version", "years", "mask", "since"].map(param);
+  const isReplaced = since && (await replacedSince(since, request).catch(() => true));
+  const versions = { version, years, mask, since: isReplaced ? since : undefined };
   if (request.regions || !request.region_field) return { request, lost, ...versions };
   return {
     request: { ...request, region_field: undefined, radii: undefined },

@@ -24,8 +24,8 @@ function ReplacedMap({ onAccept }: { onAccept: () => void }) {
   return (
     <Notice kind="problem" title="This map has been replaced">
       <p>
-        The link was made on an earlier map of this name, of another of its years, or of its mask.
-        So the numbers may now differ from those that its sender saw.
+        The link was made on an earlier map of this name, of another of its years, or of its mask or
+        its saved shapes. So the numbers may now differ from those that its sender saw.
       </p>
       <button onClick={onAccept}>Use the new map</button>
     </Notice>
@@ -76,12 +76,13 @@ export function useForm({ plane, first, maps, years }: FormSource) {
   const mask = maps.find(({ name }) => name === request.mask?.split(":")[0])?.version;
   const [isReplaced, setReplaced] = useState(
     (first.version ?? plane.map.version) !== plane.map.version ||
+      !!first.since ||
       (!!mask && (first.mask ?? mask) !== mask) ||
       !!first.years?.split(",").some((each) => !ofYears.includes(each)),
   );
   const versions = isReplaced
-    ? { version: first.version, years: first.years, mask: first.mask }
-    : { version: plane.map.version, years: ofYears.join() || undefined, mask };
+    ? { version: first.version, years: first.years, mask: first.mask, since: first.since }
+    : { version: plane.map.version, years: ofYears.join() || undefined, mask, since: undefined };
   const missing = isReplaced
     ? "Accept the new map first"
     : lost.length > 0

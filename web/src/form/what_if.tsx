@@ -126,7 +126,7 @@ export function Sketches({ request, groups }: { request: CensusRequest; groups: 
 /** Of the class that the reader has picked, or else of the landscape. */
 export function BeforeAndAfter({ request, reading }: { request: CensusRequest; reading: Reading }) {
   const unchanged = { ...request, edits: undefined, barriers: undefined, barrier_width: undefined };
-  const { value, error } = useQuery(reading.plane!, unchanged);
+  const { value, error } = useQuery(reading.plane!, unchanged, reading.job);
   const censuses = [value?.result, reading.result].map((result) =>
     result?.regions
       ? result.regions.find(({ region }) => region === reading.region?.region)

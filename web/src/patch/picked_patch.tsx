@@ -2,7 +2,9 @@
 import type MapBrowserEvent from "ol/MapBrowserEvent";
 import type { ComponentChildren } from "preact";
 import { useEffect } from "preact/hooks";
+import { checkSameInputs, type Dated } from "../api/named_inputs";
 import type { CensusRequest, Rect } from "../api/types";
+import { requestFor } from "../form/request";
 import type { Groups } from "../map/classes";
 import { useSurface } from "../map/map_view";
 import { Pin } from "../map/overlays";
@@ -78,6 +80,8 @@ interface PickedPatchProps {
   pick: Pick;
   request: CensusRequest;
   groups: Groups;
+  /** The result in sight. */
+  beside?: Dated;
   onClose: () => void;
 }
 
@@ -114,7 +118,7 @@ function Card({
 }
 
 /** Both are undefined, once it is settled, if no patch lies there. */
-function usePatch({ pick, request, groups }: PickedPatchProps, plane: Plane) {
+function usePatch({ pick, request, groups, beside }: PickedPatchProps, plane: Plane) {
   const { window: area = plane.whole, connectivity = 8 } = request;
   const sketches = sketchesOf(request, plane);
   const codes = groups.ofClass.map((each) => each?.code);
@@ -127,12 +131,14 @@ function usePatch({ pick, request, groups }: PickedPatchProps, plane: Plane) {
   const measured = useFollowing(
     key +
       (isChanged
-        ? keyOf(request) + !!traced.value
+        ? keyOf(request) + !!traced.value + beside?.submitted
         : [!!trace, request.edge_depth, request.convention, request.map_units]),
     async (signal) => {
       if (!traced.value || lacksItsShapes(request)) return undefined;
-      if (isChanged) return { row: await measureAt(pick.cell, trace, plane, request, signal) };
-      return trace && { row: await measure(trace, plane, request, signal) };
+      if (!isChanged) return trace && { row: await measure(trace, plane, request, signal) };
+      const row = await measureAt(pick.cell, trace, plane, request, signal);
+      await checkSameInputs(requestFor("patch", request).request, beside);
+      return { row };
     },
   );
   const row = measured.value?.row;

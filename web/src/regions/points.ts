@@ -15,7 +15,11 @@ export async function readPointTable(file: File): Promise<Layer[]> {
   const text = (await textOfFile(file)).trim();
   const [names, ...rows] = dsvFormat(/^.*;/.test(text) ? ";" : ",").parseRows(text);
   const find = (...patterns: RegExp[]) =>
-    patterns.map((pattern) => names.findIndex((name) => pattern.test(name.trim())));
+    patterns.map((pattern) => {
+      const [first, second] = names.filter((name) => pattern.test(name.trim()));
+      if (second) throw new Error(`it has both the columns ${first} and ${second}; remove one`);
+      return names.indexOf(first);
+    });
   const degrees = find(/^(lon|long|lng|(decimal)?longitude)$/i, /^(lat|(decimal)?latitude)$/i);
   const inDegrees = !degrees.includes(-1);
   const columns = inDegrees ? degrees : find(/^x$/i, /^y$/i);

@@ -45,6 +45,16 @@ function namesByCode({ job, plane, census }: Counted): Map<number, string> {
 const productsOf = ({ plane }: Counted) =>
   plane?.layout.legends.filter(({ fits }) => fits).map(({ name }) => name) ?? [];
 
+/** Without names, only the numbers can show it. A map that is gone has left just its result's. */
+function areTwoProducts(a: Counted, b: Counted): boolean {
+  const [x, y] = [a, b].map(productsOf);
+  if ((a.plane && x.length === 0) || (b.plane && y.length === 0)) return false;
+  if (a.plane && b.plane) return !x.some((each) => y.includes(each));
+  const [ours, theirs] = [a, b].map(({ census }) => census.classes.map((each) => each.class));
+  const shared = ours.filter((code) => theirs.includes(code)).length;
+  return shared < Math.min(ours.length, theirs.length) && 3 * shared < ours.length + theirs.length;
+}
+
 /** Whether a code means one thing in both jobs: no code has two names, and no name two codes. */
 function shareCodes(a: Counted, b: Counted): boolean {
   if (rulesOf(a.job) !== rulesOf(b.job)) return false;
@@ -57,10 +67,7 @@ function shareCodes(a: Counted, b: Counted): boolean {
     !theirs.has(code) &&
     [...theirs].some(([other, its]) => its === name && !ours.has(other));
   if ([...ours].some(hasMoved)) return false;
-  // Without names, only the numbers can show that these are two products.
-  const [x, y] = [a, b].map(productsOf);
-  const areTwoProducts = x.length > 0 && y.length > 0 && !x.some((each) => y.includes(each));
-  return shared.some(([, name]) => name) || !areTwoProducts;
+  return shared.some(([, name]) => name) || !areTwoProducts(a, b);
 }
 
 /** Each test that two classes are the same, the surest first. */

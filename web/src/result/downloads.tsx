@@ -1,10 +1,11 @@
 import { jobPath, send, session } from "../api/client";
-import type { Census, Result } from "../api/types";
+import type { Census, Layers, Result } from "../api/types";
 import { Section } from "../ui/controls";
 import { csvField } from "../ui/csv";
 import { Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
 import { hasOwnMap } from "./analysis";
+import { layerOf } from "./use_job";
 import type { Shown } from "./use_live_census";
 
 // A download that needs a token passes through the browser's memory.
@@ -32,13 +33,14 @@ function tidyRows({ classes = [], landscape }: Census, layer: string, ending = "
 }
 
 /** landscapemetrics' tidy table, as `--format csv` prints it. */
-function tidyTable(result: Result, layer: string): Blob {
-  const header = "layer,level,class,id,metric,value";
-  if (!result.regions) return new Blob([`${header}\n`, tidyRows(result, layer)]);
-  return new Blob([
-    `${header},region\n`,
-    ...result.regions.map((each) => tidyRows(each, layer, `,${csvField(each.region)}`)),
-  ]);
+function tidyTable(layers: [name: string, Result][]): Blob {
+  const rows = layers.flatMap(([layer, result]) =>
+    result.regions
+      ? result.regions.map((each) => tidyRows(each, layer, `,${csvField(each.region)}`))
+      : tidyRows(result, layer),
+  );
+  const ending = layers[0][1].regions ? ",region" : "";
+  return new Blob([`layer,level,class,id,metric,value${ending}\n`, ...rows]);
 }
 
 async function largeFile(id: string, output: string, extension: string): Promise<Blob> {
@@ -81,7 +83,7 @@ async function wholeBody(response: Response, instead: string): Promise<Blob> {
   throw new Error(`The file was cut short, so nothing was saved; try again, or ${instead}.`);
 }
 
-export function Downloads({ asked, result, text }: Shown) {
+export function Downloads({ asked, result, text, all }: Shown & { all?: Layers }) {
   const { id = "" } = asked;
   const action = useAction();
   const raster = hasOwnMap(asked) ? asked.kind : asked.request.labels && "labels";
@@ -101,7 +103,9 @@ export function Downloads({ asked, result, text }: Shown) {
         {["census", "density"].includes(asked.kind) &&
           !asked.request.region_table &&
           button("Metrics (CSV)", ".csv", async () =>
-            tidyTable(result, asked.layers ? asked.raster : "1"),
+            tidyTable(
+              all?.layers.map(({ layer }, i) => [layer, layerOf(all, i)]) ?? [["1", result]],
+            ),
           )}
         {button("Everything (JSON)", ".json", async () =>
           text

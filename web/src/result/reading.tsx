@@ -4,7 +4,8 @@ import type Feature from "ol/Feature";
 import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
 import { inConventionOf, session, type Catalogue } from "../api/client";
-import type { Asked, CensusRequest, Result } from "../api/types";
+import type { Dated } from "../api/named_inputs";
+import type { CensusRequest, Result } from "../api/types";
 import { inTermsOf, isDrawn } from "../form/drawn_place";
 import { Groups } from "../map/classes";
 import type { Plane } from "../map/plane";
@@ -24,7 +25,7 @@ function pickInLink(): Pick | undefined {
 export function useReading(
   metrics: Catalogue,
   plane?: Plane,
-  job?: Asked,
+  job?: Dated,
   result?: Result,
   ownShapes?: Feature[],
 ) {
@@ -131,6 +132,7 @@ export function ReadingLayers({ reading, request, groups, children }: ReadingLay
       {pick && (
         <PickedPatch
           {...{ pick, groups }}
+          beside={reading.job}
           request={{ ...request, edge_depth }}
           onClose={() => setPick(undefined)}
         />

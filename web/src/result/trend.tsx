@@ -2,6 +2,7 @@
 import * as Plot from "@observablehq/plot";
 import { useMemo, useState } from "preact/hooks";
 import type { Catalogue } from "../api/client";
+import { checkSameInputs } from "../api/named_inputs";
 import { queryEach } from "../api/query";
 import type { Census, CensusRequest, ClassResult, Layers, Metric, Subject } from "../api/types";
 import { inTermsOf } from "../form/drawn_place";
@@ -187,7 +188,9 @@ export function Trend({
   const plane = reading.plane!;
   const maps = years.map(({ map }) => map);
   const known = useMemo((): { planes?: Plane[] } => ({}), []);
-  const key = sent ? keyOf(sent) + region + plane.projection.getCode() : "";
+  const key = sent
+    ? keyOf(sent) + region + plane.projection.getCode() + reading.job?.submitted
+    : "";
   const { value, last, error } = useFollowing(key, async (signal) => {
     if (!sent) return undefined;
     known.planes ??= await Promise.all(maps.map((map) => Plane.of(map)));
@@ -198,6 +201,7 @@ export function Trend({
       );
     }
     const all = await queryEach(maps, placed, signal);
+    await checkSameInputs(sent, reading.job);
     const points = pointsOf(all, years, reading.catalogue, region);
     // Unlike a region, a window knows nothing of what lies beyond it. Here one stands in for the other.
     if (request.grid || (placed.regions && !sent.regions))

@@ -69,6 +69,7 @@ export function useJob(id = "", layerName?: string) {
   return {
     job: ran,
     result: isKnown ? result : undefined,
+    all: loaded.value && "layers" in loaded.value ? loaded.value : undefined,
     map: job && mapsOf(job)[layer],
     error: status.error ?? loaded.error,
   };

@@ -1,8 +1,9 @@
 // The census that the form describes. A query follows each change, and a job is made on request.
 import { useMemo, useState } from "preact/hooks";
 import { newKey, submit } from "../api/client";
+import { checkSameInputs, timeOfNewest, type Dated } from "../api/named_inputs";
 import { query } from "../api/query";
-import type { Asked, CensusRequest, Job, Result } from "../api/types";
+import type { CensusRequest, Job, Result } from "../api/types";
 import { requestFor } from "../form/request";
 import type { Plane } from "../map/plane";
 import { useFollowing } from "../ui/use_following";
@@ -11,7 +12,7 @@ import { keepDrawn } from "./drawn_for_jobs";
 import { layerOf, useJob } from "./use_job";
 
 export interface Shown {
-  asked: Asked;
+  asked: Dated;
   result: Result;
   /** One of these two: the job that keeps it, or the answer to a query. */
   job?: Job;
@@ -31,14 +32,18 @@ export function keyOf({ regions, ...rest }: CensusRequest): string {
   ]);
 }
 
-/** Nothing is asked while `request` is undefined. */
-export function useQuery({ map }: Plane, request?: CensusRequest) {
+/** Nothing is asked while `request` is undefined. The answer may be shown `beside` another. */
+export function useQuery({ map }: Plane, request?: CensusRequest, beside?: Dated) {
   const sent = request && requestFor("query", request).request;
-  return useFollowing<Shown>(sent ? map.version + keyOf(sent) : "", async (signal) => {
+  const key = sent ? map.version + keyOf(sent) + beside?.submitted : "";
+  return useFollowing<Shown>(key, async (signal) => {
     if (!sent) return undefined;
+    const newest = timeOfNewest(sent);
+    await newest.catch(() => {}); // The query says best what is wrong with a name.
     const { text, answer } = await query(map, sent, signal);
+    await checkSameInputs(sent, beside);
     const asRun = { ...sent, window: answer.run.job?.window, bbox: undefined };
-    const asked = { kind: "census", raster: map.name, request: asRun };
+    const asked = { kind: "census", raster: map.name, request: asRun, submitted: await newest };
     return { asked, result: layerOf(answer, 0), text };
   });
 }

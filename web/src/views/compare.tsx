@@ -169,7 +169,10 @@ function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
 function useSide(id: string): { side?: Side; error?: Error } {
   const { job, result, error } = useJob(id);
   const { plane, groups, error: mapError } = usePlaneOf(job);
-  if (job?.state === "failed" || (job && (job.kind !== "census" || job.layers))) {
+  if (
+    job?.state === "failed" ||
+    (job && (job.kind !== "census" || job.layers || job.request.region_table))
+  ) {
     return { error: new Error(`The job ${id} has no census to compare; choose another.`) };
   }
   return job && result && (plane || mapError)

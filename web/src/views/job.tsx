@@ -93,6 +93,8 @@ function JobMap({ job, result, reading, error }: JobMapProps) {
       {shapes.value && !reading.region && <InSight shapes={shapes.value} />}
       {result && hasOwnMap(job) ? (
         <AnalysisLayers job={job} result={result} />
+      ) : !["census", "import"].includes(job.kind) ? (
+        <Legend groups={groups} focus={reading.code} onFocus={reading.setCode} />
       ) : (
         <ReadingLayers reading={reading} request={job.request} groups={groups}>
           <Legend groups={groups} focus={reading.code} onFocus={reading.setCode} />
@@ -105,7 +107,7 @@ function JobMap({ job, result, reading, error }: JobMapProps) {
 export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue }) {
   const [layer, setLayer] = useState(param("layer"));
   useParams({ layer });
-  const { job, result, map, error } = useJob(id, layer);
+  const { job, result, all, map, error } = useJob(id, layer);
   const { plane, error: mapError } = usePlaneOf(job && { ...job, ...map });
   const reading = useReading(catalogue, plane, job, hasFindings(job) ? result : undefined);
   if (!job) return <Awaiting error={error} />;
@@ -135,7 +137,7 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
             ) : (
               <AnalysisResult result={result} />
             )}
-            <Downloads asked={{ ...job, ...map }} result={result} />
+            <Downloads asked={{ ...job, ...map }} result={result} all={all} />
           </>
         )}
       </div>

@@ -1,0 +1,84 @@
+// What the page adds to a result is of the mask and the sets which that result has used.
+import { expect, type Page } from "@playwright/test";
+import { writeFileSync } from "node:fs";
+import { shownResult, test, type Cluster } from "./cluster";
+import { addMap, doneJob, drawn, formOf, positionOf, square, stripes } from "./small_maps";
+
+const northOf = (end: number) => (_: number, row: number) => (row < end ? 1 : 2);
+
+function addSet(cluster: Cluster, name: string, geometry: object, ...words: string[]) {
+  const file = `${cluster.dir}/${name}.geojson`;
+  const crs = { type: "name", properties: { name: "EPSG:32632" } };
+  writeFileSync(file, JSON.stringify({ ...drawn(geometry, { name: "a" }), crs }));
+  cluster.run("regions", "add", name, file, "--overwrite", ...words);
+}
+
+function addRoad(cluster: Cluster, name: string, row: number) {
+  const coordinates = [positionOf(0, row), positionOf(100, row)];
+  addSet(cluster, name, { type: "LineString", coordinates }, "--as=barriers");
+}
+
+async function cardOfTheLargest(page: Page) {
+  await page.locator(".largest button").first().click();
+  return page.getByLabel("The patch");
+}
+
+const INPUTS = {
+  mask: [{ mask: "park:1" }, (cluster, row) => addMap(cluster, "park", northOf(row))],
+  road: [{ barriers: "road" }, (cluster, row) => addRoad(cluster, "road", row + 0.5)],
+} satisfies Record<string, [object, (cluster: Cluster, row: number) => void]>;
+
+for (const [name, [request, add]] of Object.entries(INPUTS)) {
+  test(`W402: a job's page notices that its ${name} was replaced`, async ({ page, cluster }) => {
+    addMap(cluster, "wood", stripes(1, 2));
+    add(cluster, 70);
+    const job = `jobs/${doneJob(cluster, "wood", "--job", JSON.stringify(request))}`;
+    await cluster.signIn(page, job);
+    await expect((await cardOfTheLargest(page)).getByTitle("area_ha: 3500")).toBeVisible();
+
+    add(cluster, 10);
+    await cluster.visit(page, job);
+    const card = await cardOfTheLargest(page);
+    await expect(card).toContainText("has been replaced");
+    await expect(card.locator("table")).toHaveCount(0);
+    await page.getByRole("link", { name: "Change and run again" }).click();
+    await page.getByRole("button", { name: "Use the new map" }).click();
+    const now = cluster.census("wood", "--job", JSON.stringify(request));
+    expect((await shownResult(page)).digest).toBe(now.digest);
+  });
+}
+
+test("W407: a job's page notices that an older road was restored", async ({ page, cluster }) => {
+  addMap(cluster, "wood", stripes(1, 2));
+  addRoad(cluster, "lane", 10.5);
+  addRoad(cluster, "lane", 70.5);
+  const job = doneJob(cluster, "wood", "--job", '{"barriers": "lane"}');
+  const { trash } = JSON.parse(cluster.run("trash", "--format=json"));
+  cluster.run("regions", "delete", "lane");
+  cluster.run("trash", "restore", trash.find(({ name }: { name: string }) => name === "lane").id);
+  await cluster.signIn(page, `jobs/${job}`);
+  const card = await cardOfTheLargest(page);
+  await expect(card).toContainText(/Area|replaced/);
+  expect(await card.innerText()).toContain("has been replaced");
+});
+
+for (const replaced of ["mask", "set"]) {
+  test(`W403: Before and after are of one ${replaced}`, async ({ page, cluster }) => {
+    addMap(cluster, "wood", stripes(1, 2));
+    addMap(cluster, "park", northOf(50));
+    addSet(cluster, "farm", square(0, 0, 80));
+    const edits = drawn(square(60, 0, 5), { class: 1 });
+    const form = { mask: "park:1", regions: "farm", region_field: "name", metrics: ["ca"], edits };
+    await cluster.signIn(page, `${formOf("wood", form)}&class=1&region=a`);
+    const table = page.getByLabel("Before and after").locator("tbody");
+    await expect(table).toContainText("2,5002,525");
+
+    if (replaced === "mask") addMap(cluster, "park", northOf(20));
+    else addSet(cluster, "farm", square(30, 0, 50));
+    await expect(await cardOfTheLargest(page)).toContainText(
+      replaced === "mask" ? "has been replaced" : "Area",
+    );
+    await page.getByRole("button", { name: "4-way" }).click();
+    await expect(table).toContainText("1,0001,025");
+  });
+}
