@@ -72,7 +72,7 @@ test("W404: a map that is gone is paired with its later version, but not with an
   expect(paired(await rowsOn(page))).toEqual([]);
 });
 
-test("W406: codes that two imports exchanged are not paired", async ({ page, cluster }) => {
+test("R402: codes that two imports exchanged are not paired", async ({ page, cluster }) => {
   const land = stripes(10, 20, 10);
   addMap(cluster, "one-way", land, "--reclass=10=1,*=2");
   addMap(cluster, "other-way", land, "--reclass=10=2,*=1");

@@ -48,7 +48,7 @@ for (const [name, [request, add]] of Object.entries(INPUTS)) {
   });
 }
 
-test("W407: a job's page notices that an older road was restored", async ({ page, cluster }) => {
+test("R403: a job's page notices that an older road was restored", async ({ page, cluster }) => {
   addMap(cluster, "wood", stripes(1, 2));
   addRoad(cluster, "lane", 10.5);
   addRoad(cluster, "lane", 70.5);
