@@ -16,5 +16,6 @@ But half of the workers stay up while the control nodes are upgraded, so `format
 With `LARGE_REGIONS=202`, 200 random regions of that size agreed by all routes, so this bug hid no other there.
 
 [Shortcuts](../docs/internals/shortcuts.md) now note that they were taken, and a test demands that of each. `tests/planted/bugs.py` has this bug, which those tests catch.
+We planted it and built again: five of the 27 shortcuts' cases failed, and so did the comparison of large regions with SciPy.
 
 **Cost.** None in time. Workers and control nodes must both be upgraded.
