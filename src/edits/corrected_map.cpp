@@ -92,6 +92,12 @@ class Corrections final : public CellSource {
           Problem::bad_input,
           "A tile holds {0}, which is no-data in the old map; leave it out with --fill {0}.", code);
     }
+    if (code == 0 && !is_named(code) && !classes_.empty()) {
+      return fail(Problem::bad_input,
+                  "A tile holds 0, which the old map does not have, and which may be fill; make it "
+                  "no-data with "
+                  "--fill 0, or to add the class, give --reclass 0=0.");
+    }
     // A correction may add a class. Several are rather those from before an unrecorded reclass.
     const bool fits_the_names = is_named(code) || !std::ranges::all_of(classes_, is_named);
     if (classes_.empty() || (fits_the_names && ++new_classes == 1)) return {};
