@@ -25,4 +25,4 @@ An island in a sea of 0 or 255 is still asked about. It has the very cells of a 
 
 **Cost.** An island in codes of its own, whose sea leaves a gap and has no lake, needs `--fill none`.
 
-**Still open: R303.** A round island of 1 to 5, whose legend names its sea, is counted if the sea is 6, and asked about if it is 0 or 255. See `test_r303_*` in `tests/regressions/test_sound_but_refused.py`.
+[R303](bug-r303-named-sea.md) and [I225](bug-i225-straight-margins.md) have since narrowed this.

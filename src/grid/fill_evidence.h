@@ -13,6 +13,7 @@ struct Lie {
   bool pads = false;              // Likewise, and it holds a good part of the rim.
   bool is_only_outside = false;   // It has no patch inland, though that may be by chance.
   bool is_round_a_crop = false;   // The land within reaches all four sides, unlike an island.
+  bool is_a_margin = false;       // It fills a side, and ends along a row or a column.
   bool surrounds = false;         // It holds most of the rim, however much of it lies inland.
   bool has_little_land = false;   // So little that a class may surround it by chance.
   bool is_scarce_within_land = false;

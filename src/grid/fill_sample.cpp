@@ -100,6 +100,13 @@ Result<> FillSample::read_first() {
 }
 
 Result<> FillSample::study(const IsSuspect& is_suspect) {
+  for (const Code code : seen_) {
+    if (in_corners_.count(code) < 2 || !is_suspect(code, true)) continue;
+    for (int side = 0; side < 4 && !margins_.contains(code); ++side) {
+      TRY_ASSIGN(const bool is_so, is_margin(code, side < 2, side % 2 == 1));
+      if (is_so) margins_.insert(code);
+    }
+  }
   const auto is_one = [&](Code code) { return is_suspect(code, in_corners_.count(code) >= 3); };
   if (std::ranges::none_of(seen_, is_one)) return {};
   weigh();
@@ -156,6 +163,7 @@ Lie FillSample::lie_of(Code code) const {
     lie.is_matrix = false;
   }
   lie.is_round_a_crop = round_a_crop_.contains(code);
+  lie.is_a_margin = margins_.contains(code);
   lie.is_stray |= missed_.contains(code);
   return lie;
 }
@@ -210,6 +218,39 @@ Result<bool> FillSample::does_land_reach_every_side(Code code) const {
     if (is_all_blank) return false;
   }
   return true;
+}
+
+// Whether the value fills the middle of that side up to a line, behind which is mixed land without
+// it. No coast is so straight. The line is sought by halving, since a margin may have any width.
+Result<bool> FillSample::is_margin(Code code, bool is_of_rows, bool is_last) const {
+  const int64_t along = is_of_rows ? whole_.cols : whole_.rows;
+  const int64_t across = is_of_rows ? whole_.rows : whole_.cols;
+  const int64_t length = std::min(along / 2, 4 * square_side);
+  if (std::min(length, across) < square_side / 2) return false;
+  const auto strip = [&](int64_t depth, int64_t width) {
+    const int64_t first = is_last ? across - depth - width : depth;
+    const int64_t start = (along - length) / 2;
+    return is_of_rows ? Rect{start, first, length, width} : Rect{first, start, width, length};
+  };
+  TRY_ASSIGN(const bool fills_the_side, is_blank(strip(0, 1), code));
+  if (!fills_the_side) return false;
+  int64_t blank = 0;
+  int64_t land = across;
+  while (land - blank > 1) {
+    const int64_t middle = (blank + land) / 2;
+    TRY_ASSIGN(const bool is_so, is_blank(strip(middle, 1), code));
+    (is_so ? blank : land) = middle;
+  }
+  const int64_t width = std::min((across - land) / 3, 4 * square_side);
+  if (width == 0) return false;
+  FillSample before(*map_);
+  FillSample behind(*map_);
+  TRY(before.read(strip(blank, 1)));
+  TRY(behind.read(strip(land, width)));
+  if (!before.seen_.contains(code) || behind.seen_.contains(code)) return false;
+  behind.weigh();
+  const auto has_a_patch = [&](Code each) { return behind.each_.lies_inland(each); };
+  return std::ranges::count_if(behind.seen_, has_a_patch) >= 2;
 }
 
 // Returns how many values the rectangle holds, or 1 if it cannot be read.

@@ -19,7 +19,7 @@ namespace patchcensus {
 // Cells that cannot be read are left to the job that needs them, so only an outage is an error.
 class FillSample {
  public:
-  // Whether a value is worth more squares. `holds_corners` is about three or four of the raster's.
+  // Whether a value is worth more squares. `holds_corners` is about several of the raster's.
   using IsSuspect = std::function<bool(Code code, bool holds_corners)>;
 
   explicit FillSample(const CellSource& map) : map_(&map), whole_(map.info().rect()) {}
@@ -53,6 +53,7 @@ class FillSample {
   [[nodiscard]] Result<bool> is_blank(const Rect& rect, Code code) const;
   [[nodiscard]] Result<bool> are_corners_blank_by_design(Code code) const;
   [[nodiscard]] Result<bool> does_land_reach_every_side(Code code) const;
+  [[nodiscard]] Result<bool> is_margin(Code code, bool is_of_rows, bool is_last) const;
   void weigh();
 
   const CellSource* map_;
@@ -61,6 +62,7 @@ class FillSample {
   std::multiset<Code> in_corners_;
   std::set<Code> with_blank_corners_;
   std::set<Code> round_a_crop_;
+  std::set<Code> margins_;
   std::set<Code> missed_;
   std::map<std::pair<int64_t, int64_t>, size_t> values_in_square_;  // By its first column and row.
   int failed_reads_ = 0;

@@ -1,5 +1,6 @@
 #include "grid/fill_standing.h"
 
+#include <bit>
 #include <cmath>
 
 namespace patchcensus {
@@ -95,12 +96,19 @@ bool Standing::is_far() const {
   return is_apart() && gap() > span_of_others() / (value_ == 0 ? 1 : 2);
 }
 
+bool Standing::goes_on_counting() const {
+  return gap() <= 3 && !is_marker() && !is_among_amounts() && !is_apart() && as_code(value_) &&
+         value_ != 9 && !std::has_single_bit(static_cast<uint32_t>(*as_code(value_) + 1));
+}
+
 bool Standing::is_remote() const {
   return gap() >= std::max(100.0, 1.5 * span_of_others()) &&
          (std::fmod(value_, 100) == 0 || !is_class_of_a_product());
 }
 
 bool Standing::is_sea() const {
+  // Anyone numbers three classes so, and no product's coast has just those.
+  if (others_ == std::vector<double>{1, 2, 3}) return false;
   // Only its forests, from 111 up, tell Copernicus's codes from WorldCover's in a fill of 200.
   return others_.size() >= 2 && (value_ != 200 || others_.back() > 100) &&
          is_sea_of_a_product(value_, others_);

@@ -40,6 +40,10 @@ class Standing {
   [[nodiscard]] bool is_apart() const;      // The gap is unlikely, and no product explains it.
   [[nodiscard]] bool is_far() const;        // It is also wide beside the span of the others.
 
+  // A few numbers above the others, as a sea is whose coast lacks a class or two. But not 9, or the
+  // top of a few bits such as 3 or 7, which writers choose for fill.
+  [[nodiscard]] bool goes_on_counting() const;
+
   // The gap is 100 or more, and wide beside that span, however few the others are. Of a product's
   // own classes, only one as round as 200 can be so.
   [[nodiscard]] bool is_remote() const;
