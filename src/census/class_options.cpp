@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "census/option_types.h"
 #include "grid/known_legends.h"
+#include "grid/rule_text.h"
 #include "raster/legend_file.h"
 
 namespace patchcensus {
@@ -135,7 +136,7 @@ OptionType reclass_rules() {
             // text stays as it is, for the check to refuse.
             if (!parse_reclass(text)) return Json(text);
             Json rules = Json::object();
-            for (const auto rule : split(text, ',')) {
+            for (const auto rule : rules_in(text)) {
               const Code to = parse_new_code(split(rule, '=').back()).value_or(no_data);
               rules[std::string(split(rule, '=').front())] = is_class(to)    ? Json(to)
                                                              : to == no_data ? Json()

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/text.h"
+#include "grid/rule_text.h"
 #include "grid/free_byte.h"
 
 namespace patchcensus {
@@ -130,7 +131,7 @@ std::optional<Code> parse_new_code(std::string_view text) {
 
 Result<Reclass> parse_reclass(std::string_view text) {
   Reclass reclass;
-  for (const std::string_view rule : split(text, ',')) {
+  for (const std::string_view rule : rules_in(text)) {
     const auto sides = split(rule, '=');
     const auto to = parse_new_code(sides.back());
     if (sides.size() != 2 || !to) return malformed(rule);

@@ -78,7 +78,7 @@ def test_a_part_of_a_shape_that_gdal_would_drop_is_refused(any_cli, shape, optio
 
 def test_a_name_of_20_digits_is_not_changed(any_cli):
     job = save("land.tif", LAND), "--regions"
-    assert "put quotes round it" in any_cli.refusal("run", *job, geojson(SQUARE, name=10**19 + 1))
+    assert any_cli.census(*job, geojson(SQUARE, name=10**19 + 1))["regions"][0]["region"] == str(10**19 + 1)
     assert any_cli.census(*job, geojson(SQUARE, name=str(10**19 + 1)))["regions"][0]["region"] == str(10**19 + 1)
 
 

@@ -25,19 +25,12 @@ bool has_depth(JsonView list, int depth) {
   return true;
 }
 
-// GDAL holds a whole number in 64 bits, and makes the largest of any that is longer.
-bool is_too_long_a_number(JsonView value) {
-  const std::string_view text = value.text();
-  return text.find_first_not_of("-0123456789") == std::string_view::npos &&
-         !parse_number<int64_t>(text);
-}
-
-std::optional<Flaw> flaw_in(JsonView object, const std::string& field, bool is_part = false) {
+std::optional<Flaw> flaw_in(JsonView object, bool is_part = false) {
   static const std::map<std::string, int> depths{{"point", 1},      {"multipoint", 2},
                                                  {"linestring", 2}, {"multilinestring", 3},
                                                  {"polygon", 3},    {"multipolygon", 4}};
-  const auto [type, coordinates, geometry, geometries, features, properties] = object.members<6>(
-      {"type", "coordinates", "geometry", "geometries", "features", "properties"});
+  const auto [type, coordinates, geometry, geometries, features] =
+      object.members<5>({"type", "coordinates", "geometry", "geometries", "features"});
   if (const auto depth = depths.find(in_lower_case(type.string())); depth != depths.end()) {
     const bool is_empty =
         coordinates.begin() == JsonView::end() && (!is_part || coordinates.is_array());
@@ -50,16 +43,13 @@ std::optional<Flaw> flaw_in(JsonView object, const std::string& field, bool is_p
   if (is_part && !object.is_null() && !geometries.is_array()) {
     return Flaw{object, "a part of a shape that has no type of GeoJSON", "correct or remove it"};
   }
-  if (properties.is_object() && is_too_long_a_number(properties[field])) {
-    return Flaw{properties[field], "a name that is too long a number", "put quotes round it"};
-  }
   for (const JsonView each : features) {
-    if (auto flaw = flaw_in(each, field)) return flaw;
+    if (auto flaw = flaw_in(each)) return flaw;
   }
   for (const JsonView each : geometries) {
-    if (auto flaw = flaw_in(each, field, /*is_part=*/true)) return flaw;
+    if (auto flaw = flaw_in(each, /*is_part=*/true)) return flaw;
   }
-  return geometry.is_object() ? flaw_in(geometry, field) : std::nullopt;
+  return geometry.is_object() ? flaw_in(geometry) : std::nullopt;
 }
 
 // GDAL also takes NaN, Infinity, and a comma after the last member. This overwrites those in place.
@@ -81,15 +71,33 @@ std::string as_strict_json(std::string_view record) {
 
 }  // namespace
 
-Result<> check_geojson(std::string_view record, std::string_view text, const std::string& path,
-                       const std::string& field) {
+Result<> check_geojson(std::string_view record, std::string_view text, const std::string& path) {
   const std::string strict = as_strict_json(record);
   const auto object = JsonView::of_object(strict);
-  const auto flaw = object ? flaw_in(*object, field) : std::nullopt;
+  const auto flaw = object ? flaw_in(*object) : std::nullopt;
   if (!flaw) return {};
   const auto at = (record.data() - text.data()) + (flaw->where.text().data() - strict.data());
   return fail(Problem::bad_input, "{} has {} in line {}; {}.", path, flaw->what,
               1 + std::ranges::count(text.substr(0, at), '\n'), flaw->remedy);
+}
+
+std::optional<std::string> with_long_numbers_quoted(std::string_view text) {
+  std::string quoted;
+  size_t copied = 0;
+  for (size_t at = 0; (at = text.find('"', at)) != text.npos;) {
+    at += nested_length(text.substr(at));
+    const size_t start = text.find_first_not_of(": \t\r\n", at);
+    const size_t end = text.find_first_not_of("-0123456789", start);
+    if (end == text.npos || end - start < 19 ||
+        std::string_view(".eE").find(text[end]) != text.npos)
+      continue;
+    const std::string_view number = text.substr(start, end - start);
+    if (parse_number<int64_t>(number)) continue;
+    quoted += fmt::format(R"({}"{}")", text.substr(copied, start - copied), number);
+    copied = end;
+  }
+  if (copied == 0) return std::nullopt;
+  return quoted.append(text.substr(copied));
 }
 
 }  // namespace patchcensus

@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <filesystem>
 #include <fstream>
 #include <set>
@@ -83,7 +84,14 @@ Result<std::string> name_of(OGRFeatureH feature, OGRLayerH layer, size_t number,
   }
   if (index >= 0 && GDAL(OGR_F_IsFieldSetAndNotNull)(feature, index) != 0) {
     const OGRFieldType type = GDAL(OGR_Fld_GetType)(GDAL(OGR_F_GetFieldDefnRef)(feature, index));
-    if (type == OFTReal) return fmt::format("{}", GDAL(OGR_F_GetFieldAsDouble)(feature, index));
+    if (type == OFTReal) {
+      const double value = GDAL(OGR_F_GetFieldAsDouble)(feature, index);
+      if (!std::isfinite(value) || std::abs(value) < 0x1p53) return fmt::format("{}", value);
+      return fail(Problem::bad_input,
+                  "The name of feature {} is a number so long that its last digits are lost ({}); "
+                  "store the field '{}' as text.",
+                  number, value, field);
+    }
     std::string name = text_of(GDAL(OGR_F_GetFieldAsString)(feature, index));
     if (type == OFTDate) std::ranges::replace(name, '/', '-');  // As every client writes a date.
     return name;

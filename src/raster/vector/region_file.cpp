@@ -170,16 +170,17 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path, const std::string
   if (driver() == "CSV") TRY(check_quotes(path));
   if (!is_json()) return dataset_.get();
   const std::string prefix = driver_of(dataset_.get()) + ':';
-  const std::string text =
-      trimmed(bare).starts_with('{') && !open_file(bare) ? bare : text_in(bare);
+  std::string text = trimmed(bare).starts_with('{') && !open_file(bare) ? bare : text_in(bare);
   TRY(check_no_repeated_key(text, path));
   TRY(check_coordinates(text, path));
+  const auto quoted = with_long_numbers_quoted(text);
+  if (quoted) text = *quoted;
   if (prefix == "TopoJSON:" && !text.empty() && has_dates_in(dataset_.get(), field)) {
     return open_in_memory(with_field_as_text(text, field));
   }
   const auto records = records_in(text);
   for (const std::string_view record : records) {
-    if (prefix.starts_with("GeoJSON")) TRY(check_geojson(record, text, path, field));
+    if (prefix.starts_with("GeoJSON")) TRY(check_geojson(record, text, path));
   }
   const bool has_several = records.size() > 1 && records[1].find('{') != std::string_view::npos;
   if (has_several && !records.back().starts_with('{')) {
@@ -192,7 +193,7 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path, const std::string
     if (prefix == "GeoJSON:" && !records.empty()) members_ = features_in(records.front());
     // If no member has that type, GDAL 3.6 reads their shapes and drops their properties.
     if (text.find(R"("Feature")") == text.npos) TRY(check_count(0, path));
-    return dataset_.get();
+    return quoted ? open_in_memory(text) : dataset_.get();
   }
   members_ = records.size();
   std::vector<std::string> features(records.size());
