@@ -12,5 +12,4 @@ Found while the classic form of such files was mended.
 
 **Cost.** Such a file is opened again for each chunk. That was not timed.
 
-**Still open: R304.** A VRT of such a file is refused, while one of the same cells in the classic model is counted. See `test_r304_*` in `tests/regressions/test_sound_but_refused.py`.
-A fix must also change the test in `tests/cli/test_stored_values.py` that expects this refusal.
+A list of such files is read since [R304](bug-r304-unsigned-cells-in-a-list.md).

@@ -8,6 +8,6 @@ Found by the independent test of the fixes to inputs.
 
 **Fix.** In a list, a tile's mask now always holds. A computed VRT is refused if a cell that its member masks would count, or one that holds a no-data value of which the VRT knows nothing.
 
-**Cost.** Such a member is read once more. `gdal_translate -mask none` to a VRT no longer unmasks a file; `--nodata none` does.
+**Cost.** Such a member is read once more. `gdal_translate -mask none` to a VRT no longer unmasked a file, until [I230](bug-i230-mask-none.md).
 
 **Test.** `test_i311_*` in `tests/regressions/test_masks_beneath_a_vrt.py`.

@@ -10,4 +10,6 @@ What is left of [F82](bug-f82-last-cell-of-a-coarser-vrt.md).
 
 **Settled** by [one rule for mosaics](mosaics.md). This is a limit now. Every computed VRT needs a no-data value, and this one is refused even then, since GDAL would add a column. `gdalwarp -tap` works.
 
-**Test.** `test_a_mosaic_that_was_resampled_to_an_aligned_grid_needs_a_warp` in `tests/cli/test_mosaics.py`.
+**Test.** `test_a_mosaic_that_was_resampled_to_an_aligned_grid_*` in `tests/cli/test_mosaics.py`.
+
+**Cost.** Such a chain of VRTs must be made again with `gdalwarp`. The aligned VRT itself is counted since [I229](bug-i229-aligned-vrt.md).

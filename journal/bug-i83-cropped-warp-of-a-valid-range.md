@@ -12,4 +12,6 @@ Found by a tester of [E83](bug-e83-invalid-cells-beneath-a-vrt.md), whose fix ca
 
 **Tests.** `test_i83_` in `tests/regressions/test_cropped_warp_of_a_valid_range.py`. The remedies are in `test_cells_outside_a_valid_range_*` in `tests/cli/test_mosaics.py`.
 
-**Still open: R305.** The same crop, warped from EPSG:32632 to EPSG:25832, is refused. It is counted if the cells outside it are valid. See `test_r305_*` in `tests/regressions/test_sound_but_refused.py`.
+**Cost.** None: less of the source is read than before.
+
+A warp to another CRS is [R305](bug-r305-warp-of-valid-cells.md).

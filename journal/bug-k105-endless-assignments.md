@@ -12,3 +12,5 @@ So it kept an old list, and it and the others overruled each other. A node that 
 **Fix.** A node makes its list after every poll, with or without its store. When it loses the ledger, it forgets the list and corrects no worker, like a node that has just started.
 
 **Tests.** `ANodeWithoutItsStoreOrTheLedgerTellsWorkersOfNoOutdatedMaps`, and the seed as `Simulation.ControlNodesAgreeOnTheMaps`.
+
+**Cost.** A node that has lost the ledger corrects no worker's list of maps until it has the ledger again. Making the list after each poll was not timed.

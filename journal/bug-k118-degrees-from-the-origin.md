@@ -11,3 +11,5 @@ Nothing in the two files tells them apart but the number of cells. A map that is
 Asking only from 31 cells up would pass the test, and leave the bug. Asking always is one condition less, `counts_cells` in `looks_like_degrees`, and takes the areas from every simulated landscape of up to 90 rows.
 
 **Tests.** `test_k118_*`, which is expected to fail.
+
+**Cost.** None, since nothing was changed.

@@ -10,7 +10,8 @@
 #include "census/region_rows.h"
 #include "edits/plain_sieve.h"
 #include "grid/band_scale.h"
-#include "grid/computed_cells.h"
+#include "grid/role_warnings.h"
+#include "net/url.h"
 #include "packed/packed_map.h"
 #include "raster/vector/plain_edits.h"
 
@@ -65,15 +66,9 @@ Result<> check_thresholds(const Reclass& reclass, const CellSource& map) {
 
 // A mask gets the questions and the warnings of a map, but for those about the size of its cells.
 Result<> heed_the_mask(const CellSource& mask, Job& job) {
-  for (const std::string& warning : mask.info().warnings) {
-    const auto says = [&](std::string_view words) {
-      return warning.find(words) != std::string::npos;
-    };
-    if (says(note_on_computed_cells) || says(warning_about_distortion) ||
-        says("areas or lengths") || says("metres")) {
-      continue;
-    }
-    job.warnings.push_back("The mask: " + warning);
+  for (const std::string& warning : warnings_for_any_role(mask.info())) {
+    job.warnings.push_back(
+        fmt::format("The mask {}: {}", without_secrets(mask_of(job)->raster), warning));
   }
   const Reclass rule = mask_of(job)->rule;
   return check_thresholds(rule, mask);

@@ -5,11 +5,14 @@
 #include "census/edit_options.h"
 #include "census/same_codes.h"
 #include "cli/reclassed_source.h"
+#include "cli/table.h"
 #include "edits/corrected_map.h"
 #include "edits/edited_source.h"
 #include "grid/grid_bytes.h"
+#include "grid/role_warnings.h"
 #include "grid/unrecorded.h"
 #include "net/base64.h"
+#include "net/url.h"
 #include "raster/vector/place_changes.h"
 #include "raster/vector/read_shapes.h"
 
@@ -45,6 +48,9 @@ Result<CorrectedTile> open_tile(RasterArgument raster, const Reclass& reclass, c
   Job job{.reclass = reclass};
   raster.role = "tile";
   TRY_ASSIGN(auto cells, raster.open(job));
+  for (const std::string& each : warnings_for_any_role(cells->info())) {
+    print_warnings({fmt::format("The tile {}: {}", without_secrets(raster.path), each)});
+  }
   TRY(check_no_data(raster, cells->info(), reclass, map));
   if (!reclass.empty()) cells = with_reclass_applied(cells, reclass);
   const MapInfo& tile = cells->info();

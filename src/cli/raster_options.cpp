@@ -15,26 +15,6 @@
 namespace patchcensus {
 namespace {
 
-Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
-                                               const RasterOptions& options) {
-  std::error_code ignored;
-  const bool is_directory = std::filesystem::is_directory(path, ignored);
-  if (!is_directory && !is_folder_url(path)) return open_raster(path, options);
-
-  TRY_ASSIGN(const auto folder, Snapshot::of(path.ends_with('/') ? path : path + "/", options));
-  TRY_ASSIGN(const Listing listing, list_tiles(*folder));
-  if (listing.files.empty() && is_directory) {
-    // Some of GDAL's formats are folders too.
-    if (auto raster = open_raster(path, options)) return raster;
-    return fail(Problem::bad_input,
-                "The folder {} holds no .tif files and no whole imported map; if an import was "
-                "interrupted, run it again.",
-                path);
-  }
-  TRY_ASSIGN(const TileHeaders headers, read_tile_headers(*folder, listing, listing.files));
-  return open_tile_set(folder, headers);
-}
-
 Result<std::shared_ptr<const CellSource>> open_and_ask_about_fill(const RasterArgument& raster,
                                                                   const RasterOptions& options,
                                                                   const Job& job) {

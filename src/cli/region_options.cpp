@@ -2,15 +2,38 @@
 
 #include <filesystem>
 
+#include "census/earlier_imports.h"
 #include "census/grid_raster.h"
 #include "census/picked_regions.h"
 #include "census/region_job.h"
 #include "census/region_package.h"
 #include "census/region_rows.h"
 #include "census/zones.h"
+#include "cli/raster_options.h"
+#include "raster/vector/zones.h"
 #include "regions/geojson.h"
+#include "regions/long_edges.h"
 
 namespace patchcensus {
+namespace {
+
+Result<RegionLayer> imported_zones(const std::string& path, const Job& job,
+                                   const std::vector<std::string>& outputs) {
+  if (job.region_field != default_region_field) return zones_have_no_field();
+  if (job.features() == Features::points)
+    return fail(Problem::bad_input, "{} is an imported map; name a file of points.", path);
+  Job plain;
+  TRY_ASSIGN(const auto map, RasterArgument{path}.open(plain, outputs));
+  TRY_ASSIGN(RegionLayer zones, zones_of(*map, [](uint64_t /*bytes*/) { return Result<>(); }));
+  std::vector<Code> codes;
+  codes.reserve(zones.regions.size());
+  for (const Region& zone : zones.regions) codes.push_back(parse_code(zone.name).value());
+  TRY(check_earlier_zones(map->info(), codes));
+  cut_long_edges(zones.regions);
+  return zones;
+}
+
+}  // namespace
 
 void RegionOptions::add_to(CLI::App& command, bool on_a_cluster) {
   const auto add = [&](const char* name, auto& target, const char* type, const char* help) {
@@ -90,8 +113,11 @@ Result<GivenRegions> RegionOptions::load(const Job& job, const MapInfo& map,
                                          const std::vector<std::string>& outputs) const {
   GivenRegions given;
   if (has_file()) {
-    TRY_ASSIGN(given.layer, read_regions(path_, job.region_field, layer_, job.features(), outputs,
-                                         has_output() ? &given.attributes : nullptr, Flawed::kept));
+    TRY_ASSIGN(given.layer,
+               RasterArgument{path_}.is_imported()
+                   ? imported_zones(path_, job, outputs)
+                   : read_regions(path_, job.region_field, layer_, job.features(), outputs,
+                                  has_output() ? &given.attributes : nullptr, Flawed::kept));
     if (!crs_.empty()) given.layer.crs = is_stand_in_for_no_crs(crs_) ? "" : crs_;
     TRY_ASSIGN(given.layer, regions_picked_by(job, std::move(given.layer)));
     return given;

@@ -37,6 +37,12 @@ std::string declare_fill_command(std::string_view path, std::string_view fill) {
                      path.ends_with("fixed.vrt") ? "fixed2.vrt" : "fixed.vrt");
 }
 
+std::string declare_fill_of_tiles_command(std::string_view folder, std::string_view fill) {
+  return fmt::format(R"(find -L {} -iregex '.*/[^./][^/]*\.g?e?o?tiff?' > tiles.txt && )"
+                     "gdalbuildvrt -input_file_list tiles.txt tiles.vrt && {}",
+                     shell_word(folder), declare_fill_command("tiles.vrt", fill));
+}
+
 std::string declare_unit_command(std::string_view path, double unit_m, std::string_view corners) {
   return translate(
       fmt::format("-mo 'x#units={}m'{}{}", unit_m == 1 ? "" : fmt::format("{} ", unit_m),

@@ -49,5 +49,7 @@ struct Remedies {
 // The item of metadata that does for a raster of zones what --fill does for a map.
 inline constexpr const char* fill_of_zones = "ZONES_FILL";
 [[nodiscard]] std::string declare_fill_command(std::string_view path, std::string_view fill);
+[[nodiscard]] std::string declare_fill_of_tiles_command(std::string_view folder,
+                                                        std::string_view fill);
 
 }  // namespace patchcensus

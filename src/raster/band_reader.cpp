@@ -10,8 +10,10 @@
 #include "raster/band_choice.h"
 #include "raster/blocks.h"
 #include "raster/crs/coordinate_arrays.h"
+#include "raster/crs/georeference.h"
 #include "raster/source_limits.h"
 #include "raster/stated_length.h"
+#include "raster/vrt/vrt_band.h"
 #include "raster/whole_file.h"
 
 namespace patchcensus {
@@ -125,6 +127,8 @@ void BandReader::adopt(const TileReading& listed, const RasterOptions& options) 
   name_ = without_remote_prefix(name_);
   map_name_ = listed.list_name;
   hidden_ = listed.hidden;
+  hide(listed.made_up);
+  if (listed.may_unmask && !listed.uses_mask && has_mask_band(band_)) mask_ = nullptr;
   signed_ |= listed.has_signed_bytes && !has_wide_values() && !is_declared_unsigned(band_);
   reclass_ = listed.reclass;
   left_out_ = reclass_.empty() ? 0 : UINT8_MAX;
@@ -194,8 +198,9 @@ Result<> BandReader::read_stored(const Rect& rect, uint8_t* values, const ReadCh
     TRY_ASSIGN(const bool done,
                checks.watch(band_, [&] { return read_values(band_, rect, values, rect.cols); }));
     if (done && !trap.sprung()) return {};
-    // Beneath a VRT, the order of the rows is GDAL's secret.
-    reads_variable_ = !is_listed_ && is_about_the_sign(trap);
+    // A VRT has the rows in GDAL's order, which is ours only if the coordinates confirm it.
+    reads_variable_ = is_about_the_sign(trap) &&
+                      (!is_listed_ || judge_gdals_placement(dataset()) == GdalsPlacement::right);
   }
   if (reads_variable_ && read_from_variable(band_, rect, values)) return {};
   return unreadable(name_, trap);
@@ -230,10 +235,19 @@ Error BandReader::doubt_about_leftover(double value) const {
 
 bool BandReader::read_validity(const Rect& rect) {
   validity.clear();
-  if (mask_ == nullptr) return true;
-  validity.resize(rect.cell_count());
-  if (!read_mask(mask_, rect, validity.data())) return false;
-  if (std::memchr(validity.data(), 0, validity.size()) == nullptr) validity.clear();
+  if (mask_ != nullptr) {
+    validity.resize(rect.cell_count());
+    if (!read_mask(mask_, rect, validity.data())) return false;
+    if (std::memchr(validity.data(), 0, validity.size()) == nullptr) validity.clear();
+  }
+  for (const Rect& hidden : hidden_rects_) {
+    const Rect part = intersect(hidden, rect);
+    if (part.empty()) continue;
+    validity.resize(rect.cell_count(), 1);
+    for (int64_t row = part.row; row < part.end_row(); ++row) {
+      std::fill_n(&validity[(row - rect.row) * rect.cols + part.col - rect.col], part.cols, 0);
+    }
+  }
   return true;
 }
 

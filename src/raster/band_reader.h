@@ -27,8 +27,10 @@ struct TileReading {
   std::vector<Doubt> doubts;
   std::optional<double> hidden;  // Lower tiles show through it, even if --nodata makes it a class.
   bool uses_mask = false;
+  bool may_unmask = false;  // As in vrt/vrt_band.h.
   bool has_signed_bytes = false;
   Reclass reclass;
+  std::vector<Rect> made_up;  // For BandReader::hide.
 };
 
 // It holds its own dataset, and serves one thread at a time, inside Snapshot::run.
@@ -46,6 +48,9 @@ class BandReader {
   [[nodiscard]] NoDataRule no_data_rule() const;
 
   [[nodiscard]] TileReading reading_of_its_tiles() const;
+
+  // These cells are then read as no-data.
+  void hide(std::vector<Rect> rects) { hidden_rects_ = std::move(rects); }
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells, const ReadChecks& checks = {});
 
@@ -80,6 +85,7 @@ class BandReader {
   ValidRange valid_;
   std::vector<Doubt> doubts_;
   std::optional<double> hidden_;
+  std::vector<Rect> hidden_rects_;
   Reclass reclass_;  // Empty unless it is applied here.
   std::function<Code(double)> code_of_;
   std::function<void(const ValueTally&)> on_values_;

@@ -52,6 +52,7 @@ class Raster final : public CellSource {
       }
     } else if (vrt) {
       TRY(check_computed_vrt(reader.band(), *vrt, *checks_));
+      made_up_ = made_up_cells(*vrt, rect_of(reader.band()));
     }
     if (vrt && has_computed_cells(*vrt)) warnings.emplace_back(note_on_computed_cells);
     TRY_ASSIGN(layout_, choose_layout(reader.band()));
@@ -88,7 +89,7 @@ class Raster final : public CellSource {
 
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
     if (tiles_) return tiles_->is_gap(rect) ? std::optional(no_data) : std::nullopt;
-    if (rect.empty() || layout_.top_down_only) return std::nullopt;
+    if (rect.empty() || layout_.top_down_only || !made_up_.empty()) return std::nullopt;
     const auto turn = wait_for_turn();
     std::optional<Code> code;
     const auto outcome = with_reader([&](BandReader& reader) -> Result<> {
@@ -124,7 +125,9 @@ class Raster final : public CellSource {
     std::unique_lock lock(idle_mutex_);
     if (idle_.empty()) {
       lock.unlock();
-      return BandReader::open(files_->name(), options_);
+      TRY_ASSIGN(BandReader reader, BandReader::open(files_->name(), options_));
+      reader.hide(made_up_);
+      return reader;
     }
     BandReader reader = std::move(idle_.back());
     idle_.pop_back();
@@ -142,6 +145,7 @@ class Raster final : public CellSource {
   Layout layout_;
   std::unique_ptr<ReadChecks> checks_;
   std::unique_ptr<TileReader> tiles_;  // Of a VRT that only lists them. GDAL reads any other.
+  std::vector<Rect> made_up_;
   bool parallel_ = false;
   bool is_transposed_ = false;
   mutable std::mutex reading_mutex_;  // Held during each read, unless `parallel_`.

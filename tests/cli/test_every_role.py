@@ -25,6 +25,30 @@ def mosaic(dtype):
     return "it.vrt"
 
 
+def folder(dtype):
+    os.mkdir("it")
+    for col in 0, 40:
+        save(f"it/{col}.tif", LAND[:, col:col + 20].astype(dtype), at=(4e6 + 30 * col, 3e6))
+    return "it"
+
+
+def masked(cells=LAND):
+    file = gdal.Open(save("it.tif", cells), gdal.GA_Update)
+    file.CreateMaskBand(gdal.GMF_PER_DATASET)
+    file.GetRasterBand(1).GetMaskBand().WriteArray(HAS_DATA * 255)
+    return "it.tif"
+
+
+def made_by(command):
+    shell(command)
+    return command.split()[-1]
+
+
+def stack_of_a_masked_file():
+    shell(f"gdalbuildvrt -separate it.vrt {masked()}")
+    return "it.vrt"
+
+
 def netcdf(stored, order="yx", **attributes):
     with netCDF4.Dataset("it.nc", "w", format="NETCDF4_CLASSIC") as file:
         for name, first, step in ("y", 3e6 - 15, -30), ("x", 4e6 + 15, 30):
@@ -50,6 +74,14 @@ TROUBLES = {
     "transposed": lambda: netcdf(with_gap(500, "int16"), "xy", valid_max=np.int16(9)),
     "Erdas Imagine": lambda: copy_as("it.img"),
     "GeoPackage": lambda: copy_as("it.gpkg"),
+    "ASCII grid": lambda: copy_as("it.asc"),
+    "a folder of bytes": lambda: folder("uint8"),
+    "a folder of wide tiles": lambda: folder("int32"),
+    "a mask band": masked,
+    "a stack that lost the mask": stack_of_a_masked_file,
+    "an alpha band": lambda: made_by(f"gdalwarp -dstalpha {masked()} alpha.tif"),
+    "a warp": lambda: made_by(f"gdalwarp -dstnodata 9 {masked()} it.vrt"),
+    "no-data in a side file": lambda: made_by(f"gdal_translate -co PROFILE=GeoTIFF {save('a.tif', with_gap(9, 'uint8'), 9)} it.tif"),
 }
 
 
@@ -60,13 +92,19 @@ def test_the_same_cells_have_data_in_every_role(any_cli, trouble):
     it = TROUBLES[trouble]()
     assert cells_by_class(cli, it) == cells_by_class(cli, "land.tif", "--mask", it) == right
     if trouble != "transposed":
-        shell(f"gdalbuildvrt list.vrt {it}")
+        shell(f"gdalbuildvrt list.vrt {it}{'/*' * os.path.isdir(it)}")
         assert cells_by_class(cli, "list.vrt") == right
+    later = cli.census("land.tif", it)["layers"][1]
+    assert {each["class"]: each["cells"] for each in later["classes"]} == right
     transitions = cli.census("land.tif", it, verb="change")["transitions"]
     assert {each["to"]: each["cells"] for each in transitions if each["to"] == each["from"]} == right
     zones = cli.census("land.tif", "--regions", it)["regions"]
     assert [(zone["region"], [(each["class"], each["cells"]) for each in zone["classes"] if each["cells"]]) for zone in zones] == [
         (str(code), [(code, cells)]) for code, cells in right.items()]
+    by_zone = cli.census("land.tif", "land.tif", "--regions", it, verb="change")["regions"]
+    assert {int(zone["region"]): sum(each["cells"] for each in zone["transitions"]) for zone in by_zone} == right
+    kept = cli.census("land.tif", "land.tif", "--mask", it, verb="change")["transitions"]
+    assert {each["to"]: each["cells"] for each in kept if each["cells"] and each["to"] is not None} == right
     cli("import", save("old.tif", LAND.T), "--to", "old")
     cli("import", it, "--from", "old", "--to", "new")
     cli("import", save("clean.tif", with_gap(9, "uint8"), 9), "--from", "old", "--to", "expected")
@@ -83,6 +121,44 @@ def test_a_lower_tile_of_zones_shows_through_as_that_of_a_map_does(any_cli, dtyp
 def test_the_warnings_of_zones_name_their_file(cli):
     shell(f"gdal_translate -a_scale 2 {save('land.tif', LAND)} it.tif")
     assert "The zones it.tif: The band has a scale of 2" in str(cli.census("land.tif", "--regions", "it.tif")["warnings"])
+
+
+@pytest.mark.parametrize("trouble, warning", [("scale", "The band has a scale of 2"), ("skipped", "These files in the folder")])
+def test_a_warning_about_the_cells_is_given_once_in_every_role(cli, trouble, warning):
+    cli("import", save("land.tif", LAND), "--to", "old")
+    if trouble == "scale":
+        it = made_by("gdal_translate -a_scale 2 land.tif it.tif")
+    else:
+        it = folder("uint8")
+        shell("echo text > it/notes.doc")
+    assert str(cli.census(it)["warnings"]).count(warning) == 1
+    assert warning in str(cli.census("land.tif", it, verb="change")["warnings"])
+    for role, option in ("mask", "--mask"), ("zones", "--regions"):
+        for verb, *maps in ("run", "land.tif"), ("change", "land.tif", "land.tif"):
+            assert str(cli.census(*maps, option, it, verb=verb)["warnings"]).count(f"The {role} {it}: {warning}") == 1
+    assert cli.attempt("import", it, "--from", "old", "--to", "new").stderr.count(f"The tile {it}: {warning}") == 1
+
+
+def test_an_imported_folder_serves_as_a_mask_and_as_zones(cli):
+    cli("import", save("it.tif", with_gap(9, "uint8"), 9), "--to", "it")
+    assert cells_by_class(cli, save("land.tif", LAND.T), "--mask", "it") == counts(LAND.T[HAS_DATA])
+    assert cli.census("land.tif", "--regions", "it")["regions"] == cli.census("land.tif", "--regions", "it.tif")["regions"]
+    assert "--region-field" in cli.refusal("run", "land.tif", "--regions", "it", "--region-field", "id")
+
+
+def test_a_folder_of_zones_is_asked_about_its_fill_and_both_answers_work(cli):
+    os.mkdir("my zones")
+    save("my zones/a.tif", with_gap(-9999, "int16"))
+    refusal = cli.refusal("run", save("land.tif", LAND), "--regions", "my zones")
+    for command, zones in zip(refusal.partition("out with: ")[2].split("; or count it with: "), (3, 4), strict=True):
+        shell(command)
+        assert len(cli.census("land.tif", "--regions", "fixed.vrt")["regions"]) == zones
+
+
+def test_a_folder_of_shapefiles_is_not_taken_for_tiles(cli):
+    folder("uint8")
+    shell("gdaltindex -tileindex name it/plots.shp it/0.tif")
+    assert [each["region"] for each in cli.census(save("land.tif", LAND), "--regions", "it")["regions"]] == ["it/0.tif"]
 
 
 def test_a_file_that_is_cut_short_is_refused_in_every_role(cli):

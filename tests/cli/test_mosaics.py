@@ -150,12 +150,9 @@ def test_a_tile_off_the_grid_is_refused_until_it_is_resampled(cli, change, shift
     assert cells_of(cli.census("fixed.tif")) == counts_of(CELLS, CELLS, CELLS)
 
 
-def test_a_resampled_tile_that_would_gain_a_row_and_a_column_is_refused(cli):
+def test_a_resampled_tile_gains_no_row_and_no_column(cli):
     tiles = [tile("a.tif", CELLS, 0), tile("c.tif", CELLS, 100, 40), tile("b.tif", np.full((5, 5), 9, "uint8"), 50.3, 10.3, cell=(60, 60))]
-    refusal = cli.refusal("run", joined(tiles, "-resolution highest"))
-    assert "b.tif lies between the lines" in refusal
-    shell(remedy_in(refusal, "gdalwarp"), WIDTH=30, HEIGHT=30, VALUE=255, TILES=" ".join(tiles))
-    assert cells_of(cli.census("fixed.tif")) == counts_of(CELLS, CELLS) | {9: 100}
+    assert cells_of(cli.census(joined(tiles, "-resolution highest"))) == counts_of(CELLS, CELLS) | {9: 100}
 
 
 def test_resampled_tiles_that_touch_are_counted_as_gdal_shows_them(cli):
@@ -207,9 +204,12 @@ def test_a_computed_vrt_must_pass_on_the_gaps_beneath_it(cli, inner, outer):
     assert cells_of(cli.census("map.vrt")) == counts_of(*[CELLS] * 8)
 
 
-def test_a_mosaic_that_was_resampled_to_an_aligned_grid_needs_a_warp(cli):
+def test_a_mosaic_that_was_resampled_to_an_aligned_grid_needs_a_warp_only_beneath_a_computed_vrt(cli):
     source = tile("map.tif", np.ones((100, 100), "uint8"), 1, nodata=None)
-    refusal = cli.refusal("run", joined([source], "-tap -tr 60 60 -vrtnodata 255"))
+    aligned = joined([source], "-tap -tr 60 60 -vrtnodata 255")
+    assert cells_of(cli.census(aligned)) == {1: 2500}
+    shell(f"gdal_translate -tr 30 30 {aligned} finer.vrt")
+    refusal = cli.refusal("run", "finer.vrt")
     shell(remedy_in(refusal, "gdalwarp"), WIDTH=60, HEIGHT=60, VALUE=255, TILES=f"-tap {source}")
     assert cells_of(cli.census("fixed.tif")) == {1: 2500}
 

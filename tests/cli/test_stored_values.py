@@ -49,11 +49,11 @@ def test_the_valid_range_of_unsigned_bytes_holds_for_their_unsigned_values(any_c
         assert cells_by_class(any_cli, name) == counts(CCI[(CCI <= 220) & (CCI.view("int8") != fill)]), name
 
 
-def test_unsigned_bytes_that_gdal_cannot_read_are_refused_for_that_only_in_a_vrt(any_cli):
+def test_unsigned_bytes_that_gdal_cannot_read_are_counted_in_a_list_too(any_cli):
     netcdf(CCI.view("int8"), 0, "NETCDF4", _Unsigned="true", valid_min=np.int32(1), valid_max=np.int32(220))
     assert cells_by_class(any_cli, "map.nc") == counts(CCI[CCI <= 220])
     shell("gdalbuildvrt list.vrt map.nc")
-    assert "marked _Unsigned" in any_cli.refusal("run", "list.vrt")
+    assert cells_by_class(any_cli, "list.vrt") == counts(CCI[CCI <= 220])
 
 
 @pytest.mark.parametrize("way", [1, -1], ids=["from the north", "from the south"])
@@ -72,6 +72,8 @@ def test_unsigned_cells_of_netcdf_4_lie_in_their_places(any_cli, dtype, codes, w
         cover.setncattr("_Unsigned", "true")
     assert cells_by_class(any_cli, "map.nc", "--band", 2) == counts(cells)
     assert cells_by_class(any_cli, "map.nc", "--band", 2, "--window", "33,111,400,500") == counts(cells[111:611, 33:433])
+    shell("gdal_translate -b 2 -srcwin 33 111 400 500 map.nc part.vrt")
+    assert cells_by_class(any_cli, "part.vrt") == counts(cells[111:611, 33:433])
 
 
 def test_a_warp_of_bytes_whose_sign_gdal_mistakes_is_refused_with_a_remedy(cli):
@@ -117,7 +119,7 @@ def test_a_threshold_that_can_only_mean_a_stored_value_is_taken(cli, end):
     assert cells_by_class(cli, scaled(stored, 1e-4), "--reclass", f"{end}..=1,*=0") == counts(stored >= end)
     masked = cli.census(save("land.tif", squares([1, 2], 60)), "--mask", f"scaled.tif:{end}..")
     assert masked["landscape"]["cells"] == (stored >= end).sum()
-    assert "The mask: The band has a scale of 0.0001" in str(masked["warnings"])
+    assert "The mask scaled.tif: The band has a scale of 0.0001" in str(masked["warnings"])
 
 
 def test_an_imported_map_remembers_its_scale(cli):

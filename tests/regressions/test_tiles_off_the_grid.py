@@ -71,9 +71,6 @@ def test_e80_nor_does_one_with_a_mask(cli):
 def test_e80_a_coarser_tile_keeps_its_area(request, program, shift):
     coarse = write_map(here("coarse.tif"), np.full((5, 5), 9, np.uint8), (500_450 + shift, 60, 0, 5_799_550 - shift, 0, -60), nodata=255)
     gdal.BuildVRT("map.vrt", [*three_tiles(0), coarse], resolution="highest").FlushCache()
-    if shift:
-        assert "make up a row or a column" in request.getfixturevalue(program).refusal("run", "map.vrt")
-        return
     assert cells_by_class(request.getfixturevalue(program).census("map.vrt")) == counts_of(CELLS, CELLS, CELLS) | {9: 100}
 
 

@@ -39,7 +39,7 @@ namespace patchcensus {
 [[nodiscard]] bool gdal_knows_row_order(GDALDatasetH dataset);
 
 // Reads a band's cells from its variable, as they are stored. GDAL cannot read them as a raster if
-// they are marked _Unsigned in netCDF-4. Requires: its dataset is from with_known_row_order().
+// they are marked _Unsigned in netCDF-4. The rows come as from with_known_row_order().
 [[nodiscard]] bool read_from_variable(GDALRasterBandH band, const Rect& rect, uint8_t* values);
 
 }  // namespace patchcensus

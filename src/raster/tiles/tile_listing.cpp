@@ -29,12 +29,6 @@ bool is_hidden(const std::string& name) {
   return name.starts_with('.') || name.find("/.") != std::string::npos;
 }
 
-bool is_tile(const std::string& name) {
-  const std::string ending = fs::path(name).extension();
-  return std::ranges::any_of(std::array{".tif", ".tiff", ".gtif", ".gtiff", ".geotiff"},
-                             [&](const char* own) { return strcasecmp(ending.c_str(), own) == 0; });
-}
-
 // `path` is where to look, and `folder` is what the user calls that place.
 Result<Files> list_on_disk(const fs::path& path, const std::string& folder, bool follows_links) {
   Files files;
@@ -211,6 +205,12 @@ Result<Listing> sort_out(Files files, const Snapshot& folder) {
 }
 
 }  // namespace
+
+bool is_tile(const std::string& name) {
+  const std::string ending = fs::path(name).extension();
+  return std::ranges::any_of(std::array{".tif", ".tiff", ".gtif", ".gtiff", ".geotiff"},
+                             [&](const char* own) { return strcasecmp(ending.c_str(), own) == 0; });
+}
 
 bool is_folder_url(std::string_view url) {
   return url.ends_with('/') &&

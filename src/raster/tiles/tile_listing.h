@@ -19,6 +19,8 @@ struct Listing {
   std::vector<std::string> skipped;  // All others, sorted.
 };
 
+[[nodiscard]] bool is_tile(const std::string& name);  // By its ending.
+
 // Whether it ends in a slash and is a place that can be listed, which a web site is not.
 [[nodiscard]] bool is_folder_url(std::string_view url);
 

@@ -1,5 +1,7 @@
 #include "raster/tiles/tile_set.h"
 
+#include <filesystem>
+
 #include "grid/class_names.h"
 #include "raster/blocks.h"
 #include "raster/tiles/tile_reader.h"
@@ -72,6 +74,35 @@ Result<std::unique_ptr<CellSource>> open_tile_set(const std::shared_ptr<Snapshot
                                                   const TileHeaders& headers) {
   TRY_ASSIGN(StoredRaster stored, open_stored_tiles(folder, headers));
   return make_readable(std::move(stored), folder->options());
+}
+
+bool is_folder_of_tiles(const std::string& path) {
+  if (std::error_code ignored;
+      !std::filesystem::is_directory(path, ignored) && !is_folder_url(path))
+    return false;
+  const auto files = list_files(path.ends_with('/') ? path : path + "/", {});
+  // If it cannot be listed, opening it will say why.
+  return !files || std::ranges::any_of(*files, is_tile, &FileVersion::name);
+}
+
+Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
+                                               const RasterOptions& options) {
+  std::error_code ignored;
+  const bool is_directory = std::filesystem::is_directory(path, ignored);
+  if (!is_directory && !is_folder_url(path)) return open_raster(path, options);
+
+  TRY_ASSIGN(const auto folder, Snapshot::of(path.ends_with('/') ? path : path + "/", options));
+  TRY_ASSIGN(const Listing listing, list_tiles(*folder));
+  if (listing.files.empty() && is_directory) {
+    // Some of GDAL's formats are folders too.
+    if (auto raster = open_raster(path, options)) return raster;
+    return fail(Problem::bad_input,
+                "The folder {} holds no .tif files and no whole imported map; if an import was "
+                "interrupted, run it again.",
+                path);
+  }
+  TRY_ASSIGN(const TileHeaders headers, read_tile_headers(*folder, listing, listing.files));
+  return open_tile_set(folder, headers);
 }
 
 }  // namespace patchcensus

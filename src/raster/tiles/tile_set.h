@@ -8,6 +8,13 @@
 
 namespace patchcensus {
 
+// Requires: it is called inside Snapshot::run.
+[[nodiscard]] bool is_folder_of_tiles(const std::string& path);
+
+// A raster or a folder of tiles, as a user names it. This serves every role, from a map to zones.
+[[nodiscard]] Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
+                                                             const RasterOptions& options);
+
 // Opens no tile. Requires: `headers` were read from this folder, with the same options.
 [[nodiscard]] Result<std::unique_ptr<CellSource>> open_tile_set(
     const std::shared_ptr<Snapshot>& folder, const TileHeaders& headers);

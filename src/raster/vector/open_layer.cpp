@@ -11,6 +11,7 @@
 #include "raster/crs/georeference.h"
 #include "raster/crs/prj_file.h"
 #include "raster/files/locations.h"
+#include "raster/tiles/tile_set.h"
 #include "raster/vector/drivers.h"
 #include "raster/vector/feature.h"
 #include "raster/vector/kml_folders.h"
@@ -158,6 +159,14 @@ Dataset raster_without_shapes(const std::string& path) {
   return shapes && GDAL(GDALDatasetGetLayerCount)(shapes.get()) > 0 ? nullptr : std::move(raster);
 }
 
+// A folder of shapefiles is read as such, whatever else it holds.
+bool has_only_tiles(const std::string& path) {
+  const KeptErrorState kept;
+  const ErrorTrap ignored;
+  return is_folder_of_tiles(path) &&
+         !Dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR, nullptr, nullptr, nullptr));
+}
+
 std::string kml_in(const std::string& path) {
   if (!ends_in(path, ".kmz")) return text_in(path);
   const auto files = layer_files_in(path);
@@ -189,7 +198,8 @@ Result<OGRLayerH> open_layer(RegionFile& file, const std::string& path, const st
     if (is_in_archive(name.path)) TRY(check_archive_member(name.path));
     return open_sites(file, name.path, table_from_text(text_in(name.path)));
   }
-  if (const Dataset raster = raster_without_shapes(name.path)) {
+  if (const Dataset raster = raster_without_shapes(name.path);
+      raster || has_only_tiles(name.path)) {
     TRY_ASSIGN(Dataset zones, layer_of_zones(raster.get(), name.path, field));
     return GDAL(GDALDatasetGetLayer)(file.replace_with(std::move(zones)), 0);
   }

@@ -5,6 +5,7 @@
 #include "grid/fill_watch.h"
 #include "raster/advice.h"
 #include "raster/files/snapshot.h"
+#include "raster/tiles/tile_set.h"
 
 namespace patchcensus {
 namespace {
@@ -43,7 +44,9 @@ Result<ZoneNumbers> ZoneNumbers::open(GDALDatasetH raster, const std::string& pa
   zones.path_ = path;
   zones.options_ = Snapshot::current()->options();
   zones.options_.reclass.others = 0;
-  if (const char* fill = GDAL(GDALGetMetadataItem)(raster, fill_of_zones, nullptr)) {
+  const bool is_folder = raster == nullptr;
+  if (const char* fill =
+          is_folder ? nullptr : GDAL(GDALGetMetadataItem)(raster, fill_of_zones, nullptr)) {
     TRY_ASSIGN(zones.options_.fill, parse_fill(fill));
   }
   const auto open_with = [path, lowest = zones.options_for_digit(1)](const Reclass& reclass,
@@ -52,13 +55,15 @@ Result<ZoneNumbers> ZoneNumbers::open(GDALDatasetH raster, const std::string& pa
     options.reclass = reclass;
     options.on_values = std::move(sink);
     if (!reclass.others) options.code_of = nullptr;  // The sample has rules of its own.
-    return open_raster(path, options);
+    return open_files(path, options);
   };
-  const FillTerms terms{.fill = zones.options_.fill,
-                        .reclass = zones.options_.reclass,
-                        .subject = "The raster of zones " + path,
-                        .may_be_empty = true,
-                        .command_for = std::bind_front(declare_fill_command, path)};
+  const FillTerms terms{
+      .fill = zones.options_.fill,
+      .reclass = zones.options_.reclass,
+      .subject = "The raster of zones " + path,
+      .may_be_empty = true,
+      .command_for =
+          std::bind_front(is_folder ? declare_fill_of_tiles_command : declare_fill_command, path)};
   const auto no_warnings = [](auto /*classes*/) { return std::vector<std::string>(); };
   TRY_ASSIGN(zones.digits_.emplace_back(), open_watched(terms, open_with, no_warnings));
   return zones;
@@ -72,7 +77,7 @@ Result<std::vector<int32_t>> ZoneNumbers::read(const Rect& rect) {
   for (auto [place, unit] = std::pair<size_t, int64_t>(0, 1); std::exchange(has_more, false);
        ++place, unit *= base) {
     if (place == digits_.size()) {
-      TRY_ASSIGN(auto digit, open_raster(path_, options_for_digit(unit)));
+      TRY_ASSIGN(auto digit, open_files(path_, options_for_digit(unit)));
       digits_.push_back(std::move(digit));
     }
     TRY(digits_[place]->read(rect, cells));

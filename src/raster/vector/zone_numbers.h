@@ -16,7 +16,7 @@ inline constexpr int32_t no_zone = INT32_MIN;
 
 class ZoneNumbers {
  public:
-  // Requires: it is called inside Snapshot::run.
+  // `raster` is null for a folder of tiles. Requires: it is called inside Snapshot::run.
   [[nodiscard]] static Result<ZoneNumbers> open(GDALDatasetH raster, const std::string& path);
 
   [[nodiscard]] const CellSource& map() const { return *digits_.front(); }

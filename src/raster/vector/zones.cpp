@@ -3,6 +3,7 @@
 #include <gdal_alg.h>
 
 #include "edits/sampling.h"
+#include "grid/role_warnings.h"
 #include "raster/band_choice.h"
 #include "raster/crs/georeference.h"
 #include "raster/files/snapshot.h"
@@ -56,13 +57,11 @@ Result<Dataset> layer_of_zones(GDALDatasetH raster, const std::string& path,
                                const std::string& field) {
   const auto unfit = fail(Problem::bad_input,
                           "As zones, the raster {} must have one band and a georeference.", path);
-  if (count_bands_of_classes(raster) > 1) return unfit;
+  if (raster != nullptr && count_bands_of_classes(raster) > 1) return unfit;
   const ErrorTrap ignored;  // As for a map, such as PROJ's about a corner that is off the Earth.
   TRY_ASSIGN(ZoneNumbers zones, ZoneNumbers::open(raster, path));
-  std::vector<std::string> warnings;
-  warn_of_ignored_properties(GDAL(GDALGetRasterBand)(raster, 1), {}, warnings);
-  for (const std::string& each : warnings) Snapshot::current()->warn(each);
   const MapInfo& map = zones.map().info();
+  for (const std::string& each : warnings_for_any_role(map)) Snapshot::current()->warn(each);
   Geotransform t = map.transform;
   if (t == MapInfo().transform) return unfit;
 
@@ -91,6 +90,7 @@ Result<Dataset> layer_of_zones(GDALDatasetH raster, const std::string& path,
     GDALRasterBandH band = GDAL(GDALGetRasterBand)(nudged.get(), 1);
     GDAL(GDALSetRasterNoDataValue)(band, no_zone);
     TRY(copy_numbers(zones, path, band));
+    for (const std::string& each : zones.map().late_warnings()) Snapshot::current()->warn(each);
     GDAL(GDALPolygonize)(band, GDAL(GDALGetMaskBand)(band), layer, 0, nullptr, nullptr, nullptr);
     std::multimap<int, Feature> by_value;
     while (Feature each{GDAL(OGR_L_GetNextFeature)(layer)}) {

@@ -11,7 +11,8 @@ namespace patchcensus {
 inline constexpr const char* zones_layer = "traced zones";
 
 // A dataset whose one layer has the polygons in the order of their values, which are in `field`.
-// Cells without data are in no zone. Requires: all of GDAL's drivers are registered.
+// Cells without data are in no zone. `raster` is null for a folder of tiles. Requires: all of
+// GDAL's drivers are registered.
 [[nodiscard]] Result<Dataset> layer_of_zones(GDALDatasetH raster, const std::string& path,
                                              const std::string& field);
 

@@ -41,16 +41,30 @@ bool only_describes_a_file(const VrtBand& vrt, const Rect& map) {
          cells_of(file, 1 - rounding, map) == map;
 }
 
-bool is_covered(const Rect& rect, std::span<const Rect> covers) {
-  if (rect.empty() || covers.empty()) return rect.empty();
+void add_uncovered(const Rect& rect, std::span<const Rect> covers, std::vector<Rect>& parts) {
+  if (rect.empty()) return;
+  if (covers.empty()) return parts.push_back(rect);
   const Rect cut = intersect(rect, covers.front());
-  if (cut.empty()) return is_covered(rect, covers.subspan(1));
-  const std::array rest{Rect{rect.col, rect.row, rect.cols, cut.row - rect.row},
-                        Rect{rect.col, cut.row, cut.col - rect.col, cut.rows},
-                        Rect{cut.end_col(), cut.row, rect.end_col() - cut.end_col(), cut.rows},
-                        Rect{rect.col, cut.end_row(), rect.cols, rect.end_row() - cut.end_row()}};
-  return std::ranges::all_of(rest,
-                             [&](const Rect& part) { return is_covered(part, covers.subspan(1)); });
+  if (cut.empty()) return add_uncovered(rect, covers.subspan(1), parts);
+  for (const Rect& part :
+       {Rect{rect.col, rect.row, rect.cols, cut.row - rect.row},
+        Rect{rect.col, cut.row, cut.col - rect.col, cut.rows},
+        Rect{cut.end_col(), cut.row, rect.end_col() - cut.end_col(), cut.rows},
+        Rect{rect.col, cut.end_row(), rect.cols, rect.end_row() - cut.end_row()}}) {
+    add_uncovered(part, covers.subspan(1), parts);
+  }
+}
+
+// The parts of `rects` that lie in none of the `places`.
+std::vector<Rect> uncovered(const std::vector<Rect>& rects, const std::vector<Rect>& places) {
+  const TileIndex index(places);
+  std::vector<Rect> parts;
+  for (const Rect& rect : rects) {
+    std::vector<Rect> near;
+    for (const size_t other : index.touching(rect)) near.push_back(places[other]);
+    add_uncovered(rect, near, parts);
+  }
+  return parts;
 }
 
 bool fills_its_place(const VrtMember& member, VrtKind kind) {
@@ -68,20 +82,17 @@ bool fills_its_place(const VrtMember& member, VrtKind kind) {
 
 // A gap would lie next to some member. A finer VRT above would show even a sliver of a cell.
 bool has_no_gap(const VrtBand& vrt, const Rect& map, int depth) {
-  const double share = depth == 0 ? 0.5 - rounding : 1 - 1e-9;
+  const double share = depth == 0 ? rounding : 1 - 1e-9;  // See made_up_cells().
   std::vector<Rect> places;
+  std::vector<Rect> surroundings;
   for (const VrtMember& member : vrt.members) {
     if (vrt.has_function || !fills_its_place(member, vrt.kind)) return false;
     const Rect place = vrt.kind == VrtKind::warped ? map : cells_of(member, share, map);
-    if (!place.empty()) places.push_back(place);
+    if (place.empty()) continue;
+    places.push_back(place);
+    surroundings.push_back(intersect(grown(place, 1), map));
   }
-  const TileIndex index(places);
-  return !places.empty() && std::ranges::all_of(places, [&](const Rect& place) {
-    const Rect around = intersect(grown(place, 1), map);
-    std::vector<Rect> near;
-    for (const size_t other : index.touching(around)) near.push_back(places[other]);
-    return is_covered(around, near);
-  });
+  return !places.empty() && uncovered(surroundings, places).empty();
 }
 
 // We suggest --nodata only for the VRT that was named. Another's own value would become a class.
@@ -178,13 +189,9 @@ bool function_exposes_nodata(GDALRasterBandH band, const VrtBand& vrt) {
   constexpr int64_t far = 1 << 30;
   const Xml xml = xml_of(dataset);
   GDAL(CPLSetXMLValue)(xml.get(), "#rasterXSize", std::to_string(far + 1).c_str());
-  char* const text = GDAL(CPLSerializeXMLTree)(xml.get());
-  const std::string root = "ROOT_PATH=" + folder_of(dataset).string();
-  const char* const how[] = {root.c_str(), nullptr};
   const KeptErrorState state;
   const ErrorTrap ignored;  // Reading the VRT itself will meet the same error.
-  const Dataset wider(GDAL(GDALOpenEx)(text, GDAL_OF_RASTER, nullptr, how, nullptr));
-  GDAL(VSIFree)(text);
+  const Dataset wider = open_edited(dataset, xml);
   if (!wider) return false;
   GDALRasterBandH same = GDAL(GDALGetRasterBand)(wider.get(), GDAL(GDALGetBandNumber)(band));
   std::array<double, 2> stored{};  // Wide enough for any type.
@@ -197,24 +204,16 @@ bool function_exposes_nodata(GDALRasterBandH band, const VrtBand& vrt) {
          !options.fill.covers(value);
 }
 
+// For a VRT beneath a computed one, where we cannot leave such cells out.
 Result<> check_makes_up_no_cells(const VrtBand& vrt, const Rect& map) {
-  std::vector<Rect> covered;
-  for (const VrtMember& member : vrt.members)
-    covered.push_back(cells_of(member, 0.5 - rounding, map));
-  const TileIndex index(covered);
-  for (size_t i = 0; i < covered.size(); ++i) {
-    const Rect touched = cells_of(vrt.members[i], rounding, map);
-    if (touched == covered[i]) continue;
-    std::vector<Rect> near;
-    for (const size_t other : index.touching(touched)) near.push_back(covered[other]);
-    if (is_covered(touched, near)) continue;
-    return fail(Problem::bad_input,
-                "In {}, an edge of {} lies between the lines of the grid, and GDAL would make up a "
-                "row or a column there; resample the tiles with gdalwarp -tr WIDTH HEIGHT "
-                "-dstnodata VALUE TILES fixed.tif.",
-                vrt.name, shown_name_of(vrt.members[i].path));
-  }
-  return {};
+  if (made_up_cells(vrt, map).empty()) return {};
+  return fail(
+      Problem::bad_input,
+      "In {}, an edge of a tile lies between the lines of the grid, and GDAL would make up a "
+      "row or a column there for the VRT above it; resample the tiles with gdalwarp -tr WIDTH "
+      "HEIGHT "
+      "-dstnodata VALUE TILES fixed.tif.",
+      vrt.name);
 }
 
 // A mixture in floats is a fraction, which no job takes for a class.
@@ -276,13 +275,13 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
         inner.band, *inner.vrt, checks, depth + 1,
         keeps_zeros && (!member.changes_values || member.only_multiplies) && !exposes_nodata,
         left_out_of_it, of_member));
+    TRY(check_makes_up_no_cells(*inner.vrt, rect_of(inner.band)));
     TRY(check_passes_on_gaps(band, vrt, member, *inner.vrt));
   }
   TRY(check_marks_gaps(band, vrt, depth, keeps_zeros));
   if (depth == 0) TRY(check_keeps_its_nodata(band, vrt));
   TRY(check_alpha_keeps_masks(band, vrt, keeps_zeros));
   TRY(check_share_a_grid(vrt));
-  if (!is_warped) TRY(check_makes_up_no_cells(vrt, rect_of(band)));
   TRY(check_mixes_no_classes(band, vrt));
   const std::vector<bool> covers = covering_members(band, vrt);
   const bool heeds_mask =
@@ -295,6 +294,7 @@ Result<> check_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks& checks,
     Conversion conversion = conversion_of(member, vrt, band);
     conversion.exposes_nodata = exposes_nodata;
     conversion.left_out = left_out;
+    if (is_warped && depth == 0) conversion.warp = Snapshot::current()->name();
     conversion.drops_mask = !heeds_mask && !member.uses_mask;
     conversion.drops_nodata = vrt.kind == VrtKind::computed && !vrt.marks_gaps;
     conversion.covers_another = covers[i];
@@ -311,6 +311,18 @@ Result<> check_computed_vrt(GDALRasterBandH band, const VrtBand& vrt, ReadChecks
   std::vector<double> left_out;
   if (vrt.nodata && !Snapshot::current()->options().nodata) left_out.push_back(*vrt.nodata);
   return check_vrt(band, vrt, checks, depth, /*keeps_zeros=*/true, left_out, checks.meanings);
+}
+
+std::vector<Rect> made_up_cells(const VrtBand& vrt, const Rect& map) {
+  if (vrt.kind == VrtKind::warped) return {};
+  std::vector<Rect> covered;
+  std::vector<Rect> touched;
+  for (const VrtMember& member : vrt.members) {
+    covered.push_back(cells_of(member, 0.5 - rounding, map));
+    const Rect all = cells_of(member, rounding, map);
+    if (all != covered.back()) touched.push_back(all);
+  }
+  return uncovered(touched, covered);
 }
 
 bool has_computed_cells(const VrtBand& vrt, int depth) {

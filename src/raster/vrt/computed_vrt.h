@@ -23,4 +23,8 @@ namespace patchcensus {
 // For a member without that no-data value, which its VRT has taken from another member.
 [[nodiscard]] Error hidden_class(const VrtMember& member, double value);
 
+// The cells that GDAL fills because a member touches them, though no member covers their middle.
+// Whoever reads the VRT must leave them out.
+[[nodiscard]] std::vector<Rect> made_up_cells(const VrtBand& vrt, const Rect& map);
+
 }  // namespace patchcensus

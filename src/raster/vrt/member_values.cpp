@@ -10,6 +10,7 @@
 #include "raster/valid_range.h"
 #include "raster/vrt/computed_vrt.h"
 #include "raster/vrt/other_mosaics.h"
+#include "raster/vrt/warped_cells.h"
 
 namespace patchcensus {
 namespace {
@@ -74,7 +75,8 @@ Result<> check_masked_cells_are_clear(const VrtMember& member, GDALRasterBandH b
 Result<> check_gaps_stay_out(const VrtMember& member, const Conversion& into,
                              GDALRasterBandH band) {
   const RasterOptions& options = Snapshot::current()->options();
-  GDALRasterBandH mask = into.drops_mask ? mask_of(band) : nullptr;
+  GDALRasterBandH mask =
+      into.drops_mask && !(member.may_unmask && has_mask_band(band)) ? mask_of(band) : nullptr;
   if (mask == nullptr && into.drops_nodata && nodata_of(band)) mask = GDAL(GDALGetMaskBand)(band);
   if (mask == nullptr || options.nodata == no_data) return {};
   return check_each_value(band, mask, Among::masked, member, [&](double value) -> Result<> {
@@ -163,16 +165,23 @@ Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatas
       member.hidden == 0 ||
       (into.keeps_values && (into.nodata == 0 || Snapshot::current()->options().nodata == 0));
   GDALRasterBandH mask = member.uses_mask && !invalid ? mask_of(band) : nullptr;
+  bool is_clean = false;
+  const auto may_show_invalid = [&] {
+    is_clean = is_clean || (!into.warp.empty() && !(wraps && has_one_limit) &&
+                            shows_only_valid_cells(into.warp, band));
+    return !is_clean;
+  };
   return check_each_value(band, mask, Among::shown, member, [&](double read) -> Result<> {
     const double value = wraps && read > INT8_MAX ? read - 256 : read;
-    if (value == invalid && !leaves_zeros_out) {
+    if (value == invalid && !leaves_zeros_out && may_show_invalid()) {
       return fail(Problem::bad_input,
                   "{} has cells outside its valid range but no _FillValue, so GDAL turns them into "
                   "0 in its VRT; name that file in place of the VRT, or give it a _FillValue and "
                   "make the VRT again.",
                   name);
     }
-    if (has_one_limit && valid.excludes(value) && !is_same_value(read, nodata_of(band))) {
+    if (has_one_limit && valid.excludes(value) && !is_same_value(read, nodata_of(band)) &&
+        may_show_invalid()) {
       return fail(Problem::bad_input,
                   "{} holds {}, which is outside its valid range, but GDAL shows it in its VRT; "
                   "name that file in place of the VRT, or give it both valid_min and valid_max.",

@@ -21,6 +21,7 @@ struct Conversion {
   bool drops_nodata = false;      // Nor of a no-data value, and it marks no gap at all.
   bool covers_another = false;    // GDAL paints it over part of a lower member.
   std::vector<double> left_out;   // By this VRT or one above it, once GDAL has painted them.
+  std::string warp;               // The name of the VRT, if it is a warp and the map itself.
 };
 
 // `vrt` describes `band`.

@@ -124,6 +124,7 @@ class TileLister {
       if (inner.vrt) {
         TRY(check_computed_vrt(inner.band, *inner.vrt, checks_, depth + 1));
         tile.reading.uses_mask = true;  // Only that, or its no-data value, tells its gaps.
+        tile.reading.made_up = made_up_cells(*inner.vrt, rect_of(inner.band));
       }
       tiles.push_back(std::move(tile));
     }
@@ -147,6 +148,7 @@ class TileLister {
         member.has_place && !list.marks_gaps && !options_.says_what_zero_is();
     tile.reading.band = member.band;
     tile.reading.uses_mask |= member.uses_mask;
+    tile.reading.may_unmask = member.may_unmask;
     if (list.has_nodata_of_a_member && !is_same_value(member.hidden, list.nodata) &&
         options_.nodata != list.nodata) {
       handle_foreign_nodata(*list.nodata, member, tile.reading);

@@ -190,10 +190,15 @@ Result<> add_members(GDALRasterBandH band, const CPLXMLNode* element, VrtBand& v
   const std::string kind = in_lower_case(std::string(text_at(element, "subClass")));
   vrt.has_function = !kind.empty() && kind != "vrtsourcedrasterband";
   if (vrt.has_function || mask_of(band) != nullptr) vrt.kind = VrtKind::computed;
+  // Only gdal_translate copies this item from a file.
+  const bool is_a_copy =
+      sources.size() == 1 &&
+      GDAL(GDALGetMetadataItem)(dataset, "INTERLEAVE", "IMAGE_STRUCTURE") != nullptr;
   for (size_t i = 0; i < sources.size(); ++i) {
     VrtMember& member = vrt.members[i];
     member.has_stated_unit = has_stated_unit;
     member.crs_unit_m = crs_unit_m;
+    member.may_unmask = is_a_copy;
     if (const auto& [x, y] = member.spans; member.has_place) {
       member.used = cells_between(x.from, y.from, x.from + x.from_size, y.from + y.from_size);
     }
@@ -261,6 +266,10 @@ Result<std::optional<VrtBand>> read_vrt_band(GDALRasterBandH band) {
     TRY(add_members(band, element, vrt));
   }
   return vrt;
+}
+
+bool has_mask_band(GDALRasterBandH band) {
+  return GDAL(GDALGetMaskFlags)(band) == GMF_PER_DATASET;
 }
 
 bool is_same_value(std::optional<double> one, std::optional<double> other) {

@@ -40,6 +40,10 @@ struct VrtMember {
   bool only_multiplies = false;     // By a scale without an offset, so that 0 stays 0.
   bool mixes_cells = false;         // By a resampling such as the bilinear one.
 
+  // gdal_translate made the VRT. That takes over a mask band unless it is told not to, whereas
+  // gdalbuildvrt may lose one.
+  bool may_unmask = false;
+
   // Its columns, rows and type of cells when the VRT was built. Empty if the VRT does not say.
   std::string built_from;
   Shape built_shape;
@@ -78,6 +82,9 @@ struct VrtBand {
 // Nothing unless `band` belongs to a VRT, nor if it is a raw file's. Opens no member. Fails for a
 // kind of member that this version of GDAL leaves out.
 [[nodiscard]] Result<std::optional<VrtBand>> read_vrt_band(GDALRasterBandH band);
+
+// As opposed to an alpha band, which gdal_translate drops unasked.
+[[nodiscard]] bool has_mask_band(GDALRasterBandH band);
 
 // NaN is the same as NaN, and an absent value is not the same as another.
 [[nodiscard]] bool is_same_value(std::optional<double> one, std::optional<double> other);

@@ -60,4 +60,13 @@ std::string source_path(const CPLXMLNode* element, const fs::path& folder) {
   return name.substr(0, start) + (folder / name.substr(start)).string();
 }
 
+Dataset open_edited(GDALDatasetH vrt, const Xml& xml) {
+  char* const text = GDAL(CPLSerializeXMLTree)(xml.get());
+  const std::string root = "ROOT_PATH=" + folder_of(vrt).string();
+  const char* const how[] = {root.c_str(), nullptr};
+  Dataset edited(GDAL(GDALOpenEx)(text, GDAL_OF_RASTER, nullptr, how, nullptr));
+  GDAL(VSIFree)(text);
+  return edited;
+}
+
 }  // namespace patchcensus

@@ -23,6 +23,9 @@ using Xml = std::unique_ptr<CPLXMLNode, DestroyXml>;
 // The <VRTDataset> element. Null if the dataset is no VRT.
 [[nodiscard]] Xml xml_of(GDALDatasetH dataset);
 
+// Opens `xml`, which is an edited copy of that of `vrt`. Null if GDAL cannot.
+[[nodiscard]] Dataset open_edited(GDALDatasetH vrt, const Xml& xml);
+
 // Its attributes and elements, in order. `node` may be null.
 [[nodiscard]] std::vector<const CPLXMLNode*> children_of(const CPLXMLNode* node);
 
