@@ -68,17 +68,18 @@ for (const replaced of ["mask", "set"]) {
     addMap(cluster, "park", northOf(50));
     addSet(cluster, "farm", square(0, 0, 80));
     const edits = drawn(square(60, 0, 5), { class: 1 });
+    edits.features.push({ ...drawn(square(70, 0, 5), { class: 1 }).features[0], id: 2 });
     const form = { mask: "park:1", regions: "farm", region_field: "name", metrics: ["ca"], edits };
     await cluster.signIn(page, `${formOf("wood", form)}&class=1&region=a`);
     const table = page.getByLabel("Before and after").locator("tbody");
-    await expect(table).toContainText("2,5002,525");
+    await expect(table).toContainText("2,5002,550");
 
     if (replaced === "mask") addMap(cluster, "park", northOf(20));
     else addSet(cluster, "farm", square(30, 0, 50));
     await expect(await cardOfTheLargest(page)).toContainText(
       replaced === "mask" ? "has been replaced" : "Area",
     );
-    await page.getByRole("button", { name: "4-way" }).click();
+    await page.getByRole("button", { name: "Undo" }).click();
     await expect(table).toContainText("1,0001,025");
   });
 }

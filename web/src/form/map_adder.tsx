@@ -20,6 +20,15 @@ function nameFor(path: string, taken: string[]): string {
   return name;
 }
 
+/** A node cannot read ArcGIS's table, whose names may tell that a class is no-data. */
+async function tableOfNames(files: File[]): Promise<File | undefined> {
+  const table = files.find(({ name }) => /\.vat\.dbf$/i.test(name));
+  if (!table) return undefined;
+  const { hasText } = await import("../regions/shapefile");
+  const header = await table.slice(0, 1 << 16).arrayBuffer();
+  return hasText(new Uint8Array(header)) ? table : undefined;
+}
+
 interface Attempt {
   map?: NewMap;
   progress?: { activity: string; share: number };
@@ -95,12 +104,17 @@ export function MapAdder({ taken }: { taken: string[] }) {
       stop.current?.abort();
     }
   };
-  const take = (files: File[]) => {
+  const take = async (files: File[]) => {
     if (progress) return;
     const [tiff, ...more] = files.filter(({ name }) => GEOTIFF.test(name));
     if (!tiff || more.length > 0) {
       const sentence =
         "Drop one GeoTIFF; for other formats and for sets of tiles, use `patchcensus open` or `patchcensus import`.";
+      return setAttempt({ error: new Error(sentence) });
+    }
+    const table = await tableOfNames(files);
+    if (table) {
+      const sentence = `The page cannot read the classes' names in ${table.name}; use \`patchcensus open\` or \`patchcensus import\`, or drop the map without that file.`;
       return setAttempt({ error: new Error(sentence) });
     }
     const sides = files.filter(({ name }) => SIDE_FILE.test(name));

@@ -73,12 +73,15 @@ export function useForm({ plane, first, maps, years }: FormSource) {
       return { request: { ...old.request, ...fields }, plane, lost };
     });
   const ofYears = versionsOf(years ?? []);
+  // A year that the reader lacks changes no number of the others.
+  const isOfAnotherVersion = (linked: string) =>
+    ofYears.some((each) => each !== linked && parseInt(each) === parseInt(linked));
   const mask = maps.find(({ name }) => name === request.mask?.split(":")[0])?.version;
   const [isReplaced, setReplaced] = useState(
     (first.version ?? plane.map.version) !== plane.map.version ||
       !!first.since ||
       (!!mask && (first.mask ?? mask) !== mask) ||
-      !!first.years?.split(",").some((each) => !ofYears.includes(each)),
+      !!first.years?.split(",").some(isOfAnotherVersion),
   );
   const versions = isReplaced
     ? { version: first.version, years: first.years, mask: first.mask, since: first.since }

@@ -47,6 +47,10 @@ async function patchTable(
   // A metric whose sizes the projection spoils is refused, but the patch still has its others.
   return run(["shape", "frac", "para", ...(request.edge_depth ? ["cai"] : [])]).catch(
     (error: Error) => {
+      if (error.message.includes("This costs as much"))
+        throw new Error(
+          "This patch is too large to measure here; a job's table of every patch has it.",
+        );
       if (!error.message.includes("projection distorts")) throw error;
       return run(["shape"]);
     },
@@ -91,13 +95,14 @@ export async function measureAt(
 /**
  * Takes a census of just enough of the map, and keeps only patches that are as large as the trace.
  * If the trace is not whole and several are, it is unknown which one it belongs to.
+ * Null if its cells are in no patch, as when a legend leaves them out.
  */
 export async function measure(
   trace: Trace,
   plane: Plane,
   request: CensusRequest,
   signal: AbortSignal,
-): Promise<PatchRow | undefined> {
+): Promise<PatchRow | null | undefined> {
   const area = request.window ?? plane.whole;
   const window = trace.whole ? surroundings(trace, area) : area;
   const rows = await patchTable(
@@ -106,8 +111,10 @@ export async function measure(
     { window, patch_classes: [trace.code], min_cells: trace.cells },
     signal,
   );
-  if (!trace.whole) return rows.length === 1 ? rows[0] : undefined;
-  const found = rows.find((row) => isTraceOf(row, trace));
+  const found = rows.find((row) => (trace.whole ? isTraceOf(row, trace) : rows.length === 1));
   if (found) return found;
+  const there = await patchTable(plane, request, { window: [...trace.first, 1, 1] }, signal);
+  if (there.length === 0) return null;
+  if (!trace.whole) return undefined;
   throw new Error("The outline and the census disagree on this patch; please report this bug.");
 }

@@ -143,7 +143,7 @@ function usePatch({ pick, request, groups, beside }: PickedPatchProps, plane: Pl
   );
   const row = measured.value?.row;
   return {
-    trace: !isChanged || (row && trace && isTraceOf(row, trace)) ? trace : undefined,
+    trace: (isChanged ? row && trace && isTraceOf(row, trace) : row !== null) ? trace : undefined,
     row,
     isSettled: !!traced.value && (!isChanged || !!measured.value),
     isMeasured: !!measured.value,

@@ -77,10 +77,20 @@ function inOrderOfIndex(shp: Uint8Array, shx: Uint8Array): Uint8Array {
   return packed;
 }
 
+/** Where each column's description starts. */
+function columnsOf(dbf: Uint8Array): number[] {
+  const starts = [];
+  for (let at = 32; at < dbf.length && dbf[at] !== 0x0d; at += 32) starts.push(at);
+  return starts;
+}
+
+export const hasText = (dbf: Uint8Array) =>
+  columnsOf(dbf).some((at) => dbf[at + 11] === "C".charCodeAt(0));
+
 /** Marks the wide columns of whole numbers as text, which the library does not round. Gives their names. */
 function markLongNumbersAsText(dbf: Uint8Array): string[] {
   const columns = [];
-  for (let at = 32; at < dbf.length && dbf[at] !== 0x0d; at += 32) {
+  for (const at of columnsOf(dbf)) {
     const [type, width, decimals] = [dbf[at + 11], dbf[at + 16], dbf[at + 17]];
     if (type !== "N".charCodeAt(0) || width < 16 || decimals > 0) continue;
     dbf[at + 11] = "C".charCodeAt(0);
