@@ -12,4 +12,6 @@ Found by the independent test of buckets and deployment, as a lead.
 
 **Cost.** None.
 
-**What is left.** A `credential_process` that fails before it has ever given a node keys still fails the import, with its own words. Its exit status does not tell an outage from a mistake.
+**The same with a `credential_process`.** One that failed before it had ever given a node keys failed the import, so a restart during an outage decided a job's fate.
+Its exit status does not tell an outage from a mistake, so now the job waits and names the cause. Only 126 and 127, with which the shell says that it cannot run the command, fail it at once.
+The cost is that a wrong profile fails an import only after `job_stall_seconds`. The same file has the test.

@@ -23,3 +23,14 @@ def test_an_import_waits_for_its_first_keys_only_if_the_refusal_may_pass(new_clu
         job = cluster.submit({"name": "land", "url": "s3://survey/land.tif"}, "/v1/maps")
         status = eventually(lambda: code in (got := answer(cluster, "GET", f"/v1/jobs/{job}")).text and got.json())
     assert status["state"] == state, status
+
+
+@pytest.mark.parametrize("status, state", [(255, "pending"), (127, "failed")])
+def test_an_import_waits_for_a_credential_process_unless_that_cannot_be_run(new_cluster, site, tmp_path, monkeypatch, status, state):
+    (tmp_path / "aws").write_text(f"[profile helper]\ncredential_process = exit {status}\n")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "aws"))
+    source = f's3_sources=[{{"location": "s3://survey/", "endpoint": "http://127.0.0.1:{site.server_port}", "profile": "helper"}}]'
+    cluster = new_cluster("--set", source, *ONE_NODE, workers=1)
+    job = cluster.submit({"name": "land", "url": "s3://survey/land.tif"}, "/v1/maps")
+    got = eventually(lambda: f"status {status}" in (got := answer(cluster, "GET", f"/v1/jobs/{job}")).text and got.json())
+    assert got["state"] == state, got

@@ -75,8 +75,10 @@ Result<> run_in_shell(std::string command, int output) {
     return fail(Problem::unavailable,
                 "its credential_process was killed, or took a minute; run it by hand to see why");
   }
-  return fail(Problem::denied, "it ended with status {}; run it by hand to see why",
-              WEXITSTATUS(status));
+  // With these, the shell says that it cannot run the command. Any other failure may be an outage.
+  const bool is_mistake = WEXITSTATUS(status) == 126 || WEXITSTATUS(status) == 127;
+  return fail(is_mistake ? Problem::denied : Problem::unavailable,
+              "it ended with status {}; run it by hand to see why", WEXITSTATUS(status));
 }
 
 }  // namespace
