@@ -12,6 +12,4 @@ Found by the independent test of the cluster under faults.
 
 **Cost.** A further parameter.
 
-**What is left.** Without the parameter the list still gives 503 until there is room. That holds for the page and Python's `maps()`.
-
-**Still open: R309.** `test_r309_*` in `tests/regressions/test_lists_on_a_full_store.py` shows what is left, for Python only. With a short `retry_seconds`, it gives up before the 503, and says that no control node answers.
+**What is left.** Without the parameter the list still gives 503 until there is room. The page and Python's `maps()` [now send it](bug-r309-lists-on-a-full-store.md).

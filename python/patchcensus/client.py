@@ -173,7 +173,10 @@ class Client:
         return _table(answer.json()["users"], "user")
 
     def maps(self) -> pd.DataFrame:
-        return _table(self._connection.ask("GET", "/v1/maps").json()["maps"], "name")
+        listed = self._connection.ask("GET", "/v1/maps", params={"partial": "true"}).json()
+        warn_of([f"The map {each['name']} is left out, as the store is too full to confirm it; delete and purge it or another."
+                 for each in listed.get("unconfirmed", [])])
+        return _table(listed["maps"], "name")
 
     def import_map(
         self,

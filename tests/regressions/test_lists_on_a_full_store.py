@@ -1,6 +1,7 @@
 """Reads go on while the store is full, and so does the list of maps."""
 
 import patchcensus
+import pytest
 from local_cluster import eventually
 
 from .operator_steps import answer
@@ -22,4 +23,5 @@ def test_r309_python_lists_the_other_maps_after_a_restore_on_a_full_store(small,
 
     client = patchcensus.Client(cluster.roster["servers"], cluster.roster["token"], retry_seconds=5)
     eventually(restore_as_the_store_fills)
-    assert "old" in client.maps().index
+    with pytest.warns(Warning, match="The map land is left out"):
+        assert list(client.maps().index) == ["old"]

@@ -12,6 +12,19 @@ test("a map is deleted once that is confirmed", async ({ page, cluster }) => {
   await expect(page.getByRole("link", { name: /^doomed/ })).toBeHidden();
 });
 
+test("a map that a full store cannot confirm is named apart", async ({ page, cluster }) => {
+  cluster.run("synth", "--name=confirmed", "--size=30x20");
+  await page.route(/\/v1\/maps\?partial=true$/, async (route) => {
+    const list = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...list, unconfirmed: [{ name: "late", revision: 9 }] } });
+  });
+  await cluster.signIn(page);
+  await expect(page.getByText("The map late is left out")).toBeVisible();
+  await page.getByRole("link", { name: /^confirmed/ }).click();
+  await expect(page.locator(".workbench")).toContainText("The map late is left out");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("jobs are searched, and Back returns to the search", async ({ page, cluster }) => {
   cluster.run("synth", "--name=sought", "--size=30x20");
   for (const rule of "48") cluster.census("sought", `--connectivity=${rule}`);

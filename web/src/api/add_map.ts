@@ -63,7 +63,7 @@ export async function addMap(
   onProgress: OnProgress,
 ) {
   // The name must be free, and stay so from now on.
-  const { revision } = await get<{ revision?: number }>("/v1/maps");
+  const { revision } = await get<{ revision?: number }>("/v1/maps?partial=true");
   const start = (from: object) =>
     post<Job>("/v1/maps", { ...options, ...from, if_revision: 0, free_since: revision });
   const upload = async (files: File[]) => {

@@ -3,7 +3,7 @@ import type { Coordinate } from "ol/coordinate";
 import type { ComponentChildren } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { get, inConventionOf, jobPath, session, type Catalogue } from "../api/client";
-import type { CensusRequest, MapEntry, Rect, RegionFile } from "../api/types";
+import type { CensusRequest, Rect, RegionFile } from "../api/types";
 import { AreaEditor } from "../form/area_editor";
 import { ClassEditor } from "../form/class_editor";
 import { drawnIn, handlesOf, NO_REGIONS, placeOf } from "../form/drawn_place";
@@ -30,6 +30,7 @@ import { useLiveCensus } from "../result/use_live_census";
 import { setPlace, useParams } from "../route";
 import { seriesOf } from "../series";
 import { Awaiting, FormChange, Notice, Problem } from "../ui/notice";
+import { LeftOut, listMaps } from "./map_list";
 import { useFollowing } from "../ui/use_following";
 import { useLoad } from "../ui/use_load";
 
@@ -196,16 +197,16 @@ export function CensusView({ name: firstName, catalogue }: { name: string; catal
   const [name, setName] = useState(firstName);
   const { last: plane, error: mapError } = useFollowing(name, () => Plane.open(name));
   useEffect(() => plane && setPlace("maps", plane.map.name), [plane]);
-  const { value, error } = useLoad("", () =>
-    Promise.all([formInLink(), get<{ maps: MapEntry[] }>("/v1/maps")]),
-  );
+  const { value, error } = useLoad("", () => Promise.all([formInLink(), listMaps()]));
   if (!value || !plane) return <Awaiting error={error ?? mapError} />;
-  const [first, { maps }] = value;
+  const [first, list] = value;
+  const { maps } = list;
   const years = seriesOf(name, maps);
   return (
     <Workbench {...{ plane, first, catalogue, maps, years }} isBehind={plane.map.name !== name}>
       {years && <YearSlider {...{ years, name }} onChange={setName} />}
       <Problem error={mapError} />
+      <LeftOut list={list} />
     </Workbench>
   );
 }

@@ -1,5 +1,5 @@
 import { useState } from "preact/hooks";
-import { get, newKey, send, session } from "../api/client";
+import { newKey, send, session } from "../api/client";
 import type { MapEntry } from "../api/types";
 import { MapAdder } from "../form/map_adder";
 import { Groups } from "../map/classes";
@@ -10,6 +10,7 @@ import { seriesIn } from "../series";
 import { Menu } from "../ui/controls";
 import { brief, count, moment, number } from "../ui/format";
 import { Awaiting, Notice, Problem } from "../ui/notice";
+import { LeftOut, listMaps } from "./map_list";
 import { useAction } from "../ui/use_action";
 import { useLoad } from "../ui/use_load";
 
@@ -86,11 +87,7 @@ function cardsOf(maps: MapEntry[]): [MapEntry, string][] {
 
 export function MapsView() {
   const [removals, setRemovals] = useState(0);
-  const { value, error } = useLoad(
-    String(removals),
-    () => get<{ maps: MapEntry[] }>("/v1/maps"),
-    () => 3000,
-  );
+  const { value, error } = useLoad(String(removals), listMaps, () => 3000);
   if (!value) return <Awaiting error={error} />;
   return (
     <div class="page">
@@ -101,8 +98,9 @@ export function MapsView() {
         )}
       </div>
       <Problem error={error} />
+      <LeftOut list={value} />
       {!session.canOnlyQuery && <MapAdder taken={value.maps.map(({ name }) => name)} />}
-      {value.maps.length === 0 && (
+      {value.maps.length === 0 && !value.unconfirmed && (
         <Notice kind="empty" title="There are no maps yet">
           {session.canOnlyQuery
             ? "An admin decides which maps your token may see."
