@@ -14,5 +14,4 @@ Found by a tester of the fixes.
 
 **Second reader.** Neither a frozen node with a slow store, nor a store that refused 60% of writes, left a second token.
 
-**Still open: R307.** If the line drops the 201, the client sends the request again, and the node cannot tell it from a new one. The command succeeds, and the list has two tokens.
-See `test_r307_*` in `tests/regressions/test_tries_that_leave_something.py`.
+A lost answer could still leave one, which was [R307](bug-r307-token-whose-answer-is-lost.md).

@@ -50,13 +50,17 @@ std::string_view without_weakness(std::string_view tag) {
   return tag.substr(tag.starts_with("W/") ? 2 : 0);
 }
 
+bool shows_its_end(const HttpResponse& response) {
+  return response.headers.contains("content-length") ||
+         response.headers.contains("transfer-encoding");
+}
+
 // Behind a proxy that drops an answer's length, only its text shows that it broke off.
 bool is_cut_json(const HttpResponse& response) {
-  const auto& headers = response.headers;
-  const auto type = headers.find("content-type");
-  return !headers.contains("content-length") && !headers.contains("transfer-encoding") &&
-         type != headers.end() && type->second.starts_with("application/json") &&
-         response.status != 204 && !Json::accept(response.body);
+  const auto type = response.headers.find("content-type");
+  return !shows_its_end(response) && type != response.headers.end() &&
+         type->second.starts_with("application/json") && response.status != 204 &&
+         !Json::accept(response.body);
 }
 
 // Every node sends the same bytes. So a file that has ranges is resumed by asking for its rest, and
@@ -229,9 +233,14 @@ Result<Json> ApiClient::ask(const Question& question) {
   return document;
 }
 
-Result<Json> ApiClient::create(const std::string& path, std::string_view body) {
+Result<Json> ApiClient::create(const std::string& path, std::string_view body,
+                               const std::string& idempotency_key) {
   TRY(ask({.path = "/readyz"}));
-  return ask({.method = "POST", .path = path, .body = body, .takes = time_for_a_slow_store});
+  return ask({.method = "POST",
+              .path = path,
+              .body = body,
+              .idempotency_key = idempotency_key,
+              .takes = time_for_a_slow_store});
 }
 
 Result<> ApiClient::remove(const std::string& path, bool was_there) {
@@ -250,7 +259,8 @@ Result<> ApiClient::remove(const std::string& path, bool was_there) {
 }
 
 Result<HttpResponse> ApiClient::download(const std::string& path,
-                                         const std::function<Result<>(std::string_view)>& take) {
+                                         const std::function<Result<>(std::string_view)>& take,
+                                         const std::function<bool(HttpResponse&)>& is_whole) {
   Resumable stream{take};
   const Try try_once = [&](HttpRequest request, milliseconds patience) -> Result<HttpResponse> {
     request.connect_timeout = patience;
@@ -263,12 +273,15 @@ Result<HttpResponse> ApiClient::download(const std::string& path,
     const uint64_t taken_before = stream.taken_bytes;
     auto response = http_call(request);
     TRY(stream.state);
-    if (response && response->status == 200 && stream.seen_bytes < taken_before)
-      return changed_meanwhile();
-    // Behind a proxy, a stream that broke off may just end.
-    if (response && response->status / 100 == 2 && stream.taken_bytes < stream.file_bytes) {
-      response =
-          fail(Problem::unavailable, "The answer to GET {} is cut short; fetch it again.", path);
+    if (response && response->status / 100 == 2) {
+      const bool is_shorter = response->status == 200 && stream.seen_bytes < taken_before;
+      if (is_shorter && shows_its_end(*response)) return changed_meanwhile();
+      // Behind a proxy, a stream that broke off may just end.
+      if (is_shorter || stream.taken_bytes < stream.file_bytes ||
+          (!shows_its_end(*response) && !is_whole(*response))) {
+        response =
+            fail(Problem::unavailable, "The answer to GET {} is cut short; fetch it again.", path);
+      }
     }
     // Broken off twice at one place: the cause is in the store, and a node can name it.
     if (!response && taken_before > 0 && stream.seen_bytes == taken_before) {
@@ -288,21 +301,27 @@ Result<HttpResponse> ApiClient::download(const std::string& path,
 
 Result<std::string> ApiClient::fetch_result(const std::string& job_id) {
   std::string text;
-  TRY(download(job_path(job_id) + "/result", [&](std::string_view bytes) -> Result<> {
+  const auto take = [&](std::string_view bytes) -> Result<> {
     text += bytes;
     return {};
-  }));
+  };
+  TRY(download(job_path(job_id) + "/result", take,
+               [&](const auto&) { return Json::accept(text); }));
   return text;
 }
 
 Result<> ApiClient::fetch_output(const std::string& job_id, const std::string& name,
                                  const std::function<Result<>(std::string_view)>& take) {
   uint64_t size = 0;
-  TRY_ASSIGN(auto response, download(output_path(job_id, name), [&](std::string_view bytes) {
-               size += bytes.size();
-               return take(bytes);
-             }));
-  if (parse_number<uint64_t>(response.headers["file-bytes"]) == size) return {};
+  const auto count_and_take = [&](std::string_view bytes) {
+    size += bytes.size();
+    return take(bytes);
+  };
+  const auto is_whole = [&](HttpResponse& response) {
+    return parse_number<uint64_t>(response.headers["file-bytes"]) == size;
+  };
+  TRY_ASSIGN(auto response, download(output_path(job_id, name), count_and_take, is_whole));
+  if (is_whole(response)) return {};
   return fail(Problem::damaged, "The output '{}' of job {} is cut short; fetch it again.", name,
               job_id);
 }

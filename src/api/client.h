@@ -49,7 +49,8 @@ class ApiClient {
 
   // For a POST that makes something new each time that it is sent. It goes to a node that has just
   // answered, which gets all the time that its store may need.
-  [[nodiscard]] Result<Json> create(const std::string& path, std::string_view body = {});
+  [[nodiscard]] Result<Json> create(const std::string& path, std::string_view body = {},
+                                    const std::string& idempotency_key = "");
 
   // Fails if there is no such thing. If the caller has just seen it, what a later try cannot find,
   // an earlier one has deleted.
@@ -79,8 +80,11 @@ class ApiClient {
   [[nodiscard]] Result<HttpResponse> ask_patiently(const Question& question);
   [[nodiscard]] HttpRequest request_for(const Question& question, size_t server) const;
   [[nodiscard]] Result<HttpResponse> persist(const Question& question, const Try& try_once);
-  [[nodiscard]] Result<HttpResponse> download(
-      const std::string& path, const std::function<Result<>(std::string_view)>& take);
+
+  // `is_whole` judges all that was taken, after an answer that has no length.
+  [[nodiscard]] Result<HttpResponse> download(const std::string& path,
+                                              const std::function<Result<>(std::string_view)>& take,
+                                              const std::function<bool(HttpResponse&)>& is_whole);
 
   ClientSettings settings_;
   std::atomic<size_t> favourite_ = 0;

@@ -74,11 +74,16 @@ void list_tokens(const Call& call) {
 void create_token(const Call& call) {
   const auto wanted = token_asked_for(*call.body, call.context().surroundings.wall_clock_ms());
   if (!wanted) return call.refuse(wanted.error());
-  call.control().tokens.create(call.caller, *wanted, call.replying([](const NewToken& token) {
+  const auto key = call.idempotency_key();
+  if (!key) return call.refuse(key.error());
+  const auto reply = call.replying([](const NewToken& token) {
     Json document = document_of(token.record);
     document["token"] = token.secret;
     return json_response(document, 201);
-  }));
+  });
+  Tokens& tokens = call.control().tokens;
+  if (key->empty()) return tokens.create(call.caller, *wanted, reply);
+  tokens.create_once(call.caller, *key, call.body->dump(), *wanted, reply);
 }
 
 void revoke_token(const Call& call) {

@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/remote.h"
+#include "control/surroundings.h"
 #include "net/url.h"
 
 namespace patchcensus {
@@ -64,6 +65,26 @@ Result<> revoke_unless_limited(ApiClient& client, const Json& wanted, const Json
   return {};
 }
 
+// If an answer is lost, the refusal of the next try names the token whose secret it held.
+Result<Json> create_just_one(ApiClient& client, const std::string& body) {
+  constexpr int most_tokens = 5;
+  for (int made = 0; made < most_tokens; ++made) {
+    auto token = client.create("/v1/tokens", body, real_surroundings().random_id());
+    if (token || token.error().problem != Problem::conflict) return token;
+    const Json list = client.ask({.path = "/v1/tokens"}).value_or(Json::object());
+    std::string unseen;
+    for (const Json& each : list.value("tokens", Json::array())) {
+      const std::string id = each.at("id");
+      if (token.error().message.find(id) != std::string::npos) unseen = id;
+    }
+    if (unseen.empty() || !revoke_token(client, unseen)) return token;
+  }
+  return fail(Problem::unavailable,
+              "The answers with {} new tokens were lost, so those are revoked; check the network "
+              "and the store, and try again.",
+              most_tokens);
+}
+
 Result<> create_token(ApiClient& client, const Options& options) {
   Json wanted{{"user", options.user}, {"role", options.role}};
   if (!options.maps.empty()) wanted["maps"] = options.maps;
@@ -71,7 +92,7 @@ Result<> create_token(ApiClient& client, const Options& options) {
   if (options.rate) wanted["rate"] = *options.rate;
   if (!options.expires.empty()) wanted["expires"] = options.expires.front();
   const std::string body = wanted.dump(-1, ' ', false, Json::error_handler_t::replace);
-  TRY_ASSIGN(const Json token, client.create("/v1/tokens", body));
+  TRY_ASSIGN(const Json token, create_just_one(client, body));
   TRY(revoke_unless_limited(client, wanted, token));
   if (options.format == "json") return print_to_stdout(token.dump(1) + '\n');
   fmt::print(stderr, "This is token {}. It cannot be shown again.\n", token.value("id", ""));

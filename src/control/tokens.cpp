@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/timestamp.h"
+#include "control/name_change.h"
 #include "control/names.h"
 #include "control/spare_clock.h"
 #include "ledger/keys.h"
@@ -160,23 +161,57 @@ Duration Tokens::take_from_rate(const Caller& caller) {
   return {};
 }
 
-void Tokens::create(const Caller& caller, const TokenRecord& wanted, const Reply<NewToken>& reply) {
+NewToken Tokens::with_secret(const TokenRecord& wanted) const {
   const Surroundings& dice = context_.surroundings;
-  const NewToken token{dated(wanted),
-                       "pc_" + dice.random_id() + dice.random_id() + dice.random_id()};
-  const auto plan = [this, caller, token]() -> Result<Transaction> {
-    TRY(require_admin(caller));
-    TRY(check_name("user", token.record.user));
-    TRY(context_.ledger_quota.check_ledger());
-    if (context_.live().tokens.size() >= max_tokens) {
-      return fail(Problem::conflict, "There are {} tokens already; revoke some.", max_tokens);
-    }
-    return Transaction{
-        .puts = {{keys::tokens + sha256_of(token.secret), encode_record(token.record)}}};
-  };
+  return {dated(wanted), "pc_" + dice.random_id() + dice.random_id() + dice.random_id()};
+}
+
+Result<Transaction> Tokens::creating(const Caller& caller, const NewToken& token) const {
+  TRY(require_admin(caller));
+  TRY(check_name("user", token.record.user));
+  TRY(context_.ledger_quota.check_ledger());
+  if (context_.live().tokens.size() >= max_tokens) {
+    return fail(Problem::conflict, "There are {} tokens already; revoke some.", max_tokens);
+  }
+  return Transaction{
+      .puts = {{keys::tokens + sha256_of(token.secret), encode_record(token.record)}}};
+}
+
+void Tokens::create(const Caller& caller, const TokenRecord& wanted, const Reply<NewToken>& reply) {
+  const NewToken token = with_secret(wanted);
+  const auto plan = [this, caller, token] { return creating(caller, token); };
   update_for(context_, caller, plan, [token, reply](const Result<>& stored) {
     stored ? reply(token) : reply(fail(stored.error()));
   });
+}
+
+// The id follows from the key, so that a repeat can name it.
+void Tokens::create_once(const Caller& caller, const std::string& idempotency_key,
+                         const std::string& request, const TokenRecord& wanted,
+                         const Reply<NewToken>& reply) {
+  NewToken token = with_secret(wanted);
+  std::string& id = token.record.id;
+  id = sha256_of(caller.user + "/" + idempotency_key).substr(0, id.size());
+  const auto repeated =
+      fail(Problem::conflict,
+           "That Idempotency-Key has made the token {} already, and its secret cannot be shown "
+           "again; if you lack it, revoke that token and use a new key.",
+           id);
+  const auto plan = [this, caller, token, repeated]() -> Result<Transaction> {
+    TRY(require_admin(caller));
+    for (const auto& [hash, other] : context_.live().tokens) {
+      if (other.record.id == token.record.id) return repeated;  // It may outlive its receipt.
+    }
+    return creating(caller, token);
+  };
+  const auto answer = [this, token, repeated, reply](const Result<>& caught_up) {
+    if (!caught_up) return reply(fail(caught_up.error()));
+    context_.live().tokens.contains(sha256_of(token.secret)) ? reply(token) : reply(repeated);
+  };
+  commit_name_change(context_, {caller, idempotency_key}, "create token " + request, plan,
+                     [this, answer](const Result<Revision>& made) {
+                       made ? context_.ledger.catch_up(answer) : answer(fail(made.error()));
+                     });
 }
 
 void Tokens::revoke(const Caller& caller, const std::string& token_id, const Reply<>& reply) {

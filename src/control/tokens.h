@@ -50,13 +50,19 @@ class Tokens {
   // long to wait.
   [[nodiscard]] Duration take_from_rate(const Caller& caller);
 
-  // These three are for admins. The first gives `wanted` its id and its date.
+  // These are for admins. The first two give `wanted` its id and its date. No secret is kept, so a
+  // repeat with the same key and `request` gets Problem::conflict, which names the token's id.
   void create(const Caller& caller, const TokenRecord& wanted, const Reply<NewToken>& reply);
+  void create_once(const Caller& caller, const std::string& idempotency_key,
+                   const std::string& request, const TokenRecord& wanted,
+                   const Reply<NewToken>& reply);
   void revoke(const Caller& caller, const std::string& token_id, const Reply<>& reply);
   [[nodiscard]] Result<std::vector<TokenRecord>> list(const Caller& caller) const;
 
  private:
   [[nodiscard]] TokenRecord dated(TokenRecord token) const;
+  [[nodiscard]] NewToken with_secret(const TokenRecord& wanted) const;
+  [[nodiscard]] Result<Transaction> creating(const Caller& caller, const NewToken& token) const;
 
   Context& context_;
   const TokenExpiry& expiry_;
