@@ -26,6 +26,11 @@ namespace patchcensus {
 // Drops what those reads found. `transaction` is the one without them.
 [[nodiscard]] Answer without_evidence(Answer answer, const Transaction& transaction);
 
+struct MembersAnswer {
+  Answer answer;
+  uint64_t member_id = 0;  // Two hosts' names may lead to one member, which counts only once.
+};
+
 // May be used from many threads.
 class CrossCheck {
  public:
@@ -39,9 +44,10 @@ class CrossCheck {
   // The check of one transaction with evidence, which is about to be sent to the member `first`.
   struct Pending {
     size_t first = 0;
+    uint64_t first_id = 0;       // To be set from its answer, as in MembersAnswer.
     std::vector<size_t> others;  // In the order in which to ask them.
     std::chrono::steady_clock::time_point start;
-    std::future<Result<Answer>> early_answer;  // A plain read goes to two members at once.
+    std::future<Result<MembersAnswer>> early_answer;  // A plain read goes to two members at once.
   };
   [[nodiscard]] Pending begin(size_t first, const Transaction& transaction);
 

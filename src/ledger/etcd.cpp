@@ -76,6 +76,7 @@ Result<Answer> Etcd::ask(size_t member, const Transaction& transaction) {
   if (!response) return fail(response.error());
   TRY_ASSIGN(Answer answer, answer_in(*response, transaction));
   if (on_revision_) on_revision_(answer.revision);
+  check.first_id = members_[member].member_behind_name(*response);
   TRY(cross_check_.confirm(std::move(check), transaction, answer));
   return answer;
 }

@@ -67,6 +67,10 @@ Result<Json> EtcdGateway::call(std::string_view method, const Json& request,
               "The ledger's member at {} answered {} ({}).", url_, response.status, reason);
 }
 
+uint64_t EtcdGateway::member_behind_name(const Json& answer) const {
+  return name_.empty() ? 0 : number_at(part_at(answer, "header"), "member_id");
+}
+
 bool EtcdGateway::is_running(std::chrono::milliseconds timeout) const {
   return send({.url = peer_url_ + "/version"}, timeout).has_value();
 }

@@ -81,6 +81,10 @@ class EtcdGateway {
       std::chrono::milliseconds timeout = usual_timeout) const;
   [[nodiscard]] Result<std::vector<Member>> members() const;
 
+  // The id of the member that gave a call's answer. Zero unless the member's name was given, as an
+  // address always leads to the same one.
+  [[nodiscard]] uint64_t member_behind_name(const Json& answer) const;
+
   // Returns the members afterwards.
   [[nodiscard]] Result<std::vector<Member>> add_learner(const std::string& peer_url) const;
   [[nodiscard]] Result<> promote(uint64_t id) const;

@@ -22,7 +22,8 @@ class EtcdServer {
         "etcd", "--data-dir=" + data_dir().string(), "--listen-client-urls=" + url_,
         "--advertise-client-urls=" + url_, "--listen-peer-urls=" + peer_url_,
         "--heartbeat-interval=10", "--election-timeout=50", "--logger=zap", "--log-level=error",
-        "--log-outputs=stderr", fmt::format("--max-txn-ops={}", max_transaction_steps)});
+        "--log-outputs=stderr", "--initial-cluster-token=" + url_,
+        fmt::format("--max-txn-ops={}", max_transaction_steps)});
     const auto serves = [&] { return gateway().reach_quorum() && knows_its_version(); };
     CHECK(process_->becomes_ready(serves), "etcd at {} {}; its errors are above", url_,
           process_->has_ended() ? "ended" : "did not begin to serve");

@@ -58,6 +58,15 @@ TEST_F(CrossChecked, ThreeOfFiveAreEnough) {
   EXPECT_TRUE(five.get("job").value().has_value());
 }
 
+TEST_F(CrossChecked, AMemberToWhichTwoNamesLeadDoesNotConfirmItself) {
+  put({1, 2}, "job");
+  const auto named = [&](size_t server, const char* name) {
+    return EtcdGateway(members[server].url(), {}, "", name);
+  };
+  EXPECT_FALSE(Etcd({named(0, "a"), named(0, "b"), named(2, "c")}, 0).get("job"));
+  EXPECT_TRUE(Etcd({named(1, "a"), named(1, "b"), named(2, "c")}, 0).get("job").value());
+}
+
 TEST_F(CrossChecked, AWriteThatOnlyOneMemberMadeIsNotAcknowledged) {
   EXPECT_FALSE(etcd.transact({.puts = {{"job", "x"}}}));
 }
