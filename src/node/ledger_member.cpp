@@ -450,12 +450,13 @@ bool LedgerMember::others_stand_aside() const {
 }
 
 // A node that seems to be down may be only cut off from us, and see the same notes.
+// A note outlasts its node, and one that is dead would not rejoin us.
 bool LedgerMember::speaks_for_a_majority() const {
   size_t votes = 1;
   for (size_t other = 0; other < members_.size(); ++other) {
     if (other == node_) continue;
     if (witness_.is_going_alone(other)) return false;
-    votes += witness_.stands_behind(other) ? 1 : 0;
+    votes += witness_.stands_behind(other) && node_runs(config_.control[other]) ? 1 : 0;
   }
   return votes > 1 && 2 * votes > members_.size();
 }

@@ -1,6 +1,7 @@
 #include "node/membership.h"
 
 #include <algorithm>
+#include <boost/asio/ip/tcp.hpp>
 #include <map>
 #include <thread>
 
@@ -123,6 +124,14 @@ Result<> remove_former_data(const Config& config) {
 
 bool member_runs(const Config& config, size_t node) {
   return ledger_members(config)[node].is_running() || runs_older_release(config, node);
+}
+
+// Its NATS server greets whoever connects.
+bool node_runs(const ControlAddress& node) {
+  boost::asio::ip::tcp::iostream server;
+  server.expires_after(2s);
+  server.connect(node.host, std::to_string(node.engine_port));
+  return server.peek() != std::char_traits<char>::eof();
 }
 
 Result<> check_no_twin_runs(const Config& config, size_t node) {

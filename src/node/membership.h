@@ -42,4 +42,7 @@ namespace patchcensus {
 // The name of another control node whose member runs, if there is one.
 [[nodiscard]] std::optional<std::string> other_running_member(const Config& config, size_t node);
 
+// Whether that control node answers, even while its member is stopped.
+[[nodiscard]] bool node_runs(const ControlAddress& node);
+
 }  // namespace patchcensus
