@@ -116,8 +116,10 @@ def test_a_damaged_node_does_not_vote_to_make_a_quorum(cluster, job):
 
 
 def test_two_nodes_with_the_same_damage_do_not_outvote_the_good_one(cluster, job):
+    cluster.freeze(A, B)  # As in flip_while_running, but neither heals before the other is damaged.
     for node in (A, B):
         flip(path_of(cluster, node), PLACES["a map's key"])
+    cluster.thaw(A, B)
     assert_heals(cluster, job, A, B)
 
 
