@@ -9,3 +9,5 @@ Found by the independent test of the operator's tools.
 **Fix.** The ledger's hosts are looked up once a second while they are in use, as in [O205](bug-o205-slow-name-server.md). Three control nodes so make about nine lookups a second. Workers make them only while they dial.
 
 **Test.** `test_o202_` in `tests/regressions/test_new_addresses.py`.
+
+**Cost.** Those lookups. Their processor time was not measured.

@@ -10,3 +10,5 @@ Found by the independent test of the operator's tools.
 Longer timeouts would have slowed every failover instead. The store already gives a slow lookup a second, longer try.
 
 **Test.** `test_o205_` in `tests/regressions/test_new_addresses.py`. It now also runs a job, with a client and a worker over TLS.
+
+**Cost.** A thread for each lookup under way, and a name's former address stays in use while no name server answers. Not timed.

@@ -9,3 +9,5 @@ Found in [the repeats of the tests](bug-t103-tests-that-come-and-go.md), and by 
 **Fix.** The 20 s do not run during the first minute while every control node is up, and one is starting or waits for a quorum that can come.
 
 **Test.** `test_cluster_up_waits_for_a_ledger_that_is_slow_to_form` in `tests/cluster/test_keeping_disks.py`.
+
+**Cost.** If a ledger does not form although all its nodes run, `cluster up` says so up to a minute later.

@@ -7,3 +7,5 @@ Found when a test of the ledger waited in vain for three nodes to vote, although
 **Fix.** Each control node reads its entry twice a second, and corrects it. A longer wait for the lock would only make the loss rarer.
 
 **Test.** `test_a_control_node_corrects_what_a_slow_writer_undid_in_the_roster` in `tests/cluster/test_cluster_commands.py`.
+
+**Cost.** Two reads of a small file a second, on each control node of a local cluster. Not timed.

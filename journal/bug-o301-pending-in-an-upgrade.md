@@ -10,3 +10,5 @@
 We did not rewrite such a request, since a long one is in the store, and zones are already placed. Failing every earlier job would have been simpler, but nearly all of them are sound.
 
 **Test.** `test_o301_` in `tests/regressions/test_pending_in_an_upgrade.py`.
+
+**Cost.** A job's record has a new field. An earlier release's pending job repeats those checks before each attempt, which was not timed, and one that fails them must be submitted again.

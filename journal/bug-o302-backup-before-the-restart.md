@@ -9,3 +9,5 @@
 **Fix.** The store's note `release_` names the release that last had a quorum. The backup derives that one's certificate, so this holds for later releases too. `store check` says that another release runs.
 
 **Test.** `test_o302_` in `tests/regressions/test_backup_before_the_restart.py`.
+
+**Cost.** A backup that its own certificate does not let in lists the store's notes, and tries each noted release. Not timed.

@@ -9,3 +9,5 @@
 **Fix.** The target may be neither that file nor one in the ledger's folder.
 
 **Test.** `test_o303_` in `tests/regressions/test_backup_over_its_config.py`.
+
+**Cost.** None but a comparison of paths. Only targets that would destroy the node's files are refused.

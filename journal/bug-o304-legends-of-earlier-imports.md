@@ -12,3 +12,5 @@ We first meant to leave the code out unasked. But 0.3.0 kept no record of its re
 **Left open as O309.** A job on one map, with no legend or shapes, is admitted without reading the manifest. So it is accepted, and then fails with the question. The record of the map would have to say which maps are in doubt.
 
 **Test.** `test_o304_` in `tests/regressions/test_legends_of_earlier_imports.py`.
+
+**Cost.** Jobs on such a map are refused until a legend or a rule names the code, even where that code is land.

@@ -9,3 +9,5 @@
 **Fix.** Both folders are removed by a `Cleanup`, as other outputs are. The copy is made in a folder of its own, so that `etcdctl` cannot write it again afterwards.
 
 **Test.** `test_o307_` in `tests/regressions/test_interrupted_backups.py`.
+
+**Cost.** None: the same copy is made, in another folder.

@@ -9,3 +9,5 @@
 **Fix.** The check needs each grid's polygons. A job's end looks for each grid's too, and has the other nodes do so. 7bab56d9 kept only the first grid's. Its keys have no label of a grid, so those may be absent.
 
 **Test.** `test_o308_` in `tests/regressions/test_unchecked_further_grids.py`.
+
+**Cost.** A check reads one more object for each further grid of a result. Not timed.

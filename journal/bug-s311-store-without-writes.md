@@ -13,3 +13,6 @@ Found by the independent test of the store's fixes.
 **Cost.** A store too full for an empty object no longer empties itself as results expire. What was due already still goes, and so does what is purged.
 
 **What is left.** A node at rest learns that writes fail only at its next proof, which any try to restore brings about.
+
+**Why a full store's clock stands too.** Only the end of a term in the trash frees room, and nothing can be restored from a store that gives no proof. So a clock that ran there would destroy just what this fix protects.
+Room that waits for a purge is the smaller harm.

@@ -7,3 +7,5 @@ Found by the independent test of the store's fixes.
 **Cause.** `could_restore` in `Collector::on_poll` looks at `doubt()` and `store_silence()`. A store that refuses only writes gives no proof, but is neither in doubt nor silent. A full store may need its clock to be emptied, so the test leaves that case out; there a restore should take effect in spite of its 503, or the sentence is untrue.
 
 **Test.** `test_s311_` in `tests/regressions/test_trash_on_a_store_without_writes.py`.
+
+**Cost.** A store too full for an empty object no longer empties itself. See [the fix](bug-s311-store-without-writes.md).

@@ -7,3 +7,5 @@ Found by the independent test of the store's fixes.
 **Cause.** `add_long_requests` and `is_request_kept` go by the upload's tombstone, whose time went back with the ledger's clock. The review after a take-over does not look at closed uploads, and the collector leaves no note for them. The check of a new place also comes before that review.
 
 **Test.** `test_s312_` in `tests/regressions/test_collected_since_a_backup.py`.
+
+**Cost.** One more PUT, listing and later DELETE for each collected request. See [the fix](bug-s312-collected-since-a-backup.md).

@@ -7,3 +7,5 @@ Found by the independent test of the store's fixes.
 **Cause.** `review_results` prolongs the results that the take-over found, but does not give up the others. The collector's note is written only for maps and sets. So the check cannot tell these from true losses.
 
 **Test.** `test_s313_` in `tests/regressions/test_results_collected_since_a_backup.py`.
+
+**Cost.** One more PUT, listing and later DELETE for each collected result. See [the fix](bug-s312-collected-since-a-backup.md).

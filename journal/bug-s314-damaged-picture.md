@@ -7,3 +7,5 @@ Found by the independent test of the store's fixes.
 **Cause.** `verify_copy` removes the damaged copy, and `verify_copies` excuses a picture. But `prove_copy` then asks the other nodes, whose `check_stored` reads the map `with_pictures`.
 
 **Test.** `test_s314_` in `tests/regressions/test_copy_with_a_damaged_picture.py`.
+
+**Cost.** None, by [the page of the fix](bug-s314-copy-without-a-picture.md).

@@ -18,3 +18,5 @@ Nor does an ETag, a version id or an object of the node's own tell the two apart
 **Fix.** `store check` and the background check now find the loss ([how](store-check.md)). That no node refuses such a replica is a stated limit, and the test asks for the metric and the command's list instead.
 
 **Test.** `test_v71_` in `tests/regressions/test_unchecked_copies.py`.
+
+**Cost.** The reads of [the background check](store-check.md). This bug added none of its own.

@@ -14,3 +14,5 @@ The new ledger could only refuse every item in the trash of 0.2.0, against promi
 **Limits.** A collector of 0.2.0 that is paused for that whole minute, or a removal that takes longer, is still missed. That is [V85](bug-v85-paused-collector-of-0-2-0.md).
 
 **Test.** The two `test_v82_` in `tests/regressions/test_releases.py`. The test itself makes the late removal, 50 s after the former ledger has ended.
+
+**Cost.** A take-over from another release takes a minute longer.

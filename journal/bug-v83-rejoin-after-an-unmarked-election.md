@@ -14,3 +14,5 @@ No data can be lost by that, since a node rejoins only through a quorum of the o
 **Limits.** Such a sound member still rejoins early if it is in touch with the leader but needs over 20 s to catch up, or gets back in touch just as the 20 s end.
 
 **Test.** `test_v83_` in `tests/regressions/test_forgetful_members.py`.
+
+**Cost.** Before it gives up its vote, a member reads the others' metrics twice, six heartbeats apart. Nothing in normal running.

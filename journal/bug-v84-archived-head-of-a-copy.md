@@ -11,3 +11,5 @@ What remains of [O84](bug-o84-copy-that-may-not-be-read.md).
 **Fix.** An archived object is now a loss that [the check](store-check.md) names. An operator fetches it back, or accepts it.
 
 **Test.** `test_v84_` in `tests/regressions/test_unseen_moves.py`.
+
+**Cost.** A copy with an archived head is refused until an operator has fetched that back or accepted it.

@@ -54,3 +54,5 @@ The same goes for a proxy that repeats a stamp into an old copy. The manual list
 **What is left.** A download that has begun breaks off at a part that seems missing.
 
 **Tests.** `tests/regressions/test_stray_writes.py`.
+
+**Cost.** A stamp whose connection ends without an answer now fails that try at a proof, where libcurl had sent it again. Not timed.
