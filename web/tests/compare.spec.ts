@@ -63,10 +63,10 @@ test("W404: a map that is gone is paired with its later version, but not with an
   cluster,
 }) => {
   const codes = [11, 21, 41, 42, 52, 71, 81, 82, 90];
-  addMap(cluster, "bare", stripes(...codes, 95));
-  const old = doneJob(cluster, "bare");
-  addMap(cluster, "bare", stripes(...codes, 43));
-  await cluster.signIn(page, `jobs/${old}/${doneJob(cluster, "bare")}`);
+  addMap(cluster, "unnamed", stripes(...codes, 95));
+  const old = doneJob(cluster, "unnamed");
+  addMap(cluster, "unnamed", stripes(...codes, 43));
+  await cluster.signIn(page, `jobs/${old}/${doneJob(cluster, "unnamed")}`);
   expect(paired(await rowsOn(page))).toHaveLength(11);
   await cluster.visit(page, `jobs/${old}/${doneJob(cluster, "hanover")}`);
   expect(paired(await rowsOn(page))).toEqual([]);
