@@ -6,6 +6,10 @@
 
 **Cause.** A point without a name got its number, whatever the others were called. Nothing looked at the two arguments.
 
-**Still open.** Each should be refused. A first try at comparing the names did not work from Python.
+**Fix.** Each is refused, with its remedy. The names are compared where the points of any format are gathered.
+
+**What failed first.** The comparison never saw a point without a name. Both readers had already put in its number, since an empty name was the sign of a table's blank row. A blank row now says so itself.
 
 **Test.** `tests/regressions/test_unclear_arguments.py`.
+
+**Cost.** New refusals. The names are sorted once, and only if some points have one and others none. Not timed.

@@ -62,6 +62,8 @@ def request_of(options: JobOptions) -> dict[str, Any]:
     if unknown := sorted(set(options) - set(JobOptions.__annotations__)):
         known = ", ".join(JobOptions.__annotations__)
         raise TypeError(f"A job has no option {unknown[0]!r}; use one of {known}.")
+    if options.get("region_layer") is not None and regions_in(options) is None:
+        raise BadInput("region_layer chooses a layer of the file of regions; give regions too, or leave it out.")
     request = {
         name: _plain(_in_order(name, value))
         for name, value in options.items()

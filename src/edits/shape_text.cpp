@@ -63,7 +63,6 @@ std::string property(JsonView properties, std::string_view name) {
 Result<> add_feature(JsonView geometry, JsonView properties, ShapeGatherer& gatherer) {
   DrawnFeature feature{property(properties, class_field), property(properties, width_field),
                        property(properties, default_region_field)};
-  if (feature.name.empty()) feature.name = gatherer.next_name();  // It is no blank row of a table.
   TRY(add_geometry(geometry, gatherer.next_name(), feature));
   return gatherer.add(std::move(feature));
 }

@@ -1,5 +1,6 @@
 #include "edits/shapes.h"
 
+#include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 
@@ -80,7 +81,7 @@ uint32_t ShapeGatherer::number_of(const Pen& pen) {
 
 Result<> ShapeGatherer::add_point(const std::string& number, const DrawnFeature& feature) {
   const size_t others = feature.lines.size() + feature.polygons.size();
-  if (feature.points.size() + others == 0 && feature.name.empty()) return {};  // A blank row.
+  if (feature.points.size() + others == 0 && feature.is_blank_row) return {};
   if (feature.points.size() != 1 || others > 0 || !is_near_enough(feature.points.front())) {
     return fail(Problem::bad_input,
                 "The region '{}' must be one point; correct it, or leave it out.", number);
@@ -91,6 +92,7 @@ Result<> ShapeGatherer::add_point(const std::string& number, const DrawnFeature&
         "A job may have {} points, with names of up to {} bytes; give fewer, or shorter ones.",
         max_regions, max_region_name_bytes);
   }
+  if (feature.name.empty()) unnamed_points_.push_back(static_cast<uint32_t>(shapes_.points.size()));
   shapes_.points.push_back(feature.points.front());
   shapes_.names.push_back(feature.name.empty() ? number : feature.name);
   return {};
@@ -126,6 +128,19 @@ Result<> ShapeGatherer::add(DrawnFeature feature) {
 
 Result<Shapes> ShapeGatherer::finish(std::string crs) {
   shapes_.crs = std::move(crs);
+  if (!unnamed_points_.empty() && unnamed_points_.size() < shapes_.names.size()) {
+    std::vector<std::string_view> sorted(shapes_.names.begin(), shapes_.names.end());
+    std::ranges::sort(sorted);
+    for (const uint32_t point : unnamed_points_) {
+      const std::string_view number = shapes_.names[point];
+      const auto [first, end] = std::equal_range(sorted.begin(), sorted.end(), number);
+      if (end - first == 1) continue;
+      return fail(
+          Problem::bad_input,
+          "The region '{}' has no name, and another is named by that number; give it a name.",
+          number);
+    }
+  }
   if (!shapes_.empty()) return std::move(shapes_);
   return fail(Problem::bad_input, "The regions hold no shapes; give at least one.");
 }

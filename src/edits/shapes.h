@@ -72,6 +72,7 @@ struct DrawnFeature {
   std::vector<Vertex> points;
   std::vector<Polygon> polygons;
   std::vector<std::vector<Vertex>> lines;
+  bool is_blank_row = false;  // Of a table of points.
 };
 
 // Judges the features of a file or of GeoJSON in the same way.
@@ -90,6 +91,7 @@ class ShapeGatherer {
   Result<> add_point(const std::string& number, const DrawnFeature& feature);
 
   ShapeUse use_;
+  std::vector<uint32_t> unnamed_points_;
   size_t features_ = 0;
   size_t vertices_ = 0;
   Shapes shapes_;

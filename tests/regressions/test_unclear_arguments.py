@@ -22,6 +22,19 @@ def test_c215_a_point_without_a_name_does_not_get_that_of_another():
             names_of(*names)
 
 
+@pytest.mark.parametrize("file", ["sites.csv", "sites.gpkg", "sites.geojson"])
+def test_c215_nor_does_a_point_in_a_file(invoke, file):
+    write_map("land.tif", halves())
+    for name, status in ("7", 0), ("2", 2):
+        points = geopandas.GeoDataFrame({"name": [name, None]}, geometry=2 * [Point(X + 5, Y - 5)], crs=32632).to_crs(4326)
+        if file.endswith(".csv"):
+            points.assign(lon=points.geometry.x, lat=points.geometry.y).drop(columns="geometry").to_csv(name + file, index=False)
+        else:
+            points.to_file(name + file)
+        done = invoke("run", "land.tif", "--at", name + file, "--patches", f"{name}.csv")
+        assert done.returncode == status and ("Feature 2 of the points has no name" in done.stderr) == bool(status), done.stderr
+
+
 def test_c215_a_layer_of_regions_needs_regions():
     write_map("land.tif", halves())
     with pytest.raises(patchcensus.BadInput, match="region_layer"):

@@ -84,9 +84,7 @@ Result<Shapes> read_layer(const std::string& path, const std::string& layer_name
                   gatherer.next_name());
     }
     DrawnFeature drawn{text_in(of_class), text_in(of_width), text_of(text_in(of_name))};
-    const bool is_blank_row = use == ShapeUse::at && is_csv && !has_text(feature.get());
-    if (drawn.name.empty() && !is_blank_row)
-      drawn.name = gatherer.next_name();  // Or it could be dropped.
+    drawn.is_blank_row = use == ShapeUse::at && is_csv && !has_text(feature.get());
     TRY(add_geometry(GDAL(OGR_F_GetGeometryRef)(feature.get()), gatherer.next_name(), drawn));
     TRY(gatherer.add(std::move(drawn)));
   }
