@@ -27,6 +27,7 @@ Json legends_for(const std::vector<Code>& classes) {
     legends.push_back({{"name", known.name},
                        {"title", known.title},
                        {"fits", std::ranges::count(fitting, &known) > 0},
+                       {"no_data", known.no_data_codes},
                        {"classes", json_of(used)}});
   }
   return legends;

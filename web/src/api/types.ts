@@ -45,7 +45,13 @@ export interface MapClass {
 export interface Layout {
   classes: MapClass[];
   /** The known products. */
-  legends: { name: string; title: string; fits: boolean; classes: Exclude<Legend, string> }[];
+  legends: {
+    name: string;
+    title: string;
+    fits: boolean;
+    no_data: number[];
+    classes: Exclude<Legend, string>;
+  }[];
   transform: number[];
   /** As WKT, and as a PROJ string. */
   crs: string;

@@ -1,6 +1,6 @@
 // A legend is at first only part of the request. The map's owner can then save it with the map.
 import { get, newKey, send } from "../api/client";
-import type { Caller, Legend } from "../api/types";
+import type { Caller, Layout, Legend } from "../api/types";
 import { Groups, legendOf, stylesOf } from "../map/classes";
 import { Plane } from "../map/plane";
 import type { Year } from "../series";
@@ -50,6 +50,27 @@ export function LegendOffer({ plane, request, change }: LegendProps) {
   );
 }
 
+type Style = { name?: string; colour?: string };
+
+/** The browser's copy of the layout may be that of another release, which knew other codes. */
+async function productsFor({ map }: Plane): Promise<Layout["legends"]> {
+  const answer = await send(`/v1/maps/${map.name}/${map.version}/layout`, { cache: "reload" });
+  return (await answer.json()).legends;
+}
+
+/** An entry for each class, which leaves out the same cells. The maps' own names stay theirs. */
+function writtenOut(legend: Legend, planes: Plane[], products: Layout["legends"]) {
+  const entries: Record<string, Style> = {};
+  for (const plane of planes) {
+    for (const each of plane.layout.classes) entries[each.class] ??= {};
+    for (const [code, style] of Object.entries(legendOf(plane, { legend }) ?? {}))
+      entries[code] = typeof style === "string" ? { name: style } : style;
+  }
+  for (const code of products.find(({ name }) => name === legend)?.no_data ?? [])
+    entries[code] = { ...entries[code], name: "No data" };
+  return entries;
+}
+
 export function LegendEditor({
   plane,
   request,
@@ -58,18 +79,17 @@ export function LegendEditor({
   years = [],
 }: LegendProps & { years?: Year[]; onClose: () => void }) {
   // A layout has a product's names only for its own map's classes.
-  const series = useLoad("", () => Promise.all(years.map(({ map }) => Plane.of(map))));
+  const series = useLoad("", async () => ({
+    planes: await Promise.all(years.map(({ map }) => Plane.of(map))),
+    products: await productsFor(plane),
+  }));
   const saving = useSaving(plane);
   const legend = request.legend ?? plane.map.legend ?? {};
   const styles = stylesOf(plane, request);
   const own = new Groups(plane, { legend });
-  const edit = (code: number, style: { name?: string; colour?: string }) => {
-    const entries = styles.map(({ class: each, ...old }) => [
-      each,
-      each === code ? { ...old, ...style } : old,
-    ]);
-    const ofAllYears = [...series.value!, plane].map((each) => legendOf(each, { legend }));
-    change({ legend: Object.assign({}, ...ofAllYears, Object.fromEntries(entries)) });
+  const edit = (code: number, style: Style) => {
+    const entries = writtenOut(legend, [...series.value!.planes, plane], series.value!.products);
+    change({ legend: { ...entries, [code]: { ...entries[code], ...style } } });
   };
   const save = () =>
     saving.run(async () => {
