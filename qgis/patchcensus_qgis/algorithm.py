@@ -1,6 +1,7 @@
 """What the algorithms share: a raster, the options of a census, and tables of metrics."""
 
 import os
+import shutil
 from typing import Any
 
 from osgeo import gdal
@@ -159,6 +160,9 @@ def view_of(source, **changes):
     finally:
         gdal.PopErrorHandler()
         gdal.SetThreadLocalConfigOption("AAIGRID_DATATYPE", None)
+    for ending in ".vat.dbf", ".vat.cpg":  # ArcGIS's names of the classes, which GDAL passes over.
+        if os.path.isfile(source + ending):
+            shutil.copyfile(source + ending, path + ending)
     return path
 
 

@@ -92,6 +92,6 @@ def _rows_of_class(result, code):
     rows = {}
     for region in result["regions"]:
         found = [each for each in region["classes"] if each["class"] == code]
-        if region["classes"]:
+        if region["classes"] or region["landscape"].get("background_cells"):
             rows[region["region"]] = (found or [result["run"]["absent_class"]])[0]["metrics"]
     return rows
