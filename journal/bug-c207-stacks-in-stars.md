@@ -8,7 +8,7 @@
 
 **Fix.** Text that is all numbers gives the codes. Other text is refused, and so are integers from 1 under a file's name, since stars reads a file's own numbers as doubles.
 
-**What is left (C212).** stars loses the class when it reads the file. After a comparison, `st_mosaic()`, `st_apply()` or `terra::rast()`, the result looks like a sound map, and has at most its file's name without the folder.
+**What was left** is [C212](bug-c212-classes-that-stars-lost.md).
 
 **Test.** `test_c207_`, and `tests/regressions/test_former_factors_in_stars.py`.
 

@@ -7,7 +7,11 @@ layers_of <- function(x) {
   if (is.character(x)) return(as.list(x))
   if (is.list(x) && !is.object(x)) return(do.call(c, lapply(unname(x), layers_of)))
   need_package("terra")
-  if (inherits(x, "stars_proxy")) x <- as_stars_means_it(x)
+  if (inherits(x, "stars_proxy")) x <- as_stars_means_it(x) else if (inherits(x, "stars")) check_steps_kept_classes(x)
+  layers_of_object(x)
+}
+
+layers_of_object <- function(x) {
   if (inherits(x, "stars") && !inherits(x, "stars_proxy")) {
     check_warp_kept_classes(x)
     x <- without_former_factors(x)
@@ -21,7 +25,8 @@ layers_of <- function(x) {
 }
 
 layers_of_numbers <- function(stars) {
-  layers_of(if (length(dim(stars)) > 3) slices_of(stars) else terra::rast(with_layers_as_bands(stars)))
+  if (length(dim(stars)) <= 3) return(layers_of_object(terra::rast(with_layers_as_bands(stars))))
+  do.call(c, lapply(do.call(c, slices_of(stars)), layers_of_object))
 }
 
 # terra opens the file of a stars proxy, and overlooks all that was done to the proxy since. stars
@@ -39,6 +44,9 @@ as_stars_means_it <- function(proxy) {
     }
   }
   read <- stars::st_as_stars(without_misread_tables(proxy))
+  for (name in names(Filter(is.integer, unclass(read)))) {
+    check_are_no_positions(read[[name]], unclass(first_cell_of(files[1])), is_from_a_file = TRUE)
+  }
   has_files_crs <- identical(sf::st_crs(proxy), sf::st_crs(fresh))
   if (has_files_crs) with_files_kilometres(read, files[1], fresh) else read
 }
@@ -104,15 +112,10 @@ check_warp_kept_classes <- function(x) {
   }
 }
 
-# c(along =) turns a factor into the text of its levels, and aperm() into their positions. A file's
-# own numbers are never integers in stars.
+# c(along =) turns a factor into the text of its levels.
 without_former_factors <- function(x) {
   for (layer in which(!vapply(x, is.factor, NA))) {
     cells <- x[[layer]]
-    if (is.integer(cells) && grepl("[.](tiff?|img|vrt)$", names(x)[layer], ignore.case = TRUE) && !any(cells < 1, na.rm = TRUE)) {
-      refuse("Steps such as aperm() number the classes of a factor afresh, and this stars map may hold such numbers; ",
-             "give its file. If they are its classes, confirm that with names(x) <- \"cover\".")
-    }
     if (!is.character(cells)) next
     numbers <- suppressWarnings(as.numeric(cells))
     if (any(is.na(numbers) & !is.na(cells))) {
@@ -135,21 +138,13 @@ with_classes_as_numbers <- function(x) {
 
 classes_of_levels <- function(cells) {
   numbers <- suppressWarnings(as.numeric(levels(cells)))
-  are_numbers <- !anyNA(numbers)
-  # This marks the classes from 0 on that have no level. Many steps drop it. A map with only colours
-  # has its classes as its levels, and marks none.
-  is_unused <- attr(cells, "exclude")
-  has_only_colours <- are_numbers && !any(is_unused) &&
-    (anyDuplicated(numbers) > 0 || length(attr(cells, "colors")) == nlevels(cells))
-  is_marked <- !is.null(is_unused) && sum(!is_unused) == nlevels(cells) && !has_only_colours
-  # A table of n rows with other classes than 0 to n - 1 leaves some level unused, and some class NA.
-  if (is_marked && !any(is_unused) && anyNA(cells) && any(tabulate(cells, nlevels(cells)) == 0)) {
+  if (may_lack_a_class(cells)) {
     refuse("stars takes the rows of this map's attribute table for the classes 0 to ", nlevels(cells) - 1,
            ", and has made NA of any other; give its file, or read it with proxy = TRUE. If those are its classes, ",
            "confirm that with x[[1]] <- array(as.integer(x[[1]]) - 1, dim(x)).")
   }
-  if (is_marked) return(which(!is_unused) - 1)
-  if (are_numbers) return(numbers)
+  if (has_marked_levels(cells)) return(which(!attr(cells, "exclude")) - 1)
+  if (!anyNA(numbers)) return(numbers)
   refuse("This stars map has names for its classes, but stars has not kept their numbers; give its file, ",
          "or number the ", nlevels(cells), " levels in their order, as in levels(x[[1]]) <- c(11, 21, ...).")
 }
@@ -183,6 +178,7 @@ raster_words <- function(map, folder, nodata = NULL) {
   source <- terra::sources(map, bands = TRUE)
   if (is_as_stored(map, source$source)) return(c("--band", source$bands, "--", source$source))
   if (is.null(nodata)) check_kept_its_gaps(map)
+  check_stars_left_all_classes(map)
   names <- class_names_of(map)
   if (nzchar(source$source)) map <- as_its_file_is_read(map, source, folder, nodata)
   check_crs_is_no_guess(map)
