@@ -13,3 +13,6 @@ Where corners and centres look alike, the user is asked for `cell_size` and `ori
 **Test.** `test_c203_`, and `tests/cli/test_origins_of_arrays.py`.
 
 **Cost.** A thinned or coarsened cube is asked about even if it was made with `xy_coords="center"`.
+
+**Later.** A cube that had lost both its attributes and its coordinate `epsg`, and was then padded, still lay half a cell off. It was recognised only if *all* its coordinates were those of a cube in memory. Some now suffice, and `test_a_cube_of_stackstac_keeps_its_place_or_is_asked_about` has the case.
+A cube that rioxarray has *reprojected* is another matter: rioxarray took the corners for centres when it resampled, so the cells themselves have moved.

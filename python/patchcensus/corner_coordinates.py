@@ -39,12 +39,12 @@ def with_centres(layer: Any) -> Any:
 
 
 def _is_cut_from_corners(layer: Any) -> bool:
-    """Whether a cube in memory has these very coordinates, and shows that they are corners."""
+    """Whether a cube in memory has some of these very coordinates, and shows that they are corners. A pad adds others."""
     if "source" in layer.encoding or "AREA_OR_POINT" in layer.attrs:  # A reader of files gives centres.
         return False
     cubes = (each for each in arrays_in_memory(layer) if hasattr(each.attrs.get("transform"), "to_gdal"))
     return any(
-        all(np.isin(layer[name], cube[name]).all() for name in "xy") and with_centres(cube) is not cube for cube in cubes
+        all(np.isin(layer[name], cube[name]).any() for name in "xy") and with_centres(cube) is not cube for cube in cubes
     )
 
 

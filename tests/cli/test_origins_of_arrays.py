@@ -205,6 +205,8 @@ def test_a_cube_of_stackstac_keeps_its_place_or_is_asked_about(answers, offset):
         "is_in_place(east(cube).rio.pad_box(X - 100, Y - 1100, X + 1100, Y + 100))": True,
         "hectares(cube[::2, ::2])": "origin=",
         "hectares(cube[::2, ::2], cell_size=20, origin=(X, Y))": 60,
+        "hectares(bare.drop_vars('epsg').rio.write_crs(32632).rio.pad_box(X - 100, Y - 1100, X + 1100, Y + 100))":
+            60 if offset else "origin=",
         "hectares(bare)": 60 if offset else "origin=",
         "is_in_place(bare.T[::-1, ::-1], crs=32632" + (")" if offset else ", cell_size=10, origin=(X, Y))"): True,
     })
