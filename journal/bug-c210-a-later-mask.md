@@ -13,7 +13,8 @@ The same search finds a file's mask band that a masked array has never applied.
 **Other ways.** Asking about any data in another map's gaps would refuse a loop that masks one year after another, since only the last opened year stays in memory.
 Asking about every array without an origin would refuse `open_rasterio(f).where(park)`, which must need no argument. Wrapping rioxarray's reader would keep the file's name, but it changes a library beneath its other users.
 
-**What is left (C211).** Once the opened array is freed, `land.fillna(21).where(park)` equals the masked map of a file that has 21 there. Likewise a masked map whose side file names a class "No data" equals one without that side file. No check of the array can tell them apart.
+**What is left (C211).** Once the opened array is freed, `land.fillna(21).where(park)` equals the masked map of a file that has 21 there. Likewise a masked map whose side file names a class "No data" equals one without that side file. No check of the array can tell them apart:
+`test_such_an_array_equals_one_that_was_only_opened_and_masked` builds both pairs, and their pickles are equal byte for byte. The sound one of each pair was only opened and masked, and so must need no argument.
 
 **Test.** `tests/cli/test_origins_of_arrays.py`, with both versions of xarray. Seven sound forms of each of seven real maps, with and without `masked=True`, met no new refusal.
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from .test_what_objects_know import clipped
+from .opened_arrays import hectares_of
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -15,9 +15,4 @@ pytestmark = pytest.mark.filterwarnings("ignore")
     ("xarray.where(land == 41, 1, 2).where(land.x > 480100).rio.write_crs(32632)", 54),
 ])
 def test_c321_a_later_step_does_not_hide_the_loss_of_no_data(in_python, array, hectares):
-    clipped()
-    assert in_python(f"""
-        import rioxarray, xarray
-        land = rioxarray.open_rasterio("land.tif", masked=True).squeeze(drop=True)
-        answer = unless_refused(lambda: round(patchcensus.run({array}).landscape["ta"].item()))
-    """) in (None, hectares)
+    assert hectares_of(in_python, array, digits=0) in (None, hectares)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from .test_what_objects_know import clipped
+from .opened_arrays import hectares_of
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -14,9 +14,4 @@ pytestmark = pytest.mark.filterwarnings("ignore")
     ("(land == 41).where(land.notnull()).coarsen(x=2, y=2).max()", 60),
 ])
 def test_c322_a_masked_comparison_is_counted_on_another_grid(in_python, array, hectares):
-    clipped()
-    assert in_python(f"""
-        import rioxarray, xarray
-        land = rioxarray.open_rasterio("land.tif", masked=True).squeeze(drop=True)
-        answer = unless_refused(lambda: round(patchcensus.run({array}).landscape["ta"].item()))
-    """) == hectares
+    assert hectares_of(in_python, array, digits=0) == hectares
