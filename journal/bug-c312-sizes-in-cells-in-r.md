@@ -6,7 +6,7 @@
 
 **Cause.** These run one command for each map, so the program never sees two grids. Tables of patches did not even check a `window`.
 
-**Fix.** Both compare the results' grids and cell sizes, as Python does.
+**Fix.** Both compare the results' grids and cell sizes, as Python does. [R301](bug-r301-copies-of-a-check.md) later moved that into the program.
 
 **Test.** `tests/regressions/test_sizes_in_cells_in_r.py`.
 

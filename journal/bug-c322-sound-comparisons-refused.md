@@ -7,3 +7,5 @@ Found by the independent test of the fixes to inputs.
 **Cause.** These steps hide the origin, so `made_land_of_gaps` (array_origins.py) suspects whatever `_is_a_comparison`. Only one opened map on the same grid can clear it, which a warp or a comparison of two maps does not have.
 
 **Fix and test.** With [C321](bug-c321-losses-before-a-warp.md).
+
+**Cost.** None of its own: it takes back a refusal. Not timed apart from C321.

@@ -9,3 +9,5 @@ Found by the independent test of the later fixes to inputs and clients.
 **Fix.** R compares the transforms of the grids' squares, as the program does. Python had the same mistake for rasters in memory, and has the same fix.
 
 **Test.** `test_c332_*` in `tests/regressions/test_one_grid_at_two_grains_in_r.py`.
+
+**Cost.** None: it compared six other numbers of each result. The clients now [leave this to the program](bug-r301-copies-of-a-check.md).

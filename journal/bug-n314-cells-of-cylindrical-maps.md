@@ -10,5 +10,4 @@ Found by the independent test of the fixes to sizes and codes.
 
 **Test.** `test_n314_*` in `tests/regressions/test_cells_of_cylindrical_maps.py`.
 
-**Still open: R301.** Where Python and R run a command for each map, their `check_one_cell_size` compares the cells' sizes on the map. So the two Mercator maps above get 219 and 576 ha of core, at depths of 185 and 300 m.
-That holds for Python's arrays, and in R for `patch_table()` and for a path beside a SpatRaster. Two SpatRasters are refused. See `test_r301_*` in `tests/regressions/test_cylindrical_maps_in_memory.py`.
+**Cost.** Not timed. It is one comparison for each map, and some jobs on several maps must now give their sizes in metres. The clients had a copy of the mistake: [R301](bug-r301-copies-of-a-check.md).

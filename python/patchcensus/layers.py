@@ -155,51 +155,6 @@ class Layers(Result):
         return f"<Result: {len(names)} layers, from {names[0]!r} to {names[-1]!r}>"
 
 
-def _transform_of(what: str, run: dict[str, Any]) -> list[float]:
-    """Of a grid's squares, or of the cells that a window counts."""
-    x, a, b, y, c, d = run["map"]["transform"]
-    if what != "grid" or "grid" not in run:
-        return [x, a, b, y, c, d]
-    (col, row, *_), side = run["grid"]["window"], run["grid"]["side_cells"]
-    x, y = x + col * a + row * b, y + col * c + row * d
-    return list(run["grid"].get("transform", [x, a * side, b * side, y, c * side, d * side]))
-
-
-def check_one_place(results: Mapping[str, dict[str, Any]], options: Mapping[str, Any]) -> None:
-    """For maps that were counted one by one, so that the program never saw two of their grids."""
-    in_cells = [name for name in ("window", "grid") if options.get(name) is not None]
-    if options.get("grid_origin") is not None and isinstance(options.get("grid"), str):
-        in_cells.remove("grid")
-    if not in_cells:
-        return
-    (first, ours), *others = ((name, _transform_of(in_cells[0], each["run"])) for name, each in results.items())
-    for name, theirs in others:
-        cell = max(map(abs, ours[1:3]))
-        if any(abs(a - b) > cell / 1e6 for a, b in zip(ours, theirs, strict=True)):
-            raise BadInput(
-                f"The maps {first} and {name} have different grids, so the {in_cells[0]} is another place in each; "
-                "use bbox or regions."
-            )
-
-
-def check_one_cell_size(results: Mapping[str, dict[str, Any]], options: Mapping[str, Any]) -> None:
-    """Likewise. A result's job also has the sizes that were only implied."""
-    (first, ours), *others = ((name, each["run"]["map"]) for name, each in results.items())
-    job = results[first]["run"]["job"] | {name: value for name, value in options.items() if value is not None}
-    in_cells = [
-        name
-        for name in ("edge_depth", "edge_width", "radius", "side", "mmu")
-        if name in job and not str(job[name]).endswith(("m", "m2", "ha"))
-    ]
-    for name, theirs in others if in_cells else []:
-        sides = zip(ours["cell_size"], theirs["cell_size"], strict=True)
-        if ours["unit"] != theirs["unit"] or any(abs(a - b) > a / 100 for a, b in sides):
-            raise BadInput(
-                f"The maps {first} and {name} have different cells, so the {in_cells[0]} in cells has another size "
-                "in each; give it with a unit if it takes one, or take one map at a time."
-            )
-
-
 def document_of_layers(results: Mapping[str, dict[str, Any]]) -> dict[str, Any]:
     """Of maps that were counted one by one, in the form that the program gives to several."""
     usual = next(iter(results.values()))["run"]

@@ -24,7 +24,7 @@ from .edits import as_file, shapes_in
 from .errors import BadInput
 from .from_rasterio import is_rasterio_dataset, read_dataset
 from .from_xarray import is_data_array, read_data_array
-from .layers import Layers, check_one_cell_size, check_one_place, document_of_layers
+from .layers import Layers, document_of_layers
 from .options import FilePath, JobOptions, flags_of, request_of
 from .patch_table import has_pyarrow
 from .program import call_program
@@ -227,13 +227,12 @@ def _run_layers(
                 layer["layer"] = facts["name"] = member.name
         return Layers(document, kept, regions)
     results = {}
-    for member, each in zip(members, maps, strict=True):
-        try:
-            results[member.name], kept, regions = _run([each], place, threads, progress, options, has_outputs=bool(outputs))
-        except BadInput as error:
-            raise BadInput(f"The map {member.name}: {error}") from None
-    check_one_place(results, options)
-    check_one_cell_size(results, options)
+    with tempfile.NamedTemporaryFile(prefix="patchcensus-") as series:
+        for member, each in zip(members, maps, strict=True):
+            try:
+                results[member.name], kept, regions = _run([each], place, threads, progress, options, bool(outputs), series.name)
+            except BadInput as error:
+                raise BadInput(f"The map {member.name}: {error}") from None
     return Layers(document_of_layers(results), kept, regions)
 
 
@@ -280,12 +279,14 @@ def _run(
     progress: bool | None,
     options: JobOptions,
     has_outputs: bool = True,
+    series: str | None = None,
 ) -> tuple[dict[str, Any], Scratch, Regions | None]:
+    """`series` is the file in which the program notes each map, to compare the next one with it."""
     request = request_of(options)
     defaults = DEFAULT_OUTPUTS.get(request.get("kind", "census"), [])
     if not has_outputs:
         request |= dict.fromkeys(defaults, False)
-    flags: dict[str, Any] = {"job": json.dumps(request, default=str), "threads": threads}
+    flags: dict[str, Any] = {"job": json.dumps(request, default=str), "threads": threads, "series": series}
     kept = Scratch()
     paths: list[str] = []
     warnings: list[str] = []

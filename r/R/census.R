@@ -4,15 +4,12 @@ census <- function(x, ...) {
   metrics_from(x, list(...))
 }
 
-# `per_map` names the options that count each map's own cells, whatever their size.
-metrics_from <- function(x, options, per_map = NULL) {
+metrics_from <- function(x, options, own_edge_depth = FALSE) {
   if (identical(options[["kind"]], "change")) refuse("Compare two maps with compare_maps().")
   files <- files_matching(x)
   maps <- if (is.null(files)) layers_of(x) else as.list(files)
   if (length(maps) == 0) refuse("Give at least one map.")
-  jobs <- lapply(if (is.null(per_map)) in_fewest_commands(maps, options) else maps, run_job, options)
-  check_one_place(jobs, options)
-  check_one_cell_size(jobs, options, per_map)
+  jobs <- each_of_series(if (own_edge_depth) maps else in_fewest_commands(maps, options), options, own_edge_depth, run_job)
   table <- metrics_by_layer(jobs, keeps_names = length(maps) == 1 || !is.null(files))
   # The program names layers only if it is given several maps.
   if (!is.null(files) && is.numeric(table$layer)) table$layer <- stems_of(files)[table$layer]
@@ -36,18 +33,17 @@ patch_links <- function(x, radius, ...) {
   table_from(x, list(..., radius = radius), "links")
 }
 
-table_from <- function(x, options, output, per_map = NULL) {
+table_from <- function(x, options, output, own_edge_depth = FALSE) {
   options[[output]] <- TRUE
   files <- files_matching(x)
-  jobs <- lapply(if (is.null(files)) layers_of(x) else files, function(map) {
+  maps <- if (is.null(files)) layers_of(x) else as.list(files)
+  jobs <- each_of_series(maps, options, own_edge_depth, function(map, options) {
     file <- tempfile(fileext = ".csv")
     on.exit(unlink(file))
     job <- run_job(map, options, files = structure(file, names = output))
     table <- with_region_values(read_rows(file), job$region_values)
     c(job, list(table = if (output == "polygons") with_outlines(table, job$result$run$map$crs) else table))
   })
-  check_one_place(jobs, options)
-  check_one_cell_size(jobs, options, per_map)
   names <- if (is.null(files)) seq_along(jobs) else stems_of(files)
   tables <- Map(function(job, name) tibble::add_column(job$table, layer = name, .before = 1), unname(jobs), names)
   if (length(tables) == 1) tables[[1]] else do.call(rbind, tables)
@@ -107,6 +103,9 @@ run_job <- function(map, options, files = character(), overwrite = FALSE,
   }
   if (anyDuplicated(names(options))) {
     refuse("The option ", names(options)[anyDuplicated(names(options))], " is given twice.")
+  }
+  for (name in names(Filter(function(value) inherits(value, "units"), options))) {
+    refuse("The option ", name, " takes no value of the package units; give a plain number, or text such as \"500m\".")
   }
   outputs <- setdiff(intersect(names(options), output_options), names(files))
   if (length(outputs) > 0) refuse("For the output `", outputs[1], "`, see ?patch_table.")

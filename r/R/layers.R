@@ -26,46 +26,6 @@ metrics_by_layer <- function(jobs, keeps_names) {
   with_region_values(table, jobs[[1]]$region_values)
 }
 
-# As of a map whose cells are the grid's squares.
-transform_of_squares <- function(run) {
-  if (!is.null(run$grid$transform)) return(unlist(run$grid$transform))
-  cells <- matrix(as.numeric(unlist(run$map$transform)), 3)
-  c(rbind(c(1, unlist(run$grid$window)[1:2]) %*% cells, cells[2:3, ] * run$grid$side_cells))
-}
-
-# For maps that were counted one by one, so that the program never saw two of their grids.
-check_one_place <- function(jobs, options) {
-  is_on_the_ground <- !is.null(options[["grid_origin"]]) && is.character(options[["grid"]])
-  in_cells <- intersect(c("window", if (!is_on_the_ground) "grid"), names(Filter(Negate(is.null), options)))
-  if (length(in_cells) == 0) return()
-  grids <- lapply(jobs, function(job) {
-    run <- results_in(job$result)[[1]]$run
-    if (in_cells[1] == "grid" && !is.null(run[["grid"]])) transform_of_squares(run) else unlist(run$map$transform)
-  })
-  differs <- vapply(grids, function(each) any(abs(each - grids[[1]]) > max(abs(each[2:3])) / 1e6), NA)
-  if (any(differs)) {
-    refuse("The maps 1 and ", which(differs)[1], " have different grids, so the ", in_cells[1],
-           " is another place in each; use bbox or regions.")
-  }
-}
-
-# Likewise. A result's job also has the sizes that were only implied.
-check_one_cell_size <- function(jobs, options, per_map) {
-  if (length(jobs) < 2) return()
-  runs <- lapply(jobs, function(job) results_in(job$result)[[1]]$run)
-  given <- c(Filter(Negate(is.null), options), runs[[1]]$job)
-  sizes <- intersect(setdiff(c("edge_depth", "edge_width", "radius", "side", "mmu"), per_map), names(given))
-  in_cells <- Filter(function(name) !all(grepl("(m|m2|ha)$", given[[name]])), sizes)
-  first <- runs[[1]]$map
-  differs <- vapply(runs, function(run) {
-    !identical(run$map$unit, first$unit) || any(abs(unlist(run$map$cell_size) / unlist(first$cell_size) - 1) > 0.01)
-  }, NA)
-  if (length(in_cells) > 0 && any(differs)) {
-    refuse("The maps 1 and ", which(differs)[1], " have different cells, so the ", in_cells[1], " in cells has ",
-           "another size in each; give it with a unit if it takes one, or take one map at a time.")
-  }
-}
-
 # As on a cluster, only * is special. NULL if `x` is no pattern or matches no file.
 files_matching <- function(x) {
   if (!is.character(x) || length(x) != 1 || !grepl("*", x, fixed = TRUE) || file.exists(x)) return(NULL)
@@ -79,10 +39,11 @@ stems_of <- function(files) {
   if (anyDuplicated(stems)) files else stems
 }
 
-# Maps on this machine as one series, if one command can read them, and otherwise as they are.
+# The maps as one series, if one command or request can take them, and otherwise as they are.
 # A command gives all its files the same band and the same window.
 in_fewest_commands <- function(maps, options) {
   if (!length(maps) %in% 2:most_layers || identical(options[["band"]], "all")) return(maps)
+  if (fit_one_request(maps)) return(list(on_one_cluster(maps)))
   series <- list(structure(maps, class = "map_series"))
   if (all(vapply(maps, is.character, NA))) return(if (anyDuplicated(path.expand(unlist(maps)))) maps else series)
   if (!all(vapply(maps, inherits, NA, "SpatRaster"))) return(maps)
@@ -92,6 +53,13 @@ in_fewest_commands <- function(maps, options) {
   if (all(is_stored) && is_whole_stack(sources)) return(list(structure(sources$source[1], class = "map_stack")))
   has_one_band <- length(unique(ifelse(is_stored, sources$bands, 1))) == 1
   if (has_one_band && !anyDuplicated(sources$source[is_stored])) series else maps
+}
+
+fit_one_request <- function(maps) {
+  if (!all(vapply(maps, inherits, NA, "cluster_map"))) return(FALSE)
+  names <- unlist(lapply(maps, `[[`, "name"))
+  accounts <- unique(lapply(maps, function(map) c(sort(map$cluster$servers), map$cluster$token)))
+  length(accounts) == 1 && length(names) == length(maps) && !anyDuplicated(names) && !any(grepl("*", names, fixed = TRUE))
 }
 
 # terra counts an alpha band as a layer, and the program does not.

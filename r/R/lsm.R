@@ -68,8 +68,8 @@ summary_rows <- function(landscape, options, wanted, classes_max) {
   if ("rpr" %in% wanted$metric) options <- c(options, list(max_classes = classes_max))
   options <- c(options, list(metrics = unique(wanted$metric)))
   table <- tryCatch(metrics_from(landscape, options), patchcensus_error = function(error) {
-    if (!grepl("edge depth counts cells|edge_depth in cells", conditionMessage(error))) stop(error)
-    metrics_from(landscape, options, per_map = "edge_depth")
+    if (!grepl("edge depth counts cells", conditionMessage(error))) stop(error)
+    metrics_from(landscape, options, own_edge_depth = TRUE)
   })
   table[paste(table$level, table$metric) %in% paste(wanted$level, wanted$metric), ]
 }
@@ -77,7 +77,7 @@ summary_rows <- function(landscape, options, wanted, classes_max) {
 patch_rows <- function(landscape, options, wanted) {
   more <- setdiff(wanted$metric, names(patch_columns))
   options <- c(options, list(metrics = "np", patch_metrics = if (length(more) > 0) more))
-  patches <- table_from(landscape, options, "patches", per_map = "edge_depth")
+  patches <- table_from(landscape, options, "patches", own_edge_depth = TRUE)
   columns <- c(patch_columns, structure(more, names = more))
   id <- sequence(rle(patches$layer)$lengths)
   do.call(rbind, lapply(wanted$metric, function(name) {

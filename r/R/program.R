@@ -12,6 +12,7 @@ run_here <- function(map, options, polygons, files, overwrite) {
   folder <- tempfile("patchcensus-")
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
+  of_series <- attr(options, "series")
   options <- with_changes_as_files(options, folder)
   of_program <- names(options) %in% c("band", "nodata", "fill", "threads")
   if (!is.null(polygons)) writeBin(polygons, files[["regions"]] <- file.path(folder, "regions.shapes"))
@@ -21,7 +22,7 @@ run_here <- function(map, options, polygons, files, overwrite) {
   }
   last_words <- switch(class(map)[1], map_pair = pair_words, map_series = series_words, map_stack = stack_words,
                        raster_words)
-  words <- c("run", "--format=json", if (overwrite) "--overwrite",
+  words <- c("run", "--format=json", if (overwrite) "--overwrite", of_series,
              flags_of(c(options[of_program], files)),
              "--job", to_json(request_of(options[!of_program])),
              last_words(map, folder, options[["nodata"]]))

@@ -4,6 +4,7 @@
 #include "base/printable.h"
 #include "cli/command.h"
 #include "cli/process_setup.h"
+#include "cli/series_file.h"
 #include "cli/start_again.h"
 #include "raster/files/snapshot.h"
 #include "raster/sandboxed/operations.h"
@@ -45,6 +46,7 @@ int run_program(int argc, char** argv) {
   add_legend_command(app);
   add_shapes_command(app);
   add_columns_command(app);
+  add_series_command(app);
   add_describe_command(app);
   add_job_commands(app);
   add_download_commands(app);

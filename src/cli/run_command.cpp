@@ -19,6 +19,7 @@
 #include "cli/print_result.h"
 #include "cli/progress_bar.h"
 #include "cli/reclassed_source.h"
+#include "cli/series_file.h"
 #include "raster/publishing/output_names.h"
 
 namespace patchcensus {
@@ -30,6 +31,7 @@ struct RunOptions {
   std::vector<std::string> further_paths;
   std::map<size_t, RasterArgument> of_each_map;  // A band or a no-data value for that map alone.
   JobOptions job;
+  SeriesFile series;
   std::string format;
   bool overwrite = false;
   int threads = 1;
@@ -60,7 +62,7 @@ struct CommonInputs {
     return check_codes_of_dates({job}, coded.front(), coded.back());
   }
 
-  Result<> add_layer(const Job& job, const Maps& maps) {
+  Result<> add_layer(const Job& job, const Maps& maps, const SeriesFile& earlier) {
     const CodedMap last = codes_of(*maps.back());
     if (maps.size() > 1) {
       TRY(check_same_grid(maps.front()->info(), last.info));
@@ -73,8 +75,8 @@ struct CommonInputs {
       TRY(check_codes_of_mask(mask->rule, codes_of(*changes.mask())));
     const MapInfo& map = maps.front()->info();
     if (first_map) return check_same_place(job, *first_map, map);
-    first_map = map;
-    return {};
+    TRY_ASSIGN(first_map, earlier.add(job, *maps.front()));
+    return check_same_place(changes.given(), first_map->crs_wkt, map.crs_wkt);
   }
 };
 
@@ -167,7 +169,7 @@ Result<Maps> open_maps(const RunOptions& options, std::span<const RasterArgument
     TRY_ASSIGN(maps.emplace_back(), raster.open(job, options.job.output_paths()));
     is_applied |= was_read_with(job.reclass, *maps.back());
   }
-  TRY(known.add_layer(job, maps));
+  TRY(known.add_layer(job, maps, options.series));
   if (!is_applied) return maps;
   for (auto& map : maps) map = with_reclass_applied(map, job.reclass);
   job.reclass_on_reading = std::exchange(job.reclass, {});
@@ -308,6 +310,7 @@ void add_command(CLI::App& command, bool reference, const Analysis* analysis = n
     add_options_of_each_map(command, each, analysis ? "Options" : "", *options);
   }
   options->job.add_to(command, /*on_a_cluster=*/false, analysis);
+  options->series.add_to(command);
   add_format_option(command, options->format);
   if (analysis) command.get_option("--format")->description("How to print the summary");
   // Saves removing an old file first, which was not measured. Off so that a slip destroys nothing;

@@ -20,7 +20,7 @@ def years(cli, monkeypatch):
 @pytest.mark.parametrize("options", [
     {"edge_depth": 2}, {"metrics": ["tca"]}, {"mmu": "6cells"}, {"kind": "density", "forest": [1], "side": 5}])
 def test_a_size_in_cells_is_refused(years, options):
-    with pytest.raises(patchcensus.BadInput, match="have different cells"):
+    with pytest.raises(patchcensus.BadInput, match="whose cells differ"):
         patchcensus.run(years, **options)
 
 
@@ -37,5 +37,5 @@ def test_moving_windows_give_each_map_s_range(years):
 def test_a_grid_is_taken_only_if_its_squares_agree(years):
     assert len(patchcensus.run(years, grid="300m").document["layers"]) == 2
     for side in 10, "315m":
-        with pytest.raises(patchcensus.BadInput, match="different grids"):
+        with pytest.raises(patchcensus.BadInput, match="squares would be other places"):
             patchcensus.run(years, grid=side)

@@ -191,5 +191,5 @@ def test_an_array_has_the_names_of_its_files_classes_while_it_has_their_codes():
 def test_a_window_is_refused_on_arrays_with_different_grids():
     land = opened()
     assert patchcensus.run([land, land[:90]], window=(40, 50, 20, 20)).landscape["ta"].tolist() == [4, 4]
-    with pytest.raises(patchcensus.BadInput, match="different grids"):
+    with pytest.raises(patchcensus.BadInput, match="whose grid differs"):
         patchcensus.run([land, land[:, 10:]], window=(40, 50, 20, 20))

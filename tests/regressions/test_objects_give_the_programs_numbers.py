@@ -141,7 +141,7 @@ def test_r_asks_about_no_data_that_became_false_and_a_window_on_two_grids(r_pack
         list(said(area(forest)), said(census(list("land.tif", part), window = c(0, 0, 9, 9))),
              area(terra::mask(forest, land)), area(land == 41), area(terra::as.int(forest)))
     """)
-    assert "terra::mask" in lost and "different grids" in two_grids
+    assert "terra::mask" in lost and "whose grid differs" in two_grids
     assert areas == [75, 75, 100]
 
 

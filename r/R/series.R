@@ -1,0 +1,39 @@
+# Maps that are counted one by one. The program judges whether a job means the same on all of them.
+
+# The jobs that `count(map, options)` gives. With `own_edge_depth`, that depth is in each map's own cells.
+each_of_series <- function(maps, options, own_edge_depth, count) {
+  if (length(maps) < 2) return(lapply(maps, count, options))
+  file.create(file <- tempfile("patchcensus-"))
+  on.exit(unlink(file))
+  flags <- c(paste0("--series=", file), if (own_edge_depth) "--own-edge-depth")
+  about_map <- function(number, work) {
+    tryCatch(work, patchcensus_error = function(error) {
+      stop(replace(error, "message", paste0("The map ", number, ": ", conditionMessage(error))))
+    })
+  }
+  jobs <- lapply(seq_along(maps), function(number) about_map(number, count(maps[[number]], structure(options, series = flags))))
+  runs <- lapply(jobs, function(job) results_in(job$result)[[1]]$run)
+  if (length(unique(lapply(runs, function(run) run$map[c("transform", "crs")]))) == 1) return(jobs)
+  for (number in which(vapply(maps, inherits, NA, "cluster_map"))) {
+    job <- job_as_asked(runs[[number]]$job, options, own_edge_depth)
+    if (is.null(job)) next
+    writeBin(c(bytes_in(file), grid_on_cluster(maps[[number]], jobs[[number]]$result)), file)
+    about_map(number, call_program(c("series", flags, "--job", to_json(job))))
+  }
+  jobs
+}
+
+# A result's job has been fitted to its map. NULL if it has no place and no size, since a cluster's
+# maps must then need no program.
+job_as_asked <- function(fitted, options, own_edge_depth) {
+  spatial <- c("window", "bbox", "grid", if (!own_edge_depth) "edge_depth", "edge_width", "radius", "side", "mmu")
+  asked <- request_of(options[names(options) %in% spatial])
+  job <- c(asked, fitted[!names(fitted) %in% c(names(asked), "window")])
+  if (any(names(job) %in% spatial)) job
+}
+
+# In the form in which the program notes a map. The cluster has compared any further layers with the first.
+grid_on_cluster <- function(map, result) {
+  path <- paste0("/v1/maps/", c(names(results_in(result)), map$name)[1])
+  jsonlite::base64_dec(ask(map$cluster, paste0(path, "/", ask(map$cluster, path)$version, "/layout"))$grid)
+}
