@@ -59,7 +59,8 @@ fit_one_request <- function(maps) {
   if (!all(vapply(maps, inherits, NA, "cluster_map"))) return(FALSE)
   names <- unlist(lapply(maps, `[[`, "name"))
   accounts <- unique(lapply(maps, function(map) c(sort(map$cluster$servers), map$cluster$token)))
-  length(accounts) == 1 && length(names) == length(maps) && !anyDuplicated(names) && !any(grepl("*", names, fixed = TRUE))
+  length(accounts) == 1 && length(names) == length(maps) && !anyDuplicated(names) &&
+    !any(grepl("*", names, fixed = TRUE))
 }
 
 # terra counts an alpha band as a layer, and the program does not.

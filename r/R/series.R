@@ -11,7 +11,9 @@ each_of_series <- function(maps, options, own_edge_depth, count) {
       stop(replace(error, "message", paste0("The map ", number, ": ", conditionMessage(error))))
     })
   }
-  jobs <- lapply(seq_along(maps), function(number) about_map(number, count(maps[[number]], structure(options, series = flags))))
+  jobs <- lapply(seq_along(maps), function(number) {
+    about_map(number, count(maps[[number]], structure(options, series = flags)))
+  })
   runs <- lapply(jobs, function(job) results_in(job$result)[[1]]$run)
   if (length(unique(lapply(runs, function(run) run$map[c("transform", "crs")]))) == 1) return(jobs)
   for (number in which(vapply(maps, inherits, NA, "cluster_map"))) {

@@ -54,7 +54,8 @@ check_is_no_mosaic_of_factors <- function(cells, x, name) {
   origins <- origins_of(x, name, c(values_of_variables(), list(if (file.exists(name)) first_cell_of(name))))
   if (any(vapply(origins, is.factor, NA))) {
     refuse("st_mosaic() numbers the classes of a factor afresh, and this stars map may hold such numbers; give the ",
-           "folder of its tiles. If they are its classes, confirm that with another name, as in names(x) <- \"classes\".")
+           "folder of its tiles. If they are its classes, confirm that with another name, ",
+           "as in names(x) <- \"classes\".")
   }
 }
 

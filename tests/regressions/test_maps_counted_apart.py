@@ -49,7 +49,7 @@ def test_a_group_needs_arrays_that_name_its_code_alike():
     assert found == expected and "name their classes differently" in found
 
 
-def test_r_has_a_clusters_maps_judged_too(r_package, shared_cluster, signed_in):  # noqa: F811
+def test_r_has_a_clusters_maps_judged_too(r_package, shared_cluster, signed_in):
     write_map("fine.tif", halves())
     write_map("coarse.tif", np.ascontiguousarray(halves()[::2, ::2]))
     with rasterio.open("coarse.tif", "r+") as file:
