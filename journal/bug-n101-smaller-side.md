@@ -12,7 +12,7 @@ it subtracted the chunks inside the region, and missed those outside. The test o
 **What was remembered.** A wrong border lived only in a worker's memory, and a wrong answer in a control node's. Nothing on a disk comes from the weigher: folds, chips and folds of parts are made from cells.
 But half of the workers stay up while the control nodes are upgraded, so `format_version` is now 46, which keeps them from serving. A pending job starts a new attempt. The results of jobs that were done stay as they are.
 
-**Tests.** `tests/cluster/test_large_regions.py` compares a file, its import, a job and a query with SciPy. With `PATCHCENSUS_FORMAT_45`, it also fills the caches of 7bab56d9, and upgrades.
+**Tests.** `tests/cluster/test_large_regions.py` compares a file, its import, a job and a query with SciPy. It also fills the caches of 7bab56d9, and upgrades.
 With `LARGE_REGIONS=202`, 200 random regions of that size agreed by all routes, so this bug hid no other there.
 
 [Shortcuts](../docs/internals/shortcuts.md) now note that they were taken, and a test demands that of each. `tests/planted/bugs.py` has this bug, which those tests catch.

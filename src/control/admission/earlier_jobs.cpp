@@ -168,6 +168,10 @@ Result<> check_named_regions(Store& store, const JobRecord& record, const Resolv
   const bool names_no_points =
       job_with_regions(job.request) || job.region_set.starts_with(zones_prefix);
   if (names_no_points && !job.radii.empty()) return has_two_kinds_of_regions();
+  if (job.region_set.starts_with(zones_prefix) && !records.zones) {
+    return fail(Problem::bad_input,
+                "Its map of zones is gone, and any saved legend with it; submit it again.");
+  }
   if (records.zones) TRY(check_zones(store, job, *records.zones));
   const bool may_have_others = !job.radii.empty() || job.request.contains("to_class");
   if (!may_have_others || !placing.has_polygons() || !record.paged_set.empty()) return {};
