@@ -6,8 +6,8 @@
 #include <span>
 
 #include "base/text.h"
-#include "grid/rule_text.h"
 #include "grid/free_byte.h"
+#include "grid/rule_text.h"
 
 namespace patchcensus {
 namespace {
