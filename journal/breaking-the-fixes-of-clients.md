@@ -54,3 +54,15 @@ These verdicts come from reading the changes. The tests were not run again.
 | Python's two warnings that became refusals, R's 0 for NA, the page's mouse code | Stricter, as strict, and only moved. |
 | Windows and grids on several maps, K112's 400, the long edge's warning | Agreed. They asked for what is now rightly refused. |
 | `Queues.RequestsLastLongerWhereManyWorkersPull` | Agreed. What it tested is gone. |
+
+## Verdicts on earlier leads
+
+| Lead | Verdict |
+|---|---|
+| The ids of `lsm_p_` are not those of `patch_map` | They stay 1, 2, 3, as the released manual says. The join that R's guide gives is right, and has a test. The guide for users of FRAGSTATS invited the wrong one, and is corrected. A join by those ids is still wrong in silence. |
+| An array that was warped and warped back is asked about | It repeats on four of five real maps. It was computed, and one argument answers. Passing cells that equal a neighbour's would also pass small gaps that were filled. |
+| A masked map plus an unmasked one | It is asked about. |
+| A column `NAME` in a GeoDataFrame | It names the regions. |
+| A region without a name beside one named `2` | It is refused. |
+| `band=2` on a cube | It is a position, as documented. |
+| terra's `query` hides ours | That is R's rule for any two packages. `patchcensus::query` is always ours. |

@@ -18,12 +18,34 @@ results_in <- function(result) {
 metrics_by_layer <- function(jobs, keeps_names) {
   results <- do.call(c, lapply(jobs, function(job) results_in(job$result)))
   layers <- if (keeps_names && !is.null(names(results))) names(results) else seq_along(results)
-  columns <- lapply(unname(results), metric_columns)
+  columns <- with_rows_for_empty_layers(lapply(unname(results), metric_columns))
   join <- function(name) unlist(lapply(columns, `[[`, name))
   joined <- if (length(columns) == 1) columns[[1]] else sapply(names(columns[[1]]), join, simplify = FALSE)
   rows <- vapply(columns, function(each) length(each$value), 0L)
   table <- tibble::as_tibble(c(list(layer = rep(layers, rows)), joined))
   with_region_values(table, jobs[[1]]$region_values)
+}
+
+# A layer without any class gets the rows of the others' classes. Otherwise the table could not tell
+# background, where their amounts are 0, from no-data, and might lack that layer altogether.
+with_rows_for_empty_layers <- function(layers) {
+  is_empty <- !vapply(layers, function(each) "class" %in% each$level, NA)
+  if (!any(is_empty) || all(is_empty)) return(layers)
+  rows <- do.call(rbind, lapply(layers[!is_empty], function(each) {
+    is_wanted <- each$level == "class" & !duplicated(paste(each$class, each$metric))
+    as.data.frame(lapply(each[c("level", "class", "id", "metric", "value")], `[`, is_wanted))
+  }))
+  rows <- rows[!duplicated(rows[c("class", "metric")]), ]
+  rows <- rows[order(rows$class), ]
+  is_amount <- rows$metric %in% amount_metrics & !is.na(rows$value)
+  layers[is_empty] <- lapply(layers[is_empty], function(layer) {
+    has_cells <- attr(layer, "has_cells")
+    added <- lapply(rows, rep, length(has_cells))
+    added$value <- ifelse(is_amount & rep(has_cells, each = nrow(rows)), 0, NA_real_)
+    added$region <- rep(attr(layer, "regions"), each = nrow(rows))
+    Map(c, added[names(layer)], layer)
+  })
+  layers
 }
 
 # As on a cluster, only * is special. NULL if `x` is no pattern or matches no file.
@@ -116,7 +138,7 @@ trend_of <- function(table, metric, of_class) {
   if (any(rows$level == "class")) rows <- rows[rows$level == "class", ]
   keys <- as.character(if (has_regions) rows$region else ifelse(is.na(rows$class), "landscape", rows$class))
   trend <- matrix(NA_real_, length(layers), length(unique(keys)), dimnames = list(as.character(layers), unique(keys)))
-  if (rows$level[1] == "class" && metric %in% amount_metrics && !anyNA(rows$value)) {
+  if (rows$level[1] == "class" && metric %in% amount_metrics && !all(is.na(rows$value))) {
     trend[has_data(table, layers, if (has_regions) colnames(trend))] <- 0
   }
   trend[cbind(match(rows$layer, layers), match(keys, unique(keys)))] <- rows$value
@@ -125,7 +147,7 @@ trend_of <- function(table, metric, of_class) {
 
 # For each layer, and for each of these regions. A landscape without data has only zeros and NA.
 has_data <- function(table, layers, regions) {
-  rows <- table[table$level == "class" | (!is.na(table$value) & table$value != 0), ]
+  rows <- table[!is.na(table$value) & (table$level == "class" | table$value != 0), ]
   if (is.null(regions)) return(layers %in% rows$layer)
   base::table(factor(rows$layer, layers), factor(as.character(rows$region), regions)) > 0
 }

@@ -30,7 +30,7 @@ metric_columns <- function(result) {
     metric = metrics[rows], value = values[rows + rep((seq_along(counts) - 1) * nrow(values), sizes)]
   )
   if (!is.null(result[["regions"]])) table$region <- rep(unlist(columns[["region"]]), sizes)
-  table
+  structure(table, has_cells = has_cells, regions = unlist(columns[["region"]]))
 }
 
 # As `patchcensus columns` prints them.
