@@ -243,8 +243,8 @@ Result<Json> ApiClient::create(const std::string& path, std::string_view body,
               .takes = time_for_a_slow_store});
 }
 
+// The caller has just read a list, so the first try goes to a node that answers.
 Result<> ApiClient::remove(const std::string& path, bool was_there) {
-  TRY(ask({.path = "/readyz"}));  // So that the first try goes to a node that answers.
   int tries = 0;
   const auto response =
       persist({.method = "DELETE", .path = path}, [&](HttpRequest request, milliseconds patience) {

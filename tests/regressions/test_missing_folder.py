@@ -70,3 +70,20 @@ def test_r401_a_cancel_a_revocation_and_a_purge_take_effect_without_the_folder(n
     assert answer(cluster, "GET", f"/v1/jobs/{done}/result").status_code == 410
     assert answers_to_the_token() == {401}
     assert cluster.wait(cluster.submit({"raster": "land"}))["state"] == "done"
+
+
+def test_s411_the_commands_revoke_and_purge_without_the_folder(small):
+    cluster = small()
+    cluster.wait(cluster.submit_synth("old"))
+    cluster.run("maps", "delete", "old")
+    (item,) = answer(cluster, "GET", "/v1/trash").json()["trash"]
+    token = answer(cluster, "POST", "/v1/tokens", json={"user": "ann", "role": "analyst"}).json()
+    away = (cluster.dir / "store").rename(cluster.dir / "away")
+    try:
+        eventually(lambda: cluster.request("GET", "/readyz").status_code == 503)
+        assert cluster.run("tokens", "revoke", token["id"], check=False).returncode == 3
+        assert cluster.run("trash", "purge", item["id"], check=False).returncode == 3
+        assert answer(cluster, "GET", "/v1/maps", headers=bearer(token["token"])).status_code == 401
+    finally:
+        away.rename(cluster.dir / "store")
+    assert answer(cluster, "GET", "/v1/trash").json()["trash"] == []
