@@ -25,4 +25,4 @@ An island in a sea of 0 or 255 is still asked about. It has the very cells of a 
 
 **Cost.** An island in codes of its own, whose sea leaves a gap and has no lake, needs `--fill none`.
 
-[R303](bug-r303-named-sea.md) and [I225](bug-i225-straight-margins.md) have since narrowed this.
+[I225](bug-i225-straight-margins.md) has since narrowed this. [R303](bug-r303-named-sea.md) is still open.

@@ -26,6 +26,6 @@ Padding of 5 or 6 round an uncropped clip of 1, 2 and 3 is counted, as 4 always 
 **I226: padding that is counted.** Most of it is 0 round a mask of 0 and 1, which has the cells of woods in open country, or 3 round 0, 1 and 2, which has those of an island.
 The rest is 0 beside tree cover, and margins beside land that is too small or too even to show patches. A frame in the next code could be caught by its straight edges, but every drawn island that is square would then be asked about.
 
-**I227: sound maps that are asked about.** Nearly all are land in a sea of 0, or of a code that stands apart. They have the very cells of a padded clip, so no rule on the cells can spare one and catch the other. [A name can](bug-r303-named-sea.md).
+**I227: sound maps that are asked about.** Nearly all are land in a sea of 0, or of a code that stands apart. They have the very cells of a padded clip, so no rule on the cells can spare one and catch the other. [Nor can a name](bug-r303-named-sea.md).
 
 Both have tests in `tests/regressions/test_fill_like_a_class.py`, which are expected to fail.

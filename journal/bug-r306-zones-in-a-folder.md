@@ -6,7 +6,7 @@ Noted while the refusals of other sound input were mended.
 
 **Cause.** The code that tells a file from a folder of tiles belonged to the command line, and zones are opened below it.
 
-**Fix.** That code, `open_files`, now opens every role. An imported folder is traced as a cluster traces it. A folder in which GDAL finds shapes is still read for those.
+**Fix.** That code, `open_files`, now opens every role. An imported folder is traced as a cluster traces it. For a folder that holds shapes too, see [I411](bug-i411-index-among-zones.md).
 
 **Found beside it (I228).** Once the test of the roles compared warnings too, a corrected tile had none, zones had only some, and a mask's did not name its file. All three now take them from `warnings_for_any_role`.
 We first built a callback for this, in the belief that masks got no warnings, and removed it when their filter turned up.

@@ -25,3 +25,10 @@ We tried 35 forms of a line of rules, 20 of a job in JSON, 58 of a table of barr
 Rules were refused if they ended in a carriage return, or stood on several lines (I232). A line's end now separates rules as a comma does, at no cost. See `test_rules_may_stand_on_lines`.
 
 A decimal comma cannot be noticed in a group: `high=0,5..` is a sound way to say 0, and 5 or more.
+
+## Current versions of GDAL
+
+The tests of these fixes pass with GDAL 3.6.2, and with conda-forge's 3.13.3, for which no netCDF driver was at hand. Those of netCDF pass with the wheel's 3.10.3.
+
+With conda-forge's 3.12.3, which the recipe excludes, the program crashed on a plain GeoTIFF. Both of conda-forge's builds have a libtiff of their own, and we give its handles to the separate libtiff.
+That seems to work only while the two have the same layout, and the recipe does not pin them.

@@ -1,9 +1,6 @@
 #include "grid/fill_question.h"
 
 #include <cmath>
-#include <set>
-
-#include "base/text.h"
 
 namespace patchcensus {
 namespace {
@@ -37,15 +34,6 @@ bool is_of_a_product(const Legend& legend) {
   return std::ranges::any_of(known_legends(), [&](const KnownLegend& known) {
     return std::ranges::equal(known.legend, legend, are_alike);
   });
-}
-
-// A name that is missing here only leaves the question to be asked.
-bool names_the_sea(const std::string& name) {
-  static const std::set<std::string> names{
-      "sea",    "ocean", "oceans",     "open sea", "sea and ocean", "sea water", "seawater",
-      "marine", "water", "open water", "mar",      "mare",          "mer",       "meer",
-      "zee",    "hav",   "laut",       "oceano",   "océano",        "océan",     "ozean"};
-  return names.contains(in_lower_case(name));
 }
 
 // Classes are often numbered 0, -1 or 99, but seldom 255 or -128.
@@ -243,13 +231,11 @@ Error FillQuestion::question(std::string_view finding, std::string_view answer) 
 
 Result<> FillQuestion::ask_about_padding(double value, const Standing& standing,
                                          const Lie& lie) const {
-  // A product's own class, such as water, may lie round an island. Any other name but the sea's may
-  // mean "no data" in words that we do not know.
+  // A product's own class, such as water, may lie round an island. Any other name may mean "no
+  // data" in words that we do not know.
   const bool is_a_class = has(terms_.chosen, value) && is_of_a_product(terms_.chosen);
   if (is_a_class && !(lie.is_round_a_crop && value == 0)) return {};
   const std::string name = name_of(value);
-  // A clip or a warp may pad a map with the value of its sea, but that shows in the outline.
-  if (names_the_sea(name) && !lie.is_round_a_crop && !(lie.is_a_margin && lie.surrounds)) return {};
   const bool may_be_both = value == 0 && (names_a_class(name) || standing.is_among_amounts());
   Error error = question(
       fmt::format("has the value {}{} round its rim, like the fill around a clipped map, but {}",

@@ -155,10 +155,15 @@ def test_a_folder_of_zones_is_asked_about_its_fill_and_both_answers_work(cli):
         assert len(cli.census("land.tif", "--regions", "fixed.vrt")["regions"]) == zones
 
 
-def test_a_folder_of_shapefiles_is_not_taken_for_tiles(cli):
-    folder("uint8")
-    shell("gdaltindex -tileindex name it/plots.shp it/0.tif")
-    assert [each["region"] for each in cli.census(save("land.tif", LAND), "--regions", "it")["regions"]] == ["it/0.tif"]
+def test_a_folder_with_both_tiles_and_shapes_is_asked_about(cli):
+    job = save("land.tif", LAND), "--regions", folder("uint8")
+    shell("gdaltindex -tileindex name plots.shp it/0.tif && cp plots.dbf it/0.tif.vat.dbf")
+    assert [each["region"] for each in cli.census(*job)["regions"]] == ["1", "2", "3"]
+    shell("mv plots.* it")
+    assert "--region-layer plots" in cli.refusal("run", *job)
+    assert [each["region"] for each in cli.census(*job, "--region-layer", "plots")["regions"]] == ["it/0.tif"]
+    shell("rm it/*.tif*")
+    assert [each["region"] for each in cli.census(*job)["regions"]] == ["it/0.tif"]
 
 
 def test_a_file_that_is_cut_short_is_refused_in_every_role(cli):

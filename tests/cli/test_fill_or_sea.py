@@ -1,4 +1,4 @@
-"""What tells padding from a sea: a straight edge, its code, or the name of the sea."""
+"""What tells padding from a sea: a straight edge or its code, but no name."""
 
 from pathlib import Path
 
@@ -53,14 +53,10 @@ def test_a_sea_may_skip_a_code_or_two_unless_it_lies_as_only_padding_does(cli, c
 
 
 @pytest.mark.parametrize("size", [100, 700])
-@pytest.mark.parametrize("sea, name", [(0, "Sea"), (255, "OCEAN"), (0, "Océano"), (20, "Water")])
-def test_a_sea_that_the_legend_names_is_counted_unless_it_lies_as_only_padding_does(cli, sea, name, size):
-    def called(text):
-        Path("legend.csv").write_text(f"value,name\n{sea},{text}\n1,Crops\n2,Town\n3,Forest\n", encoding="utf-8")
-        return "--legend", "legend.csv"
-
-    for is_land in island(size), coast(size):
-        check_is_counted(cli, within(is_land, [1, 2, 3], sea), *called(name))
-    for is_land in disc(size), np.pad(np.ones((size - 20, size - 20), bool), 10):
-        check_is_asked(cli, within(is_land, [1, 2, 3], sea), sea, *called(name))
-    check_is_asked(cli, within(island(size), [1, 2, 3], sea), sea, *called(f"{name} or abroad"))
+@pytest.mark.parametrize("name", ["Sea", "Water"])
+def test_padding_in_the_code_of_a_legends_water_is_asked_about(cli, name, size):
+    Path("legend.csv").write_text(f"value,name\n0,{name}\n1,Crops\n2,Town\n3,Forest\n")
+    with_ponds = [0, *[1, 2, 3] * 10]
+    for is_land in island(size), np.pad(np.ones((size - 20, size - 20), bool), 10):
+        cells = within(is_land, with_ponds, 0)
+        assert "--fill 0 " in cli.refusal("run", save("map.tif", cells), "--legend", "legend.csv")

@@ -48,7 +48,7 @@ def test_ids_of_20_digits_name_their_regions(any_cli, form):
 def test_they_keep_their_digits_in_a_column_that_is_only_copied(any_cli):
     ids, note = [7, *IDS], 'as in "a": 12345678901234567890,'
     plots = written(collection(feature(properties={"name": f"p{each}", "parcel": each, "note": note}) for each in ids))
-    any_cli("run", land(), "--regions", plots, "--regions-out", "out.gpkg")
+    any_cli("run", land(), "--regions", plots, "--region-layer", "plots", "--regions-out", "out.gpkg")
     package = ogr.Open("out.gpkg")
     assert [(each["parcel"], each["note"]) for each in package.GetLayer("regions")] == [(str(each), note) for each in ids]
 

@@ -159,12 +159,23 @@ Dataset raster_without_shapes(const std::string& path) {
   return shapes && GDAL(GDALDatasetGetLayerCount)(shapes.get()) > 0 ? nullptr : std::move(raster);
 }
 
-// A folder of shapefiles is read as such, whatever else it holds.
-bool has_only_tiles(const std::string& path) {
+// A shapefile among GeoTIFFs may be the index of the tiles, or the regions beside their map.
+Result<bool> has_only_tiles(const LayerName& name) {
   const KeptErrorState kept;
   const ErrorTrap ignored;
-  return is_folder_of_tiles(path) &&
-         !Dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR, nullptr, nullptr, nullptr));
+  if (!name.layer.empty() || !is_folder_of_tiles(name.path)) return false;
+  const Dataset shapes(
+      GDAL(GDALOpenEx)(name.path.c_str(), GDAL_OF_VECTOR, nullptr, nullptr, nullptr));
+  for (int i = 0; shapes && i < GDAL(GDALDatasetGetLayerCount)(shapes.get()); ++i) {
+    OGRLayerH layer = GDAL(GDALDatasetGetLayer)(shapes.get(), i);
+    if (GDAL(OGR_L_GetGeomType)(layer) == wkbNone) continue;
+    return fail(Problem::bad_input,
+                "The folder {0} holds both GeoTIFFs and the shapes '{1}'; for the shapes, give "
+                "--region-layer {2}, and for zones, move those out or name a VRT of the tiles.",
+                name.path, text_of(GDAL(OGR_L_GetName)(layer)),
+                shell_word(text_of(GDAL(OGR_L_GetName)(layer))));
+  }
+  return true;
 }
 
 std::string kml_in(const std::string& path) {
@@ -198,8 +209,9 @@ Result<OGRLayerH> open_layer(RegionFile& file, const std::string& path, const st
     if (is_in_archive(name.path)) TRY(check_archive_member(name.path));
     return open_sites(file, name.path, table_from_text(text_in(name.path)));
   }
-  if (const Dataset raster = raster_without_shapes(name.path);
-      raster || has_only_tiles(name.path)) {
+  const Dataset raster = raster_without_shapes(name.path);
+  TRY_ASSIGN(const bool has_zones, raster ? Result<bool>(true) : has_only_tiles(name));
+  if (has_zones) {
     TRY_ASSIGN(Dataset zones, layer_of_zones(raster.get(), name.path, field));
     return GDAL(GDALDatasetGetLayer)(file.replace_with(std::move(zones)), 0);
   }

@@ -132,7 +132,9 @@ bool has_dates_in(GDALDatasetH dataset, const std::string& field) {
 
 RegionFile::~RegionFile() {
   dataset_.reset();
-  if (!collection_path_.empty()) GDAL(VSIUnlink)(collection_path_.c_str());
+  if (collection_path_.empty()) return;
+  GDAL(VSIUnlink)(collection_path_.c_str());
+  GDAL(VSIRmdir)(std::filesystem::path(collection_path_).parent_path().c_str());
 }
 
 bool RegionFile::is_json() const {
@@ -207,7 +209,11 @@ Result<GDALDatasetH> RegionFile::open(const std::string& path, const std::string
 
 GDALDatasetH RegionFile::open_in_memory(std::string text, const char* extension) {
   collection_ = std::move(text);
-  collection_path_ = fmt::format("/vsimem/regions-{}.{}", fmt::ptr(this), extension);
+  // GDAL may name the layer after its file.
+  OGRLayerH first = dataset_ ? GDAL(GDALDatasetGetLayer)(dataset_.get(), 0) : nullptr;
+  const std::filesystem::path layer = first != nullptr ? text_of(GDAL(OGR_L_GetName)(first)) : "";
+  collection_path_ = fmt::format("/vsimem/regions-{}/{}.{}", fmt::ptr(this),
+                                 layer.filename().string().substr(0, 255), extension);
   const File in_memory(GDAL(VSIFileFromMemBuffer)(collection_path_.c_str(),
                                                   reinterpret_cast<GByte*>(collection_.data()),
                                                   collection_.size(), /*bTakeOwnership=*/FALSE));
