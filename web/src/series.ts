@@ -16,7 +16,7 @@ function yearsIn({ name }: MapEntry) {
     }));
 }
 
-/** By a name such as "brazil_*". Each has at least two years, the earliest first. */
+/** By a name such as "brazil_*". Each has at least two years, the earliest first. A map joins the longest. */
 export function seriesIn(maps: MapEntry[]): Map<string, Year[]> {
   const found = new Map<string, Year[]>();
   const counts = new Map<string, number>();
@@ -25,6 +25,7 @@ export function seriesIn(maps: MapEntry[]): Map<string, Year[]> {
     const { name, year } =
       yearsIn(map)
         .filter(({ name }) => counts.get(name)! > 1)
+        .sort((a, b) => counts.get(a.name)! - counts.get(b.name)!)
         .at(-1) ?? {};
     if (name) found.set(name, [...(found.get(name) ?? []), { year: Number(year), map }]);
   }

@@ -1,7 +1,7 @@
 // A new colour or name changes no number.
 import { expect, type Page } from "@playwright/test";
 import { shownResult, test } from "./cluster";
-import { addMap, formOf, stripes } from "./small_maps";
+import { addMap, formOf, stripes, trendOf } from "./small_maps";
 
 async function nameClass(page: Page, code: number) {
   await page.getByRole("button", { name: "Edit the legend" }).click();
@@ -44,4 +44,22 @@ test("an edited legend keeps the map's own names", async ({ page, cluster }) => 
   await cluster.signIn(page, formOf("own", {}));
   await nameClass(page, 12);
   expect(classesIn(await shownResult(page))).toEqual(EXPECTED);
+});
+
+test("W413: a new colour keeps the no-data of another year's legend", async ({ page, cluster }) => {
+  addMap(cluster, "saved_2000", stripes(12, 23));
+  addMap(cluster, "saved_2010", stripes(12, 48, 48, 23), "--fill=none");
+  const { servers, token } = cluster.roster;
+  const saved = await fetch(`${servers[0]}/v1/maps/saved_2010/legend`, {
+    method: "PUT",
+    headers: { Authorization: `Bearer ${token}` },
+    body: '{"legend": "corine"}',
+  });
+  expect(saved.status).toBe(200);
+  await cluster.signIn(page, "maps/saved_2000");
+  expect(await trendOf(page, 23)).toEqual([50, 50]);
+  await page.getByRole("button", { name: "Edit the legend" }).click();
+  await page.getByLabel("Colour of class 12", { exact: true }).fill("#ff0000");
+  await expect(page).toHaveURL(/ff0000/);
+  expect(await trendOf(page, 23)).toEqual([50, 50]);
 });

@@ -34,9 +34,11 @@ test("W405: names that differ in the first of two years are a series", async ({
 }) => {
   addMap(cluster, "CLC2012_V2020", stripes(1, 2));
   addMap(cluster, "CLC2018_V2020", stripes(1, 2, 2, 2));
+  addMap(cluster, "CLC2006_V2020", stripes(1));
+  addMap(cluster, "CLC2018_V2023", stripes(1, 2)); // W414: a second edition takes no year away.
   await cluster.signIn(page, "maps/CLC2012_V2020");
   await expect(page.getByLabel("Year", { exact: true })).toBeVisible();
-  expect(await trendOf(page, 1)).toEqual([50, 25]);
+  expect(await trendOf(page, 1)).toEqual([100, 50, 25]);
 });
 
 test("W405: sites with two columns of longitudes are refused", async ({ page, cluster }) => {

@@ -1,4 +1,5 @@
 // A legend is at first only part of the request. The map's owner can then save it with the map.
+import { useState } from "preact/hooks";
 import { get, newKey, send } from "../api/client";
 import type { Caller, Layout, Legend } from "../api/types";
 import { Groups, legendOf, stylesOf } from "../map/classes";
@@ -50,7 +51,7 @@ export function LegendOffer({ plane, request, change }: LegendProps) {
   );
 }
 
-type Style = { name?: string; colour?: string };
+type Style = { name?: string; colour?: string; background?: boolean };
 
 /** The browser's copy of the layout may be that of another release, which knew other codes. */
 async function productsFor({ map }: Plane): Promise<Layout["legends"]> {
@@ -71,6 +72,25 @@ function writtenOut(legend: Legend, planes: Plane[], products: Layout["legends"]
   return entries;
 }
 
+/** An edited legend takes the place of each year's saved one, so it must say what they all do. */
+function savedWithAny(planes: Plane[], products: Layout["legends"]) {
+  const entries: Record<string, Style> = {};
+  const meaningOf = ({ name, background }: Style = {}) => (background ? "background" : name);
+  for (const plane of planes) {
+    const own = writtenOut(plane.map.legend ?? {}, [plane], products);
+    for (const [code, style] of Object.entries(own)) {
+      const [was, is] = [entries[code], style].map(meaningOf);
+      if (was && is && was !== is) {
+        throw new Error(
+          `Class ${code} is “${was}” in one year's legend and “${is}” in another's; choose one under From first.`,
+        );
+      }
+      entries[code] = was && !is ? entries[code] : { ...entries[code], ...style };
+    }
+  }
+  return entries;
+}
+
 export function LegendEditor({
   plane,
   request,
@@ -80,16 +100,25 @@ export function LegendEditor({
 }: LegendProps & { years?: Year[]; onClose: () => void }) {
   // A layout has a product's names only for its own map's classes.
   const series = useLoad("", async () => ({
-    planes: await Promise.all(years.map(({ map }) => Plane.of(map))),
+    planes: await Promise.all(years.map(({ map }) => Plane.open(map.name))),
     products: await productsFor(plane),
   }));
   const saving = useSaving(plane);
   const legend = request.legend ?? plane.map.legend ?? {};
   const styles = stylesOf(plane, request);
   const own = new Groups(plane, { legend });
+  const [conflict, setConflict] = useState<Error>();
   const edit = (code: number, style: Style) => {
-    const entries = writtenOut(legend, [...series.value!.planes, plane], series.value!.products);
-    change({ legend: { ...entries, [code]: { ...entries[code], ...style } } });
+    const { planes, products } = series.value!;
+    const all = [...planes.filter(({ map }) => map.name !== plane.map.name), plane];
+    try {
+      const entries = request.legend
+        ? writtenOut(legend, all, products)
+        : savedWithAny(all, products);
+      change({ legend: { ...entries, [code]: { ...entries[code], ...style } } });
+    } catch (error) {
+      setConflict(error as Error);
+    }
   };
   const save = () =>
     saving.run(async () => {
@@ -133,7 +162,7 @@ export function LegendEditor({
             </li>
           ))}
       </ul>
-      <Problem error={series.error} />
+      <Problem error={series.error ?? (request.legend ? undefined : conflict)} />
       <Problem error={saving.error} title="The legend was not saved" />
       <p class="actions">
         {saving.allowed && (
