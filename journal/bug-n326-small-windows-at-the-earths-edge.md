@@ -13,5 +13,5 @@ A node asks a sandbox, and remembers the answer. Refusing every window near the 
 
 **Test.** `test_n326_*` in `tests/regressions/test_windows_near_the_earths_edge.py`.
 
-**Cost.** On 22 maps of the world or a continent, `focal` took up to 0.1 s more of the processor, and mostly about 0.02 s (one run each). Five of those 66 jobs are now refused: one on Winkel's projection up to 84° N, and four on a conic map that holds the pole.
+**Cost.** On 22 maps of the world or a continent, `focal` took up to 0.1 s more of the processor, and mostly about 0.02 s (one run each). Five of those 66 jobs are now refused: one on Winkel's projection up to 84° N, and four on a conic map that holds the pole. On equal-area maps such refusals were false ([N411](bug-n411-equal-area-maps-at-a-pole.md)).
 As elsewhere, a window counts even if it holds no data. A single spoiled place within a map, such as that pole, is seen only if one of those rows or columns comes near it.

@@ -47,3 +47,15 @@ def test_n326_small_windows_are_judged_as_proj_does_by_every_route(cli, new_clus
         job = f"--kind focal --metric pland --class 1 --side 3 --window {middle},{first + inward},1,1".split()
         for done in cli.attempt("run", world, *job, "--focal", "out.tif", "--overwrite"), cluster.run("submit", "world", *job, "--wait", check=False):
             assert (done.returncode, "too much for" in done.stderr) == ((2, True) if is_uneven else (0, False)), (inward, done.stderr)
+
+
+@pytest.mark.parametrize("crs, rows, west, north, width", [
+    ("+proj=sinu +R=6371007.181", 2400, -1111950.5197, -8895604.1576, 1111950.5197),
+    ("ESRI:102008", 2456, -5e6, 5.2e6, 8.5e6),
+    ("ESRI:102025", 1298, -4.5e6, 6.4e6, 8.5e6),
+])
+def test_n411_an_equal_area_map_has_shares_up_to_its_pole(cli, crs, rows, west, north, width):
+    path = write_map("polar.tif", np.ones((rows, 2400), "u1"), (west, width / 2400, 0, north, 0, -width / 2400), crs, nodata=0)
+    for side in 3, 7, 15:
+        done = cli.attempt("focal", path, *f"--metric pland --class 1 --side {side} --stride 8 --focal out.tif --overwrite".split())
+        assert done.returncode == 0, done.stderr

@@ -67,9 +67,9 @@ class Globe {
 };
 
 // From the sides of a square on the map, as they lie on the ground.
-LocalScale scale_of_square(const Vector& east, const Vector& north) {
-  const auto dot = [](const Vector& a, const Vector& b) {
-    return (a[0] * b[0] + a[1] * b[1] + a[2] * b[2]) / (square_side_m * square_side_m);
+LocalScale scale_of_square(const Vector& east, const Vector& north, double side_m) {
+  const auto dot = [side_m](const Vector& a, const Vector& b) {
+    return (a[0] * b[0] + a[1] * b[1] + a[2] * b[2]) / (side_m * side_m);
   };
   // The semi-axes of the ellipse that a circle on the map is on the ground.
   const double area =
@@ -89,9 +89,19 @@ LocalScale scale_at(const Globe& globe, double x, double y, double side) {
     if (!from || !to) return std::nullopt;
     return Vector{(*to)[0] - (*from)[0], (*to)[1] - (*from)[1], (*to)[2] - (*from)[2]};
   };
-  const auto east = step(side, 0);
-  const auto north = step(0, side);
-  return east && north ? scale_of_square(*east, *north) : LocalScale{NAN, NAN};
+  const auto of_square = [&](double share) {
+    const auto east = step(share * side, 0);
+    const auto north = step(0, share * side);
+    return east && north ? scale_of_square(*east, *north, share * square_side_m)
+                         : LocalScale{NAN, NAN};
+  };
+  const LocalScale usual = of_square(1);
+  // Next to a pole the square's sides are bent on the ground, so it may only seem to lose area.
+  if (std::abs(usual.area - 1) > negligible_distortion) {
+    const LocalScale finer = of_square(1e-3);
+    if (std::abs(finer.area - 1) < negligible_distortion) return finer;
+  }
+  return usual;
 }
 
 using Cell = std::array<int64_t, 2>;
