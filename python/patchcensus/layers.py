@@ -38,7 +38,7 @@ class Layers(Result):
     @cached_property
     def layers(self) -> dict[str, Result]:
         """What each map alone would have given, by its name and in the request's order."""
-        usual = {key: value for key, value in self.document["run"].items() if key != "maps"}
+        usual = {key: value for key, value in self.document["run"].items() if key not in ("maps", "unlike_classes")}
         found = {}
         for layer, own in zip(self.document["layers"], self.document["run"]["maps"], strict=True):
             run = usual | {key: value for key, value in own.items() if key not in ("name", "version")}
@@ -106,8 +106,15 @@ class Layers(Result):
     def _check_each_is_one_class(self, codes: list[int]) -> None:
         """Only a trend pairs the layers' classes, so the program has had no cause to object."""
         names: dict[int, str] = {}
+        unlike = self.document["run"].get("unlike_classes", [])
+        has_groups = "group" in self.document["run"].get("job", {})  # Their names go by the codes too.
         for one in self._all_classes():
             code, name = one["class"], one.get("name")
+            if (has_groups or not name) and code in unlike and code in codes:
+                raise BadInput(
+                    f"The maps' imports gave the code {code} to different land; import them with the same rules, "
+                    "or if it is one class, name it with a legend and not with a group."
+                )
             if name and names.setdefault(code, name).lower() != name.lower() and code in codes:
                 raise BadInput(
                     f"Class {code} is {names[code]!r} in one layer and {name!r} in another; give the maps the "
@@ -158,12 +165,14 @@ class Layers(Result):
 def document_of_layers(results: Mapping[str, dict[str, Any]]) -> dict[str, Any]:
     """Of maps that were counted one by one, in the form that the program gives to several."""
     usual = next(iter(results.values()))["run"]
-    layers, maps = [], []
+    layers, maps, of_all = [], [], {}
     for name, result in results.items():
         own = dict.fromkeys(usual) | result["run"]
+        if unlike := own.pop("unlike_classes", None):
+            of_all["unlike_classes"] = unlike
         layers.append({"layer": name} | {key: value for key, value in result.items() if key != "run"})
         maps.append({"name": name} | {key: value for key, value in own.items() if usual.get(key) != value})
-    return {"layers": layers, "run": usual | {"maps": maps}}
+    return {"layers": layers, "run": usual | of_all | {"maps": maps}}
 
 
 def _warnings_of(layers: list[dict[str, Any]]) -> list[str]:

@@ -25,6 +25,25 @@ each_of_series <- function(maps, options, own_edge_depth, count) {
   jobs
 }
 
+# The codes without a name that the maps' imports gave to different land, or NULL.
+unlike_classes_in <- function(jobs, maps) {
+  results <- do.call(c, lapply(jobs, function(job) results_in(job$result)))
+  codes <- unlist(lapply(jobs, function(job) job$result$run$unlike_classes))
+  rules <- unique(unlist(lapply(results, function(each) each$run$map$import_rules)))
+  remote <- Find(function(map) inherits(map, "cluster_map"), maps)
+  # Each of these jobs has seen only its own maps.
+  if (length(jobs) > 1 && length(rules) > 1 && !is.null(remote)) {
+    asked <- results[[1]]$run$job
+    body <- to_json(list(import_rules = rules, job = asked[names(asked) %in% c("reclass", "group")]))
+    codes <- unlist(ask(remote$cluster, "/v1/unlike-classes", body = body)$unlike_classes)
+  }
+  if (length(codes) == 0) return(NULL)
+  if (!is.null(results[[1]]$run$job[["group"]])) return(unique(codes)) # Their names go by the codes too.
+  landscapes <- do.call(c, lapply(results, function(each) c(list(each), each[["regions"]])))
+  classes <- do.call(c, lapply(landscapes, `[[`, "classes"))
+  intersect(codes, unlist(lapply(classes, function(each) if (is.null(each[["name"]])) each[["class"]])))
+}
+
 # A result's job has been fitted to its map. NULL if it has no place and no size, since a cluster's
 # maps must then need no program.
 job_as_asked <- function(fitted, options, own_edge_depth) {

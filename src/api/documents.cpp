@@ -3,6 +3,7 @@
 #include "api/responses.h"
 #include "base/timestamp.h"
 #include "census/class_options.h"
+#include "control/admission/placer.h"
 #include "net/url.h"
 
 namespace patchcensus {
@@ -68,6 +69,11 @@ Json document_of(const JobStatus& status) {
     document["further_rasters"].push_back(
         {{"raster", job.maps[i].name}, {"version", job.maps[i].version}});
   }
+  auto inputs = job.inputs;
+  if (!is_import) {  // Earlier releases noted only the mask.
+    for (const BoundMap& mask : job.further_inputs) inputs["maps/" + mask.name] = mask.version;
+  }
+  if (!inputs.empty()) document["inputs"] = inputs;
   if (job.has_layers) document["layers"] = true;
   if (!job.outputs.empty()) document["outputs"] = job.outputs;
   if (!job.request_omits.empty()) document["request_omits"] = job.request_omits;
@@ -100,10 +106,10 @@ Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
 
 Json document_of(const Stored<RegionSetRecord>& stored) {
   const RegionSetRecord& set = stored.record;
-  return {{"name", set.name},         {"revision", shown_revision(&stored)},
-          {"owner", set.owner},       {"features", set.features},
-          {"bytes", set.size_bytes},  {"stored", rfc3339(set.stored_ms)},
-          {"private", set.is_private}};
+  return {{"name", set.name},          {"revision", shown_revision(&stored)},
+          {"owner", set.owner},        {"features", set.features},
+          {"bytes", set.size_bytes},   {"stored", rfc3339(set.stored_ms)},
+          {"private", set.is_private}, {"version", version_of(set)}};
 }
 
 Json document_of(const TokenRecord& token) {

@@ -53,6 +53,7 @@ Result<Response> layout_of(const MapPictures& map) {
                         {"proj", valid_text(proj.value_or(""))},
                         {"warnings", info.warnings},
                         {"wraps", info.wraps},
+                        {"import_rules", valid_text(info.recoding.rules)},
                         {"grid", to_base64(grid.take())},
                         {"picture_side", picture_side},
                         {"top_level", map.top_level()}});

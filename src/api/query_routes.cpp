@@ -2,6 +2,8 @@
 #include "api/content_coding.h"
 #include "api/job_body.h"
 #include "api/routes.h"
+#include "census/layers.h"
+#include "census/same_codes.h"
 #include "regions/geojson.h"
 
 namespace patchcensus {
@@ -77,6 +79,26 @@ void ask_query(const Call& call) {
                      ask(control, std::move(caller), exchange, std::move(body), loop.now() - read);
                    });
                  });
+}
+
+void ask_unlike_classes(const Call& call) {
+  call.run_bulk([call] {
+    const Json rules = call.body->value("import_rules", Json());
+    const Json job = call.body->value("job", Json::object());
+    const auto is_valid = [](const Json& each) {
+      return each.is_string() && (each.get_ref<const std::string&>().empty() ||
+                                  parse_reclass(each.get_ref<const std::string&>()));
+    };
+    if (!rules.is_array() || rules.size() > max_layers || !std::ranges::all_of(rules, is_valid) ||
+        !job.is_object()) {
+      return call.refuse(
+          {Problem::bad_input,
+           R"(Send the "import_rules" of up to 200 results as a list, and any "job" as an object.)"});
+    }
+    const auto codes = unlike_classes(rules.get<std::set<std::string>>(), job);
+    if (!codes) return call.refuse(codes.error());
+    call.exchange->respond(json_response({{"unlike_classes", *codes}}));
+  });
 }
 
 }  // namespace patchcensus

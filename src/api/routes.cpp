@@ -13,6 +13,11 @@ ApiRoute without_a_key(ApiRoute route) {
   return route;
 }
 
+ApiRoute as_a_question(ApiRoute route) {
+  route.only_asks = true;
+  return route;
+}
+
 ApiRoute for_all_roles(ApiRoute route) {
   route.serves_role_query = true;
   return route;
@@ -34,6 +39,7 @@ std::span<const ApiRoute> api_routes() {
       {"HEAD", "/v1/jobs/{id}/outputs/{output}", get_output},
       {"GET", "/v1/jobs/{id}/regions", get_job_regions},
       {"GET", "/v1/jobs/{id}/labels", get_labels},
+      as_a_question({"POST", "/v1/unlike-classes", ask_unlike_classes, Access::token, Body::json}),
       {"POST", "/v1/maps", submit_import, Access::submission, Body::json},
       for_all_roles({"GET", "/v1/maps", list_maps}),
       for_all_roles({"GET", "/v1/maps/{name}", get_map}),

@@ -37,9 +37,10 @@ struct ApiRoute {
   bool makes_one_each_time = false;
 
   bool serves_role_query = false;
+  bool only_asks = false;  // Though it has a body.
 
   [[nodiscard]] bool is_change() const {
-    return method != "GET" && method != "HEAD" && access != Access::query;
+    return method != "GET" && method != "HEAD" && access != Access::query && !only_asks;
   }
 };
 
@@ -51,6 +52,7 @@ void submit_import(const Call& call);
 
 // query_routes.cpp
 void ask_query(const Call& call);
+void ask_unlike_classes(const Call& call);
 
 // job_routes.cpp
 void list_jobs(const Call& call);

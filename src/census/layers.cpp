@@ -1,6 +1,7 @@
 #include "census/layers.h"
 
 #include "base/compression.h"
+#include "census/same_codes.h"
 #include "census/whole_layer.h"
 
 namespace patchcensus {
@@ -68,10 +69,15 @@ Json differences(const Json& own, const Json& usual) {
   return found;
 }
 
+std::string import_rules_in(const Json& run) {
+  return run.value("/map/import_rules"_json_pointer, "");
+}
+
 // Requires: no layer's `run` has a member of `more_run`.
 std::string run_of(std::span<const LayerName> names, std::span<const std::string_view> runs,
                    const Json& more_run) {
   Json usual;
+  std::set<std::string> import_rules;
   Json maps = Json::array();
   for (size_t i = 0; i < names.size(); ++i) {
     Json& map = maps.emplace_back();
@@ -79,11 +85,18 @@ std::string run_of(std::span<const LayerName> names, std::span<const std::string
     if (!names[i].version.empty()) map["version"] = names[i].version;
     if (i >= runs.size() || runs[i] == runs.front()) continue;
     if (usual.is_null()) usual = Json::parse(runs.front());
-    map.update(differences(Json::parse(runs[i]), usual));
+    const Json own = Json::parse(runs[i]);
+    map.update(differences(own, usual));
+    import_rules.insert({import_rules_in(usual), import_rules_in(own)});
   }
   std::string text;
   append_members(text, runs.front());
   text.append(R"(,"maps":)").append(on_one_line(maps));
+  if (import_rules.size() > 1) {
+    const auto unlike = unlike_classes(import_rules, usual.value("job", Json::object()));
+    if (unlike && !unlike->empty())
+      append_members(text, on_one_line({{"unlike_classes", *unlike}}));
+  }
   text.append(R"(,"program_version":")" PATCHCENSUS_VERSION "\"");
   append_members(text, on_one_line(more_run));
   return as_object(std::move(text));

@@ -241,6 +241,7 @@ void add_warnings_and_run(Json& json, const Job& job, const MapInfo& map) {
   add_warnings(job.measures.warnings, json);
   Json read = how_cells_were_read(map);
   read["transform"] = map.transform;
+  if (!map.recoding.rules.empty()) read["import_rules"] = valid_text(map.recoding.rules);
   read["crs"] = valid_text(map.crs_wkt);
   Json& run = json["run"] = object_with_room();
   run["job"] = as_run(job);

@@ -159,29 +159,81 @@ bool are_for_one_product(Reclass ours, Reclass theirs) {
   });
 }
 
-Result<> check_rules_of_imports(const Import& ours, const Import& theirs, const Job& job) {
-  if (ours.rules().empty() || theirs.rules().empty() ||
-      !are_for_one_product(ours.rules(), theirs.rules())) {
-    return {};
-  }
-  std::set<double> values = values_named_in(ours.rules());
-  values.merge(values_named_in(theirs.rules()));
+constexpr double most = std::numeric_limits<double>::max();
+
+// As "30..=1,*=2" and "..30=1,*=2" are, which agree on the only value that they name.
+bool are_reversed(const Reclass& ours, const Reclass& theirs) {
+  const auto lowest = ours.target_of(-most);
+  const auto highest = ours.target_of(most);
+  return lowest != highest && lowest == theirs.target_of(most) &&
+         highest == theirs.target_of(-most);
+}
+
+// What two imports made of one value of their sources.
+struct Contradiction {
+  double value = 0;
+  Code one = 0;
+  Code other = 0;
+  Code to_confirm = 0;
+};
+
+std::vector<Contradiction> contradictions(const Reclass& ours, const Reclass& theirs,
+                                          const Job& job) {
+  if (ours.empty() || theirs.empty() || !are_for_one_product(ours, theirs)) return {};
+  std::set<double> values = values_named_in(ours);
+  values.merge(values_named_in(theirs));
+  if (!values.empty() && are_reversed(ours, theirs)) values.insert(*values.rbegin() + 1);
+  std::vector<Contradiction> found;
   for (const double value : values) {
-    const auto one = ours.rules().target_of(value);
-    const auto other = theirs.rules().target_of(value);
+    const auto one = ours.target_of(value);
+    const auto other = theirs.target_of(value);
     if (!one || !other ||
         reclassed(job.asked_reclass(), *one) == reclassed(job.asked_reclass(), *other))
       continue;
     const Code code =
         is_class(std::min(*one, *other)) ? std::min(*one, *other) : std::max(*one, *other);
-    if (confirms(code, job)) continue;
-    return fail(
-        Problem::bad_input,
-        "One map's import turned {0} into {1}, and the other's into {2}; import both with "
-        "the same rules, or if their codes do mean the same, confirm with --reclass {3}={3}.",
-        value, text_of(*one), text_of(*other), code);
+    if (!confirms(code, job)) found.push_back({value, *one, *other, code});
   }
-  return {};
+  return found;
+}
+
+Result<> check_rules_of_imports(const Import& ours, const Import& theirs, const Job& job) {
+  const auto found = contradictions(ours.rules(), theirs.rules(), job);
+  if (found.empty()) return {};
+  const auto& [value, one, other, code] = found.front();
+  return fail(Problem::bad_input,
+              "One map's import turned {0} into {1}, and the other's into {2}; import both with "
+              "the same rules, or if their codes do mean the same, confirm with --reclass {3}={3}.",
+              value, text_of(one), text_of(other), code);
+}
+
+// Whether the rules give the same classes in the same order, and only their ranges' ends differ.
+bool differ_only_in_thresholds(const Reclass& ours, const Reclass& theirs) {
+  const auto order_of = [](const Reclass& rules) {
+    std::map<double, Code> starts(rules.singles.begin(), rules.singles.end());
+    for (const Reclass::Range& range : rules.ranges) starts[range.low] = range.to;
+    std::vector<Code> order;
+    for (const auto& [value, code] : starts) {
+      if (is_class(code)) order.push_back(code);
+    }
+    return order;
+  };
+  std::array orders{order_of(ours), order_of(theirs)};
+  if (ours.ranges.empty() || theirs.ranges.empty() || are_reversed(ours, theirs)) return false;
+  if (ours.others && theirs.others && ours.others != theirs.others) return false;
+  // One may spell out what the other leaves to its star.
+  if (const auto rest = ours.others ? ours.others : theirs.others) {
+    for (auto& order : orders) std::erase(order, *rest);
+  }
+  const auto is_shared = [&](double value) {
+    const auto code = ours.target_of(value);
+    return code && has(orders[0], *code) && code == theirs.target_of(value);
+  };
+  const auto has_a_shared_end = [&](const Reclass::Range& range) {
+    return is_shared(std::max(range.low, -most)) || is_shared(std::min(range.high, most));
+  };
+  return orders[0] == orders[1] && (std::ranges::any_of(ours.ranges, has_a_shared_end) ||
+                                    std::ranges::any_of(theirs.ranges, has_a_shared_end));
 }
 
 Result<> check_no_data_of_mask(const Reclass& rule, const MapInfo& mask, const Import& import) {
@@ -246,6 +298,30 @@ Result<> SeriesOfCodes::add(const CodeOptions& options, const CodedMap& map) {
   }
   names_.push_back(std::move(names));
   return {};
+}
+
+Result<std::set<Code>> unlike_classes(const std::set<std::string>& import_rules,
+                                      const Json& request) {
+  Json of_classes = Json::object();
+  for (const char* option : {"reclass", "group"}) {
+    if (request.contains(option)) of_classes[option] = request[option];
+  }
+  TRY_ASSIGN(const Job job, job_from_json(of_classes));
+  std::vector<Reclass> earlier;
+  std::set<Code> codes;
+  for (const std::string& text : import_rules) {
+    Reclass ours = parse_reclass(text).value_or(Reclass());
+    for (const Reclass& theirs : earlier) {
+      if (differ_only_in_thresholds(ours, theirs)) continue;
+      for (const Contradiction& each : contradictions(ours, theirs, job)) {
+        codes.insert(reclassed(job.asked_reclass(), each.one));
+        codes.insert(reclassed(job.asked_reclass(), each.other));
+      }
+    }
+    earlier.push_back(std::move(ours));
+  }
+  std::erase_if(codes, [](Code code) { return !is_class(code); });
+  return codes;
 }
 
 Result<> check_codes_of_edits(const std::set<Code>& codes, const Reclass& rules,

@@ -37,6 +37,12 @@ class SeriesOfCodes {
   std::vector<Legend> names_;  // Of the maps so far, each once.
 };
 
+// The classes of a request's results that a client must not pair by their codes, because the maps'
+// imports contradict each other as those of two dates must not. Thresholds may differ here, since a
+// series may be about just that.
+[[nodiscard]] Result<std::set<Code>> unlike_classes(const std::set<std::string>& import_rules,
+                                                    const Json& request);
+
 // For the classes of edits, to which `rules` are applied next.
 [[nodiscard]] Result<> check_codes_of_edits(const std::set<Code>& codes, const Reclass& rules,
                                             const CodedMap& map);

@@ -257,6 +257,7 @@ Result<ResultDocument> result_of(const RunOptions& options) {
   TRY_ASSIGN(ResultDocument result, count(options, rasters, job, known));
 
   Json& run = result.json["run"];
+  TRY(options.series.add_unlike_classes(job, run));
   run["seconds"] =
       std::chrono::duration<double>(std::chrono::steady_clock::now() - started).count();
   run["core_seconds"] = static_cast<double>(std::clock() - cpu_started) / CLOCKS_PER_SEC;

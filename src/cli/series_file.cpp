@@ -67,6 +67,16 @@ Result<MapInfo> SeriesFile::add(const Job& job, const CellSource& map) const {
   return earlier.empty() ? map.info() : earlier.front();
 }
 
+Result<> SeriesFile::add_unlike_classes(const Job& job, Json& run) const {
+  if (path_.empty()) return {};
+  TRY_ASSIGN(const auto maps, maps_in(path_));
+  std::set<std::string> rules;
+  for (const MapInfo& map : maps) rules.insert(map.recoding.rules);
+  TRY_ASSIGN(const auto codes, unlike_classes(rules, job.request));
+  if (!codes.empty()) run["unlike_classes"] = codes;
+  return {};
+}
+
 void add_series_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("series", "Check that a job fits all maps of a series");
   const auto series = std::make_shared<SeriesFile>();

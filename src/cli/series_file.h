@@ -19,6 +19,9 @@ class SeriesFile {
   // map of the series, or this one if no file was named.
   [[nodiscard]] Result<MapInfo> add(const Job& job, const CellSource& map) const;
 
+  // Gives `run` the "unlike_classes" of all the maps so far, as one command does with several.
+  [[nodiscard]] Result<> add_unlike_classes(const Job& job, Json& run) const;
+
   // For a map that the client has added itself, from the layout that a cluster gave.
   [[nodiscard]] Result<> check_last(const Job& job) const;
 

@@ -42,7 +42,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     ended_clock_ms, attempt, expired, due_clock_ms, error, cancelled, retry_key, upload_bytes,
     regions_key, paged_set, crashes, reserved_bytes, if_revision, free_since, crash_ids,
     passed_deadline, stored_upload_bytes, has_layers, further_regions_keys, further_inputs,
-    admitted_by, is_private, is_by_admin)
+    admitted_by, is_private, is_by_admin, inputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MapRecord, name, owner, version, folder, shape,
                                                 cell, transform, lon_lat, size_bytes, imported_ms,
                                                 accepted, legend, generation, named, wraps,

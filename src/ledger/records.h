@@ -71,8 +71,9 @@ struct JobRecord {
   bool has_layers = false;           // If so, it is done for each of its maps.
   // By the name of each map on another grid than the first: the polygons as they lie there.
   std::map<std::string, std::string> further_regions_keys;
-  std::vector<BoundMap> further_inputs;  // Its mask, or the map that an import corrects.
-  std::string paged_set;                 // The upload of the named set whose pages it reads.
+  std::vector<BoundMap> further_inputs;       // Its mask, or the map that an import corrects.
+  std::string paged_set;                      // The upload of the named set whose pages it reads.
+  std::map<std::string, std::string> inputs;  // See Placing::inputs. Earlier releases wrote none.
   Replaces replaces = Replaces::nothing;
   Revision if_revision = any_revision;  // The one that an import's name must still have at its end.
   Revision free_since = any_revision;   // If that is `absent`. See control/freed_names.h.

@@ -1,6 +1,6 @@
 // Which classes of two jobs are set side by side.
 import { expect, type Page } from "@playwright/test";
-import { test } from "./cluster";
+import { download, test, tidy } from "./cluster";
 import { addMap, doneJob, stripes } from "./small_maps";
 
 /** Each row's name, and its number of patches in A and in B. */
@@ -82,6 +82,54 @@ test("R402: codes that two imports exchanged are not paired", async ({ page, clu
   );
   expect(paired(await rowsOn(page)).filter(([, a, b]) => a !== b)).toEqual([]);
 });
+
+test("R402: a job is not paired with one on a map that replaced its own by other rules", async ({
+  page,
+  cluster,
+}) => {
+  const jobWith = (rules: string, words: string[] = []) => {
+    addMap(cluster, "redone", stripes(10, 20, 10, 30), `--reclass=${rules}`);
+    return doneJob(cluster, "redone", ...words);
+  };
+  await cluster.signIn(page, `jobs/${jobWith("10=1,20=2,30=3")}/${jobWith("10=2,20=1,30=3")}`);
+  expect(paired(await rowsOn(page))).toEqual([["Class 3", "1", "1"]]);
+
+  const groups = ["--group=wood=1", "--group=town=3"];
+  await cluster.visit(
+    page,
+    `jobs/${jobWith("10=1,20=2,30=3", groups)}/${jobWith("10=2,20=1,30=3", groups)}`,
+  );
+  await expect(page.getByLabel("Class by class")).toContainText("town");
+  expect(paired(await rowsOn(page))).toEqual([["town", "1", "1"]]);
+});
+
+for (const [title, later, rules, shares] of [
+  ["R402: a trend does not join exchanged codes", [10, 20, 30, 40], "20..=2,*=1", undefined],
+  ["two thresholds are paired", [10, 20, 30, 40], "30..=1,*=2", [75, 50]],
+  ["two products in one scheme are paired", [7, 8, 8, 8], "7=1,8=2", [75, 25]],
+] as const) {
+  test(title, async ({ page, cluster }) => {
+    addMap(cluster, "bin_2000", stripes(10, 20, 30, 40), "--reclass=20..=1,*=2");
+    addMap(cluster, "bin_2020", stripes(...later), `--reclass=${rules}`);
+    await cluster.signIn(
+      page,
+      `jobs/${doneJob(cluster, "bin_2000")}/${doneJob(cluster, "bin_2020")}`,
+    );
+    expect(paired(await rowsOn(page))).toHaveLength(shares ? 2 : 0);
+    await cluster.visit(page, "maps/bin_2000");
+    await page.locator(".findings:not([inert]) .trend:not([inert])").waitFor();
+    const rows = tidy(await download(page, "Years (CSV)"));
+    const ofClass = rows.filter((row) => row[3] === 1 && row.at(-2) === "pland");
+    expect(ofClass.map((row) => row.at(-1))).toEqual(shares ?? [75, 25]);
+    const lines = page
+      .getByLabel("Share of landscape over the years")
+      .locator("[aria-label=line] path");
+    await expect(lines).toHaveCount(shares ? 2 : 4);
+    await expect(page.getByText("Import all years with the same rules")).toHaveCount(
+      shares ? 0 : 2,
+    );
+  });
+}
 
 test("W405: a job with a table of regions has nothing to compare", async ({ page, cluster }) => {
   const job = doneJob(cluster, "hanover", "--grid=1000", "--keep-region-table");

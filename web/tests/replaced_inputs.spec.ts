@@ -62,6 +62,64 @@ test("R403: a job's page notices that an older road was restored", async ({ page
   expect(await card.innerText()).toContain("has been replaced");
 });
 
+for (const [name, [request, add]] of Object.entries(INPUTS)) {
+  test(`R403: a job's page knows its own ${name} among those from the trash`, async ({
+    page,
+    cluster,
+  }) => {
+    const [kind, stored] = name === "mask" ? ["maps", "park"] : ["regions", "road"];
+    const inTrash = (): string[] =>
+      JSON.parse(cluster.run("trash", "--format=json")).trash.map(({ id }: { id: string }) => id);
+    const remove = () => {
+      const before = inTrash();
+      cluster.run(kind, "delete", stored);
+      return inTrash().find((id) => !before.includes(id))!;
+    };
+    addMap(cluster, "wood", stripes(1, 2));
+    add(cluster, 10);
+    const older = remove();
+    add(cluster, 70);
+    const job = `jobs/${doneJob(cluster, "wood", "--job", JSON.stringify(request))}`;
+    const own = remove();
+    cluster.run("trash", "restore", older);
+    await cluster.signIn(page, job);
+    await expect(await cardOfTheLargest(page)).toContainText("has been replaced");
+    await page.getByRole("link", { name: "Change and run again" }).click();
+    await expect(page.getByRole("button", { name: "Use the new map" })).toBeVisible();
+
+    remove();
+    cluster.run("trash", "restore", own);
+    await cluster.visit(page, job);
+    await expect((await cardOfTheLargest(page)).getByTitle("area_ha: 3500")).toBeVisible();
+    await page.getByRole("link", { name: "Change and run again" }).click();
+    const now = cluster.census("wood", "--job", JSON.stringify(request));
+    expect((await shownResult(page)).digest).toBe(now.digest);
+  });
+}
+
+test("W411: a job in the zones of a map runs again, until those are replaced", async ({
+  page,
+  cluster,
+}) => {
+  addMap(cluster, "wood", stripes(1, 2));
+  addMap(cluster, "zones", northOf(70));
+  const job = `jobs/${doneJob(cluster, "wood", "--regions", "zones")}`;
+  await cluster.signIn(page, job);
+  await page.getByRole("link", { name: "Change and run again" }).click();
+  await expect(page).toHaveURL(/maps.wood/);
+  await page
+    .locator(".findings:not([inert])")
+    .getByRole("button", { name: "1", exact: true })
+    .click();
+  await expect(page.locator(".largest button").first()).toContainText("3,500");
+  await expect(page.getByRole("button", { name: "Use the new map" })).toHaveCount(0);
+
+  addMap(cluster, "zones", northOf(10));
+  await cluster.visit(page, job);
+  await page.getByRole("link", { name: "Change and run again" }).click();
+  await expect(page.getByRole("button", { name: "Use the new map" })).toBeVisible();
+});
+
 for (const replaced of ["mask", "set"]) {
   test(`W403: Before and after are of one ${replaced}`, async ({ page, cluster }) => {
     addMap(cluster, "wood", stripes(1, 2));

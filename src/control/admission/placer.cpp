@@ -61,6 +61,20 @@ bool Placing::is_current(const LiveRecords& live) const {
          (set.name.empty() || (now != nullptr && now->record.upload_id == set.upload_id));
 }
 
+std::string version_of(const RegionSetRecord& set) {
+  return fmt::format("{:016x}", checksum(set.upload_id));
+}
+
+std::map<std::string, std::string> Placing::inputs() const {
+  std::map<std::string, std::string> versions;
+  if (resolved.mask) versions["maps/" + resolved.mask->record.name] = resolved.mask->record.version;
+  if (zones) versions["maps/" + zones->name] = zones->version;
+  if (!set.name.empty()) versions["regions/" + set.name] = version_of(set);
+  for (const auto& [use, each] : resolved.shape_sets)
+    versions["regions/" + each.name] = version_of(each);
+  return versions;
+}
+
 bool Placing::is_private() const {
   return set.is_private || (earlier && earlier->is_private) ||
          std::ranges::any_of(resolved.shape_sets,

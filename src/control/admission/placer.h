@@ -32,9 +32,15 @@ struct Placing {
   // Whether any of its shapes come from a private set.
   [[nodiscard]] bool is_private() const;
 
+  // The version of each mask, map of zones and set that it names, by "maps/NAME" or "regions/NAME".
+  [[nodiscard]] std::map<std::string, std::string> inputs() const;
+
   // If not, whatever went wrong in reading its maps or its set may be no damage, but their removal.
   [[nodiscard]] bool is_current(const LiveRecords& live) const;
 };
+
+// Unlike its revision, this is the same after a stay in the trash.
+[[nodiscard]] std::string version_of(const RegionSetRecord& set);
 
 // Gives a request that has polygons the usual "region_field", unless it has one.
 void name_region_field(Json& request);

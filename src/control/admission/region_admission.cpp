@@ -41,6 +41,7 @@ Result<Placed> place_and_store(Store& store, Placer& placer, const Placing& plac
   Placed placed{{upload_id}, maps.front().regions};
   const std::string& request = placing.resolved.request;
   placed.stored.is_private = placing.is_private();
+  placed.stored.inputs = placing.inputs();
   placed.stored.request_tail = maps.front().request_tail;
   placed.stored.versions_in_tail = request.substr(json_of_request(request).size());
   for (const auto& map : placing.resolved.maps)

@@ -137,6 +137,7 @@ Result<Proposal> propose_census(const Context& context, const Caller& caller, Js
                             .request = asked.request}};
   proposal.job.has_layers = asked.has_layers;
   proposal.job.is_private = regions->is_private;
+  proposal.job.inputs = regions->inputs;
   std::vector<MapInfo> maps;
   for (const auto& [record, revision, created] : asked.maps) {
     maps.push_back(grid_of(record));

@@ -25,6 +25,7 @@ struct StoredRegions {
   std::vector<OfLayer> layers;
   RegionSetRecord paged_set;  // If the job reads the pages of that set.
   bool is_private = false;
+  std::map<std::string, std::string> inputs;  // See Placing::inputs.
 
   // Its edits, barriers and mask, and what Resolved::request ended with when they were placed.
   std::shared_ptr<const std::string> request_tail;

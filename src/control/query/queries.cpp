@@ -279,6 +279,7 @@ void Queries::write_answer(Asked& asked) {
     hide_use_of_caches(all.run, asked.body->request);
     all.run.erase("tasks");  // They are fewer once any account has had the landmarks found.
   }
+  if (const auto inputs = asked.placing->inputs(); !inputs.empty()) all.run["inputs"] = inputs;
   const Resolved& resolved = asked.placing->resolved;
   const AnswerForm form{resolved.has_layers,
                         asked.accepts_zstd && is_mostly_compressed(all.layers)};

@@ -1,40 +1,50 @@
 // The masks, zones and saved sets that a request names. Each can be replaced at any time, so a
 // query that adds to a result must check that they are still the ones which that result has used.
 import { get } from "./client";
-import type { Asked, CensusRequest, MapEntry } from "./types";
+import type { CensusRequest, Inputs, MapEntry } from "./types";
 
-/** By name, when each was stored. */
-async function timesOf({ mask, regions, edits, barriers }: CensusRequest) {
-  const names = [regions, edits, barriers].filter(
-    (each): each is string => typeof each === "string" && !each.startsWith("job:"),
-  );
-  const sets = names.length
-    ? (await get<{ regions: { name: string; stored: string }[] }>("/v1/regions")).regions
-    : [];
-  const ofMap = async (name: string) => ({
-    name,
-    stored: (await get<MapEntry>(`/v1/maps/${encodeURIComponent(name)}`)).imported,
-  });
-  const ofSet = (name: string) =>
-    sets.find((set) => set.name === name) ?? (name === regions ? ofMap(name) : undefined);
-  const found = await Promise.all([...names.map(ofSet), mask && ofMap(mask.split(":")[0])]);
-  return found.filter((each) => !!each);
+/** Of a result. A job of an earlier release has no versions of its sets and zones, only its time. */
+export interface Used {
+  inputs?: Inputs;
+  submitted?: string;
 }
 
-/** Nothing that the result has used is newer than `submitted`. */
-export type Dated = Asked & { submitted?: string };
-
-export async function timeOfNewest(request: CensusRequest): Promise<string | undefined> {
-  const times = (await timesOf(request)).map(({ stored }) => stored);
-  return times.sort().at(-1);
+export function keyOfInputs(used?: Used): string {
+  return JSON.stringify([used?.inputs, used?.submitted]);
 }
 
-export async function replacedSince(time: string, request: CensusRequest) {
-  return (await timesOf(request)).find(({ stored }) => stored > time)?.name;
+/** As in the keys of `Inputs`. */
+function pathsIn({ mask, regions, edits, barriers }: CensusRequest): string[] {
+  return [regions, edits, barriers, mask && `map:${mask.split(":")[0]}`]
+    .filter((each): each is string => !!each && typeof each === "string" && !/^job:/.test(each))
+    .map((name) => (name.startsWith("map:") ? name.replace("map:", "maps/") : `regions/${name}`));
 }
 
-/** Call it once the further query has been answered. */
-export async function checkSameInputs(request: CensusRequest, result?: Dated) {
-  const name = result?.submitted && (await replacedSince(result.submitted, request));
+const nameIn = (path: string) => path.split("/")[1];
+
+async function storedAt(path: string): Promise<{ version: string; stored: string } | undefined> {
+  if (path.startsWith("maps/")) {
+    const map = await get<MapEntry>(`/v1/maps/${encodeURIComponent(nameIn(path))}`);
+    return { version: map.version, stored: map.imported };
+  }
+  type Sets = { regions: { name: string; version: string; stored: string }[] };
+  return (await get<Sets>("/v1/regions")).regions.find(({ name }) => name === nameIn(path));
+}
+
+/** The name of one that is no longer as it was used. The cluster is asked for any that `now` lacks. */
+export async function replacedInput(request: CensusRequest, used: Used, now: Inputs = {}) {
+  for (const path of pathsIn(request)) {
+    const version = used.inputs?.[path];
+    const isReplaced = version
+      ? version !== (now[path] ?? (await storedAt(path))?.version)
+      : used.submitted && ((await storedAt(path))?.stored ?? "") > used.submitted;
+    if (isReplaced) return nameIn(path);
+  }
+  return undefined;
+}
+
+/** Call it once the further query has been answered, with the versions that it gives. */
+export async function checkSameInputs(request: CensusRequest, result?: Used, now?: Inputs) {
+  const name = result && (await replacedInput(request, result, now));
   if (name) throw new Error(`${name} has been replaced since this census; take it again.`);
 }

@@ -59,6 +59,7 @@ export interface Layout {
   warnings: string[];
   /** Whether the map spans 360 degrees, so that its last column touches its first. */
   wraps: boolean;
+  import_rules?: string;
   picture_side: number;
   top_level: number;
 }
@@ -95,6 +96,9 @@ export interface Part {
   done: number;
 }
 
+/** The version of each mask, map of zones and saved set, by "maps/NAME" or "regions/NAME". */
+export type Inputs = Record<string, string>;
+
 export interface Job {
   id: string;
   state: "pending" | "done" | "failed";
@@ -104,6 +108,7 @@ export interface Job {
   raster: string;
   version: string;
   further_rasters?: { raster: string; version: string }[];
+  inputs?: Inputs;
   /** If so, the job was done for each of those maps. */
   layers?: true;
   request: CensusRequest;
@@ -120,9 +125,13 @@ export interface Job {
   cause?: string;
 }
 
-/** What a job and a query have in common. Only a job has an id. */
-export type Asked = Pick<Job, "kind" | "raster" | "request" | "request_omits" | "layers"> & {
+/** What a job and a query have in common. Only a job has an id and a time. */
+export type Asked = Pick<
+  Job,
+  "kind" | "raster" | "request" | "request_omits" | "layers" | "inputs"
+> & {
   id?: string;
+  submitted?: string;
 };
 
 export interface Patch {
@@ -159,6 +168,10 @@ export interface Census {
 export interface Run {
   /** The request, with its window and its lengths in cells. */
   job?: CensusRequest;
+  map?: { import_rules?: string };
+  inputs?: Inputs;
+  /** Of several maps: the codes that their imports have given to different land. */
+  unlike_classes?: number[];
   seconds: number;
   core_seconds: number;
   tasks?: number;

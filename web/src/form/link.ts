@@ -1,5 +1,5 @@
 // The form of a census as a link. Whatever a link cannot restore, it names.
-import { replacedSince } from "../api/named_inputs";
+import { replacedInput } from "../api/named_inputs";
 import type { CensusRequest, Job, RegionFile } from "../api/types";
 import { parseJson } from "../json";
 import { href, param, withParams } from "../route";
@@ -51,10 +51,11 @@ export function hasTooMuchDrawn(request: CensusRequest): boolean {
 }
 
 export function linkToFormOf(job: Job): string {
-  const { id, raster, version, request, request_omits = [], submitted } = job;
+  const { id, raster, version, request, request_omits = [], submitted, inputs } = job;
   const hasOwnPolygons = request.region_field && (!request.regions || jobWithRegions(request));
   const params = paramsOf(request, request_omits, hasOwnPolygons ? id : undefined);
-  return withParams(href("maps", raster), { ...params, version, since: submitted });
+  const used = { since: submitted, inputs: inputs && JSON.stringify(inputs) };
+  return withParams(href("maps", raster), { ...params, version, ...used });
 }
 
 export interface Restored {
@@ -64,8 +65,9 @@ export interface Restored {
   version?: string;
   years?: string;
   mask?: string;
-  /** The time of the link's job, if a mask or a set that it names has been replaced since. */
+  /** Of the link's job, if a mask or a set that it names has been replaced since. */
   since?: string;
+  inputs?: string;
 }
 
 function requestInLink(): CensusRequest {
@@ -82,8 +84,11 @@ export async function formInLink(): Promise<Restored> {
   const request = requestInLink();
   const lost = (param("lost")?.split(",") ?? []) as OptionName[];
   const [version, years, mask, since] = ["version", "years", "mask", "since"].map(param);
-  const isReplaced = since && (await replacedSince(since, request).catch(() => true));
-  const versions = { version, years, mask, since: isReplaced ? since : undefined };
+  const inputs = param("inputs");
+  const replaced = async () =>
+    replacedInput(request, { submitted: since, inputs: JSON.parse(inputs ?? "{}") });
+  const isReplaced = !!since && !!(await replaced().catch(() => true));
+  const versions = { version, years, mask, ...(isReplaced && { since, inputs }) };
   if (request.regions || !request.region_field) return { request, lost, ...versions };
   return {
     request: { ...request, region_field: undefined, radii: undefined },

@@ -84,8 +84,20 @@ export function useForm({ plane, first, maps, years }: FormSource) {
       !!first.years?.split(",").some(isOfAnotherVersion),
   );
   const versions = isReplaced
-    ? { version: first.version, years: first.years, mask: first.mask, since: first.since }
-    : { version: plane.map.version, years: ofYears.join() || undefined, mask, since: undefined };
+    ? {
+        version: first.version,
+        years: first.years,
+        mask: first.mask,
+        since: first.since,
+        inputs: first.inputs,
+      }
+    : {
+        version: plane.map.version,
+        years: ofYears.join() || undefined,
+        mask,
+        since: undefined,
+        inputs: undefined,
+      };
   const missing = isReplaced
     ? "Accept the new map first"
     : lost.length > 0

@@ -2,7 +2,7 @@
 import type MapBrowserEvent from "ol/MapBrowserEvent";
 import type { ComponentChildren } from "preact";
 import { useEffect } from "preact/hooks";
-import { checkSameInputs, type Dated } from "../api/named_inputs";
+import { checkSameInputs, keyOfInputs, type Used } from "../api/named_inputs";
 import type { CensusRequest, Rect } from "../api/types";
 import { requestFor } from "../form/request";
 import type { Groups } from "../map/classes";
@@ -81,7 +81,7 @@ interface PickedPatchProps {
   request: CensusRequest;
   groups: Groups;
   /** The result in sight. */
-  beside?: Dated;
+  beside?: Used;
   onClose: () => void;
 }
 
@@ -131,7 +131,7 @@ function usePatch({ pick, request, groups, beside }: PickedPatchProps, plane: Pl
   const measured = useFollowing(
     key +
       (isChanged
-        ? keyOf(request) + !!traced.value + beside?.submitted
+        ? keyOf(request) + !!traced.value + keyOfInputs(beside)
         : [!!trace, request.edge_depth, request.convention, request.map_units]),
     async (signal) => {
       if (!traced.value || lacksItsShapes(request)) return undefined;

@@ -1,8 +1,8 @@
 // Which class of one job stands for the same land as which class of another.
 //
 // A number alone does not say: the first group of one job may be forest, and of the other towns.
-import type { Catalogue } from "../api/client";
-import type { Census, ClassResult, Job, Subject } from "../api/types";
+import { send, type Catalogue } from "../api/client";
+import type { Census, ClassResult, Job, Result, Subject } from "../api/types";
 import { stylesOf, type Group, type Groups } from "../map/classes";
 import type { Plane } from "../map/plane";
 import { ALL_OTHERS, groupsIn } from "../map/rules";
@@ -70,10 +70,30 @@ function shareCodes(a: Counted, b: Counted): boolean {
   return shared.some(([, name]) => name) || !areTwoProducts(a, b);
 }
 
+/** The codes that the imports of the two jobs' maps have given to different land. */
+export async function unlikeClasses(
+  sides: { job: Job; result: Result; plane?: Plane }[],
+): Promise<number[]> {
+  // The results of earlier releases do not have the rules.
+  const rules = sides.map(
+    ({ result, plane }) => result.run.map?.import_rules ?? plane?.layout.import_rules,
+  );
+  if (!rules[0] || !rules[1] || rules[0] === rules[1]) return [];
+  const { reclass, group } = sides[0].result.run.job ?? sides[0].job.request;
+  const body = JSON.stringify({ import_rules: rules, job: { reclass, group } });
+  return (await (await send("/v1/unlike-classes", { method: "POST", body })).json()).unlike_classes;
+}
+
 /** Each test that two classes are the same, the surest first. */
-function likenesses(a: Counted, b: Counted): ((x: ClassResult, y: ClassResult) => boolean)[] {
+function likenesses(
+  a: Counted,
+  b: Counted,
+  unlike: number[],
+): ((x: ClassResult, y: ClassResult) => boolean)[] {
   // A name proves nothing if one map's classes say otherwise, or if it stands for a different rest.
+  // Nor does that of a job's group, which goes by the codes.
   const differ = (x: ClassResult, y: ClassResult) =>
+    (!!a.job.request.group && rulesOf(a.job) === rulesOf(b.job) && unlike.includes(x.class)) ||
     (isTheRest(a, x) && isTheRest(b, y) && namesOf(a) !== namesOf(b)) ||
     (a.job.version === b.job.version &&
       a.groups.ofClass.length > 0 &&
@@ -91,15 +111,16 @@ function likenesses(a: Counted, b: Counted): ((x: ClassResult, y: ClassResult) =
     },
     (x, y) => shareAName(x, y) && x.class === y.class,
     shareAName,
-    (x, y) => x.class === y.class && !(x.name && y.name) && shareCodes(a, b),
+    (x, y) =>
+      x.class === y.class && !(x.name && y.name) && !unlike.includes(x.class) && shareCodes(a, b),
   ];
 }
 
 /** A class that the jobs name differently gets both its names. */
-export function pairsOf([a, b]: Counted[], catalogue: Catalogue): Pair[] {
+export function pairsOf([a, b]: Counted[], catalogue: Catalogue, unlike: number[]): Pair[] {
   const partners = new Map<ClassResult, ClassResult>();
   const unpaired = new Set(b.census.classes);
-  for (const areAlike of likenesses(a, b)) {
+  for (const areAlike of likenesses(a, b, unlike)) {
     for (const own of a.census.classes.filter((each) => !partners.has(each))) {
       const other = [...unpaired].find((each) => areAlike(own, each));
       if (other && unpaired.delete(other)) partners.set(own, other);
@@ -111,7 +132,9 @@ export function pairsOf([a, b]: Counted[], catalogue: Catalogue): Pair[] {
   ];
   const isComparable = shareCodes(a, b);
   const orNone = ({ census }: Counted, other: ClassResult) =>
-    isComparable && census.classes.every((each) => each.class !== other.class)
+    isComparable &&
+    ((other.name && !a.job.request.group) || !unlike.includes(other.class)) &&
+    census.classes.every((each) => each.class !== other.class)
       ? noneIn(census, other, catalogue)
       : undefined;
   return rows.map((subjects) => {

@@ -4,8 +4,7 @@ import type Feature from "ol/Feature";
 import type { ComponentChildren } from "preact";
 import { useMemo, useState } from "preact/hooks";
 import { inConventionOf, session, type Catalogue } from "../api/client";
-import type { Dated } from "../api/named_inputs";
-import type { CensusRequest, Result } from "../api/types";
+import type { Asked, CensusRequest, Result } from "../api/types";
 import { inTermsOf, isDrawn } from "../form/drawn_place";
 import { Groups } from "../map/classes";
 import type { Plane } from "../map/plane";
@@ -25,7 +24,7 @@ function pickInLink(): Pick | undefined {
 export function useReading(
   metrics: Catalogue,
   plane?: Plane,
-  job?: Dated,
+  job?: Asked,
   result?: Result,
   ownShapes?: Feature[],
 ) {

@@ -2,13 +2,14 @@
 import * as Plot from "@observablehq/plot";
 import { useMemo, useState } from "preact/hooks";
 import type { Catalogue } from "../api/client";
-import { checkSameInputs } from "../api/named_inputs";
+import { checkSameInputs, keyOfInputs } from "../api/named_inputs";
 import { queryEach } from "../api/query";
 import type { Census, CensusRequest, ClassResult, Layers, Metric, Subject } from "../api/types";
 import { inTermsOf } from "../form/drawn_place";
 import { requestFor } from "../form/request";
 import { atTheSamePlace } from "../form/same_place";
 import { Plane } from "../map/plane";
+import { groupsIn } from "../map/rules";
 import { param, useParams } from "../route";
 import type { Year } from "../series";
 import { Chart } from "../ui/chart";
@@ -50,15 +51,34 @@ const WITHOUT_A_GRID = { grid: undefined, grid_origin: undefined, bbox: undefine
 
 /** Each class has a point in each year, so that no line passes over a year without it. */
 function pointsOf(
-  { layers }: Layers,
+  { layers, run }: Layers,
   years: Year[],
   catalogue: Catalogue,
   region?: string,
 ): Point[] {
-  const censuses = layers.map((layer): Census => {
+  const counted = layers.map((layer): Census => {
     if (!layer.regions) return layer;
     return layer.regions.find((each) => each.region === region) ?? layer.regions[0];
   });
+  // The names of a job's groups go by the codes too, so they settle nothing.
+  const unlike = (run.unlike_classes ?? []).filter(
+    (code) =>
+      run.job?.group ||
+      counted.some(({ classes }) => classes.some((each) => each.class === code && !each.name)),
+  );
+  const groups = groupsIn(run.job ?? {});
+  const inYear = (i: number, each: ClassResult): ClassResult => {
+    if (!unlike.includes(each.class)) return each;
+    const rules = (run.maps[i].map ?? run.map)?.import_rules ?? "no rules";
+    return {
+      ...each,
+      name: `${groups[each.class - 1]?.name ?? `Class ${each.class}`}, imported with ${rules}`,
+    };
+  };
+  const censuses = counted.map((census, i) => ({
+    ...census,
+    classes: census.classes.map((each) => inYear(i, each)),
+  }));
   const classes = censuses.flatMap((census) => census.classes);
   // A code that two years name differently is two classes, and neither is known in the other's years.
   const areOne = (a: ClassResult, b: ClassResult) =>
@@ -70,19 +90,21 @@ function pointsOf(
     { ...years[i], subject: census.landscape },
     ...lines.map((line) => {
       const own = census.classes.find((each) => each.class === line.class);
-      const subject = !own ? noneIn(census, line, catalogue) : areOne(own, line) ? own : undefined;
+      const isKnown = areOne(own ?? inYear(i, line), line);
+      const subject = isKnown ? (own ?? noneIn(census, line, catalogue)) : undefined;
       return { ...years[i], code: line.class, name: line.name, subject };
     }),
   ]);
 }
 
-function warningsAboutNames(points: Point[]): string[] {
+function warningsAboutNames(points: Point[], unlike: number[] = []): string[] {
   const lines = points.filter(({ year }) => year === points[0].year);
   return lines.flatMap(({ code, name }) => {
     const first = lines.find((each) => each.code === code)!.name;
-    return first === name
-      ? []
-      : `Class ${code} is “${first}”, and in others “${name}”. If they are one class, choose one --legend for all years.`;
+    const remedy = unlike.includes(code!)
+      ? "Import all years with the same rules."
+      : "If they are one class, choose one --legend for all years.";
+    return first === name ? [] : `Class ${code} is “${first}”, and in others “${name}”. ${remedy}`;
   });
 }
 
@@ -189,7 +211,7 @@ export function Trend({
   const maps = years.map(({ map }) => map);
   const known = useMemo((): { planes?: Plane[] } => ({}), []);
   const key = sent
-    ? keyOf(sent) + region + plane.projection.getCode() + reading.job?.submitted
+    ? keyOf(sent) + region + plane.projection.getCode() + keyOfInputs(reading.job)
     : "";
   const { value, last, error } = useFollowing(key, async (signal) => {
     if (!sent) return undefined;
@@ -201,7 +223,7 @@ export function Trend({
       );
     }
     const all = await queryEach(maps, placed, signal);
-    await checkSameInputs(sent, reading.job);
+    await checkSameInputs(sent, reading.job, all.run.inputs);
     const points = pointsOf(all, years, reading.catalogue, region);
     // Unlike a region, a window knows nothing of what lies beyond it. Here one stands in for the other.
     if (request.grid || (placed.regions && !sent.regions))
@@ -215,7 +237,10 @@ export function Trend({
       warnings.push(
         "The map has another grid, so it may cover other land. Draw an area to follow one place.",
       );
-    return { points, warnings: new Set([...warnings, ...warningsAboutNames(points)]) };
+    return {
+      points,
+      warnings: new Set([...warnings, ...warningsAboutNames(points, all.run.unlike_classes)]),
+    };
   });
   const named = (point: Point) =>
     point.code === undefined

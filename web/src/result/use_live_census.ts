@@ -1,9 +1,9 @@
 // The census that the form describes. A query follows each change, and a job is made on request.
 import { useMemo, useState } from "preact/hooks";
 import { newKey, submit } from "../api/client";
-import { checkSameInputs, timeOfNewest, type Dated } from "../api/named_inputs";
+import { checkSameInputs, keyOfInputs } from "../api/named_inputs";
 import { query } from "../api/query";
-import type { CensusRequest, Job, Result } from "../api/types";
+import type { Asked, CensusRequest, Job, Result } from "../api/types";
 import { requestFor } from "../form/request";
 import type { Plane } from "../map/plane";
 import { useFollowing } from "../ui/use_following";
@@ -12,7 +12,7 @@ import { keepDrawn } from "./drawn_for_jobs";
 import { layerOf, useJob } from "./use_job";
 
 export interface Shown {
-  asked: Dated;
+  asked: Asked;
   result: Result;
   /** One of these two: the job that keeps it, or the answer to a query. */
   job?: Job;
@@ -33,17 +33,15 @@ export function keyOf({ regions, ...rest }: CensusRequest): string {
 }
 
 /** Nothing is asked while `request` is undefined. The answer may be shown `beside` another. */
-export function useQuery({ map }: Plane, request?: CensusRequest, beside?: Dated) {
+export function useQuery({ map }: Plane, request?: CensusRequest, beside?: Asked) {
   const sent = request && requestFor("query", request).request;
-  const key = sent ? map.version + keyOf(sent) + beside?.submitted : "";
+  const key = sent ? map.version + keyOf(sent) + keyOfInputs(beside) : "";
   return useFollowing<Shown>(key, async (signal) => {
     if (!sent) return undefined;
-    const newest = timeOfNewest(sent);
-    await newest.catch(() => {}); // The query says best what is wrong with a name.
     const { text, answer } = await query(map, sent, signal);
-    await checkSameInputs(sent, beside);
+    await checkSameInputs(sent, beside, answer.run.inputs);
     const asRun = { ...sent, window: answer.run.job?.window, bbox: undefined };
-    const asked = { kind: "census", raster: map.name, request: asRun, submitted: await newest };
+    const asked = { kind: "census", raster: map.name, request: asRun, inputs: answer.run.inputs };
     return { asked, result: layerOf(answer, 0), text };
   });
 }

@@ -10,7 +10,7 @@ import type { Plane } from "../map/plane";
 import { RegionOutlines } from "../map/region_layers";
 import { RequestChips } from "../result/job_text";
 import { Meaning, metricOptions, metricsIn } from "../result/metric_table";
-import { pairsOf } from "../result/class_pairs";
+import { pairsOf, unlikeClasses } from "../result/class_pairs";
 import { LETTERS, PairBars, PairTable } from "../result/pairs";
 import { useRegionShapes } from "../result/region_report";
 import { ClassLabel } from "../result/report";
@@ -19,6 +19,7 @@ import { href, param, useParams } from "../route";
 import { CopyLink, Menu, Section } from "../ui/controls";
 import { capital } from "../ui/format";
 import { Awaiting, Notice } from "../ui/notice";
+import { useLoad } from "../ui/use_load";
 
 const MAX_REGIONS_IN_MENU = 5000;
 
@@ -64,7 +65,7 @@ function SideMap({
   );
 }
 
-function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
+function Comparison({ sides, all, unlike }: { sides: Side[]; all: Catalogue; unlike: number[] }) {
   const [a, b] = sides;
   const [ours, theirs] = sides.map(({ job }) => inConventionOf(job.request, all));
   const catalogue = new Map(
@@ -94,6 +95,7 @@ function Comparison({ sides, all }: { sides: Side[]; all: Catalogue }) {
   const pairs = pairsOf(
     sides.map((side, i) => ({ ...side, census: censuses[i] })),
     all,
+    unlike,
   );
   const landscapes = censuses.map((census) => census.landscape);
   return (
@@ -182,6 +184,8 @@ function useSide(id: string): { side?: Side; error?: Error } {
 
 export function CompareView({ ids, catalogue }: { ids: string[]; catalogue: Catalogue }) {
   const [a, b] = [useSide(ids[0]), useSide(ids[1])];
-  if (!a.side || !b.side) return <Awaiting error={a.error ?? b.error} />;
-  return <Comparison key={ids.join()} sides={[a.side, b.side]} all={catalogue} />;
+  const sides = a.side && b.side && [a.side, b.side];
+  const unlike = useLoad(sides ? ids.join() : "", async () => sides && unlikeClasses(sides));
+  if (!sides || !unlike.value) return <Awaiting error={a.error ?? b.error ?? unlike.error} />;
+  return <Comparison key={ids.join()} sides={sides} all={catalogue} unlike={unlike.value} />;
 }

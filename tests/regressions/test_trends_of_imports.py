@@ -1,0 +1,75 @@
+"""A trend joins a code only if the maps' imports gave it to the same land."""
+
+from pathlib import Path
+
+import numpy as np
+import patchcensus
+import pytest
+
+from .small_maps import write_map
+from .test_objects_give_the_programs_numbers import in_own_folder, in_r  # noqa: F401
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def land():
+    cells = np.tile(np.array([10, 20, 30, 40], "u1"), (4, 1))
+    return Path(write_map("land.tif", cells, (4e6, 100, 0, 3e6, 0, -100), "EPSG:3035", nodata=255)).absolute()
+
+
+def imports(cli, *rules):
+    for number, each in enumerate(rules):
+        assert cli.attempt("import", land(), "--to", f"map{number}", "--reclass", each).returncode == 0
+    return [f"map{number}" for number in range(len(rules))]
+
+
+@pytest.mark.parametrize("rules, options, unlike", [
+    (["10..20=1,*=2", "10..20=2,*=1"], {}, [1, 2]),
+    (["10=1,20=2,*=3", "10=2,20=1,*=3", "10=1,20=2,*=3"], {}, [1, 2]),
+    (["10=1,20=1,*=2", "10=1,*=2"], {}, [1, 2]),
+    (["30..=1,*=2", "..20=1,*=2"], {}, [1, 2]),
+    (["30..=1,*=2", "..30=1,*=2"], {}, [1, 2]),
+    (["10=1,20=2,*=3", "10=2,20=1,*=3"], {"reclass": {2: 7}}, [1, 7]),
+    (["10=1,20=2,*=3", "10=2,20=1,*=3"], {"group": {"town": [3], "wood": [1]}}, [2]),
+    (["10=1,20=2,*=3", "10=2,20=1,*=3"], {"reclass": {2: 1}}, []),
+    (["10=1,20=2,*=3", "10=2,20=1,*=3"], {"reclass": {1: 1}}, []),
+    (["20..=1,*=2", "30..=1,*=2", "..<40=2,40..=1"], {}, []),
+    (["20..100=1,*=2", "30..100=1,*=2"], {}, []),
+    (["20..=1,*=nodata", "30..=1,*=nodata"], {}, []),
+    (["0..<15=1,15..<25=2,25..99=3", "0..<25=1,25..<35=2,35..99=3"], {}, []),
+    (["10=1,*=2", "30=1,40=1,*=2"], {}, []),
+], ids=str)
+def test_pythons_trend_joins_only_like_classes(cli, rules, options, unlike):
+    result = patchcensus.run(imports(cli, *rules), **options)
+    assert result.document["run"].get("unlike_classes", []) == unlike
+    for code in {each["class"] for each in result.document["layers"][0]["classes"]}:
+        if code in unlike:
+            with pytest.raises(patchcensus.BadInput, match="different land"):
+                result.trend("ca", of_class=code)
+        else:
+            assert len(result.trend("ca", of_class=code)) == len(rules)
+
+
+def test_maps_that_are_counted_one_by_one_are_compared_too(cli):
+    maps = [*imports(cli, "10=1,*=2", "10=2,*=1"), np.ones((4, 4), "u1")]
+    with pytest.raises(patchcensus.BadInput, match="different land"):
+        patchcensus.run(maps).trend("np")
+    assert len(patchcensus.run(maps, legend={1: "A", 2: "B"}).trend("np")) == 3
+
+
+def test_rs_trend_joins_only_like_classes(cli, new_cluster, r_package, monkeypatch):
+    rules = "20..=1,*=2", "20..=2,*=1", "30..=1,*=2"
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    for name, each in zip(imports(cli, *rules), rules, strict=True):
+        cluster.run("import", land(), "--name", name, "--reclass", each)
+    monkeypatch.setenv("PATCHCENSUS_SERVER", cluster.roster["servers"][0])
+    monkeypatch.setenv("PATCHCENSUS_TOKEN", cluster.roster["token"])
+    refused, shares = in_r("""
+        tables <- function(names) {
+          remote <- lapply(names, cluster_map)
+          list(census(as.list(names)), lsm_c_pland(as.list(names)), census(remote), lsm_c_pland(remote), query(remote))
+        }
+        list(lapply(tables(c("map0", "map1")), function(table) said(plot_trend(table[table$metric == "pland", ]))),
+             lapply(tables(c("map0", "map2")), function(table) c(plot_trend(table, "pland", of_class = 1))))""")
+    assert ["different land" in each for each in refused] == [True] * 5
+    assert shares == [[75, 50]] * 5
