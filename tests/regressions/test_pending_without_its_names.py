@@ -2,8 +2,9 @@
 
 import pytest
 
-from .test_across_releases import ask
-from .test_pending_as_fresh import earlier_cluster
+from .small_maps import write_map
+from .test_across_releases import X0, Y0, ask, land
+from .test_pending_as_fresh import BUFFERS, OTHERS, RANK, WELLS, earlier_cluster, plot, result_of
 
 
 @pytest.mark.parametrize("is_purged", [pytest.param(False, marks=pytest.mark.control), True])
@@ -19,3 +20,35 @@ def test_h323_no_data_of_purged_zones_is_no_zone(new_cluster, program_of_7bab56d
     releases.upgrade()
     if cluster.wait(job)["state"] == "done":
         assert [each["region"] for each in ask(cluster, "GET", f"/v1/jobs/{job}/result").json()["regions"]] == list("1234")
+
+
+def test_points_beside_a_purged_set_are_not_counted(new_cluster, program_of_7bab56d9, tmp_path):
+    releases = earlier_cluster(new_cluster, program_of_7bab56d9, tmp_path)
+    cluster = releases.cluster
+    assert ask(cluster, "PUT", "/v1/regions/wells", json=WELLS).ok
+    job = cluster.submit(BUFFERS | {"regions": "wells", "points": OTHERS})
+    requests = [BUFFERS | {"points": OTHERS}, BUFFERS | {"regions": OTHERS}, RANK | {"candidates": plot(9)}]
+    sound = list(map(cluster.submit, requests))
+    assert ask(cluster, "DELETE", "/v1/regions/wells").ok
+    [item] = ask(cluster, "GET", "/v1/trash").json()["trash"]
+    cluster.run("trash", "purge", item["id"])
+    releases.upgrade()
+    assert "wells is gone" in result_of(cluster, job)
+    assert [result_of(cluster, each) for each in sound] == [result_of(cluster, cluster.submit(each)) for each in requests]
+
+
+@pytest.mark.parametrize("case", ["candidates", "no CRS"])
+def test_r404_a_pending_job_fails_if_a_fresh_one_is_refused(new_cluster, program_of_7bab56d9, tmp_path, case):
+    releases = earlier_cluster(new_cluster, program_of_7bab56d9, tmp_path)
+    cluster = releases.cluster
+    cluster.start("worker-0")
+    if case == "candidates":
+        cluster.wait(earlier := cluster.submit({"raster": "land", "regions": plot(9)}))
+        request = RANK | {"regions": f"job:{earlier}", "candidates": plot(70)}
+    else:
+        cluster.run("import", write_map(tmp_path / "other.tif", land(1), (X0, 10, 0, Y0, 0, -10), "EPSG:3034"), "--name", "other")
+        request = {"raster": ["land", "other"], "edits": plot(9) | {"crs": {"type": "name", "properties": {"name": "map"}}}}
+    cluster.kill("worker-0")
+    job = cluster.submit(request)
+    releases.upgrade()
+    assert (ask(cluster, "POST", "/v1/jobs", json=request).status_code, cluster.wait(job)["state"]) == (400, "failed")

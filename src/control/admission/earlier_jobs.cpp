@@ -174,7 +174,15 @@ Result<> check_named_regions(Store& store, const JobRecord& record, const Resolv
   }
   if (records.zones) TRY(check_zones(store, job, *records.zones));
   const bool may_have_others = !job.radii.empty() || job.request.contains("to_class");
-  if (!may_have_others || !placing.has_polygons() || !record.paged_set.empty()) return {};
+  if (!may_have_others || job.region_set.empty() || job_with_regions(job.request) ||
+      !record.paged_set.empty())
+    return {};
+  if (!placing.has_polygons()) {
+    return fail(Problem::bad_input,
+                "Its set {} is gone, so nothing shows whether it took other shapes in place of "
+                "those; submit it again.",
+                job.region_set);
+  }
   TRY_ASSIGN(const bool is_sound, holds_what_it_names(store, record, placing));
   return is_sound ? Result<>() : has_two_kinds_of_regions();
 }
