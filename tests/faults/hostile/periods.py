@@ -133,10 +133,10 @@ class Hostile:
     def _prepare(self):
         user = self._user
         user.target.deadline = now() + 3 * PATIENCE_SECONDS
-        for name, vrt in (("noise", payloads.noise_vrt(self._folder)),
-                          ("blank", payloads.blank_vrt())):
+        for name, vrt, *options in (("noise", payloads.noise_vrt(self._folder)),
+                                    ("blank", payloads.blank_vrt(), "--fill", "none")):
             (self._folder / f"{name}.vrt").write_text(vrt)
-            if not user.import_map(name, {}, self._make("import", self._folder / f"{name}.vrt")):
+            if not user.import_map(name, {}, self._make("import", self._folder / f"{name}.vrt", *options)):
                 raise RuntimeError(f"The import of {name} failed; hostile.jsonl says why.")
         user.insist("PUT", "/v1/regions/padded", payloads.padded_regions(63 * MIB))
         window = {"raster": "noise", "window": [0, 0, 1024, 1024]}
