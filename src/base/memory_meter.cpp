@@ -12,6 +12,7 @@
 #include "base/memory_ceiling.h"
 #include "base/process_memory.h"
 #include "base/pulse.h"
+#include "base/resting_place.h"
 #include "base/sanitizers.h"
 
 namespace patchcensus {
@@ -248,6 +249,7 @@ bool is_past_task_limit(const Error& error) {
 }
 
 Result<> check_memory_limit() {
+  rest_if_due();
   if (current_meter == nullptr) return {};
   Result<> fits = current_meter->check();
   tell_pulse();

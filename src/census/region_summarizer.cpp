@@ -2,6 +2,7 @@
 
 #include "base/block_cache.h"
 #include "base/memory_meter.h"
+#include "base/resting_place.h"
 #include "census/halve.h"
 #include "regions/masked_source.h"
 
@@ -140,6 +141,7 @@ Result<OpenRegion> RegionSummarizer::join_region(OpenRegion first, OpenRegion se
 }
 
 Result<> RegionSummarizer::file(OpenRegion part, RegionSummary& into) {
+  rest_if_due();
   if (part.totals.classes.size() > max_classes) return too_many_classes();
   if (!into.rect.contains(set_.box_of(part.region))) {
     into.open.push_back(std::move(part));

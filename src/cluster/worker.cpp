@@ -295,6 +295,17 @@ Worker::Held* Worker::find(const Task& task) {
   return held == held_.end() ? nullptr : &*held;
 }
 
+void Worker::note_busy_users() const {
+  std::map<std::string_view, std::set<std::string_view>> jobs;
+  for (const Held& held : held_) {
+    const Order& order = held.task.order;
+    if (order.form == OrderForm::job) jobs[order.user].insert(order.job_id);
+  }
+  for (const auto& [user, own] : jobs) {
+    if (own.size() > size_t{3} * settings_.cores) settings_.on_busy_user(std::string(user));
+  }
+}
+
 uint32_t Worker::backlog() const {
   return std::max(held_leaves().count(), settings_.cores) - settings_.cores;
 }
@@ -428,6 +439,7 @@ void Worker::plan_tick() {
 
 void Worker::tick() {
   tick_due_ = Instant::max();
+  note_busy_users();
   note_jobs_computing();
   if (settings_.is_crashing && settings_.is_crashing()) report_crash();
   const Instant now = runtime_.loop.now();

@@ -41,6 +41,9 @@ struct WorkerSettings {
   // With 1, a thread of that user's no longer counts against any limit. With -1, it does again.
   std::function<void(const std::string&, int)> count_waiting_thread = [](const auto&, int) {};
 
+  // Told again and again of a user who has tasks of over three jobs here for each core.
+  std::function<void(const std::string&)> on_busy_user = [](const std::string& /*user*/) {};
+
   // While this is true it starts no leaf, since earlier answers take too much of its memory.
   std::function<bool()> is_behind_with_sending = [] { return false; };
 
@@ -123,6 +126,7 @@ class Worker final : public EngineListener {
   void hand_back_if(const std::function<bool(const Held&)>& condition);
   void take(Lane lane, Queue queue, Task task);
   [[nodiscard]] uint32_t backlog() const;
+  void note_busy_users() const;
   void on_assignment(const Assignment& assignment);
   void on_decision(const Decision& decision);
   void on_body(TaskBody& body);

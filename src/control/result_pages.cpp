@@ -2,6 +2,7 @@
 
 #include "base/first_error.h"
 #include "base/in_parallel.h"
+#include "base/resting_place.h"
 
 #include <numeric>
 
@@ -36,6 +37,7 @@ Result<std::string> ResultPages::begin_page(size_t page) const {
   std::string text;
   text.reserve(offsets_[end] - offsets_[first] + ending.size());
   for (uint32_t region = first; region < end; ++region) {
+    rest_if_due();
     text += layout_.before(region);
     text.resize(offsets_[region + 1] - offsets_[first]);
   }
@@ -87,6 +89,7 @@ Result<> ResultPages::copy_entries(const std::vector<EntryBlock>& blocks,
   for (const EntryBlock& block : blocks) {
     const std::string_view frame = in.raw(block.compressed_bytes);
     if (!is_on_page(block, page)) continue;
+    rest_if_due();
     const auto copy = [&](const EntryInfo& entry, std::string_view one) {
       if (!is_on_page(entry, page)) return;
       const uint64_t end = offsets_[entry.region + 1] - offsets_[page_starts_[page]];

@@ -9,8 +9,12 @@
 #include <ctime>
 #include <map>
 #include <mutex>
+#include <thread>
 
+#include "base/memory_ceiling.h"
 #include "base/pulse.h"
+#include "base/resting_place.h"
+#include "net/crowded_cores.h"
 
 namespace patchcensus {
 namespace {
@@ -27,7 +31,16 @@ constexpr Duration longest_debt = 2s;
 
 constexpr Duration sample_every = 20ms;
 
+constexpr Duration others_count_for = 3s;
+constexpr Duration longest_rest = 1s;
+constexpr Duration nap = 25ms;
+
 std::atomic<int> shared_cores = 1;
+
+// Of the users who are not busy. A race only mixes up who of two came last.
+std::atomic<size_t> latest_user = 0;
+std::atomic<Instant> latest_work{Instant::min()};
+std::atomic<Instant> latest_work_of_another{Instant::min()};
 
 constinit thread_local std::atomic<TimeAccount*> payer = nullptr;
 constinit thread_local std::atomic<bool> is_low = false;
@@ -60,6 +73,10 @@ bool has_only_polled(Instant now) {
   return now - std::exchange(last_sample, now) > slow_sample && sleeps > many_sleeps;
 }
 
+void rest_for_payer() {
+  if (TimeAccount* const account = payer) account->rest();
+}
+
 void take_sample(int /*signal*/) {
   TimeAccount* const account = payer;
   if (account == nullptr) return;
@@ -69,6 +86,7 @@ void take_sample(int /*signal*/) {
   if (!has_only_polled(now) && pulse != nullptr) pulse->on_processor_time(sample_every);
   account->charge(sample_every, now);
   lower_priority_if_overdrawn(*account);
+  due_rest = rest_for_payer;
   errno = error;
 }
 
@@ -95,7 +113,9 @@ TimeAccount& TimeAccount::of(const std::string& user) {
   static auto* const accounts =
       new std::map<std::string, TimeAccount>;  // Threads may outlive main.
   const std::lock_guard lock(mutex);
-  return (*accounts)[user];
+  const auto [entry, is_new] = accounts->try_emplace(user);
+  if (is_new) entry->second.user_hash_ = std::hash<std::string>()(user.substr(0, user.find('\n')));
+  return entry->second;
 }
 
 void TimeAccount::size_for_cores(int cores) {
@@ -113,6 +133,40 @@ void TimeAccount::charge(Duration processor_time, Instant now) {
   Instant paid_at = paid_at_;
   while (!paid_at_.compare_exchange_weak(paid_at, later_than(paid_at))) {
   }
+  resting_.charge(processor_time / cores, now);
+}
+
+bool TimeAccount::is_busy(Instant now) {
+  return resting_.is_busy(static_cast<double>(threads_) / shared_cores, now) || is_overdrawn(now);
+}
+
+void TimeAccount::count_threads(int change) {
+  const Instant now = now_in_any_context();
+  if (!is_busy(now) && change > 0) {
+    if (latest_user.exchange(user_hash_) != user_hash_) latest_work_of_another = latest_work.load();
+    latest_work = now;
+  }
+  threads_ += change;
+}
+
+void TimeAccount::count_as_busy() {
+  resting_.count_as_busy(now_in_any_context());
+}
+
+// While tasks wait for memory, a rest would keep it from them for longer.
+bool TimeAccount::must_rest() {
+  const Instant now = now_in_any_context();
+  const Instant others = latest_user == user_hash_ ? latest_work_of_another : latest_work;
+  return others > now - others_count_for && resting_.has_had_its_least(now) && is_busy(now) &&
+         !is_sparing_a_task() && are_cores_crowded();
+}
+
+void TimeAccount::rest() {
+  const Instant end = now_in_any_context() + longest_rest;
+  while (must_rest() && !is_called_off() && now_in_any_context() < end) {
+    std::this_thread::sleep_for(nap);
+    if (Pulse* const pulse = Pulse::of_this_thread()) pulse->on_processor_time({});  // No hang.
+  }
 }
 
 bool TimeAccount::is_overdrawn() const {
@@ -127,6 +181,7 @@ void TimeSampler::charge_to(TimeAccount* account) {
   if (TimeAccount* const former = payer.exchange(account)) former->count_threads(-1);
   if (account == nullptr) return;
   account->count_threads(1);
+  account->rest();
   if (!timer_) timer_ = start_timer();
   lower_priority_if_overdrawn(*account);
 }

@@ -13,13 +13,14 @@
 #include <string>
 
 #include "base/loop.h"
+#include "net/resting.h"
 
 namespace patchcensus {
 
 // The kernel gives such a thread 1/28 of an ordinary one's share.
 inline constexpr int low_niceness = 15;
 
-// A token bucket. Any thread, and a signal handler, may use it.
+// A token bucket. Any thread may use it, and a signal handler may charge it.
 class TimeAccount {
  public:
   // It lasts as long as the process.
@@ -30,13 +31,26 @@ class TimeAccount {
 
   // A user with more threads at work than there are cores crowds others out that many times as
   // much, and pays that many times as much. So a flood is overdrawn at once.
-  void count_threads(int change) { threads_ += change; }
+  void count_threads(int change);
   void charge(Duration processor_time, Instant now);
 
   [[nodiscard]] bool is_overdrawn(Instant now) const { return paid_at_.load() > now; }
   [[nodiscard]] bool is_overdrawn() const;
 
+  // For a user who has far more work waiting than threads show.
+  void count_as_busy();
+
+  // Whether this user is busy, others have lately begun work here, and the cores are crowded.
+  [[nodiscard]] bool must_rest();
+
+  // Sleeps while that holds, but for a second at most. Requires: this thread holds no lock.
+  void rest();
+
  private:
+  bool is_busy(Instant now);
+
+  size_t user_hash_ = 0;  // The same for all accounts of one user.
+  RestingRule resting_;
   std::atomic<int> threads_ = 0;
   std::atomic<Instant> paid_at_{Instant::min()};  // When the balance was or will be zero.
 };

@@ -149,6 +149,7 @@ Result<> run_worker_node(const Config& config) {
                  .memory_bytes = memory_with_sandboxes_bytes,
                  .memory = config.settings.memory,
                  .count_waiting_thread = std::bind_front(&AsioLoop::count_waiting_thread, &loop),
+                 .on_busy_user = [](const auto& user) { TimeAccount::of(user).count_as_busy(); },
                  .is_behind_with_sending = is_behind_with_sending,
                  .on_heap_in_pieces = on_heap_in_pieces,
                  .kernel_kills = kernel_kills,

@@ -132,6 +132,11 @@ void SandboxProcess::lower_priority() const {
   setpriority(PRIO_PROCESS, pid_, low_niceness);
 }
 
+void SandboxProcess::set_paused(bool is_paused) const {
+  const std::lock_guard lock(unreaped().mutex);
+  if (unreaped().pids.contains(pid_)) kill(pid_, is_paused ? SIGSTOP : SIGCONT);
+}
+
 int SandboxProcess::end() {
   if (status_) return *status_;
   status_ = SIGKILL;

@@ -32,6 +32,7 @@ class SandboxProcess {
 
   void limit_data(uint64_t bytes) const;
   void lower_priority() const;
+  void set_paused(bool is_paused) const;
 
   // Returns its status, as waitpid gives it. That of a process which was ending anyway is its own.
   int end();

@@ -249,6 +249,10 @@ void WatchedSandbox::charge(Duration processor_time) {
   if (account->is_overdrawn() && !std::exchange(has_low_priority_, true)) {
     process_->lower_priority();
   }
+  if (!account->must_rest()) return;
+  process_->set_paused(true);
+  account->rest();
+  process_->set_paused(false);
 }
 
 void WatchedSandbox::hold(uint64_t bytes) {

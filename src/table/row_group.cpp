@@ -5,6 +5,7 @@
 
 #include "table/chunk_reader.h"
 #include "table/csv_rows.h"
+#include "base/resting_place.h"
 
 namespace patchcensus {
 namespace {
@@ -63,6 +64,7 @@ Result<std::string> row_group_as_csv(const TableSchema& schema, const RowGroupIn
   std::string csv;
   csv.reserve(info.rows * schema.size() * usual_field_bytes);
   TRY(read_row_group(schema, info, bytes, [&](const TableBatch& batch) -> Result<> {
+    rest_if_due();
     append_csv(batch, csv);
     return {};
   }));
