@@ -44,6 +44,7 @@ constexpr uint32_t misses_before_landmarks = 1;
 constexpr Duration longest_unawaited_work = 60s;
 
 constexpr std::string_view held_up_visitors = "\nheld up";  // No account's name ends so.
+constexpr Duration long_visitors_are_remembered_for = 60s;
 
 constexpr std::array counts_of_effort{"cache_misses", "reused_cells",     "tasks",
                                       "retries",      "store_bytes_read", "cache_bytes_read"};
@@ -448,17 +449,37 @@ void Answers::order_as_large(const std::shared_ptr<Gathering>& gathering) {
 
 // Workers interrupt no piece and know only accounts. So the visitors who would wait behind
 // another's long piece count as one further account.
-bool Answers::leaves_its_account(Gathering& gathering) const {
+bool Answers::leaves_its_account(Gathering& gathering) {
   if (gathering.plan->is_small || gathering.asker.account.ends_with(held_up_visitors) ||
-      !large_.is_held_up_by_another_visitor(gathering.asker))
+      !large_.is_held_up_by_another_visitor(gathering.asker) || has_long_queries(gathering.asker))
     return false;
   gathering.asker.account += held_up_visitors;
   return true;
 }
 
+bool Answers::has_long_queries(const QueryQueue::Asker& asker) {
+  std::erase_if(long_visitors_, [&](const auto& visitor) {
+    return context_.loop.now() - visitor.second > long_visitors_are_remembered_for;
+  });
+  return long_visitors_.contains({asker.account, asker.visitor});
+}
+
+// Or that further account would fill with long pieces in its turn.
+bool Answers::returns_to_its_account(Gathering& gathering) {
+  if (!gathering.asker.account.ends_with(held_up_visitors)) return false;
+  QueryQueue::Asker at_first = gathering.asker;
+  at_first.account.resize(at_first.account.size() - held_up_visitors.size());
+  if (large_.holds_up_another_visitor(gathering.asker))
+    long_visitors_[{at_first.account, at_first.visitor}] = context_.loop.now();
+  if (!has_long_queries(at_first)) return false;
+  gathering.asker = at_first;
+  return true;
+}
+
 void Answers::pass_long_pieces(const std::shared_ptr<Gathering>& whole) {
   const auto step = &present_step_of(*whole) == whole.get() ? whole : whole->landmarks;
-  if (step->reply && leaves_its_account(*step)) order_again(step);
+  if (step->reply && (returns_to_its_account(*step) || leaves_its_account(*step)))
+    order_again(step);
 }
 
 void Answers::order_again(const std::shared_ptr<Gathering>& gathering) {

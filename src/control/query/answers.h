@@ -86,7 +86,9 @@ class Answers {
                                     const std::shared_ptr<const QueryPlan>& of_landmarks,
                                     std::vector<size_t>& needy);
   void order_again(const std::shared_ptr<Gathering>& gathering);
-  [[nodiscard]] bool leaves_its_account(Gathering& gathering) const;
+  [[nodiscard]] bool leaves_its_account(Gathering& gathering);
+  [[nodiscard]] bool returns_to_its_account(Gathering& gathering);
+  [[nodiscard]] bool has_long_queries(const QueryQueue::Asker& asker);
   void order_as_large(const std::shared_ptr<Gathering>& gathering);
   void start(const std::shared_ptr<Piece>& piece);
   void withdraw(Piece& piece);
@@ -99,7 +101,8 @@ class Answers {
   QueryQueue large_;
   double cold_share_ = 0;  // Of the latest small pieces, those that read the store.
   Memo remembered_;
-  std::unordered_map<std::string, LayerInFlight> in_flight_;  // By key.
+  std::unordered_map<std::string, LayerInFlight> in_flight_;              // By key.
+  std::map<std::pair<std::string, std::string>, Instant> long_visitors_;  // And since when.
   size_t pieces_ = 0;
   uint64_t queries_ordered_ = 0;
   double large_cost_over_estimate_ = 1;  // Lately. A plan does not know what workers remember.
