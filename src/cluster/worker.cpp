@@ -302,7 +302,7 @@ void Worker::note_busy_users() const {
     if (order.form == OrderForm::job) jobs[order.user].insert(order.job_id);
   }
   for (const auto& [user, own] : jobs) {
-    if (own.size() > size_t{3} * settings_.cores) settings_.on_busy_user(std::string(user));
+    if (own.size() > size_t{2} * settings_.cores) settings_.on_busy_user(std::string(user));
   }
 }
 

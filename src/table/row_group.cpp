@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/resting_place.h"
 #include "table/chunk_reader.h"
 #include "table/csv_rows.h"
-#include "base/resting_place.h"
 
 namespace patchcensus {
 namespace {
