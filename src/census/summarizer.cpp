@@ -3,6 +3,7 @@
 #include "base/called_off.h"
 #include "base/check.h"
 #include "base/memo.h"
+#include "base/resting_place.h"
 #include "base/shortcuts.h"
 #include "census/halve.h"
 #include "census/part_folds.h"
@@ -308,6 +309,7 @@ Result<> Summarizer::keep(const PatchList& patches, std::span<const std::string>
 
 Result<Summary> Summarizer::summarize(const Cells& cells, const Rect& rect) {
   if (const auto halves = halve(rect, tile_)) {
+    rest_if_due();
     if (hooks_.abandoned && hooks_.abandoned()) return fail(Problem::failed, "It was called off.");
     TRY_ASSIGN(const Summary first, summarize(cells, halves->first));
     TRY_ASSIGN(const Summary second, summarize(cells, halves->second));

@@ -1,6 +1,7 @@
 #include "measuring/link_search.h"
 
 #include "base/called_off.h"
+#include "base/resting_place.h"
 #include "base/shortcuts.h"
 
 namespace patchcensus {
@@ -160,6 +161,7 @@ class LinkSearch {
     if (!is_small) std::ranges::sort(runs, {}, square_of);
     for (auto first = runs.begin(), end = first; first != runs.end() && !is_called_off();
          first = end) {
+      rest_if_due();
       Rect box = rect_of(*first);
       for (; end != runs.end() && (is_small || square_of(*end) == square_of(*first)); ++end) {
         box = box_around(box, rect_of(*end));
