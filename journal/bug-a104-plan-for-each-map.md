@@ -10,4 +10,5 @@ Found by the independent test of access and heavy requests.
 
 **Cost.** A query with very large shapes runs fewer maps side by side: two, with 900,000 vertices of regions. That was not timed.
 
-**Test.** `test_a104_` in `tests/regressions/test_memory_of_shapes.py`. The first case gave a window in cells, which is now refused on maps of two grids. This test gives a polygon instead.
+**Test.** `test_a104_` in `tests/regressions/test_memory_of_shapes.py`. The first case gave a window in cells, which is now refused on maps of two grids. These tests give a polygon instead.
+The second is as strict as that case, with its 160 maps, 200,000 vertices and limit of 1 GiB, and it accepts no refusal.

@@ -10,3 +10,5 @@ All three worked before that fix, and so did saving as GeoJSON or a shapefile. S
 **Fix.** That fix is undone, so [Z74](bug-z74-column-named-region.md) needed another.
 
 **Test.** `test_a72_` in `tests/regressions/test_region_files_in_clients.py`, which fails without the fix.
+
+**Cost.** None beyond Z74's other fix, since this one only took code away.

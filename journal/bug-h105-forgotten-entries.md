@@ -10,3 +10,5 @@ Found by the independent test of load and faults.
 The report proposed this without the last condition. A member that is only slow would then lose its vote too.
 
 **Test.** `test_h105_` in `tests/regressions/test_good_disk_among_old_ones.py`.
+
+**Cost.** Such a member rejoins, so it copies the whole ledger and has no vote meanwhile. That was not timed.

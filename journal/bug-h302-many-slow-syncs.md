@@ -11,3 +11,5 @@ So the put is given up after 15 s, and so is each further try.
 **Fix.** Every sync shows life before it begins and once it has returned. One call that is silent for 15 s is still given up.
 
 **Test.** `test_h302_` in `tests/regressions/test_many_slow_syncs.py`.
+
+**Cost.** Two counts for each sync, which were not timed. A write to such a folder is waited for as long as each sync returns.

@@ -10,3 +10,5 @@ When that is given back too, the key is erased, and the large piece is no longer
 **Fix.** A small query joins a piece that has outrun its price, and then counts as large itself, with that deadline.
 
 **Test.** `test_h303_` in `tests/regressions/test_slow_identical_queries.py`.
+
+**Cost.** A small query that joins such a piece has a large one's longer deadline.

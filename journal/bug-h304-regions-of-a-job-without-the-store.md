@@ -9,3 +9,5 @@ Found by the independent test of the promises. It is the part of H103 that was n
 **Fix.** The node keeps those objects in its cache of sets' texts. Those of a failed or an expired job may be gone, so they are still read each time, and all nodes answer alike.
 
 **Test.** `test_h304_` in `tests/regressions/test_warm_queries_without_the_store.py`.
+
+**Cost.** Those objects take room from other sets in that cache. That was not measured.

@@ -12,9 +12,6 @@ Their queries that already wait are ordered again. A share for each visitor woul
 
 **Cost.** An account with visitors can then have two shares. A query that is ordered again loses up to 5 s of work.
 
-**What is left.** Two visitors with long queries can fill both shares, until their queries' deadline.
+**What was left.** Two visitors with long queries could fill both shares ([R310](bug-r310-two-long-visitors.md)).
 
 **Test.** `test_h305_` in `tests/regressions/test_visitors_large_queries.py`.
-
-**Still open: R310.** Beside two visitors' long queries, a third's has no answer after 8 s of the worker's processor time. Without the second visitor, the same steps pass.
-See `test_r310_*` in `tests/regressions/test_two_visitors_long_queries.py`.

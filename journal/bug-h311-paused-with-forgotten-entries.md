@@ -11,3 +11,5 @@ With C up, A had not rejoined after a minute. With a kill in place of the pause,
 **Fix.** A member is stuck if its log ends before the skip, and has not grown since it lost its vote. Its mark no longer matters. The witness also counts no revision of such a member, since those are of other writes. Only the members' check of each answer had kept that from confirming a change.
 
 **Test.** `test_h311_` in `tests/regressions/test_marked_forgotten_entries.py`.
+
+**Cost.** Such a member rejoins, so it copies the whole ledger. That was not timed.

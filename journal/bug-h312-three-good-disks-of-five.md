@@ -10,3 +10,5 @@ They serve if C keeps its disk, or if D runs too.
 **Fix.** Once those that run and those that stand behind are a majority, a current node stands behind too, and so lends its vote. That is as safe: nothing was seen by all while the first stood behind, and nothing can be while the lender does.
 
 **Test.** `test_h312_` in `tests/regressions/test_three_good_disks_of_five.py`.
+
+**Cost.** A current node stands behind for a while, at a time when the ledger has no quorum anyway. That was not timed.

@@ -9,3 +9,5 @@ Found by the independent test of the control nodes' fixes.
 **Fix.** Link-local addresses are left out. A name that has no others is left to libcurl and libnats.
 
 **Test.** `test_h313_` in `tests/regressions/test_link_local_addresses.py`.
+
+**Cost.** A name's link-local addresses are not tried if it has others.

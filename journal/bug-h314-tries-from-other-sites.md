@@ -9,3 +9,5 @@ Found by the independent test of the control nodes' fixes.
 **Fix.** The header is on that list.
 
 **Test.** `test_h314_` in `tests/regressions/test_tries_from_other_sites.py`.
+
+**Cost.** One more name in the answer to a preflight.

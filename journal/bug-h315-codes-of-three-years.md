@@ -9,3 +9,5 @@ Found by the independent test of the control nodes' fixes.
 **Fix.** Each map is compared with every distinct legend before it.
 
 **Test.** `test_h315_` in `tests/regressions/test_codes_of_three_years.py`.
+
+**Cost.** One comparison for each map and distinct legend. That was not timed.

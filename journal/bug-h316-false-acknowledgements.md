@@ -11,3 +11,5 @@ A and C seem to have a quorum, so B is restarted after 20 and 40 s before any no
 **Fix.** A member that passes for current while its log ends before the skip is stopped after 2 s, not 20. [H311](bug-h311-paused-with-forgotten-entries.md)'s fix does the rest. It can still acknowledge entries falsely in those 2 s, but none of them is confirmed.
 
 **Test.** `test_h316_` in `tests/regressions/test_false_acknowledgements.py`.
+
+**Cost.** Such a member is stopped 18 s sooner.

@@ -9,3 +9,5 @@
 **Fix.** A layer whose saved legend matters must be named in the request's `map_legends`.
 
 **Test.** `test_h321_` in `tests/regressions/test_pending_series_in_an_upgrade.py`, with a control case.
+
+**Cost.** Such a pending job must be submitted again. The check was not timed.

@@ -9,3 +9,5 @@
 **Fix.** Such zones are refused, unless a saved legend leaves the code out.
 
 **Test.** `test_h326_` in `tests/regressions/test_zones_of_earlier_imports.py`, with a control case.
+
+**Cost.** That refusal. The check was not timed.

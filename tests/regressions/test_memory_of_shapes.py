@@ -74,6 +74,16 @@ def test_a104_a_query_holds_its_barriers_once_for_each_grid_in_any_order_of_its_
     assert peak(cluster, "control-0") < before + 250 * MIB, "a copy for each map takes 400 MiB"
 
 
+def test_a104_a_query_on_160_maps_of_two_grids_keeps_to_the_memory_for_requests(small):
+    cluster = small("--set", f"request_memory_bytes={1024 * MIB}")
+    names = add_maps(cluster, [(200 + i % 2, 200) for i in range(160)])
+    store_roads(cluster, 200_000, 900)
+    for maps in (names[::2] + names[1::2], names):
+        body = {"raster": maps, "barriers": "roads", "metrics": ["np"], "regions": PLOT, "no_reuse": True}
+        assert len(eventually(lambda body=body: cluster.request("POST", "/v1/query", json=body)).json()["layers"]) == 160
+        assert peak(cluster, "control-0") < 1024 * MIB
+
+
 def test_a111_reading_a_jobs_request_does_not_hold_its_barriers_but_checks_them(small):
     cluster = small()
     add_maps(cluster, [(200, 200)])
