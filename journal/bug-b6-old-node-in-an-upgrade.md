@@ -8,3 +8,5 @@ Found by the tester who made [the second check of the promises](promise-check-2.
 
 **No fix is possible in the new program.** An old node ends the imports that it accepts itself, and asks no other node. The bug ends with the upgrade's last control node,
 and the control nodes now [upgrade together](upgrades.md). No test is in the suite, because it would need the old program.
+
+**Cost.** None, since the program did not change.

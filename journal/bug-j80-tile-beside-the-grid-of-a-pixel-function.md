@@ -13,3 +13,5 @@ A tester saw the same with the wheel's GDAL for a `NoDataFromMaskSource`, which 
 **Settled** by [one rule for mosaics](mosaics.md). Such a VRT is refused, as is any whose tiles are off each other's grid.
 
 **Test.** `test_j80_*` in `tests/regressions/test_tiles_off_the_grid.py`.
+
+**Cost.** That refusal: such tiles must first be put on one grid. The check was not timed.

@@ -12,3 +12,5 @@ Nothing in the files tells a rounded 231.66 from an exact 30.48, so that was und
 **Settled** by [one rule for mosaics](mosaics.md). No size is guessed any more: such tiles are refused, in a plain VRT too, until they have the exact one.
 
 **Test.** `test_j81_*` in `tests/regressions/test_tiles_off_the_grid.py`.
+
+**Cost.** That refusal: such tiles must first be put on one grid. The check was not timed.
