@@ -17,7 +17,7 @@ constexpr Duration slow_stay = std::chrono::seconds(2);
 constexpr Duration long_stay = std::chrono::seconds(5);
 
 // The same without the wait behind older pieces.
-constexpr Duration long_turn = std::chrono::seconds(3);
+constexpr Duration long_turn = std::chrono::seconds(2);
 
 }  // namespace
 
