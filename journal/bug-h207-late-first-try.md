@@ -21,3 +21,6 @@ Nor does a refusal before admission, as of a malformed body or a revoked token, 
 **Tests.** `tests/regressions/test_refused_retries.py`.
 
 **Still open: R308.** With the key alone, a try that arrives after the 404 gets 202 once the map exists. See `test_r308_*` in `tests/regressions/test_tries_that_leave_something.py`.
+
+We had every refusal bar the same request with the same key, and that test passed. But a program that mends the cause and asks again would then get 409.
+In one fault trial, 4 of the 127 keys that got 404 were also accepted, and its judge counts a 409 there as a good request turned down. We undid it.

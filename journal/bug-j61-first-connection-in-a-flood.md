@@ -15,6 +15,10 @@ Only a secret in the first packet would do, and browsers send none.
 
 The two means that mended [B80](bug-b80-flood-of-connections.md) do not reach it. The kernel's filter needs a known address, and a connection without a TLS stream still takes a file descriptor.
 
+We also closed a stranger at random in place of the oldest. The user then got through in 2 runs of 6, but J72's burst lost a connection in 5 of 6. We undid it.
+
+**Cost.** None, since no change was kept.
+
 **Test.** `test_j61_` in `tests/regressions/test_hostile_requests.py`.
 
 **Second reader.** The argument holds. Accepting no connection until an older one has had its time would only make the user wait behind the flood, which breaks SEC1 too.

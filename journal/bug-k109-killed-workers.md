@@ -16,6 +16,8 @@ Known from [the failure policy](failure-policy.md), and shown by the independent
 the same signal, at the same point of the same task. So any rule fails both jobs or neither.
 An operator's kills must not fail a sound job, and the simulator demands that one outlives 27 of them. Such a job still ends at its deadline.
 
+**Tried.** We counted every such note, whatever the memory. `test_k109_` then passed, but the same eight kills failed the sound job of `test_a_watchdogs_kills_count_only_`. We undid it.
+
 **Cost.** One more field in a task, and one more message. A task that has lost a worker writes a small file on the next.
 
 **Tests.** `tests/regressions/test_killed_workers.py`. Its `test_k109_` shows what is open.
