@@ -1,4 +1,4 @@
-# R310: two visitors' long queries held up the other visitors' large ones
+# R310: two visitors' long queries held up the other visitors' large ones (open in part)
 
 What [the fix of H305](bug-h305-visitors-large-queries.md) left, as its author noted.
 
@@ -8,7 +8,8 @@ What [the fix of H305](bug-h305-visitors-large-queries.md) left, as its author n
 
 **Fix.** That share is for short queries. A visitor whose piece has been its oldest for 2 s, while another has pieces there, goes back to the first share, and stays there for a minute.
 A third share would only have moved the limit, and taken the places that workers keep for other accounts.
-With 3 s in place of 2, the test failed 10 times in 20 on a busy machine.
+
+**Still open.** On a busy machine the test fails 6 times in 21, and with 3 s in place of 2 it failed 10 times in 20. We did not trace why.
 
 **Cost.** The query that goes back loses those 2 s of work, and then waits behind the first long one, perhaps until its deadline. Each further long visitor delays the others by 2 s.
 
