@@ -29,9 +29,16 @@ scratch=${PATCHCENSUS_SCRATCH:-${TMPDIR:-/tmp}}/$run
 steps=()
 start_on() {
   # Other users share the scratch space, so the folder must be new, and its name unknown to them.
+  # A node that crashes starts again on the same folder. One that starts as we stop may miss the signal.
   # shellcheck disable=SC2016
-  local until_stopped='trap : TERM; mkdir -p "${1%/*}" && own=$(mktemp -d "$1.XXXXXXXX") || exit
-    "${@:2}" --dir "$own"; rm -rf "$own"'
+  local until_stopped='stopped=0; trap stopped=1 TERM
+    mkdir -p "${1%/*}" && own=$(mktemp -d "$1.XXXXXXXX") || exit
+    until ((stopped)); do
+      "${@:2}" --dir "$own" &
+      ((stopped)) || wait
+      ((stopped)) || sleep 1
+    done
+    trap "" TERM; kill %% 2>/dev/null; wait; rm -rf "$own"'
   srun --overlap --whole --cpu-bind=none --nodes=1 --ntasks=1 --nodelist="$1" --job-name="$2" \
     --input=none --output="${shared//%/%%}/logs/$2.log" \
     bash -c "$until_stopped" - "$scratch-$2" patchcensus "${@:3}" 2>>"$shared/logs/srun.log" &
@@ -39,6 +46,7 @@ start_on() {
 }
 
 stop_cluster() {
+  trap '' TERM # A cancelled job may get that signal again.
   local job=$SLURM_JOB_ID
   # The last task of an array has the array's id, which would stand for every task.
   [[ $job != "${SLURM_ARRAY_JOB_ID:-}" ]] || job+=_$SLURM_ARRAY_TASK_ID

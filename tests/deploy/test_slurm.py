@@ -108,3 +108,38 @@ def test_o71_a_requeued_job_removes_only_what_its_earlier_runs_made(patchcensus_
     on_the_login_node(REQUEUE.replace("scontrol requeue 1\n", link), patchcensus_path, tmp_path)
 
     assert (tmp_path / "patchcensus-1-1").exists() and (tmp_path / "patchcensus-1-saved/store/data").exists()
+
+
+# Each node's process is the one that holds its folder's lock.
+CRASHES = """patchcensus synth --name land --size 500x500
+job=$(patchcensus submit land)
+nodes=$(find /proc/[0-9]*/fd -lname '/mnt/patchcensus-1-*.????????/lock' 2>/dev/null | cut -d/ -f3 | sort -u)
+[ $(echo $nodes | wc -w) = 2 ]
+kill -KILL $nodes
+timeout 100 sh -c 'until patchcensus maps; do sleep 1; done'
+patchcensus result $job --wait
+patchcensus submit land --connectivity 4 --wait
+touch counted
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make the nodes")
+def test_o403_nodes_that_crash_come_back_with_their_jobs(patchcensus_path, tmp_path):
+    (tmp_path / "study.sh").write_text(CRASHES)
+    on_the_login_node(f"""timeout 200 sbatch --wait --nodes=1 --output=job.log {ROOT}/deploy/slurm/cluster.sbatch bash -ex study.sh
+        nsenter --mount --target $(cat slurm/node1.pid) ls /mnt > left""", patchcensus_path, tmp_path)
+
+    assert (tmp_path / "counted").exists(), (tmp_path / "job.log").read_text()
+    assert "patchcensus" not in (tmp_path / "left").read_text()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make the nodes")
+def test_o401_a_signal_while_the_cluster_stops_leaves_only_logs(patchcensus_path, tmp_path):
+    scancel = tmp_path / "scancel"
+    scancel.write_text('#!/bin/sh\nkill $PPID; sleep 0.2; kill $PPID; exec /usr/bin/scancel "$@"\n')
+    scancel.chmod(0o755)
+    on_the_login_node(f"PATH=$PWD:$PATH timeout 200 sbatch --wait --nodes=1 {ROOT}/deploy/slurm/cluster.sbatch touch ran; true",
+                      patchcensus_path, tmp_path)
+
+    assert (tmp_path / "ran").exists()
+    assert [each.name for each in (tmp_path / "patchcensus-1").iterdir()] == ["logs"]
