@@ -4,6 +4,7 @@
 #include "cli/progress_bar.h"
 #include "cli/remote.h"
 #include "cli/table.h"
+#include "cli/uploading.h"
 #include "control/names.h"
 #include "packed/write_map.h"
 
@@ -57,16 +58,11 @@ Result<> import_by_workers(const Json& source, const MapTarget& target) {
 Result<> import_by_upload(ApiClient& client, const CellSource& source, const MapTarget& target,
                           int threads) {
   TRY_ASSIGN(const SeenName seen, name_to_take(client, target));
-  TRY_ASSIGN(const Json opened, client.create("/v1/uploads"));
-  const std::string id = opened.value("id", "");
-  const auto submitted = upload(client, source, id, threads).and_then([&] {
+  const auto submitted = with_upload(client, [&](const std::string& id) -> Result<Json> {
+    TRY(upload(client, source, id, threads));
     return submit_import(client, {{"upload", id}}, target, seen);
   });
-  if (!submitted) {
-    // If this fails too, the upload expires by itself.
-    std::ignore = client.ask({.method = "DELETE", .path = "/v1/uploads/" + id, .persistence = {}});
-    return fail(submitted.error());
-  }
+  if (!submitted) return fail(submitted.error());
   print_warnings(all_warnings_of(source));
   return see_through(client, *submitted, target);
 }

@@ -2,6 +2,7 @@
 #include "api/upload_store.h"
 #include "cli/given_changes.h"
 #include "cli/remote.h"
+#include "cli/uploading.h"
 #include "edits/shape_text.h"
 #include "net/url.h"
 #include "raster/vector/check_polygons.h"
@@ -47,17 +48,11 @@ Result<Json> send(ApiClient& client, const std::string& path, const std::string&
 
 Result<Json> send_in_pages(ApiClient& client, const std::string& path, const RegionLayer& layer,
                            const std::string& field) {
-  TRY_ASSIGN(const Json opened, client.create("/v1/uploads"));
-  const std::string id = opened.value("id", "");
-  UploadStore store(client, id);
-  auto set =
-      write_pages(store, "", layer, field, Features::polygons).and_then([&](const PagedSet& pages) {
-        return send(client, path + "&upload=" + id, encode(pages));
-      });
-  // If this fails too, the upload expires by itself.
-  if (!set)
-    std::ignore = client.ask({.method = "DELETE", .path = "/v1/uploads/" + id, .persistence = {}});
-  return set;
+  return with_upload(client, [&](const std::string& id) -> Result<Json> {
+    UploadStore store(client, id);
+    TRY_ASSIGN(const PagedSet pages, write_pages(store, "", layer, field, Features::polygons));
+    return send(client, path + "&upload=" + id, encode(pages));
+  });
 }
 
 Result<Json> send_set(ApiClient& client, const Options& options) {

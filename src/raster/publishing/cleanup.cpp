@@ -73,6 +73,10 @@ void clean_up_on_signals() {
   std::call_once(once, start_cleaner);
 }
 
+bool is_interrupted() {
+  return caught_signal != 0;
+}
+
 std::unique_lock<std::recursive_mutex> delay_interrupts() {
   clean_up_on_signals();
   return std::unique_lock(pending().mutex);

@@ -23,6 +23,9 @@ class Cleanup {
 // Installs the handlers of those signals, which otherwise happens with the first Cleanup.
 void clean_up_on_signals();
 
+// Whether one of those signals is ending the program.
+[[nodiscard]] bool is_interrupted();
+
 // An interrupt waits for as long as this is held.
 [[nodiscard]] std::unique_lock<std::recursive_mutex> delay_interrupts();
 

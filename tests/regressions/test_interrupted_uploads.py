@@ -1,0 +1,38 @@
+"""An import that a signal ends gives back its room for uploads."""
+
+import os
+import re
+import signal
+import subprocess
+
+import pytest
+from local_cluster import eventually
+
+from .operator_steps import answer
+from .servers import Link
+from .small_maps import write_map
+from .test_slow_lines_and_links import link_to
+
+
+class HoldingLine(Link):
+    """Lets no piece of an upload through."""
+
+    upload = None
+
+    def pass_on(self, data, to):
+        if put := re.match(rb"PUT (/v1/uploads/\w+)", data):
+            self.upload = put[1].decode()
+            raise ConnectionResetError
+        super().pass_on(data, to)
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+def test_o402_an_interrupted_import_abandons_its_upload(shared_cluster, tmp_path, number):
+    with link_to(shared_cluster, HoldingLine) as (line, url):
+        variables = os.environ | {"PATCHCENSUS_SERVER": url, "PATCHCENSUS_TOKEN": shared_cluster.roster["token"]}
+        words = ["env", "--default-signal", shared_cluster.program, "import", write_map(tmp_path / "sea.tif"), "--name", "sea"]
+        with subprocess.Popen(words, env=variables) as command:
+            upload = eventually(lambda: line.upload)
+            command.send_signal(number)
+        assert command.returncode == -number
+        eventually(lambda: answer(shared_cluster, "PUT", f"{upload}/more", data=b"x").status_code == 404)
