@@ -11,6 +11,7 @@
 #include "node/membership.h"
 #include "node/node_dir.h"
 #include "node/release.h"
+#include "store/files.h"
 
 namespace patchcensus {
 namespace {
@@ -44,6 +45,15 @@ constexpr auto pause_after_failing_alone = 5s;
 
 std::chrono::seconds doubled(std::chrono::seconds time, int times) {
   return time * (1 << std::min(times, 8));
+}
+
+// It holds a generation, and the node that last voted with this data. A founding makes it void.
+std::filesystem::path owner_file(const Config& config) {
+  return ledger_dir(config) / "owner";
+}
+
+std::string owner_text(uint64_t generation, const std::string& name) {
+  return fmt::format("{} {}\n", generation, name);
 }
 
 }  // namespace
@@ -380,7 +390,19 @@ Result<> LedgerMember::check_nobody_goes_alone() const {
   return fail(Problem::unavailable, "The ledger has just been founded anew.");
 }
 
+// Another node's member could never take our place, and its log answers to another mark.
+Result<> LedgerMember::check_disk_is_ours() const {
+  const auto owner = read_file(owner_file(config_));
+  for (const ControlAddress& other : config_.control) {
+    if (other.name == config_.name || owner != owner_text(generation_, other.name)) continue;
+    return fail(Problem::damaged, "{} has the disk of {}; if it stays out, give each node its own.",
+                config_.name, other.name);
+  }
+  return {};
+}
+
 Result<> LedgerMember::check_for_damage() const {
+  TRY(check_disk_is_ours());
   auto damage = audit_.damage_of(member_id_);
   if (!damage) {
     const auto checked = check_member_files(ledger_dir(config_), config_.cluster_id);
@@ -398,7 +420,12 @@ bool LedgerMember::attend(const Result<MemberStatus>& status) {
   // A disk learns that an entry is committed only with the next one. Members that were killed
   // before that would take us for a learner, and need the third for a quorum.
   if (was_learner_ && members_[node_].commit_idle_entry()) was_learner_ = false;
-  if (!std::exchange(voting_, true)) std::ignore = remove_former_data(config_);
+  if (!std::exchange(voting_, true)) {
+    std::ignore = remove_former_data(config_);
+    const std::string owner = owner_text(generation_, config_.name);
+    if (read_file(owner_file(config_)) != owner)
+      std::ignore = write_file(owner_file(config_), owner);
+  }
   // There is a quorum, so a try at going on alone was called off, and only its note is left.
   std::ignore = witness_.withdraw_going_alone(node_);
   if (std::exchange(times_given_up_, 0) > 0) failures_ = 0;

@@ -60,6 +60,7 @@ class LedgerMember {
   [[nodiscard]] bool passes_for_current() const;
   Result<> claim_node(LogPosition end);
   [[nodiscard]] Result<> check_for_damage() const;
+  [[nodiscard]] Result<> check_disk_is_ours() const;
   [[nodiscard]] Result<> check_nobody_goes_alone() const;
 
   // Returns whether our member has a vote and a leader.

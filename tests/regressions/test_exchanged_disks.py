@@ -1,0 +1,45 @@
+"""Two volumes are attached the wrong way round."""
+
+from pathlib import Path
+
+from local_cluster import eventually
+
+from .operator_steps import CONTROL, A, B, C, map_names
+
+
+def exchange(cluster, one, other):
+    first, second = (Path(cluster.node(each)["dir"]) for each in (one, other))
+    aside = first.rename(first.with_name("aside"))
+    second.rename(first)
+    aside.rename(second)
+
+
+def with_a_map(new_cluster):
+    cluster = new_cluster(workers=1)
+    cluster.wait(cluster.submit_synth("land", via=B), B)
+    cluster.wait_until_all_vote()
+    return cluster
+
+
+def test_h402_nodes_on_each_others_disks_vote_again(new_cluster):
+    cluster = with_a_map(new_cluster)
+    cluster.kill(A)
+    cluster.wait(cluster.submit_synth("sea", via=B), B)  # So B's log holds all that was confirmed.
+    cluster.kill(C)
+    exchange(cluster, A, C)
+    cluster.start(A, C)
+    cluster.wait_until_all_vote()
+    cluster.kill(B)
+    assert cluster.wait(cluster.submit({"raster": "sea"}))["state"] == "done"
+
+
+def test_h402_without_the_third_node_they_say_so_and_keep_the_disks(new_cluster):
+    cluster = with_a_map(new_cluster)
+    cluster.kill(*CONTROL)
+    exchange(cluster, A, C)
+    cluster.start(A, C)
+    eventually(lambda: f"{A} has the disk of {C}" in cluster.request("GET", "/readyz", A).text)
+    cluster.kill(A, C)
+    exchange(cluster, A, C)
+    cluster.start(A, C)
+    assert map_names(cluster) == {"land"}
