@@ -59,8 +59,9 @@ bool shows_its_end(const HttpResponse& response) {
 bool is_cut_json(const HttpResponse& response) {
   const auto type = response.headers.find("content-type");
   return !shows_its_end(response) && type != response.headers.end() &&
-         type->second.starts_with("application/json") && response.status != 204 &&
-         !Json::accept(response.body);
+         (type->second.starts_with("application/json") ||
+          type->second.starts_with("application/problem+json")) &&
+         response.status != 204 && !Json::accept(response.body);
 }
 
 // Every node sends the same bytes. So a file that has ranges is resumed by asking for its rest, and

@@ -208,10 +208,16 @@ void Tokens::create_once(const Caller& caller, const std::string& idempotency_ke
     if (!caught_up) return reply(fail(caught_up.error()));
     context_.live().tokens.contains(sha256_of(token.secret)) ? reply(token) : reply(repeated);
   };
-  commit_name_change(context_, {caller, idempotency_key}, "create token " + request, plan,
-                     [this, answer](const Result<Revision>& made) {
-                       made ? context_.ledger.catch_up(answer) : answer(fail(made.error()));
-                     });
+  const auto on_commit = [this, answer](const Result<Revision>& made) {
+    made ? context_.ledger.catch_up(answer) : answer(fail(made.error()));
+  };
+  context_.ledger_quota.prepare(caller.user, [=, this](const Result<>& counted) {
+    if (!counted) return answer(counted);
+    // Without a receipt, the id alone finds a repeat, for as long as the token lasts.
+    const bool gets_receipt = context_.ledger_quota.has_room_to_spare(caller.user);
+    commit_name_change(context_, {caller, gets_receipt ? idempotency_key : ""},
+                       "create token " + request, plan, on_commit);
+  });
 }
 
 void Tokens::revoke(const Caller& caller, const std::string& token_id, const Reply<>& reply) {

@@ -33,6 +33,17 @@ def test_h402_nodes_on_each_others_disks_vote_again(new_cluster):
     assert cluster.wait(cluster.submit({"raster": "sea"}))["state"] == "done"
 
 
+def test_h403_a_node_on_a_copy_of_anothers_disk_votes_again(new_cluster):
+    cluster = with_a_map(new_cluster)
+    cluster.kill(A, C)
+    cluster.replace_disk(C, cluster.copy_disk(A))
+    cluster.start(A, C)
+    assert cluster.wait(cluster.submit_synth("sea"))["state"] == "done"
+    cluster.wait_until_all_vote()
+    cluster.kill(B)
+    assert map_names(cluster, C) == {"land", "sea"} and "rejoins" not in cluster.log(A)
+
+
 def test_h402_without_the_third_node_they_say_so_and_keep_the_disks(new_cluster):
     cluster = with_a_map(new_cluster)
     cluster.kill(*CONTROL)

@@ -94,6 +94,10 @@ Result<> LedgerQuota::check(const std::string& user) {
               shorten_expiries);
 }
 
+bool LedgerQuota::has_room_to_spare(const std::string& user) {
+  return 2 * used_bytes(user) < share_bytes();
+}
+
 Result<> LedgerQuota::admit_restore(const std::string& user, Duration time_left) {
   const Result<> room = check(user);
   const Duration window = std::min(longest_restore_window, context_.settings.trash_expiry / 4);

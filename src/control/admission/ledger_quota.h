@@ -35,6 +35,9 @@ class LedgerQuota {
   // Whether the user may add a record. Problem::overloaded if not.
   [[nodiscard]] Result<> check(const std::string& user);
 
+  // Whether over half of the share is free, so that a record which is optional crowds out no job.
+  [[nodiscard]] bool has_room_to_spare(const std::string& user);
+
   // Without room, a user's restores from the trash are only slowed, and no item's time runs out for
   // that. Problem::overloaded if this one must wait.
   [[nodiscard]] Result<> admit_restore(const std::string& user, Duration time_left);
