@@ -141,3 +141,19 @@ for (const replaced of ["mask", "set"]) {
     await expect(table).toContainText("1,0001,025");
   });
 }
+
+test("W412: a job's card is not of a legend that its mask got later", async ({ page, cluster }) => {
+  addMap(cluster, "wood", stripes(1, 2));
+  addMap(cluster, "coast", (_, row) => (row < 30 ? 1 : 48), "--reclass=48=48");
+  const job = doneJob(cluster, "wood", "--mask=coast");
+  const { servers, token } = cluster.roster;
+  const saved = await page.request.put(`${servers[0]}/v1/maps/coast/legend`, {
+    headers: { Authorization: `Bearer ${token}` },
+    data: { legend: "corine" },
+  });
+  expect(saved.ok()).toBe(true);
+  await cluster.signIn(page, `jobs/${job}`);
+  const card = await cardOfTheLargest(page);
+  await expect(card).toContainText(/Area|take it again/);
+  expect(await card.innerText()).toMatch(/5,000|take it again/);
+});
