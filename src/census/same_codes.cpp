@@ -77,7 +77,15 @@ Legend names_in(const CodedMap& map) {
   return names;
 }
 
-Result<> check_names(const std::map<Code, std::string>& conflicts) {
+// A product's legend answers for all codes. Any other answers only for those that it names.
+bool names_a_product(const CodeOptions& options) {
+  return options.names_a_legend && options.job.request.value("legend", Json()).is_string();
+}
+
+Result<> check_names(const CodeOptions& options, std::map<Code, std::string> conflicts) {
+  for (const auto& [code, style] : options.job.legend) {
+    if (options.names_a_legend && !style.name.empty()) conflicts.erase(code);
+  }
   if (conflicts.empty()) return {};
   return fail(Problem::bad_input,
               "The maps name their classes differently, as {}; import each with a --reclass or a "
@@ -262,8 +270,8 @@ CodedMap codes_of(const CellSource& map) {
 
 Result<> check_codes_of_dates(const CodeOptions& options, const CodedMap& before,
                               const CodedMap& after) {
-  if (!options.names_a_legend)
-    TRY(check_names(conflicts_between(names_in(before), names_in(after))));
+  if (!names_a_product(options))
+    TRY(check_names(options, conflicts_between(names_in(before), names_in(after))));
   TRY(check_classes_of(after, before, options.job));
   TRY(check_classes_of(before, after, options.job));
   return check_rules_of_imports(Import(before.info), Import(after.info), options.job);
@@ -274,7 +282,7 @@ Result<> SeriesOfCodes::add(const CodeOptions& options, const CodedMap& map) {
   const bool may_name_any =
       std::ranges::any_of(options_with_classes, is_given) ||
       is_class(sieve_of(options.job).value_or(Sieve()).fill.value_or(no_data));
-  if (options.names_a_legend || !(may_name_any || is_given("reclass") || is_given("group")))
+  if (names_a_product(options) || !(may_name_any || is_given("reclass") || is_given("group")))
     return {};
   Legend names = names_in(map);
   const auto has_the_same = [&](const Legend& earlier) {
@@ -294,7 +302,7 @@ Result<> SeriesOfCodes::add(const CodeOptions& options, const CodedMap& map) {
         return !rules.target_of(each.first) && !targets.contains(each.first);
       });
     }
-    TRY(check_names(conflicts));
+    TRY(check_names(options, std::move(conflicts)));
   }
   names_.push_back(std::move(names));
   return {};

@@ -15,8 +15,8 @@ def written(cli, parquet_readers):
     """Runs a job for both formats, compares them, and describes the Parquet file."""
 
     def write(*job):
-        for name in "p.parquet", "p.csv":
-            cli("run", *job, "--patches", name, "--threads", 3)
+        cli("run", *job, "--patches", "p.parquet", "--threads", 3)
+        cli("run", *(word for word in job if word != "--geoparquet"), "--patches", "p.csv", "--threads", 3)
         return parquet_readers("file", "p.parquet", "p.csv")
 
     return write

@@ -117,6 +117,18 @@ def test_a_conflict_is_refused_until_an_option_settles_it(cluster, job, words, r
         assert census(cluster, "query", *job.split(), *remedy.split()) == census(cluster, "verify", *job.split(), *remedy.split())
 
 
+@pytest.mark.parametrize("job", ["--kind change", "--group crop=12 --group other=*"])
+def test_w415_a_legend_settles_only_the_codes_that_it_names(cluster, tmp_path, job):
+    legend = tmp_path / "legend.csv"
+    words = ["named", "swapped", *job.split(), "--legend", str(legend)]
+    for rows in "12,,#ff0000", "23,Wood,#00ff00", "12,Field,#ff0000":
+        legend.write_text(f"class,name,colour\n{rows}\n")
+        for verb in "run", "query":
+            assert "name their classes differently" in refusal(cluster, verb, *words)
+    legend.write_text("class,name\n12,Field\n48,Moor\n")
+    assert census(cluster, "query", *words) == census(cluster, "verify", *words)
+
+
 def test_files_are_compared_like_their_imports(cluster):
     assert "differently" in refusal(cluster, "change", "named.tif", "swapped.tif")
     assert "no-data in the other" in refusal(cluster, "change", "holed.tif", "land.tif")
