@@ -194,3 +194,6 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 - [The twelfth check of the promises](promise-check-12.md)
 - [Faults that strain a busy cluster](strained-clusters.md)
 - [The targets for speed on 800 cores](speed-targets.md)
+- [The leads about inputs](leads-about-inputs.md)
+- [Leads about the store](leads-about-the-store.md)
+- [The thirteenth check of the promises](promise-check-13.md)

@@ -629,6 +629,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 
 ## Found in 7bab56d9, and in its fixes
 
+- [A browser could show the pictures of an import's earlier run](bug-pictures-after-a-restore.md)
+- [A correction's undeclared 0 became a class](bug-zero-in-a-correction.md)
+- [A dead node's note let another go on alone](bug-note-of-a-dead-node.md)
+- [A local `rank` once failed with a missing tree](bug-missing-tree.md)
+- [A member could confirm its own answer](bug-member-that-confirms-itself.md)
 - [A101, Q107: drawing edits and barriers was neither priced nor stopped](bug-a101-drawing.md)
 - [A102: abandoned queries with a jagged edit held a control node's threads](bug-a102-abandoned-placing.md)
 - [A103: a table over many years, with roads, ran nodes out of memory](bug-a103-index-for-each-map.md)
@@ -642,6 +647,8 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [A111: 24 reads of one job's request killed a control node](bug-a111-reading-a-request.md)
 - [A201: quick queries were refused for their price](bug-a201-overpriced-queries.md)
 - [A202: three more ways round the meters of memory](bug-a202-growing-shapes.md)
+- [An import failed at once if STS was busy at a node's first search for keys](bug-throttled-first-keys.md)
+- [An upload whose node died while opening it used up its user's room](bug-untold-uploads.md)
 - [C101: QGIS took selected features in a random order](bug-c101-order-of-a-selection.md)
 - [C102, C103: The no-data of a computed array was counted as land](bug-c102-no-data-of-computed-arrays.md)
 - [C104: After `xarray.where`, feet and Mercator were taken as metres](bug-c104-emptied-crs.md)
@@ -665,9 +672,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [C208: an edge depth in cells was another depth in a year with finer cells](bug-c208-sizes-in-cells.md)
 - [C209: Plantings stayed locked after a year with another CRS](bug-c209-sketches-and-another-crs.md)
 - [C210: A later mask hid an array's loss of no-data](bug-c210-a-later-mask.md)
+- [C212: A class that stars had lost went unnoticed after a further step](bug-c212-classes-that-stars-lost.md)
 - [C213: In R, files of one name became one layer](bug-c213-layers-of-one-name.md)
 - [C214: A cut answer without a length was not asked for again](bug-c214-cut-answers-without-a-length.md)
 - [C215: A point got another's name, and two arguments had no clear answer](bug-c215-unclear-arguments.md)
+- [C216: Some steps in stars leave no sign that a factor's numbers are lost (open)](bug-c216-steps-that-leave-no-sign.md)
 - [C311: `calculate_lsm` refused landscapes whose cells differ](bug-c311-landscapes-of-two-grains.md)
 - [C312: R took a size in cells on maps whose cells differ](bug-c312-sizes-in-cells-in-r.md)
 - [C321, C322: A warp hid an array's origin](bug-c321-losses-before-a-warp.md)
@@ -675,6 +684,10 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [C323: A renamed stars factor gets wrong classes after a flip (open)](bug-c323-renamed-factors.md)
 - [C324: A plain array beside its projection's origin was refused](bug-c324-plain-arrays-round-a-site.md)
 - [C332: R's `patch_table` refuses a grid that is the same on both maps](bug-c332-one-grid-at-two-grains-in-r.md)
+- [C401: In QGIS, a polygon that is all background had no share of a class](bug-c401-background-in-qgis.md)
+- [C402: A layer whose CRS was set in QGIS lost the names in its `.vat.dbf`](bug-c402-arcgis-names-in-qgis.md)
+- [C403: In R's trend, a year of only background was a gap, or vanished](bug-c403-years-of-background.md)
+- [Classes that JPEG made up were counted](bug-lossy-compression.md)
 - [Copies that a bucket made were confirmed unread](bug-copies-in-a-bucket.md)
 - [E101: on a map of a wide type, edits with groups were refused, and the advice gave a wrong answer](bug-e101-edits-of-wide-maps.md)
 - [E102: a mask's undeclared fill was kept by an open range](bug-e102-fill-of-a-mask.md)
@@ -710,6 +723,9 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [H324: a repeat across the upgrade gets 400 though its key has made a job](bug-h324-repeat-with-an-idle-option.md)
 - [H325: sound pending jobs fail in the upgrade for an untrue reason](bug-h325-sound-jobs-fail-in-an-upgrade.md)
 - [H326: the no-data of a map that 0.3.0 imported becomes a zone](bug-h326-zones-of-an-earlier-import.md)
+- [H401: a reader who sees fewer years was told that the map had been replaced](bug-h401-link-with-unseen-years.md)
+- [H402: two control nodes on each other's disks did not vote again](bug-h402-exchanged-disks.md)
+- [H403: a control node on a copy of another's disk could stop the cluster](bug-h403-copy-of-another-nodes-disk.md)
 - [I101: fill round a continuous map was counted under a threshold](bug-i101-fill-round-amounts.md)
 - [I102: two inch marks made a table's rows vanish](bug-i102-inch-marks.md)
 - [I103: a legend's "Sin datos" made land of the padding](bug-i103-named-padding.md)
@@ -733,13 +749,20 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [I222: signed cells that are marked `_Unsigned` were refused in netCDF-4](bug-i222-unsigned-cells-of-netcdf-4.md)
 - [I223: quotes between spaces, and an index among tiles, were refused](bug-i223-needless-refusals-of-files.md)
 - [I224: a legend's column `Pixel` was passed over](bug-i224-pixel-column.md)
+- [I225: padding on one side, or in the code of a product's sea, was counted](bug-i225-straight-margins.md)
+- [I229: a VRT from `gdalbuildvrt -tap -tr` was refused](bug-i229-aligned-vrt.md)
+- [I230: `gdal_translate -mask none` did not unmask a file](bug-i230-mask-none.md)
+- [I231: long ids were changed, and their regions merged](bug-i231-long-ids.md)
 - [I301: zones of a wide type in a VRT are not read as the map is](bug-i301-wide-zones-in-a-mosaic.md)
 - [I302: a world raster of zones in Mollweide, Robinson or Goode is refused](bug-i302-zones-of-the-world.md)
 - [I311: a VRT that drops its member's mask counts the masked cells as class 0](bug-i311-masks-beneath-a-vrt.md)
 - [I312: the advised copy of a VRT of netCDF tiles counts invalid cells, or loses valid ones](bug-i312-advised-copy-of-a-list.md)
 - [I313: zones are refused because one on the rim has a number far from the others](bug-i313-sound-zones-refused.md)
 - [I314: a tile that gets its scale from a VRT is said to have none](bug-i314-scale-from-a-tiles-vrt.md)
-- [Some options were passed over in silence, and some jobs were accepted only to fail](bug-idle-options.md)
+- [I411: a folder of zones with a tile index was counted by the tiles' outlines](bug-i411-index-among-zones.md)
+- [I412: GeoJSON with a long number lost the name of its layer](bug-i412-layer-of-quoted-json.md)
+- [I413: padding of 0 was counted if the legend calls 0 "Water"](bug-i413-padding-named-water.md)
+- [Items expired from the trash while they could not be restored](bug-trash-that-cannot-be-restored.md)
 - [K101: a 0 beside three classes of a product was counted](bug-k101-zero-beside-few-classes.md)
 - [K103: `import --from` took original codes on a reclassed map of 0.3.0](bug-k103-unrecorded-imports.md)
 - [K105: Two control nodes told the workers of different maps for ever](bug-k105-endless-assignments.md)
@@ -753,8 +776,6 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [K121: a rare class that the legend lacks got no warning](bug-k121-rare-class-and-legend.md)
 - [K122: overlapping tiles of a VRT hid each other](bug-k122-tiles-that-hide-each-other.md)
 - [K125: a side file in another case was missed on a web server](bug-k125-side-file-in-capitals.md)
-- [Classes that JPEG made up were counted](bug-lossy-compression.md)
-- [A local `rank` once failed with a missing tree](bug-missing-tree.md)
 - [N101, Q101: `mesh_cbc` of a large region was wrong on an imported map](bug-n101-smaller-side.md)
 - [N102, E108: `whole_area_ha` held another measure, and `--at` or `--largest` failed](bug-n102-misplaced-column.md)
 - [N103: a region that is all background had no rows for the classes](bug-n103-all-background.md)
@@ -790,6 +811,9 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [N324: `focal` no longer judges its windows near the edge of the Earth](bug-n324-windows-near-the-earths-edge.md)
 - [N325: tiles that get their scale from a VRT of their list are said to have none](bug-n325-scale-from-a-lists-vrt.md)
 - [N326: `focal` underrates the distortion of small windows at the very edge of the Earth](bug-n326-small-windows-at-the-earths-edge.md)
+- [N401: on a rotated map, a patch's `bbox` was too large](bug-n401-bbox-on-a-rotated-map.md)
+- [N411: `focal` refused shares on equal-area maps that reach a pole](bug-n411-equal-area-maps-at-a-pole.md)
+- [N412: the summaries of `bbox` changed, but not the format's number](bug-n412-format-of-boxes.md)
 - [O101: a token never expired if control nodes of 0.3.0 made it](bug-o101-ignored-expiry.md)
 - [O102: back on 0.3.0, a pending `import --from` was done with a wrong map](bug-o102-misread-by-0.3.0.md)
 - [O103: a large set that 0.3.0 had restored crashed a control node](bug-o103-set-that-lost-its-flag.md)
@@ -816,6 +840,11 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [O306: `trash purge` failed for its own purge](bug-o306-purge-without-an-answer.md)
 - [O307: an interrupted backup leaves a partial file and the node's private keys](bug-o307-interrupted-backups.md)
 - [O308: `store check` misses a result's polygons on any grid but the first](bug-o308-unchecked-further-grids.md)
+- [O309: a plain job on a map of 0.3.0 was accepted, and then failed with a question](bug-o309-plain-job-on-an-earlier-import.md)
+- [O401: a cancelled Slurm job could leave its store and credentials](bug-o401-cancelled-slurm-job.md)
+- [O402: an interrupted `import` kept its upload for a day](bug-o402-interrupted-upload.md)
+- [O403: under Slurm, a node that crashed stayed down and lost its ledger](bug-o403-crashes-under-slurm.md)
+- [O404: `pip install` kept the program of 7bab56d9](bug-o404-pip-keeps-an-earlier-build.md)
 - [Q102: `change` read the later map by the earlier one's legend](bug-q102-legends-of-two-dates.md)
 - [Q103: three analyses, masks and zones counted a saved legend's no-data](bug-q103-saved-legends.md)
 - [Q104, H101: `job:ID` ended with the job's old map](bug-q104-regions-of-an-earlier-job.md)
@@ -826,7 +855,17 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [Q204: `--mmu-fill neighbour` did not end where equal small patches form long chains](bug-q204-chains-of-small-patches.md)
 - [Q205: a job with too many polygons as barriers got advice that could not help](bug-q205-advice-for-barriers.md)
 - [Q206: a cancel did not stop the sieve](bug-q206-cancelled-sieve.md)
+- [R301: Python and R had their own check of maps that they count one by one](bug-r301-copies-of-a-check.md)
+- [R302: `--geoparquet` beside a CSV table was ignored](bug-r302-geoparquet-beside-csv.md)
+- [R303: an island is asked about, though its legend names the sea](bug-r303-named-sea.md)
+- [R304: a VRT of netCDF-4 with `_Unsigned` cells was refused](bug-r304-unsigned-cells-in-a-list.md)
+- [R305: a warp to another CRS was refused for invalid cells that it does not show](bug-r305-warp-of-valid-cells.md)
 - [R306: zones in a folder of tiles are refused](bug-r306-zones-in-a-folder.md)
+- [R307: a lost answer left a second token](bug-r307-token-whose-answer-is-lost.md)
+- [R309: on a full store, Python and the page got no list of maps](bug-r309-lists-on-a-full-store.md)
+- [R310: two visitors' long queries held up the other visitors' large ones (open in part)](bug-r310-two-long-visitors.md)
+- [R401: a revoked token went on working while the store's folder was away](bug-r401-withdrawals-without-the-folder.md)
+- [R404: pending jobs that run after an upgrade, although they would now be refused](bug-r404-pending-jobs-that-still-run.md)
 - [S101, K102: on a bucket, `import --from` confirmed a map with a damaged pack](bug-s101-damaged-pack-copied.md)
 - [S102: a side file that seemed absent for a moment was left out for good](bug-s102-side-file-absent-for-a-moment.md)
 - [S103: a control node with a wrong clock failed imports from a bucket](bug-s103-wrong-clock.md)
@@ -847,20 +886,22 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [S207: an import failed with the former error of a `credential_process`](bug-s207-former-error.md)
 - [S208: an object with a key of over 1,016 bytes could not be imported](bug-s208-long-keys.md)
 - [S210: back on 0.3.0, `jobs` failed if a job had been pending in the upgrade](bug-s210-unlisted-jobs.md)
-- [S311: items expired from the trash while a bucket took no writes](bug-s311-store-without-writes.md)
 - [S311: an item expires from the trash, and is collected, while a bucket that takes no writes lets nobody restore it](bug-s311-trash-without-writes.md)
-- [S312: after a restore, a long request that was duly collected is called a loss, and a whole copy of the store is refused](bug-s312-collected-request.md)
+- [S311: items expired from the trash while a bucket took no writes](bug-s311-store-without-writes.md)
 - [S312, S313: what was duly collected since a backup was called a loss](bug-s312-collected-since-a-backup.md)
+- [S312: after a restore, a long request that was duly collected is called a loss, and a whole copy of the store is refused](bug-s312-collected-request.md)
 - [S313: after a restore, an expired result that was duly collected is called a loss, and a whole copy of the store is refused](bug-s313-collected-result.md)
 - [S314: with three control nodes, a damaged picture kept a map from being restored as a copy](bug-s314-copy-without-a-picture.md)
 - [S314: with three control nodes, one damaged picture keeps a map from being restored as a copy](bug-s314-damaged-picture.md)
 - [S315: Behind a proxy that compresses, one break failed a download](bug-s315-downloads-behind-a-compressor.md)
 - [S316: `result` does not ask again for a cut result of a grid that has no length](bug-s316-cut-result.md)
+- [S411: `tokens revoke` and `trash purge` sent nothing while the store's folder was away](bug-s411-commands-without-the-folder.md)
+- [S412: the receipts of tokens could fill the ledger](bug-s412-receipts-of-tokens.md)
+- [S413: a refusal that was cut off was not asked for again](bug-s413-cut-refusal.md)
+- [Some options were passed over in silence, and some jobs were accepted only to fail](bug-idle-options.md)
 - [T101: a unit test of the shared memory limit failed by chance](bug-t101-race-in-a-test-of-memory.md)
 - [T102: the tests' S3 server now and then did not start](bug-t102-ceph-that-did-not-start.md)
 - [T103: the other tests that came and went](bug-t103-tests-that-come-and-go.md)
-- [An import failed at once if STS was busy at a node's first search for keys](bug-throttled-first-keys.md)
-- [Items expired from the trash while they could not be restored](bug-trash-that-cannot-be-restored.md)
 - [U101: netCDF in the form of ESA CCI was read as all no-data](bug-u101-unsigned-netcdf.md)
 - [U102, C115: `change` paired codes that the two maps name differently](bug-u102-names-of-two-dates.md)
 - [U103: tiles that name a code differently were joined](bug-u103-names-of-tiles.md)
@@ -869,14 +910,13 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [U107: a map and its copy did not lie on the same grid](bug-u107-order-of-axes.md)
 - [U109, U108: zones were not read as maps are](bug-u109-zones-and-the-reader-of-maps.md)
 - [U110: a VRT joined tiles that name a code differently](bug-u110-names-in-a-vrt.md)
-- [An upload whose node died while opening it used up its user's room](bug-untold-uploads.md)
 - [W101: Compare paired unrelated classes by their codes](bug-w101-false-pairs.md)
 - [W102: A moving window dropped the form's circle, edits, mask and mapping unit](bug-w102-dropped-options.md)
 - [W103: After Sign out, another tab still showed a private result](bug-w103-other-tabs.md)
 - [W104: A moving window or a change ran on a replaced map](bug-w104-replaced-maps.md)
 - [W105: A dead control node was shown as up](bug-w105-dead-node-up.md)
-- [W106: a window counted another place in a year that has another grid](bug-w106-one-place.md)
 - [W106: The page sent cells to years that have another grid](bug-w106-the-pages-places.md)
+- [W106: a window counted another place in a year that has another grid](bug-w106-one-place.md)
 - [W107: Changing a class rewrote the rules for other years' classes](bug-w107-rules-of-other-years.md)
 - [W108: With a road drawn, the patch card showed only an error](bug-w108-card-beside-a-road.md)
 - [W109: Fourteen plantings were lost on Back](bug-w109-lost-plantings.md)
@@ -884,3 +924,13 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [W111: The patch card named the wrong class after a mapping unit](bug-w111-cards-class.md)
 - [W112: A link did not notice a replaced mask](bug-w112-replaced-mask.md)
 - [W113: Five smaller faults in drawing](bug-w113-faults-in-drawing.md)
+- [W401: Changing a colour in the page's legend made a class of its no-data](bug-w401-edited-legend.md)
+- [W402, W403, R403, W411: the page mixed a result with a newer mask or set](bug-w402-replaced-masks-and-sets.md)
+- [W404, R402: Compare paired unrelated codes](bug-w404-pairs-of-bare-codes.md)
+- [W405: six smaller faults of the page](bug-w405-smaller-faults-of-the-page.md)
+- [W406: a `.vat.dbf` that was dropped with its map was ignored](bug-w406-dropped-attribute-table.md)
+- [W407: the patch card showed only an error](bug-w407-cards-with-only-an-error.md)
+- [W412: a job's card uses a legend that was saved later](bug-w412-legends-saved-later.md)
+- [W413: a new colour made a class of another year's no-data](bug-w413-legends-of-other-years.md)
+- [W414: a series lacked the year that had a second edition](bug-w414-second-editions.md)
+- [W415: a legend of colours lifted the refusal of conflicting names](bug-w415-legends-of-colours.md)
