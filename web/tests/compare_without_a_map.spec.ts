@@ -1,0 +1,24 @@
+// Which classes are set side by side once a job's map is gone.
+import { expect } from "@playwright/test";
+import { test } from "./cluster";
+import { addMap, doneJob, stripes } from "./small_maps";
+
+test("W416: a deleted map's only counted class is not paired with another product's", async ({
+  page,
+  cluster,
+}) => {
+  addMap(cluster, "bare-worldcover", stripes(10, 20, 30, 40, 50, 80, 90));
+  addMap(cluster, "bare-nlcd", stripes(11, 21, 41, 42, 81, 82, 90));
+  const whole = doneJob(cluster, "bare-worldcover");
+  const wetland = doneJob(cluster, "bare-nlcd", "--window=90,0,10,100");
+  const rowsOf90 = async () => {
+    const rows = page.getByLabel("Class by class").locator("tbody tr", { hasText: "Class 90" });
+    await rows.first().waitFor();
+    return rows.count();
+  };
+  await cluster.signIn(page, `jobs/${whole}/${wetland}`);
+  expect(await rowsOf90(), "while both maps exist").toBe(2);
+  cluster.run("maps", "delete", "bare-nlcd");
+  await page.reload();
+  expect(await rowsOf90(), "once one is gone").toBe(2);
+});
