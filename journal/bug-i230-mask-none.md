@@ -10,4 +10,4 @@ Caused by the fix of [I311](bug-i311-masks-beneath-a-vrt.md), and noted by its a
 
 **Test.** `test_a_vrt_unmasks_a_file_*` in tests/cli/test_sound_vrts.py.
 
-**Cost.** If a file gets its mask after `gdal_translate` made its VRT, the VRT ignores the mask, as it does in GDAL. The two VRTs have the same bytes.
+**Cost.** If a file got its mask after `gdal_translate` made its VRT, the VRT ignored the mask, since the two VRTs have the same bytes. That is [I414](bug-i414-vrt-without-its-mask.md), whose fix asks about both: `--nodata none` now unmasks.

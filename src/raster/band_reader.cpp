@@ -13,7 +13,6 @@
 #include "raster/crs/georeference.h"
 #include "raster/source_limits.h"
 #include "raster/stated_length.h"
-#include "raster/vrt/vrt_band.h"
 #include "raster/whole_file.h"
 
 namespace patchcensus {
@@ -128,7 +127,6 @@ void BandReader::adopt(const TileReading& listed, const RasterOptions& options) 
   map_name_ = listed.list_name;
   hidden_ = listed.hidden;
   hide(listed.made_up);
-  if (listed.may_unmask && !listed.uses_mask && has_mask_band(band_)) mask_ = nullptr;
   signed_ |= listed.has_signed_bytes && !has_wide_values() && !is_declared_unsigned(band_);
   reclass_ = listed.reclass;
   left_out_ = reclass_.empty() ? 0 : UINT8_MAX;

@@ -27,7 +27,6 @@ struct TileReading {
   std::vector<Doubt> doubts;
   std::optional<double> hidden;  // Lower tiles show through it, even if --nodata makes it a class.
   bool uses_mask = false;
-  bool may_unmask = false;  // As in vrt/vrt_band.h.
   bool has_signed_bytes = false;
   Reclass reclass;
   std::vector<Rect> made_up;  // For BandReader::hide.

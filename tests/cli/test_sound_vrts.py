@@ -29,7 +29,7 @@ def test_tiles_that_are_resampled_to_an_aligned_grid_have_the_cells_of_a_warp(an
 @pytest.mark.parametrize("options, scale", [("", 1), ("-tr 15 15", 4)])
 def test_a_vrt_unmasks_a_file_only_if_it_was_told_to(any_cli, options, scale):
     shell(f"gdal_translate {options} -mask none {masked()} bare.vrt && gdal_translate {options} -b 1 it.tif same.vrt")
-    assert cells_by_class(any_cli, "bare.vrt") == counts(LAND.repeat(scale))
+    assert cells_by_class(any_cli, "bare.vrt", "--nodata", "none") == counts(LAND.repeat(scale))
     assert cells_by_class(any_cli, "same.vrt") == counts(LAND[HAS_DATA].repeat(scale))
     shell("gdalwarp -dstalpha it.tif alpha.tif && gdal_translate -b 1 alpha.tif first.vrt")
     shell("gdalbuildvrt -separate stack.vrt it.tif it.tif && gdal_translate -b 2 stack.vrt second.vrt && gdal_translate stack.vrt copy.vrt")

@@ -72,25 +72,6 @@ Result<> check_masked_cells_are_clear(const VrtMember& member, GDALRasterBandH b
   });
 }
 
-Result<> check_gaps_stay_out(const VrtMember& member, const Conversion& into,
-                             GDALRasterBandH band) {
-  const RasterOptions& options = Snapshot::current()->options();
-  GDALRasterBandH mask =
-      into.drops_mask && !(member.may_unmask && has_mask_band(band)) ? mask_of(band) : nullptr;
-  if (mask == nullptr && into.drops_nodata && nodata_of(band)) mask = GDAL(GDALGetMaskBand)(band);
-  if (mask == nullptr || options.nodata == no_data) return {};
-  return check_each_value(band, mask, Among::masked, member, [&](double value) -> Result<> {
-    const bool is_left_out = std::isnan(value) || std::ranges::count(into.left_out, value) > 0 ||
-                             value == options.nodata || options.fill.covers(value);
-    if (is_same_value(value, member.hidden) || (into.keeps_values && is_left_out)) return {};
-    return fail(Problem::bad_input,
-                "The cells of {} that have no data would count as class {}, since its VRT drops "
-                "its mask or its no-data value; name that file itself, or make the VRT with "
-                "gdalwarp -dstnodata VALUE.",
-                shown_name_of(member.path), value);
-  });
-}
-
 // No lower member shows through the cells that --fill, --nodata or a VRT leaves out afterwards.
 Result<> check_fill_is_clear(const VrtMember& member, const Conversion& into,
                              GDALRasterBandH band) {
@@ -138,6 +119,32 @@ Error exposed_nodata(const VrtMember& member) {
                   "no data; to join tiles, use gdalbuildvrt and no function, and to compute "
                   "cells, use gdal_calc.py, which keeps no-data.",
                   Snapshot::current()->name(), shown_name_of(member.path))};
+}
+
+Result<> check_gaps_stay_out(const VrtMember& member, const Conversion& into,
+                             GDALRasterBandH band) {
+  const RasterOptions& options = Snapshot::current()->options();
+  GDALRasterBandH mask = into.drops_mask ? mask_of(band) : nullptr;
+  if (mask == nullptr && into.drops_nodata && nodata_of(band)) mask = GDAL(GDALGetMaskBand)(band);
+  if (mask == nullptr || options.nodata == no_data) return {};
+  return check_each_value(band, mask, Among::masked, member, [&](double value) -> Result<> {
+    const bool is_left_out = std::isnan(value) || std::ranges::count(into.left_out, value) > 0 ||
+                             value == options.nodata || options.fill.covers(value);
+    if (is_same_value(value, member.hidden) || (into.keeps_values && is_left_out)) return {};
+    if (into.drops_mask && member.may_unmask && has_mask_band(band)) {
+      return fail(Problem::bad_input,
+                  "{} has a mask that its VRT lacks, so masked cells would count as class {}; to "
+                  "leave them out, name that file itself, or make the VRT with gdalwarp -dstnodata "
+                  "VALUE, and to count them, pass --nodata none (with --fill VALUE for a no-data "
+                  "value), or copy the file with gdal_translate -mask none FILE bare.tif.",
+                  shown_name_of(member.path), value);
+    }
+    return fail(Problem::bad_input,
+                "The cells of {} that have no data would count as class {}, since its VRT drops "
+                "its mask or its no-data value; name that file itself, or make the VRT with "
+                "gdalwarp -dstnodata VALUE.",
+                shown_name_of(member.path), value);
+  });
 }
 
 Result<> check_values(const VrtMember& member, const Conversion& into, GDALDatasetH dataset) {

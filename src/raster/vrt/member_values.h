@@ -31,6 +31,11 @@ struct Conversion {
 // For a member that has no data in some cell, beneath a pixel function that `exposes_nodata`.
 [[nodiscard]] Error exposed_nodata(const VrtMember& member);
 
+// The part of check_values() that asks about a dropped mask or no-data value. `band` is the
+// member's.
+[[nodiscard]] Result<> check_gaps_stay_out(const VrtMember& member, const Conversion& into,
+                                           GDALRasterBandH band);
+
 [[nodiscard]] Result<> check_values(const VrtMember& member, const Conversion& into,
                                     GDALDatasetH dataset);
 

@@ -6,6 +6,7 @@
 #include "raster/blocks.h"
 #include "raster/files/snapshot.h"
 #include "raster/vrt/computed_vrt.h"
+#include "raster/vrt/member_values.h"
 #include "raster/vrt/other_mosaics.h"
 #include "raster/vrt/sources.h"
 
@@ -148,7 +149,6 @@ class TileLister {
         member.has_place && !list.marks_gaps && !options_.says_what_zero_is();
     tile.reading.band = member.band;
     tile.reading.uses_mask |= member.uses_mask;
-    tile.reading.may_unmask = member.may_unmask;
     if (list.has_nodata_of_a_member && !is_same_value(member.hidden, list.nodata) &&
         options_.nodata != list.nodata) {
       handle_foreign_nodata(*list.nodata, member, tile.reading);
@@ -198,6 +198,10 @@ Result<BandReader> open_tile(const Listed& tile, const TilePlace& place, size_t 
   TRY_ASSIGN(BandReader reader, BandReader::open(tile.member.path, files.options(), &tile.reading));
   const auto check = [&]() -> Result<> {
     TRY(check_header(tile.member, reader.dataset()));
+    if (tile.member.may_unmask && !tile.reading.uses_mask && has_mask_band(reader.band())) {
+      const Conversion into{.drops_mask = true, .left_out = tile.reading.nodata};
+      TRY(check_gaps_stay_out(tile.member, into, reader.band()));
+    }
     return meanings.add(reader.band(), tile.member.path);
   };
   TRY(files.check_once(fmt::format("tile {}", number), check));
