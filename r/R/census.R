@@ -9,7 +9,13 @@ metrics_from <- function(x, options, own_edge_depth = FALSE) {
   files <- files_matching(x)
   maps <- if (is.null(files)) layers_of(x) else as.list(files)
   if (length(maps) == 0) refuse("Give at least one map.")
-  jobs <- each_of_series(if (own_edge_depth) maps else in_fewest_commands(maps, options), options, own_edge_depth, run_job)
+  count <- function(maps) each_of_series(maps, options, own_edge_depth, run_job)
+  together <- if (own_edge_depth) maps else in_fewest_commands(maps, options)
+  jobs <- tryCatch(count(together), patchcensus_error = function(error) {
+    # A cluster limits what one request may hold.
+    if (length(together) == length(maps) || !grepl("send several", conditionMessage(error))) stop(error)
+    count(maps)
+  })
   table <- metrics_by_layer(jobs, keeps_names = length(maps) == 1 || !is.null(files), maps)
   # The program names layers only if it is given several maps.
   if (!is.null(files) && is.numeric(table$layer)) table$layer <- stems_of(files)[table$layer]

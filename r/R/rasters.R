@@ -45,7 +45,7 @@ as_stars_means_it <- function(proxy) {
   }
   read <- stars::st_as_stars(without_misread_tables(proxy))
   for (name in names(Filter(is.integer, unclass(read)))) {
-    check_are_no_positions(read[[name]], unclass(first_cell_of(files[1])), is_from_a_file = TRUE)
+    check_are_no_positions(read[[name]], unclass(first_cell_of(files[1])), is_from_a_file = FALSE)
   }
   has_files_crs <- identical(sf::st_crs(proxy), sf::st_crs(fresh))
   if (has_files_crs) with_files_kilometres(read, files[1], fresh) else read

@@ -35,7 +35,7 @@ check_steps_kept_classes <- function(x) {
 # A file's own numbers are never integers in stars.
 check_are_no_positions <- function(cells, origins, is_from_a_file) {
   if (any(cells < 1, na.rm = TRUE)) return()
-  if (if (length(origins) > 0) any(vapply(origins, is.factor, NA)) else is_from_a_file) {
+  if (is_from_a_file || any(vapply(origins, is.factor, NA))) {
     refuse("Steps such as aperm() number the classes of a factor afresh, and this stars map may hold such numbers; ",
            "give its file. If they are its classes, confirm that with x * 1.")
   }

@@ -76,3 +76,13 @@ def test_r_has_a_clusters_maps_judged_too(r_package, shared_cluster, signed_in):
     """)
     assert with_program == 3 * [3 * ["counts cells"] + 7 * ["1, 2"]]
     assert without == ["counts cells"] + 5 * ["was not found"] + 4 * ["1, 2"]
+
+
+def test_c412_r_counts_a_list_on_more_grids_than_one_request_takes(r_package, shared_cluster, signed_in):
+    for number in range(9):
+        write_map(f"site{number}.tif", halves()[:90 + number])
+        shared_cluster.run("import", f"site{number}.tif", "--name", f"site{number}")
+    assert in_r(f"""
+        plot <- sf::st_as_sfc(sf::st_bbox(setNames(c{PLOT}, c("xmin", "ymin", "xmax", "ymax")), crs = 32632))
+        census(lapply(paste0("site", 0:8), cluster_map), regions = plot, metrics = "ta")$value
+    """) == 9 * [25]

@@ -64,3 +64,12 @@ def test_a_mosaic_whose_tiles_are_gone_equals_a_map_that_was_only_opened():
 @pytest.mark.parametrize("file", [pytest.param("plain.tif", marks=pytest.mark.control), "coloured.tif"])
 def test_c216_such_a_mosaic_keeps_its_classes_or_is_refused(file):
     assert in_r(MAPS + f'areas(setNames(st_mosaic(read_stars("{file}")), "cover"))') in ("refused", WHOLE)
+
+
+def test_c411_numbers_that_were_derived_from_a_factor_do_not_clear_its_positions():
+    assert in_r(MAPS + """
+        x <- read_stars("coloured.tif")
+        forest <- (x == "2") * 1
+        x <- st_flip(x, 1)
+        areas(x)
+    """) == "refused"
