@@ -1,0 +1,88 @@
+"""Maps that the clients should judge as the program does, and tables that should fit its maps."""
+
+import numpy as np
+import pytest
+import rasterio
+
+from .test_client_options import signed_in  # noqa: F401
+from .test_steps_in_stars import MAPS
+from .test_what_objects_know import X, Y, halves, in_r, write_map
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+LISTS = [
+    pytest.param('list("a.tif", "b.tif")', id="files", marks=pytest.mark.control),
+    pytest.param('list(cluster_map("a"), cluster_map("b"))', id="cluster"),
+    pytest.param('list(cluster_map("a"), "b.tif")', id="mixed"),
+]
+
+
+def control(value):
+    return pytest.param(value, marks=pytest.mark.control)
+
+
+@pytest.fixture
+def plain_map(r_package):
+    write_map("plain.tif", np.repeat(np.uint8([1, 2, 9, 255]), 2500).reshape(100, 100))
+
+
+@pytest.mark.parametrize("maps", LISTS)
+def test_c413_a_group_needs_maps_that_name_its_code_alike(maps, r_package, shared_cluster, signed_in):
+    for name, first, second in ("a", "forest", "town"), ("b", "town", "forest"):
+        write_map(f"{name}.tif", halves())
+        with rasterio.open(f"{name}.tif", "r+") as file:
+            file.update_tags(1, CLASS_21=first, CLASS_41=second)
+        shared_cluster.run("import", f"{name}.tif", "--name", name, "--overwrite")
+    assert "name their classes differently" in in_r(f"""
+        tryCatch(toString(patch_table({maps}, group = list(wood = 21))$layer), patchcensus_error = conditionMessage)
+    """)
+
+
+@pytest.mark.parametrize("maps", LISTS)
+def test_c413_regions_without_a_crs_need_maps_of_one_crs(maps, r_package, shared_cluster, signed_in):
+    for name, epsg in ("a", 32632), ("b", 32633):
+        write_map(f"{name}.tif", halves(), epsg=epsg)
+        shared_cluster.run("import", f"{name}.tif", "--name", name, "--overwrite")
+    assert "differ in their CRS" in in_r(f"""
+        plot <- sf::st_as_sfc(sf::st_bbox(c(xmin = {X}, ymin = {Y - 500}, xmax = {X + 500}, ymax = {Y})))
+        tryCatch(toString(patch_table({maps}, regions = plot)$layer), patchcensus_error = conditionMessage)
+    """)
+
+
+@pytest.mark.parametrize("west", [control(X - 5000), X + 100], ids=["apart", "overlapping"])
+def test_c414_an_array_is_counted_beside_an_unrelated_cube(west, in_python):
+    assert in_python(f"""
+        import affine, rioxarray, xarray
+        steps, centres = np.arange(20.0), 5 + 10 * np.arange(100.0)
+        cube = xarray.DataArray(np.zeros((20, 20)), dict(y={Y} - steps, x={west} + steps, epsg=32632), ("y", "x"),
+                                attrs=dict(transform=affine.Affine(1, 0, {west}, 0, -1, {Y})))
+        cells = np.repeat(np.uint8([21, 41]), 5000).reshape(100, 100)
+        land = xarray.DataArray(cells, dict(y={Y} - centres, x={X} + centres), ("y", "x")).rio.write_crs(32632)
+        answer = unless_refused(lambda: patchcensus.run(land, nodata=255, metrics=["ca"]).classes["ca"].tolist())
+    """) == [50, 50]
+
+
+@pytest.mark.parametrize("file", [control("coloured.tif"), "coloured.vrt"])
+def test_c414_numbers_from_a_factor_are_not_taken_for_a_mosaic(file, plain_map):
+    assert in_r(MAPS + f"""
+        sf::gdal_utils("buildvrt", "coloured.tif", "coloured.vrt")
+        x <- read_stars("{file}")
+        areas((x == "2") * 1)
+    """) == {"0": 50, "1": 25}
+
+
+@pytest.mark.parametrize("table", [control("patch_polygons"), "lsm_p_area"])
+def test_c415_a_table_of_patches_has_the_ids_of_their_map(table, r_package):
+    write_map("land.tif", np.repeat(np.uint8([41, 21, 41]), [2000, 3000, 5000]).reshape(100, 100))
+    assert in_r(f"""
+        patches <- {table}("land.tif")
+        patches$class[match(terra::values(patch_map("land.tif"))[c(1, 2001, 5001)], patches$id)]
+    """) == [41, 21, 41]
+
+
+@pytest.mark.parametrize("step", [control("NULL"), "forest * 1"])
+def test_c416_derived_numbers_do_not_clear_a_comparison(step, plain_map):
+    assert in_r(MAPS + f"""
+        forest <- read_stars("named.tif") == "forest"
+        other <- {step}
+        areas(forest)
+    """) in ("refused", {"0": 50, "1": 25})
