@@ -10,7 +10,9 @@ The two outvote the third, which is called damaged and copies the damage. The ma
 **What was weighed first.** A member could hash an earlier revision again, and so see that its own data has changed. But a compaction ends that proof, and the leader's copy and the sound member would then differ one against one, which nobody may rejoin.
 Denying a vote to a member that was sent a snapshot ends in the same tie. Putting the key again would mend the leader, but changes a revision that users hold.
 
-**Fix.** The evidence must reach the copy too, so it has to be in the database (`ledger/counters.h`).
+**It is open.** We built the fix below, and undid it, since it caused [S414](bug-s414-stalled-repair.md), which is worse. It is kept as [a patch](rivals/flipped-counters.patch), with its further tests.
+
+**The fix that was tried.** The evidence must reach the copy too, so it has to be in the database (`ledger/counters.h`).
 
 - Two records of one key check each other: the same first revision, and one more put. That covers all that was put since the last compaction.
 - For older records, each node keeps checksums of the counters in the file `counters`, renewed at every fifth audit if the members agree. When they differ in such a record, it enters the wrong form's checksum in the ledger.
@@ -27,4 +29,4 @@ Members with either sign no longer outvote a sound one. Three rules keep this fr
 Each renewal lists the ledger's keys. Three idle nodes with about 2,000 tokens took 12.8, 12.5 and 12.2 s of processor time in 45 s. Without the fix, side by side on the same busy cores, they took 12.0, 12.6 and 12.5 s. A large ledger was not timed.
 The node's folder has a new file, and the ledger a new prefix, `miscounted/`, which earlier releases do not read.
 
-**What is left.** If a record is put, compacted and flipped between two renewals of the file, nothing says which form is right, and the majority wins as before. So it does if no node has kept its file.
+**What it left.** If a record is put, compacted and flipped between two renewals of the file, nothing says which form is right, and the majority wins as before. So it does if no node has kept its file.

@@ -3,7 +3,6 @@
 #include <unordered_set>
 
 #include "ledger/bolt_file.h"
-#include "ledger/etcd_record.h"
 #include "ledger/keys.h"
 #include "ledger/protobuf.h"
 #include "ledger/raft_log.h"
@@ -12,7 +11,14 @@
 namespace patchcensus {
 namespace {
 
-using namespace etcd_record;
+// The bucket "key" maps  revision (8 bytes) | '_' | step (8 bytes)  to a record with these fields.
+// The key of a removal ends in a further 't', and its record has only the first field.
+constexpr size_t revision_key_bytes = 17;
+constexpr size_t key_field = 1;
+constexpr size_t created_field = 2;
+constexpr size_t revision_field = 3;
+constexpr size_t puts_field = 4;  // How often the key has been put since it was made.
+constexpr size_t value_field = 5;
 
 uint64_t revision_in(std::string_view key) {
   return __builtin_bswap64(Reader(key).fixed<uint64_t>());

@@ -3,7 +3,7 @@
 // These checks find a flipped bit in any key or value, and in nearly all of what surrounds them.
 // They cannot judge a few of etcd's own counters, such as the revision that created a key, or a
 // removal that now names another key that exists. Those are left to the comparison between members
-// (comparison.h), and to counters.h.
+// (comparison.h).
 #pragma once
 
 #include <filesystem>

@@ -4,9 +4,6 @@
 // its own database, and one that fails is damaged. So is one that differs from a majority, but only
 // if the majority's data passes the same check: two members can hold the same damage, if one has
 // sent the other a snapshot.
-//
-// Members whose only damage is in etcd's counters (ledger/counters.h) outvote no sound one either.
-// But they leave only if a repair can follow, and come back if it does not.
 #pragma once
 
 #include <functional>
@@ -16,9 +13,7 @@
 #include <string>
 #include <vector>
 
-#include "ledger/comparison.h"
 #include "ledger/etcd_gateway.h"
-#include "ledger/witness.h"
 #include "node/config.h"
 
 namespace patchcensus {
@@ -26,8 +21,7 @@ namespace patchcensus {
 class LedgerAudit {
  public:
   // `damage_seen` says whether an answer has been disputed since it was last called.
-  LedgerAudit(const Config& config, size_t node, const Witness& witness,
-              std::function<bool()> damage_seen);
+  LedgerAudit(const Config& config, size_t node, std::function<bool()> damage_seen);
 
   // Returns once a stop is asked for.
   void run(const std::stop_token& stop);
@@ -36,28 +30,17 @@ class LedgerAudit {
   [[nodiscard]] std::optional<std::string> damage_of(uint64_t member_id) const;
 
  private:
-  enum class Copy : uint8_t { sound, miscounted };
-
-  struct Damage {
-    std::string phrase;
-    std::chrono::steady_clock::time_point until = std::chrono::steady_clock::time_point::max();
-  };
-
-  [[nodiscard]] Comparison compare(bool saves_counters) const;
-  [[nodiscard]] std::optional<Damage> find_damage(const Comparison& comparison) const;
-  [[nodiscard]] bool can_be_repaired(const Comparison& comparison) const;
-  [[nodiscard]] Result<Copy> check_copy_of(size_t member) const;
+  [[nodiscard]] std::optional<std::string> find_damage(bool suspicious) const;
+  [[nodiscard]] Result<> check_copy_of(size_t member) const;
 
   const Config& config_;
   const size_t node_;
-  const Witness& witness_;
-  const std::filesystem::path counters_file_;
   const std::function<bool()> damage_seen_;
   const std::vector<EtcdGateway> members_;
 
   mutable std::mutex mutex_;
   uint64_t damaged_id_ = 0;  // A member that rejoins gets a new id, and so a clean record.
-  std::optional<Damage> damage_;
+  std::optional<std::string> damage_;
 };
 
 }  // namespace patchcensus

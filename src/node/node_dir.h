@@ -10,7 +10,6 @@
 //     restored/  a restored ledger, until it takes over the store (backup.h)
 //     founding/  briefly, a copy from which the ledger is founded anew (founding.h)
 //     audit.db   briefly, a copy of a ledger that is being checked for damage
-//     counters   etcd's, as of a time when the members agreed (ledger/counters.h)
 //     engine/    the NATS server's, of which nothing needs keeping
 //     cache/     a worker's copies of stored objects
 #pragma once

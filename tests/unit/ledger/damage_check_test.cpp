@@ -4,7 +4,6 @@
 #include <fstream>
 
 #include "ledger/bolt_file.h"
-#include "ledger/counters.h"
 #include "ledger/etcd.h"
 #include "ledger/protobuf.h"
 #include "ledger/sealed_value.h"
@@ -103,21 +102,6 @@ TEST_F(DamageCheck, FindsAFlipInTheCountersOfAKeyThatWasPutOnce) {
   }
 }
 
-TEST_F(DamageCheck, TwoRecordsOfAKeyCheckEachOthersCounters) {
-  Etcd client = server.patient_client();
-  for (const char* name : {"zebra", "other", "zebra"})
-    ASSERT_TRUE(client.transact({.puts = {{name, "1"}}}));
-  defragment();
-  server.kill();
-  const size_t place = read_file(database).value().find("zebra\x10\x02\x18\x04");
-  for (const int field : {6, 10}) {  // The first revision, and the count of puts.
-    ASSERT_FALSE(has_wrong_counters(database).value());
-    flip(database, static_cast<std::streamoff>(place) + field, 0);
-    EXPECT_TRUE(has_wrong_counters(database).value()) << field;
-    flip(database, static_cast<std::streamoff>(place) + field, 0);
-  }
-}
-
 TEST_F(DamageCheck, ACompactionOrAKillIsNoDamage) {
   for (int round = 0; round < 3; ++round) {
     fill();
@@ -126,7 +110,6 @@ TEST_F(DamageCheck, ACompactionOrAKillIsNoDamage) {
     server.kill();
     const auto checked = check_member_files(server.data_dir());
     EXPECT_TRUE(checked) << checked.error().message;
-    EXPECT_FALSE(has_wrong_counters(database).value());
     server.start();
   }
 }
