@@ -18,7 +18,10 @@ def test_h323_no_data_of_purged_zones_is_no_zone(new_cluster, program_of_7bab56d
     if is_purged:
         cluster.run("trash", "purge", version)
     releases.upgrade()
-    if cluster.wait(job)["state"] == "done":
+    status = cluster.wait(job)
+    if status["state"] == "failed":
+        assert "zones" in status["reason"] and "again" in status["reason"], status["reason"]
+    else:
         assert [each["region"] for each in ask(cluster, "GET", f"/v1/jobs/{job}/result").json()["regions"]] == list("1234")
 
 
