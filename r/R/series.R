@@ -11,15 +11,19 @@ each_of_series <- function(maps, options, own_edge_depth, count) {
       stop(replace(error, "message", paste0("The map ", number, ": ", conditionMessage(error))))
     })
   }
-  jobs <- lapply(seq_along(maps), function(number) {
-    about_map(number, count(maps[[number]], structure(options, series = flags)))
-  })
+  is_remote <- vapply(maps, inherits, NA, "cluster_map")
+  jobs <- vector("list", length(maps))
+  # A cluster's maps come first, so that the program compares the others with them.
+  for (number in order(!is_remote)) {
+    jobs[[number]] <- about_map(number, count(maps[[number]], structure(options, series = flags)))
+    if (is_remote[number] && !all(is_remote)) note_grid(maps[[number]], jobs[[number]]$result, file)
+  }
   runs <- lapply(jobs, function(job) results_in(job$result)[[1]]$run)
   if (length(unique(lapply(runs, function(run) run$map[c("transform", "crs")]))) == 1) return(jobs)
-  for (number in which(vapply(maps, inherits, NA, "cluster_map"))) {
+  for (number in which(is_remote)) {
     job <- job_as_asked(runs[[number]]$job, options, own_edge_depth)
     if (is.null(job)) next
-    writeBin(c(bytes_in(file), grid_on_cluster(maps[[number]], jobs[[number]]$result)), file)
+    note_grid(maps[[number]], jobs[[number]]$result, file)
     about_map(number, call_program(c("series", flags, "--job", to_json(job))))
   }
   jobs
@@ -54,7 +58,8 @@ job_as_asked <- function(fitted, options, own_edge_depth) {
 }
 
 # In the form in which the program notes a map. The cluster has compared any further layers with the first.
-grid_on_cluster <- function(map, result) {
+note_grid <- function(map, result, file) {
   path <- paste0("/v1/maps/", c(names(results_in(result)), map$name)[1])
-  jsonlite::base64_dec(ask(map$cluster, paste0(path, "/", ask(map$cluster, path)$version, "/layout"))$grid)
+  grid <- jsonlite::base64_dec(ask(map$cluster, paste0(path, "/", ask(map$cluster, path)$version, "/layout"))$grid)
+  writeBin(c(bytes_in(file), grid), file)
 }

@@ -12,7 +12,8 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 LISTS = [
     pytest.param('list("a.tif", "b.tif")', id="files", marks=pytest.mark.control),
     pytest.param('list(cluster_map("a"), cluster_map("b"))', id="cluster"),
-    pytest.param('list(cluster_map("a"), "b.tif")', id="mixed"),
+    pytest.param('list(cluster_map("a"), "b.tif")', id="mixed", marks=pytest.mark.control),
+    pytest.param('list("a.tif", cluster_map("b"))', id="mixed_file_first", marks=pytest.mark.control),
 ]
 
 
@@ -46,6 +47,15 @@ def test_c413_regions_without_a_crs_need_maps_of_one_crs(maps, r_package, shared
         plot <- sf::st_as_sfc(sf::st_bbox(c(xmin = {X}, ymin = {Y - 500}, xmax = {X + 500}, ymax = {Y})))
         tryCatch(toString(patch_table({maps}, regions = plot)$layer), patchcensus_error = conditionMessage)
     """)
+
+
+def test_a_file_and_a_clusters_map_that_agree_keep_their_order(r_package, shared_cluster, signed_in):
+    for name, rows in ("a", 100), ("b", 50):
+        write_map(f"{name}.tif", halves()[:rows])
+        with rasterio.open(f"{name}.tif", "r+") as file:
+            file.update_tags(1, CLASS_21="forest", CLASS_41="town")
+    shared_cluster.run("import", "b.tif", "--name", "b", "--overwrite")
+    assert in_r('patch_table(list("a.tif", cluster_map("b")), group = list(wood = 21))$area_ha') == [50, 25]
 
 
 @pytest.mark.parametrize("west", [control(X - 5000), X + 100], ids=["apart", "overlapping"])
