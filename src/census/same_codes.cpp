@@ -68,7 +68,8 @@ Json saved_legend_of(const CodedMap& map) {
 // Of the codes that the map may hold.
 Legend names_in(const CodedMap& map) {
   Legend names = map.info.legend;
-  for (const auto& [code, style] : legend_from(saved_legend_of(map))) {
+  const Json saved = map.passed_over.empty() ? saved_legend_of(map) : Json::parse(map.passed_over);
+  for (const auto& [code, style] : legend_from(saved)) {
     if (!style.name.empty()) names[code] = style;
   }
   std::erase_if(names, [&](const auto& each) {

@@ -15,6 +15,7 @@ struct CodedMap {
   std::span<const Code> classes;
   bool has_all_classes = true;    // Otherwise they are a sample's, or none.
   std::string_view saved_legend;  // As in a MapRecord, if the job takes it.
+  std::string_view passed_over;   // That legend, if the job has another. Its names still count.
 };
 
 [[nodiscard]] CodedMap codes_of(const CellSource& map);

@@ -13,7 +13,7 @@ Result<> check_codes(const Resolved& resolved, std::span<const PlacedMap> maps) 
   const CodeOptions options{resolved.job, resolved.names_a_legend};
   const auto codes_in = [&](size_t i) {
     CodedMap map{maps[i].facts->info, maps[i].facts->classes};
-    if (!resolved.names_a_legend) map.saved_legend = resolved.maps[i].record.legend;
+    (resolved.names_a_legend ? map.passed_over : map.saved_legend) = resolved.maps[i].record.legend;
     return map;
   };
   if (resolved.maps_per_layer() > 1) return check_codes_of_dates(options, codes_in(0), codes_in(1));
