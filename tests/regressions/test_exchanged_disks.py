@@ -54,3 +54,13 @@ def test_h402_without_the_third_node_they_say_so_and_keep_the_disks(new_cluster)
     exchange(cluster, A, C)
     cluster.start(A, C)
     assert map_names(cluster) == {"land"}
+
+
+def test_s425_exchanged_disks_beside_a_node_that_is_behind_still_serve(new_cluster):
+    cluster = with_a_map(new_cluster)
+    cluster.kill(B)
+    job = cluster.submit({"raster": "land"})
+    cluster.kill(A, C)
+    exchange(cluster, A, C)
+    cluster.start(*CONTROL)
+    eventually(lambda: cluster.request("GET", f"/v1/jobs/{job}", B).ok)
