@@ -6,6 +6,6 @@ Found by the independent test of the later fixes.
 
 **Cause.** `contradictions` in `census/same_codes.cpp` tries only the values that a rule names, so it never compares the two stars.
 
-**Fix.** None yet.
+**Fix.** None was tried, so there is no cost yet.
 
 **Test.** `test_s421_` in `tests/regressions/test_codes_after_the_fixes.py`.

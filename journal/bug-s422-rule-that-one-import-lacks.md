@@ -6,6 +6,6 @@ Found by the independent test of the later fixes.
 
 **Cause.** `contradictions` skips a value that one import leaves as it is. `change` catches that in `check_classes_of`, which `unlike_classes` does not use.
 
-**Fix.** None yet.
+**Fix.** None was tried, so there is no cost yet.
 
 **Test.** `test_s422_` in `tests/regressions/test_codes_after_the_fixes.py`.

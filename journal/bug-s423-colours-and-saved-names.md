@@ -6,6 +6,8 @@ Found by the independent test of the later fixes.
 
 **Cause.** `check_codes` in `control/admission/maps_agree.cpp` drops the saved legends if the request has any legend. So [the fix of W415](bug-w415-legends-of-colours.md) sees only the names in the maps' own files.
 
-**Fix.** None yet.
+**Fix.** The saved names are compared whether or not the job takes that legend.
+
+**Cost.** Admission also reads the saved legends of such a request, which was not timed.
 
 **Test.** `test_s423_` in `tests/regressions/test_codes_after_the_fixes.py`.

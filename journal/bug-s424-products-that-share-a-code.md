@@ -6,6 +6,6 @@ Found by the independent test of the later fixes.
 
 **Cause.** `are_for_one_product` takes one value on which the rules agree as proof of one product. Each code that only one product has then contradicts the other's star.
 
-**Fix.** None yet.
+**Fix.** None was tried, so there is no cost yet. We kept the fix that caused it, since the old bug was worse.
 
 **Test.** `test_s424_` in `tests/regressions/test_codes_after_the_fixes.py`.

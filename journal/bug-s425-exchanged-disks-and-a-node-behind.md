@@ -6,6 +6,6 @@ Found by the independent test of the later fixes.
 
 **Cause.** Since [the fix of H402](bug-h402-exchanged-disks.md), another node's disk counts as damaged even if it holds every mark. Both stand aside, and the third cannot go on alone.
 
-**Fix.** None yet.
+**Fix.** None was tried, so there is no cost yet. We kept the fix that caused it, since the old bug was worse.
 
 **Test.** `test_s425_` in `tests/regressions/test_exchanged_disks.py`.

@@ -6,6 +6,8 @@ Found by the independent test of the later fixes.
 
 **Cause.** Since [the fix of O402](bug-o402-interrupted-upload.md), a signal waits for a DELETE while the main thread runs on. That went to another node, finished the upload and submitted it, before the DELETE had left the paused node.
 
-**Fix.** None yet.
+**Fix.** `with_upload` submits nothing once a signal has come. That holds for `regions add` too.
+
+**Cost.** None.
 
 **Test.** `test_s426_` in `tests/regressions/test_interrupted_uploads.py`.

@@ -9,3 +9,5 @@ Found by the independent test of the fix of [W402](bug-w402-replaced-masks-and-s
 **What a fix needs.** `inputs` could also say which of its own classes each map's saved legend left out. It must count only classes that the map holds, or saving mere names would stop the cards of all earlier jobs.
 
 **Test.** `W412` in `web/tests/replaced_inputs.spec.ts`.
+
+**Cost.** None yet, as it has no fix.

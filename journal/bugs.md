@@ -687,6 +687,12 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [C401: In QGIS, a polygon that is all background had no share of a class](bug-c401-background-in-qgis.md)
 - [C402: A layer whose CRS was set in QGIS lost the names in its `.vat.dbf`](bug-c402-arcgis-names-in-qgis.md)
 - [C403: In R's trend, a year of only background was a gap, or vanished](bug-c403-years-of-background.md)
+- [C411: Numbers that were derived from a stars factor let its positions pass for classes](bug-c411-derived-numbers-clear-a-factor.md)
+- [C412: R refused a list of a cluster's maps on more than 8 grids](bug-c412-lists-on-many-grids.md)
+- [C413: R does not compare the codes of a cluster's maps that it counts one by one (open)](bug-c413-cluster-maps-counted-apart.md)
+- [C414: The clients refuse two sound maps in memory (open)](bug-c414-two-needless-refusals.md)
+- [C415: The ids of R's `lsm_p_` functions are not those of `patch_map()` (open)](bug-c415-two-kinds-of-patch-ids.md)
+- [C416: Numbers that were derived from a stars factor hide that its comparison lost a class (open)](bug-c416-derived-numbers-clear-a-comparison.md)
 - [Classes that JPEG made up were counted](bug-lossy-compression.md)
 - [Copies that a bucket made were confirmed unread](bug-copies-in-a-bucket.md)
 - [E101: on a map of a wide type, edits with groups were refused, and the advice gave a wrong answer](bug-e101-edits-of-wide-maps.md)
@@ -762,6 +768,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [I411: a folder of zones with a tile index was counted by the tiles' outlines](bug-i411-index-among-zones.md)
 - [I412: GeoJSON with a long number lost the name of its layer](bug-i412-layer-of-quoted-json.md)
 - [I413: padding of 0 was counted if the legend calls 0 "Water"](bug-i413-padding-named-water.md)
+- [I414: masked cells were counted through a VRT that was made without `-mask none`](bug-i414-vrt-without-its-mask.md)
 - [Items expired from the trash while they could not be restored](bug-trash-that-cannot-be-restored.md)
 - [K101: a 0 beside three classes of a product was counted](bug-k101-zero-beside-few-classes.md)
 - [K103: `import --from` took original codes on a reclassed map of 0.3.0](bug-k103-unrecorded-imports.md)
@@ -898,6 +905,13 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [S411: `tokens revoke` and `trash purge` sent nothing while the store's folder was away](bug-s411-commands-without-the-folder.md)
 - [S412: the receipts of tokens could fill the ledger](bug-s412-receipts-of-tokens.md)
 - [S413: a refusal that was cut off was not asked for again](bug-s413-cut-refusal.md)
+- [S414: a repair of counters stalled the ledger for over a minute](bug-s414-stalled-repair.md)
+- [S421: imports that differ only in their `*` showed a false change](bug-s421-stars-that-differ.md)
+- [S422: a trend joined a code although one import lacked one of its rules](bug-s422-rule-that-one-import-lacks.md)
+- [S423: a legend of colours still lifts the refusal of conflicting saved names](bug-s423-colours-and-saved-names.md)
+- [S424: a sound trend of WorldCover and NLCD was refused](bug-s424-products-that-share-a-code.md)
+- [S425: two exchanged disks stopped the cluster if the third node was behind](bug-s425-exchanged-disks-and-a-node-behind.md)
+- [S426: an import that was interrupted in its upload still replaced the map](bug-s426-import-after-an-interrupt.md)
 - [Some options were passed over in silence, and some jobs were accepted only to fail](bug-idle-options.md)
 - [T101: a unit test of the shared memory limit failed by chance](bug-t101-race-in-a-test-of-memory.md)
 - [T102: the tests' S3 server now and then did not start](bug-t102-ceph-that-did-not-start.md)
@@ -934,3 +948,4 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [W413: a new colour made a class of another year's no-data](bug-w413-legends-of-other-years.md)
 - [W414: a series lacked the year that had a second edition](bug-w414-second-editions.md)
 - [W415: a legend of colours lifted the refusal of conflicting names](bug-w415-legends-of-colours.md)
+- [W416: Compare pairs two products' codes if a map is gone and its job had few classes](bug-w416-few-classes-of-a-deleted-map.md)

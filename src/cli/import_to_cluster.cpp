@@ -58,10 +58,9 @@ Result<> import_by_workers(const Json& source, const MapTarget& target) {
 Result<> import_by_upload(ApiClient& client, const CellSource& source, const MapTarget& target,
                           int threads) {
   TRY_ASSIGN(const SeenName seen, name_to_take(client, target));
-  const auto submitted = with_upload(client, [&](const std::string& id) -> Result<Json> {
-    TRY(upload(client, source, id, threads));
-    return submit_import(client, {{"upload", id}}, target, seen);
-  });
+  const auto submitted = with_upload(
+      client, [&](const std::string& id) { return upload(client, source, id, threads); },
+      [&](const std::string& id) { return submit_import(client, {{"upload", id}}, target, seen); });
   if (!submitted) return fail(submitted.error());
   print_warnings(all_warnings_of(source));
   return see_through(client, *submitted, target);

@@ -48,10 +48,15 @@ Result<Json> send(ApiClient& client, const std::string& path, const std::string&
 
 Result<Json> send_in_pages(ApiClient& client, const std::string& path, const RegionLayer& layer,
                            const std::string& field) {
-  return with_upload(client, [&](const std::string& id) -> Result<Json> {
+  std::string directory;
+  const auto fill = [&](const std::string& id) -> Result<> {
     UploadStore store(client, id);
     TRY_ASSIGN(const PagedSet pages, write_pages(store, "", layer, field, Features::polygons));
-    return send(client, path + "&upload=" + id, encode(pages));
+    directory = encode(pages);
+    return {};
+  };
+  return with_upload(client, fill, [&](const std::string& id) {
+    return send(client, path + "&upload=" + id, directory);
   });
 }
 

@@ -7,8 +7,8 @@
 
 namespace patchcensus {
 
-Result<Json> with_upload(ApiClient& client,
-                         const std::function<Result<Json>(const std::string&)>& use) {
+Result<Json> with_upload(ApiClient& client, const std::function<Result<>(const std::string&)>& fill,
+                         const std::function<Result<Json>(const std::string&)>& submit) {
   TRY_ASSIGN(const Json opened, client.create("/v1/uploads"));
   const std::string id = opened.value("id", "");
   // If this fails too, the upload expires by itself.
@@ -23,7 +23,11 @@ Result<Json> with_upload(ApiClient& client,
     std::thread(std::move(abandoning)).detach();
     done.wait_for(std::chrono::seconds(5));
   });
-  auto outcome = use(id);
+  auto outcome = fill(id).and_then([&]() -> Result<Json> {
+    if (is_interrupted())
+      return fail(Problem::failed, "The upload was interrupted; send it again.");
+    return submit(id);
+  });
   if (!outcome) abandon();
   return outcome;
 }

@@ -5,8 +5,9 @@
 
 namespace patchcensus {
 
-// Gives `use` the id of a new upload. Abandons that if `use` fails, or a signal ends the program.
-[[nodiscard]] Result<Json> with_upload(ApiClient& client,
-                                       const std::function<Result<Json>(const std::string&)>& use);
+// Gives both the id of a new upload. Abandons that if either fails, or a signal ends the program.
+[[nodiscard]] Result<Json> with_upload(
+    ApiClient& client, const std::function<Result<>(const std::string&)>& fill,
+    const std::function<Result<Json>(const std::string&)>& submit);
 
 }  // namespace patchcensus
