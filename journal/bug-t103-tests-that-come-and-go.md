@@ -55,3 +55,15 @@ None of these tests was changed, and they would fail again under such a load.
 
 The kernel shares the cores between sessions first. Each node of a cluster is a session, and all unit tests share one, so a busy moment of the end-to-end tests starves just these.
 `./dev test` therefore runs the unit tests that have timeouts before the end-to-end tests, and all compilers before both. **Cost:** two or three minutes, by arithmetic.
+
+## Further repeats
+
+These ran on 1540d812, or on that with the fix of R401, at a load of 75 to 200 on 32 cores.
+
+| Test | Passed |
+|---|---|
+| `test_d2[far]`, all of `test_c17_`, `test_b71_`, the backup from a sound member, and both stuck leaves | 100 of 100 each |
+| All unit tests, with the simulator, on 24 cores | 20 of 20 |
+| The same on one core, which other work shared | 18 of 20 |
+
+Both failures were on the same core. Three more runs never began, since five at once had written CTest's list of tests.

@@ -873,6 +873,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [R310: two visitors' long queries held up the other visitors' large ones (open in part)](bug-r310-two-long-visitors.md)
 - [R401: a revoked token went on working while the store's folder was away](bug-r401-withdrawals-without-the-folder.md)
 - [R404: pending jobs that run after an upgrade, although they would now be refused](bug-r404-pending-jobs-that-still-run.md)
+- [R405: a former ledger gave the wrong reason for stopping](bug-r405-take-over-in-the-middle-of-a-look.md)
 - [S101, K102: on a bucket, `import --from` confirmed a map with a damaged pack](bug-s101-damaged-pack-copied.md)
 - [S102: a side file that seemed absent for a moment was left out for good](bug-s102-side-file-absent-for-a-moment.md)
 - [S103: a control node with a wrong clock failed imports from a bucket](bug-s103-wrong-clock.md)

@@ -95,6 +95,7 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   state_.set_ledger_pid(etcd.pid());
   const auto start = Clock::now();
   const Ending ending = watch(etcd, stop);
+  if (is_overtaken()) spdlog::warn("A newer ledger has taken over the store; stopping this one.");
   etcd.stop();
   if (stop.stop_requested()) return {};
   state_.set_ledger_pid(0);
@@ -103,6 +104,11 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   spdlog::warn("etcd ended; starting it again.");
   if (Clock::now() - start > long_run) failures_ = 0;
   return etcd.was_killed() ? Result<>() : note_failure(stop);
+}
+
+// Another thread reads the store, so ask this after any verdict that rests on its notes.
+bool LedgerMember::is_overtaken() const {
+  return witness_.has_been_read() && witness_.generation() != generation_;
 }
 
 LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& stop) {
@@ -114,11 +120,7 @@ LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& sto
   left_out_for_ = {};
   while (!etcd.ends_within(voting_ ? 200ms : 25ms)) {
     if (stop.stop_requested() || audit_.damage_of(member_id_)) return Ending::by_us;
-    if (witness_.has_been_read() && witness_.generation() != generation_) {
-      spdlog::warn("A newer ledger has taken over the store; stopping this one.");
-      return Ending::by_us;
-    }
-    if (witness_.has_lost_claim()) return Ending::by_us;
+    if (is_overtaken() || witness_.has_lost_claim()) return Ending::by_us;
     const auto status = members_[node_].status();
     if (!learning_ && skipper_.must_stop(status)) return Ending::by_us;
     if (attend(status)) last_well = last_answer = Clock::now();
@@ -128,7 +130,7 @@ LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& sto
       end_when_left_out_ = end_of_raft_log(ledger_dir(config_));
     // It would acknowledge entries that it does not take.
     if (status && !learning_ && witness_.is_before_a_skip(status->applied) &&
-        passes_for_current()) {
+        passes_for_current() && !is_overtaken()) {
       spdlog::warn("etcd holds entries that the ledger has done without; joining it afresh.");
       failures_ = failures_before_rejoining;
       return Ending::by_us;

@@ -58,6 +58,7 @@ class LedgerMember {
   [[nodiscard]] bool holds_forgotten_terms() const;
   [[nodiscard]] bool is_stuck_behind() const;
   [[nodiscard]] bool passes_for_current() const;
+  [[nodiscard]] bool is_overtaken() const;
   Result<> claim_node(LogPosition end);
   [[nodiscard]] Result<> check_for_damage() const;
   [[nodiscard]] Result<> check_disk_is_ours() const;
