@@ -66,4 +66,4 @@ These ran on 1540d812, or on that with the fix of R401, at a load of 75 to 200 o
 | All unit tests, with the simulator, on 24 cores | 20 of 20 |
 | The same on one core, which other work shared | 18 of 20 |
 
-Both failures were on the same core. Three more runs never began, since five at once had written CTest's list of tests.
+Both failures were on the same, crowded core: the simulator, which needs about 470 s of processor time, passed CTest's limit of 900 s. We left that limit as it is. Three more runs never began, since five at once had written CTest's list of tests.
