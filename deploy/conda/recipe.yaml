@@ -2,7 +2,7 @@
 # build runs on one machine and uses a cluster, but cannot be one of its nodes.
 package:
   name: patchcensus
-  version: "0.3.0"
+  version: "0.4.0"
 
 source:
   path: ../..
