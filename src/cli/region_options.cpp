@@ -17,9 +17,10 @@
 namespace patchcensus {
 namespace {
 
-Result<RegionLayer> imported_zones(const std::string& path, const Job& job,
-                                   const std::vector<std::string>& outputs) {
+Result<RegionLayer> imported_zones(const std::string& path, const std::string& layer,
+                                   const Job& job, const std::vector<std::string>& outputs) {
   if (job.region_field != default_region_field) return zones_have_no_field();
+  if (!layer.empty()) return zones_have_no_layer();
   if (job.features() == Features::points)
     return fail(Problem::bad_input, "{} is an imported map; name a file of points.", path);
   Job plain;
@@ -62,6 +63,7 @@ void RegionOptions::add_to(CLI::App& command, bool on_a_cluster) {
 
 Result<> RegionOptions::put_into(Json& request) const {
   const auto has = [&](const char* key) { return !request.value(key, Json()).is_null(); };
+  if (!set_name_.empty() && !layer_.empty()) return zones_have_no_layer();
   if (!set_name_.empty()) request["regions"] = set_name_;
   if (has_file() || has("regions")) {
     if (!has("region_field")) request["region_field"] = default_region_field;
@@ -115,7 +117,7 @@ Result<GivenRegions> RegionOptions::load(const Job& job, const MapInfo& map,
   if (has_file()) {
     TRY_ASSIGN(given.layer,
                RasterArgument{path_}.is_imported()
-                   ? imported_zones(path_, job, outputs)
+                   ? imported_zones(path_, layer_, job, outputs)
                    : read_regions(path_, job.region_field, layer_, job.features(), outputs,
                                   has_output() ? &given.attributes : nullptr, Flawed::kept));
     if (!crs_.empty()) given.layer.crs = is_stand_in_for_no_crs(crs_) ? "" : crs_;

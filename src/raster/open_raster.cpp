@@ -17,6 +17,7 @@
 #include "raster/spool.h"
 #include "raster/transposed.h"
 #include "raster/vrt/computed_vrt.h"
+#include "raster/vrt/member_names.h"
 #include "raster/vrt/sources.h"
 #include "raster/vrt/tile_list.h"
 
@@ -54,6 +55,7 @@ class Raster final : public CellSource {
       TRY(check_computed_vrt(reader.band(), *vrt, *checks_));
       made_up_ = made_up_cells(*vrt, rect_of(reader.band()));
     }
+    if (vrt) add_names_of_members(*vrt, legend);
     if (vrt && has_computed_cells(*vrt)) warnings.emplace_back(note_on_computed_cells);
     TRY_ASSIGN(layout_, choose_layout(reader.band()));
     info_ = std::move(found.map);

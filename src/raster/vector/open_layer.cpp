@@ -159,6 +159,11 @@ Dataset raster_without_shapes(const std::string& path) {
   return shapes && GDAL(GDALDatasetGetLayerCount)(shapes.get()) > 0 ? nullptr : std::move(raster);
 }
 
+// The name of a GeoPackage's only raster, which a GIS shows as a layer.
+std::string table_of(const Dataset& raster) {
+  return raster ? text_of(GDAL(GDALGetMetadataItem)(raster.get(), "IDENTIFIER", nullptr)) : "";
+}
+
 // A shapefile among GeoTIFFs may be the index of the tiles, or the regions beside their map.
 Result<bool> has_only_tiles(const LayerName& name) {
   const KeptErrorState kept;
@@ -212,6 +217,7 @@ Result<OGRLayerH> open_layer(RegionFile& file, const std::string& path, const st
   const Dataset raster = raster_without_shapes(name.path);
   TRY_ASSIGN(const bool has_zones, raster ? Result<bool>(true) : has_only_tiles(name));
   if (has_zones) {
+    if (!name.layer.empty() && name.layer != table_of(raster)) return zones_have_no_layer();
     TRY_ASSIGN(Dataset zones, layer_of_zones(raster.get(), name.path, field));
     return GDAL(GDALDatasetGetLayer)(file.replace_with(std::move(zones)), 0);
   }

@@ -21,4 +21,10 @@ inline constexpr const char* zones_layer = "traced zones";
               "A raster's zones are named by their values; leave out --region-field.");
 }
 
+[[nodiscard]] inline tl::unexpected<Error> zones_have_no_layer() {
+  return fail(Problem::bad_input,
+              "--region-layer chooses a layer of shapes, and a raster of zones has none; name the "
+              "file of shapes, or leave out the layer.");
+}
+
 }  // namespace patchcensus
