@@ -8,6 +8,7 @@
 #include "base/valid_text.h"
 #include "raster/legend_table.h"
 #include "raster/vrt/vrt_xml.h"
+#include "raster/workbook.h"
 
 namespace patchcensus {
 namespace {
@@ -45,6 +46,10 @@ Result<TextTable> read_sheet(const std::string& path) {
   for (int i = 0; dataset && i < GDAL(GDALDatasetGetLayerCount)(dataset.get()); ++i) {
     TextTable sheet = table_from_layer(GDAL(GDALDatasetGetLayer)(dataset.get(), i));
     if (!sheet.rows.empty()) sheets.push_back(std::move(sheet));
+  }
+  if (is_workbook_without_driver(path)) {
+    for (Sheet& each : read_workbook(path).value_or(std::vector<Sheet>()))
+      sheets.push_back(std::move(each.table));
   }
   if (sheets.size() == 1 && !trap.sprung()) return std::move(sheets.front());
   return fail(Problem::bad_input, "{}; save the table as CSV",

@@ -22,12 +22,6 @@ std::string without_blanks(std::string_view cell) {
   return std::string(trimmed(cell));
 }
 
-void add_unless_blank(TextRow row, std::vector<TextRow>& rows) {
-  for (std::string& cell : row.cells) cell = without_blanks(cell);
-  while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
-  if (!row.cells.empty()) rows.push_back(std::move(row));
-}
-
 // GDAL's parser will not do, since it lets an inch mark open a text.
 class RowReader {
  public:
@@ -98,6 +92,12 @@ char separator_in(std::string_view text) {
 }
 
 }  // namespace
+
+void add_unless_blank(TextRow row, std::vector<TextRow>& rows) {
+  for (std::string& cell : row.cells) cell = without_blanks(cell);
+  while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
+  if (!row.cells.empty()) rows.push_back(std::move(row));
+}
 
 Result<> TextTable::take_header(size_t row) {
   titles = std::move(rows[row].cells);

@@ -20,6 +20,9 @@ struct TextRow {
   }
 };
 
+// Trims its cells first.
+void add_unless_blank(TextRow row, std::vector<TextRow>& rows);
+
 // Errors here are the rest of a sentence that begins with the file's name.
 struct TextTable {
   std::vector<std::string> titles;  // Empty until a header is taken.

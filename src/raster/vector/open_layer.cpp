@@ -17,6 +17,7 @@
 #include "raster/vector/kml_folders.h"
 #include "raster/vector/site_table.h"
 #include "raster/vector/zones.h"
+#include "raster/workbook.h"
 
 namespace patchcensus {
 namespace {
@@ -93,7 +94,8 @@ tl::unexpected<Error> why_not_opened(const std::string& path, const ErrorTrap& t
                 "ogrinfo --config SHAPE_RESTORE_SHX YES {}",
                 path, shell_word(path));
   }
-  if (!file.has_extension() || vector_driver_for(file, GDAL_DCAP_OPEN) != nullptr) {
+  if (!file.has_extension() || !open_file(path) ||
+      vector_driver_for(file, GDAL_DCAP_OPEN) != nullptr) {
     return unreadable_regions(path, trap);
   }
   return fail(Problem::bad_input,
@@ -142,6 +144,20 @@ Result<OGRLayerH> open_sites(RegionFile& file, const std::string& path, Result<T
   auto sites = table ? layer_of_sites(std::move(*table), crs.get()) : fail(table.error());
   if (!sites) return fail(Problem::bad_input, "{} {}.", path, sites.error().message);
   return GDAL(GDALDatasetGetLayer)(file.replace_with(std::move(*sites)), 0);
+}
+
+Result<OGRLayerH> open_sheet(RegionFile& file, const LayerName& wanted) {
+  auto sheets = read_workbook(wanted.path);
+  if (!sheets) return open_sites(file, wanted.path, fail(sheets.error()));
+  if (sheets->empty()) return open_sites(file, wanted.path, TextTable());
+  std::vector<std::string> names;
+  for (Sheet& sheet : *sheets) {
+    if (wanted.layer.empty() ? sheets->size() == 1 : wanted.layer == sheet.name) {
+      return open_sites(file, wanted.path, std::move(sheet.table));
+    }
+    names.push_back(sheet.name);
+  }
+  return ask_for_layer(wanted.path, names);
 }
 
 Dataset raster_without_shapes(const std::string& path) {
@@ -214,6 +230,7 @@ Result<OGRLayerH> open_layer(RegionFile& file, const std::string& path, const st
     if (is_in_archive(name.path)) TRY(check_archive_member(name.path));
     return open_sites(file, name.path, table_from_text(text_in(name.path)));
   }
+  if (is_workbook_without_driver(name.path) && open_file(name.path)) return open_sheet(file, name);
   const Dataset raster = raster_without_shapes(name.path);
   TRY_ASSIGN(const bool has_zones, raster ? Result<bool>(true) : has_only_tiles(name));
   if (has_zones) {

@@ -1,0 +1,21 @@
+// The sheets of an .xlsx or .ods file, for a GDAL that lacks those drivers, as the wheel's does.
+// Both formats are XML in a zip archive, which any GDAL can unpack and parse.
+#pragma once
+
+#include "raster/text_table.h"
+
+namespace patchcensus {
+
+struct Sheet {
+  std::string name;
+  TextTable table;
+};
+
+// Requires: all of GDAL's drivers are registered.
+[[nodiscard]] bool is_workbook_without_driver(const std::string& path);
+
+// Those that have rows. A cell gives its stored value, whatever its format, so a date in .xlsx is a
+// number of days. An error is the rest of a sentence that begins with the file's name.
+[[nodiscard]] Result<std::vector<Sheet>> read_workbook(const std::string& path);
+
+}  // namespace patchcensus
