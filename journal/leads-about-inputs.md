@@ -31,4 +31,4 @@ A decimal comma cannot be noticed in a group: `high=0,5..` is a sound way to say
 The tests of these fixes pass with GDAL 3.6.2, and with conda-forge's 3.13.3, for which no netCDF driver was at hand. Those of netCDF pass with the wheel's 3.10.3.
 
 With conda-forge's 3.12.3, which the recipe excludes, the program crashed on a plain GeoTIFF. Both of conda-forge's builds have a libtiff of their own, and we give its handles to the separate libtiff.
-That seems to work only while the two have the same layout, and the recipe does not pin them.
+That works only while the two have the same layout, so the recipe now pins them: [I504](bug-i504-two-libtiffs.md).

@@ -1,5 +1,11 @@
 # The program for conda-forge's libraries, built by `./dev conda`. conda-forge has no libnats, so this
 # build runs on one machine and uses a cluster, but cannot be one of its nodes.
+context:
+  # This GDAL has a hidden copy of libtiff, and we give its handles to the separate libtiff. Unless
+  # the two are of one version, the program crashes. Raise these together, and run `./dev conda`.
+  gdal: "3.13.3"
+  libtiff: "4.7.2"
+
 package:
   name: patchcensus
   version: "0.4.0"
@@ -32,10 +38,10 @@ requirements:
     - fmt >=12
     - libboost-devel
     - libcurl
-    - libgdal-core >=3.13
+    - libgdal-core ==${{ gdal }}
     - libhwy
     - libseccomp
-    - libtiff
+    - libtiff ==${{ libtiff }}
     - nlohmann_json
     - openssl
     - spdlog >=1.16 # Older ones do not say that they need an older fmt.
@@ -43,6 +49,9 @@ requirements:
     - xxhash
     - zlib
     - zstd
+  run:
+    - libgdal-core ==${{ gdal }}
+    - libtiff ==${{ libtiff }}
   ignore_run_exports:
     by_name: [libboost] # Only its headers are used.
 
