@@ -29,3 +29,5 @@ The rest is 0 beside tree cover, and margins beside land that is too small or to
 **I227: sound maps that are asked about.** Nearly all are land in a sea of 0, or of a code that stands apart. They have the very cells of a padded clip, so no rule on the cells can spare one and catch the other. [Nor can a name](bug-r303-named-sea.md).
 
 Both have tests in `tests/regressions/test_fill_like_a_class.py`, which are expected to fail.
+
+A second look found no rule left for I226 that spares every sound map. Each of its test's files has nothing but cells and a georeference, and is also the file of a sound map: a square island, or woods in open country.

@@ -1,5 +1,7 @@
 """A layer is not ignored if the regions are a raster (I502)."""
 
+import socket
+
 import pytest
 from program import Program
 from sample_maps import save, squares
@@ -15,8 +17,12 @@ def test_a_layer_that_zones_lack_is_refused(cli: Program, zones: str) -> None:
     assert "zones has none" in cli.refusal("run", *job, "--region-layer", "parks")
 
 
-def test_a_layer_of_a_clusters_zones_is_refused_before_anything_is_sent(cli: Program) -> None:
-    assert "zones has none" in cli.refusal("submit", "land", "--regions", "zones", "--region-layer", "parks")
+def test_a_layer_of_a_clusters_zones_is_refused(cli: Program, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("PATCHCENSUS_TOKEN", "unused")
+    with socket.socket() as unanswered:
+        unanswered.bind(("127.0.0.1", 0))
+        monkeypatch.setenv("PATCHCENSUS_SERVER", f"http://127.0.0.1:{unanswered.getsockname()[1]}")
+        assert "zones has none" in cli.refusal("submit", "land", "--regions", "zones", "--region-layer", "parks")
 
 
 def test_the_only_raster_of_a_geopackage_may_be_named(cli: Program) -> None:
