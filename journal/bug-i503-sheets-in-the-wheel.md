@@ -9,7 +9,7 @@ Found by the independent test of the operator's tools.
 **Fix.** Where the driver is missing, `raster/workbook.h` takes the cells from the file's XML, which GDAL unpacks and parses. A second GDAL would have doubled the wheel's libraries.
 A file that does not exist is no longer blamed on a missing driver.
 
-**Tests.** tests/cli/test_workbooks.py. No file that Excel or LibreOffice itself saved was tried.
+**Tests.** tests/cli/test_workbooks.py. The 1,000 earthquakes in a workbook of the R package readxl gave the same points with both readers. No `.ods` that LibreOffice itself saved was tried.
 
 **Cost.** A second reader of sheets. It ignores formats, so a date in `.xlsx` is a number of days.
 
@@ -25,3 +25,5 @@ Of 1,359 tests of the command line's inputs, 37 failed with the installed wheel.
 | 1 | HDF4, which the manual excludes too. |
 | 1 | A table whose columns are separated by spaces is refused. The manual now says so. |
 | 1 | A table with inch marks must be refused, since GDAL would lose rows. The wheel uses our own reader, which keeps them. |
+
+After the fix, seven more failed among 33 files of regression tests. Four expect Debian's GDAL not to know a kind of source in a VRT, one writes `.gmt`, and two read a sequence of GeoJSON with malformed features, which the wheel refuses.
