@@ -6,6 +6,10 @@ Found by the independent test of the later fixes.
 
 **Cause.** `contradictions` in `census/same_codes.cpp` tries only the values that a rule names, so it never compares the two stars.
 
-**Fix.** None was tried, so there is no cost yet.
+**Fix.** `census/import_rules.cpp` holds the one rule for `change` and trends. It tries a value from every gap between the named ones too.
+A star whose class its map does not hold has caught nothing, and does not count.
+
+**Cost.** A pair is refused if its stars differ but caught nothing, and other rules lead to their classes too. A map cannot show that. `--reclass 1=1` settles it.
 
 **Test.** `test_s421_` in `tests/regressions/test_codes_after_the_fixes.py`.
+`tests/unit/census/import_rules_test.cpp` compares the rule with a table of all source values, for 5,000 seeded pairs of imports.

@@ -6,6 +6,9 @@ Found by the independent test of the later fixes.
 
 **Cause.** `are_for_one_product` takes one value on which the rules agree as proof of one product. Each code that only one product has then contradicts the other's star.
 
-**Fix.** None was tried, so there is no cost yet. We kept the fix that caused it, since the old bug was worse.
+**Fix.** Two imports are for two products if the values of each fit a known legend, and no legend fits both. They must differ in over two codes, since one mistyped code gives two.
+We decided against a vote among the classes: `10=1,90=4` beside `41=1,90=4` has just the form of a slip in the rules for one product.
+
+**Cost.** None is known. Products without a known legend that agree on a code are still asked about, and `--reclass 1=1` or a legend answers.
 
 **Test.** `test_s424_` in `tests/regressions/test_codes_after_the_fixes.py`.

@@ -89,13 +89,31 @@ void ask_unlike_classes(const Call& call) {
       return each.is_string() && (each.get_ref<const std::string&>().empty() ||
                                   parse_reclass(each.get_ref<const std::string&>()));
     };
+    const auto is_list_of_codes = [](const Json& list) {
+      return list.is_array() && list.size() <= 256 &&
+             std::ranges::all_of(list, [](const Json& each) {
+               return each.is_number_integer() && each >= std::numeric_limits<Code>::min() &&
+                      each <= std::numeric_limits<Code>::max();
+             });
+    };
     if (!rules.is_array() || rules.size() > max_layers || !std::ranges::all_of(rules, is_valid) ||
         !job.is_object()) {
       return call.refuse(
           {Problem::bad_input,
            R"(Send the "import_rules" of up to 200 results as a list, and any "job" as an object.)"});
     }
-    const auto codes = unlike_classes(rules.get<std::set<std::string>>(), job);
+    const Json classes = call.body->value("classes", Json(rules.size(), Json::array()));
+    if (!classes.is_array() || classes.size() != rules.size() ||
+        !std::ranges::all_of(classes, is_list_of_codes)) {
+      return call.refuse(
+          {Problem::bad_input,
+           R"(Send "classes" as one list of codes for each of the "import_rules".)"});
+    }
+    ClassesByRules imports;
+    for (size_t i = 0; i < rules.size(); ++i) {
+      imports[rules[i].get<std::string>()].merge(classes[i].get<std::set<Code>>());
+    }
+    const auto codes = unlike_classes(imports, job);
     if (!codes) return call.refuse(codes.error());
     call.exchange->respond(json_response({{"unlike_classes", *codes}}));
   });

@@ -77,7 +77,7 @@ std::string import_rules_in(const Json& run) {
 std::string run_of(std::span<const LayerName> names, std::span<const std::string_view> runs,
                    const Json& more_run) {
   Json usual;
-  std::set<std::string> import_rules;
+  std::map<size_t, std::string> other_rules;  // Than those of the first map's import.
   Json maps = Json::array();
   for (size_t i = 0; i < names.size(); ++i) {
     Json& map = maps.emplace_back();
@@ -87,13 +87,18 @@ std::string run_of(std::span<const LayerName> names, std::span<const std::string
     if (usual.is_null()) usual = Json::parse(runs.front());
     const Json own = Json::parse(runs[i]);
     map.update(differences(own, usual));
-    import_rules.insert({import_rules_in(usual), import_rules_in(own)});
+    if (import_rules_in(own) != import_rules_in(usual)) other_rules[i] = import_rules_in(own);
   }
   std::string text;
   append_members(text, runs.front());
   text.append(R"(,"maps":)").append(on_one_line(maps));
-  if (import_rules.size() > 1) {
-    const auto unlike = unlike_classes(import_rules, usual.value("job", Json::object()));
+  if (!other_rules.empty()) {
+    ClassesByRules imports;
+    for (size_t i = 0; i < names.size(); ++i) {
+      imports[other_rules.contains(i) ? other_rules[i] : import_rules_in(usual)].insert(
+          names[i].classes.begin(), names[i].classes.end());
+    }
+    const auto unlike = unlike_classes(imports, usual.value("job", Json::object()));
     if (unlike && !unlike->empty())
       append_members(text, on_one_line({{"unlike_classes", *unlike}}));
   }
@@ -111,6 +116,14 @@ LayerResult as_layer(Json document, size_t regions, std::string numbers) {
   numbers.pop_back();
   append_members(numbers, on_one_line(document));
   return {as_object(std::move(numbers)), std::move(run), regions};
+}
+
+bool imports_differ(std::span<const LayerResult> layers) {
+  return std::ranges::any_of(layers, [&](const LayerResult& each) {
+    const std::string& first = layers.front().run;
+    return each.run != first &&
+           import_rules_in(Json::parse(each.run)) != import_rules_in(Json::parse(first));
+  });
 }
 
 std::string document_of_layers(std::span<const LayerName> names,

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "census/result_text.h"
+#include "grid/cells.h"
 
 namespace patchcensus {
 
@@ -26,8 +27,12 @@ struct LayerResult {
 
 struct LayerName {
   std::string name;
-  std::string version;  // Only a cluster's maps have one.
+  std::string version;        // Only a cluster's maps have one.
+  std::vector<Code> classes;  // The map's own, for unlike_classes. None if they are not known.
 };
+
+// Only then do the classes in a LayerName matter.
+[[nodiscard]] bool imports_differ(std::span<const LayerResult> layers);
 
 // Gives a document on one line, to which with_entries adds the layers' regions in order.
 // `more_run` has the members of `run` that are about the whole request, such as its time.

@@ -4,6 +4,7 @@
 #include "census/class_options.h"
 #include "census/earlier_imports.h"
 #include "census/edit_options.h"
+#include "census/import_rules.h"
 #include "grid/class_names.h"
 #include "grid/known_legends.h"
 #include "packed/packed_map.h"
@@ -19,46 +20,8 @@ bool has(const auto& values, Code code) {
   return std::ranges::count(values, code) > 0;
 }
 
-// What a map's import did to the values of its source.
-class Import {
- public:
-  explicit Import(const MapInfo& map)
-      : rules_(parse_reclass(map.recoding.rules).value_or(Reclass())),
-        made_(rules_.merged_into()) {}
-
-  [[nodiscard]] const Reclass& rules() const { return rules_; }
-  [[nodiscard]] double turned(double value) const {
-    const auto code = rules_.target_of(value);
-    return code ? *code : value;
-  }
-  [[nodiscard]] bool made(double value) const { return std::ranges::count(made_, value) > 0; }
-  [[nodiscard]] bool removed(double value) const { return turned(value) != value && !made(value); }
-
-  [[nodiscard]] bool kept(Code code) const { return named(code) && turned(code) == code; }
-
-  // By a rule without an open end.
-  [[nodiscard]] bool named(Code code) const {
-    return rules_.singles.contains(code) ||
-           std::ranges::any_of(rules_.ranges, [&](const auto& range) {
-             return range.holds(code) && std::isfinite(range.high - range.low);
-           });
-  }
-
- private:
-  Reclass rules_;
-  std::set<Code> made_;
-};
-
 std::string text_of(double code) {
   return code == no_data ? "nodata" : fmt::format("{}", code);
-}
-
-std::set<double> values_named_in(const Reclass& rules) {
-  std::set<double> values;
-  for (const auto& [from, to] : rules.singles) values.insert(from);
-  for (const Reclass::Range& range : rules.ranges) values.insert({range.low, range.high});
-  std::erase_if(values, [](double value) { return std::isinf(value); });
-  return values;
 }
 
 Json saved_legend_of(const CodedMap& map) {
@@ -113,8 +76,8 @@ bool translates(Code code, const CodedMap& map, const CodedMap& other, const Job
 // A class of `map` would seem to come or go, only because `other` cannot hold it.
 Result<> check_classes_of(const CodedMap& map, const CodedMap& other, const Job& job) {
   const Reclass& asked = job.asked_reclass();
-  const Import ours(map.info);
-  const Import theirs(other.info);
+  const ImportRules ours(map.info.recoding.rules);
+  const ImportRules theirs(other.info.recoding.rules);
   const bool are_both_stated = map.info.nodata.is_stated && other.info.nodata.is_stated;
   const auto of_our_legend = rules_of_legend(saved_legend_of(map));
   const auto of_their_legend = rules_of_legend(saved_legend_of(other));
@@ -148,104 +111,44 @@ Result<> check_classes_of(const CodedMap& map, const CodedMap& other, const Job&
   return {};
 }
 
-// Rules for two products have nothing in common. Those for one agree in part, or name the very same
-// values, or are both thresholds.
-bool are_for_one_product(Reclass ours, Reclass theirs) {
-  ours.others.reset();
-  theirs.others.reset();
-  const auto is_open = [](const Reclass::Range& range) {
-    return std::isinf(range.high - range.low) && is_class(range.to);
-  };
-  std::set<double> values = values_named_in(ours);
-  if (values == values_named_in(theirs) ||
-      (std::ranges::any_of(ours.ranges, is_open) && std::ranges::any_of(theirs.ranges, is_open))) {
-    return true;
+// The value itself if a map still holds it, and otherwise the lower class.
+Code code_to_confirm(const Contradiction& each, const ImportRules& ours,
+                     const ImportRules& theirs) {
+  if (!ours.rules().target_of(each.value)) return each.one;
+  if (!theirs.rules().target_of(each.value)) return each.other;
+  const auto [lower, higher] = std::minmax(each.one, each.other);
+  return is_class(lower) ? lower : higher;
+}
+
+bool is_settled(const Contradiction& each, Code to_confirm, const Job& job) {
+  const Reclass& asked = job.asked_reclass();
+  return reclassed(asked, each.one) == reclassed(asked, each.other) || confirms(to_confirm, job);
+}
+
+ImportRules import_of(const CodedMap& map) {
+  return ImportRules(map.info.recoding.rules, {map.classes.begin(), map.classes.end()});
+}
+
+Result<> check_rules_of_imports(const CodedMap& before, const CodedMap& after, const Job& job) {
+  if (before.info.recoding.rules == after.info.recoding.rules) return {};
+  const ImportRules ours = import_of(before);
+  const ImportRules theirs = import_of(after);
+  for (const Contradiction& each : contradictions(ours, theirs)) {
+    const Code code = code_to_confirm(each, ours, theirs);
+    // check_classes_of has judged these, and it knows more ways to settle them.
+    const bool is_held = code == each.value && (ours.left(code) || theirs.left(code));
+    if (is_held || is_settled(each, code, job)) continue;
+    return fail(
+        Problem::bad_input,
+        "One map's import turned {0} into {1}, and the other's into {2}; import both with "
+        "the same rules, or if their codes do mean the same, confirm with --reclass {3}={3}.",
+        each.value, text_of(each.one), text_of(each.other), code);
   }
-  values.merge(values_named_in(theirs));
-  return std::ranges::any_of(values, [&](double value) {
-    const auto code = ours.target_of(value);
-    return code && is_class(*code) && code == theirs.target_of(value);
-  });
+  return {};
 }
 
-constexpr double most = std::numeric_limits<double>::max();
-
-// As "30..=1,*=2" and "..30=1,*=2" are, which agree on the only value that they name.
-bool are_reversed(const Reclass& ours, const Reclass& theirs) {
-  const auto lowest = ours.target_of(-most);
-  const auto highest = ours.target_of(most);
-  return lowest != highest && lowest == theirs.target_of(most) &&
-         highest == theirs.target_of(-most);
-}
-
-// What two imports made of one value of their sources.
-struct Contradiction {
-  double value = 0;
-  Code one = 0;
-  Code other = 0;
-  Code to_confirm = 0;
-};
-
-std::vector<Contradiction> contradictions(const Reclass& ours, const Reclass& theirs,
-                                          const Job& job) {
-  if (ours.empty() || theirs.empty() || !are_for_one_product(ours, theirs)) return {};
-  std::set<double> values = values_named_in(ours);
-  values.merge(values_named_in(theirs));
-  if (!values.empty() && are_reversed(ours, theirs)) values.insert(*values.rbegin() + 1);
-  std::vector<Contradiction> found;
-  for (const double value : values) {
-    const auto one = ours.target_of(value);
-    const auto other = theirs.target_of(value);
-    if (!one || !other ||
-        reclassed(job.asked_reclass(), *one) == reclassed(job.asked_reclass(), *other))
-      continue;
-    const Code code =
-        is_class(std::min(*one, *other)) ? std::min(*one, *other) : std::max(*one, *other);
-    if (!confirms(code, job)) found.push_back({value, *one, *other, code});
-  }
-  return found;
-}
-
-Result<> check_rules_of_imports(const Import& ours, const Import& theirs, const Job& job) {
-  const auto found = contradictions(ours.rules(), theirs.rules(), job);
-  if (found.empty()) return {};
-  const auto& [value, one, other, code] = found.front();
-  return fail(Problem::bad_input,
-              "One map's import turned {0} into {1}, and the other's into {2}; import both with "
-              "the same rules, or if their codes do mean the same, confirm with --reclass {3}={3}.",
-              value, text_of(one), text_of(other), code);
-}
-
-// Whether the rules give the same classes in the same order, and only their ranges' ends differ.
-bool differ_only_in_thresholds(const Reclass& ours, const Reclass& theirs) {
-  const auto order_of = [](const Reclass& rules) {
-    std::map<double, Code> starts(rules.singles.begin(), rules.singles.end());
-    for (const Reclass::Range& range : rules.ranges) starts[range.low] = range.to;
-    std::vector<Code> order;
-    for (const auto& [value, code] : starts) {
-      if (is_class(code)) order.push_back(code);
-    }
-    return order;
-  };
-  std::array orders{order_of(ours), order_of(theirs)};
-  if (ours.ranges.empty() || theirs.ranges.empty() || are_reversed(ours, theirs)) return false;
-  if (ours.others && theirs.others && ours.others != theirs.others) return false;
-  // One may spell out what the other leaves to its star.
-  if (const auto rest = ours.others ? ours.others : theirs.others) {
-    for (auto& order : orders) std::erase(order, *rest);
-  }
-  const auto is_shared = [&](double value) {
-    const auto code = ours.target_of(value);
-    return code && has(orders[0], *code) && code == theirs.target_of(value);
-  };
-  const auto has_a_shared_end = [&](const Reclass::Range& range) {
-    return is_shared(std::max(range.low, -most)) || is_shared(std::min(range.high, most));
-  };
-  return orders[0] == orders[1] && (std::ranges::any_of(ours.ranges, has_a_shared_end) ||
-                                    std::ranges::any_of(theirs.ranges, has_a_shared_end));
-}
-
-Result<> check_no_data_of_mask(const Reclass& rule, const MapInfo& mask, const Import& import) {
+Result<> check_no_data_of_mask(const Reclass& rule, const MapInfo& mask,
+                               const ImportRules& import) {
   const std::set<double> named = values_named_in(rule);
   for (const double value : mask.nodata.values) {
     if (std::isnan(value) || !named.contains(value) || rule.target_of(value) == no_data ||
@@ -269,13 +172,18 @@ CodedMap codes_of(const CellSource& map) {
           packed != nullptr};
 }
 
+std::vector<Code> classes_found_in(const CellSource& map) {
+  const PackedMap* const packed = map.imported();
+  return packed != nullptr ? packed->manifest().classes : map.classes_met();
+}
+
 Result<> check_codes_of_dates(const CodeOptions& options, const CodedMap& before,
                               const CodedMap& after) {
   if (!names_a_product(options))
     TRY(check_names(options, conflicts_between(names_in(before), names_in(after))));
   TRY(check_classes_of(after, before, options.job));
   TRY(check_classes_of(before, after, options.job));
-  return check_rules_of_imports(Import(before.info), Import(after.info), options.job);
+  return check_rules_of_imports(before, after, options.job);
 }
 
 Result<> SeriesOfCodes::add(const CodeOptions& options, const CodedMap& map) {
@@ -309,20 +217,19 @@ Result<> SeriesOfCodes::add(const CodeOptions& options, const CodedMap& map) {
   return {};
 }
 
-Result<std::set<Code>> unlike_classes(const std::set<std::string>& import_rules,
-                                      const Json& request) {
+Result<std::set<Code>> unlike_classes(const ClassesByRules& imports, const Json& request) {
   Json of_classes = Json::object();
   for (const char* option : {"reclass", "group"}) {
     if (request.contains(option)) of_classes[option] = request[option];
   }
   TRY_ASSIGN(const Job job, job_from_json(of_classes));
-  std::vector<Reclass> earlier;
+  std::vector<ImportRules> earlier;
   std::set<Code> codes;
-  for (const std::string& text : import_rules) {
-    Reclass ours = parse_reclass(text).value_or(Reclass());
-    for (const Reclass& theirs : earlier) {
-      if (differ_only_in_thresholds(ours, theirs)) continue;
-      for (const Contradiction& each : contradictions(ours, theirs, job)) {
+  for (const auto& [rules, classes] : imports) {
+    ImportRules ours(rules, classes);
+    for (const ImportRules& theirs : earlier) {
+      for (const Contradiction& each : contradictions_besides_thresholds(ours, theirs)) {
+        if (is_settled(each, code_to_confirm(each, ours, theirs), job)) continue;
         codes.insert(reclassed(job.asked_reclass(), each.one));
         codes.insert(reclassed(job.asked_reclass(), each.other));
       }
@@ -337,7 +244,7 @@ Result<> check_codes_of_edits(const std::set<Code>& codes, const Reclass& rules,
                               const CodedMap& map) {
   if (codes.empty()) return {};
   const MapInfo& info = map.info;
-  const Import import(info);
+  const ImportRules import(info.recoding.rules);
   for (const Code code : codes) {
     if (!is_class(code) || import.made(code)) continue;
     const Code now = reclassed(import.rules(), code);
@@ -385,7 +292,7 @@ Result<> check_code_to_rank(const Job& job, const CodedMap& map) {
 }
 
 Result<> check_codes_of_mask(const Reclass& rule, const CodedMap& mask) {
-  const Import import(mask.info);
+  const ImportRules import(mask.info.recoding.rules);
   TRY(check_no_data_of_mask(rule, mask.info, import));
   TRY(check_earlier_mask(rule, mask.info, mask.classes));
   const auto keeps = [&](double value) {

@@ -20,6 +20,9 @@ struct CodedMap {
 
 [[nodiscard]] CodedMap codes_of(const CellSource& map);
 
+// All of an import's classes. Of a file's, those that were sampled or have been read since.
+[[nodiscard]] std::vector<Code> classes_found_in(const CellSource& map);
+
 // The options with which the user has settled what codes mean.
 struct CodeOptions {
   const Job& job;
@@ -38,10 +41,13 @@ class SeriesOfCodes {
   std::vector<Legend> names_;  // Of the maps so far, each once.
 };
 
+// For the rules of each import, the classes of the maps that have them, or none if not known.
+using ClassesByRules = std::map<std::string, std::set<Code>>;
+
 // The classes of a request's results that a client must not pair by their codes, because the maps'
 // imports contradict each other as those of two dates must not. Thresholds may differ here, since a
 // series may be about just that.
-[[nodiscard]] Result<std::set<Code>> unlike_classes(const std::set<std::string>& import_rules,
+[[nodiscard]] Result<std::set<Code>> unlike_classes(const ClassesByRules& imports,
                                                     const Json& request);
 
 // For the classes of edits, to which `rules` are applied next.

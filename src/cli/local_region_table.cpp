@@ -2,6 +2,7 @@
 
 #include "census/region_job.h"
 #include "census/region_rows.h"
+#include "census/same_codes.h"
 #include "census/same_place.h"
 #include "cli/output_files.h"
 #include "cli/progress_bar.h"
@@ -42,6 +43,9 @@ Result<ResultDocument> write_region_table(LocalRegionTable table, const JobOptio
   }
   TRY(files.finish());
   if (table.names.empty()) return ResultDocument{std::move(outcome.document)};
+  for (size_t i = 0; i < table.names.size(); ++i) {
+    table.names[i].classes = classes_found_in(*table.maps[i]);
+  }
   return ResultDocument{
       Json::parse(document_of_layers(table.names, outcome.layers, Json::object()))};
 }

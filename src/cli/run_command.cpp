@@ -49,7 +49,8 @@ struct CommonInputs {
   LocalChanges changes;
   std::optional<MapInfo> first_map;
   SeriesOfCodes series;
-  Maps dates;  // Of a change, as they were opened.
+  std::shared_ptr<const CellSource> last_map;  // Before any reclass is applied to it.
+  Maps dates;                                  // Of a change, as they were opened.
 
   // A file's sample may lack a rare class, so this is asked again when the cells have been read.
   [[nodiscard]] Result<> check_dates(const Job& job) const {
@@ -64,6 +65,7 @@ struct CommonInputs {
 
   Result<> add_layer(const Job& job, const Maps& maps, const SeriesFile& earlier) {
     const CodedMap last = codes_of(*maps.back());
+    last_map = maps.back();
     if (maps.size() > 1) {
       TRY(check_same_grid(maps.front()->info(), last.info));
       dates = maps;
@@ -188,13 +190,14 @@ Result<ResultDocument> count_layers(const RunOptions& options,
                                     CommonInputs& known) {
   TRY(check_may_have_layers(job));
   TRY(options.job.regions.check_no_output());
-  TRY_ASSIGN(const LocalLayers maps, layers_in(named));
-  const auto& [rasters, names] = maps;
+  TRY_ASSIGN(LocalLayers maps, layers_in(named));
+  auto& [rasters, names] = maps;
   std::vector<LayerResult> layers;
   ResultDocument all;
   for (size_t i = 0; i < rasters.size(); ++i) {
     auto result = count_maps(options, {&rasters[i], 1}, job, known);
     if (!result) return fail(about_layer(names[i].name, std::move(result.error())));
+    names[i].classes = classes_found_in(*std::exchange(known.last_map, nullptr));
     layers.push_back(as_layer(std::move(result->json), result->regions.size()));
     std::ranges::move(result->regions, std::back_inserter(all.regions));
   }

@@ -25,8 +25,13 @@ Result<> append(const std::string& path, const CodedMap& map) {
   MapInfo info = map.info;
   info.warnings.clear();
   std::erase_if(info.legend, [&](const auto& each) {
-    return map.has_all_classes && std::ranges::count(map.classes, each.first) == 0;
+    return (map.has_all_classes || each.second.name.empty()) &&
+           std::ranges::count(map.classes, each.first) == 0;
   });
+  // So the legend also tells which classes the map may hold.
+  for (const Code code : map.classes) {
+    if (is_class(code)) info.legend.try_emplace(code);
+  }
   Writer out;
   write_map_info(out, info);
   if (std::ofstream file(path, std::ios::app); file << out.take() << std::flush) return {};
@@ -70,9 +75,12 @@ Result<MapInfo> SeriesFile::add(const Job& job, const CellSource& map) const {
 Result<> SeriesFile::add_unlike_classes(const Job& job, Json& run) const {
   if (path_.empty()) return {};
   TRY_ASSIGN(const auto maps, maps_in(path_));
-  std::set<std::string> rules;
-  for (const MapInfo& map : maps) rules.insert(map.recoding.rules);
-  TRY_ASSIGN(const auto codes, unlike_classes(rules, job.request));
+  ClassesByRules imports;
+  for (const MapInfo& map : maps) {
+    std::set<Code>& classes = imports[map.recoding.rules];
+    for (const auto& [code, style] : map.legend) classes.insert(code);
+  }
+  TRY_ASSIGN(const auto codes, unlike_classes(imports, job.request));
   if (!codes.empty()) run["unlike_classes"] = codes;
   return {};
 }

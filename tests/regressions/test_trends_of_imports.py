@@ -1,5 +1,6 @@
 """A trend joins a code only if the maps' imports gave it to the same land."""
 
+import json
 from pathlib import Path
 
 import numpy as np
@@ -73,3 +74,19 @@ def test_rs_trend_joins_only_like_classes(cli, new_cluster, r_package, monkeypat
              lapply(tables(c("map0", "map2")), function(table) c(plot_trend(table, "pland", of_class = 1))))""")
     assert ["different land" in each for each in refused] == [True] * 5
     assert shares == [[75, 50]] * 5
+
+
+@pytest.mark.parametrize("rules, unlike", [("20=10", [10, 20]), ("21=10", [])])
+def test_every_route_asks_what_a_map_without_rules_holds(cli, new_cluster, rules, unlike):
+    [merged] = imports(cli, rules)
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    cluster.run("import", land(), "--name", "merged", "--reclass", rules)
+    cluster.run("import", land(), "--name", "plain")
+    for options, expected in ([], unlike), (["--group", "wood=10", "--group", "other=*"], [1, 2] if unlike else []):
+        for route in ["run", Path(merged).absolute(), land()], ["query", "merged", "plain"], ["submit", "--wait", "plain", "merged"]:
+            result = json.loads(cluster.run(*route, *options, "--format", "json").stdout)
+            assert result["run"].get("unlike_classes", []) == expected, route
+    one_by_one = patchcensus.run([merged, np.array([[10, 20], [30, 40]], "u1")])
+    assert one_by_one.document["run"].get("unlike_classes", []) == unlike
+    asked = {"import_rules": [rules, ""], "classes": [[], [10, 20, 30, 40]]}
+    assert cluster.request("POST", "/v1/unlike-classes", json=asked).json() == {"unlike_classes": unlike}
