@@ -1,0 +1,11 @@
+# N503: a row of a GeoDataFrame as regions raised AttributeError
+
+Found by the independent test of plain use.
+
+**How it showed.** `regions=parks.iloc[0]` raised an exception that is no `patchcensus.Error`, as in 7bab56d9.
+
+**Cause.** `Regions._features` takes anything with a `geometry` and no columns for a GeoSeries.
+
+**Fix.** None was tried, so there is no cost yet.
+
+**Test.** `test_n503_` in `tests/regressions/test_plain_use.py`.

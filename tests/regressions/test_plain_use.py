@@ -1,0 +1,73 @@
+"""Sound requests are answered, and common slips are refused in words."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import geopandas
+import numpy as np
+import patchcensus
+import pytest
+from shapely.geometry import box
+
+from .small_maps import write_map
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+STRIPES = np.tile(np.array([10, 20, 30, 20], "u1"), (4, 1))
+
+
+def control(value: Any) -> Any:
+    return pytest.param(value, marks=pytest.mark.control)
+
+
+def all_of_the_map() -> Any:
+    return geopandas.GeoDataFrame({"name": ["all"]}, geometry=[box(500_000, 5_799_880, 500_120, 5_800_000)], crs=32632)
+
+
+@pytest.fixture
+def stripes(tmp_path: Path) -> Any:
+    return write_map(tmp_path / "stripes.tif", STRIPES, nodata=255)
+
+
+@pytest.mark.parametrize("code", [control(10), 1])
+def test_n501_an_edit_with_a_groups_number_joins_no_other_group(stripes: Any, code: int) -> None:
+    planting = all_of_the_map().assign(**{"class": code})
+    try:
+        result = patchcensus.run(stripes, group={"forest": [10], "other": "*"}, edits=planting)
+    except patchcensus.BadInput as refusal:
+        assert code == 1 and "forest" in str(refusal)
+    else:
+        assert result.classes["cells"].to_dict() == {1: 16}
+
+
+@pytest.mark.parametrize("rule", [control("2..3"), "2.."])
+def test_n502_a_mask_takes_an_open_range_of_its_imported_codes(invoke: Any, stripes: Any, rule: str) -> None:
+    invoke("import", stripes, "--reclass", "0..14=1,15..24=2,25..=3", "--to", "heights", check=True)
+    done = invoke("run", stripes, "--mask", f"heights:{rule}", "--format", "json", check=True)
+    assert json.loads(done.stdout)["landscape"]["cells"] == 12
+
+
+@pytest.mark.parametrize("rows", [control([0]), 0])
+def test_n503_a_row_as_regions_is_counted_or_refused(stripes: Any, rows: Any) -> None:
+    try:
+        result = patchcensus.run(stripes, regions=all_of_the_map().iloc[rows])
+    except patchcensus.BadInput:
+        assert rows == 0
+    else:
+        assert result.landscape["cells"].tolist() == [16]
+
+
+@pytest.mark.parametrize("is_named", [control(False), True])
+def test_n504_a_table_of_regions_takes_a_dict_of_maps(stripes: Any, tmp_path: Path, is_named: bool) -> None:
+    maps = {"stripes": stripes, "later": write_map(tmp_path / "later.tif", STRIPES, nodata=255)}
+    result = patchcensus.run(maps if is_named else list(maps.values()), grid=2, region_table=True)
+    assert set(result.table("region_table")["layer"]) == set(maps)
+
+
+@pytest.mark.parametrize("unit", [control("m"), "km"])
+def test_n505_a_local_projection_in_kilometres_has_areas(tmp_path: Path, unit: str) -> None:
+    transform = [each / {"m": 1, "km": 1000}[unit] for each in (-25_000, 500, 0, 25_000, 0, -500)]
+    crs = f"+proj=laea +lat_0=52.4 +lon_0=9.5 +datum=WGS84 +units={unit}"
+    path = write_map(tmp_path / "local.tif", np.tile(STRIPES, (25, 25)), transform, crs, nodata=255)
+    assert patchcensus.run(path).landscape["ta"].tolist() == pytest.approx([250_000])
