@@ -120,6 +120,12 @@ Marks Witness::marks() const {
   return refreshed_ ? marks_ : Marks();
 }
 
+bool Witness::has_lost_its_marks() const {
+  const bool has_had_quorum = !noted_releases().empty();
+  const std::lock_guard lock(mutex_);
+  return marks_ == Marks(marks_.size()) && (has_had_quorum || std::ranges::max(claims_) > 0);
+}
+
 bool Witness::knows_each_node() const {
   const std::lock_guard lock(mutex_);
   return std::ranges::none_of(names_, [&](const std::string& name) {

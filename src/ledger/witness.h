@@ -56,6 +56,10 @@ class Witness {
   // The highest that we have read or recorded. Empty until a refresh has succeeded.
   [[nodiscard]] Marks marks() const;
 
+  // Claims and notes of a release follow a mark, and this store shows only those. A copy that was
+  // listed first and read later is such a one, as the marks keep changing their names.
+  [[nodiscard]] bool has_lost_its_marks() const;
+
   // False if the marks are of a cluster of another size, so that each node has only the highest.
   [[nodiscard]] bool knows_each_node() const;
 

@@ -319,6 +319,11 @@ Result<> LedgerMember::vouch_for_disk() {
   generation_ = generation_of(highest(marks));
   TRY(check_for_damage());
   const LogPosition end = end_of_raft_log(ledger_dir(config_));
+  if (witness_.has_lost_its_marks()) {
+    return fail(Problem::not_found,
+                "The store has had a ledger but lacks its marks, as a backup of a running store "
+                "may; bring back the real store, or restore the ledger too.");
+  }
   auto& mark = marks[node_];
   if (!mark && end == LogPosition{}) {
     // A node's first mark comes before its first start, so data without one means a wrong store.
