@@ -92,6 +92,7 @@ test("W113: after a proxy's 502, the numbers come by themselves", async ({ page,
     const words = [`${cluster.dir}/patchy.tif`, "--window=0,0,50,20", "--format=json"];
     await expect(page.getByText(JSON.parse(cluster.run("verify", ...words)).digest)).toBeVisible();
   } finally {
-    proxy.close().closeAllConnections();
+    proxy.close();
+    proxy.closeAllConnections();
   }
 });
