@@ -101,6 +101,9 @@ Json document_of(const Stored<MapRecord>& stored, const Runner& runner) {
   const std::string& legend = stored.record.legend;
   Json document = entry_of(stored, runner);
   document["legend"] = legend.empty() ? Json() : Json::parse(legend, nullptr, false);
+  if (legend.empty() || document["legend"].is_discarded()) return document;
+  for (const auto& [code, to] : rules_of_legend(document["legend"]))
+    document["legend_rules"][std::to_string(code)] = to == no_data ? "nodata" : "background";
   return document;
 }
 

@@ -22,3 +22,21 @@ test("W416: a deleted map's only counted class is not paired with another produc
   await page.reload();
   expect(await rowsOf90(), "once one is gone").toBe(2);
 });
+
+test("W416: the reader can pair a window of a replaced map with its new version", async ({
+  page,
+  cluster,
+}) => {
+  const [old, next] = [1, 2].map(() => {
+    addMap(cluster, "renewed", stripes(11, 21, 41, 42, 81, 82, 90));
+    return doneJob(cluster, "renewed", "--window=90,0,10,100");
+  });
+  await cluster.signIn(page, `jobs/${old}/${next}`);
+  const rows = page.getByLabel("Class by class").locator("tbody tr");
+  await rows.first().waitFor();
+  expect(await rows.count()).toBe(2);
+  await page.getByRole("button", { name: "Pair equal codes" }).click();
+  await expect(page).toHaveURL(/codes=same/);
+  await page.reload();
+  await expect(rows).toHaveCount(1);
+});

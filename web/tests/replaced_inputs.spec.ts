@@ -157,3 +157,45 @@ test("W412: a job's card is not of a legend that its mask got later", async ({ p
   await expect(card).toContainText(/Area|take it again/);
   expect(await card.innerText()).toMatch(/5,000|take it again/);
 });
+
+for (const [name, legend, leavesOut] of [
+  ["shore", "corine", true],
+  ["shore", { 48: { background: true } }, true],
+  ["shore", { 48: "Dunes", 99: "No data" }, false],
+  ["reserve", "corine", true],
+  ["reserve", { 48: "Dunes", 99: "No data" }, false],
+] as const) {
+  test(`W412: a job keeps its numbers once ${name} has ${JSON.stringify(legend)}`, async ({
+    page,
+    cluster,
+  }) => {
+    const { servers, token } = cluster.roster;
+    const save = async (legend: unknown) => {
+      const headers = { Authorization: `Bearer ${token}` };
+      const path = `${servers[0]}/v1/maps/${name}/legend`;
+      await expect(await page.request.put(path, { headers, data: { legend } })).toBeOK();
+    };
+    addMap(cluster, "shore", stripes(48, 48, 48, 1), "--reclass=48=48");
+    addMap(cluster, "reserve", (_, row) => (row < 30 ? 1 : 48), "--reclass=48=48");
+    const words = name === "shore" ? ["shore"] : ["shore", "--mask=reserve"];
+    const earlier = doneJob(cluster, ...words);
+    await save(legend);
+    try {
+      const now = cluster.census(...words);
+      await cluster.signIn(page, `jobs/${earlier}`);
+      await expect((await cardOfTheLargest(page)).getByTitle("area_ha: 7500")).toBeVisible();
+      await page.getByRole("link", { name: "Change and run again" }).click();
+      if (leavesOut) await page.getByRole("button", { name: "Use the new map" }).click();
+      expect((await shownResult(page)).digest).toBe(now.digest);
+
+      const area = `area_ha: ${leavesOut ? { shore: 2500, reserve: 2250 }[name] : 7500}`;
+      await expect((await cardOfTheLargest(page)).getByTitle(area)).toBeVisible();
+      await cluster.visit(page, `jobs/${doneJob(cluster, ...words)}`);
+      await expect((await cardOfTheLargest(page)).getByTitle(area)).toBeVisible();
+      await page.getByRole("link", { name: "Change and run again" }).click();
+      expect((await shownResult(page)).digest).toBe(now.digest);
+    } finally {
+      await save({});
+    }
+  });
+}

@@ -1,16 +1,18 @@
 // The masks, zones and saved sets that a request names. Each can be replaced at any time, so a
 // query that adds to a result must check that they are still the ones which that result has used.
 import { get } from "./client";
+import { maskKeepsOtherCells } from "./saved_legends";
 import type { CensusRequest, Inputs, MapEntry } from "./types";
 
 /** Of a result. A job of an earlier release has no versions of its sets and zones, only its time. */
 export interface Used {
   inputs?: Inputs;
   submitted?: string;
+  asRun?: CensusRequest;
 }
 
 export function keyOfInputs(used?: Used): string {
-  return JSON.stringify([used?.inputs, used?.submitted]);
+  return JSON.stringify([used?.inputs, used?.submitted, used?.asRun?.mask, used?.asRun?.legend]);
 }
 
 /** As in the keys of `Inputs`. */
@@ -40,7 +42,9 @@ export async function replacedInput(request: CensusRequest, used: Used, now: Inp
       : used.submitted && ((await storedAt(path))?.stored ?? "") > used.submitted;
     if (isReplaced) return nameIn(path);
   }
-  return undefined;
+  const { mask } = request;
+  const isOther = mask && (await maskKeepsOtherCells(mask, used.asRun?.mask ?? mask));
+  return isOther ? `The legend of ${mask.split(":")[0]}` : undefined;
 }
 
 /** Call it once the further query has been answered, with the versions that it gives. */

@@ -28,6 +28,8 @@ export interface MapEntry {
   revision: number;
   owner: string;
   legend: Legend | null;
+  /** The codes that the legend leaves out, if any. */
+  legend_rules?: Record<string, "nodata" | "background">;
   size: [number, number];
   cell_size_m: [number, number] | null;
   bytes: number;
@@ -113,6 +115,8 @@ export interface Job {
   layers?: true;
   request: CensusRequest;
   request_omits?: (keyof CensusRequest)[];
+  /** The page adds this: its result's `run.job`. */
+  asRun?: CensusRequest;
   driver: string;
   takeovers: number;
   submitted: string;
@@ -128,7 +132,7 @@ export interface Job {
 /** What a job and a query have in common. Only a job has an id and a time. */
 export type Asked = Pick<
   Job,
-  "kind" | "raster" | "request" | "request_omits" | "layers" | "inputs"
+  "kind" | "raster" | "request" | "request_omits" | "layers" | "inputs" | "asRun"
 > & {
   id?: string;
   submitted?: string;
@@ -172,6 +176,8 @@ export interface Run {
   inputs?: Inputs;
   /** Of several maps: the codes that their imports have given to different land. */
   unlike_classes?: number[];
+  /** Of a census without names, rules or regions: the products that its classes fit, if any. */
+  legends_that_fit?: string[];
   seconds: number;
   core_seconds: number;
   tasks?: number;

@@ -1,5 +1,6 @@
 // The form of a census as a link. Whatever a link cannot restore, it names.
 import { replacedInput } from "../api/named_inputs";
+import { legendLeavesOutCells } from "../api/saved_legends";
 import type { CensusRequest, Job, RegionFile } from "../api/types";
 import { parseJson } from "../json";
 import { href, param, withParams } from "../route";
@@ -65,7 +66,7 @@ export interface Restored {
   version?: string;
   years?: string;
   mask?: string;
-  /** Of the link's job, if a mask or a set that it names has been replaced since. */
+  /** Of the link's job, if its mask, a set or a saved legend has been replaced since. */
   since?: string;
   inputs?: string;
 }
@@ -80,12 +81,13 @@ function requestInLink(): CensusRequest {
   }
 }
 
-export async function formInLink(): Promise<Restored> {
+export async function formInLink(map: string): Promise<Restored> {
   const request = requestInLink();
   const lost = (param("lost")?.split(",") ?? []) as OptionName[];
   const [version, years, mask, since] = ["version", "years", "mask", "since"].map(param);
   const inputs = param("inputs");
   const replaced = async () =>
+    (!request.legend && (await legendLeavesOutCells(map))) ||
     replacedInput(request, { submitted: since, inputs: JSON.parse(inputs ?? "{}") });
   const isReplaced = !!since && !!(await replaced().catch(() => true));
   const versions = { version, years, mask, ...(isReplaced && { since, inputs }) };

@@ -25,7 +25,8 @@ function ReplacedMap({ onAccept }: { onAccept: () => void }) {
     <Notice kind="problem" title="This map has been replaced">
       <p>
         The link was made on an earlier map of this name, of another of its years, or of its mask or
-        its saved shapes. So the numbers may now differ from those that its sender saw.
+        its saved shapes, or before a legend left out some of their cells. So the numbers may now
+        differ from those that its sender saw.
       </p>
       <button onClick={onAccept}>Use the new map</button>
     </Notice>

@@ -127,12 +127,13 @@ function usePatch({ pick, request, groups, beside }: PickedPatchProps, plane: Pl
     trace: await Trace.from(pick.cell, { plane, groups, area, connectivity, sketches }, signal),
   }));
   const trace = traced.value?.trace;
+  const { edge_depth, convention, map_units, legend } = request;
   const isChanged = changesCells(request);
   const measured = useFollowing(
     key +
       (isChanged
         ? keyOf(request) + !!traced.value + keyOfInputs(beside)
-        : [!!trace, request.edge_depth, request.convention, request.map_units]),
+        : JSON.stringify([!!trace, edge_depth, convention, map_units, legend])),
     async (signal) => {
       if (!traced.value || lacksItsShapes(request)) return undefined;
       if (!isChanged) return trace && { row: await measure(trace, plane, request, signal) };

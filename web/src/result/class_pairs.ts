@@ -18,6 +18,7 @@ export interface Counted {
   job: Job;
   plane?: Plane;
   groups: Groups;
+  result: Result;
   census: Census;
 }
 
@@ -42,21 +43,27 @@ function namesByCode({ job, plane, census }: Counted): Map<number, string> {
   return new Map(classes.map((each) => [each.class, each.name?.toLowerCase() ?? ""]));
 }
 
-const productsOf = ({ plane }: Counted) =>
-  plane?.layout.legends.filter(({ fits }) => fits).map(({ name }) => name) ?? [];
+const OPTIONS_THAT_HIDE_CODES = ["window", "bbox", "mask", "edits", "barriers", "mmu"] as const;
 
-/** Without names, only the numbers can show it. A map that is gone has left just its result's. */
-function areTwoProducts(a: Counted, b: Counted): boolean {
-  const [x, y] = [a, b].map(productsOf);
-  if ((a.plane && x.length === 0) || (b.plane && y.length === 0)) return false;
-  if (a.plane && b.plane) return !x.some((each) => y.includes(each));
-  const [ours, theirs] = [a, b].map(({ census }) => census.classes.map((each) => each.class));
-  const shared = ours.filter((code) => theirs.includes(code)).length;
-  return shared < Math.min(ours.length, theirs.length) && 3 * shared < ours.length + theirs.length;
+/** Those that the whole map fits. Once it is gone, only a census of all its cells can tell. */
+function productsOf({ job, plane, result }: Counted): string[] | undefined {
+  if (plane) return plane.layout.legends.filter(({ fits }) => fits).map(({ name }) => name);
+  const isWhole = !OPTIONS_THAT_HIDE_CODES.some((name) => job.request[name]);
+  return isWhole ? result.run.legends_that_fit : undefined;
 }
 
-/** Whether a code means one thing in both jobs: no code has two names, and no name two codes. */
-function shareCodes(a: Counted, b: Counted): boolean {
+/** Without names, only the numbers can show it. Undefined if too few of them are left to tell. */
+function mayBeOneProduct(a: Counted, b: Counted): boolean | undefined {
+  const [x, y] = [a, b].map(productsOf);
+  if (x?.length === 0 || y?.length === 0) return true;
+  return x && y && x.some((each) => y.includes(each));
+}
+
+/**
+ * Whether a code means one thing in both jobs: no code has two names, and no name two codes.
+ * Undefined if only the reader can say.
+ */
+export function shareCodes(a: Counted, b: Counted): boolean | undefined {
   if (rulesOf(a.job) !== rulesOf(b.job)) return false;
   if (a.job.version === b.job.version) return true;
   const [ours, theirs] = [a, b].map(namesByCode);
@@ -67,7 +74,7 @@ function shareCodes(a: Counted, b: Counted): boolean {
     !theirs.has(code) &&
     [...theirs].some(([other, its]) => its === name && !ours.has(other));
   if ([...ours].some(hasMoved)) return false;
-  return shared.some(([, name]) => name) || !areTwoProducts(a, b);
+  return shared.some(([, name]) => name) || mayBeOneProduct(a, b);
 }
 
 /** The codes that the imports of the two jobs' maps have given to different land. */
@@ -89,6 +96,7 @@ function likenesses(
   a: Counted,
   b: Counted,
   unlike: number[],
+  isComparable: boolean,
 ): ((x: ClassResult, y: ClassResult) => boolean)[] {
   // A name proves nothing if one map's classes say otherwise, or if it stands for a different rest.
   // Nor does that of a job's group, which goes by the codes.
@@ -112,15 +120,20 @@ function likenesses(
     (x, y) => shareAName(x, y) && x.class === y.class,
     shareAName,
     (x, y) =>
-      x.class === y.class && !(x.name && y.name) && !unlike.includes(x.class) && shareCodes(a, b),
+      x.class === y.class && !(x.name && y.name) && !unlike.includes(x.class) && isComparable,
   ];
 }
 
-/** A class that the jobs name differently gets both its names. */
-export function pairsOf([a, b]: Counted[], catalogue: Catalogue, unlike: number[]): Pair[] {
+/** `isComparable` is as from `shareCodes`. A class that the jobs name differently gets both names. */
+export function pairsOf(
+  [a, b]: Counted[],
+  catalogue: Catalogue,
+  unlike: number[],
+  isComparable: boolean,
+): Pair[] {
   const partners = new Map<ClassResult, ClassResult>();
   const unpaired = new Set(b.census.classes);
-  for (const areAlike of likenesses(a, b, unlike)) {
+  for (const areAlike of likenesses(a, b, unlike, isComparable)) {
     for (const own of a.census.classes.filter((each) => !partners.has(each))) {
       const other = [...unpaired].find((each) => areAlike(own, each));
       if (other && unpaired.delete(other)) partners.set(own, other);
@@ -130,7 +143,6 @@ export function pairsOf([a, b]: Counted[], catalogue: Catalogue, unlike: number[
     ...a.census.classes.map((own) => [own, partners.get(own)]),
     ...[...unpaired].map((other) => [undefined, other]),
   ];
-  const isComparable = shareCodes(a, b);
   const orNone = ({ census }: Counted, other: ClassResult) =>
     isComparable &&
     ((other.name && !a.job.request.group) || !unlike.includes(other.class)) &&

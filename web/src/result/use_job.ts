@@ -20,7 +20,7 @@ function asItRan(job: Job, whole?: CensusRequest, asRun?: CensusRequest): Job {
     ...drawnFor(job.id),
     ...(asRun && { window: asRun.window, bbox: undefined }),
   };
-  return { ...job, request, request_omits: source ? undefined : job.request_omits };
+  return { ...job, request, asRun, request_omits: source ? undefined : job.request_omits };
 }
 
 /** What one of a job's maps would have given alone. */

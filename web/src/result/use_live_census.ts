@@ -3,6 +3,7 @@ import { useMemo, useState } from "preact/hooks";
 import { newKey, submit } from "../api/client";
 import { checkSameInputs, keyOfInputs } from "../api/named_inputs";
 import { query } from "../api/query";
+import { withLegendOf } from "../api/saved_legends";
 import type { Asked, CensusRequest, Job, Result } from "../api/types";
 import { requestFor } from "../form/request";
 import type { Plane } from "../map/plane";
@@ -34,14 +35,16 @@ export function keyOf({ regions, ...rest }: CensusRequest): string {
 
 /** Nothing is asked while `request` is undefined. The answer may be shown `beside` another. */
 export function useQuery({ map }: Plane, request?: CensusRequest, beside?: Asked) {
-  const sent = request && requestFor("query", request).request;
+  const ofThisMap = beside?.raster === map.name ? beside.asRun : undefined;
+  const sent = request && requestFor("query", withLegendOf(ofThisMap, request)).request;
   const key = sent ? map.version + keyOf(sent) + keyOfInputs(beside) : "";
   return useFollowing<Shown>(key, async (signal) => {
     if (!sent) return undefined;
     const { text, answer } = await query(map, sent, signal);
     await checkSameInputs(sent, beside, answer.run.inputs);
-    const asRun = { ...sent, window: answer.run.job?.window, bbox: undefined };
-    const asked = { kind: "census", raster: map.name, request: asRun, inputs: answer.run.inputs };
+    const { job: asRun, inputs } = answer.run;
+    const inCells = { ...sent, window: asRun?.window, bbox: undefined };
+    const asked = { kind: "census", raster: map.name, request: inCells, asRun, inputs };
     return { asked, result: layerOf(answer, 0), text };
   });
 }

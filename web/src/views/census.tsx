@@ -3,6 +3,7 @@ import type { Coordinate } from "ol/coordinate";
 import type { ComponentChildren } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { get, inConventionOf, jobPath, session, type Catalogue } from "../api/client";
+import { withLegendOf } from "../api/saved_legends";
 import type { CensusRequest, Rect, RegionFile } from "../api/types";
 import { AreaEditor } from "../form/area_editor";
 import { ClassEditor } from "../form/class_editor";
@@ -181,7 +182,10 @@ function Workbench(props: WorkbenchProps) {
           />
         ) : (
           <>
-            <ReadingLayers {...{ reading, groups }} request={{ ...request, window }} />
+            <ReadingLayers
+              {...{ reading, groups }}
+              request={withLegendOf(current?.asRun, { ...request, window })}
+            />
             <Handles handles={handlesOf(request, window, plane, change)} onHeld={setHeld} />
           </>
         )}
@@ -197,7 +201,7 @@ export function CensusView({ name: firstName, catalogue }: { name: string; catal
   const [name, setName] = useState(firstName);
   const { last: plane, error: mapError } = useFollowing(name, () => Plane.open(name));
   useEffect(() => plane && setPlace("maps", plane.map.name), [plane]);
-  const { value, error } = useLoad("", () => Promise.all([formInLink(), listMaps()]));
+  const { value, error } = useLoad("", () => Promise.all([formInLink(firstName), listMaps()]));
   if (!value || !plane) return <Awaiting error={error ?? mapError} />;
   const [first, list] = value;
   const { maps } = list;

@@ -10,7 +10,7 @@ import type { Plane } from "../map/plane";
 import { RegionOutlines } from "../map/region_layers";
 import { RequestChips } from "../result/job_text";
 import { Meaning, metricOptions, metricsIn } from "../result/metric_table";
-import { pairsOf, unlikeClasses } from "../result/class_pairs";
+import { pairsOf, shareCodes, unlikeClasses } from "../result/class_pairs";
 import { LETTERS, PairBars, PairTable } from "../result/pairs";
 import { useRegionShapes } from "../result/region_report";
 import { ClassLabel } from "../result/report";
@@ -90,13 +90,15 @@ function Comparison({ sides, all, unlike }: { sides: Side[]; all: Catalogue; unl
     catalogue,
   );
   const [wanted, setName] = useState(param("metric"));
-  useParams({ a: picked[0], b: picked[1], metric: wanted });
+  const [codes, setCodes] = useState(param("codes"));
+  useParams({ a: picked[0], b: picked[1], metric: wanted, codes });
   const name = metrics.get(wanted ?? "np")?.name ?? [...metrics.keys()][0];
-  const pairs = pairsOf(
-    sides.map((side, i) => ({ ...side, census: censuses[i] })),
-    all,
-    unlike,
-  );
+  const counted = sides.map((side, i) => ({ ...side, census: censuses[i] }));
+  const isComparable = shareCodes(counted[0], counted[1]);
+  const isConfirmed = codes === "same";
+  const pairs = pairsOf(counted, all, unlike, isComparable ?? isConfirmed);
+  const mustAsk =
+    isComparable === undefined && censuses.some(({ classes }) => classes.some(({ name }) => !name));
   const landscapes = censuses.map((census) => census.landscape);
   return (
     <div class="page wide">
@@ -110,6 +112,14 @@ function Comparison({ sides, all, unlike }: { sides: Side[]; all: Catalogue; unl
       {catalogue.size < all.size && (
         <Notice kind="warning">
           These jobs follow different conventions, so metrics whose units differ are left out.
+        </Notice>
+      )}
+      {mustAsk && (
+        <Notice kind="warning">
+          <p>A map is gone, so nothing tells whether a code means the same in both jobs.</p>
+          <button onClick={() => setCodes(isConfirmed ? undefined : "same")}>
+            {isConfirmed ? "Keep the codes apart" : "Pair equal codes"}
+          </button>
         </Notice>
       )}
       <div class="halves">

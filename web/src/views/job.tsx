@@ -1,5 +1,6 @@
 import { useState } from "preact/hooks";
 import type { Catalogue } from "../api/client";
+import { withLegendOf } from "../api/saved_legends";
 import type { Job, Result } from "../api/types";
 import { linkToFormOf } from "../form/link";
 import { Sketches } from "../form/what_if";
@@ -96,7 +97,11 @@ function JobMap({ job, result, reading, error }: JobMapProps) {
       ) : !["census", "import"].includes(job.kind) ? (
         <Legend groups={groups} focus={reading.code} onFocus={reading.setCode} />
       ) : (
-        <ReadingLayers reading={reading} request={job.request} groups={groups}>
+        <ReadingLayers
+          reading={reading}
+          request={withLegendOf(job.asRun, job.request)}
+          groups={groups}
+        >
           <Legend groups={groups} focus={reading.code} onFocus={reading.setCode} />
         </ReadingLayers>
       )}
