@@ -183,7 +183,11 @@ for (const [name, legend, leavesOut] of [
     try {
       const now = cluster.census(...words);
       await cluster.signIn(page, `jobs/${earlier}`);
-      await expect((await cardOfTheLargest(page)).getByTitle("area_ha: 7500")).toBeVisible();
+      const card = await cardOfTheLargest(page);
+      if (name === "reserve" && leavesOut) {
+        await expect(card).toContainText("The legend of reserve has been replaced");
+        await expect(card.locator("table")).toHaveCount(0);
+      } else await expect(card.getByTitle("area_ha: 7500")).toBeVisible();
       await page.getByRole("link", { name: "Change and run again" }).click();
       if (leavesOut) await page.getByRole("button", { name: "Use the new map" }).click();
       expect((await shownResult(page)).digest).toBe(now.digest);
