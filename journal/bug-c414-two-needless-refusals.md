@@ -7,8 +7,11 @@ R refuses `(x == 10) * 1` as a result of `st_mosaic()`, if `x` was read from a V
 
 **Cause.** `_is_cut_from_corners` needs only one shared x and y, and does not compare the cell sizes. R takes an unknown `point` for the sign of a mosaic, and such a VRT has that too.
 
-**Why it is open.** No fix was tried. A narrower rule must still refuse a cube's padded or thinned cut, and a real mosaic: see [C216](bug-c216-steps-that-leave-no-sign.md).
+**Fix.** R takes a map of 0 and 1 for a comparison if a factor in memory has its very dimensions and gaps.
+Python takes an array for unrelated if its cells have another size than the cube's, and it has several values beyond the cube, which padding would not give.
 
-**Test.** `test_c414_` in `tests/regressions/test_gaps_in_the_clients.py`.
+**Why the rest is open.** An array that lies wholly on a cube's coordinates has the coordinates of a thinned cut, and one with the cube's cell size those of a padded cut. Their values cannot tell, since a cut may have been computed on.
 
-**Cost.** None, since nothing changed.
+**Test.** `test_c414_` in `tests/regressions/test_gaps_in_the_clients.py`. The cases `overlapping` and `coloured.vrt` show the mended parts.
+
+**Cost.** In that one case, Python reads the array's cells beyond the cube once more; not timed. A cut that was thinned, lost its attributes, and was extended with several values is no longer asked about.

@@ -6,8 +6,11 @@
 
 **Cause.** `check_compared_all_classes` takes any doubles of the same name and cell size for the origin, and concludes that it was no factor.
 
-**Why it is open.** No fix was tried. That of C411 would refuse every comparison of a plain file with no-data.
+**Fix of one part.** If a file of the layer's name lies in the working folder, and stars reads it as a factor with an attribute table, such doubles no longer count as an origin.
 
-**Test.** `test_c416_` in `tests/regressions/test_gaps_in_the_clients.py`.
+**Why the rest is open.** stars keeps only a file's base name. Without the file, the two objects are `identical()` to a plain map of 0 and 1 that was only opened, and its comparison.
+`test_such_numbers_equal_a_plain_map_that_was_only_opened` shows that. A check that refused the one pair would refuse the sound one too.
 
-**Cost.** None, since nothing changed.
+**Test.** `test_c416_` in `tests/regressions/test_gaps_in_the_clients.py`. Its case `forest * 1` shows the mended part.
+
+**Cost.** One cell of that file is read. A sound comparison is refused if an unrelated file of its name, with such a table, lies in the working folder.

@@ -29,7 +29,7 @@ calculate_lsm <- function(landscape, level = NULL, metric = NULL, what = NULL, d
   is_patch <- wanted$level == "patch"
   table <- rbind(if (any(is_patch)) patch_rows(landscape, options, wanted[is_patch, ]),
                  if (!all(is_patch)) summary_rows(landscape, options, wanted[!is_patch, ], classes_max))
-  table[order(table$layer, table$level, table$metric, table$class, table$id, method = "radix"), ]
+  table[order(table$layer, table$level, table$metric, table$class, method = "radix"), ]
 }
 
 choose_functions <- function(level, metric, what) {
@@ -76,12 +76,11 @@ summary_rows <- function(landscape, options, wanted, classes_max) {
 
 patch_rows <- function(landscape, options, wanted) {
   more <- setdiff(wanted$metric, names(patch_columns))
-  options <- c(options, list(metrics = "np", patch_metrics = if (length(more) > 0) more))
+  options <- c(options, list(metrics = "np", patch_metrics = c("id", more)))
   patches <- table_from(landscape, options, "patches", own_edge_depth = TRUE)
   columns <- c(patch_columns, structure(more, names = more))
-  id <- sequence(rle(patches$layer)$lengths)
   do.call(rbind, lapply(wanted$metric, function(name) {
-    tibble::tibble(layer = patches$layer, level = "patch", class = patches$class, id = id,
+    tibble::tibble(layer = patches$layer, level = "patch", class = patches$class, id = patches[["id"]],
                    metric = name, value = patches[[columns[[name]]]], region = patches[["region"]])
   }))
 }

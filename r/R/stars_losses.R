@@ -27,7 +27,7 @@ check_steps_kept_classes <- function(x) {
     name <- names(x)[layer]
     is_from_a_file <- was_read || grepl("[.](tiff?|img|vrt)$", name, ignore.case = TRUE)
     if (is.integer(cells)) check_are_no_positions(cells, origins_of(x, name), is_from_a_file)
-    if (is.logical(cells)) check_compared_all_classes(cells, origins_of(x, name), is_from_a_file)
+    if (is.logical(cells)) check_compared_all_classes(cells, origins_of(x, name), name, is_from_a_file)
     if (is.double(cells) && was_read && isTRUE(is.na(axes[[1]]$point))) check_is_no_mosaic_of_factors(cells, x, name)
   }
 }
@@ -41,8 +41,12 @@ check_are_no_positions <- function(cells, origins, is_from_a_file) {
   }
 }
 
-check_compared_all_classes <- function(cells, origins, is_from_a_file) {
+check_compared_all_classes <- function(cells, origins, name, is_from_a_file) {
   if (!anyNA(cells)) return()
+  # If stars reads the file as a factor, doubles of its name were computed, and tell nothing.
+  if (file.exists(name) && is.factor(first <- first_cell_of(name)[[1]]) && has_marked_levels(first)) {
+    origins <- Filter(is.factor, origins)
+  }
   if (if (length(origins) > 0) any(vapply(Filter(is.factor, origins), may_lack_a_class, NA)) else is_from_a_file) {
     refuse("stars makes NA of classes that an attribute table does not list as 0, 1, 2 and so on, and the NA of this ",
            "comparison may be such classes; give its file, with group. If they are no-data, confirm that with x * 1.")
@@ -52,11 +56,19 @@ check_compared_all_classes <- function(cells, origins, is_from_a_file) {
 # It looks like a map that was only opened, so it is refused only if its tile can be seen to be a factor.
 check_is_no_mosaic_of_factors <- function(cells, x, name) {
   origins <- origins_of(x, name, c(values_of_variables(), list(if (file.exists(name)) first_cell_of(name))))
-  if (any(vapply(origins, is.factor, NA))) {
+  if (any(vapply(origins, is.factor, NA)) && !is_comparison_of_a_vrt(cells, x, name)) {
     refuse("st_mosaic() numbers the classes of a factor afresh, and this stars map may hold such numbers; give the ",
            "folder of its tiles. If they are its classes, confirm that with another name, ",
            "as in names(x) <- \"classes\".")
   }
+}
+
+# A VRT looks like a mosaic as soon as it is read.
+is_comparison_of_a_vrt <- function(cells, x, name) {
+  is_alike <- function(map) inherits(map, "stars") && identical(stars::st_dimensions(map), stars::st_dimensions(x))
+  has_its_gaps <- function(origin) is.factor(origin) && all(is.na(origin) == is.na(cells))
+  all(cells %in% c(0, 1, NA)) && 0 %in% cells &&
+    any(vapply(origins_of(x, name, Filter(is_alike, values_of_variables())), has_its_gaps, NA))
 }
 
 first_cell_of <- function(file) {

@@ -66,7 +66,7 @@ calculate_lsm(landscape, level = NULL, metric = NULL, what = NULL, directions = 
   height in lengths. Ours are the true ones, so \code{perim}, \code{te}, \code{ed}, \code{para},
   \code{shape}, \code{frac}, \code{pafrac} and \code{cohesion} differ there.
 
-  Patches are numbered by class, and then by their first cell, row by row. These numbers are not the ids of
-  \code{\link{patch_map}}; \code{\link{patch_polygons}} has those. A map in degrees gets true areas and lengths.
+  Patches are listed by class, and then by their first cell, row by row. Their \code{id} is that of
+  \code{\link{patch_map}} and \code{\link{patch_polygons}}, so it does not run 1, 2, 3. A map in degrees gets true areas and lengths.
 }
 \value{A tibble, as for \code{\link{census}}.}

@@ -79,7 +79,7 @@ Result<MeasureChoice> choose_measures(const Job& job) {
   }
   Chooser chooser(job);
   for (const std::string& name : job.request.value("patch_metrics", std::vector<std::string>())) {
-    if (name != whole_area_metric) TRY(chooser.add_columns(name));
+    if (name != whole_area_metric && name != "id") TRY(chooser.add_columns(name));
   }
   TRY_ASSIGN(const auto metrics, select_metrics(job.metrics));
   for (const Metric* metric : metrics) {

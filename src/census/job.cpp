@@ -71,6 +71,9 @@ Result<> check_radius(const Job& job, const MapInfo& map) {
 }  // namespace
 
 bool Job::has_ids() const {
+  const auto columns = request.find("patch_metrics");
+  if (columns != request.end() && std::count(columns->begin(), columns->end(), "id") > 0)
+    return true;
   return labels || measures.needs.outlines || request.contains("radius") ||
          measures.names_nearest();
 }

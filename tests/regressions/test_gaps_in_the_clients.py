@@ -58,12 +58,14 @@ def test_a_file_and_a_clusters_map_that_agree_keep_their_order(r_package, shared
     assert in_r('patch_table(list("a.tif", cluster_map("b")), group = list(wood = 21))$area_ha') == [50, 25]
 
 
-@pytest.mark.parametrize("west", [control(X - 5000), X + 100], ids=["apart", "overlapping"])
-def test_c414_an_array_is_counted_beside_an_unrelated_cube(west, in_python):
+@pytest.mark.parametrize("place", [control((X - 5000, 20)), control((X + 100, 20)), (X, 1000)],
+                         ids=["apart", "overlapping", "within"])
+def test_c414_an_array_is_counted_beside_an_unrelated_cube(place, in_python):
+    west, side = place
     assert in_python(f"""
         import affine, rioxarray, xarray
-        steps, centres = np.arange(20.0), 5 + 10 * np.arange(100.0)
-        cube = xarray.DataArray(np.zeros((20, 20)), dict(y={Y} - steps, x={west} + steps, epsg=32632), ("y", "x"),
+        steps, centres = np.arange({side}.0), 5 + 10 * np.arange(100.0)
+        cube = xarray.DataArray(np.zeros(({side}, {side})), dict(y={Y} - steps, x={west} + steps, epsg=32632), ("y", "x"),
                                 attrs=dict(transform=affine.Affine(1, 0, {west}, 0, -1, {Y})))
         cells = np.repeat(np.uint8([21, 41]), 5000).reshape(100, 100)
         land = xarray.DataArray(cells, dict(y={Y} - centres, x={X} + centres), ("y", "x")).rio.write_crs(32632)
@@ -71,7 +73,7 @@ def test_c414_an_array_is_counted_beside_an_unrelated_cube(west, in_python):
     """) == [50, 50]
 
 
-@pytest.mark.parametrize("file", [control("coloured.tif"), "coloured.vrt"])
+@pytest.mark.parametrize("file", [control("coloured.tif"), control("coloured.vrt")])
 def test_c414_numbers_from_a_factor_are_not_taken_for_a_mosaic(file, plain_map):
     assert in_r(MAPS + f"""
         sf::gdal_utils("buildvrt", "coloured.tif", "coloured.vrt")
@@ -89,10 +91,34 @@ def test_c415_a_table_of_patches_has_the_ids_of_their_map(table, r_package):
     """) == [41, 21, 41]
 
 
-@pytest.mark.parametrize("step", [control("NULL"), "forest * 1"])
+def test_c415_ids_join_in_a_window_in_regions_and_on_a_cluster(r_package, shared_cluster, signed_in):
+    write_map("land.tif", np.random.default_rng(1).integers(1, 4, (30, 40), "uint8"))
+    shared_cluster.run("import", "land.tif", "--name", "patchy", "--overwrite")
+    assert in_r("""
+        joins <- function(map, ...) {
+          cells <- table(terra::values(patch_map(map, connectivity = 4, window = c(3, 5, 20, 20))))
+          patches <- lsm_p_area(map, directions = 4, window = c(3, 5, 20, 20), ...)
+          nrow(patches) == length(cells) && all(cells[as.character(patches$id)] == round(100 * patches$value))
+        }
+        c(joins("land.tif"), joins(terra::rast("land.tif") + 0), joins(cluster_map("patchy")), joins("land.tif", grid = 40))
+    """) == 4 * [True]
+
+
+@pytest.mark.parametrize("step", [control("NULL"), control("forest * 1"), "{ setwd(tempdir()); forest * 1 }"])
 def test_c416_derived_numbers_do_not_clear_a_comparison(step, plain_map):
     assert in_r(MAPS + f"""
         forest <- read_stars("named.tif") == "forest"
         other <- {step}
         areas(forest)
     """) in ("refused", {"0": 50, "1": 25})
+
+
+def test_such_numbers_equal_a_plain_map_that_was_only_opened(plain_map):
+    """So without the file, no check can refuse the one comparison and take the other."""
+    assert in_r(MAPS + """
+        forest <- read_stars("named.tif") == "forest"
+        dir.create("sound")
+        write_stars(forest * 1, "sound/named.tif", type = "Byte", NA_value = 255)
+        sound <- read_stars("sound/named.tif")
+        c(identical(forest * 1, sound), identical(forest, sound == 1))
+    """) == [True, True]

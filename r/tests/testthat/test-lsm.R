@@ -4,7 +4,7 @@ test_that("calculate_lsm gives what was asked for, in landscapemetrics's order",
   table <- calculate_lsm(land(), what = c("lsm_p_area", "lsm_l_ta", "lsm_c_np"), directions = 4)
   expect_named(table, c("layer", "level", "class", "id", "metric", "value"))
   expect_equal(table$metric, rep(c("np", "ta", "area"), c(2, 1, 5)))
-  expect_equal(table$id, c(NA, NA, NA, 1:5))
+  expect_equal(table$id, c(NA, NA, NA, patch_polygons(land(), connectivity = 4)$id))
   expect_equal(table$value, c(2, 3, 10, 3, 1, 1, 1, 4))
   expect_identical(lsm_c_np(land(), directions = 4), table[1:2, ])
   expect_identical(calculate_lsm(land(), level = "class", metric = "np", directions = 4), table[1:2, ])
