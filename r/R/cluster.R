@@ -63,10 +63,19 @@ body_of_job <- function(raster, options, polygons) {
   do.call(as_bytes, c(sub("}$", "", request), rbind(as.list(sprintf(',"%s":', names(shapes))), unname(shapes)), "}"))
 }
 
+submit_job <- function(map, options, polygons) {
+  ask(map$cluster, "/v1/jobs", body = body_of_job(map$name, options, polygons), key = new_key(),
+      takes_seconds = if (is.null(polygons) && !any(shape_options %in% names(options))) 0 else 20)
+}
+
+cancel_job <- function(cluster, job) {
+  path <- paste0("/v1/jobs/", job$id, "/cancel")
+  try(ask(cluster, path, body = "{}", retry_seconds = 0), silent = TRUE)
+}
+
 run_on_cluster <- function(map, options, polygons, files, overwrite) {
   cluster <- map$cluster
-  job <- ask(cluster, "/v1/jobs", body = body_of_job(map$name, options, polygons), key = new_key(),
-             takes_seconds = if (is.null(polygons) && !any(shape_options %in% names(options))) 0 else 20)
+  job <- submit_job(map, options, polygons)
   path <- paste0("/v1/jobs/", job$id)
   withCallingHandlers(
     while (job$state == "pending") {
@@ -74,9 +83,7 @@ run_on_cluster <- function(map, options, polygons, files, overwrite) {
       wait <- if (isTRUE(job$queue_position > 8)) 5 else 1
       job <- ask(cluster, paste0(path, "?wait=", wait), takes_seconds = wait, retry_seconds = outage_seconds)
     },
-    interrupt = function(...) {
-      try(ask(cluster, paste0(path, "/cancel"), body = "{}", retry_seconds = 0), silent = TRUE)
-    }
+    interrupt = function(...) cancel_job(cluster, job)
   )
   if (job$state == "failed") refuse(job$reason)
   result <- ask(cluster, paste0(path, "/result"), retry_seconds = outage_seconds)

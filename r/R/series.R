@@ -18,6 +18,7 @@ each_of_series <- function(maps, options, own_edge_depth, count) {
     jobs[[number]] <- about_map(number, count(maps[[number]], structure(options, series = flags)))
     if (is_remote[number] && !all(is_remote)) note_grid(maps[[number]], jobs[[number]]$result, file)
   }
+  compare_on_clusters(maps[is_remote], jobs[is_remote], options)
   runs <- lapply(jobs, function(job) results_in(job$result)[[1]]$run)
   if (length(unique(lapply(runs, function(run) run$map[c("transform", "crs")]))) == 1) return(jobs)
   for (number in which(is_remote)) {
@@ -27,6 +28,42 @@ each_of_series <- function(maps, options, own_edge_depth, count) {
     about_map(number, call_program(c("series", flags, "--job", to_json(job))))
   }
   jobs
+}
+
+# A cluster compares maps when it admits one job on all of them, so that job need not run.
+compare_on_clusters <- function(maps, jobs, options) {
+  options <- as_one_job(options)
+  never_in_doubt <- c("metrics", "convention", "map_units", "connectivity", "count_boundary")
+  if (all(names(options) %in% c(never_in_doubt, "window", "bbox", "grid"))) return()  # `series` has these three.
+  accounts <- vapply(maps, function(map) toString(c(sort(map$cluster$servers), map$cluster$token)), "")
+  for (members in split(seq_along(maps), accounts)) {
+    names <- unique(unlist(lapply(members, function(number) {
+      layers <- names(results_in(jobs[[number]]$result))
+      if (is.null(layers)) unname(maps[[number]]$name) else layers
+    })))
+    compare <- function(some) {
+      suppressWarnings(run_job(replace(maps[[members[1]]], "name", list(some)), options, run = admit_and_cancel))
+    }
+    if (length(names) > 1) tryCatch(compare(names), patchcensus_error = function(error) {
+      if (!grepl("send several", conditionMessage(error))) stop(error)
+      for (some in split(names[-1], (seq_along(names[-1]) - 1) %/% 7)) compare(c(names[1], some))
+    })
+  }
+}
+
+# A job on several maps has no outputs. Its sizes in cells are left to the command `series`.
+as_one_job <- function(options) {
+  options <- Filter(Negate(is.null), options)
+  if (!all(options[["kind"]] == "census")) return(options)
+  of_tables <- c(output_options, "patch_metrics", "min_area", "min_cells", "patch_classes", "largest", "at", "geoparquet")
+  options[c(of_tables, "edge_depth", "medians", "max_classes", if (is.null(options[["similarity"]])) "radius")] <- NULL
+  options$metrics <- c("np", c("cwed", "simi")[c("contrast", "similarity") %in% names(options)])
+  options
+}
+
+admit_and_cancel <- function(map, options, polygons, ...) {
+  cancel_job(map$cluster, submit_job(map, options, polygons))
+  list(run = list())
 }
 
 # The codes without a name that the maps' imports gave to different land, or NULL.

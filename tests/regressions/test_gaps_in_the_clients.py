@@ -11,7 +11,7 @@ from .test_what_objects_know import X, Y, halves, in_r, write_map
 pytestmark = pytest.mark.filterwarnings("ignore")
 LISTS = [
     pytest.param('list("a.tif", "b.tif")', id="files", marks=pytest.mark.control),
-    pytest.param('list(cluster_map("a"), cluster_map("b"))', id="cluster"),
+    pytest.param('list(cluster_map("a"), cluster_map("b"))', id="cluster", marks=pytest.mark.control),
     pytest.param('list(cluster_map("a"), "b.tif")', id="mixed", marks=pytest.mark.control),
     pytest.param('list("a.tif", cluster_map("b"))', id="mixed_file_first", marks=pytest.mark.control),
 ]
@@ -47,6 +47,28 @@ def test_c413_regions_without_a_crs_need_maps_of_one_crs(maps, r_package, shared
         plot <- sf::st_as_sfc(sf::st_bbox(c(xmin = {X}, ymin = {Y - 500}, xmax = {X + 500}, ymax = {Y})))
         tryCatch(toString(patch_table({maps}, regions = plot)$layer), patchcensus_error = conditionMessage)
     """)
+
+
+def test_c413_maps_of_two_clusters_are_compared_too(r_package, shared_cluster, signed_in):
+    """R takes two lists of servers for two clusters."""
+    maps = 'list(cluster_map("a"), cluster_map("b", rep(Sys.getenv("PATCHCENSUS_SERVER"), 2)))'
+    test_c413_a_group_needs_maps_that_name_its_code_alike(maps, r_package, shared_cluster, signed_in)
+
+
+def test_a_clusters_maps_that_agree_take_any_options_without_the_program(r_package, shared_cluster, signed_in):
+    write_map("a.tif", halves())
+    for name in "ab":
+        shared_cluster.run("import", "a.tif", "--name", name, "--overwrite")
+    assert in_r(f"""
+        Sys.setenv(PATCHCENSUS = "missing")
+        maps <- list(cluster_map("a"), cluster_map("b"), cluster_map("a"))
+        wood <- list(wood = 21)
+        site <- sf::st_sfc(sf::st_point(c({X + 105}, {Y - 105})), crs = 32632)
+        lapply(list(patch_table(maps, group = wood, min_area = 1, min_cells = 2, patch_classes = 1, largest = 1),
+                    patch_table(maps, group = wood, patch_metrics = c("prox", "core"), radius = 3, edge_depth = 2),
+                    patch_table(maps, group = wood, at = site), patch_table(maps, regions = site, radii = "50m"),
+                    patch_polygons(maps, group = wood), lsm_p_core(maps, group = wood)), `[[`, "layer")
+    """) == 6 * [[1, 2, 3]]
 
 
 def test_a_file_and_a_clusters_map_that_agree_keep_their_order(r_package, shared_cluster, signed_in):
