@@ -9,9 +9,14 @@ So did a list of one such map and a file. Regions without a CRS are likewise cou
 
 **Fix of one part.** In a list with files, R counts the cluster's maps first and notes them in the series. The program then compares each file with them, by the names of their imports.
 
-**Why the rest is open.** No run of the program sees two of a cluster's maps. That command must also compare the codes, and be told whether the shapes have a CRS. It needs each map's saved legend for that.
+**Fix for one cluster.** After the counts, R submits one job on all of that cluster's maps, without the outputs, and cancels it. Its admission compares the codes and the shapes' CRS, so R needs no program.
+If that is too much for one request, R sends the first map with seven others at a time.
 
-**Test.** `test_c413_` in `tests/regressions/test_gaps_in_the_clients.py`. Its cases `mixed` show the mended part.
+**What is left.** Nothing compares the maps of two clusters, or a saved legend with a file. The command `series` would need the saved legends, and to know whether the shapes have a CRS. That was not tried.
+On one cluster, points of `at` without a CRS are not compared, since they need a table. Beyond 200 maps, or 8 grids with edits, barriers or a mask, a map's codes are compared only within its request.
+
+**Test.** `test_c413_` in `tests/regressions/test_gaps_in_the_clients.py`. Its cases `mixed` and `cluster` show the mended parts.
 
 **Cost.** Two more requests for each of a cluster's maps in a list with files; not timed. A message's "first map" is then the first on the cluster.
 A conflict that only a saved legend settles is refused, until the job is given that legend.
+A list with options such as classes or shapes leaves one more job in the user's list, most often a cancelled one.
