@@ -55,7 +55,7 @@ def _may_be_cut_from(layer: Any, cube: Any) -> bool:
         return True
     # Beyond the cube, a thinned cut can only have padding.
     beyond = np.unique(np.concatenate([layer.isel({name: ~each}).values.ravel() for name, each in shared.items()]))
-    return np.count_nonzero(~np.isnan(beyond)) < 2
+    return len(beyond[~np.isnan(beyond)]) < 2
 
 
 def _are_whole(numbers: Any) -> bool:

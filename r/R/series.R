@@ -55,7 +55,8 @@ compare_on_clusters <- function(maps, jobs, options) {
 as_one_job <- function(options) {
   options <- Filter(Negate(is.null), options)
   if (!all(options[["kind"]] == "census")) return(options)
-  of_tables <- c(output_options, "patch_metrics", "min_area", "min_cells", "patch_classes", "largest", "at", "geoparquet")
+  of_tables <- c(output_options, "patch_metrics", "min_area", "min_cells", "patch_classes", "largest", "at",
+                 "geoparquet")
   options[c(of_tables, "edge_depth", "medians", "max_classes", if (is.null(options[["similarity"]])) "radius")] <- NULL
   options$metrics <- c("np", c("cwed", "simi")[c("contrast", "similarity") %in% names(options)])
   options
