@@ -19,6 +19,8 @@ got wrong on the way. It opens with a summary of three lines.
 The bugs have a page each, and [an index by subject](bugs.md). Beside them stand the [first](promise-check-1.md), the [second](promise-check-2.md), the [third](promise-check-3.md), the [fourth](promise-check-4.md), the [fifth](promise-check-5.md), the [sixth](promise-check-6.md) and the [seventh](promise-check-7.md) check of the promises, [the gaps in our own judge](judge-gaps.md),
 [the suite's rare failures](rare-failures.md), [the check of the changed tests](changed-tests.md), [what the checks of reading cost](cost-of-reading-checks.md) and [why FRAGSTATS counts fewer cores](fragstats-cores.md).
 
+[The release of 0.4.0](release-0.4.0.md) has its last checks.
+
 ## The other entries
 
 Figures are of the code of their day, and "0.1" is an earlier version that was never published. The manual has

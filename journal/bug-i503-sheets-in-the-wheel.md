@@ -26,4 +26,4 @@ Of 1,359 tests of the command line's inputs, 37 failed with the installed wheel.
 | 1 | A table whose columns are separated by spaces is refused. The manual now says so. |
 | 1 | A table with inch marks must be refused, since GDAL would lose rows. The wheel uses our own reader, which keeps them. |
 
-After the fix, seven more failed among 33 files of regression tests. Four expect Debian's GDAL not to know a kind of source in a VRT, one writes `.gmt`, and two read a sequence of GeoJSON with malformed features, which the wheel refuses.
+After the fix, seven more failed among 33 files of regression tests. Four expect Debian's GDAL not to know a kind of source in a VRT, one writes `.gmt`, and two read GeoJSON with malformed features, which the wheel refuses.

@@ -950,3 +950,15 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [W414: a series lacked the year that had a second edition](bug-w414-second-editions.md)
 - [W415: a legend of colours lifted the refusal of conflicting names](bug-w415-legends-of-colours.md)
 - [W416: Compare pairs two products' codes if a map is gone and its job had few classes](bug-w416-few-classes-of-a-deleted-map.md)
+- [I501: a VRT lost the names of its tiles' classes](bug-i501-names-beneath-a-vrt.md)
+- [I502: zones ignored `--region-layer`](bug-i502-layer-of-zones.md)
+- [I503: the wheel read no `.xlsx` or `.ods`](bug-i503-sheets-in-the-wheel.md)
+- [I504: the conda package could be installed with libraries that crash it](bug-i504-two-libtiffs.md)
+- [I505: a VRT lacks the names that only a later tile on a server has](bug-i505-names-of-remote-tiles.md)
+- [N501: an edit with a group's number went into another group](bug-n501-edit-with-a-groups-number.md)
+- [N502: a mask's open range of imported codes was refused](bug-n502-open-range-of-imported-codes.md)
+- [N503: a row of a GeoDataFrame as regions raised AttributeError](bug-n503-row-as-regions.md)
+- [N504: Python refused a table of regions for a dict of maps, or for arrays](bug-n504-table-of-named-maps.md)
+- [N505: a local projection in kilometres got no areas](bug-n505-local-projection-in-kilometres.md)
+- [O501: a backup of a running store was taken for a store of 0.2.0](bug-o501-backup-taken-for-0-2-0.md)
+- [O503: empty disks founded a new ledger on a backup of the store](bug-o503-new-ledger-on-a-backup.md)
