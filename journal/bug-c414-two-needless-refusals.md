@@ -8,10 +8,10 @@ R refuses `(x == 10) * 1` as a result of `st_mosaic()`, if `x` was read from a V
 **Cause.** `_is_cut_from_corners` needs only one shared x and y, and does not compare the cell sizes. R takes an unknown `point` for the sign of a mosaic, and such a VRT has that too.
 
 **Fix.** R takes a map of 0 and 1 for a comparison if a factor in memory has its very dimensions and gaps.
-Python takes an array for unrelated if its cells have another size than the cube's, and it has several values beyond the cube, which padding would not give.
+Python's fix was undone. It took an array for unrelated if it had another cell size and several values off the cube's coordinates. The independent test of that fix resampled a cube, which was then counted half a cell off (B505).
 
 **Why the rest is open.** An array that lies wholly on a cube's coordinates has the coordinates of a thinned cut, and one with the cube's cell size those of a padded cut. Their values cannot tell, since a cut may have been computed on.
 
-**Test.** `test_c414_` in `tests/regressions/test_gaps_in_the_clients.py`. The cases `overlapping` and `coloured.vrt` show the mended parts.
+**Test.** `test_c414_` in `tests/regressions/test_gaps_in_the_clients.py`. The case `coloured.vrt` shows the mended part.
 
-**Cost.** In that one case, Python reads the array's cells beyond the cube once more; not timed. A cut that was thinned, lost its attributes, and was extended with several values is no longer asked about.
+**Cost.** None is known.

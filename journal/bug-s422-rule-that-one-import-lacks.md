@@ -6,7 +6,7 @@ Found by the independent test of the later fixes.
 
 **Cause.** `contradictions` skips a value that one import leaves as it is. `change` catches that in `check_classes_of`, which `unlike_classes` does not use.
 
-**Fix.** The rule is now told which classes each map holds, by every route. A class that one import left as it is contradicts what the other made of it.
+**Fix.** The rule is now told which classes each map holds, except by the page's Compare and by R's lists of a cluster's maps. A class that one import left as it is contradicts what the other made of it.
 Rules alone could not do: `20=10` beside no rules is sound if the second map has no 20. Nor could the results' classes, which a job's groups hide.
 
 The seeded test then found that a class which an import makes may hide the source's own cells of that code, as with `20=10` beside `20=10,*=nodata`.

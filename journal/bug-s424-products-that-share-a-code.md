@@ -6,9 +6,9 @@ Found by the independent test of the later fixes.
 
 **Cause.** `are_for_one_product` takes one value on which the rules agree as proof of one product. Each code that only one product has then contradicts the other's star.
 
-**Fix.** Two imports are for two products if the values of each fit a known legend, and no legend fits both. They must differ in over two codes, since one mistyped code gives two.
-We decided against a vote among the classes: `10=1,90=4` beside `41=1,90=4` has just the form of a slip in the rules for one product.
+**A fix that was undone.** It took two imports for two products if the values of each fitted a known legend, and no legend fitted both. But an unknown product's codes fit two legends by chance.
+The independent test of that fix imported one file with `41..43=1,33=1,*=2` and with `41..43=1,51=1,71=1,*=2`, and got a false change (B501). A wrong number is worse than this refusal.
 
-**Cost.** None is known. Products without a known legend that agree on a code are still asked about, and `--reclass 1=1` or a legend answers.
+**Cost.** None, since the bug is open.
 
 **Test.** `test_s424_` in `tests/regressions/test_codes_after_the_fixes.py`.

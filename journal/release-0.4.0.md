@@ -23,3 +23,13 @@ They were ready too late for the whole suite and for a tester.
 ## The independent tests
 
 They cover [the promises](promise-check-14.md), [the upgrade](testing-the-upgrade-to-0.4.0.md) and [plain use](testing-plain-use.md), all on d24cecde.
+
+The independent test of the fixes found seven bugs. Two ended when we undid the fixes of S424 and of Python's C414. The others are open, and have no test.
+
+| Id | How it shows | Cause |
+|---|---|---|
+| B502 | A trend joins WorldCover's `10..20=1,30..100=2` and `10..30=1,40..100=2`. | `is_on_a_scale` takes an end at 100 for a percentage. |
+| B503 | `calculate_lsm()` with a metric of patches loses the check of a trend's codes. | `rbind` in `r/R/lsm.R` keeps only the first table's attributes. |
+| B504 | R joins a cluster's maps with `30=10` and without rules. | `unlike_classes_in` sends no `classes`. By reading, nor does the page. |
+| B506 | `--region-layer` refuses a GeoPackage's table that has a title. | I502's `table_of` reads `IDENTIFIER`. |
+| B507 | `change` refuses `30..=1,*=2` beside `30..100=1,*=2`. | S421's `values_to_try` tries values that the source lacks. |

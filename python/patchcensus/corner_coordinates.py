@@ -43,19 +43,9 @@ def _is_cut_from_corners(layer: Any) -> bool:
     if "source" in layer.encoding or "AREA_OR_POINT" in layer.attrs:  # A reader of files gives centres.
         return False
     cubes = (each for each in arrays_in_memory(layer) if hasattr(each.attrs.get("transform"), "to_gdal"))
-    return any(_may_be_cut_from(layer, cube) and with_centres(cube) is not cube for cube in cubes)
-
-
-def _may_be_cut_from(layer: Any, cube: Any) -> bool:
-    shared = {name: np.isin(layer[name], cube[name]) for name in "xy"}
-    if not all(each.any() for each in shared.values()):
-        return False
-    sides = {"x": cube.attrs["transform"].a, "y": cube.attrs["transform"].e}
-    if all(np.allclose(abs(np.diff(layer[name])), abs(side)) for name, side in sides.items()):
-        return True
-    # Beyond the cube, a thinned cut can only have padding.
-    beyond = np.unique(np.concatenate([layer.isel({name: ~each}).values.ravel() for name, each in shared.items()]))
-    return len(beyond[~np.isnan(beyond)]) < 2
+    return any(
+        all(np.isin(layer[name], cube[name]).any() for name in "xy") and with_centres(cube) is not cube for cube in cubes
+    )
 
 
 def _are_whole(numbers: Any) -> bool:

@@ -3,8 +3,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "grid/known_legends.h"
-
 namespace patchcensus {
 namespace {
 
@@ -19,47 +17,6 @@ std::optional<Range> rule_for(double value, const Reclass& rules) {
   const auto next = std::ranges::upper_bound(rules.ranges, value, {}, &Range::low);
   if (next == rules.ranges.begin() || !std::prev(next)->holds(value)) return std::nullopt;
   return *std::prev(next);
-}
-
-// The product's codes that the import is about. None if it is about any other value too.
-std::set<Code> codes_in(const KnownLegend& product, const ImportRules& import) {
-  std::set<Code> codes;
-  const auto add = [&](Code code) {
-    if (product.legend.contains(code)) codes.insert(code);
-    return product.legend.contains(code) || product.no_data_codes.contains(code);
-  };
-  for (const auto& [from, to] : import.rules().singles) {
-    if (is_class(to) && !add(from)) return {};
-  }
-  for (const Code code : import.classes()) {
-    if (import.left(code) && !add(code)) return {};
-  }
-  for (const Range& range : import.rules().ranges) {
-    if (!is_class(range.to)) continue;
-    const size_t before = codes.size();
-    for (const auto& [code, style] : product.legend) {
-      if (range.holds(code)) codes.insert(code);
-    }
-    if (codes.size() == before) return {};
-  }
-  return codes;
-}
-
-// Such as WorldCover and NLCD, although both have wetlands as 90 and 95.
-bool are_two_known_products(const ImportRules& ours, const ImportRules& theirs) {
-  std::set<Code> our_codes;
-  std::set<Code> their_codes;
-  for (const KnownLegend& product : known_legends()) {
-    auto one = codes_in(product, ours);
-    auto other = codes_in(product, theirs);
-    if (!one.empty() && !other.empty()) return false;
-    our_codes.merge(one);
-    their_codes.merge(other);
-  }
-  std::vector<Code> unshared;
-  std::ranges::set_symmetric_difference(our_codes, their_codes, std::back_inserter(unshared));
-  // One mistyped code gives two.
-  return !our_codes.empty() && !their_codes.empty() && unshared.size() > 2;
 }
 
 // The rules agree in part, or name the very same values, or are both thresholds. Or one import has
@@ -208,7 +165,6 @@ bool ImportRules::named(Code code) const {
 }
 
 std::vector<Contradiction> contradictions(const ImportRules& ours, const ImportRules& theirs) {
-  if (are_two_known_products(ours, theirs)) return {};
   const bool is_one_product = are_for_one_product(ours, theirs);
   const auto we_name = values_named_in(ours.rules());
   const auto they_name = values_named_in(theirs.rules());

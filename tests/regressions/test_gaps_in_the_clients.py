@@ -80,7 +80,7 @@ def test_a_file_and_a_clusters_map_that_agree_keep_their_order(r_package, shared
     assert in_r('patch_table(list("a.tif", cluster_map("b")), group = list(wood = 21))$area_ha') == [50, 25]
 
 
-@pytest.mark.parametrize("place", [control((X - 5000, 20)), control((X + 100, 20)), (X, 1000)],
+@pytest.mark.parametrize("place", [control((X - 5000, 20)), (X + 100, 20), (X, 1000)],
                          ids=["apart", "overlapping", "within"])
 def test_c414_an_array_is_counted_beside_an_unrelated_cube(place, in_python):
     west, side = place

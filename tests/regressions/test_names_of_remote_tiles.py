@@ -5,8 +5,9 @@ from pathlib import Path
 import pytest
 from osgeo import gdal
 from program import Program
-from regressions.servers import Site, serving
 from test_names_beneath_a_vrt import NAMES, save_tile
+
+from regressions.servers import Site, serving
 
 
 @pytest.mark.parametrize("order", [pytest.param("10", marks=pytest.mark.control), "01"])

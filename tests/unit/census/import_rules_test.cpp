@@ -84,10 +84,9 @@ std::set<Code> unlike(const ClassesByRules& imports) {
   return unlike_classes(imports, Json::object()).value();
 }
 
-TEST(ImportRules, KnownProductsMayShareCodesButATypoMakesNoProduct) {
-  EXPECT_THAT(unlike({{"10=1,90=4,95=4,*=5", {}}, {"41..43=1,90=1,95=4,*=5", {}}}), IsEmpty());
-  EXPECT_THAT(unlike({{"", {10, 50, 90, 95}}, {"41..43=10,90=10,95=90,*=50", {10, 50, 90}}}),
-              IsEmpty());
+TEST(ImportRules, RulesThatAgreeInPartAreForOneProduct) {
+  EXPECT_THAT(unlike({{"41..43=1,33=1,*=2", {}}, {"41..43=1,51=1,71=1,*=2", {}}}),
+              ElementsAre(1, 2));
   EXPECT_THAT(unlike({{"10=1,90=4,95=4,*=5", {}}, {"11=1,90=4,95=4,*=5", {}}}), ElementsAre(1, 5));
 }
 
