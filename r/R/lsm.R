@@ -79,8 +79,10 @@ patch_rows <- function(landscape, options, wanted) {
   options <- c(options, list(metrics = "np", patch_metrics = c("id", more)))
   patches <- table_from(landscape, options, "patches", own_edge_depth = TRUE)
   columns <- c(patch_columns, structure(more, names = more))
+  id <- patches[["id"]]
+  if (all(id <= .Machine$integer.max)) id <- as.integer(id)  # As in landscapemetrics.
   do.call(rbind, lapply(wanted$metric, function(name) {
-    tibble::tibble(layer = patches$layer, level = "patch", class = patches$class, id = patches[["id"]],
+    tibble::tibble(layer = patches$layer, level = "patch", class = patches$class, id = id,
                    metric = name, value = patches[[columns[[name]]]], region = patches[["region"]])
   }))
 }
