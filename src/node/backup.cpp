@@ -328,7 +328,8 @@ Result<> take_over_store(const Config& config) {
   // If the store is too full for these, the former ledger must still be able to free some of it.
   TRY(note_present_folders());
   const uint64_t former = witness.generation();
-  TRY(note_if_collector_is_unfenced(*store, former));
+  // A backup of the store may have missed every stamp, but 0.2.0 removes any note of a release.
+  if (witness.noted_releases().empty()) TRY(note_if_collector_is_unfenced(*store, former));
   Witness former_marks(store, name_of_former_marks(config, former), config.control.size());
   TRY(former_marks.record(witness.marks()));
   TRY(refound_ledger(restored, node, witness));

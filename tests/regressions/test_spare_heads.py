@@ -115,6 +115,7 @@ def test_v85_in_a_folder_of_0_2_0_items_are_restored_as_copies_and_results_are_n
     items = [item["id"] for item in answer(cluster, "GET", "/v1/trash").json()["trash"]]
     cluster.down()
     shutil.rmtree(cluster.dir / "store/ledger/stamps")  # That version wrote none.
+    next(cluster.dir.glob("store/ledger/*/release_*")).unlink()  # Nor a note of its release.
     ledger(cluster, "restore", "--from-disk")
     ledger(cluster, "take-over")
     cluster.up()
