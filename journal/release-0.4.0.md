@@ -11,7 +11,7 @@ dda4a1bf was cloned into a root that debootstrap made, with a warm compiler cach
 | `test_this_release_is_kept` | 0.4.0 had no sample in `tests/data`. It now has. |
 | W113, on the page | Its last line needed a later Node.js than Debian's. That is mended. |
 | Two of Slurm's | `nsenter` leaves a chroot, so they listed the outer machine's `/mnt`. |
-| `test_s11_a_tiny_geotiff_` | An import of 2.56 billion cells on one crowded core took over 90 s. So it did on that machine when idle; the cause is not traced. The test keeps its limit and runs apart from the others, and that case is expected to fail. |
+| `test_s11_a_tiny_geotiff_` | An import of 2.56 billion cells on one crowded core took over 90 s. That was [T602](bug-t602-small-reads-of-wide-strips.md). |
 
 ## Fixes that were not shipped
 

@@ -20,6 +20,7 @@
 #include "raster/publishing/cleanup.h"
 #include "store/cluster_store.h"
 #include "store/deadlines.h"
+#include "store/file_creation.h"
 #include "store/files.h"
 
 namespace patchcensus {
@@ -76,9 +77,11 @@ Result<> save_snapshot(const Config& config, const TlsFiles& tls, const fs::path
   // A folder of its own, since another backup may be writing the same file.
   const fs::path folder =
       file.parent_path() / fmt::format("{}.{}.unchecked", random_hex(4), file.filename().string());
-  const Cleanup cleanup([&] { std::ignore = remove_folder(folder); });
+  const Cleanup cleanup([&] { remove_scratch_folder(folder); });
   std::error_code cause;
-  if (fs::create_directory(folder, cause); cause) return file_error("write", file, cause);
+  if (const FileCreation creation; !fs::create_directory(folder, cause) && cause) {
+    return file_error("write", file, cause);
+  }
   const fs::path unchecked = folder / folder.filename();
   Error error{Problem::unavailable,
               "The ledger has no quorum of members that agree; start the control nodes."};
@@ -218,7 +221,7 @@ Result<> as_visitor(const Config& config, const std::function<Result<>(const Con
   TRY(control_node_number(config));
   Config visitor = config;
   visitor.dir = fs::temp_directory_path() / ("patchcensus-" + random_hex(8));
-  const Cleanup cleanup([&] { std::ignore = remove_folder(visitor.dir); });
+  const Cleanup cleanup([&] { remove_scratch_folder(visitor.dir); });
   TRY(make_private_folder(visitor.dir));
   return work(visitor);
 }

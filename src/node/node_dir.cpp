@@ -10,6 +10,7 @@
 #include "engine/server_config.h"
 #include "node/credentials.h"
 #include "node/release.h"
+#include "store/file_creation.h"
 #include "store/files.h"
 
 namespace patchcensus {
@@ -41,7 +42,9 @@ Result<> make_private_folder(const fs::path& folder) {
   for (fs::path at = fs::absolute(folder, cause); !cause && !fs::exists(at, cause);) {
     at = parents.emplace_back(at.parent_path());
   }
-  if (fs::create_directories(folder, cause)) fs::permissions(folder, fs::perms::owner_all, cause);
+  if (const FileCreation creation; fs::create_directories(folder, cause)) {
+    fs::permissions(folder, fs::perms::owner_all, cause);
+  }
   if (cause) return file_error("make", folder, cause);
   for (const fs::path& parent : parents) {
     // One that we may write but not read cannot be opened to be synced.

@@ -16,9 +16,13 @@
 namespace patchcensus {
 namespace {
 
-// A band may be one row of 256 MiB. It is compressed in pieces, since the compressor keeps a buffer
-// as large as its largest input. zstd reads such pieces back as one.
-constexpr int64_t piece_bytes = 1 << 20;
+// A band may be one row of 256 MiB. It is kept in rectangular pieces, so that a small read unpacks
+// little, and since the compressor keeps a buffer as large as its largest input.
+Shape shape_of_pieces(int64_t band_rows) {
+  constexpr int64_t piece_bytes = 1 << 20;
+  const int64_t rows = std::min<int64_t>(band_rows, 1024);
+  return {piece_bytes / rows, rows};
+}
 
 // A small copy is still made on a disk that something else has nearly filled.
 constexpr uint64_t harmless_bytes = 16 << 20;
@@ -58,20 +62,31 @@ class Spool final : public CellSource {
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
     const int64_t first = rect.row / band_rows_;
-    if (rect == rect_of(first)) return load(first, cells);
+    const int64_t last = (rect.end_row() - 1) / band_rows_;
+    Cells scratch;
+    TRY(spool_through(last, rect == rect_of(first) ? cells : scratch));
     Paste paste(rect, cells);
-    Cells band;
-    for (int64_t index = first; index * band_rows_ < rect.end_row(); ++index) {
-      TRY(load(index, band));
-      TRY(paste.add(band));
+    for (int64_t index = first; index <= last; ++index) {
+      const Band& band = bands_[index];
+      for (const Piece& piece : band.pieces) {
+        if (piece.rect == rect) return load(piece, band.palette, cells);
+        if (intersect(piece.rect, rect).empty()) continue;
+        TRY(load(piece, band.palette, scratch));
+        TRY(paste.add(scratch));
+      }
     }
     return {};
   }
 
  private:
-  struct Band {
+  struct Piece {
+    Rect rect;
     off_t offset = 0;
     ssize_t size_bytes = 0;
+  };
+
+  struct Band {
+    std::vector<Piece> pieces;
     Palette palette;
   };
 
@@ -79,17 +94,20 @@ class Spool final : public CellSource {
     return intersect(info().rect(), {0, index * band_rows_, info().shape.cols, band_rows_});
   }
 
-  [[nodiscard]] Result<> load(int64_t index, Cells& cells) const {
+  [[nodiscard]] Result<> spool_through(int64_t index, Cells& scratch) const {
     while (index >= spooled_) {
       const std::lock_guard lock(mutex_);
-      if (index >= spooled_) TRY(spool_next(cells));
+      if (index >= spooled_) TRY(spool_next(scratch));
     }
-    const Band& band = bands_[index];
-    std::string packed(band.size_bytes, '\0');
-    cells.reset(rect_of(index));
-    cells.palette = band.palette;
-    if (pread(descriptor_, packed.data(), packed.size(), band.offset) != band.size_bytes ||
-        !decompress(packed, cells.data(), cells.rect().cell_count())) {
+    return {};
+  }
+
+  [[nodiscard]] Result<> load(const Piece& piece, const Palette& palette, Cells& cells) const {
+    std::string packed(piece.size_bytes, '\0');
+    cells.reset(piece.rect);
+    cells.palette = palette;
+    if (pread(descriptor_, packed.data(), packed.size(), piece.offset) != piece.size_bytes ||
+        !decompress(packed, cells.data(), piece.rect.cell_count())) {
       return spool_trouble();
     }
     return {};
@@ -105,20 +123,20 @@ class Spool final : public CellSource {
       if (outcome.error().problem != Problem::unavailable) failure_ = outcome.error();
       return outcome;
     }
-    ssize_t size_bytes = 0;
-    const int64_t count = scratch.rect().cell_count();
-    for (int64_t at = 0; at < count; at += piece_bytes) {
-      const auto packed =
-          compressor_.compress(scratch.data() + at, std::min(piece_bytes, count - at));
+    Band band{{}, scratch.palette};
+    off_t end = end_;
+    for (const Rect& rect : tiles_of(scratch.rect(), shape_of_pieces(band_rows_))) {
+      TRY(Paste(rect, piece_).add(scratch));
+      const auto packed = compressor_.compress(piece_.data(), rect.cell_count());
       errno = ENOSPC;  // A write that is cut short sets none.
-      if (pwrite(descriptor_, packed.data(), packed.size(), end_ + size_bytes) !=
-          std::ssize(packed)) {
+      if (pwrite(descriptor_, packed.data(), packed.size(), end) != std::ssize(packed)) {
         return spool_trouble();
       }
-      size_bytes += std::ssize(packed);
+      band.pieces.push_back({rect, end, std::ssize(packed)});
+      end += std::ssize(packed);
     }
-    bands_.push_back({end_, size_bytes, scratch.palette});
-    end_ += size_bytes;
+    bands_.push_back(std::move(band));
+    end_ = end;
     ++spooled_;
     return {};
   }
@@ -144,6 +162,7 @@ class Spool final : public CellSource {
 
   mutable std::mutex mutex_;
   mutable off_t end_ = 0;
+  mutable Cells piece_;
   mutable Compressor compressor_{/*level=*/-1};
   mutable std::optional<Error> failure_;
 };

@@ -3,7 +3,7 @@
 
 namespace patchcensus {
 
-// Held by a thread while it adds a file to a folder store or a disk cache. One at a time.
+// Held by a thread while it adds a file or a folder that an interrupt must remove. One at a time.
 class FileCreation {
  public:
   FileCreation();

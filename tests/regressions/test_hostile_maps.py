@@ -121,10 +121,7 @@ def test_s9_a_cancelled_import_stops_using_the_control_node(small):
     assert processor_seconds(cluster, "control-0") - before < 1
 
 
-@pytest.mark.parametrize("cols", [
-    1_300_000,
-    pytest.param(2_500_000, marks=pytest.mark.xfail(reason="its slow import is a known issue", strict=False)),
-])
+@pytest.mark.parametrize("cols", [1_300_000, 2_500_000])
 def test_s11_a_tiny_geotiff_cannot_fill_a_workers_memory(small, cols):
     cluster = small()
     blank_strips = {259: (3, [5]), 278: (4, [16]), 273: (4, [0] * 64), 279: (4, [0] * 64)}

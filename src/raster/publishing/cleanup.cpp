@@ -1,11 +1,15 @@
 #include "raster/publishing/cleanup.h"
 
+#include <dirent.h>
+#include <fcntl.h>
 #include <semaphore.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 #include <atomic>
 #include <csignal>
 #include <set>
+#include <string_view>
 #include <thread>
 #include <utility>
 
@@ -55,6 +59,23 @@ void start_cleaner() {
   }
 }
 
+// Unlike std::filesystem, this works when memory has run out. It follows no symbolic link.
+bool remove_tree(int parent, const char* name) {
+  const int folder = openat(parent, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
+  alignas(dirent64) char entries[4096];
+  for (long size = 0; (size = syscall(SYS_getdents64, folder, entries, sizeof entries)) > 0;) {
+    for (long at = 0; at < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(entries + at);
+      at += entry->d_reclen;
+      const std::string_view inner = entry->d_name;
+      if (inner == "." || inner == "..") continue;
+      if (unlinkat(folder, entry->d_name, 0) != 0) remove_tree(folder, entry->d_name);
+    }
+  }
+  if (folder >= 0) close(folder);
+  return unlinkat(parent, name, AT_REMOVEDIR) == 0 || errno == ENOENT;
+}
+
 }  // namespace
 
 Cleanup::Cleanup(std::function<void()> action) : action_(std::move(action)) {
@@ -66,6 +87,12 @@ Cleanup::~Cleanup() {
   const std::lock_guard lock(pending().mutex);
   action_();
   pending().actions.erase(&action_);
+}
+
+void remove_scratch_folder(const std::filesystem::path& folder) {
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    if (remove_tree(AT_FDCWD, folder.c_str())) break;
+  }
 }
 
 void clean_up_on_signals() {

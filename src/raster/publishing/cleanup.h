@@ -2,6 +2,7 @@
 // a hidden folder that nobody would think to look for.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <mutex>
 
@@ -19,6 +20,10 @@ class Cleanup {
  private:
   std::function<void()> action_;
 };
+
+// For the action of a Cleanup. After an interrupt, other threads add, rename and remove files until
+// the folder itself is gone, and std::filesystem::remove_all would give up at the first of those.
+void remove_scratch_folder(const std::filesystem::path& folder);
 
 // Installs the handlers of those signals, which otherwise happens with the first Cleanup.
 void clean_up_on_signals();

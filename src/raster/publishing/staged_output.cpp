@@ -1,9 +1,6 @@
 #include "raster/publishing/staged_output.h"
 
-#include <dirent.h>
-#include <fcntl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include <cstdlib>
 #include <cstring>
 #include <map>
 
@@ -22,23 +19,6 @@ struct Failures {
 Failures& failures() {
   static auto* const all = new Failures;  // An interrupt may need it after main has returned.
   return *all;
-}
-
-// Unlike std::filesystem, this works when memory has run out. It follows no symbolic link.
-bool remove_tree(int parent, const char* name) {
-  const int folder = openat(parent, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
-  alignas(dirent64) char entries[4096];
-  for (long size = 0; (size = syscall(SYS_getdents64, folder, entries, sizeof entries)) > 0;) {
-    for (long at = 0; at < size;) {
-      const auto* entry = reinterpret_cast<const dirent64*>(entries + at);
-      at += entry->d_reclen;
-      const std::string_view inner = entry->d_name;
-      if (inner == "." || inner == "..") continue;
-      if (unlinkat(folder, entry->d_name, 0) != 0) remove_tree(folder, entry->d_name);
-    }
-  }
-  if (folder >= 0) close(folder);
-  return unlinkat(parent, name, AT_REMOVEDIR) == 0 || errno == ENOENT;
 }
 
 }  // namespace
@@ -62,10 +42,7 @@ Result<std::unique_ptr<StagedOutput>> StagedOutput::create(const fs::path& desti
 }
 
 void StagedOutput::remove() const {
-  // After an interrupt, other threads may add or remove files until the folder itself is gone.
-  for (int attempt = 0; attempt < 100 && !is_kept_; ++attempt) {
-    if (remove_tree(AT_FDCWD, folder_.c_str())) break;
-  }
+  if (!is_kept_) remove_scratch_folder(folder_);
 }
 
 StagedOutput::~StagedOutput() {
