@@ -113,6 +113,20 @@ std::string describe(const Roster& roster) {
          (few ? fmt::format("; down: {}.\n", fmt::join(down, " ")) : ".\n");
 }
 
+void tell_of_workers_file(const NewCluster& made) {
+  const Config& config = made.common;
+  if (!made.former_worker_file.empty()) {
+    const auto kept = places_that_differ(workers_config(config), made.worker);
+    fmt::print(stderr, "Values that worker.json keeps from {}: {}{}.\n",
+               made.former_worker_file.string(), fmt::join(kept, ", "),
+               kept.empty() ? "none differ" : "");
+  }
+  if (!config.store.secret_key.empty() && made.worker.store.secret_key == config.store.secret_key) {
+    fmt::print(stderr,
+               "worker.json holds the control nodes' S3 keys; see --s3-worker-access-key.\n");
+  }
+}
+
 void add_init(CLI::App& cluster) {
   auto& command = *cluster.add_subcommand("init", "Make the configurations for real machines");
   const auto request = std::make_shared<SetupRequest>();
@@ -133,12 +147,18 @@ void add_init(CLI::App& cluster) {
       ->capture_default_str();
   auto* id = command.add_option("--cluster-id", request->cluster_id,
                                 "An existing cluster's, if its files are lost");
+  auto* renew =
+      command
+          .add_option(
+              "--renew", request->renew,
+              "A control node's file, to renew that cluster's credentials and keep its settings")
+          ->type_name("FILE")
+          ->excludes(id);
   command
-      .add_option(
-          "--renew", request->renew,
-          "A control node's file, to renew that cluster's credentials and keep its settings")
+      .add_option("--worker-file", request->worker_file,
+                  "The workers' file in use, or none (default: worker.json beside that of --renew)")
       ->type_name("FILE")
-      ->excludes(id);
+      ->needs(renew);
   add_choices(command, request->choices);
   command.get_option("--store")->required();
   on_run(command, [&command, request]() -> Result<> {
@@ -150,10 +170,7 @@ void add_init(CLI::App& cluster) {
         stderr,
         "Wrote {}. Give each control node its control-N.json, and every worker worker.json.\n",
         out.string());
-    if (!config.store.secret_key.empty() && config.credentials.worker_access_key.empty()) {
-      fmt::print(stderr,
-                 "worker.json holds the control nodes' S3 keys; see --s3-worker-access-key.\n");
-    }
+    tell_of_workers_file(made);
     if (config.store.looks_for_keys()) {
       fmt::print(stderr, "A node whose file holds no S3 keys finds its own, as AWS's tools do.\n");
     }

@@ -206,6 +206,13 @@ bool have_same_values(const Settings& one, const Settings& other) {
   return Json(one) == Json(other);
 }
 
+std::vector<std::string> places_that_differ(const Config& one, const Config& other) {
+  std::vector<std::string> places;
+  for (const Json& change : Json::diff(one, other))
+    places.push_back(change["path"].get<std::string>());
+  return places;
+}
+
 Result<> change_settings(Settings& settings, const std::vector<std::string>& assignments) {
   for (const std::string& assignment : assignments) TRY(assign(settings, assignment));
   return check(settings);

@@ -23,6 +23,8 @@ struct ControlAddress {
   uint16_t engine_port = 0;
   uint16_t ledger_port = 0;
   uint16_t ledger_peer_port = 0;
+
+  bool operator==(const ControlAddress&) const = default;
 };
 
 // What an operator may tune, the same on every node. A member of this or of its base is a setting
@@ -111,6 +113,9 @@ struct ConfigOverrides {
 [[nodiscard]] Result<> save_config(const Config& config, const std::filesystem::path& file);
 
 [[nodiscard]] bool have_same_values(const Settings& one, const Settings& other);
+
+// Such as "/settings/cache_bytes".
+[[nodiscard]] std::vector<std::string> places_that_differ(const Config& one, const Config& other);
 
 // Applies each "name=value", where the value is JSON or else plain text. Some settings must agree
 // with others, so only the outcome of all is judged.

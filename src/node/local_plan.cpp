@@ -166,7 +166,7 @@ Result<Config> configure_local_cluster(const fs::path& dir, const LocalChoices& 
   const Config claimant = common;
   common.dir = own_nodes;
   if (names_own_store(dir, common.store)) common.store.location = own_store;
-  const Result<> written = write_configs(common, first.parent_path());
+  const Result<> written = write_configs(common, workers_config(common), first.parent_path());
   if (!written && !resuming) withdraw_claim_of(claimant);
   TRY(written);
   return common;

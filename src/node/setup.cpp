@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <tuple>
 
 #include "node/credentials.h"
 #include "node/node_dir.h"
@@ -83,6 +84,52 @@ Result<> carry_over(const SetupRequest& request, Config& common) {
               request.renew.string());
 }
 
+// Empty if the operator has said that there is none.
+Result<fs::path> former_worker_file(const SetupRequest& request, const std::string& cluster_id) {
+  if (request.renew.empty() || request.worker_file == "none") return fs::path();
+  const fs::path file = request.worker_file.empty() ? request.renew.parent_path() / "worker.json"
+                                                    : request.worker_file;
+  if (std::error_code ignored; fs::exists(file, ignored)) {
+    TRY_ASSIGN(const Config found, config_as_written(file));
+    if (found.cluster_id == cluster_id && !found.credentials.are_a_control_nodes()) return file;
+  }
+  return fail(Problem::bad_input,
+              "The file of this cluster's workers is not at {}. To keep its edits, give it as "
+              "--worker-file FILE; if it has none, give --worker-file none.",
+              file.string());
+}
+
+auto keys_of(auto& store) {
+  return std::tie(store.access_key, store.secret_key);
+}
+
+// Workers may have other disks, keys and ways to the store than control nodes. So they keep all
+// that they use, but for the credentials, and for keys and addresses that the options change.
+Result<> carry_over_to_workers(const SetupRequest& request, const fs::path& file, Config& worker) {
+  TRY_ASSIGN(const Config control, config_as_written(request.renew));
+  TRY_ASSIGN(Config former, config_as_written(file));
+  const StoreSettings unedited = workers_store(control);
+  const std::string& given_key = request.choices.worker_secret_key;
+  const bool has_new_keys = !given_key.empty() && given_key != unedited.secret_key;
+  if (has_new_keys || keys_of(former.store) == keys_of(unedited))
+    keys_of(former.store) = keys_of(worker.store);
+  worker.store = former.store;
+  worker.name = former.name;
+  worker.dir = former.dir;
+  const size_t nodes =
+      std::min({worker.control.size(), control.control.size(), former.control.size()});
+  for (size_t node = 0; node < nodes; ++node) {
+    if (worker.control[node] == control.control[node]) worker.control[node] = former.control[node];
+  }
+  // Only control nodes act on the other settings.
+  const auto of_workers = [](Settings& all) {
+    return std::tie(all.pools, all.worker_cores, all.cache_bytes, all.shared_cache, all.memory,
+                    all.s3_sources);
+  };
+  of_workers(worker.settings) = of_workers(former.settings);
+  return {};
+}
+
 }  // namespace
 
 bool is_same_location(const std::string& one, const std::string& other) {
@@ -108,6 +155,9 @@ Result<NewCluster> set_up_cluster(const SetupRequest& request) {
   }
   if (!request.cluster_id.empty()) common.cluster_id = request.cluster_id;
   if (!request.renew.empty()) TRY(carry_over(request, common));
+  Config worker = workers_config(common);
+  TRY_ASSIGN(const fs::path worker_file, former_worker_file(request, common.cluster_id));
+  if (!worker_file.empty()) TRY(carry_over_to_workers(request, worker_file, worker));
   const bool is_new = request.cluster_id.empty() && request.renew.empty();
   // This machine need not see the store. The operator is then told to claim it from one that does.
   const Result<> claimed = is_new ? claim_store_of(common) : Result<>();
@@ -115,10 +165,10 @@ Result<NewCluster> set_up_cluster(const SetupRequest& request) {
   if (!claimed && says_endpoint_names_bucket(claimed.error())) {
     return fail(Error{Problem::bad_input, claimed.error().message});
   }
-  const Result<> written = write_configs(common, request.out);
+  const Result<> written = write_configs(common, worker, request.out);
   if (!written && is_new) withdraw_claim_of(common);
   TRY(written);
-  return NewCluster{common, claimed};
+  return NewCluster{common, worker, worker_file, claimed};
 }
 
 Result<Config> new_cluster(const std::vector<std::string>& hosts, const ClusterChoices& choices) {
@@ -171,15 +221,18 @@ StoreSettings workers_store(const Config& common) {
   return store;
 }
 
-Result<> write_configs(const Config& common, const fs::path& out) {
-  TRY(make_private_folder(out));
-  TRY(write_file(out / "ca.pem", common.credentials.ca));
-
+Config workers_config(const Config& common) {
   Config worker = common;
   worker.name = "";
   worker.dir = fs::path(common.dir) / "worker";
   worker.credentials = {common.credentials.engine_password, common.credentials.ca};
   worker.store = workers_store(common);
+  return worker;
+}
+
+Result<> write_configs(const Config& common, const Config& worker, const fs::path& out) {
+  TRY(make_private_folder(out));
+  TRY(write_file(out / "ca.pem", common.credentials.ca));
   TRY(save_config(worker, out / "worker.json"));
 
   // control-0.json comes last, as the sign that the folder is complete.

@@ -31,11 +31,15 @@ struct SetupRequest {
   std::string node_dir = "/var/lib/patchcensus";
   std::string cluster_id;       // To give an existing cluster new credentials.
   std::filesystem::path renew;  // Or a control node's file of it, which also gives the settings.
+  // With `renew`, the workers' file, or "none". If empty, the worker.json beside that file.
+  std::filesystem::path worker_file;
   ClusterChoices choices;
 };
 
 struct NewCluster {
   Config common;  // What the nodes have in common.
+  Config worker;
+  std::filesystem::path former_worker_file;  // Empty if none was read.
   Result<> store_claimed;
 };
 
@@ -46,8 +50,12 @@ struct NewCluster {
 [[nodiscard]] Result<Config> new_cluster(const std::vector<std::string>& hosts,
                                          const ClusterChoices& choices);
 
+// The workers' file, before any edit.
+[[nodiscard]] Config workers_config(const Config& common);
+
 // Each node's dir is a folder in `common.dir`.
-[[nodiscard]] Result<> write_configs(const Config& common, const std::filesystem::path& out);
+[[nodiscard]] Result<> write_configs(const Config& common, const Config& worker,
+                                     const std::filesystem::path& out);
 
 // Of two stores, however their paths are spelt.
 [[nodiscard]] bool is_same_location(const std::string& one, const std::string& other);

@@ -32,6 +32,7 @@ def test_s107_a_renewal_keeps_the_stores_edited_endpoint_and_keys(new_cluster, c
     run, same = new_cluster(up=False).run, ("cluster", "init", "--control", "127.0.0.1", *ceph_bucket.as_store())
     run(*same, "--dir", tmp_path / "first")
     in_use = json.loads((tmp_path / "first/control-0.json").read_text())
+    (tmp_path / "first/worker.json").rename(tmp_path / "worker.json")  # Or every renewal would be refused.
 
     def undone_by_a_renewal(name, **edit):
         (tmp_path / "in-use.json").write_text(json.dumps({**in_use, "store": in_use["store"] | edit}))
