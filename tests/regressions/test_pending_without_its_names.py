@@ -40,7 +40,21 @@ def test_points_beside_a_purged_set_are_not_counted(new_cluster, program_of_7bab
     assert [result_of(cluster, each) for each in sound] == [result_of(cluster, cluster.submit(each)) for each in requests]
 
 
-@pytest.mark.parametrize("case", ["candidates", "no CRS"])
+def test_a_pending_ranking_of_an_earlier_jobs_regions_runs(new_cluster, program_of_7bab56d9, tmp_path):
+    releases = earlier_cluster(new_cluster, program_of_7bab56d9, tmp_path)
+    cluster = releases.cluster
+    cluster.start("worker-0")
+    cluster.wait(done := cluster.submit({"raster": "land", "regions": plot(9)}))
+    cluster.kill("worker-0")
+    waiting = cluster.submit({"raster": "land", "regions": plot(70)})
+    requests = [RANK | {"regions": f"job:{each}"} for each in (done, waiting)]
+    pending = list(map(cluster.submit, requests))
+    releases.upgrade()
+    assert [cluster.wait(each)["state"] for each in pending] == ["done"] * 2
+    assert [result_of(cluster, each) for each in pending] == [result_of(cluster, cluster.submit(each)) for each in requests]
+
+
+@pytest.mark.parametrize("case", [pytest.param("candidates", marks=pytest.mark.control), "no CRS"])
 def test_r404_a_pending_job_fails_if_a_fresh_one_is_refused(new_cluster, program_of_7bab56d9, tmp_path, case):
     releases = earlier_cluster(new_cluster, program_of_7bab56d9, tmp_path)
     cluster = releases.cluster

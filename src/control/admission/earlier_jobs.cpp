@@ -164,7 +164,8 @@ Result<bool> holds_what_it_names(Store& store, const JobRecord& record, Placing 
 Result<> check_named_regions(Store& store, const JobRecord& record, const Resolved& resolved,
                              const RecordsOfJob& records) {
   const Job& job = resolved.job;
-  const Placing placing{.resolved = resolved, .set = records.set, .zones = records.zones};
+  Placing placing{.resolved = resolved, .set = records.set, .zones = records.zones};
+  placing.earlier = records.earlier;
   const bool names_no_points =
       job_with_regions(job.request) || job.region_set.starts_with(zones_prefix);
   if (names_no_points && !job.radii.empty()) return has_two_kinds_of_regions();
@@ -174,9 +175,7 @@ Result<> check_named_regions(Store& store, const JobRecord& record, const Resolv
   }
   if (records.zones) TRY(check_zones(store, job, *records.zones));
   const bool may_have_others = !job.radii.empty() || job.request.contains("to_class");
-  if (!may_have_others || job.region_set.empty() || job_with_regions(job.request) ||
-      !record.paged_set.empty())
-    return {};
+  if (!may_have_others || job.region_set.empty() || !record.paged_set.empty()) return {};
   if (!placing.has_polygons()) {
     return fail(Problem::bad_input,
                 "Its set {} is gone, so nothing shows whether it took other shapes in place of "
@@ -205,6 +204,11 @@ Result<> check_as_if_new(Store& store, const JobRecord& job, const Order& order,
 }
 
 }  // namespace
+
+std::optional<std::string> job_to_look_up(const std::string& request) {
+  const Json json = Json::parse(json_of_request(request), nullptr, false);
+  return json.contains("to_class") ? job_with_regions(json) : std::nullopt;
+}
 
 RecordsOfJob records_of(const JobRecord& job, const LiveRecords& live) {
   const auto saved_with = [&](const BoundMap& bound) {

@@ -15,7 +15,12 @@ struct RecordsOfJob {
   // What its "regions" meant when it was submitted, unless that has left the trash.
   std::optional<MapRecord> zones;
   RegionSetRecord set;
+  std::optional<JobRecord>
+      earlier;  // That of job_to_look_up, which may not be among the live ones.
 };
+
+// The job whose regions a ranking names, although it may have taken other candidates.
+[[nodiscard]] std::optional<std::string> job_to_look_up(const std::string& request);
 
 [[nodiscard]] RecordsOfJob records_of(const JobRecord& job, const LiveRecords& live);
 

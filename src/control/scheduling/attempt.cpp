@@ -164,18 +164,37 @@ void Attempt::load_request() {
 
 void Attempt::judge_again() {
   if (job_.record.admitted_by != 0 || job_.record.maps.empty()) return compute();
-  waiting_since_ = context_.loop.now();
   is_loading_request_ = true;
-  call_store(
-      [&store = context_.store, job = job_.record, order = order(),
-       records = records_of(job_.record, context_.live())] {
-        return check_earlier_job(store, job, order, records);
-      },
-      [this](const Result<>& judged) {
-        if (retries(judged, &Attempt::judge_again)) return;
-        is_loading_request_ = false;
-        judged ? compute() : on_failure(judged.error());
-      });
+  const auto id = job_to_look_up(request_);
+  if (!id) return judge_with(std::nullopt);
+  Transaction reading;
+  reading.reads = {{.key = keys::pending + *id}, {.key = keys::ended + *id}};
+  context_.ledger.transact_patiently(
+      reading, while_alive([this](const Result<Answer>& answer) {
+        if (!answer) {
+          context_.loop.after(store_retry_pause, while_alive([this] { judge_again(); }));
+          return;
+        }
+        for (const std::vector<Entry>& entries : answer->found) {
+          if (entries.empty()) continue;
+          if (const auto job = decode_record<JobRecord>(entries.front()))
+            return judge_with(job->record);
+        }
+        judge_with(std::nullopt);
+      }));
+}
+
+void Attempt::judge_with(std::optional<JobRecord> earlier) {
+  RecordsOfJob records = records_of(job_.record, context_.live());
+  records.earlier = std::move(earlier);
+  waiting_since_ = context_.loop.now();
+  call_store([&store = context_.store, job = job_.record, order = order(),
+              records] { return check_earlier_job(store, job, order, records); },
+             [this](const Result<>& judged) {
+               if (retries(judged, &Attempt::judge_again)) return;
+               is_loading_request_ = false;
+               judged ? compute() : on_failure(judged.error());
+             });
 }
 
 void Attempt::compute() {
