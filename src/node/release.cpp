@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
 #include <thread>
 
 #include "cluster/messages.h"
@@ -24,12 +25,19 @@ constexpr auto time_for_a_look = 250ms;
 // For the last removals of a ledger that has just been stopped to reach the store.
 constexpr auto quiet_time = 60s;
 
+// Each that has a certificate of its own. The first is 7bab56d9. Add each release as the next
+// begins.
+constexpr std::array earlier_releases{"0.3.0-45"};
+
 Result<TlsFiles> write_tls_files_of(const Config& config, const std::string& release) {
   TRY_ASSIGN(const CertificateAndKey derived,
              derive_certificate(config.credentials.certificate,
                                 secret_of_release(config, "ledger", release)));
   const TlsFiles ours = ledger_tls_files(config);
-  TlsFiles files{ours.ca_file + ".other", ours.cert_file + ".other", ours.key_file + ".other"};
+  const std::string suffix = '.' + release;
+  TlsFiles files{ours.ca_file + suffix, ours.cert_file + suffix, ours.key_file + suffix};
+  if (read_file(files.cert_file) == derived.certificate && read_file(files.key_file) == derived.key)
+    return files;
   TRY(write_file(files.cert_file, derived.certificate, 0600));
   TRY(write_file(files.key_file, derived.key, 0600));
   return files;
@@ -55,7 +63,14 @@ std::string secret_of_release(const Config& config, std::string_view purpose,
 }
 
 bool runs_older_release(const Config& config, size_t node, std::chrono::milliseconds timeout) {
-  return ledger_members(config, tls_files(config))[node].is_running(timeout);
+  const auto answers_to = [&](const TlsFiles& files) {
+    return ledger_members(config, files)[node].is_running(timeout);
+  };
+  return answers_to(tls_files(config)) ||
+         std::ranges::any_of(earlier_releases, [&](const char* release) {
+           const auto files = write_tls_files_of(config, release);
+           return files && answers_to(*files);
+         });
 }
 
 Result<> check_no_older_release_runs(const Config& config) {

@@ -21,8 +21,8 @@ namespace patchcensus {
 [[nodiscard]] std::string secret_of_release(const Config& config, std::string_view purpose,
                                             const std::string& release = this_release());
 
-// Whether a member of 0.3.0 or earlier runs at that node's address. Those use the cluster's own
-// certificate. Requires: write_tls_files has succeeded.
+// Whether a member of an earlier release runs at that node's address. Up to 0.3.0, they use the
+// cluster's own certificate. Requires: write_tls_files has succeeded.
 [[nodiscard]] bool runs_older_release(
     const Config& config, size_t node,
     std::chrono::milliseconds timeout = EtcdGateway::usual_timeout);

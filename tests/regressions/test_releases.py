@@ -59,6 +59,22 @@ def test_a_node_waits_for_those_of_an_older_release_and_no_job_is_lost(new_clust
     assert cluster.wait(job)["state"] == "done"
 
 
+def test_r502_nodes_of_7bab56d9_are_seen_to_run(new_cluster, program_of_7bab56d9):
+    cluster = new_cluster(up=False)
+    new, cluster.program = cluster.program, program_of_7bab56d9
+    cluster.up("--workers", 1)
+    cluster.kill("worker-0")
+    job = cluster.submit_synth("land")
+    cluster.kill(A)
+    cluster.program = new
+    assert "control-1 still runs" in ledger(cluster, "take-over", check=False).stderr
+    cluster.start(A)
+    eventually(lambda: "control-1 runs an older release" in cluster.request("GET", "/readyz").text)
+    cluster.kill(B, C)
+    cluster.start(B, C, "worker-0")
+    assert cluster.wait(job)["state"] == "done"
+
+
 def test_a_node_that_returns_with_an_older_release_is_kept_out(new_cluster):
     cluster = new_cluster(workers=1)
     cluster.wait_until_all_vote()
