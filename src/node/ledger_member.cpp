@@ -40,6 +40,10 @@ constexpr auto patience_in_a_deadlock = 10s;
 constexpr auto more_for_each_node = 3s;
 constexpr auto time_to_make_way = 20s;
 
+// An older release that is missed is kept out all the same, so a frozen node need not hold up a
+// start.
+constexpr auto time_for_a_first_look = 250ms;
+
 constexpr auto look_around_every = 1s;
 constexpr auto pause_after_failing_alone = 5s;
 
@@ -82,7 +86,7 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
   TRY(check_no_twin_runs(config_, node_));
   TRY(check_ports_are_free(config_, node_));
   if (!vouched_) {
-    auto upgraded = check_no_older_release_runs(config_);
+    auto upgraded = check_no_older_release_runs(config_, time_for_a_first_look);
     if (!upgraded && !others_have_quorum(stop)) return upgraded;
   }
   may_have_forgotten_ = may_have_forgotten_ || !vouched_;
@@ -125,7 +129,10 @@ LedgerMember::Ending LedgerMember::watch(Child& etcd, const std::stop_token& sto
     if (!learning_ && skipper_.must_stop(status)) return Ending::by_us;
     if (attend(status)) last_well = last_answer = Clock::now();
     if (Clock::now() - last_well < (learning_ ? quiet_time_of_learner : quiet_time)) continue;
-    state_.set_waiting_for(why_no_quorum());
+    const auto upgraded = !witness_.has_been_read() || witness_.has_note_of_release() || voting_
+                              ? Result<>()
+                              : check_no_older_release_runs(config_, EtcdGateway::usual_timeout);
+    state_.set_waiting_for(upgraded ? why_no_quorum() : upgraded.error().message);
     if (!end_when_left_out_ && !learning_)
       end_when_left_out_ = end_of_raft_log(ledger_dir(config_));
     // It would acknowledge entries that it does not take.

@@ -19,9 +19,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A node that is missed is kept out all the same, so a frozen one need not hold up each start.
-constexpr auto time_for_a_look = 250ms;
-
 // For the last removals of a ledger that has just been stopped to reach the store.
 constexpr auto quiet_time = 60s;
 
@@ -73,9 +70,9 @@ bool runs_older_release(const Config& config, size_t node, std::chrono::millisec
          });
 }
 
-Result<> check_no_older_release_runs(const Config& config) {
+Result<> check_no_older_release_runs(const Config& config, std::chrono::milliseconds timeout) {
   for (size_t node = 0; node < config.control.size(); ++node) {
-    if (!runs_older_release(config, node, time_for_a_look)) continue;
+    if (!runs_older_release(config, node, timeout)) continue;
     return fail(Problem::conflict,
                 "{} runs an older release, and control nodes upgrade together; stop all that run "
                 "it, and start them with this one.",

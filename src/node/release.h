@@ -28,7 +28,8 @@ namespace patchcensus {
     std::chrono::milliseconds timeout = EtcdGateway::usual_timeout);
 
 // Problem::conflict, with the steps of an upgrade, if a control node is seen to run such a release.
-[[nodiscard]] Result<> check_no_older_release_runs(const Config& config);
+[[nodiscard]] Result<> check_no_older_release_runs(const Config& config,
+                                                   std::chrono::milliseconds timeout);
 
 // What lets a command into a ledger that another release runs, if one does. The store tells which
 // release that is. Requires: write_tls_files has succeeded.
