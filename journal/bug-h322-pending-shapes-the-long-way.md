@@ -14,7 +14,7 @@ A request with `points` or `candidates` beside a set keeps only the set's name. 
 
 **What was tried.** At first, a job failed if its shapes touched half of 16 columns across the map. That failed sound roads, and passed all four long edges that we then tried on a map of Fiji in UTM.
 
-**What it cannot see.** A set that was purged meanwhile, `candidates` beside `job:ID`, and polygons that were sent as `points` without radii: those jobs give right figures for the shapes that were sent. Nor a long edge on a map of a few hundred cells, or beyond 84 degrees of latitude.
+**What it cannot see.** A set that was purged meanwhile, `candidates` beside `job:ID`, and polygons that were sent as `points` without radii: those jobs give right figures for the shapes that were sent. Nor a long edge on a map of a few hundred cells, or beyond 84 degrees of latitude. [R404](bug-r404-pending-jobs-that-still-run.md) has mended most of these.
 
 **Cost.** Not timed. Before each attempt at such a job, its control node reads its shapes once more, and places its points or candidates again.
 

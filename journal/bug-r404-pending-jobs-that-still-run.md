@@ -2,15 +2,25 @@
 
 Found by reading `control/admission/earlier_jobs.cpp`. Such a job gives what the earlier release would have given.
 
-**Mended.** A job with `points` or `candidates` beside a named set is checked against that set. If the set was purged, it ran unchecked; it now fails.
-The cost is that a sound job with buffers or candidates from a purged set fails too, since its record names the set in the same way.
+**Cause.** The earlier release stored shapes only as it had placed them, and kept only one name for a job's regions.
 
-**Open.** The earlier release stored shapes only as it had placed them.
+**Mended.**
 
-- `candidates` beside `job:ID`. The check would need that job's record, which is not among those that a node holds in memory.
-- Shapes without a CRS on maps in several. Equal coordinates on two maps would be a sign, but two nearly equal CRSs give those for sound shapes too.
-- An edge of over 180 degrees on a map of a few hundred cells, or beyond 84 degrees of latitude. This one has not been run.
+- `points` or `candidates` beside a named set or `job:ID`. Those regions are placed again, and compared with the job's. The record of `job:ID` is read from the ledger for that.
+- Shapes without a CRS on maps in several. They were never cut or moved, so a vertex has the same coordinates on two maps. Two nearly equal CRSs give that for sound shapes too, so `earlier_crs.cpp` moves the vertex, and fails the job only if it lands elsewhere. A mask, and the pages of a table of regions, still name their CRS.
+- An edge of over 180 degrees on a map of up to 256 cells, where a polygon became one rectangle for each run of cells. Near a pole, such an edge is under 2,000 km long, so we add up the angle of its pieces round the pole.
+  Of 48 long edges on maps of 12 to 600 cells a side, in UTM and at the South Pole, 9 ran before. None runs now.
 
-Failing every job of these forms would hit many sound ones, as in [H325](bug-h325-sound-jobs-fail-in-an-upgrade.md).
+**Open.** Lines that miss a map were dropped from it. So if lines have no CRS, and none of them meets the coordinates of both maps, they share no vertex.
+Where the maps show different places, lines with a CRS give the same record, and no rule can tell the two apart.
+Failing every job with lines on maps in several CRSs would hit many sound ones, as in [H325](bug-h325-sound-jobs-fail-in-an-upgrade.md).
 
-**Tests.** `tests/regressions/test_pending_without_its_names.py`, whose `test_r404_*` shows the first two.
+**Cost.** These sound jobs fail too, and must be submitted again:
+
+- one with buffers or candidates from a purged set, or from a job whose regions are no longer kept;
+- one whose edits or barriers go over half way round a pole;
+- one on a map of up to 256 cells, with a polygon that is one row high and ends at the map's edge.
+
+A pending job of an earlier release reads its shapes once more for each CRS, and may ask a sandbox. That was not timed.
+
+**Tests.** `test_r404_` in `tests/regressions/test_pending_without_its_names.py`, `test_pending_on_two_crss.py` and `test_pending_long_edges.py`. The mended forms have the mark `control`.

@@ -54,7 +54,8 @@ def test_a_pending_ranking_of_an_earlier_jobs_regions_runs(new_cluster, program_
     assert [result_of(cluster, each) for each in pending] == [result_of(cluster, cluster.submit(each)) for each in requests]
 
 
-@pytest.mark.parametrize("case", [pytest.param("candidates", marks=pytest.mark.control), "no CRS"])
+@pytest.mark.control
+@pytest.mark.parametrize("case", ["candidates", "no CRS"])
 def test_r404_a_pending_job_fails_if_a_fresh_one_is_refused(new_cluster, program_of_7bab56d9, tmp_path, case):
     releases = earlier_cluster(new_cluster, program_of_7bab56d9, tmp_path)
     cluster = releases.cluster

@@ -10,7 +10,9 @@
 #include "census/region_job.h"
 #include "census/region_rows.h"
 #include "census/same_codes.h"
+#include "census/same_place.h"
 #include "census/zones.h"
+#include "control/admission/earlier_crs.h"
 #include "control/admission/earlier_shapes.h"
 #include "control/admission/maps_agree.h"
 #include "control/admission/saved_legends.h"
@@ -137,6 +139,15 @@ bool are_the_same(const RegionSet& ours, const RegionSet& theirs) {
   return true;
 }
 
+Result<RegionSet> regions_held(Store& store, const std::string& key, Job job,
+                               const MapFacts& facts) {
+  MapInfo map = facts.info;
+  TRY(fit_to_map(job, map));
+  const Rect window = job.frame(map).bounds;
+  return facts.is_transposed ? fetch_transposed_region_set(store, key, map, window)
+                             : fetch_region_set(store, key, window);
+}
+
 // Earlier releases took "points" or "candidates" in place of a set that was named beside them. The
 // request keeps only that name, so the set is placed again, and compared with what the job holds.
 Result<bool> holds_what_it_names(Store& store, const JobRecord& record, Placing placing) {
@@ -145,19 +156,15 @@ Result<bool> holds_what_it_names(Store& store, const JobRecord& record, Placing 
   for (const ShapeUse use : all_shape_uses) job.request.erase(name_of(use));
   Placer placer(store);
   TRY_ASSIGN(const auto placed, placer.place(placing, reserve_nothing));
-  MapInfo map = placed.front().facts->info;
+  const MapInfo& map = placed.front().facts->info;
   if (has_region_table(job)) {
     MemoryStore scratch;
     TRY_ASSIGN(const auto named, placer.pages_for(placing, map, scratch, "", reserve_nothing));
     TRY_ASSIGN(const auto held, fetch_directory(store, record.regions_key));
     return std::ranges::equal(named.pages, held.pages, {}, &SetPage::checksum, &SetPage::checksum);
   }
-  TRY(fit_to_map(job, map));
-  const Rect window = job.frame(map).bounds;
   TRY_ASSIGN(const RegionSet held,
-             placed.front().facts->is_transposed
-                 ? fetch_transposed_region_set(store, record.regions_key, map, window)
-                 : fetch_region_set(store, record.regions_key, window));
+             regions_held(store, record.regions_key, job, *placed.front().facts));
   return are_the_same(*placed.front().regions, held);
 }
 
@@ -186,6 +193,33 @@ Result<> check_named_regions(Store& store, const JobRecord& record, const Resolv
   return is_sound ? Result<>() : has_two_kinds_of_regions();
 }
 
+// Of its first map and the one at `layer`.
+Result<> check_shapes_mean_one_place(Store& store, const JobRecord& record, const Job& job,
+                                     const Order& order, std::span<const PlacedMap> maps,
+                                     size_t layer) {
+  const MapFacts& first = *maps.front().facts;
+  const MapFacts& other = *maps[layer].facts;
+  if (needs_placing(job.request)) {
+    TRY_ASSIGN(const auto ours, placed_changes_in(order.request, order.map_folders[0], store));
+    TRY_ASSIGN(const auto theirs,
+               placed_changes_in(order.request, order.map_folders[layer], store));
+    TRY(check_earlier_crs(ours, first.info, theirs, other.info));
+  }
+  if (mask_of(job)) {
+    TRY_ASSIGN(const auto mask, read_facts(store, record.further_inputs.at(0).folder));
+    TRY(check_same_place(GivenChanges{.mask = mask->info}, first.info.crs_wkt, other.info.crs_wkt));
+  }
+  if (record.regions_key.empty()) return {};
+  if (has_region_table(job)) {
+    TRY_ASSIGN(const auto pages, fetch_directory(store, record.regions_key));
+    return check_same_place("regions", pages.crs, first.info.crs_wkt, other.info.crs_wkt);
+  }
+  TRY_ASSIGN(const auto ours, regions_held(store, record.regions_key, job, first));
+  TRY_ASSIGN(const auto theirs,
+             regions_held(store, order.layers.at(layer).regions_key, job, other));
+  return check_earlier_crs(ours.regions(), first.info, theirs.regions(), other.info);
+}
+
 Result<> check_as_if_new(Store& store, const JobRecord& job, const Order& order,
                          const RecordsOfJob& records) {
   TRY_ASSIGN(const Resolved resolved, as_resolved(job, order, records.legends));
@@ -197,6 +231,12 @@ Result<> check_as_if_new(Store& store, const JobRecord& job, const Order& order,
   TRY(check_maps_agree(resolved, maps));
   TRY(check_named_regions(store, job, resolved, records));
   if (needs_placing(resolved.job.request)) TRY(check_shapes(store, resolved, order, maps));
+  std::set<std::string> grids;
+  for (size_t layer = 1; layer < resolved.layer_count(); ++layer) {
+    const MapFacts& map = *maps[layer].facts;
+    if (map.info.crs_wkt != maps.front().facts->info.crs_wkt && grids.insert(map.grid_key).second)
+      TRY(check_shapes_mean_one_place(store, job, resolved.job, order, maps, layer));
+  }
   const auto mask = mask_of(resolved.job);
   if (!mask) return {};
   TRY_ASSIGN(const auto facts, read_facts(store, job.further_inputs.at(0).folder));

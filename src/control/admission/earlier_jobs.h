@@ -15,8 +15,8 @@ struct RecordsOfJob {
   // What its "regions" meant when it was submitted, unless that has left the trash.
   std::optional<MapRecord> zones;
   RegionSetRecord set;
-  std::optional<JobRecord>
-      earlier;  // That of job_to_look_up, which may not be among the live ones.
+  // That of job_to_look_up, which may not be among the live ones.
+  std::optional<JobRecord> earlier;
 };
 
 // The job whose regions a ranking names, although it may have taken other candidates.
