@@ -34,13 +34,12 @@ class ChangeByRegion final : public SumsByRegion<Transitions, Transitions> {
       TRY(inputs_.map->read(rect, maps[before]));
       TRY(inputs_.further_maps.front()->read(rect, maps[after]));
     }
-    tile.for_each_region([&](std::span<const RowSpan> cells, Transitions& of_region) {
+    return tile.for_each_region([&](std::span<const RowSpan> cells, Transitions& of_region) {
       Transitions here;
       count_transitions(inputs_, maps, cells, here);
       of_region.add(here);
       all.add(here);
     });
-    return {};
   }
 
   [[nodiscard]] std::string entry(const std::string& region,

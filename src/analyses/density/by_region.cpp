@@ -13,9 +13,9 @@ class DensityByRegion final : public SumsByRegion<DensitySums, ClassesSeen> {
  private:
   Result<> visit(const Tile& tile, ClassesSeen& seen, Outputs& outputs) const override {
     TRY_ASSIGN(const auto densities, DensityTile::of(inputs_, asked_, tile.rect, tile.boxes, seen));
-    tile.for_each_region([&](std::span<const RowSpan> cells, DensitySums& sums) {
+    TRY(tile.for_each_region([&](std::span<const RowSpan> cells, DensitySums& sums) {
       for (const RowSpan& span : cells) densities.add_to(sums, span.row, span.col, span.end_col);
-    });
+    }));
     return densities.write(outputs);
   }
 

@@ -7,6 +7,7 @@
 #include "analyses/analysis.h"
 #include "analyses/block_cuts.h"
 #include "analyses/regions/region_workload.h"
+#include "base/memory_meter.h"
 #include "regions/mask.h"
 
 namespace patchcensus {
@@ -56,7 +57,7 @@ class SumsByRegion : public Pass<SumsAnswer<Sums, Common>> {
   struct Tile {
     Rect rect;
     std::vector<Rect> boxes;  // All its regions' cells lie within these.
-    std::function<void(const AddCells&)> for_each_region;
+    std::function<Result<>(const AddCells&)> for_each_region;
   };
 
   [[nodiscard]] virtual Result<> visit(const Tile& tile, Common& common,
@@ -104,6 +105,7 @@ class SumsByRegion : public Pass<SumsAnswer<Sums, Common>> {
       const auto region = static_cast<uint32_t>(in.number_up_to(inputs_.regions->size() - 1));
       in.require(inputs_.regions->holds(region) &&
                  open.by_region.emplace(region, Sums::read(in)).second);
+      TRY(check_memory_limit());
     }
     Answer answer{std::move(open), Common::read(in), read_output_parts(in),
                   read_region_entries(in)};
@@ -157,14 +159,17 @@ class SumsByRegion<Sums, Common>::Adder final : public Reducer<Answer> {
       if (!polygons.empty() || !inputs_.outputs.empty()) TRY(visit(tile, polygons, open));
       watch_.add_progress(tile.cell_count());
     }
-    return without_finished(open);
+    return without_finished(std::move(open));
   }
 
   Result<Open> join(Open first, Open second) override {
     first.rect.cols = second.rect.end_col() - first.rect.col;
     first.rect.rows = second.rect.end_row() - first.rect.row;
-    for (const auto& [region, sums] : second.by_region) first.by_region[region].add(sums);
-    return without_finished(first);
+    for (const auto& [region, sums] : second.by_region) {
+      first.by_region[region].add(sums);
+      TRY(check_memory_limit());
+    }
+    return without_finished(std::move(first));
   }
 
   Result<> add(Answer other) override {
@@ -192,27 +197,31 @@ class SumsByRegion<Sums, Common>::Adder final : public Reducer<Answer> {
     Tile tile{rect};
     for (const PlacedPolygon& polygon : polygons)
       tile.boxes.push_back(intersect(polygon.box, rect));
-    tile.for_each_region = [&](const AddCells& add_cells) {
+    tile.for_each_region = [&](const AddCells& add_cells) -> Result<> {
       for (auto rest = polygons; !rest.empty();) {
         const uint32_t region = rest.front().region;
         const size_t count =
             std::ranges::upper_bound(rest, region, {}, &PlacedPolygon::region) - rest.begin();
         const Mask mask(set_, rest.first(count), intersect(rect, set_.box_of(region)), &ruler_);
         add_cells(mask.spans_of_rows(rect.row, rect.end_row()), open.by_region[region]);
+        // A tile may hold any number of regions, so their sums must not wait for its end.
+        TRY(rect.contains(set_.box_of(region)) ? close(open, region) : check_memory_limit());
         rest = rest.subspan(count);
       }
+      return {};
     };
     return pass_.visit(tile, common_, outputs_);
   }
 
-  Result<Open> without_finished(const Open& all) {
-    Open open{all.rect};
-    for (const auto& [region, sums] : all.by_region) {
-      if (all.rect.contains(set_.box_of(region))) {
-        TRY(report(region, sums));
-      } else {
-        open.by_region[region] = sums;
-      }
+  Result<> close(Open& open, uint32_t region) {
+    TRY(report(region, open.by_region.extract(region).mapped()));
+    return check_memory_limit();
+  }
+
+  Result<Open> without_finished(Open open) {
+    for (auto next = open.by_region.begin(); next != open.by_region.end();) {
+      const uint32_t region = (next++)->first;
+      if (open.rect.contains(set_.box_of(region))) TRY(close(open, region));
     }
     return open;
   }
