@@ -250,7 +250,8 @@ std::optional<std::string> job_to_look_up(const std::string& request) {
   return json.contains("to_class") ? job_with_regions(json) : std::nullopt;
 }
 
-RecordsOfJob records_of(const JobRecord& job, const LiveRecords& live) {
+RecordsOfJob records_of(const Stored<JobRecord>& stored, const LiveRecords& live) {
+  const JobRecord& job = stored.record;
   const auto saved_with = [&](const BoundMap& bound) {
     const MapRecord* map = record_of_version(live, bound.version);
     return map != nullptr ? map->legend : "";
@@ -261,8 +262,19 @@ RecordsOfJob records_of(const JobRecord& job, const LiveRecords& live) {
   const Json request = Json::parse(json_of_request(job.request), nullptr, false);
   if (!request.contains("regions") || !request["regions"].is_string()) return records;
 
-  // A job has only the name, which meant the last version from before it.
+  // A job has only the name, which meant the last version from before it. Revisions show that of a
+  // version that has had the name ever since. Of any other, only the nodes' clocks tell.
   const std::string name = request["regions"];
+  if (name.starts_with(zones_prefix)) {
+    const auto* map = find_in(live.maps, name.substr(zones_prefix.size()));
+    if (map && (map->record.named == absent ? map->revision : map->record.named) < stored.created)
+      records.zones = map->record;
+  } else if (const auto* set = find_in(live.region_sets, name);
+             set && set->revision < stored.created) {
+    records.set = set->record;
+  }
+  if (records.zones || !records.set.name.empty()) return records;
+
   const auto consider_map = [&](const MapRecord& map) {
     if (std::string(zones_prefix) + map.name == name && map.imported_ms <= job.submitted_ms &&
         (!records.zones || map.imported_ms > records.zones->imported_ms))
@@ -274,7 +286,7 @@ RecordsOfJob records_of(const JobRecord& job, const LiveRecords& live) {
       records.set = set;
   };
   for (const auto& [id, deleted] : live.trash) {
-    if (deleted.record.purged || deleted.record.deleted_ms < job.submitted_ms) continue;
+    if (deleted.record.purged || deleted.created < stored.created) continue;
     consider_map(deleted.record.map);
     consider_set(deleted.record.region_set);
   }

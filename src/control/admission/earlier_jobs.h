@@ -22,7 +22,7 @@ struct RecordsOfJob {
 // The job whose regions a ranking names, although it may have taken other candidates.
 [[nodiscard]] std::optional<std::string> job_to_look_up(const std::string& request);
 
-[[nodiscard]] RecordsOfJob records_of(const JobRecord& job, const LiveRecords& live);
+[[nodiscard]] RecordsOfJob records_of(const Stored<JobRecord>& stored, const LiveRecords& live);
 
 // Reads the store.
 [[nodiscard]] Result<> check_earlier_job(Store& store, const JobRecord& job, const Order& order,

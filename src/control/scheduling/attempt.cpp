@@ -185,7 +185,7 @@ void Attempt::judge_again() {
 }
 
 void Attempt::judge_with(std::optional<JobRecord> earlier) {
-  RecordsOfJob records = records_of(job_.record, context_.live());
+  RecordsOfJob records = records_of(job_, context_.live());
   records.earlier = std::move(earlier);
   waiting_since_ = context_.loop.now();
   call_store([&store = context_.store, job = job_.record, order = order(),
