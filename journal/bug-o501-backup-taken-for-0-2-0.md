@@ -6,7 +6,7 @@ Found by the independent test of the operator's tools.
 
 **Cause.** Stamps are replaced every few seconds, so the copy had none. A take-over took that for the sign of 0.2.0, which wrote none.
 
-**Fix.** A store with a note of a release is not of 0.2.0, which removes such notes. That name lasts, so every copy has it. 0.3.0 wrote no such note, so a copy of its store is still treated with the old care.
+**Fix.** A store with a note of a release is not of 0.2.0, which removes such notes. That name lasts, so every copy has it. 0.3.0 wrote no such note, which was [O602](bug-o602-backup-of-a-store-of-0.3.0.md).
 
 **Test.** `test_o501_` in `tests/regressions/test_backups_of_a_running_store.py`.
 

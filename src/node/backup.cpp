@@ -153,6 +153,13 @@ Result<> check_no_disk_is_better(const Config& config, DiskMustHave must_have) {
                   "--accept-loss. {}",
                   read.error().message);
     }
+    if (witness.has_lost_its_marks()) {
+      return fail(Problem::conflict,
+                  "The store lacks its marks, so nothing shows whether {}'s disk has all that was "
+                  "acknowledged; restore on a control node that served until the end, and add "
+                  "--accept-loss.",
+                  config.name);
+    }
     const bool knows_it =
         witness.generation() == generation && highest(witness.marks()) != LogPosition{};
     if (knows_it && is_superseded && must_have == DiskMustHave::everything) {
@@ -331,8 +338,10 @@ Result<> take_over_store(const Config& config) {
   // If the store is too full for these, the former ledger must still be able to free some of it.
   TRY(note_present_folders());
   const uint64_t former = witness.generation();
-  // A backup of the store may have missed every stamp, but 0.2.0 removes any note of a release.
-  if (witness.noted_releases().empty()) TRY(note_if_collector_is_unfenced(*store, former));
+  // A backup of the store may have missed every stamp and mark. But it has the note of a release,
+  // or the claims of 0.3.0, and 0.2.0 removes those.
+  if (witness.noted_releases().empty() && !witness.has_lost_its_marks())
+    TRY(note_if_collector_is_unfenced(*store, former));
   Witness former_marks(store, name_of_former_marks(config, former), config.control.size());
   TRY(former_marks.record(witness.marks()));
   TRY(refound_ledger(restored, node, witness));

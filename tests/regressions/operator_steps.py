@@ -36,8 +36,8 @@ def key():
     return {"Idempotency-Key": uuid.uuid4().hex}
 
 
-def ledger(cluster, verb, *words, check=True):
-    return cluster.run("ledger", verb, "--config", cluster.config_file(A), *words, check=check)
+def ledger(cluster, verb, *words, check=True, node=A):
+    return cluster.run("ledger", verb, "--config", cluster.config_file(node), *words, check=check)
 
 
 def back_up(cluster, file):

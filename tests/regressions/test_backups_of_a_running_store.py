@@ -2,7 +2,10 @@
 
 from local_cluster import eventually
 
-from .operator_steps import CONTROL, QUICK_COLLECTOR, A, answer, back_up, ledger, map_names
+from .operator_steps import CONTROL, QUICK_COLLECTOR, A, B, answer, back_up, ledger, map_names
+from .test_across_releases import Releases
+
+EXPIRING = ("--control-nodes", 1, *QUICK_COLLECTOR, "--set", "result_expiry_seconds=1")
 
 
 def lose_passing_names(cluster):
@@ -20,7 +23,16 @@ def take_over_from(cluster, backup):
 
 
 def test_o501_the_trash_of_such_a_copy_can_be_restored(new_cluster, tmp_path):
-    cluster = new_cluster("--control-nodes", 1, *QUICK_COLLECTOR, "--set", "result_expiry_seconds=1", workers=1)
+    cluster = new_cluster(*EXPIRING, workers=1)
+    restore_the_trash_of_a_copy(cluster, cluster.program, tmp_path)
+
+
+def test_o602_so_can_that_of_a_store_of_0_3_0(new_cluster, program_of_0_3_0, tmp_path):
+    releases = Releases(new_cluster, program_of_0_3_0, *EXPIRING)
+    restore_the_trash_of_a_copy(releases.cluster, releases.new, tmp_path)
+
+
+def restore_the_trash_of_a_copy(cluster, program, tmp_path):
     cluster.wait(cluster.submit_synth("land"))
     version = answer(cluster, "GET", "/v1/maps/land").json()["version"]
     job = cluster.submit({"raster": "land"})
@@ -29,6 +41,7 @@ def test_o501_the_trash_of_such_a_copy_can_be_restored(new_cluster, tmp_path):
     backup = back_up(cluster, tmp_path / "ledger.db")
     cluster.down()
     lose_passing_names(cluster)
+    cluster.program = program
     take_over_from(cluster, backup)
     cluster.run("trash", "restore", job)
     cluster.run("trash", "restore", version)
@@ -48,4 +61,20 @@ def test_o503_empty_disks_found_no_new_ledger_on_such_a_copy(new_cluster, tmp_pa
     assert cluster.request("GET", "/v1/maps").status_code == 503
     cluster.down()
     take_over_from(cluster, backup)
+    assert map_names(cluster) == {"land"}
+
+
+def test_o601_no_disk_passes_for_the_best_on_such_a_copy(new_cluster):
+    cluster = new_cluster(workers=1)
+    cluster.wait_until_all_vote()
+    cluster.kill(A)
+    cluster.wait(cluster.submit_synth("land", via=B), B)
+    cluster.kill(*CONTROL)
+    lose_passing_names(cluster)
+    refused = ledger(cluster, "restore", "--from-disk", check=False)
+    assert refused.returncode == 2 and "served until the end" in refused.stderr
+    ledger(cluster, "restore", "--from-disk", "--accept-loss", node=B)
+    ledger(cluster, "take-over", node=B)
+    cluster.start(*CONTROL)
+    cluster.wait_until_all_vote()
     assert map_names(cluster) == {"land"}
