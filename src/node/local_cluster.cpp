@@ -2,6 +2,7 @@
 #include "node/etcd_version.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -68,16 +69,32 @@ Result<> start_node(const fs::path& dir, RosterNode& node) {
   return {};
 }
 
+// A child wears its badge only once it has executed the program. Until then no command would list
+// it, or end it.
+void wait_until_seen(const fs::path& dir, std::map<std::string, pid_t> children) {
+  const auto give_up = std::chrono::steady_clock::now() + 1min;
+  while (!children.empty() && std::chrono::steady_clock::now() < give_up) {
+    const auto running = running_nodes(dir / "nodes");
+    std::erase_if(children, [&](const auto& child) {
+      return running.contains(child.first) || has_ended(child.second);
+    });
+    if (!children.empty()) std::this_thread::sleep_for(5ms);
+  }
+}
+
 Result<> start_those_down(const fs::path& dir, const std::set<std::string>& names) {
   TRY(make_private_folder(dir / "logs"));
   Result<> started;
+  std::map<std::string, pid_t> children;
   TRY(change_roster(dir, [&](Roster& roster) {
     note_processes(dir, roster);
     for (RosterNode& node : roster.nodes) {
-      if (started && node.pids.empty() && names.contains(node.name))
-        started = start_node(dir, node);
+      if (!started || !node.pids.empty() || !names.contains(node.name)) continue;
+      started = start_node(dir, node);
+      if (started) children[node.name] = node.pids.front();
     }
   }));
+  wait_until_seen(dir, std::move(children));
   return started;
 }
 
