@@ -17,8 +17,8 @@ dda4a1bf was cloned into a root that debootstrap made, with a warm compiler cach
 
 They were ready too late for the whole suite and for a tester.
 
-- [Three for the nodes](rivals/unshipped-fixes-of-nodes.patch): S425; a renewal that drops the edits of `worker.json`; and a new node that does not name running ones of 7bab56d9.
-- [One for a part of R404](rivals/unshipped-fix-of-r404.patch), with a test of tiles that any legend settles.
+- [That of S425](rivals/unshipped-fix-of-s425.patch).
+- Those of [R501](bug-r501-renewed-workers-file.md), [R502](bug-r502-nodes-of-7bab56d9-unseen.md) and a part of [R404](bug-r404-pending-jobs-that-still-run.md), which have been shipped since.
 
 ## The independent tests
 
