@@ -13,7 +13,7 @@ from regions import districts, plots, save
 
 gdal.UseExceptions()
 
-# The CRS and the side of a cell. Each map is centred on the origin.
+# The CRS and the side of a cell. Each map is centred on the origin, so it must state that its units are metres.
 GRIDS = {
     "metres": ("+proj=laea +lat_0=48 +lon_0=10 +datum=WGS84", 10.0),
     "degrees": ("+proj=longlat +datum=WGS84", 1 / 12_000),
@@ -54,6 +54,8 @@ class Land:
         copy = gdal.GetDriverByName("GTiff").Create(str(path), side, side, 1, gdal.GDT_Byte, options)
         copy.SetGeoTransform((-cell * side / 2, cell, 0, cell * side / 2, 0, -cell))
         copy.SetProjection(osr.GetUserInputAsWKT(crs))
+        if self.unit == "metres":
+            copy.SetMetadataItem("x#units", "m")
         if (no_data := self.original.GetRasterBand(1).GetNoDataValue()) is not None:
             copy.GetRasterBand(1).SetNoDataValue(no_data)
         cells = self.original.ReadAsArray()
