@@ -13,6 +13,7 @@ An independent test read the fixes of W412, W416, C413 to C416 and I501 to I504,
 | Python: 23 ways to name regions, in `run`, a job and a query | Right |
 | QGIS: about 35 calls with other formats, CRSs, edits and zones | Right. A source with an open option is refused |
 | The page: about 50 jobs with legends that were saved, changed or removed | Right, but for C603 |
+| The page: 48 comparisons, before and after a map was deleted | No two products were paired |
 | The page: 36 files of regions, beside the command line | C604 |
 | The tutorial's numbers, and the examples of the guides to R and Python | The numbers are right, and the examples run |
 
@@ -26,4 +27,4 @@ The first run of the arrays failed on NLCD, because the referee took Mercator's 
 - The page refuses a shapefile in EPSG:4807, which the command line reads. In 39 other CRSs, the text of the `.prj` gave the shapefile's cells.
 - A folder's warning says that its `.vat.dbf` files were skipped, although their names are used.
 
-The fixes of W416, C416 and I504 were only read. No wheel or conda package was built: the wheel's GDAL was laid beside the program, as in the tests.
+The fix of I504 was only read. No wheel or conda package was built: the wheel's GDAL was laid beside the program, as in the tests.
