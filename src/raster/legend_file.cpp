@@ -41,13 +41,16 @@ Result<LegendFile> read_style(const std::string& text) {
 Result<TextTable> read_sheet(const std::string& path) {
   register_all_drivers();
   const ErrorTrap trap;
-  const Dataset dataset(GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR, nullptr, nullptr, nullptr));
+  const bool is_ours = is_workbook_that_we_read(path);
+  const Dataset dataset(
+      is_ours ? nullptr
+              : GDAL(GDALOpenEx)(path.c_str(), GDAL_OF_VECTOR, nullptr, nullptr, nullptr));
   std::vector<TextTable> sheets;
   for (int i = 0; dataset && i < GDAL(GDALDatasetGetLayerCount)(dataset.get()); ++i) {
     TextTable sheet = table_from_layer(GDAL(GDALDatasetGetLayer)(dataset.get(), i));
     if (!sheet.rows.empty()) sheets.push_back(std::move(sheet));
   }
-  if (is_workbook_without_driver(path)) {
+  if (is_ours) {
     for (Sheet& each : read_workbook(path).value_or(std::vector<Sheet>()))
       sheets.push_back(std::move(each.table));
   }

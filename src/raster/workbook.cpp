@@ -187,9 +187,9 @@ Result<std::vector<Sheet>> open_document_sheets(const std::string& path) {
 
 }  // namespace
 
-bool is_workbook_without_driver(const std::string& path) {
-  return (boost::iends_with(path, ".xlsx") || boost::iends_with(path, ".ods")) &&
-         vector_driver_for(path, GDAL_DCAP_OPEN) == nullptr;
+bool is_workbook_that_we_read(const std::string& path) {
+  return boost::iends_with(path, ".ods") ||
+         (boost::iends_with(path, ".xlsx") && vector_driver_for(path, GDAL_DCAP_OPEN) == nullptr);
 }
 
 Result<std::vector<Sheet>> read_workbook(const std::string& path) {

@@ -11,8 +11,9 @@ struct Sheet {
   TextTable table;
 };
 
+// Every .ods is one, since GDAL's driver takes a comment for part of its cell.
 // Requires: all of GDAL's drivers are registered.
-[[nodiscard]] bool is_workbook_without_driver(const std::string& path);
+[[nodiscard]] bool is_workbook_that_we_read(const std::string& path);
 
 // Those that have rows. A cell gives its stored value, whatever its format, so a date in .xlsx is a
 // number of days. An error is the rest of a sentence that begins with the file's name.

@@ -29,3 +29,11 @@ def test_the_only_raster_of_a_geopackage_may_be_named(cli: Program) -> None:
     save("land.tif", squares([1, 2], 60))
     shell("gdal_translate -ot Int16 land.tif zones.gpkg")
     assert len(cli.census("land.tif", "--regions", "zones.gpkg", "--region-layer", "zones")["regions"]) == 2
+
+
+def test_b506_a_raster_with_a_title_keeps_the_name_of_its_table(cli: Program) -> None:
+    save("land.tif", squares([1, 2], 60))
+    shell("gdal_translate -ot Int16 land.tif z.gpkg -co RASTER_TABLE=zones -co RASTER_IDENTIFIER=Title")
+    job = "land.tif", "--regions", "z.gpkg", "--region-layer"
+    assert [len(cli.census(*job, name)["regions"]) for name in ("zones", "Title")] == [2, 2]
+    assert "zones has none" in cli.refusal("run", *job, "z")

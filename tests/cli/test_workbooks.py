@@ -86,3 +86,17 @@ def test_a_damaged_sheet_is_refused(cli_of_wheel: Program, book: str) -> None:
     for damaged in whole[: len(whole) // 2], whole.replace(b"-42.5", b"-43.5"):
         Path(book).write_bytes(damaged)
         assert book in cli_of_wheel.refusal("shapes", book, "--points")
+
+
+def test_c601_a_comment_is_no_part_of_its_cell(any_cli: Program) -> None:
+    def comment_on(text: str) -> None:
+        cell = f"<text:p>{text}<"
+        rewrite("a.ods", cell, f"<office:annotation><text:p>clouds</text:p></office:annotation>{cell}")
+
+    add_sheet("a.ods", "classes", "class,name\n1,Forest\n3,No data\n")
+    plain = any_cli("legend", "a.ods")
+    comment_on("No data")
+    assert any_cli("legend", "a.ods") == plain
+    add_sheet("a.ods", "nests", "name,lon,lat\nowl,1,2\n")
+    comment_on("name")
+    assert sites(any_cli, "a.ods", "--region-layer", "nests") == {"owl": [1, 2]}

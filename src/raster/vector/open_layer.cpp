@@ -175,9 +175,17 @@ Dataset raster_without_shapes(const std::string& path) {
   return shapes && GDAL(GDALDatasetGetLayerCount)(shapes.get()) > 0 ? nullptr : std::move(raster);
 }
 
-// The name of a GeoPackage's only raster, which a GIS shows as a layer.
-std::string table_of(const Dataset& raster) {
-  return raster ? text_of(GDAL(GDALGetMetadataItem)(raster.get(), "IDENTIFIER", nullptr)) : "";
+// A GIS shows a GeoPackage's only raster as a layer, by its title or by the name of its table.
+bool is_its_layer(const Dataset& raster, const LayerName& name) {
+  if (!raster || driver_of(raster.get()) != "GPKG") return false;
+  if (name.layer == text_of(GDAL(GDALGetMetadataItem)(raster.get(), "IDENTIFIER", nullptr)))
+    return true;
+  const KeptErrorState kept;
+  const ErrorTrap ignored;
+  const std::string table = "TABLE=" + name.layer;
+  const std::array<const char*, 2> options{table.c_str(), nullptr};
+  return Dataset(GDAL(GDALOpenEx)(gdal_path_of(name.path).c_str(), GDAL_OF_RASTER, nullptr,
+                                  options.data(), nullptr)) != nullptr;
 }
 
 // A shapefile among GeoTIFFs may be the index of the tiles, or the regions beside their map.
@@ -230,11 +238,11 @@ Result<OGRLayerH> open_layer(RegionFile& file, const std::string& path, const st
     if (is_in_archive(name.path)) TRY(check_archive_member(name.path));
     return open_sites(file, name.path, table_from_text(text_in(name.path)));
   }
-  if (is_workbook_without_driver(name.path) && open_file(name.path)) return open_sheet(file, name);
+  if (is_workbook_that_we_read(name.path) && open_file(name.path)) return open_sheet(file, name);
   const Dataset raster = raster_without_shapes(name.path);
   TRY_ASSIGN(const bool has_zones, raster ? Result<bool>(true) : has_only_tiles(name));
   if (has_zones) {
-    if (!name.layer.empty() && name.layer != table_of(raster)) return zones_have_no_layer();
+    if (!name.layer.empty() && !is_its_layer(raster, name)) return zones_have_no_layer();
     TRY_ASSIGN(Dataset zones, layer_of_zones(raster.get(), name.path, field));
     return GDAL(GDALDatasetGetLayer)(file.replace_with(std::move(zones)), 0);
   }
