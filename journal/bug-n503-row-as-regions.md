@@ -6,6 +6,8 @@ Found by the independent test of plain use.
 
 **Cause.** `Regions._features` takes anything with a `geometry` and no columns for a GeoSeries.
 
-**Fix.** None was tried, so there is no cost yet.
+**Fix.** Regions now have the check of edits and barriers, which asks for geopandas's own types. So a named tuple and a plain DataFrame are refused too. A row has no CRS, so counting it would be a guess.
+
+**Cost.** None.
 
 **Test.** `test_n503_` in `tests/regressions/test_plain_use.py`.

@@ -6,6 +6,8 @@ Found by the independent test of plain use.
 
 **Cause.** `local.py` counts those maps one by one, and cannot join their tables.
 
-**Fix.** None was tried, so there is no cost yet.
+**Fix.** It joins their tables, in CSV or Parquet, and writes each map's name into `layer`. Giving all arrays to the program at once was rejected: each has flags of its own, and all would be on the disk together.
 
-**Test.** `test_n504_` in `tests/regressions/test_plain_use.py`.
+**Cost.** The table is written twice, and the regions are placed once for each map.
+
+**Test.** `test_n504_` in `tests/regressions/test_plain_use.py` and `tests/cli/test_parquet.py`.

@@ -21,6 +21,11 @@ def shapes_in(options: Mapping[str, Any]) -> dict[str, Any]:
     return {name: value for name, value in options.items() if OPTION_TYPES.get(name) == "shapes" and value is not None}
 
 
+def is_table_of_shapes(given: Any) -> bool:
+    """A GeoDataFrame or a GeoSeries. One of their rows, or a plain DataFrame, has a `geometry` too."""
+    return hasattr(given, "geometry") and hasattr(type(given), "to_crs")
+
+
 def as_file(option: str, shapes: Any, folder: Path) -> str:
     if isinstance(shapes, (str, os.PathLike)):
         return str(os.fspath(shapes))
@@ -43,7 +48,7 @@ def as_geojson(option: str, shapes: Any) -> Any:
         return dict(shapes)
     if hasattr(shapes, "wkb"):
         return collection_of([shapes], {}, None, POLYGONS + LINES)
-    if not (hasattr(shapes, "geometry") and hasattr(shapes, "crs")):
+    if not is_table_of_shapes(shapes):
         raise BadInput(f"{option} must be a GeoDataFrame, a shapely geometry, GeoJSON or a path.")
     table = pd.DataFrame(shapes)
     # dissolve() and set_index() move a field into the index.

@@ -28,6 +28,7 @@ from .layers import Layers, document_of_layers
 from .options import FilePath, JobOptions, flags_of, request_of
 from .patch_table import has_pyarrow
 from .program import call_program
+from .region_tables import join_region_tables
 from .regions import Regions
 from .result import Result, add_warnings, parse_result, warn_of
 from .saving import paths_in
@@ -213,26 +214,32 @@ def _run_layers(
     if len(members) == 1 and members[0].band == "all" and is_rasterio_dataset(members[0].raster):
         members = bands_of(members[0].raster)
     outputs = [name for name in OUTPUTS if options.get(name)]
-    are_files = not is_named and all(is_path(each.raster) for each in members)
-    if outputs and not (are_files and outputs == ["region_table"]):
-        raise BadInput(f"An output is made for one map at a time; leave out {outputs[0]}, or give one map.")
+    if single := [name for name in outputs if name != "region_table"]:
+        raise BadInput(f"An output is made for one map at a time; leave out {single[0]}, or give one map.")
     maps = [_Map(each.raster, each.band, nodata, fill) for each in members]
     takes_all_bands = members[0].band == "all"
     if takes_all_bands and len(maps) > 1:
         raise BadInput('band="all" takes the bands of one stack; give one.')
-    if (len(maps) > 1 or takes_all_bands) and all(is_path(each.raster) for each in maps):
+    # In a table, the program would name the maps after their files.
+    go_together = takes_all_bands or (len(maps) > 1 and not (is_named and outputs))
+    if go_together and all(is_path(each.raster) for each in maps):
         document, kept, regions = _run(maps, place, threads, progress, options, has_outputs=bool(outputs))
         if is_named and not takes_all_bands:
             for member, layer, facts in zip(members, document["layers"], document["run"]["maps"], strict=True):
                 layer["layer"] = facts["name"] = member.name
         return Layers(document, kept, regions)
-    results = {}
+    results, files = {}, {}
     with tempfile.NamedTemporaryFile(prefix="patchcensus-") as series:
         for member, each in zip(members, maps, strict=True):
             try:
-                results[member.name], kept, regions = _run([each], place, threads, progress, options, bool(outputs), series.name)
+                document, kept, regions = _run([each], place, threads, progress, options, bool(outputs), series.name)
             except BadInput as error:
                 raise BadInput(f"The map {member.name}: {error}") from None
+            results[member.name], files[member.name] = document, kept
+    if outputs:
+        (table,) = (each.name for each in kept.folder.iterdir())
+        kept = Scratch(inputs=[path for each in files.values() for path in each.inputs])
+        join_region_tables({name: each.folder / table for name, each in files.items()}, kept.folder / table)
     return Layers(document_of_layers(results), kept, regions)
 
 

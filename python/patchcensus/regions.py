@@ -8,6 +8,7 @@ from typing import Any
 
 import pandas as pd
 
+from .edits import is_table_of_shapes
 from .errors import BadInput
 from .geojson import POLYGONS, Encoded, collection_of, crs_member
 from .options import JobOptions, regions_in
@@ -24,7 +25,7 @@ class Regions:
         self, given: Any, field: str | None = None, layer: str | None = None, are_points: bool = False
     ) -> None:
         self._field = field or "name"
-        self._given = given.copy() if hasattr(given, "geometry") else given
+        self._given = given.copy() if is_table_of_shapes(given) else given
         self._is_shape = hasattr(type(given), "wkb")
         self._name_type: type | None = int if self._is_shape else None
         self.path = os.fspath(given) if isinstance(given, (str, os.PathLike)) else None
@@ -90,7 +91,7 @@ class Regions:
         table, field = self._given() if callable(self._given) else self._given, self._field
         if self._is_shape:
             table = import_geopandas().GeoSeries([table], index=[1])
-        if not hasattr(table, "geometry"):
+        if not is_table_of_shapes(table):
             raise BadInput(
                 "regions must be a GeoDataFrame, a GeoSeries, a shapely geometry or a path, "
                 f"not a {type(table).__name__}."

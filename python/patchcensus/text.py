@@ -25,13 +25,13 @@ def region_named(field: str) -> str:
 
 def to_csv(table: pd.DataFrame, *args: Any, **options: Any) -> Any:
     """As `table.to_csv`, but no text in the file is a formula to a spreadsheet."""
-    safe = table.rename(index=_inert, columns=_inert)
+    safe = table.rename(index=inert, columns=inert)
     for column in safe.select_dtypes(["object", "string", "category"]):
-        safe[column] = safe[column].astype(object).map(_inert)
+        safe[column] = safe[column].astype(object).map(inert)
     return safe.to_csv(*args, **options)
 
 
-def _inert(value: Any) -> Any:
+def inert(value: Any) -> Any:
     if not isinstance(value, str) or SIGNED_NUMBER.fullmatch(value):
         return value
     return BEFORE_FORMULA.sub("'", printable(value))

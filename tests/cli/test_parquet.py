@@ -71,3 +71,7 @@ def test_a_table_without_rows_keeps_its_columns(written):
 def test_python_reads_the_table_with_pyarrow_where_it_has_that(cli, parquet_readers):
     cli("run", save("map.tif", land(900, 900)), "--patches", "p.csv")
     parquet_readers("local", "map.tif", "p.csv")
+
+
+def test_n504_python_joins_the_tables_of_named_maps(cli, parquet_readers):
+    parquet_readers("layers", save("a.tif", land(40, 40)), save("b.tif", land(40, 40)[::-1]))

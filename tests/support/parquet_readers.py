@@ -5,6 +5,7 @@
     parquet_readers.py url URL TOKEN CONDITION            prints what DuckDB selects in place
     parquet_readers.py client URLS TOKEN JOB TABLE.csv    checks the Python client
     parquet_readers.py local RASTER TABLE.csv             checks patchcensus.run
+    parquet_readers.py layers RASTER...                   checks its table of regions for a dict of maps
 """
 
 import json
@@ -101,6 +102,17 @@ def check_local(raster, csv):
     import patchcensus
 
     check_result(patchcensus.run(raster, patches=True, geoparquet=True), csv)
+
+
+def check_layers(*rasters: str) -> None:
+    import patchcensus
+
+    tables = []
+    for maps in list(rasters), {each.removesuffix(".tif"): each for each in rasters}:
+        patchcensus.run(maps, grid=10, region_table=True).save("region_table", "saved.parquet", overwrite=True)
+        table = pyarrow.parquet.read_table("saved.parquet")
+        tables.append(table.sort_by([(key, "ascending") for key in ("layer", "region", "class")]))
+    assert len(tables[0]) > 0 and tables[0].equals(tables[1])
 
 
 if __name__ == "__main__":
