@@ -6,6 +6,8 @@ Found by the independent test of plain use.
 
 **Cause.** `suggests_degrees` compares the coordinates with limits in metres, and ignores the unit of the CRS.
 
-**Fix.** None was tried, so there is no cost yet.
+**Fix.** The side of a cell is converted by a unit that is longer than a metre. Maps in metres and feet are judged as before.
+
+**Cost.** A map in degrees that was wrongly given a CRS in kilometres is measured, if its cells are 0.001 or more.
 
 **Test.** `test_n505_` in `tests/regressions/test_plain_use.py`.

@@ -127,12 +127,14 @@ void find_way_round(MapInfo& map, OGRSpatialReferenceH crs) {
 }
 
 // Cells of under a metre, all within 360 m of the projection's origin, suggest a wrong CRS.
-bool suggests_degrees(const MapInfo& projected) {
-  return std::abs(projected.transform[1]) < 1 && looks_like_degrees(projected);
+// Nobody assigns one in kilometres by mistake, and those fit a whole region within 360 units.
+bool suggests_degrees(const MapInfo& projected, OGRSpatialReferenceH crs) {
+  const double unit = std::max(1.0, GDAL(OSRGetLinearUnits)(crs, nullptr));
+  return std::abs(projected.transform[1]) * unit < 1 && looks_like_degrees(projected);
 }
 
 void measure_projected(MapInfo& map, const Reference& reference) {
-  if (!reference.unit.metres && suggests_degrees(map)) {
+  if (!reference.unit.metres && suggests_degrees(map, reference.crs)) {
     return doubt_units(map, "The map has a projected CRS", reference.remedies);
   }
   if (const std::string doubt = doubt_about_kilometres(map, reference); !doubt.empty()) {
@@ -188,7 +190,8 @@ std::string advice_to_reproject(const MapInfo& map, const Reference& reference) 
 
 std::string doubt_about_kilometres(const MapInfo& map, const Reference& reference,
                                    std::string_view input) {
-  if (reference.unit.metres || !is_projected(reference.crs) || suggests_degrees(map) ||
+  if (reference.unit.metres || !is_projected(reference.crs) ||
+      suggests_degrees(map, reference.crs) ||
       !(looks_like_kilometres(map, reference.crs) ||
         (!reference.has_stated_unit && may_be_kilometres(map, reference.crs)))) {
     return "";
