@@ -1,11 +1,15 @@
-# I505: a VRT lacks the names that only a later tile on a server has
+# I505: a VRT counted a class that only a later tile on a server calls "No data"
 
-Found while [I501](bug-i501-names-beneath-a-vrt.md) was mended. It is what is left of that bug, and is open.
+Found while [I501](bug-i501-names-beneath-a-vrt.md) was mended.
 
-**How it shows.** Of two tiles on a server, only the second calls 3 "No data". Their VRT counts 3. With that tile first, it asks.
-A local tile is missed too if its names are inside the file, and no tile before it has any.
+**How it showed.** Of two tiles on a server, only the second calls 3 "No data". Their VRT counted 3. With that tile first, it asked.
+A local tile was missed too if its names are inside the file, and no tile before it has any.
 
-**Why it stays.** The names are needed before the first cell is read. Opening every tile for them would make a small window wait for thousands of requests, and fail with a tile that it does not need.
-Judging the names of the tiles that were read, at the end, would avoid both. That was not tried: each layer between the reader and the question about fill would have to pass them on.
+**Cause.** Names were gathered only before the first cell was read. Opening every tile for them would make a small window wait for thousands of requests, and fail with a tile that it does not need.
 
-**Test.** `test_i505_*`, which is expected to fail.
+**Fix.** The tiles that are read were already compared by their names. After the last read, those that mean no-data go to the question about fill, which is asked again then in any case (`LateNames`).
+A VRT whose own names conflict with its tiles' still overrules them.
+
+**Test.** `tests/regressions/test_names_of_remote_tiles.py`.
+
+**Cost.** The question comes at the end of the job. A result still lacks the other names of such tiles.

@@ -5,7 +5,6 @@
 #include "census/earlier_imports.h"
 #include "census/edit_options.h"
 #include "census/import_rules.h"
-#include "grid/class_names.h"
 #include "grid/known_legends.h"
 #include "packed/packed_map.h"
 
@@ -41,15 +40,12 @@ Legend names_in(const CodedMap& map) {
   return names;
 }
 
-// A product's legend answers for all codes. Any other answers only for those that it names.
 bool names_a_product(const CodeOptions& options) {
   return options.names_a_legend && options.job.request.value("legend", Json()).is_string();
 }
 
 Result<> check_names(const CodeOptions& options, std::map<Code, std::string> conflicts) {
-  for (const auto& [code, style] : options.job.legend) {
-    if (options.names_a_legend && !style.name.empty()) conflicts.erase(code);
-  }
+  names_settled_by(options).drop_from(conflicts);
   if (conflicts.empty()) return {};
   return fail(Problem::bad_input,
               "The maps name their classes differently, as {}; import each with a --reclass or a "
@@ -147,6 +143,21 @@ Result<> check_rules_of_imports(const CodedMap& before, const CodedMap& after, c
   return {};
 }
 
+// Cells are given their code before the groups are formed.
+Result<> check_is_no_groups_number(std::string_view subject, Code code, const Job& job,
+                                   const CodedMap& map) {
+  const Reclass& rules = job.asked_reclass();
+  const bool is_a_groups_number = code >= 1 && code <= std::ssize(job.group_names);
+  if (!is_a_groups_number || reclassed(rules, code) == code ||
+      reclassed(rules, code) != rules.others || rules.singles.contains(code) ||
+      has(map.classes, code))
+    return {};
+  return fail(Problem::bad_input,
+              "{2} takes one of the map's own codes, so {0} is not the group '{1}'; give a "
+              "class of that group, or name {0} in the group that you mean.",
+              code, job.group_names[code - 1], subject);
+}
+
 Result<> check_no_data_of_mask(const Reclass& rule, const MapInfo& mask,
                                const ImportRules& import) {
   const std::set<double> named = values_named_in(rule);
@@ -165,6 +176,15 @@ Result<> check_no_data_of_mask(const Reclass& rule, const MapInfo& mask,
 }
 
 }  // namespace
+
+// A product's legend answers for all codes. Any other answers only for those that it names.
+SettledNames names_settled_by(const CodeOptions& options) {
+  SettledNames settled{.are_all = names_a_product(options)};
+  for (const auto& [code, style] : options.job.legend) {
+    if (options.names_a_legend && !style.name.empty()) settled.codes.insert(code);
+  }
+  return settled;
+}
 
 CodedMap codes_of(const CellSource& map) {
   const PackedMap* const packed = map.imported();
@@ -275,20 +295,17 @@ Result<> check_codes_of_edits(const std::set<Code>& codes, const Reclass& rules,
   return {};
 }
 
+Result<> check_codes_of_edits(const std::set<Code>& codes, const Job& job, const CodedMap& map) {
+  TRY(check_codes_of_edits(codes, job.reclass, map));
+  for (const Code code : codes) TRY(check_is_no_groups_number("An edit", code, job, map));
+  return {};
+}
+
 Result<> check_code_to_rank(const Job& job, const CodedMap& map) {
   if (!job.request.contains("to_class")) return {};
   const Code code = job.request["to_class"];
-  const Reclass& rules = job.asked_reclass();
-  TRY(check_codes_of_edits({code}, rules, map));
-  const bool is_a_groups_number = code >= 1 && code <= std::ssize(job.group_names);
-  if (!is_a_groups_number || reclassed(rules, code) == code ||
-      reclassed(rules, code) != rules.others || rules.singles.contains(code) ||
-      has(map.classes, code))
-    return {};
-  return fail(Problem::bad_input,
-              "--to-class takes one of the map's own codes, so {0} is not the group '{1}'; give a "
-              "class of that group, or name {0} in the group that you mean.",
-              code, job.group_names[code - 1]);
+  TRY(check_codes_of_edits({code}, job.asked_reclass(), map));
+  return check_is_no_groups_number("--to-class", code, job, map);
 }
 
 Result<> check_codes_of_mask(const Reclass& rule, const CodedMap& mask) {
@@ -303,12 +320,15 @@ Result<> check_codes_of_mask(const Reclass& rule, const CodedMap& mask) {
       import.rules().others == no_data && std::ranges::count_if(mask.classes, is_class) == 1;
   if (is_one_group && rule.others != no_data && !import.named(0)) return {};
   std::set<double> meant = values_named_in(rule);
+  // A range that ends at the import's own codes is about those, whatever else lies within it.
+  const bool is_in_new_codes =
+      !meant.empty() && std::ranges::all_of(meant, [&](double end) { return import.made(end); });
   std::erase_if(meant,
                 [&](double value) { return !keeps(value) && import.turned(value) == no_data; });
   for (const double value : values_named_in(import.rules())) {
     const bool is_lost =
         keeps(value) && import.turned(value) != no_data && !keeps(import.turned(value));
-    if (is_lost && rule.others == no_data) meant.insert(value);
+    if (is_lost && rule.others == no_data && !is_in_new_codes) meant.insert(value);
   }
   const auto gone =
       std::ranges::find_if(meant, [&](double value) { return import.removed(value); });

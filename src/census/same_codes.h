@@ -6,6 +6,7 @@
 #pragma once
 
 #include "census/job.h"
+#include "grid/class_names.h"
 #include "grid/source.h"
 
 namespace patchcensus {
@@ -28,6 +29,8 @@ struct CodeOptions {
   const Job& job;
   bool names_a_legend = job.request.contains("legend");  // And not only takes a saved one.
 };
+
+[[nodiscard]] SettledNames names_settled_by(const CodeOptions& options);
 
 [[nodiscard]] Result<> check_codes_of_dates(const CodeOptions& options, const CodedMap& before,
                                             const CodedMap& after);
@@ -52,6 +55,10 @@ using ClassesByRules = std::map<std::string, std::set<Code>>;
 
 // For the classes of edits, to which `rules` are applied next.
 [[nodiscard]] Result<> check_codes_of_edits(const std::set<Code>& codes, const Reclass& rules,
+                                            const CodedMap& map);
+
+// For those of a job, whose groups are formed next.
+[[nodiscard]] Result<> check_codes_of_edits(const std::set<Code>& codes, const Job& job,
                                             const CodedMap& map);
 
 // For the class that a ranking gives its candidates. Any other job passes.

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "census/imported_map.h"
 #include "census/legend_rules.h"
+#include "census/same_codes.h"
 #include "cli/output_file.h"
 #include "grid/fill_watch.h"
 #include "packed/packed_map.h"
@@ -21,13 +22,15 @@ Result<std::shared_ptr<const CellSource>> open_and_ask_about_fill(const RasterAr
   // The watch also serves to compare the legend with the map, and the two maps of a change.
   if (options.settles_fill() && job.legend.empty() && raster.role != "map")
     return open_files(raster.path, options);
-  const auto open_with = [path = raster.path, options](const Reclass& reclass, ValueSink sink) {
+  FillTerms terms{options.fill, options.reclass, job.legend};
+  const auto open_with = [path = raster.path, options, late_names = terms.late_names](
+                             const Reclass& reclass, ValueSink sink) {
     RasterOptions changed = options;
+    changed.late_names = late_names;
     changed.reclass = reclass;
     changed.on_values = std::move(sink);
     return open_files(path, changed);
   };
-  FillTerms terms{options.fill, options.reclass, job.legend};
   terms.fill.is_complete = options.settles_fill();
   terms.is_mask = raster.role == "mask";
   terms.may_be_empty = raster.role == "tile";
@@ -118,7 +121,7 @@ Result<std::shared_ptr<const CellSource>> RasterArgument::open(
       return options.settles_fill() && rule.second == no_data;
     });
     options.reclass = job.reclass;
-    options.has_legend = !job.legend.empty();
+    options.settled_names = names_settled_by({job});
     options.thresholds = job.reclass.ranges;
     TRY_ASSIGN(options.patience, patience_for_outages());
     list_inputs_if_asked(options);

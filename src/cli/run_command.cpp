@@ -71,7 +71,7 @@ struct CommonInputs {
       dates = maps;
     }
     TRY(maps.size() > 1 ? check_dates(job) : series.add({job}, last));
-    TRY(check_codes_of_edits(classes_of_edits(changes.given()), job.reclass, last));
+    TRY(check_codes_of_edits(classes_of_edits(changes.given()), job, last));
     TRY(check_code_to_rank(job, last));
     if (const auto mask = mask_of(job))
       TRY(check_codes_of_mask(mask->rule, codes_of(*changes.mask())));

@@ -55,9 +55,21 @@ std::map<Code, std::string> conflicts_between(const Legend& one, const Legend& o
   return found;
 }
 
+void SettledNames::drop_from(std::map<Code, std::string>& conflicts) const {
+  std::erase_if(conflicts, [&](const auto& each) { return are_all || codes.contains(each.first); });
+}
+
+std::string conflict_of_tile(const Legend& more, const Legend& all, const SettledNames& settled) {
+  auto conflicts = conflicts_between(all, more);
+  if (conflicts.empty()) return "";
+  settled.drop_from(conflicts);
+  if (conflicts.empty()) conflicts = conflicts_between(more, all);  // A moved name has two codes.
+  settled.drop_from(conflicts);
+  return conflicts.empty() ? "" : conflicts.begin()->second;
+}
+
 // Any name or colour wins over none.
-std::string add_legend_of_tile(const Legend& more, Legend& all) {
-  const auto conflicts = conflicts_between(all, more);
+void add_legend_of_tile(const Legend& more, Legend& all) {
   const auto weight = [](const std::string& name) {
     return std::pair(names_a_class(name), std::string_view(name));
   };
@@ -66,15 +78,26 @@ std::string add_legend_of_tile(const Legend& more, Legend& all) {
     if (ours.name != style.name && weight(ours.name) < weight(style.name)) ours.name = style.name;
     ours.colour = std::max(ours.colour, style.colour);
   }
-  return conflicts.empty() ? "" : conflicts.begin()->second;
 }
 
 tl::unexpected<Error> tiles_conflict(std::string_view phrase) {
   return fail(
       Problem::bad_input,
       "Two tiles name their classes differently, as {}; bring them to the same codes, or if "
-      "their codes do mean the same, read or import them with a --legend.",
+      "their codes do mean the same, read or import them with a --legend that names those codes.",
       phrase);
+}
+
+void LateNames::add(const Legend& names) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [code, style] : names) {
+    if (names_no_data(style.name)) of_no_data_[code] = style;
+  }
+}
+
+void LateNames::put_into(Legend& legend) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [code, style] : of_no_data_) legend[code] = style;
 }
 
 }  // namespace patchcensus

@@ -7,6 +7,7 @@
 
 #include <functional>
 
+#include "grid/class_names.h"
 #include "grid/fill.h"
 #include "grid/fill_evidence.h"
 #include "grid/fill_standing.h"
@@ -25,6 +26,9 @@ struct FillTerms {
 
   // Zones have no --fill either. For an answer, this gives the command that notes it in their file.
   std::function<std::string(std::string_view answer)> command_for;
+
+  // For whoever opens the map to fill in.
+  std::shared_ptr<LateNames> late_names = std::make_shared<LateNames>();
 };
 
 class FillQuestion {

@@ -77,11 +77,14 @@ class WatchedSource final : public CellSource {
     TRY(map_->check_unchanged());
     if (terms_.fill.is_complete) return {};
     const std::lock_guard lock(mutex_);
+    MapInfo named = info_;
+    terms_.late_names->put_into(named.legend);
+    const FillQuestion question(terms_, named);
     FillInquiry last = *inquiry_;
-    if (is_reclassed_ && !last.can_find(question_, met_)) {
-      TRY_ASSIGN(last, FillInquiry::begin_with_amounts(open_with_, question_, met_));
+    if (is_reclassed_ && !last.can_find(question, met_)) {
+      TRY_ASSIGN(last, FillInquiry::begin_with_amounts(open_with_, question, met_));
     }
-    TRY(last.conclude(question_, met_, area_));
+    TRY(last.conclude(question, met_, area_));
     // A small window of a large map is no reason to read all the rest.
     if (!last.values().cells().empty() ||
         (!last.sample().has_every_cell() && 2 * cells_read_ < info_.rect().cell_count())) {

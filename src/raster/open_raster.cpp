@@ -55,6 +55,7 @@ class Raster final : public CellSource {
       TRY(check_computed_vrt(reader.band(), *vrt, *checks_));
       made_up_ = made_up_cells(*vrt, rect_of(reader.band()));
     }
+    own_legend_ = legend;
     if (vrt) add_names_of_members(*vrt, legend);
     if (vrt && has_computed_cells(*vrt)) warnings.emplace_back(note_on_computed_cells);
     TRY_ASSIGN(layout_, choose_layout(reader.band()));
@@ -73,7 +74,14 @@ class Raster final : public CellSource {
   [[nodiscard]] bool is_transposed() const { return is_transposed_; }
   [[nodiscard]] const MapInfo& info() const override { return info_; }
   [[nodiscard]] Shape chunk_shape() const override { return layout_.chunk; }
-  [[nodiscard]] Result<> check_unchanged() const override { return files_->check_unchanged(); }
+
+  [[nodiscard]] Result<> check_unchanged() const override {
+    const Legend of_tiles = checks_->meanings->names();
+    if (options_.late_names && conflicts_between(own_legend_, of_tiles).empty()) {
+      options_.late_names->add(of_tiles);
+    }
+    return files_->check_unchanged();
+  }
 
   [[nodiscard]] std::vector<std::string> late_warnings() const override {
     std::vector<std::string> late;
@@ -144,6 +152,7 @@ class Raster final : public CellSource {
   std::shared_ptr<Snapshot> files_;
   const RasterOptions& options_;
   MapInfo info_;
+  Legend own_legend_;  // That of a VRT overrules its tiles.
   Layout layout_;
   std::unique_ptr<ReadChecks> checks_;
   std::unique_ptr<TileReader> tiles_;  // Of a VRT that only lists them. GDAL reads any other.

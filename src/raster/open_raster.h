@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "grid/class_names.h"
 #include "grid/fill.h"
 #include "grid/reclass.h"
 #include "grid/source.h"
@@ -54,8 +55,11 @@ struct RasterOptions {
   // The job's ranges, whoever applies them. On a band with a scale, their unit must be clear.
   std::vector<Reclass::Range> thresholds;
 
-  // The job has a legend, which overrules tiles that name a class differently.
-  bool has_legend = false;
+  // Tiles may name these classes differently.
+  SettledNames settled_names;
+
+  // If set, CellSource::check_unchanged adds the names in those tiles of a VRT that were read.
+  std::shared_ptr<LateNames> late_names;
 
   // The files that the caller means to replace. A source that is made of one of them is refused.
   std::vector<std::string> outputs;

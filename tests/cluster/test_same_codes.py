@@ -57,6 +57,7 @@ def cluster(new_module_cluster):
         save_named("swapped.tif", CELLS, NAMES | {12: "Bog", 48: "Crop"})
         save_named("renumbered.tif", CELLS + 30, {code + 30: name for code, name in NAMES.items()})
         save_shapes("clear.geojson", "land.tif", [box(0, 0, 8, 8, code=12, name="site")])
+        save_shapes("plant.geojson", "land.tif", [box(0, 0, 8, 8, code=1)])
         for name, words in IMPORTS.items():
             cluster.run("import", *words.split(), "--to", name)
             cluster.run("import", name, "--name", name)
@@ -104,6 +105,7 @@ def save_legend(cluster, name, legend, file="land.tif"):
     ("grouped grouped --kind change --edits clear.geojson", "turned any 12 into 2", "--reclass 12=2"),
     ("grouped --kind rank --candidates clear.geojson --to-class 12", "turned any 12 into 2", "--reclass 12=12"),
     ("plain --kind rank --candidates clear.geojson --to-class 1 " + GROUPS, "not the group 'forest'", "--group new=1"),
+    ("plain --edits plant.geojson " + GROUPS, "not the group 'forest'", "--group new=1"),
     ("plain --mask heights:..<500", "those that it has now: 1", None),
     ("plain --mask heights:500..", "those that it has now: 1", None),
     ("plain --mask grouped:23", "turned into 1", None),

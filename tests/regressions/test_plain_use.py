@@ -6,6 +6,7 @@ from typing import Any
 
 import geopandas
 import numpy as np
+import pandas as pd
 import patchcensus
 import pytest
 from shapely.geometry import box
@@ -58,11 +59,30 @@ def test_n503_a_row_as_regions_is_counted_or_refused(stripes: Any, rows: Any) ->
         assert result.landscape["cells"].tolist() == [16]
 
 
+def test_n503_other_things_with_a_geometry_are_refused(stripes: Any) -> None:
+    table = all_of_the_map()
+    for given in next(table.itertuples()), pd.DataFrame(table), table.assign(crs="any").iloc[0]:
+        for option in "regions", "barriers":
+            with pytest.raises(patchcensus.BadInput, match="must be a GeoDataFrame"):
+                patchcensus.run(stripes, **{option: given})
+
+
 @pytest.mark.parametrize("is_named", [control(False), True])
 def test_n504_a_table_of_regions_takes_a_dict_of_maps(stripes: Any, tmp_path: Path, is_named: bool) -> None:
     maps = {"stripes": stripes, "later": write_map(tmp_path / "later.tif", STRIPES, nodata=255)}
     result = patchcensus.run(maps if is_named else list(maps.values()), grid=2, region_table=True)
     assert set(result.table("region_table")["layer"]) == set(maps)
+
+
+def test_n504_arrays_give_the_table_of_their_files(stripes: Any, tmp_path: Path) -> None:
+    arrays = {"stripes": STRIPES, "a, b": STRIPES // 20 + 1}
+    files = [stripes, write_map(tmp_path / "a, b.tif", arrays["a, b"], nodata=255)]
+    tables = [
+        patchcensus.run(maps, grid=2, region_table=True, **more).table("region_table")
+        for maps, more in [(files, {}), (arrays, {"cell_size": 30})]
+    ]
+    expected, found = (each.sort_values(["layer", "region", "class"], ignore_index=True) for each in tables)
+    assert len(found) == 22 and found.equals(expected)
 
 
 @pytest.mark.parametrize("unit", [control("m"), "km"])

@@ -78,7 +78,7 @@ Result<std::shared_ptr<const std::string>> place_changes_of(const Placing& placi
     TRY(fit_to_map(job, map));
     TRY(check_changes(given, map));
     if (resolved.has_layers || &each == &resolved.maps.back())
-      TRY(check_codes_of_edits(codes, job.reclass, {map, facts->classes}));
+      TRY(check_codes_of_edits(codes, job, {map, facts->classes}));
     const auto [grid, is_new] = grids.try_emplace(facts->grid_key, grids.size());
     changes.grid_of_folder[each.record.folder] = grid->second;
     if (!is_new) continue;

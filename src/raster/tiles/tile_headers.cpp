@@ -94,13 +94,14 @@ std::string read_text(Reader& in) {
 
 }  // namespace
 
-void TileHeaders::add(const TileHeaders& other) {
+void TileHeaders::add(const TileHeaders& other, const SettledNames& settled) {
   for (const auto& [format, tiles] : other.by_format) {
     std::ranges::copy(tiles, std::back_inserter(by_format[format]));
   }
   std::ranges::copy(other.other_files, std::back_inserter(other_files));
-  conflict_of_names = std::max(
-      {conflict_of_names, other.conflict_of_names, add_legend_of_tile(other.legend, legend)});
+  conflict_of_names = std::max({conflict_of_names, other.conflict_of_names,
+                                conflict_of_tile(other.legend, legend, settled)});
+  add_legend_of_tile(other.legend, legend);
   nodata = {std::max(nodata.values, other.nodata.values), nodata.has_mask || other.nodata.has_mask,
             nodata.is_stated || other.nodata.is_stated};
   warnings.insert(other.warnings.begin(), other.warnings.end());
@@ -129,7 +130,7 @@ Result<TileHeaders> read_tile_headers(Snapshot& folder, const Listing& listing,
     for (auto i = next(); i && !error.failed(); i = next()) {
       const auto one = folder.run([&] { return read_header(folder, files[*i]); });
       const std::lock_guard lock(mutex);
-      if (error.note(one)) all.add(*one);
+      if (error.note(one)) all.add(*one, folder.options().settled_names);
     }
   });
   TRY(error.result());

@@ -30,13 +30,13 @@ struct TileHeaders {
   std::map<TileFormat, std::vector<TileHeader>> by_format;
   std::vector<FileVersion> other_files;  // Side files. For a source that is one raster, that too.
   Legend legend;
-  std::string conflict_of_names;  // As in grid/class_names.h, if there is one.
+  std::string conflict_of_names;  // As in grid/class_names.h, if one is not settled.
   NoDataRule nodata;              // It has a mask if any tile has one.
   std::set<std::string> warnings;
 
   // The result does not depend on the order of adding, except for the order of the tiles, and which
   // conflict it tells.
-  void add(const TileHeaders& other);
+  void add(const TileHeaders& other, const SettledNames& settled = {});
 
   // The tiles and the other files.
   [[nodiscard]] std::vector<FileVersion> files() const;

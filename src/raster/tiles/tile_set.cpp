@@ -59,8 +59,7 @@ class TileSet final : public CellSource {
 
 Result<StoredRaster> open_stored_tiles(std::shared_ptr<Snapshot> folder,
                                        const TileHeaders& headers) {
-  if (!headers.conflict_of_names.empty() && !folder->options().has_legend)
-    return tiles_conflict(headers.conflict_of_names);
+  if (!headers.conflict_of_names.empty()) return tiles_conflict(headers.conflict_of_names);
   TRY_ASSIGN(TileGrid grid, TileGrid::place(folder->name(), headers));
   std::vector<FileVersion> listed = headers.files();
   folder->pin_all(listed);

@@ -44,6 +44,7 @@ Result<ZoneNumbers> ZoneNumbers::open(GDALDatasetH raster, const std::string& pa
   zones.path_ = path;
   zones.options_ = Snapshot::current()->options();
   zones.options_.reclass.others = 0;
+  zones.options_.late_names = std::make_shared<LateNames>();
   const bool is_folder = raster == nullptr;
   if (const char* fill =
           is_folder ? nullptr : GDAL(GDALGetMetadataItem)(raster, fill_of_zones, nullptr)) {
@@ -57,13 +58,13 @@ Result<ZoneNumbers> ZoneNumbers::open(GDALDatasetH raster, const std::string& pa
     if (!reclass.others) options.code_of = nullptr;  // The sample has rules of its own.
     return open_files(path, options);
   };
-  const FillTerms terms{
-      .fill = zones.options_.fill,
-      .reclass = zones.options_.reclass,
-      .subject = "The raster of zones " + path,
-      .may_be_empty = true,
-      .command_for =
-          std::bind_front(is_folder ? declare_fill_of_tiles_command : declare_fill_command, path)};
+  const FillTerms terms{.fill = zones.options_.fill,
+                        .reclass = zones.options_.reclass,
+                        .subject = "The raster of zones " + path,
+                        .may_be_empty = true,
+                        .command_for = std::bind_front(
+                            is_folder ? declare_fill_of_tiles_command : declare_fill_command, path),
+                        .late_names = zones.options_.late_names};
   const auto no_warnings = [](auto /*classes*/) { return std::vector<std::string>(); };
   TRY_ASSIGN(zones.digits_.emplace_back(), open_watched(terms, open_with, no_warnings));
   return zones;

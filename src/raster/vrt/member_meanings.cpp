@@ -43,16 +43,21 @@ Result<> MemberMeanings::pass_on_scale(GDALRasterBandH vrt, const std::string& p
 
 Result<> MemberMeanings::add(GDALRasterBandH tile, const std::string& path) {
   const std::string name = shown_name_of(path);
-  const Legend legend = Snapshot::current()->options().has_legend ? Legend() : read_legend(tile);
+  const Legend legend = read_legend(tile);
   const std::string own = describe_scale(tile);
   const std::lock_guard lock(mutex_);
   TRY(check_scale(path, scale_by_vrt_.contains(path) ? scale_by_vrt_[path] : own));
   // A tile in conflict is not added, so that it fails again if it is tried again.
-  if (const auto conflicts = conflicts_between(legend_, legend); !conflicts.empty()) {
-    return tiles_conflict(fmt::format("{} ({})", conflicts.begin()->second, name));
-  }
-  std::ignore = add_legend_of_tile(legend, legend_);
+  const std::string conflict =
+      conflict_of_tile(legend, legend_, Snapshot::current()->options().settled_names);
+  if (!conflict.empty()) return tiles_conflict(fmt::format("{} ({})", conflict, name));
+  add_legend_of_tile(legend, legend_);
   return {};
+}
+
+Legend MemberMeanings::names() {
+  const std::lock_guard lock(mutex_);
+  return legend_;
 }
 
 }  // namespace patchcensus

@@ -17,6 +17,9 @@ class MemberMeanings {
   // Fails if the tile differs from one that was added before.
   [[nodiscard]] Result<> add(GDALRasterBandH tile, const std::string& path);
 
+  // In the tiles that were added so far.
+  [[nodiscard]] Legend names();
+
   // A VRT of one member overrules that member's scale. A list that gets its scale so counts as one
   // tile, whose members need only agree with each other. Call it from the outermost VRT inwards.
   [[nodiscard]] Result<> pass_on_scale(GDALRasterBandH vrt, const std::string& path,

@@ -65,7 +65,7 @@ class MemberNames {
   void add(Legend legend) {
     std::erase_if(legend, [](const auto& item) { return item.second.name.empty(); });
     for (const auto& [code, phrase] : conflicts_between(names_, legend)) in_doubt_.insert(code);
-    std::ignore = add_legend_of_tile(legend, names_);
+    add_legend_of_tile(legend, names_);
   }
 
   Legend names_;
