@@ -93,7 +93,7 @@ Result<> check_shapes(Store& store, const Resolved& resolved, const Order& order
       for (const Pen& pen : changes.edits.pens) codes.insert(pen.code);
     }
     if (resolved.has_layers || i + 1 == maps.size())
-      TRY(check_codes_of_edits(codes, job.reclass, {map, facts.classes}));
+      TRY(check_codes_of_edits(codes, job, {map, facts.classes}));
   }
   return {};
 }
