@@ -1,4 +1,4 @@
-# C607: a tile's "No data" is counted if another tile has another name for it (open)
+# C607: a tile's "No data" was counted if another tile had another name for it
 
 **Found by** the independent test of the fix of [I501](bug-i501-names-beneath-a-vrt.md).
 
@@ -7,6 +7,9 @@ If the other tile calls it "Wetland", the whole mosaic is refused. But a window 
 
 **Cause.** A vague name is no conflict, and `add_legend_of_tile` then chooses by the alphabet. In the second case `MemberNames` drops the name as doubtful, and only the tiles that are read are compared.
 
-**Fix.** None was tried. A name for no-data could win in both places.
+**Fix.** A name for no-data wins over a vague one. The window is mended by [I505](bug-i505-names-of-remote-tiles.md), which asks about the names in the tiles that were read.
+A VRT's own name for the code still overrules its tiles.
 
-**Test.** `test_c607_` in `tests/regressions/test_no_data_named_in_one_tile.py`, which is expected to fail.
+**Cost.** None.
+
+**Test.** `test_c607_` in `tests/regressions/test_no_data_named_in_one_tile.py`.

@@ -68,10 +68,10 @@ std::string conflict_of_tile(const Legend& more, const Legend& all, const Settle
   return conflicts.empty() ? "" : conflicts.begin()->second;
 }
 
-// Any name or colour wins over none.
+// Any name or colour wins over none, and "No data" over a vague name such as "Unclassified".
 void add_legend_of_tile(const Legend& more, Legend& all) {
   const auto weight = [](const std::string& name) {
-    return std::pair(names_a_class(name), std::string_view(name));
+    return std::tuple(names_a_class(name), names_no_data(name), std::string_view(name));
   };
   for (const auto& [code, style] : more) {
     ClassStyle& ours = all[code];

@@ -31,3 +31,24 @@ def test_c607_a_tiles_no_data_is_not_counted_unasked(
     gdal.BuildVRT("it.vrt", list(tiles))
     said = Program(patchcensus_path).refusal("run", *words)
     assert "no-data by its name" in said or "name their classes differently" in said
+
+
+def test_c607_only_a_name_of_the_vrts_own_overrules_a_tile(
+    patchcensus_path: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    cells = np.tile(np.repeat(np.uint8([1, 2, 3, 2, 1]), 20), (100, 1))
+    for path, east, name in ("far.tif", 200_000, "Wetland"), ("near.tif", 0, "No data"):
+        write_map(path, cells, corner=(X + east, Y))
+        tile = gdal.Open(path, gdal.GA_Update)
+        tile.GetRasterBand(1).SetCategoryNames(["", "Forest", "Town", name])
+        del tile
+    gdal.BuildVRT("it.vrt", ["far.tif", "near.tif"])
+    gdal.Translate("crop.vrt", "it.vrt", srcWin=[0, 0, 100, 100])
+    cli = Program(patchcensus_path)
+    for vrt in Path("crop.vrt"), Path("it.vrt"):
+        assert "no-data by its name" in cli.refusal("run", vrt, "--window=0,0,100,100")
+        file = gdal.Open(str(vrt), gdal.GA_Update)
+        file.GetRasterBand(1).SetCategoryNames(["", "Forest", "Town", "Lake"])
+        del file
+        assert cli.census(vrt, "--window=0,0,100,100")["classes"][-1]["name"] == "Lake"
