@@ -95,7 +95,7 @@ run_on_cluster <- function(map, options, polygons, files, overwrite) {
       download(cluster, paste0(output, if (endsWith(files[[name]], ".csv")) ".csv"), files[[name]])
     }
   }
-  result
+  structure(result, versions = c(list(job[c("raster", "version")]), job[["further_rasters"]]))
 }
 
 # Not from R's random numbers: after set.seed, two jobs would have the same key.

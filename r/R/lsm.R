@@ -27,8 +27,9 @@ calculate_lsm <- function(landscape, level = NULL, metric = NULL, what = NULL, d
                   edge_depth = if (any(wanted$needs_cores)) edge_depth)
   options <- c(options, list(...))
   is_patch <- wanted$level == "patch"
-  table <- rbind(if (any(is_patch)) patch_rows(landscape, options, wanted[is_patch, ]),
-                 if (!all(is_patch)) summary_rows(landscape, options, wanted[!is_patch, ], classes_max))
+  patches <- if (any(is_patch)) patch_rows(landscape, options, wanted[is_patch, ])
+  others <- if (!all(is_patch)) summary_rows(landscape, options, wanted[!is_patch, ], classes_max)
+  table <- structure(rbind(patches, others), unlike_classes = attr(others, "unlike_classes"))
   table[order(table$layer, table$level, table$metric, table$class, method = "radix"), ]
 }
 
@@ -80,10 +81,11 @@ patch_rows <- function(landscape, options, wanted) {
   patches <- table_from(landscape, options, "patches", own_edge_depth = TRUE)
   columns <- c(patch_columns, structure(more, names = more))
   id <- patches[["id"]]
-  if (all(id <= .Machine$integer.max)) id <- as.integer(id)  # As in landscapemetrics.
+  if (all(id <= .Machine$integer.max, na.rm = TRUE)) id <- as.integer(id)  # As in landscapemetrics.
   do.call(rbind, lapply(wanted$metric, function(name) {
     tibble::tibble(layer = patches$layer, level = "patch", class = patches$class, id = id,
-                   metric = name, value = patches[[columns[[name]]]], region = patches[["region"]])
+                   metric = name, value = patches[[columns[[name]]]], region = patches[["region"]],
+                   name = if (!is.null(options[["at"]])) patches[["name"]])
   }))
 }
 

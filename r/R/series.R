@@ -71,19 +71,48 @@ admit_and_cancel <- function(map, options, polygons, ...) {
 unlike_classes_in <- function(jobs, maps) {
   results <- do.call(c, lapply(jobs, function(job) results_in(job$result)))
   codes <- unlist(lapply(jobs, function(job) job$result$run$unlike_classes))
-  rules <- unique(unlist(lapply(results, function(each) each$run$map$import_rules)))
+  rules <- import_rules_of(results)
   remote <- Find(function(map) inherits(map, "cluster_map"), maps)
-  # Each of these jobs has seen only its own maps.
-  if (length(jobs) > 1 && length(rules) > 1 && !is.null(remote)) {
+  # Each of a cluster's jobs has seen only its own maps, and the program not what those hold.
+  if (length(jobs) > 1 && length(unique(rules)) > 1 && !is.null(remote)) {
     asked <- results[[1]]$run$job
-    body <- to_json(list(import_rules = rules, job = asked[names(asked) %in% c("reclass", "group")]))
-    codes <- unlist(ask(remote$cluster, "/v1/unlike-classes", body = body)$unlike_classes)
+    body <- c(imports_of(jobs, maps, rules), list(job = asked[names(asked) %in% c("reclass", "group")]))
+    codes <- c(codes, unlist(ask(remote$cluster, "/v1/unlike-classes", body = to_json(body))$unlike_classes))
   }
   if (length(codes) == 0) return(NULL)
   if (!is.null(results[[1]]$run$job[["group"]])) return(unique(codes)) # Their names go by the codes too.
   landscapes <- do.call(c, lapply(results, function(each) c(list(each), each[["regions"]])))
   classes <- do.call(c, lapply(landscapes, `[[`, "classes"))
   intersect(codes, unlist(lapply(classes, function(each) if (is.null(each[["name"]])) each[["class"]])))
+}
+
+import_rules_of <- function(results) {
+  vapply(results, function(each) c(each$run$map$import_rules, "")[1], "", USE.NAMES = FALSE)
+}
+
+# As /v1/unlike-classes takes them. `rules` has an entry for each layer of the jobs.
+imports_of <- function(jobs, maps, rules) {
+  held <- do.call(c, unname(Map(classes_held, jobs, maps)))
+  # The program has compared the maps here with all the others' rules.
+  is_sent <- nzchar(rules) | !vapply(held, is.null, NA)
+  is_unknown <- lengths(held) == 0
+  imports <- list(import_rules = list(), classes = list())
+  for (alike in split(which(is_sent), paste(is_unknown, rules)[is_sent])) {
+    codes <- as.list(unique(unlist(held[alike])))
+    lists <- if (length(codes) == 0) list(list()) else unname(split(codes, (seq_along(codes) - 1) %/% 256))
+    imports <- Map(c, imports, list(rep(list(rules[alike[1]]), length(lists)), lists))
+  }
+  imports
+}
+
+# For each layer of a job, the classes of the version that it counted: none if that is gone, and NULL off a cluster.
+classes_held <- function(job, map) {
+  if (!inherits(map, "cluster_map")) return(vector("list", length(results_in(job$result))))
+  lapply(attr(job$result, "versions"), function(each) {
+    path <- paste0("/v1/maps/", each$raster, "/", each$version, "/layout")
+    classes <- tryCatch(ask(map$cluster, path)$classes, patchcensus_error = function(error) list())
+    lapply(classes, `[[`, "class")
+  })
 }
 
 # A result's job has been fitted to its map. NULL if it has no place and no size, since a cluster's
@@ -95,9 +124,13 @@ job_as_asked <- function(fitted, options, own_edge_depth) {
   if (any(names(job) %in% spatial)) job
 }
 
-# In the form in which the program notes a map. The cluster has compared any further layers with the first.
+# In the form in which the program notes a map. The cluster has compared any further layers with the first,
+# so only those with other rules tell the program more.
 note_grid <- function(map, result, file) {
-  path <- paste0("/v1/maps/", c(names(results_in(result)), map$name)[1])
-  grid <- jsonlite::base64_dec(ask(map$cluster, paste0(path, "/", ask(map$cluster, path)$version, "/layout"))$grid)
-  writeBin(c(bytes_in(file), grid), file)
+  results <- results_in(result)
+  for (name in c(names(results), map$name)[which(!duplicated(import_rules_of(results)))]) {
+    path <- paste0("/v1/maps/", name)
+    grid <- jsonlite::base64_dec(ask(map$cluster, paste0(path, "/", ask(map$cluster, path)$version, "/layout"))$grid)
+    writeBin(c(bytes_in(file), grid), file)
+  }
 }

@@ -67,6 +67,7 @@ calculate_lsm(landscape, level = NULL, metric = NULL, what = NULL, directions = 
   \code{shape}, \code{frac}, \code{pafrac} and \code{cohesion} differ there.
 
   Patches are listed by class, and then by their first cell, row by row. Their \code{id} is that of
-  \code{\link{patch_map}} and \code{\link{patch_polygons}}, so it does not run 1, 2, 3. A map in degrees gets true areas and lengths.
+  \code{\link{patch_map}} and \code{\link{patch_polygons}}, so it does not run 1, 2, 3. With \code{at}, the column \code{name} tells each row's point.
+  A map in degrees gets true areas and lengths.
 }
 \value{A tibble, as for \code{\link{census}}.}

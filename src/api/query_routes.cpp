@@ -2,6 +2,7 @@
 #include "api/content_coding.h"
 #include "api/job_body.h"
 #include "api/routes.h"
+#include "census/import_rules.h"
 #include "census/layers.h"
 #include "census/same_codes.h"
 #include "regions/geojson.h"
@@ -110,8 +111,18 @@ void ask_unlike_classes(const Call& call) {
            R"(Send "classes" as one list of codes for each of the "import_rules".)"});
     }
     ClassesByRules imports;
+    bool is_one_unknown = false;
     for (size_t i = 0; i < rules.size(); ++i) {
       imports[rules[i].get<std::string>()].merge(classes[i].get<std::set<Code>>());
+      is_one_unknown |= rules[i] == "" && classes[i].empty();
+    }
+    // A map without rules that is gone may have held any code that the others' rules name.
+    if (is_one_unknown) {
+      for (const auto& [text, held] : imports) {
+        for (const double value : values_named_in(ImportRules(text).rules())) {
+          if (value >= min_code && value <= max_code) imports[""].insert(static_cast<Code>(value));
+        }
+      }
     }
     const auto codes = unlike_classes(imports, job);
     if (!codes) return call.refuse(codes.error());

@@ -122,16 +122,21 @@ bool differ_only_in_thresholds(const Reclass& ours, const Reclass& theirs) {
 }
 
 // Whether the value is in a run of adjacent ranges that cuts up a measurement. That shows in an
-// open or excluded end, in a fraction, or in the 100 of a percentage. 23..25 may well list classes.
+// open or excluded end, in a fraction, or in a whole percentage, from 0 or 1 to 100 without a gap.
+// 23..25 and 30..100 may well list classes.
 bool is_on_a_scale(double value, const Reclass& rules) {
   bool holds = false;
   bool is_scale = false;
+  double start = -most;
   double end = -most;
   for (const Range& range : rules.ranges) {
-    if (range.low > end + 1) holds = is_scale = false;
+    if (range.low > end + 1) {
+      holds = is_scale = false;
+      start = range.low;
+    }
     const auto is_whole = [](double each) { return std::fmod(each, 1) == 0; };
     holds |= range.holds(value);
-    is_scale |= is_class(range.to) && (range.excludes_high || range.high == 100 ||
+    is_scale |= is_class(range.to) && (range.excludes_high || (start <= 1 && range.high == 100) ||
                                        !is_whole(range.low) || !is_whole(range.high));
     if (holds && is_scale) return true;
     end = range.high;
@@ -204,7 +209,11 @@ std::vector<Contradiction> contradictions_besides_thresholds(const ImportRules& 
   auto found = contradictions(ours, theirs);
   if (!differ_only_in_thresholds(ours.rules(), theirs.rules())) return found;
   std::erase_if(found, [&](const Contradiction& each) {
-    return is_on_a_scale(each.value, ours.rules()) || is_on_a_scale(each.value, theirs.rules());
+    const bool is_on_ours = is_on_a_scale(each.value, ours.rules());
+    const bool is_on_theirs = is_on_a_scale(each.value, theirs.rules());
+    // A rule that lists the value as a class outweighs the other import's scale.
+    return (is_on_ours || is_on_theirs) && (is_on_ours || !rule_for(each.value, ours.rules())) &&
+           (is_on_theirs || !rule_for(each.value, theirs.rules()));
   });
   return found;
 }

@@ -136,3 +136,30 @@ test("W405: a job with a table of regions has nothing to compare", async ({ page
   await cluster.signIn(page, `jobs/${job}/${job}`);
   await expect(page.getByText("has no census to compare")).toBeVisible();
 });
+
+test("S501: a class that one import merged is not paired with that of a map without rules", async ({
+  page,
+  cluster,
+}) => {
+  const land = stripes(10, 20, 30, 40);
+  addMap(cluster, "unruled", land);
+  addMap(cluster, "merged", land, "--reclass=20=10");
+  addMap(cluster, "idly-ruled", land, "--reclass=21=10");
+  const groups = ["--group=wood=10", "--group=town=40"];
+  const jobs = (name: string, ...words: string[]) =>
+    `jobs/${doneJob(cluster, "unruled", ...words)}/${doneJob(cluster, name, ...words)}`;
+  const cases = [
+    [jobs("merged"), ["Class 30", "Class 40"]],
+    [jobs("idly-ruled"), ["Class 10", "Class 20", "Class 30", "Class 40"]],
+    [jobs("merged", ...groups), ["town"]],
+  ] as const;
+  await cluster.signIn(page, cases[0][0]);
+  for (const isGone of [false, true]) {
+    if (isGone) cluster.run("maps", "delete", "unruled");
+    for (const [path, names] of cases) {
+      await cluster.visit(page, path);
+      await page.reload();
+      expect(paired(await rowsOn(page)).map(([name]) => name)).toEqual(names);
+    }
+  }
+});

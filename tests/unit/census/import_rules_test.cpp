@@ -104,6 +104,15 @@ TEST(ImportRules, FractionsCountOnlyIfTheRulesShowThem) {
               ElementsAre(1, 3));
 }
 
+TEST(ImportRules, RangesThatMayListClassesAreNoThresholds) {
+  for (const auto& [ours, theirs] : {std::pair{"10..20=1,30..100=2", "10..30=1,40..100=2"},
+                                     {"10..29=1,30..100=2", "10..39=1,40..100=2"},
+                                     {"10=1,20..100=2", "10..20=1,30..100=2"},
+                                     {"10..20=1,30..=2", "10..30=1,40..=2"}}) {
+    EXPECT_THAT(unlike({{ours, {1, 2}}, {theirs, {1, 2}}}), ElementsAre(1, 2)) << ours;
+  }
+}
+
 TEST(ImportRules, AMovedThresholdExcusesNoOtherDifference) {
   EXPECT_THAT(unlike({{"23..25=1,*=2", {}}, {"23..29=1,*=2", {}}}), ElementsAre(1, 2));
   EXPECT_THAT(unlike({{"0..29=1,30..59=2,60..100=3", {}}, {"0..19=1,20..59=2,60..100=3", {}}}),

@@ -10,10 +10,27 @@ import { holdsPoints, layerOf, type Layer } from "./layer";
 
 const CORNERS = 64;
 
+/** Refuses what the parser would read in silence as other rows or columns. */
+function rowsIn(text: string): string[][] {
+  const separator = /^.*;/.test(text) ? ";" : ",";
+  const quoted = `(?:^|[${separator}\\r\\n])"[^"]*(?:""[^"]*)*("(?=${separator}| *[\\r\\n]|$))?`;
+  for (const { 1: closing, index } of text.matchAll(new RegExp(quoted, "g"))) {
+    if (closing) continue;
+    const line = text.slice(0, index + 2).split(/\r\n?|\n/).length;
+    throw new Error(`a quote in line ${line} is not closed at its cell's end; remove it`);
+  }
+  const rows = dsvFormat(separator).parseRows(text);
+  const widths = rows.map((row) => row.map((cell) => !!cell.trim()).lastIndexOf(true) + 1);
+  const wide = widths.findIndex((width) => width > widths[0]);
+  if (wide < 0) return rows;
+  throw new Error(
+    `line ${wide + 1} has more columns than the header; give each column a title, and put quotes round a text that holds the separator`,
+  );
+}
+
 /** Columns of longitude and latitude, or else of x and y in the map's own coordinates. */
 export async function readPointTable(file: File): Promise<Layer[]> {
-  const text = (await textOfFile(file)).trim();
-  const [names, ...rows] = dsvFormat(/^.*;/.test(text) ? ";" : ",").parseRows(text);
+  const [names, ...rows] = rowsIn((await textOfFile(file)).trim());
   const find = (...patterns: RegExp[]) =>
     patterns.map((pattern) => {
       const [first, second] = names.filter((name) => pattern.test(name.trim()));

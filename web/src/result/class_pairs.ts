@@ -77,17 +77,27 @@ export function shareCodes(a: Counted, b: Counted): boolean | undefined {
   return shared.some(([, name]) => name) || mayBeOneProduct(a, b);
 }
 
+type Side = Pick<Counted, "job" | "result" | "plane">;
+
+/** Once the map is gone, those that were counted, unless rules hide them. Empty means unknown. */
+function codesHeldBy({ job, result, plane }: Side): number[] {
+  if (plane) return plane.layout.classes.map((each) => each.class);
+  const { reclass, group } = result.run.job ?? job.request;
+  if (reclass || group || result.run.map?.import_rules) return [];
+  const censuses = result.regions ?? [result as Census];
+  return [...new Set(censuses.flatMap(({ classes }) => classes.map((each) => each.class)))];
+}
+
 /** The codes that the imports of the two jobs' maps have given to different land. */
-export async function unlikeClasses(
-  sides: { job: Job; result: Result; plane?: Plane }[],
-): Promise<number[]> {
+export async function unlikeClasses(sides: Side[]): Promise<number[]> {
   // The results of earlier releases do not have the rules.
   const rules = sides.map(
-    ({ result, plane }) => result.run.map?.import_rules ?? plane?.layout.import_rules,
+    ({ result, plane }) => result.run.map?.import_rules ?? plane?.layout.import_rules ?? "",
   );
-  if (!rules[0] || !rules[1] || rules[0] === rules[1]) return [];
+  if (rules[0] === rules[1]) return [];
   const { reclass, group } = sides[0].result.run.job ?? sides[0].job.request;
-  const body = JSON.stringify({ import_rules: rules, job: { reclass, group } });
+  const classes = sides.map(codesHeldBy);
+  const body = JSON.stringify({ import_rules: rules, classes, job: { reclass, group } });
   return (await (await send("/v1/unlike-classes", { method: "POST", body })).json()).unlike_classes;
 }
 

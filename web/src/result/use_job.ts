@@ -18,6 +18,8 @@ function asItRan(job: Job, whole?: CensusRequest, asRun?: CensusRequest): Job {
     ...Object.fromEntries(omitted),
     ...job.request,
     ...drawnFor(job.id),
+    // The cluster's note of the saved legends, which no request may have. `asRun` has the map's own.
+    map_legends: undefined,
     ...(asRun && { window: asRun.window, bbox: undefined }),
   };
   return { ...job, request, asRun, request_omits: source ? undefined : job.request_omits };
