@@ -6,6 +6,13 @@ Found by the independent test of the later fixes.
 
 **Cause.** Since [the fix of H402](bug-h402-exchanged-disks.md), another node's disk counts as damaged even if it holds every mark. Both stand aside, and the third cannot go on alone.
 
-**Fix.** None was tried, so there is no cost yet. We kept the fix that caused it, since the old bug was worse.
+**Fix.** Such a disk still never votes. But if it is sound and holds every mark, and all other nodes stand aside, its node founds the ledger anew from it, by the same steps as from the last good disk.
+It leaves a note `whole_...` beside the marks, so the third node advises no restore. A node that rejoins never removes the only voter, which has that node's address for a moment.
+
+Two such nodes take turns, 10 s apart. With 1 s for each node they could call each other off on a starved machine, which is safe but slow.
+The test then missed its minute once in 20 runs with about 15 clusters on four cores. With 20 clusters at once, 15 runs failed.
+
+**Cost.** One more kind of note, which earlier releases remove. The cluster waits for about 20 s, until the third node has made way. If no node has a disk of its own to run on, all still wait for an operator.
 
 **Test.** `test_s425_` in `tests/regressions/test_exchanged_disks.py`.
+The test after it shows that exchanged disks which are also old found nothing.

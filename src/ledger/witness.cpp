@@ -167,7 +167,13 @@ Result<> Witness::stand_aside(size_t node) {
 
 Result<> Witness::step_back_in(size_t node) {
   std::unique_lock lock(mutex_);
-  std::vector notes{behind_name(node), aside_name(node)};
+  std::vector notes{behind_name(node), aside_name(node), whole_name(node)};
+  lock.unlock();
+  return withdraw(std::move(notes));
+}
+
+Result<> Witness::withdraw(std::vector<std::string> notes) {
+  std::unique_lock lock(mutex_);
   std::erase_if(notes, [&](const auto& name) { return !contains(names_, name); });
   lock.unlock();
   for (const std::string& name : notes) TRY(store_->remove(folder_ + name));
@@ -190,6 +196,18 @@ Result<> Witness::stand_behind(size_t node) {
 bool Witness::stands_behind(size_t node) const {
   const std::lock_guard lock(mutex_);
   return contains(names_, aside_name(node)) && contains(names_, behind_name(node));
+}
+
+Result<> Witness::note_whole_disk(size_t node, bool is_whole) {
+  std::unique_lock lock(mutex_);
+  const std::string name = whole_name(node);
+  lock.unlock();
+  return is_whole ? put(name) : withdraw({name});
+}
+
+bool Witness::has_whole_disk(size_t node) const {
+  const std::lock_guard lock(mutex_);
+  return contains(names_, whole_name(node));
 }
 
 Result<> Witness::announce_going_alone(size_t node, const std::string& attempt) {
@@ -364,6 +382,10 @@ std::string Witness::behind_name(size_t node) const {
   return fmt::format("behind_{}_{}", node, text_of(marks_[node]));
 }
 
+std::string Witness::whole_name(size_t node) const {
+  return fmt::format("whole_{}_{}", node, text_of(marks_[node]));
+}
+
 std::string Witness::alone_prefix(size_t node) const {
   return fmt::format("alone_{}_{}_", node, generation_of(highest(marks_)));
 }
@@ -379,6 +401,7 @@ std::vector<std::string> Witness::outdated_names() const {
     for (size_t node = 0; node < marks_.size(); ++node) {
       if (marks ? (*marks)[node] == marks_[node] : name == aside_name(node)) return true;
       if (name == claim_name(node, claims_[node]) || name == behind_name(node)) return true;
+      if (name == whole_name(node)) return true;
       if (name.starts_with(alone_prefix(node)) && !name.ends_with(".tmp")) return true;
     }
     return false;

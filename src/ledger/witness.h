@@ -10,6 +10,7 @@
 //     ledger/<cluster>/held_4.210_4.210_3.198    term.index for each node, or x for none yet
 //     ledger/<cluster>/aside_2_3.198             node 2 found its log short of that mark
 //     ledger/<cluster>/behind_2_3.198            ... or its log is whole, but has missed a skip
+//     ledger/<cluster>/whole_2_3.198             ... or it has another's disk, with every mark
 //     ledger/<cluster>/alone_1_0_5f3a9c0e        node 1 may be ending generation 0, to go on alone
 //     ledger/<cluster>/claim_2_1799000000000417  the latest process that votes as node 2
 //     ledger/<cluster>/skip_454                  some node may have moved to term 454
@@ -83,6 +84,11 @@ class Witness {
   [[nodiscard]] Result<> stand_behind(size_t node);
   [[nodiscard]] bool stands_behind(size_t node) const;
 
+  // A node that stands aside on another's disk first says whether that is sound and holds every
+  // mark. Only the advice to the operator depends on it.
+  [[nodiscard]] Result<> note_whole_disk(size_t node, bool is_whole);
+  [[nodiscard]] bool has_whole_disk(size_t node) const;
+
   // A node says that it goes on alone, and only then looks whether the others still stand aside. A
   // node steps back in, and only then looks for that note. So one of the two sees the other.
   // `attempt` is a random word. The note holds until it is withdrawn, or its generation ends.
@@ -130,9 +136,11 @@ class Witness {
  private:
   Result<Marks> read_marks();
   Result<> put(const std::string& name);
+  Result<> withdraw(std::vector<std::string> notes);
   Result<> remove_outdated(Duration budget);
   [[nodiscard]] std::string aside_name(size_t node) const;
   [[nodiscard]] std::string behind_name(size_t node) const;
+  [[nodiscard]] std::string whole_name(size_t node) const;
   [[nodiscard]] std::string alone_prefix(size_t node) const;
   [[nodiscard]] std::vector<std::string> outdated_names() const;
   void spare_young_drafts(Duration drafts_last);

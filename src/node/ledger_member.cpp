@@ -90,12 +90,20 @@ Result<> LedgerMember::run_etcd(const std::stop_token& stop) {
     if (!upgraded && !others_have_quorum(stop)) return upgraded;
   }
   may_have_forgotten_ = may_have_forgotten_ || !vouched_;
-  TRY_ASSIGN(const Command command, choose_command());
+  const auto command = choose_command();
+  if (!command) {
+    // After any other error we have not stood aside, or have not read the store.
+    if (command.error().problem != Problem::damaged || !may_go_on_alone())
+      return fail(command.error());
+    return has_anothers_whole_disk() && witness_.stands_aside(node_)
+               ? carry_on_from_anothers_disk(stop)
+               : fail(command.error());
+  }
   // A quorum of the others knows all that we may have forgotten, and we would unseat its leader.
   const auto needs_skip = [&] { return may_have_forgotten_ && !others_have_quorum(stop); };
   if (!learning_) TRY(skipper_.prepare_start(needs_skip));
   may_have_forgotten_ = false;
-  TRY_ASSIGN(Child etcd, Child::start(command));
+  TRY_ASSIGN(Child etcd, Child::start(*command));
   state_.set_ledger_pid(etcd.pid());
   const auto start = Clock::now();
   const Ending ending = watch(etcd, stop);
@@ -286,8 +294,11 @@ Result<Command> LedgerMember::choose_command() {
   }
   if (vouched) return etcd_command(config_, node_);
   if (vouched.error().problem != Problem::damaged) return fail(vouched.error());
-  if (may_belong_to_the_stores_ledger()) TRY(witness_.stand_aside(node_));
-  return fail(Problem::unavailable,
+  if (may_belong_to_the_stores_ledger()) {
+    std::ignore = witness_.note_whole_disk(node_, has_anothers_whole_disk());
+    TRY(witness_.stand_aside(node_));
+  }
+  return fail(Problem::damaged,
               "{} It will not vote before it has caught up, and waits for the other control nodes; "
               "start them, or if their disks are lost too, restore a backup.",
               vouched.error().message);
@@ -324,6 +335,7 @@ Result<> LedgerMember::vouch_for_disk() {
   TRY(resume_going_alone(config_, node_, witness_));
   Marks marks = witness_.marks();
   generation_ = generation_of(highest(marks));
+  TRY(check_disk_is_ours());
   TRY(check_for_damage());
   const LogPosition end = end_of_raft_log(ledger_dir(config_));
   if (witness_.has_lost_its_marks()) {
@@ -360,6 +372,10 @@ Result<> LedgerMember::vouch_for_disk() {
                 config_.name, end.index, end.term, mark->index, mark->term);
   }
   TRY(claim_node(end));
+  return step_back_in();
+}
+
+Result<> LedgerMember::step_back_in() {
   // Before as well, or our note would come and go, and the other might never see it.
   TRY(check_nobody_goes_alone());
   TRY(witness_.step_back_in(node_));
@@ -416,7 +432,6 @@ Result<> LedgerMember::check_disk_is_ours() const {
 }
 
 Result<> LedgerMember::check_for_damage() const {
-  TRY(check_disk_is_ours());
   auto damage = audit_.damage_of(member_id_);
   if (!damage) {
     const auto checked = check_member_files(ledger_dir(config_), config_.cluster_id);
@@ -471,13 +486,20 @@ Result<> LedgerMember::take_our_place(const MemberStatus& status) {
 std::string LedgerMember::why_no_quorum() const {
   std::string sentence =
       fmt::format("{} {}; start the control nodes that are down.", config_.name, awaits_quorum);
+  bool another_is_whole = false;
   for (size_t other = 0; other < members_.size(); ++other) {
     if (other == node_ || !witness_.stands_aside(other)) continue;
+    if (witness_.has_whole_disk(other)) {
+      another_is_whole = true;
+      sentence += fmt::format(" {} has another node's disk, which holds all that was acknowledged.",
+                              config_.control[other].name);
+      continue;
+    }
     sentence += fmt::format(
         " {} cannot vote, for its disk is empty, old or damaged, or it has found no quorum.",
         config_.control[other].name);
   }
-  if (others_stand_aside() && !holds_every_mark()) {
+  if (others_stand_aside() && !another_is_whole && !holds_every_mark()) {
     sentence += fmt::format(" {}; bring one back, or restore a backup.", no_disk_is_whole);
   }
   return sentence;
@@ -513,6 +535,24 @@ bool LedgerMember::holds_every_mark() const {
 // After a try that failed, another node gets the chance, or the store a rest.
 bool LedgerMember::may_go_on_alone() const {
   return Clock::now() >= next_try_alone_ && is_left_alone();
+}
+
+bool LedgerMember::has_anothers_whole_disk() const {
+  return !check_disk_is_ours() && holds_every_mark() &&
+         generation_of(end_of_raft_log(ledger_dir(config_))) == generation_ && check_for_damage();
+}
+
+// Such a disk cannot vote in our name, but a founding needs no name. We step back in first, like
+// any node, so at most one goes on. The nodes take turns, or two would call each other off.
+Result<> LedgerMember::carry_on_from_anothers_disk(const std::stop_token& stop) {
+  for (size_t earlier = 0; earlier < node_; ++earlier) {
+    if (witness_.has_whole_disk(earlier)) rest(stop, time_to_make_way / 2);
+  }
+  TRY(witness_.refresh());
+  if (stop.stop_requested() || !is_left_alone()) return {};
+  TRY(claim_node(end_of_raft_log(ledger_dir(config_))));
+  TRY(step_back_in());
+  return carry_on_alone();
 }
 
 Result<> LedgerMember::carry_on_alone() {

@@ -7,6 +7,7 @@
 //     ... and the others have no quorum                    stand aside, wait, and say what for
 //     the disk is of a founding that the store lacks       rejoin if that can be, or else wait
 //     all others stand aside, and we hold every mark       become the ledger; they rejoin
+//     ... also if the disk is another node's               likewise
 //     another node has said that it is doing so            stand aside, even with a good disk
 //     we said so ourselves, and were cut off               finish that, or else take it back
 //     we carry on, and the others have no quorum           first skip terms, in case we forgot some
@@ -55,6 +56,7 @@ class LedgerMember {
   Result<Command> choose_command();
   [[nodiscard]] bool may_belong_to_the_stores_ledger() const;
   Result<> vouch_for_disk();
+  Result<> step_back_in();
   [[nodiscard]] bool holds_forgotten_terms() const;
   [[nodiscard]] bool is_stuck_behind() const;
   [[nodiscard]] bool passes_for_current() const;
@@ -75,6 +77,8 @@ class LedgerMember {
   [[nodiscard]] bool holds_every_mark() const;
   [[nodiscard]] bool may_go_on_alone() const;
   Result<> carry_on_alone();
+  [[nodiscard]] bool has_anothers_whole_disk() const;
+  Result<> carry_on_from_anothers_disk(const std::stop_token& stop);
 
   // Finds out, while we have no vote, what we are waiting for.
   void look_around(const std::stop_token& stop, bool has_failed = false);

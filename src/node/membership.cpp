@@ -75,6 +75,9 @@ Result<std::vector<Member>> rejoin_through(const EtcdGateway& quorum, const Conf
   TRY_ASSIGN(const std::vector<Member> before, quorum.members());
   for (const Member& member : before) {
     if (member.name == config.name || member.peer_url == url) {
+      // A ledger that has just been founded from our former disk still has our address.
+      if (!member.learner && std::ranges::count(before, false, &Member::learner) == 1)
+        return fail(Problem::unavailable, "The ledger's only voter has yet to move.");
       if (others_hear_from(config, node, member.id)) {
         return fail(Problem::denied, "{} already runs on another machine; stop one of the two.",
                     config.name);

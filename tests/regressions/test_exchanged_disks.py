@@ -4,7 +4,7 @@ from pathlib import Path
 
 from local_cluster import eventually
 
-from .operator_steps import CONTROL, A, B, C, map_names
+from .operator_steps import CONTROL, A, B, C, map_names, within
 
 
 def exchange(cluster, one, other):
@@ -64,3 +64,22 @@ def test_s425_exchanged_disks_beside_a_node_that_is_behind_still_serve(new_clust
     exchange(cluster, A, C)
     cluster.start(*CONTROL)
     eventually(lambda: cluster.request("GET", f"/v1/jobs/{job}", B).ok)
+    cluster.wait_until_all_vote()
+    assert "No disk holds" not in cluster.log(B)
+    cluster.kill(A)
+    assert cluster.wait(job, C)["state"] == "done"
+
+
+def test_old_copies_of_each_others_disks_found_no_ledger(new_cluster):
+    cluster = with_a_map(new_cluster)
+    cluster.kill(*CONTROL)
+    copies = cluster.copy_disk(A), cluster.copy_disk(C)
+    cluster.start(A, C)
+    cluster.submit({"raster": "land"})
+    cluster.kill(A, C)
+    for node, copy in zip((C, A), copies, strict=True):
+        cluster.replace_disk(node, copy)
+    cluster.start(*CONTROL)
+    eventually(lambda: "stands aside for a while" in cluster.log(B))
+    assert not within(6, lambda: any("goes on from this one" in cluster.log(node) for node in CONTROL))
+    assert "No disk holds" in cluster.request("GET", "/readyz", B).text and "No disk holds" in cluster.log(B)
