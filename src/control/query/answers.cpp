@@ -318,6 +318,9 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
                         std::span<const size_t> layers) {
   const uint32_t cores = context_.runner.cores();
   if (cores == 0) {
+    // Workers leave while a store's folder is away.
+    if (std::string refusal = context_.surroundings.store_refusal(); !refusal.empty())
+      return fail(Error{Problem::unavailable, std::move(refusal)});
     return fail(Problem::unavailable, "No workers are alive; try again when one joins.");
   }
   std::ignore = leaves_its_account(*gathering);
