@@ -339,9 +339,10 @@ Result<> take_over_store(const Config& config) {
   TRY(note_present_folders());
   const uint64_t former = witness.generation();
   // A backup of the store may have missed every stamp and mark. But it has the note of a release,
-  // or the claims of 0.3.0, and 0.2.0 removes those.
-  if (witness.noted_releases().empty() && !witness.has_lost_its_marks())
-    TRY(note_if_collector_is_unfenced(*store, former));
+  // or the claims of 0.3.0, and 0.2.0 removes those. A second try would see our marks, so we note
+  // it.
+  if (witness.has_lost_its_marks()) TRY(witness.note_release());
+  if (witness.noted_releases().empty()) TRY(note_if_collector_is_unfenced(*store, former));
   Witness former_marks(store, name_of_former_marks(config, former), config.control.size());
   TRY(former_marks.record(witness.marks()));
   TRY(refound_ledger(restored, node, witness));

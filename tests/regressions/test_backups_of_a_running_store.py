@@ -1,5 +1,7 @@
 """A tool that lists a running store first, and reads it later, misses the objects whose names keep changing."""
 
+import shutil
+
 from local_cluster import eventually
 
 from .operator_steps import CONTROL, QUICK_COLLECTOR, A, B, answer, back_up, ledger, map_names
@@ -32,7 +34,22 @@ def test_o602_so_can_that_of_a_store_of_0_3_0(new_cluster, program_of_0_3_0, tmp
     restore_the_trash_of_a_copy(releases.cluster, releases.new, tmp_path)
 
 
-def restore_the_trash_of_a_copy(cluster, program, tmp_path):
+def test_o604_also_if_the_take_over_needs_a_second_try(new_cluster, program_of_0_3_0, tmp_path):
+    def at_the_second_try(cluster, backup):
+        ledger(cluster, "restore", backup)
+        shutil.rmtree(stamps := cluster.dir / "store/ledger/stamps")
+        stamps.touch()  # The take-over writes there just after its marks.
+        assert ledger(cluster, "take-over", check=False).returncode != 0
+        stamps.unlink()
+        assert any(cluster.dir.glob("store/ledger/*/held_*"))
+        ledger(cluster, "take-over")
+        cluster.up()
+
+    releases = Releases(new_cluster, program_of_0_3_0, *EXPIRING)
+    restore_the_trash_of_a_copy(releases.cluster, releases.new, tmp_path, at_the_second_try)
+
+
+def restore_the_trash_of_a_copy(cluster, program, tmp_path, take_over=take_over_from):
     cluster.wait(cluster.submit_synth("land"))
     version = answer(cluster, "GET", "/v1/maps/land").json()["version"]
     job = cluster.submit({"raster": "land"})
@@ -42,7 +59,7 @@ def restore_the_trash_of_a_copy(cluster, program, tmp_path):
     cluster.down()
     lose_passing_names(cluster)
     cluster.program = program
-    take_over_from(cluster, backup)
+    take_over(cluster, backup)
     cluster.run("trash", "restore", job)
     cluster.run("trash", "restore", version)
     assert answer(cluster, "GET", "/v1/maps/land").json()["version"] == version
