@@ -11,6 +11,10 @@ It leaves a note `whole_...` beside the marks, so the third node advises no rest
 
 Two such nodes take turns, 10 s apart. With 1 s for each node they could call each other off on a starved machine, which is safe but slow.
 The test then missed its minute once in 20 runs with about 15 clusters on four cores. With 20 clusters at once, 15 runs failed.
+As shipped, it passed 24 runs with 8 clusters on four busy cores, in up to 40 s with its set-up, and 14 runs with 14 clusters, in up to 58 s.
+
+**Why nothing is lost.** Each change is in the store's marks before it is confirmed, so a sound log that reaches the highest mark holds them all, whoever wrote it.
+The node steps back in, announces its attempt, and compares its log with the marks once more, like a node on its own disk. So at most one goes on, and no other confirms anything meanwhile.
 
 **Cost.** One more kind of note, which earlier releases remove. The cluster waits for about 20 s, until the third node has made way. If no node has a disk of its own to run on, all still wait for an operator.
 

@@ -13,12 +13,11 @@ dda4a1bf was cloned into a root that debootstrap made, with a warm compiler cach
 | Two of Slurm's | `nsenter` leaves a chroot, so they listed the outer machine's `/mnt`. |
 | `test_s11_a_tiny_geotiff_` | An import of 2.56 billion cells on one crowded core took over 90 s. That was [T602](bug-t602-small-reads-of-wide-strips.md). |
 
-## Fixes that were not shipped
+## Fixes that were not shipped at first
 
 They were ready too late for the whole suite and for a tester.
 
-- [That of S425](rivals/unshipped-fix-of-s425.patch).
-- Those of [R501](bug-r501-renewed-workers-file.md), [R502](bug-r502-nodes-of-7bab56d9-unseen.md) and a part of [R404](bug-r404-pending-jobs-that-still-run.md), which have been shipped since.
+They were those of [S425](bug-s425-exchanged-disks-and-a-node-behind.md), [R501](bug-r501-renewed-workers-file.md), [R502](bug-r502-nodes-of-7bab56d9-unseen.md) and a part of [R404](bug-r404-pending-jobs-that-still-run.md). All have been shipped since.
 
 ## The independent tests
 
