@@ -138,8 +138,8 @@ trend_of <- function(table, metric, of_class) {
   if (any(rows$level == "class")) rows <- rows[rows$level == "class", ]
   for (code in intersect(rows$class, attr(table, "unlike_classes"))) {
     if (length(layers) > 1) {
-      refuse("The maps' imports gave the code ", code, " to different land; import them with the same rules, ",
-             "or if it is one class, name it with a legend and not with a group.")
+      refuse("The maps' imports or names give the code ", code, " to different land; import them so that their ",
+             "codes agree, or if it is one class, name it with a legend and not with a group.")
     }
   }
   keys <- as.character(if (has_regions) rows$region else ifelse(is.na(rows$class), "landscape", rows$class))

@@ -55,6 +55,8 @@ compare_on_clusters <- function(maps, jobs, options) {
 as_one_job <- function(options) {
   options <- Filter(Negate(is.null), options)
   if (!all(options[["kind"]] == "census")) return(options)
+  # A weight that changes nothing stands in for the option that names classes for a table.
+  if (!is.null(options[["patch_classes"]]) && is.null(options[["contrast"]])) options$contrast <- c("1:2" = 1)
   of_tables <- c(output_options, "patch_metrics", "min_area", "min_cells", "patch_classes", "largest", "at",
                  "geoparquet")
   options[c(of_tables, "edge_depth", "medians", "max_classes", if (is.null(options[["similarity"]])) "radius")] <- NULL
@@ -67,7 +69,7 @@ admit_and_cancel <- function(map, options, polygons, ...) {
   list(run = list())
 }
 
-# The codes without a name that the maps' imports gave to different land, or NULL.
+# The codes with two names, and those without a name that the maps' imports gave to different land, or NULL.
 unlike_classes_in <- function(jobs, maps) {
   results <- do.call(c, lapply(jobs, function(job) results_in(job$result)))
   codes <- unlist(lapply(jobs, function(job) job$result$run$unlike_classes))
@@ -79,11 +81,28 @@ unlike_classes_in <- function(jobs, maps) {
     body <- c(imports_of(jobs, maps, rules), list(job = asked[names(asked) %in% c("reclass", "group")]))
     codes <- c(codes, unlist(ask(remote$cluster, "/v1/unlike-classes", body = to_json(body))$unlike_classes))
   }
-  if (length(codes) == 0) return(NULL)
-  if (!is.null(results[[1]]$run$job[["group"]])) return(unique(codes)) # Their names go by the codes too.
-  landscapes <- do.call(c, lapply(results, function(each) c(list(each), each[["regions"]])))
-  classes <- do.call(c, lapply(landscapes, `[[`, "classes"))
-  intersect(codes, unlist(lapply(classes, function(each) if (is.null(each[["name"]])) each[["class"]])))
+  if (length(results) < 2) return(NULL)
+  classes <- unique(do.call(rbind, lapply(unname(results), names_of_classes)))
+  is_named <- nzchar(classes$name)
+  # The names of groups go by the codes too.
+  if (is.null(results[[1]]$run$job[["group"]])) codes <- intersect(codes, classes$code[!is_named])
+  codes <- union(codes, classes$code[is_named][duplicated(classes$code[is_named])])
+  if (length(codes) > 0) codes
+}
+
+# A row for each code and name in a result. Names are in lower case, and "" if there is none.
+names_of_classes <- function(result) {
+  columns <- result[["columns"]]
+  if (is.null(columns)) {
+    classes <- do.call(c, lapply(c(list(result), result[["regions"]]), `[[`, "classes"))
+    columns <- list(class.class = lapply(classes, `[[`, "class"), class_name = lapply(classes, `[[`, "name"))
+  }
+  names <- as.list(columns[["class_name"]])
+  names[lengths(names) == 0] <- list("")
+  codes <- as.integer(unlist(columns[["class.class"]]))
+  names <- tolower(as.character(unlist(names)))
+  is_first <- !duplicated(paste(codes, names))
+  data.frame(code = codes[is_first], name = names[is_first])
 }
 
 import_rules_of <- function(results) {

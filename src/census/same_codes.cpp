@@ -12,8 +12,8 @@ namespace patchcensus {
 namespace {
 
 // Besides those that make rules, whose classes are known here.
-constexpr std::array options_with_classes{"edits",    "to_class", "forest",
-                                          "of_class", "contrast", "similarity"};
+constexpr std::array options_with_classes{"edits",    "to_class",   "forest",       "of_class",
+                                          "contrast", "similarity", "patch_classes"};
 
 bool has(const auto& values, Code code) {
   return std::ranges::count(values, code) > 0;

@@ -1,8 +1,10 @@
 """What the imports made of their codes is compared in every client, however it counts the maps."""
 
+import numpy as np
 import patchcensus
 import pytest
 
+from .small_maps import write_map
 from .test_codes_after_the_fixes import control
 from .test_objects_give_the_programs_numbers import in_own_folder, in_r  # noqa: F401
 from .test_trends_of_imports import imports, land
@@ -61,3 +63,33 @@ def test_c602_a_point_in_no_patch_has_an_empty_row(r_package):
         sites <- data.frame(x = 4e6 + c(950, 50), y = 3e6 - 50, name = c("sea", "wood"))
         lsm_p_area("land.tif", at = sf::st_as_sf(sites, coords = 1:2, crs = 3035))[c("name", "value")]""")
     assert areas == [{"name": "wood", "value": 4}, {"name": "sea", "value": None}]
+
+
+def test_r_compares_the_names_of_a_clusters_maps(new_cluster, r_package, monkeypatch):
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    for name, east in ("early", "Town"), ("alike", "TOWN"), ("late", "Lake"):
+        cluster.run("import", land(), "--name", name)
+        legend = {10: {"name": "Wood"}, 40: {"name": east}}
+        assert cluster.request("PUT", f"/v1/maps/{name}/legend", json={"legend": legend}).ok
+    monkeypatch.setenv("PATCHCENSUS_SERVER", cluster.roster["servers"][0])
+    monkeypatch.setenv("PATCHCENSUS_TOKEN", cluster.roster["token"])
+    said = in_r("""
+        grDevices::pdf(NULL)
+        lapply(c("alike", "late"), function(name) {
+          maps <- lapply(c("early", name), cluster_map)
+          table <- census(maps)
+          c(said(plot_trend(table, of_class = 10)), said(plot_trend(table, of_class = 40)),
+            said(patch_table(maps, patch_classes = 40)),
+            if (name == "alike") said(patch_table(maps, patch_classes = 1, group = list(wood = 10))))
+        })""")
+    assert said[0] == [""] * 4
+    assert said[1][0] == "" and "different land" in said[1][1] and "name their classes differently" in said[1][2]
+
+
+def test_r_compares_a_class_that_the_first_of_many_regions_lacks(cli, r_package):
+    cells = np.tile(np.array([10, 20], "u1").repeat(40), (80, 1))
+    write_map("wide.tif", cells, (4e6, 100, 0, 3e6, 0, -100), "EPSG:3035", nodata=255)
+    for name, code in ("one", 2), ("other", 3):
+        assert cli.attempt("import", "wide.tif", "--to", name, "--reclass", f"10=1,20={code}").returncode == 0
+    assert "different land" in in_r("""
+        said(plot_trend(census(list("one", "other", "one"), grid = "100m"), "ca", of_class = 2))""")
