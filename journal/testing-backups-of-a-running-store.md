@@ -12,7 +12,7 @@ It began with the fixes of O501 and O503, and then followed the manual.
 | [O603](bug-o603-folder-moved-to-a-bucket.md) | After a take-over and a move from a folder to a bucket, a restored map gets a new version. Seen twice | The move alone keeps it |
 | O604 | With O602 mended, it returned if the take-over was killed and run again. Seen twice | A take-over in one go works |
 
-The cases of O601 and O602 passed on e9fbf265.
+The cases of O601 and O602 passed on e9fbf265, and that of O604 on e704ba9b.
 
 ## What held
 
