@@ -199,3 +199,9 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 - [The leads about inputs](leads-about-inputs.md)
 - [Leads about the store](leads-about-the-store.md)
 - [The thirteenth check of the promises](promise-check-13.md)
+- [Breaking the last fixes of the clients](breaking-the-last-fixes-of-clients.md)
+- [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
+- [The fourteenth check of the promises](promise-check-14.md)
+- [The second independent test of the operator's tools in 0.4.0](testing-backups-of-a-running-store.md)
+- [The independent test of plain use](testing-plain-use.md)
+- [The independent test of the upgrade to 0.4.0](testing-the-upgrade-to-0.4.0.md)

@@ -962,3 +962,31 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [N505: a local projection in kilometres got no areas](bug-n505-local-projection-in-kilometres.md)
 - [O501: a backup of a running store was taken for a store of 0.2.0](bug-o501-backup-taken-for-0-2-0.md)
 - [O503: empty disks founded a new ledger on a backup of the store](bug-o503-new-ledger-on-a-backup.md)
+- [B502: a trend joined the codes of imports whose ranges differed, if those ended at 100](bug-b502-ranges-that-end-at-100.md)
+- [B503: a metric of patches made R's trend join the codes of any imports](bug-b503-patch-metrics-hid-unlike-classes.md)
+- [B504: R's trend of a cluster's maps missed an import beside a map without rules](bug-b504-r-and-the-classes-of-a-clusters-maps.md)
+- [B506: the name of a GeoPackage's only raster was refused if it had a title](bug-b506-title-of-a-geopackages-raster.md)
+- [B507: imports whose rules differ only in values that their source lacks are refused](bug-b507-rules-that-differ-in-absent-values.md)
+- [C601: a comment in an .ods became part of its cell](bug-c601-comments-in-an-ods.md)
+- [C602: R's `lsm_p_` functions failed for a point in no patch](bug-c602-a-point-in-no-patch.md)
+- [C603: the page could not measure a patch in a job on several maps with saved legends](bug-c603-patches-of-maps-with-saved-legends.md)
+- [C604: the page dropped the sites after an open quote, and moved one in a row that was too wide](bug-c604-open-quotes-on-the-page.md)
+- [C605: R's trend joined a code that two maps name differently](bug-c605-trend-of-two-names-in-r.md)
+- [C606: `patch_classes` was taken on maps that name its code differently](bug-c606-patch-classes-of-two-maps.md)
+- [C607: a tile's "No data" was counted if another tile had another name for it](bug-c607-no-data-named-in-one-tile.md)
+- [H601: warm queries are refused while the store's folder is away](bug-h601-queries-without-the-folder.md)
+- [H602: wall clocks decided whether a pending job survived the upgrade](bug-h602-clocks-in-an-upgrade.md)
+- [H603: a change by many small regions took a worker past its memory](bug-h603-sums-of-small-regions.md)
+- [H604: a worker that had just been started was missing from `cluster.json`](bug-h604-started-worker-not-listed.md)
+- [H605: clocks still decide for a pending job whose zones are in the trash](bug-h605-clocks-and-deleted-zones.md)
+- [O502: on one machine, the way back to 0.3.0 lacked a step](bug-o502-the-way-back-to-0.3.0.md)
+- [O601: without the store's marks, any disk passed for the best](bug-o601-best-disk-without-marks.md)
+- [O602: a backup of a store of 0.3.0 was still taken for one of 0.2.0](bug-o602-backup-of-a-store-of-0.3.0.md)
+- [O603: a store that was once a folder is taken for one of 0.2.0](bug-o603-folder-moved-to-a-bucket.md)
+- [O604: O602 came back if the take-over needed a second try](bug-o604-second-try-at-a-take-over.md)
+- [R501: a renewal dropped the edits of `worker.json`](bug-r501-renewed-workers-file.md)
+- [R502: running control nodes of 7bab56d9 were not seen](bug-r502-nodes-of-7bab56d9-unseen.md)
+- [S501: Compare paired a merged class with that of a map without rules](bug-s501-compare-and-a-map-without-rules.md)
+- [S502: any legend settled the conflicting names of tiles](bug-s502-any-legend-settles-tiles.md)
+- [T601: an interrupted backup now and then left its empty folder](bug-t601-a-folder-left-by-an-interrupt.md)
+- [T602: the check for fill took minutes on a map in very wide strips](bug-t602-small-reads-of-wide-strips.md)
