@@ -20,6 +20,7 @@ Result<ResultDocument> write_region_table(LocalRegionTable table, const JobOptio
   if (!first.job.grid) {
     TRY_ASSIGN(GivenRegions given, options.regions.load(first.job, map, options.output_paths()));
     print_warnings(given.layer.warnings);
+    TRY(check_same_place("regions", given.layer.crs, table.first_crs, map.crs_wkt));
     if (map.crs_wkt.empty()) given.layer.crs.clear();
     for (const auto& other : table.maps) {
       TRY(check_same_place("regions", given.layer.crs, map.crs_wkt, other->info().crs_wkt));

@@ -11,6 +11,7 @@ struct LocalRegionTable {
   RegionTableJob job;            // With its layers alone.
   std::vector<LayerName> names;  // None for a single map.
   Maps maps;                     // As they were opened.
+  std::string first_crs;  // Of the first map of the series, which may be an earlier command's.
 };
 
 // Reads the regions that `options` name, and adds the table to `publication`.

@@ -219,6 +219,7 @@ Result<ResultDocument> count_into_table(const RunOptions& options, const LocalLa
     TRY_ASSIGN(table.job.layers.emplace_back(),
                open_inputs(std::move(job), maps, {}, changes_for, options.reference));
   }
+  table.first_crs = known.first_map->crs_wkt;
   Publication publication(options.overwrite);
   const int threads = options.reference ? 1 : options.threads;  // Plain sources serve one thread.
   TRY_ASSIGN(auto result, write_region_table(std::move(table), options.job, threads, publication));

@@ -74,6 +74,10 @@ Result<> carry_over(const SetupRequest& request, Config& common) {
     if (store.ca_file == in_use.store.ca_file) store.ca_file = written.store.ca_file;
     TRY(check_same_way_to_bucket(store, written.store, request.renew));
   }
+  if (request.choices.worker_secret_key.empty()) {
+    common.credentials.worker_access_key = written.credentials.worker_access_key;
+    common.credentials.worker_secret_key = written.credentials.worker_secret_key;
+  }
   common.settings = written.settings;
   Settings changed = written.settings;
   TRY(change_settings(changed, request.choices.settings));
@@ -94,8 +98,8 @@ Result<fs::path> former_worker_file(const SetupRequest& request, const std::stri
     if (found.cluster_id == cluster_id && !found.credentials.are_a_control_nodes()) return file;
   }
   return fail(Problem::bad_input,
-              "The file of this cluster's workers is not at {}. To keep its edits, give it as "
-              "--worker-file FILE; if it has none, give --worker-file none.",
+              "The file of this cluster's workers is not at {}. To keep its edits, give the one "
+              "that they use now as --worker-file FILE; if it has none, give --worker-file none.",
               file.string());
 }
 

@@ -56,7 +56,7 @@ class Raster final : public CellSource {
       made_up_ = made_up_cells(*vrt, rect_of(reader.band()));
     }
     own_legend_ = legend;
-    if (vrt) add_names_of_members(*vrt, legend);
+    if (vrt) renamed_beneath_ = add_names_of_members(*vrt, legend);
     if (vrt && has_computed_cells(*vrt)) warnings.emplace_back(note_on_computed_cells);
     TRY_ASSIGN(layout_, choose_layout(reader.band()));
     info_ = std::move(found.map);
@@ -76,8 +76,9 @@ class Raster final : public CellSource {
   [[nodiscard]] Shape chunk_shape() const override { return layout_.chunk; }
 
   [[nodiscard]] Result<> check_unchanged() const override {
-    const Legend of_tiles = checks_->meanings->names();
+    Legend of_tiles = checks_->meanings->names();
     if (options_.late_names && conflicts_between(own_legend_, of_tiles).empty()) {
+      for (const Code code : renamed_beneath_) of_tiles.erase(code);
       options_.late_names->add(of_tiles);
     }
     return files_->check_unchanged();
@@ -153,6 +154,7 @@ class Raster final : public CellSource {
   const RasterOptions& options_;
   MapInfo info_;
   Legend own_legend_;  // That of a VRT overrules its tiles.
+  std::set<Code> renamed_beneath_;
   Layout layout_;
   std::unique_ptr<ReadChecks> checks_;
   std::unique_ptr<TileReader> tiles_;  // Of a VRT that only lists them. GDAL reads any other.

@@ -71,3 +71,17 @@ def test_a_window_gets_no_name_from_a_tile_that_contradicts_its_own(cli: Program
     save_tile(1, {1: "Forest", 2: "Town"})
     shell(VRTS["list"])
     assert names_in(cli, "it.vrt", "--window", "0,0,30,30") == {1: "Forest"}
+
+
+def test_b601_a_vrts_own_name_overrules_no_data_beneath_another_vrt(cli: Program) -> None:
+    save_tile(1, NAMES)
+    shell(VRTS["crop"])
+    own = gdal.Open("it.vrt", gdal.GA_Update)
+    own.GetRasterBand(1).SetCategoryNames(["", "Forest", "Crop", "Wetland", "Town"])
+    del own
+    shell("gdalbuildvrt outer.vrt it.vrt && gdalbuildvrt third.vrt outer.vrt")
+    for vrt in "it.vrt", "outer.vrt", "third.vrt":
+        assert {each["class"]: each["name"] for each in cli.census(vrt)["classes"]} == NAMES | {3: "Wetland"}
+    save_tile(2, NAMES)
+    shell("gdalbuildvrt mixed.vrt it.vrt tiles/2.tif")
+    assert "no-data by its name" in cli.refusal("run", "mixed.vrt")

@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from .small_maps import write_map
 from .test_across_releases import Releases, ask, land
 from .test_pending_as_fresh import result_of, shapes
@@ -26,7 +24,6 @@ def options(crs: str) -> list[dict]:
             {"regions": wells, "radii": ["500m"]}, {"mask": "bare:1..3" if crs == "map" else "utm:1..3"}]
 
 
-@pytest.mark.control
 def test_r404_pending_shapes_without_a_crs_fail_on_maps_in_two(new_cluster, program_of_7bab56d9, tmp_path):
     releases = Releases(new_cluster, program_of_7bab56d9, "--control-nodes", 1)
     cluster = releases.cluster
@@ -55,5 +52,25 @@ def test_r404_pending_lines_without_a_crs_fail_if_each_meets_one_map(new_cluster
     cluster.kill("worker-0")
     roads = shapes("LineString", at((20, 10), (80, 70)), at((-980, 10), (-920, 70)), crs="map")
     job = cluster.submit(request := {"raster": ["utm", "next_zone"], "barriers": roads})
+    plots = shapes("Polygon", *([at((x, 9.3), (x + 60, 9.3), (x, 40.3), (x, 9.3))] for x in (9.3, -990.3)), crs="map")
+    with_plots = cluster.submit(request | {"barriers": plots})
     releases.upgrade()
+    assert "maps differ in their CRS" in result_of(cluster, with_plots)
     assert (ask(cluster, "POST", "/v1/jobs", json=request).status_code, cluster.wait(job)["state"]) == (400, "failed")
+
+
+def test_r404_pending_lines_run_if_they_show_their_crs(new_cluster, program_of_7bab56d9, tmp_path):
+    releases = Releases(new_cluster, program_of_7bab56d9, "--control-nodes", 1)
+    cluster = releases.cluster
+    # The same ground. In its own zone, the second map's coordinates are far from the first's.
+    for name, crs, x, y in ("utm", "EPSG:25832", X0, Y0), ("next_zone", "EPSG:25833", 66_500, 5_517_300):
+        cluster.run("import", write_map(tmp_path / f"{name}.tif", land(1), (x, 100, 0, y, 0, -100), crs), "--name", name)
+    cluster.kill("worker-0")
+    roads = [shapes("LineString", at((20, 10), (80, 70)), crs="EPSG:25832"),
+             shapes("LineString", [[9.03, 49.64], [9.1, 49.6]], crs=None)]
+    requests = [{"raster": maps, "barriers": road} for road in roads for maps in (["utm", "next_zone"], ["next_zone", "utm"])]
+    pending = [cluster.submit(each) for each in requests]
+    releases.upgrade()
+    for job, request in zip(pending, requests, strict=True):
+        fresh = result_of(cluster, cluster.submit(request))
+        assert isinstance(fresh, dict) and result_of(cluster, job) == fresh

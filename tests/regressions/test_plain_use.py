@@ -91,3 +91,14 @@ def test_n505_a_local_projection_in_kilometres_has_areas(tmp_path: Path, unit: s
     crs = f"+proj=laea +lat_0=52.4 +lon_0=9.5 +datum=WGS84 +units={unit}"
     path = write_map(tmp_path / "local.tif", np.tile(STRIPES, (25, 25)), transform, crs, nodata=255)
     assert patchcensus.run(path).landscape["ta"].tolist() == pytest.approx([250_000])
+
+
+def test_b602_a_table_of_named_maps_in_two_crss_needs_regions_with_one(stripes: Any, tmp_path: Path) -> None:
+    maps = {"wgs84": stripes, "etrs89": write_map(tmp_path / "etrs.tif", STRIPES, crs="EPSG:25832", nodata=255)}
+    regions = all_of_the_map()
+    assert set(patchcensus.run(maps, regions=regions, region_table=True).table("region_table")["layer"]) == set(maps)
+    bare = regions.geometry[0]
+    patchcensus.run({"one": stripes, "same": stripes}, regions=bare, region_table=True)
+    maps["ed50"] = write_map(tmp_path / "ed50.tif", STRIPES, crs="EPSG:23032", nodata=255)
+    with pytest.raises(patchcensus.BadInput, match="maps differ in their CRS"):
+        patchcensus.run(maps, regions=bare, region_table=True)

@@ -51,3 +51,13 @@ def test_r501_a_renewal_asks_for_a_workers_file_that_it_cannot_find(invoke: Call
     given = renewed_worker(invoke, "given", "--worker-file", "elsewhere.json")
     assert (given["dir"], given["store"]["secret_key"]) == ("/fast/disk", "given")
     assert renewed_worker(invoke, "plain", "--worker-file", "none")["dir"] == "/var/lib/patchcensus/worker"
+
+
+def test_d601_a_renewal_keeps_the_keys_that_init_gave_the_workers(invoke: Callable) -> None:
+    Path("store").mkdir()
+    invoke(*INIT, "first", "--dir", "old", "--s3-worker-access-key", "own", "--s3-worker-secret-key", "limited", check=True)
+    store = read("old/worker.json")["store"]
+    assert store["secret_key"] == "limited"
+    assert renewed_worker(invoke, "new")["store"] == renewed_worker(invoke, "bare", "--worker-file", "none")["store"] == store
+    rekeyed = renewed_worker(invoke, "rekeyed", "--s3-worker-access-key", "next", "--s3-worker-secret-key", "fresh")
+    assert rekeyed["store"]["secret_key"] == "fresh"

@@ -1,6 +1,7 @@
 #include "control/admission/earlier_crs.h"
 
 #include "census/same_place.h"
+#include "raster/crs/same_crs.h"
 #include "raster/sandboxed/placing.h"
 
 namespace patchcensus {
@@ -8,6 +9,8 @@ namespace {
 
 constexpr double rounding_cells = 1e-6;
 constexpr double same_place_cells = 1e-3;
+constexpr size_t most_moved_vertices = 1000;
+constexpr Geotransform in_cells{0, 1, 0, 0, 0, 1};
 
 // A few vertices of each shape, in the map's coordinates.
 struct Landmarks {
@@ -15,7 +18,7 @@ struct Landmarks {
   Ring vertices;
 
   // A shape with a CRS may have been cut at the map's edge, which is then no vertex of its own.
-  void add(std::span<const Vertex> line, const Geotransform& to_cells = {0, 1, 0, 0, 0, 1}) {
+  void add(std::span<const Vertex> line, const Geotransform& to_cells = in_cells) {
     const auto is_at_edge = [](double at, int64_t cells) {
       return std::min(std::abs(at), std::abs(at - static_cast<double>(cells))) < rounding_cells;
     };
@@ -28,22 +31,24 @@ struct Landmarks {
   }
 };
 
-Landmarks landmarks_of(const std::vector<Region>& regions, const MapInfo& map) {
-  Landmarks marks{map};
+// By the shape's name. Two different shapes may share coordinates, as in two zones of UTM.
+using LandmarksByName = std::map<std::string_view, Landmarks>;
+
+LandmarksByName landmarks_of(const std::vector<Region>& regions, const MapInfo& map,
+                             const Geotransform& to_cells = in_cells) {
+  LandmarksByName all;
   for (const Region& region : regions) {
+    Landmarks& marks = all.try_emplace(region.name, Landmarks{map}).first->second;
     if (region.disc) marks.add({&region.disc->centre, 1});
-    for (const Polygon& polygon : region.polygons) marks.add(polygon.front());
+    for (const Polygon& polygon : region.polygons) marks.add(polygon.front(), to_cells);
   }
-  return marks;
+  std::erase_if(all, [](const auto& each) { return each.second.vertices.empty(); });
+  return all;
 }
 
-Landmarks landmarks_of(const Shapes& shapes, const MapInfo& map) {
+Landmarks landmarks_of_lines(const Shapes& shapes, const MapInfo& map) {
   Landmarks marks{map};
   for (const Shapes::Line& line : shapes.lines) marks.add(shapes.vertices_of(line));
-  for (const Region& area : shapes.areas) {
-    for (const Polygon& polygon : area.polygons)
-      marks.add(polygon.front(), inverse_of(map.transform));
-  }
   return marks;
 }
 
@@ -63,33 +68,76 @@ std::optional<Vertex> in_common(const Ring& first, Ring other, double slack) {
   return std::nullopt;
 }
 
-Result<> check(std::string_view what, const Landmarks& first, const Landmarks& other) {
-  // On a map without a CRS, no shape moves.
-  if (first.map.crs_wkt.empty() || other.map.crs_wkt.empty()) return {};
-  const Geotransform& t = other.map.transform;
-  const double cell = std::hypot(t[1], t[4]);
-  const auto shared = in_common(first.vertices, other.vertices, rounding_cells * cell);
-  if (!shared) return {};
-  TRY_ASSIGN(const auto moved, check_and_reproject({first.map.crs_wkt, {{.disc = Disc{*shared}}}},
-                                                   other.map, Flawed::kept));
-  if (const auto& point = moved.front().disc;
-      point && std::hypot(point->centre.x - shared->x, point->centre.y - shared->y) <=
-                   same_place_cells * cell)
-    return {};
-  return check_same_place(what, /*crs=*/"", first.map.crs_wkt, other.map.crs_wkt);
+double cell_of(const MapInfo& map) {
+  return std::hypot(map.transform[1], map.transform[4]);
+}
+
+// Whether any of those vertices on the map `from` is the same place as one of `targets`.
+Result<bool> lands_on(std::span<const Vertex> vertices, const MapInfo& from, Landmarks targets) {
+  RegionLayer points{from.crs_wkt};
+  for (const Vertex v : vertices.first(std::min(vertices.size(), most_moved_vertices)))
+    points.regions.push_back({.name = std::to_string(points.regions.size()), .disc = Disc{v}});
+  if (points.regions.empty()) return false;
+  TRY_ASSIGN(const auto moved, check_and_reproject(points, targets.map, Flawed::kept));
+  Ring landed;
+  for (const Region& point : moved) {
+    if (point.disc) landed.push_back(point.disc->centre);
+  }
+  return in_common(landed, std::move(targets.vertices), same_place_cells * cell_of(targets.map))
+      .has_value();
+}
+
+Result<> check(std::string_view what, const LandmarksByName& first, const LandmarksByName& other) {
+  for (const auto& [name, ours] : first) {
+    if (!other.contains(name)) continue;
+    const auto& [map, theirs] = other.at(name);
+    const auto shared = in_common(ours.vertices, theirs, rounding_cells * cell_of(map));
+    if (!shared) continue;
+    TRY_ASSIGN(const bool stays, lands_on({&*shared, 1}, ours.map, {map, {*shared}}));
+    return stays ? Result<>() : check_same_place(what, /*crs=*/"", ours.map.crs_wkt, map.crs_wkt);
+  }
+  return {};
+}
+
+Result<> check(std::string_view what, const Shapes& first, const MapInfo& first_map,
+               const Shapes& other, const MapInfo& other_map) {
+  const auto our_areas = landmarks_of(first.areas, first_map, inverse_of(first_map.transform));
+  const auto their_areas = landmarks_of(other.areas, other_map, inverse_of(other_map.transform));
+  if (!our_areas.empty() || !their_areas.empty()) return check(what, our_areas, their_areas);
+  if (first.lines.empty() && other.lines.empty()) return {};
+
+  // Lines that miss a map were dropped from it, so they must show that they have a CRS.
+  TRY_ASSIGN(const bool share_a_crs, is_same_crs(first_map.crs_wkt, other_map.crs_wkt));
+  if (share_a_crs) return {};
+  const Ring ours = landmarks_of_lines(first, first_map).vertices;
+  Landmarks targets = landmarks_of_lines(other, other_map);
+  // Between two nearly equal CRSs, a vertex lands on itself.
+  std::ranges::copy(ours, std::back_inserter(targets.vertices));
+  TRY_ASSIGN(const bool mean_one_place, lands_on(ours, first_map, std::move(targets)));
+  if (mean_one_place) return {};
+  return fail(Problem::bad_input,
+              "The maps differ in their CRS, and nothing shows whether its {} had one; submit it "
+              "again.",
+              what);
+}
+
+// On a map without a CRS, no shape moves.
+bool may_move_shapes(const MapInfo& first, const MapInfo& other) {
+  return !first.crs_wkt.empty() && !other.crs_wkt.empty();
 }
 
 }  // namespace
 
 Result<> check_earlier_crs(const PlacedChanges& first, const MapInfo& first_map,
                            const PlacedChanges& other, const MapInfo& other_map) {
-  TRY(check("edits", landmarks_of(first.edits, first_map), landmarks_of(other.edits, other_map)));
-  return check("barriers", landmarks_of(first.barriers, first_map),
-               landmarks_of(other.barriers, other_map));
+  if (!may_move_shapes(first_map, other_map)) return {};
+  TRY(check("edits", first.edits, first_map, other.edits, other_map));
+  return check("barriers", first.barriers, first_map, other.barriers, other_map);
 }
 
 Result<> check_earlier_crs(const std::vector<Region>& first, const MapInfo& first_map,
                            const std::vector<Region>& other, const MapInfo& other_map) {
+  if (!may_move_shapes(first_map, other_map)) return {};
   return check("regions", landmarks_of(first, first_map), landmarks_of(other, other_map));
 }
 

@@ -3,6 +3,7 @@
 //
 // The job no longer says whether they had a CRS. But those without one have kept their vertices,
 // and so have the same coordinates on both maps. That is refused, unless it is the same place too.
+// Mere lines are refused unless one of their vertices is the same place on both maps.
 #pragma once
 
 #include "edits/changes.h"

@@ -1,10 +1,10 @@
 #include "raster/vrt/member_names.h"
 
 #include <filesystem>
-#include <set>
 #include <utility>
 
 #include "grid/class_names.h"
+#include "grid/known_legends.h"
 #include "raster/files/locations.h"
 #include "raster/legend.h"
 #include "raster/open_dataset.h"
@@ -34,6 +34,8 @@ class MemberNames {
     }
   }
 
+  std::set<Code> renamed;  // By a VRT among the members, against its own tiles.
+
  private:
   // If a member cannot be opened, reading its cells will say why.
   void add_member(const VrtMember& member, int depth) {
@@ -41,6 +43,9 @@ class MemberNames {
       Legend legend = read_legend(inner->band);
       MemberNames beneath;
       if (inner->vrt) beneath.add_members(*inner->vrt, depth + 1);
+      for (const auto& [code, phrase] : conflicts_between(legend, beneath.names_))
+        renamed.insert(code);
+      renamed.merge(beneath.renamed);
       beneath.add_to(legend);
       return add(std::move(legend));
     }
@@ -75,12 +80,16 @@ class MemberNames {
 
 }  // namespace
 
-void add_names_of_members(const VrtBand& vrt, Legend& legend) {
+std::set<Code> add_names_of_members(const VrtBand& vrt, Legend& legend) {
   const KeptErrorState kept;
   const ErrorTrap ignored;
   MemberNames names;
   names.add_members(vrt, 0);
   names.add_to(legend);
+  std::erase_if(names.renamed, [&](Code code) {
+    return !legend.contains(code) || !names_a_class(legend.at(code).name);
+  });
+  return names.renamed;
 }
 
 }  // namespace patchcensus

@@ -2,6 +2,8 @@
 // gdalbuildvrt drops attribute tables too. A class named "No data" would then be counted unasked.
 #pragma once
 
+#include <set>
+
 #include "grid/map_info.h"
 #include "raster/vrt/vrt_band.h"
 
@@ -12,6 +14,7 @@ namespace patchcensus {
 //
 // A mosaic may have thousands of tiles. So beyond the first, a tile is opened only if it is local,
 // and it has a side file that may hold names, or a tile before it had names.
-void add_names_of_members(const VrtBand& vrt, Legend& legend);
+// Returns the classes that a VRT beneath names otherwise than its tiles, and no other member does.
+std::set<Code> add_names_of_members(const VrtBand& vrt, Legend& legend);
 
 }  // namespace patchcensus
