@@ -48,3 +48,19 @@ Two later changes were read too, and are stricter. The tests of [T75](bug-t75-en
 The function `taken_over` in `test_spare_heads.py` now waits for the former ledger's tripwire. A second reader found no assertion changed. The case that it leaves out is refused on purpose, and has its own `test_v73_`.
 
 A second reader found two changes to the rigs as strict. `local_cluster.py` holds the ports of nodes that are down, and changes no assertion, limit or workload. We saw that such a port still refuses connections, and that a server can still take it, as the tests of taken ports do. The command `memory short` in `script.cpp` is off unless a script asks for it, and no earlier line of a script changed.
+
+## The last changes before 0.4.0
+
+A reader who wrote none of them read every change to an existing test from 64585914 to a2654d78. No limit, wait or seed differs between those two.
+
+| Test | Verdict |
+|---|---|
+| `test_c414_`, case `overlapping` | It was made to pass, and is an expected failure again, since [its fix was undone](bug-c414-two-needless-refusals.md). |
+| `ImportRules`, on two products | **Looser:** two cases went when [the fix of S424](bug-s424-products-that-share-a-code.md) was undone. `test_s424_` still shows that bug. |
+| `test_trends_of_imports.py` | One pair must now be refused where it had a trend, which is [the cost of B502](bug-b502-ranges-that-end-at-100.md). Two new cases keep the trend. |
+| `test-lsm.R` | It compares ids with those of `patch_polygons()`, and no longer with 1 to 5. As strict, since `test_c415_` checks them against the labelled map. |
+| `test_v85_`, `test_s107_`, `test_o501_`, `outages.spec.ts` | As strict. Their preparation or form changed, and no assertion. |
+| `test_s425_`, `test_i505_`, `test_r404_`, `test_c413_`, `test_c416_`, `test_same_codes.py` | Stricter: more cases or checks, or cases that must now pass. |
+
+We ran 23 cases of the new and changed cluster tests eight times, with 10 or 20 at once on four cores of a busy machine. Only one failed, and once: `test_s11_a_tiny_geotiff_`, on its wider map.
+That import takes one core for 32 s, and the test waits 90 s, so it needs over a third of a core.
