@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator, Mapping
 from functools import cached_property
+from itertools import permutations
 from typing import TYPE_CHECKING, Any
 
 import pandas as pd
@@ -100,26 +101,34 @@ class Layers(Result):
         return display.plot_trend(self.trend(metric, of_class), metric, of_class, self._legend, ax, **style)
 
     def _all_classes(self) -> Iterator[dict[str, Any]]:
-        landscapes = (each for layer in self.document["layers"] for each in entries_in(layer) or [layer])
-        return (one for each in landscapes for one in each.get("classes", []))
+        return (one for layer in self.document["layers"] for one in _classes_in(layer))
 
     def _check_each_is_one_class(self, codes: list[int]) -> None:
         """Only a trend pairs the layers' classes, so the program has had no cause to object."""
         names: dict[int, str] = {}
         unlike = self.document["run"].get("unlike_classes", [])
         has_groups = "group" in self.document["run"].get("job", {})  # Their names go by the codes too.
-        for one in self._all_classes():
-            code, name = one["class"], one.get("name")
-            if (has_groups or not name) and code in unlike and code in codes:
+        by_layer = [{one["class"]: one.get("name") for one in _classes_in(each)} for each in self.document["layers"]]
+        runs = [self.document["run"] | own for own in self.document["run"]["maps"]]
+        legends = [(each.get("job") or {}).get("legend") for each in runs]
+        has_one_legend = legends[0] and all(each == legends[0] for each in legends)
+        # Under one legend, a map may simply lack a class, unless its import may have taken that away.
+        may_lack = [has_one_legend and not (each.get("map") or {}).get("import_rules") for each in runs]
+        for code in sorted(set(codes) & set(unlike)):
+            if has_groups or not all(each.get(code, may) for each, may in zip(by_layer, may_lack, strict=True)):
                 raise BadInput(
                     f"The maps' imports gave the code {code} to different land; import them with the same rules, "
-                    "or if it is one class, name it with a legend and not with a group."
+                    "or if it is one class that every layer has, name it with a legend and not with a group."
                 )
+        for one in self._all_classes():
+            code, name = one["class"], one.get("name")
             if name and names.setdefault(code, name).lower() != name.lower() and code in codes:
                 raise BadInput(
                     f"Class {code} is {names[code]!r} in one layer and {name!r} in another; give the maps the "
                     "same codes, or if these are one class, take the census with one legend."
                 )
+        if not has_one_legend:  # A legend may use a name twice.
+            _check_no_name_has_moved(by_layer, codes)
 
     @cached_property
     def _legend(self) -> dict[int, dict[str, Any]]:
@@ -173,6 +182,23 @@ def document_of_layers(results: Mapping[str, dict[str, Any]]) -> dict[str, Any]:
         layers.append({"layer": name} | {key: value for key, value in result.items() if key != "run"})
         maps.append({"name": name} | {key: value for key, value in own.items() if usual.get(key) != value})
     return {"layers": layers, "run": usual | of_all | {"maps": maps}}
+
+
+def _classes_in(layer: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    return (one for each in entries_in(layer) or [layer] for one in each.get("classes", []))
+
+
+def _check_no_name_has_moved(by_layer: list[dict[int, str | None]], codes: list[int]) -> None:
+    """Or the class would seem to be gone from the layers that have it under another code."""
+    kinds = list({frozenset(each.items()): each for each in by_layer}.values())
+    for ours, theirs in permutations(kinds, 2):
+        new = {name.lower(): code for code, name in theirs.items() if name and code not in ours}
+        for code in codes if new else []:
+            if code not in theirs and (name := ours.get(code)) and name.lower() in new:
+                raise BadInput(
+                    f"{name!r} is class {code} in one layer and {new[name.lower()]} in another; give the maps the "
+                    "same codes, or if these are two classes, take the census with one legend."
+                )
 
 
 def _warnings_of(layers: list[dict[str, Any]]) -> list[str]:

@@ -60,6 +60,7 @@ def read_csv(pieces: Iterator[bytes], name_type: type, chunksize: int | None) ->
         return name_type(region_named(field))
 
     converters: dict[str, Any] = {"region": lru_cache(maxsize=None)(region_in), "name": region_named}
+    converters["layer"] = lru_cache(maxsize=None)(region_named)
     return pd.read_csv(
         io.BufferedReader(_Stream(pieces)),
         chunksize=chunksize,

@@ -139,7 +139,7 @@ trend_of <- function(table, metric, of_class) {
   for (code in intersect(rows$class, attr(table, "unlike_classes"))) {
     if (length(layers) > 1) {
       refuse("The maps' imports or names give the code ", code, " to different land; import them so that their ",
-             "codes agree, or if it is one class, name it with a legend and not with a group.")
+             "codes agree, or if it is one class that every layer has, name it with a legend and not with a group.")
     }
   }
   keys <- as.character(if (has_regions) rows$region else ifelse(is.na(rows$class), "landscape", rows$class))

@@ -69,7 +69,8 @@ admit_and_cancel <- function(map, options, polygons, ...) {
   list(run = list())
 }
 
-# The codes with two names, and those without a name that the maps' imports gave to different land, or NULL.
+# The codes with two names or with a name that has moved, and those that the maps' imports gave to different
+# land, unless every layer has them by name. NULL if there are none.
 unlike_classes_in <- function(jobs, maps) {
   results <- do.call(c, lapply(jobs, function(job) results_in(job$result)))
   codes <- unlist(lapply(jobs, function(job) job$result$run$unlike_classes))
@@ -82,12 +83,32 @@ unlike_classes_in <- function(jobs, maps) {
     codes <- c(codes, unlist(ask(remote$cluster, "/v1/unlike-classes", body = to_json(body))$unlike_classes))
   }
   if (length(results) < 2) return(NULL)
-  classes <- unique(do.call(rbind, lapply(unname(results), names_of_classes)))
+  by_layer <- lapply(unname(results), names_of_classes)
+  classes <- unique(do.call(rbind, by_layer))
   is_named <- nzchar(classes$name)
+  legends <- unique(lapply(unname(results), function(each) each$run$job[["legend"]]))
+  has_one_legend <- length(legends) == 1 && !is.null(legends[[1]])
   # The names of groups go by the codes too.
-  if (is.null(results[[1]]$run$job[["group"]])) codes <- intersect(codes, classes$code[!is_named])
+  if (is.null(results[[1]]$run$job[["group"]])) {
+    # Under one legend, a map may simply lack a class, unless its import may have taken that away.
+    lacking <- lapply(by_layer[!has_one_legend | nzchar(rules)], function(each) setdiff(codes, each$code))
+    codes <- intersect(codes, c(classes$code[!is_named], unlist(lacking)))
+  }
+  if (!has_one_legend) codes <- union(codes, moved_codes(unique(by_layer)))  # A legend may use a name twice.
   codes <- union(codes, classes$code[is_named][duplicated(classes$code[is_named])])
   if (length(codes) > 0) codes
+}
+
+# Those that a layer lacks, while it has their name under a code that their own layer lacks.
+moved_codes <- function(by_layer) {
+  named <- unique(do.call(rbind, by_layer))
+  if (!anyDuplicated(named$name[nzchar(named$name)])) return(NULL)
+  unlist(lapply(by_layer, function(ours) {
+    lapply(by_layer, function(theirs) {
+      new <- theirs$name[nzchar(theirs$name) & !theirs$code %in% ours$code]
+      ours$code[ours$name %in% new & !ours$code %in% theirs$code]
+    })
+  }))
 }
 
 # A row for each code and name in a result. Names are in lower case, and "" if there is none.

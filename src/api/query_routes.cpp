@@ -116,11 +116,14 @@ void ask_unlike_classes(const Call& call) {
       imports[rules[i].get<std::string>()].merge(classes[i].get<std::set<Code>>());
       is_one_unknown |= rules[i] == "" && classes[i].empty();
     }
-    // A map without rules that is gone may have held any code that the others' rules name.
+    // A map without rules that is gone may have held any code that the others' rules name, and
+    // those beside them, which an open end or a star takes in.
     if (is_one_unknown) {
       for (const auto& [text, held] : imports) {
         for (const double value : values_named_in(ImportRules(text).rules())) {
-          if (value >= min_code && value <= max_code) imports[""].insert(static_cast<Code>(value));
+          for (const double near : {value - 1, value, value + 1}) {
+            if (near >= min_code && near <= max_code) imports[""].insert(static_cast<Code>(near));
+          }
         }
       }
     }

@@ -321,11 +321,14 @@ Result<> check_codes_of_mask(const Reclass& rule, const CodedMap& mask) {
   if (is_one_group && rule.others != no_data && !import.named(0)) return {};
   std::set<double> meant = values_named_in(rule);
   // A range that ends at the import's own codes is about those, whatever else lies within it.
-  const bool is_in_new_codes =
-      !meant.empty() && std::ranges::all_of(meant, [&](double end) { return import.made(end); });
+  // But an end that is one of the import's thresholds too may mean either.
+  const std::set<double> thresholds = values_named_in(import.rules());
+  const bool is_in_new_codes = !meant.empty() && std::ranges::all_of(meant, [&](double end) {
+    return import.made(end) && !thresholds.contains(end);
+  });
   std::erase_if(meant,
                 [&](double value) { return !keeps(value) && import.turned(value) == no_data; });
-  for (const double value : values_named_in(import.rules())) {
+  for (const double value : thresholds) {
     const bool is_lost =
         keeps(value) && import.turned(value) != no_data && !keeps(import.turned(value));
     if (is_lost && rule.others == no_data && !is_in_new_codes) meant.insert(value);

@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <map>
+#include <set>
 
 #include "base/text.h"
 #include "raster/archive_member.h"
@@ -98,7 +99,39 @@ size_t column_in(std::string_view reference) {
   return column;
 }
 
-Result<TextTable> excel_table(const Xml& sheet, const std::vector<const CPLXMLNode*>& shared) {
+// Such as [h]°mm'ss" or yyyy-mm-dd, but not [Red]0.0 or "site "0.
+bool is_format_of_days(std::string_view format) {
+  while (format.starts_with('[') && !is_among(format.substr(0, 3), "[h] [hh [H] [HH [m] [mm")) {
+    format.remove_prefix(std::min(format.find(']'), format.size() - 1) + 1);
+  }
+  if (format.starts_with('[')) return true;
+  const auto word =
+      std::ranges::find_if_not(format, [](unsigned char c) { return std::isalpha(c); });
+  const auto letters = static_cast<size_t>(word - format.begin());
+  return letters > 0 && format.find_first_not_of("dhmsyDHMSY") >= letters;
+}
+
+std::set<size_t> styles_of_days(const Xml& styles) {
+  std::map<size_t, bool> is_of_days;
+  for (const size_t built_in : {14, 15, 16, 17, 18, 19, 20, 21, 22, 45, 46, 47})
+    is_of_days[built_in] = true;
+  for (const CPLXMLNode* list : elements_in(styles.get(), "numFmts")) {
+    for (const CPLXMLNode* format : elements_in(list, "numFmt"))
+      is_of_days[number_at(format, "numFmtId", 0)] =
+          is_format_of_days(text_at(format, "formatCode"));
+  }
+  std::set<size_t> found;
+  for (const CPLXMLNode* list : elements_in(styles.get(), "cellXfs")) {
+    for (size_t i = 0; const CPLXMLNode* style : elements_in(list, "xf")) {
+      if (is_of_days[number_at(style, "numFmtId", 0)]) found.insert(i);
+      ++i;
+    }
+  }
+  return found;
+}
+
+Result<TextTable> excel_table(const Xml& sheet, const std::vector<const CPLXMLNode*>& shared,
+                              const std::set<size_t>& styles_in_words) {
   TextTable table;
   size_t line = 0;
   for (const CPLXMLNode* stored : elements_in(sheet.get(), "row")) {
@@ -110,21 +143,29 @@ Result<TextTable> excel_table(const Xml& sheet, const std::vector<const CPLXMLNo
       if (column <= row.cells.size() || column > most_columns) return unreadable_workbook();
       row.cells.resize(column);
       TRY_ASSIGN(row.cells.back(), excel_cell(cell, shared));
+      if (styles_in_words.contains(number_at(cell, "s", 0)) &&
+          (text_at(cell, "t").empty() || text_at(cell, "t") == "n") && !row.cells.back().empty())
+        row.cells.back() = days_in_words;
     }
     add_unless_blank(std::move(row), table.rows);
   }
   return table;
 }
 
-Result<std::vector<Sheet>> excel_sheets(const std::string& path) {
+Result<std::vector<Sheet>> excel_sheets(const std::string& path, Days days) {
   TRY_ASSIGN(const Xml book, part_of(path, "xl/workbook.xml"));
   TRY_ASSIGN(const Xml links, part_of(path, "xl/_rels/workbook.xml.rels"));
   std::map<std::string_view, std::string> parts;
   Xml strings;
+  std::set<size_t> styles_in_words;
   for (const CPLXMLNode* link : elements_in(links.get(), "Relationship")) {
     const std::string target(text_at(link, "Target"));
     const std::string part = target.starts_with('/') ? target.substr(1) : "xl/" + target;
     parts[text_at(link, "Id")] = part;
+    if (days == Days::as_words && text_at(link, "Type").ends_with("/styles")) {
+      TRY_ASSIGN(const Xml styles, part_of(path, part));
+      styles_in_words = styles_of_days(styles);
+    }
     if (!text_at(link, "Type").ends_with("/sharedStrings")) continue;
     TRY_ASSIGN(strings, part_of(path, part));
   }
@@ -132,7 +173,7 @@ Result<std::vector<Sheet>> excel_sheets(const std::string& path) {
   std::vector<Sheet> sheets;
   for (const CPLXMLNode* listed : elements_in(book.get(), "sheet")) {
     TRY_ASSIGN(const Xml sheet, part_of(path, parts[text_at(listed, "id")]));
-    TRY_ASSIGN(TextTable table, excel_table(sheet, shared));
+    TRY_ASSIGN(TextTable table, excel_table(sheet, shared, styles_in_words));
     sheets.push_back({std::string(text_at(listed, "name")), std::move(table)});
   }
   return sheets;
@@ -192,8 +233,9 @@ bool is_workbook_that_we_read(const std::string& path) {
          (boost::iends_with(path, ".xlsx") && vector_driver_for(path, GDAL_DCAP_OPEN) == nullptr);
 }
 
-Result<std::vector<Sheet>> read_workbook(const std::string& path) {
-  auto sheets = boost::iends_with(path, ".ods") ? open_document_sheets(path) : excel_sheets(path);
+Result<std::vector<Sheet>> read_workbook(const std::string& path, Days days) {
+  auto sheets =
+      boost::iends_with(path, ".ods") ? open_document_sheets(path) : excel_sheets(path, days);
   if (sheets) std::erase_if(*sheets, [](const Sheet& each) { return each.table.rows.empty(); });
   return sheets;
 }

@@ -15,8 +15,13 @@ struct Sheet {
 // Requires: all of GDAL's drivers are registered.
 [[nodiscard]] bool is_workbook_that_we_read(const std::string& path);
 
-// Those that have rows. A cell gives its stored value, whatever its format, so a date in .xlsx is a
-// number of days. An error is the rest of a sentence that begins with the file's name.
-[[nodiscard]] Result<std::vector<Sheet>> read_workbook(const std::string& path);
+// An .xlsx file stores a date or a time as a number of days, which only its format tells.
+enum class Days { as_number, as_words };
+inline constexpr std::string_view days_in_words = "a date or a time";
+
+// Those that have rows. A cell gives its stored value. An error is the rest of a sentence that
+// begins with the file's name.
+[[nodiscard]] Result<std::vector<Sheet>> read_workbook(const std::string& path,
+                                                       Days days = Days::as_number);
 
 }  // namespace patchcensus

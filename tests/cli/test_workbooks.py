@@ -100,3 +100,24 @@ def test_c601_a_comment_is_no_part_of_its_cell(any_cli: Program) -> None:
     add_sheet("a.ods", "nests", "name,lon,lat\nowl,1,2\n")
     comment_on("name")
     assert sites(any_cli, "a.ods", "--region-layer", "nests") == {"owl": [1, 2]}
+
+
+@pytest.mark.parametrize("form, is_time", [
+    ("[h]\\°mm\\'ss", True), ("[$-407]hh\\°mm", True), ("yyyy-mm-dd", True), (None, True),
+    ("General", False), ("[Magenta]0.0\\ \\d", False), ("&quot;h &quot;0.00", False),
+])
+def test_c609_a_time_is_no_coordinate(any_cli: Program, form: str | None, is_time: bool) -> None:
+    add_sheet("a.xlsx", "plots", SITES)
+    rewrite("a.xlsx", "</sheetData>", """<row r="4"><c r="A4" t="inlineStr"><is><t>owl</t></is></c>
+        <c r="B4" s="1"><v>45000</v></c><c r="C4" s="2"><v>0.25</v></c><c r="D4"><v>2</v></c></row></sheetData>""")
+    with zipfile.ZipFile("a.xlsx") as archive:
+        parts = {name: archive.read(name).decode() for name in archive.namelist()}
+    parts["xl/styles.xml"] = f"""<styleSheet><numFmts><numFmt numFmtId="164" formatCode="{form}"/></numFmts>
+        <cellXfs><xf numFmtId="0"/><xf numFmtId="14"/><xf numFmtId="{164 if form else 46}"/></cellXfs></styleSheet>"""
+    with zipfile.ZipFile("a.xlsx", "w") as archive:
+        for name, text in parts.items():
+            archive.writestr(name, text)
+    if is_time:
+        assert "line 4, column 3; put decimal degrees" in any_cli.refusal("shapes", "a.xlsx", "--points")
+    else:
+        assert sites(any_cli, "a.xlsx")["owl"] == [0.25, 2]

@@ -102,3 +102,14 @@ def test_b602_a_table_of_named_maps_in_two_crss_needs_regions_with_one(stripes: 
     maps["ed50"] = write_map(tmp_path / "ed50.tif", STRIPES, crs="EPSG:23032", nodata=255)
     with pytest.raises(patchcensus.BadInput, match="maps differ in their CRS"):
         patchcensus.run(maps, regions=bare, region_table=True)
+
+
+def test_b603_a_mask_that_ends_at_a_threshold_and_a_code_is_refused(invoke: Any, stripes: Any) -> None:
+    invoke("import", stripes, "--reclass", "0..14=15,15..24=25,25..=40", "--to", "heights", check=True)
+    refused = invoke("run", stripes, "--mask", "heights:..<25")
+    assert refused.returncode == 2 and "the mask's import turned" in refused.stderr
+
+
+def test_b604_a_table_keeps_the_names_of_its_maps(tmp_path: Path) -> None:
+    maps = [write_map(tmp_path / f"{name}.tif", STRIPES, nodata=255) for name in ("2020.1", "2020.10")]
+    assert set(patchcensus.run(maps, grid=2, region_table=True).table("region_table")["layer"]) == {"2020.1", "2020.10"}

@@ -1,5 +1,6 @@
 // Which classes of two jobs are set side by side.
 import { expect, type Page } from "@playwright/test";
+import { writeFileSync } from "node:fs";
 import { download, test, tidy } from "./cluster";
 import { addMap, doneJob, stripes } from "./small_maps";
 
@@ -13,6 +14,13 @@ async function rowsOn(page: Page): Promise<string[][]> {
 }
 
 const paired = (rows: string[][]) => rows.filter((row) => !row.includes("–"));
+
+/** In each year of the trend that has one. A class's name may hold a comma. */
+async function sharesOf(page: Page, code: number) {
+  await page.locator(".findings:not([inert]) .trend:not([inert])").waitFor();
+  const rows = tidy(await download(page, "Years (CSV)"));
+  return rows.filter((row) => row[3] === code && row.at(-2) === "pland").map((row) => row.at(-1));
+}
 
 test("W101: squares of two products share no class, present or absent", async ({
   page,
@@ -162,4 +170,54 @@ test("S501: a class that one import merged is not paired with that of a map with
       expect(paired(await rowsOn(page)).map(([name]) => name)).toEqual(names);
     }
   }
+});
+
+test("E602: a class that an open end or a star merged is not paired once the other map is gone", async ({
+  page,
+  cluster,
+}) => {
+  const land = stripes(10, 20, 30, 40);
+  const groups = ["--group=wood=10", "--group=grass=30"];
+  addMap(cluster, "soon-gone", land);
+  const first = doneJob(cluster, "soon-gone", ...groups);
+  cluster.run("maps", "delete", "soon-gone");
+  await cluster.signIn(page, `jobs/${first}`);
+  for (const [i, rules] of ["30..=30", "10=10,*=30"].entries()) {
+    addMap(cluster, `open-${i}`, land, `--reclass=${rules}`);
+    await cluster.visit(page, `jobs/${first}/${doneJob(cluster, `open-${i}`, ...groups)}`);
+    await page.reload();
+    expect(paired(await rowsOn(page)).map(([name]) => name)).toEqual(["wood"]);
+  }
+});
+
+test("E604: a named class that an import left out is not shown as lost", async ({
+  page,
+  cluster,
+}) => {
+  addMap(cluster, "away_2000", stripes(10, 30), "--legend=worldcover");
+  addMap(cluster, "away_2020", stripes(10, 30), "--legend=worldcover", "--reclass=30=nodata");
+  await cluster.signIn(
+    page,
+    `jobs/${doneJob(cluster, "away_2000")}/${doneJob(cluster, "away_2020")}`,
+  );
+  expect((await rowsOn(page)).find(([name]) => name.includes("Grassland"))).toContain("–");
+  await cluster.visit(page, "maps/away_2000");
+  expect(await sharesOf(page, 30)).toEqual([50]);
+});
+
+test("E601: a class whose name has moved to another code is not shown as lost", async ({
+  page,
+  cluster,
+}) => {
+  for (const [map, forest, other] of [
+    ["moved_2000", 1, 2],
+    ["moved_2020", 4, 3],
+  ] as const) {
+    const legend = `${cluster.dir}/${map}.csv`;
+    writeFileSync(legend, `class,name\n${forest},Forest\n${other},Kind ${other}\n`);
+    addMap(cluster, map, stripes(forest, other), `--legend=${legend}`);
+  }
+  await cluster.signIn(page, "maps/moved_2000");
+  expect(await sharesOf(page, 1)).toEqual([50]);
+  expect(await sharesOf(page, 2)).toEqual([50, 0]);
 });

@@ -1,12 +1,13 @@
 // A table of sites gives the regions that it gives on the command line, or is refused.
 import { expect } from "@playwright/test";
 import { writeFileSync } from "node:fs";
-import { test } from "./cluster";
+import { shownResult, test } from "./cluster";
 
 for (const [title, first, isSound] of [
   ["each row of a table is a site", "A,9.5,52.3,oak", true],
   ["quotes may hold anything", '"A",9.5,"52.3","oak, ""big"",\n""old""",,', true],
   ["an inch mark opens no text", 'A,9.5,52.3,12" oak', true],
+  ["E603: a space may stand before a quote", 'A, 9.5, 52.3, "oak, ""old"", big"', true],
   ["C604: two open quotes hide no sites", 'A,9.5,52.3,"oak\nD,9.5,52.4,"fir', false],
   ["C604: a quote that is not closed hides no sites", 'A,9.5,52.3,"big oak', false],
   ["C604: a row that is wider than its header moves no site", "A,9.5,52,3,oak", false],
@@ -26,3 +27,18 @@ for (const [title, first, isSound] of [
       );
   });
 }
+
+test("C608: columns of degrees come before x and y, by any of their titles", async ({
+  page,
+  cluster,
+}) => {
+  const table = `${cluster.dir}/both.csv`;
+  writeFileSync(table, "name,x,y,Lon_DD,Lat_DD\nA,4290000,3240000,9.7,52.4\n");
+  await cluster.signIn(page, "maps/hanover");
+  await page.getByRole("button", { name: "Polygons or points" }).click();
+  await page.getByLabel("choose one").setInputFiles(table);
+  await expect(page.locator(".metrics tbody th")).toHaveText(["A 500m", "A 1km"]);
+  const { regions } = cluster.census("hanover", `--points=${table}`, "--radii=500m,1km");
+  const digests = (all?: { digest?: string }[]) => all!.map(({ digest }) => digest);
+  expect(digests((await shownResult(page)).regions)).toEqual(digests(regions));
+});

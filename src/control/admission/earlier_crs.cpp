@@ -1,6 +1,5 @@
 #include "control/admission/earlier_crs.h"
 
-#include "census/same_place.h"
 #include "raster/crs/same_crs.h"
 #include "raster/sandboxed/placing.h"
 
@@ -17,14 +16,9 @@ struct Landmarks {
   const MapInfo& map;
   Ring vertices;
 
-  // A shape with a CRS may have been cut at the map's edge, which is then no vertex of its own.
   void add(std::span<const Vertex> line, const Geotransform& to_cells = in_cells) {
-    const auto is_at_edge = [](double at, int64_t cells) {
-      return std::min(std::abs(at), std::abs(at - static_cast<double>(cells))) < rounding_cells;
-    };
     for (const Vertex v : line.first(std::min<size_t>(line.size(), 4))) {
       const auto [col, row] = transformed(to_cells, v.x, v.y);
-      if (is_at_edge(col, map.shape.cols) || is_at_edge(row, map.shape.rows)) continue;
       const auto [x, y] = transformed(map.transform, col, row);
       vertices.push_back({x, y});
     }
@@ -87,6 +81,16 @@ Result<bool> lands_on(std::span<const Vertex> vertices, const MapInfo& from, Lan
       .has_value();
 }
 
+// Shapes with a CRS can look the same, such as those that were cut at both maps' edges.
+Result<> fail_unless_in_one_crs(std::string_view what, const MapInfo& first, const MapInfo& other) {
+  TRY_ASSIGN(const bool share_a_crs, is_same_crs(first.crs_wkt, other.crs_wkt));
+  if (share_a_crs) return {};
+  return fail(Problem::bad_input,
+              "The maps differ in their CRS, and nothing shows whether its {} had one; submit it "
+              "again.",
+              what);
+}
+
 Result<> check(std::string_view what, const LandmarksByName& first, const LandmarksByName& other) {
   for (const auto& [name, ours] : first) {
     if (!other.contains(name)) continue;
@@ -94,7 +98,7 @@ Result<> check(std::string_view what, const LandmarksByName& first, const Landma
     const auto shared = in_common(ours.vertices, theirs, rounding_cells * cell_of(map));
     if (!shared) continue;
     TRY_ASSIGN(const bool stays, lands_on({&*shared, 1}, ours.map, {map, {*shared}}));
-    return stays ? Result<>() : check_same_place(what, /*crs=*/"", ours.map.crs_wkt, map.crs_wkt);
+    return stays ? Result<>() : fail_unless_in_one_crs(what, ours.map, map);
   }
   return {};
 }
@@ -107,18 +111,12 @@ Result<> check(std::string_view what, const Shapes& first, const MapInfo& first_
   if (first.lines.empty() && other.lines.empty()) return {};
 
   // Lines that miss a map were dropped from it, so they must show that they have a CRS.
-  TRY_ASSIGN(const bool share_a_crs, is_same_crs(first_map.crs_wkt, other_map.crs_wkt));
-  if (share_a_crs) return {};
   const Ring ours = landmarks_of_lines(first, first_map).vertices;
   Landmarks targets = landmarks_of_lines(other, other_map);
   // Between two nearly equal CRSs, a vertex lands on itself.
   std::ranges::copy(ours, std::back_inserter(targets.vertices));
   TRY_ASSIGN(const bool mean_one_place, lands_on(ours, first_map, std::move(targets)));
-  if (mean_one_place) return {};
-  return fail(Problem::bad_input,
-              "The maps differ in their CRS, and nothing shows whether its {} had one; submit it "
-              "again.",
-              what);
+  return mean_one_place ? Result<>() : fail_unless_in_one_crs(what, first_map, other_map);
 }
 
 // On a map without a CRS, no shape moves.

@@ -146,6 +146,19 @@ Result<OGRLayerH> open_sites(RegionFile& file, const std::string& path, Result<T
   return GDAL(GDALDatasetGetLayer)(file.replace_with(std::move(*sites)), 0);
 }
 
+// Degrees that are typed as a time, to show as 9°43'48", are stored as a 24th of that.
+Result<> check_no_place_is_a_time(const std::string& path, std::string_view sheet_name) {
+  if (!ends_in(path, ".xlsx")) return {};
+  const KeptErrorState kept;
+  for (Sheet& sheet : read_workbook(path, Days::as_words).value_or(std::vector<Sheet>())) {
+    if (sheet.name != sheet_name) continue;
+    const auto sites = layer_of_sites(std::move(sheet.table), nullptr);
+    if (!sites && sites.error().message.find(days_in_words) != std::string::npos)
+      return fail(Problem::bad_input, "{} {}.", path, sites.error().message);
+  }
+  return {};
+}
+
 Result<OGRLayerH> open_sheet(RegionFile& file, const LayerName& wanted) {
   auto sheets = read_workbook(wanted.path);
   if (!sheets) return open_sites(file, wanted.path, fail(sheets.error()));
@@ -153,6 +166,7 @@ Result<OGRLayerH> open_sheet(RegionFile& file, const LayerName& wanted) {
   std::vector<std::string> names;
   for (Sheet& sheet : *sheets) {
     if (wanted.layer.empty() ? sheets->size() == 1 : wanted.layer == sheet.name) {
+      TRY(check_no_place_is_a_time(wanted.path, sheet.name));
       return open_sites(file, wanted.path, std::move(sheet.table));
     }
     names.push_back(sheet.name);
@@ -256,6 +270,7 @@ Result<OGRLayerH> open_layer(RegionFile& file, const std::string& path, const st
   if (dataset == nullptr) return why_not_opened(name.path, trap);
   TRY_ASSIGN(OGRLayerH layer, choose_layer(dataset, name));
   if (GDAL(OGR_L_GetGeomType)(layer) == wkbNone) {
+    TRY(check_no_place_is_a_time(name.path, text_of(GDAL(OGR_L_GetName)(layer))));
     return open_sites(file, name.path, table_from_layer(layer));
   }
   TRY(check_prj(dataset, layer));

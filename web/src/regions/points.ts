@@ -11,10 +11,16 @@ import { holdsPoints, layerOf, type Layer } from "./layer";
 const CORNERS = 64;
 
 /** Refuses what the parser would read in silence as other rows or columns. */
-function rowsIn(text: string): string[][] {
-  const separator = /^.*;/.test(text) ? ";" : ",";
-  const quoted = `(?:^|[${separator}\\r\\n])"[^"]*(?:""[^"]*)*("(?=${separator}| *[\\r\\n]|$))?`;
-  for (const { 1: closing, index } of text.matchAll(new RegExp(quoted, "g"))) {
+function rowsIn(written: string): string[][] {
+  const separator = /^.*;/.test(written) ? ";" : ",";
+  const start = `(?:^|[${separator}\\r\\n])`;
+  const open = '"[^"]*(?:""[^"]*)*';
+  const close = `"(?=${separator}| *[\\r\\n]|$)`;
+  // The parser sees a quote only as a cell's first character.
+  const text = written.replace(new RegExp(`(${start}) *(${open}${close})`, "g"), "$1$2");
+  for (const { 1: closing, index } of text.matchAll(
+    new RegExp(`${start}${open}(${close})?`, "g"),
+  )) {
     if (closing) continue;
     const line = text.slice(0, index + 2).split(/\r\n?|\n/).length;
     throw new Error(`a quote in line ${line} is not closed at its cell's end; remove it`);
@@ -28,16 +34,22 @@ function rowsIn(text: string): string[][] {
   );
 }
 
+const plainTitle = (title: string) => title.trim().replace(/[^a-z\d\u0080-\uffff]/gi, "");
+
 /** Columns of longitude and latitude, or else of x and y in the map's own coordinates. */
 export async function readPointTable(file: File): Promise<Layer[]> {
   const [names, ...rows] = rowsIn((await textOfFile(file)).trim());
   const find = (...patterns: RegExp[]) =>
     patterns.map((pattern) => {
-      const [first, second] = names.filter((name) => pattern.test(name.trim()));
+      const [first, second] = names.filter((name) => pattern.test(plainTitle(name)));
       if (second) throw new Error(`it has both the columns ${first} and ${second}; remove one`);
       return names.indexOf(first);
     });
-  const degrees = find(/^(lon|long|lng|(decimal)?longitude)$/i, /^(lat|(decimal)?latitude)$/i);
+  // The same titles as in src/raster/vector/site_table.cpp.
+  const degrees = find(
+    /^(lng|longitud|decimallongitude|longdd|long|(lon|longitude)(dd|deg)?)$/i,
+    /^(latitud|decimallatitude|(lat|latitude)(dd|deg)?)$/i,
+  );
   const inDegrees = !degrees.includes(-1);
   const columns = inDegrees ? degrees : find(/^x$/i, /^y$/i);
   if (columns.includes(-1)) throw new Error("it needs columns named lon and lat, or x and y");

@@ -155,7 +155,7 @@ export function pairsOf(
   ];
   const orNone = ({ census }: Counted, other: ClassResult) =>
     isComparable &&
-    ((other.name && !a.job.request.group) || !unlike.includes(other.class)) &&
+    !unlike.includes(other.class) &&
     census.classes.every((each) => each.class !== other.class)
       ? noneIn(census, other, catalogue)
       : undefined;

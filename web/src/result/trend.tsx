@@ -61,10 +61,12 @@ function pointsOf(
     return layer.regions.find((each) => each.region === region) ?? layer.regions[0];
   });
   // The names of a job's groups go by the codes too, so they settle nothing.
+  const isNamedIn = (layer: Layers["layers"][number], code: number) =>
+    (layer.regions ?? [layer as Census]).some(({ classes }) =>
+      classes.some((each) => each.class === code && each.name),
+    );
   const unlike = (run.unlike_classes ?? []).filter(
-    (code) =>
-      run.job?.group ||
-      counted.some(({ classes }) => classes.some((each) => each.class === code && !each.name)),
+    (code) => run.job?.group || !layers.every((layer) => isNamedIn(layer, code)),
   );
   const groups = groupsIn(run.job ?? {});
   const inYear = (i: number, each: ClassResult): ClassResult => {
@@ -86,11 +88,20 @@ function pointsOf(
   const lines: ClassResult[] = [];
   for (const each of [...classes.filter(({ name }) => name), ...classes])
     if (!lines.some((line) => areOne(line, each))) lines.push(each);
+  // Nor is a class known in a year that has its name under another code.
+  const has = (census: Census, code: number) => census.classes.some((each) => each.class === code);
+  const hasMoved = (line: ClassResult, census: Census) =>
+    !!line.name &&
+    census.classes.some(
+      (other) =>
+        other.name?.toLowerCase() === line.name?.toLowerCase() &&
+        censuses.some((each) => has(each, line.class) && !has(each, other.class)),
+    );
   return censuses.flatMap((census, i) => [
     { ...years[i], subject: census.landscape },
     ...lines.map((line) => {
       const own = census.classes.find((each) => each.class === line.class);
-      const isKnown = areOne(own ?? inYear(i, line), line);
+      const isKnown = areOne(own ?? inYear(i, line), line) && (own || !hasMoved(line, census));
       const subject = isKnown ? (own ?? noneIn(census, line, catalogue)) : undefined;
       return { ...years[i], code: line.class, name: line.name, subject };
     }),
