@@ -6,10 +6,10 @@
 
 **Cause.** The temporary copy of a file that is read from the top unpacked whole bands for each read. The check for fill reads hundreds of squares of 64 cells, and each cost 160 MB. Our first guesses were a slow machine and the decoding of strips; a profile showed neither.
 
-**Fix.** The copy is kept in rectangles of 1 MiB, and a read unpacks only those that it meets.
+**Fix.** The copy is kept in rectangles of 128 KiB, and a read unpacks only those that it meets.
 
 **Tried in vain.** A longer wait, which the second reader rejected. Then a stage of its own and an expected failure, which hid the test's check of memory. All are gone.
 
-**Test.** `test_s11_a_tiny_geotiff_`, as it first was, now takes 12 s and 30 s at a load of 50 on 32 cores. `Spool.GivesTheSameCellsAcrossItsPiecesAndBands` guards the cells.
+**Test.** `test_s11_a_tiny_geotiff_`, with its first limits, now takes 10 s and 25 s at a load of 55 on 32 cores; with rectangles of 1 MiB it took 12 s and 30 s. The second reader saw it miss its 90 s once with five tests to a core, so it runs among the quiet tests, as that reader proposed. `Spool.GivesTheSameCellsAcrossItsPiecesAndBands` guards the cells.
 
-**Cost.** One more copy of each cell. A census of a PNG of 20,000 x 15,000 on four cores took 1.69 to 1.71 s of processor time, against 1.75 to 1.84 s before, in three turns.
+**Cost.** One more copy of each cell. A census of a PNG of 20,000 x 15,000 on four cores took 2.30 to 2.47 s of processor time, against 2.27 to 2.47 s before, in three turns on a busy machine.

@@ -19,8 +19,8 @@ namespace {
 // A band may be one row of 256 MiB. It is kept in rectangular pieces, so that a small read unpacks
 // little, and since the compressor keeps a buffer as large as its largest input.
 Shape shape_of_pieces(int64_t band_rows) {
-  constexpr int64_t piece_bytes = 1 << 20;
-  const int64_t rows = std::min<int64_t>(band_rows, 1024);
+  constexpr int64_t piece_bytes = 1 << 17;
+  const int64_t rows = std::min<int64_t>(band_rows, 256);
   return {piece_bytes / rows, rows};
 }
 

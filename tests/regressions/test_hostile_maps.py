@@ -121,6 +121,7 @@ def test_s9_a_cancelled_import_stops_using_the_control_node(small):
     assert processor_seconds(cluster, "control-0") - before < 1
 
 
+@pytest.mark.quiet
 @pytest.mark.parametrize("cols", [1_300_000, 2_500_000])
 def test_s11_a_tiny_geotiff_cannot_fill_a_workers_memory(small, cols):
     cluster = small()

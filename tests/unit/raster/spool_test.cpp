@@ -54,7 +54,7 @@ TEST(Spool, GivesTheSameCellsAcrossItsPiecesAndBands) {
     Cells cells;
     for (const Rect& asked : {Rect{shape.cols - 5, shape.rows - 2, 5, 2},
                               {0, 0, shape.cols, band_rows},
-                              {0, 0, 65'536, 16},
+                              {0, 0, 8192, 16},
                               {shape.cols / 3, 1, shape.cols, shape.rows}}) {
       const Rect rect = intersect(asked, (*copy)->info().rect());
       ASSERT_TRUE((*copy)->read(rect, cells));
