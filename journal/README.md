@@ -205,3 +205,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 - [The second independent test of the operator's tools in 0.4.0](testing-backups-of-a-running-store.md)
 - [The independent test of plain use](testing-plain-use.md)
 - [The independent test of the upgrade to 0.4.0](testing-the-upgrade-to-0.4.0.md)
+- [Breaking the last fixes of trends and of the page](breaking-the-fixes-of-trends.md)
+- [The independent test of the last fixes of nodes in 0.4.0](breaking-the-last-fixes-of-nodes.md)
+- [The fifteenth check of the promises](promise-check-15.md)
+- [An independent test of the last fixes of inputs](testing-the-fixes-of-inputs.md)

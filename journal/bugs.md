@@ -990,3 +990,17 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [S502: any legend settled the conflicting names of tiles](bug-s502-any-legend-settles-tiles.md)
 - [T601: an interrupted backup now and then left its empty folder](bug-t601-a-folder-left-by-an-interrupt.md)
 - [T602: the check for fill took minutes on a map in very wide strips](bug-t602-small-reads-of-wide-strips.md)
+- [B601: a VRT's name for a code did not overrule "No data" beneath another VRT](bug-b601-renamed-beneath-a-vrt.md)
+- [B602: a table of regions read shapes without a CRS in each map's own](bug-b602-table-of-named-maps-in-two-crss.md)
+- [B603: a mask's range was taken for imported codes, though its end is a threshold too](bug-b603-mask-that-ends-at-a-threshold.md)
+- [B604: without pyarrow, Python read the layers of a table of regions as numbers](bug-b604-layers-read-as-numbers.md)
+- [C608: the page took `x` and `y` where the command line takes `Lon_DD` and `Lat_DD`](bug-c608-titles-of-degrees-on-the-page.md)
+- [C609: a time in a workbook was read as a coordinate](bug-c609-times-as-coordinates.md)
+- [D601: a renewal dropped the S3 keys that `init` gave the workers](bug-d601-workers-keys-in-a-renewal.md)
+- [D602: a sound pending job on maps in two zones of UTM failed in the upgrade](bug-d602-pending-shapes-in-two-zones.md)
+- [D603: a renewal from an outdated `worker.json` named the old store](bug-d603-outdated-workers-file.md)
+- [D604: a pending polygon without a CRS still ran if it began at a map's edge](bug-d604-pending-polygons-at-the-edge.md)
+- [E601: a trend showed a class as lost if its name had moved to another code](bug-e601-a-name-that-has-moved.md)
+- [E602: Compare paired a class that an open end had merged, once the other map was gone](bug-e602-open-rules-and-a-map-that-is-gone.md)
+- [E603: the page refused a table of sites with a space before a quote](bug-e603-space-before-a-quote.md)
+- [E604: a named class that an import had merged away had a trend down to 0](bug-e604-named-class-merged-away.md)
