@@ -8,6 +8,6 @@
 
 **Fix.** An end that the import's rules also name as a value may mean either, so the mask is refused again. Name the classes to keep one by one.
 
-**What it does not change.** With `0..<5=5,5..<15=15,15..=30`, the map still holds every value that the rules name, so none was replaced. The range is then read in the map's codes, as in 7bab56d9.
+**What it does not change.** With `0..<5=5,5..<15=15,15..=30`, the map still holds every value that the rules name, so none was replaced. The range is then read in the map's codes, as in 7bab56d9. That is [B605](bug-b605-mask-whose-codes-are-its-thresholds.md).
 
 **Test.** `test_b603_` in `tests/regressions/test_plain_use.py`.

@@ -8,6 +8,6 @@ A [lead](breaking-the-last-fixes-of-clients.md) from the independent test of the
 
 **Fix.** Whichever reads the sites, ours first reads the sheet with its formats, and refuses a date or a time in a column of coordinates. Other columns are read as before.
 
-**Cost.** A workbook of sites is read twice. That was not timed. A format that begins with a quoted text, or a built-in one of East Asia, is not recognized.
+**Cost.** A workbook of sites is read twice. That was not timed.
 
 **Test.** `test_c609_` in `tests/cli/test_workbooks.py`.

@@ -101,8 +101,15 @@ size_t column_in(std::string_view reference) {
 
 // Such as [h]°mm'ss" or yyyy-mm-dd, but not [Red]0.0 or "site "0.
 bool is_format_of_days(std::string_view format) {
-  while (format.starts_with('[') && !is_among(format.substr(0, 3), "[h] [hh [H] [HH [m] [mm")) {
-    format.remove_prefix(std::min(format.find(']'), format.size() - 1) + 1);
+  for (;;) {
+    size_t last = 0;  // Of a colour, a locale or a literal text before the first digit or unit.
+    if (format.starts_with('[') && !is_among(format.substr(0, 3), "[h] [hh [H] [HH [m] [mm")) {
+      last = format.find(']');
+    }
+    if (format.starts_with('"')) last = format.find('"', 1);
+    if (format.starts_with('\\')) last = 1;
+    if (last == 0) break;
+    format.remove_prefix(std::min(last, format.size() - 1) + 1);
   }
   if (format.starts_with('[')) return true;
   const auto word =
@@ -113,8 +120,10 @@ bool is_format_of_days(std::string_view format) {
 
 std::set<size_t> styles_of_days(const Xml& styles) {
   std::map<size_t, bool> is_of_days;
-  for (const size_t built_in : {14, 15, 16, 17, 18, 19, 20, 21, 22, 45, 46, 47})
-    is_of_days[built_in] = true;
+  for (const auto& [first, last] :
+       {std::pair<size_t, size_t>(14, 22), {27, 36}, {45, 47}, {50, 58}}) {
+    for (size_t built_in = first; built_in <= last; ++built_in) is_of_days[built_in] = true;
+  }
   for (const CPLXMLNode* list : elements_in(styles.get(), "numFmts")) {
     for (const CPLXMLNode* format : elements_in(list, "numFmt"))
       is_of_days[number_at(format, "numFmtId", 0)] =

@@ -104,6 +104,7 @@ def test_c601_a_comment_is_no_part_of_its_cell(any_cli: Program) -> None:
 
 @pytest.mark.parametrize("form, is_time", [
     ("[h]\\°mm\\'ss", True), ("[$-407]hh\\°mm", True), ("yyyy-mm-dd", True), (None, True),
+    ("&quot;N &quot;[h]\\°mm", True), ("\\N\\ [h]\\°mm", True), ("\\d0.00", False), ("&quot;h", False),
     ("General", False), ("[Magenta]0.0\\ \\d", False), ("&quot;h &quot;0.00", False),
 ])
 def test_c609_a_time_is_no_coordinate(any_cli: Program, form: str | None, is_time: bool) -> None:

@@ -110,6 +110,14 @@ def test_b603_a_mask_that_ends_at_a_threshold_and_a_code_is_refused(invoke: Any,
     assert refused.returncode == 2 and "the mask's import turned" in refused.stderr
 
 
+@pytest.mark.parametrize("rules", [control("0..<15=1,15..<25=2,25..=3"), "0..<15=15,15..<25=25,25..=40"])
+def test_b605_a_mask_keeps_the_sources_values_or_is_refused(invoke: Any, stripes: Any, rules: str) -> None:
+    invoke("import", stripes, "--reclass", rules, "--to", "heights", check=True)
+    expected = invoke("run", stripes, "--mask", f"{stripes}:..<25", "--format", "csv", check=True)
+    masked = invoke("run", stripes, "--mask", "heights:..<25", "--format", "csv")
+    assert masked.returncode == 2 or masked.stdout == expected.stdout
+
+
 def test_b604_a_table_keeps_the_names_of_its_maps(tmp_path: Path) -> None:
     maps = [write_map(tmp_path / f"{name}.tif", STRIPES, nodata=255) for name in ("2020.1", "2020.10")]
     assert set(patchcensus.run(maps, grid=2, region_table=True).table("region_table")["layer"]) == {"2020.1", "2020.10"}
