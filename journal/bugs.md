@@ -1004,3 +1004,4 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [E602: Compare paired a class that an open end had merged, once the other map was gone](bug-e602-open-rules-and-a-map-that-is-gone.md)
 - [E603: the page refused a table of sites with a space before a quote](bug-e603-space-before-a-quote.md)
 - [E604: a named class that an import had merged away had a trend down to 0](bug-e604-named-class-merged-away.md)
+- [B605: a mask's range is read in imported codes that are also the import's thresholds](bug-b605-mask-whose-codes-are-its-thresholds.md)
