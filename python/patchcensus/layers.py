@@ -127,8 +127,11 @@ class Layers(Result):
                     f"Class {code} is {names[code]!r} in one layer and {name!r} in another; give the maps the "
                     "same codes, or if these are one class, take the census with one legend."
                 )
-        if not has_one_legend:  # A legend may use a name twice.
-            _check_no_name_has_moved(by_layer, codes)
+        # A legend may use a name twice. A product's answers for all codes, and any other for those that it names.
+        shared = legends[0] if has_one_legend else {}
+        if isinstance(shared, dict):
+            named = {key for key, style in shared.items() if (style.get("name") if isinstance(style, dict) else style)}
+            _check_no_name_has_moved(by_layer, [code for code in codes if str(code) not in named])
 
     @cached_property
     def _legend(self) -> dict[int, dict[str, Any]]:

@@ -94,7 +94,12 @@ unlike_classes_in <- function(jobs, maps) {
     lacking <- lapply(by_layer[!has_one_legend | nzchar(rules)], function(each) setdiff(codes, each$code))
     codes <- intersect(codes, c(classes$code[!is_named], unlist(lacking)))
   }
-  if (!has_one_legend) codes <- union(codes, moved_codes(unique(by_layer)))  # A legend may use a name twice.
+  # A legend may use a name twice. A product's answers for all codes, and any other for those that it names.
+  shared <- if (has_one_legend) legends[[1]] else list()
+  if (is.list(shared)) {
+    named <- Filter(function(style) isTRUE(nzchar(if (is.list(style)) style[["name"]] else style)), shared)
+    codes <- union(codes, setdiff(moved_codes(unique(by_layer)), as.integer(names(named))))
+  }
   codes <- union(codes, classes$code[is_named][duplicated(classes$code[is_named])])
   if (length(codes) > 0) codes
 }

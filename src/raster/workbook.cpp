@@ -161,7 +161,7 @@ Result<TextTable> excel_table(const Xml& sheet, const std::vector<const CPLXMLNo
   return table;
 }
 
-Result<std::vector<Sheet>> excel_sheets(const std::string& path, Days days) {
+Result<std::vector<Sheet>> excel_sheets(const std::string& path, Days days, std::string_view only) {
   TRY_ASSIGN(const Xml book, part_of(path, "xl/workbook.xml"));
   TRY_ASSIGN(const Xml links, part_of(path, "xl/_rels/workbook.xml.rels"));
   std::map<std::string_view, std::string> parts;
@@ -181,6 +181,7 @@ Result<std::vector<Sheet>> excel_sheets(const std::string& path, Days days) {
   const auto shared = elements_in(strings.get(), "si");
   std::vector<Sheet> sheets;
   for (const CPLXMLNode* listed : elements_in(book.get(), "sheet")) {
+    if (!only.empty() && text_at(listed, "name") != only) continue;
     TRY_ASSIGN(const Xml sheet, part_of(path, parts[text_at(listed, "id")]));
     TRY_ASSIGN(TextTable table, excel_table(sheet, shared, styles_in_words));
     sheets.push_back({std::string(text_at(listed, "name")), std::move(table)});
@@ -242,9 +243,10 @@ bool is_workbook_that_we_read(const std::string& path) {
          (boost::iends_with(path, ".xlsx") && vector_driver_for(path, GDAL_DCAP_OPEN) == nullptr);
 }
 
-Result<std::vector<Sheet>> read_workbook(const std::string& path, Days days) {
+Result<std::vector<Sheet>> read_workbook(const std::string& path, Days days,
+                                         std::string_view only) {
   auto sheets =
-      boost::iends_with(path, ".ods") ? open_document_sheets(path) : excel_sheets(path, days);
+      boost::iends_with(path, ".ods") ? open_document_sheets(path) : excel_sheets(path, days, only);
   if (sheets) std::erase_if(*sheets, [](const Sheet& each) { return each.table.rows.empty(); });
   return sheets;
 }

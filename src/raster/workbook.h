@@ -20,8 +20,9 @@ enum class Days { as_number, as_words };
 inline constexpr std::string_view days_in_words = "a date or a time";
 
 // Those that have rows. A cell gives its stored value. An error is the rest of a sentence that
-// begins with the file's name.
+// begins with the file's name. Of an .xlsx file, `only` may name the one sheet to read.
 [[nodiscard]] Result<std::vector<Sheet>> read_workbook(const std::string& path,
-                                                       Days days = Days::as_number);
+                                                       Days days = Days::as_number,
+                                                       std::string_view only = "");
 
 }  // namespace patchcensus

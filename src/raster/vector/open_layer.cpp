@@ -148,10 +148,10 @@ Result<OGRLayerH> open_sites(RegionFile& file, const std::string& path, Result<T
 
 // Degrees that are typed as a time, to show as 9°43'48", are stored as a 24th of that.
 Result<> check_no_place_is_a_time(const std::string& path, std::string_view sheet_name) {
-  if (!ends_in(path, ".xlsx")) return {};
+  if (!ends_in(path, ".xlsx .xlsm")) return {};
   const KeptErrorState kept;
-  for (Sheet& sheet : read_workbook(path, Days::as_words).value_or(std::vector<Sheet>())) {
-    if (sheet.name != sheet_name) continue;
+  for (Sheet& sheet :
+       read_workbook(path, Days::as_words, sheet_name).value_or(std::vector<Sheet>())) {
     const auto sites = layer_of_sites(std::move(sheet.table), nullptr);
     if (!sites && sites.error().message.find(days_in_words) != std::string::npos)
       return fail(Problem::bad_input, "{} {}.", path, sites.error().message);
