@@ -1005,3 +1005,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [E603: the page refused a table of sites with a space before a quote](bug-e603-space-before-a-quote.md)
 - [E604: a named class that an import had merged away had a trend down to 0](bug-e604-named-class-merged-away.md)
 - [B605: a mask's range is read in imported codes that are also the import's thresholds](bug-b605-mask-whose-codes-are-its-thresholds.md)
+- [F601: a legend of other classes hid that a name had moved](bug-f601-a-moved-name-under-a-partial-legend.md)
+- [F602: sites from a workbook took memory for all its other sheets](bug-f602-other-sheets-in-memory.md)
+- [F603: a legend no longer gives two products a trend of a class that one lacks](bug-f603-two-products-and-an-absent-class.md)
+- [F604: a time in a workbook with macros was read as a coordinate](bug-f604-times-in-a-workbook-with-macros.md)
