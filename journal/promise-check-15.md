@@ -81,3 +81,20 @@ The known G20, J61, K109, R310, S425 and V75 were not tried again. Fixes after e
 - **Frozen workers.** With 188 or 189 of 190 frozen, the slowest job took 21 to 50 s in all nine tries, and the median about 0.5 s. With 189 killed, it took 1 s. That is within the minute, but not by much.
   Those jobs said "A task of this job does not reach the idle workers", like the two of over a minute in [the last check](promise-check-14.md#leads). The task is sent again after `longest_wait_beside_idle_workers`, 10 s. We did not trace where it went.
 - The ceiling on memory refuses only blocks of 1 MiB or more, so any other loop that keeps small ones without asking its meter is like H603. Our other costly requests showed none, but several were cancelled after 30 s.
+
+## Repeated on 3cfb5f5d
+
+A tester who wrote none of the code ran six of the runs once more, with the same scripts, on 8 cores. The machine's load was 36 at the start and 73 at the end.
+**No run objected, and none showed a loss or a wrong answer.**
+
+| Seed | Run | Figures |
+|--:|---|---|
+| 16901 | Load under 29 faults: a folder, 5 control nodes, moved clocks | 10,697 calls, 363 jobs and 11 rehearsals. 1,774 results and 449 refusals were judged. The longest job took 33.6 s, and the slowest healing 5 s. |
+| 16902 | Memory (23, 33) | At most 753 MiB on a worker. A control node took 429, against 221 before; we did not trace that. Of 28 costly jobs, 11 were done, 8 failed and 9 were still pending. |
+| 16903 | Upgrade from 7bab56d9, with SIGKILL and an old disk | 264 jobs were done and 16 cancelled. The 14 that were pending in it ended after 3.9 s. |
+| 16904 | Expiry (18, 28) | 66 jobs under 26 jumps of the clocks. Results lived 22.5 to 34.8 s. All 44 restores worked. |
+| 16905 | Queries without the bucket (32) | 1,496 were right. 71 got 503, and the script excused them, as it does new picks from a large set. |
+| 16906 | Shares (25, 33) | The small jobs' p99 was 0.31 s at rest, 0.28 s beside a flood of jobs, and 0.50 s beside one of queries. |
+
+- Promise 25 passed for jobs, at 1.6 times, but from a slower rest than before. A visitor's p99 rose from 0.08 to 0.19 s, or 2.4 times, which the script does not judge. **H8 is not shown to be mended.**
+- The other verdicts stand for the rows that these runs try. Not run: faults on a bucket other than an outage, queries without a folder, 190 workers, the cases of H602 and H605, the spoiled answers, and commits after 3cfb5f5d.
