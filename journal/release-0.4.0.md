@@ -15,6 +15,10 @@ dda4a1bf was cloned into a root that debootstrap made, with a warm compiler cach
 
 The second try used `pivot_root`, and no real maps either. `./dev demo` passed on ed9fc3b1. `./dev test` then lacked git, which it now installs, and passed all 20 stages on 7f85ee80. It skipped the tests that need the real maps, and Helm's.
 
+## Failures of the whole suite
+
+CI failed once on 94b69b80, for [T601](bug-t601-a-folder-left-by-an-interrupt.md). Of the later runs, one failed because the changelog lacked a blank line before a heading, which broke the manual's site.
+
 ## Fixes that were not shipped at first
 
 They were ready too late for the whole suite and for a tester.
