@@ -29,6 +29,12 @@ if(PATCHCENSUS_SANITIZE)
   add_link_options(-fsanitize=${PATCHCENSUS_SANITIZE})
 endif()
 
+# mold links the program in a fraction of a second, where the default linker takes seven.
+find_program(MOLD ld.mold)
+if(MOLD AND NOT CMAKE_CROSSCOMPILING)
+  add_link_options(-fuse-ld=mold)
+endif()
+
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CMAKE_COMMAND} -E env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR}

@@ -1,4 +1,4 @@
-"""Runs clang-tidy over src/ in parallel:  tools/tidy.py BUILD_FOLDER JOBS
+"""Runs clang-tidy over src/ in parallel:  tools/tidy.py BUILD_FOLDER JOBS [FILE...]
 
 A file takes seconds, nearly all spent in library headers. So files with the same flags are first
 checked in batches, each as one translation unit. A file to which a batch objects is then checked
@@ -39,6 +39,19 @@ class Unit:
         for file in sorted(files_reached_from(self.file, {RULES})):
             digest.update(file.read_bytes())
         self.stamp = build / "tidy" / digest.hexdigest()
+
+
+def one_for_each_file(entries):
+    """The build compiles most files in groups, each of which only includes its members."""
+    for entry in entries:
+        group = Path(entry["file"])
+        if group.parent.name != "together":
+            yield entry
+            continue
+        flags = entry["command"][: entry["command"].index(" -o ")]
+        for name in re.findall(r'#include "(.+\.cpp)"', group.read_text()):
+            if (SRC / name).is_file():
+                yield {"file": SRC / name, "command": f"{flags} -o {name}"}
 
 
 def batches_of(units):
@@ -89,7 +102,9 @@ def main():
     build, jobs = Path(sys.argv[1]), int(sys.argv[2])
     (build / "tidy").mkdir(exist_ok=True)
     entries = json.loads((build / "compile_commands.json").read_text())
-    units = [Unit(entry, build) for entry in entries if Path(entry["file"]).resolve().is_relative_to(SRC)]
+    wanted = [Path(name).resolve() for name in sys.argv[3:]] or [SRC]
+    units = [Unit(entry, build) for entry in one_for_each_file(entries)
+             if any(map(Path(entry["file"]).resolve().is_relative_to, wanted))]
     with ThreadPoolExecutor(jobs) as pool:
         list(pool.map(check_together, batches_of(unchecked(units))))
         failed = list(pool.map(passes_alone, unchecked(units))).count(False)

@@ -30,6 +30,7 @@ requirements:
     - sysroot_${{ target_platform }} 2.34.*
     - ccache
     - cmake
+    - python
     - ninja
     - pkg-config
   host:
