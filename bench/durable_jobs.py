@@ -24,7 +24,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import harness
-from far_bucket import DOLLARS_A_MILLION, PAGE, FarBucket
+from far_bucket import CLOUD, DOLLARS_A_MILLION, PAGE, FarBucket
 
 SIDE = 4096
 SECONDS_A_MONTH = 30 * 86400
@@ -114,10 +114,10 @@ class Bench:
               f"{(self.cluster.cpu_seconds() - cores) / seconds:.2f} cores; in {seconds} s: {counts}")
 
     def tail(self) -> None:
-        self.bucket.has_tail.value = True
+        self.bucket.set(**CLOUD)
         self.load(10, seconds=5)
         self.report("a store of 20 to 100 ms, with 1% at 1 to 2 s", self.load(10, 2 * self.options.seconds))
-        self.bucket.has_tail.value = False
+        self.bucket.set_delay(0.02)
 
     def pids_of_leader(self) -> list[int]:
         addresses = loads((self.cluster.folder / "config/control-0.json").read_text())["control"]

@@ -9,7 +9,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import observatory_report as report
-from far_bucket import FarBucket
+from far_bucket import FarBucket, bytes_of
 from harness import PROGRAM
 from observatory_check import Checker, choose_sample
 from observatory_cluster import Programs, local_cluster, run
@@ -44,9 +44,9 @@ def main() -> None:
         with ThreadPoolExecutor(6) as pool:
             list(pool.map(lambda number: run(arguments.program, "regions", "add", f"farms{number}", farms, env=cluster.env()), range(arguments.sets)))
         target = Target(country, cluster.servers, {"portal": cluster.token}, has_queries=True)
-        bucket.bytes_sent.value = 0
+        mark = bucket.mark()
         outcomes = Load(target, questions, choose_sample(questions, 5, askers.dice), 1).run()
-        print(f"The store sent {bucket.bytes_sent.value / 1e6:.0f} MB, with the warm-up.")
+        print(f"The store sent {bytes_of(bucket.calls(mark)) / 1e6:.0f} MB, with the warm-up.")
         print(Checker(programs, askers, Path(folder), Path(folder, "imported")).check(questions, outcomes, 5))
     for kind in sorted({question.kind for question in questions}):
         asked = [pair for pair in zip(questions, outcomes, strict=True) if pair[0].due >= 0 and pair[0].kind == kind]

@@ -120,8 +120,8 @@ class Cluster:
             time.sleep(0.5)
 
     @contextlib.contextmanager
-    def tokens_for(self, accounts: Sequence[str]) -> Iterator[dict[str, str]]:
-        requests = (("/v1/tokens", {"user": account, "role": "analyst"}) for account in accounts)
+    def tokens_for(self, accounts: Sequence[str], role: str = "analyst") -> Iterator[dict[str, str]]:
+        requests = (("/v1/tokens", {"user": account, "role": role}) for account in accounts)
         made = list(map(json.loads, self.in_parallel("POST", requests)))
         try:
             yield {account: each["token"] for account, each in zip(accounts, made, strict=True)}

@@ -22,6 +22,7 @@ class Reply(NamedTuple):
     status: int
     size: int
     body: bytes  # Empty unless it was wanted, or tells of an error.
+    head: bytes
 
 
 def without_chunks(body: bytearray) -> bytes | None:
@@ -101,7 +102,7 @@ class Connection(Peer):
         if b"\r\nconnection: close" in self.head.lower():
             self.transport.close()
         if not self.reply.done():
-            self.reply.set_result(Reply(int(self.head[9:12]), self.size, decoded(self.head, body)))
+            self.reply.set_result(Reply(int(self.head[9:12]), self.size, decoded(self.head, body), self.head))
 
     def connection_lost(self, exc: Exception | None) -> None:
         if hasattr(self, "reply") and not self.reply.done():
@@ -111,11 +112,11 @@ class Connection(Peer):
 class Connections:
     """To one node. A request that finds none free opens another."""
 
-    def __init__(self, server: str, most: int) -> None:
+    def __init__(self, server: str, most: int, connect_seconds: float | None = None) -> None:
         address = urllib.parse.urlsplit(server)
         if address.scheme != "http":
             raise SystemExit(f"{server} is not plain HTTP, which this benchmark needs.")
-        self.address = address
+        self.address, self.connect_seconds = address, connect_seconds
         self.free: list[Connection] = []
         self.room = asyncio.Semaphore(most)
 
@@ -138,7 +139,7 @@ class Connections:
 
     async def _connect(self) -> Connection:
         host, port = str(self.address.hostname), self.address.port or 80
-        return (await asyncio.get_running_loop().create_connection(Connection, host, port))[1]
+        return (await asyncio.wait_for(asyncio.get_running_loop().create_connection(Connection, host, port), self.connect_seconds))[1]
 
     def close(self) -> None:
         while self.free:

@@ -25,7 +25,7 @@ from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
-from far_bucket import FarBucket
+from far_bucket import FarBucket, bytes_of
 from harness import Client, LocalCluster, patchcensus
 
 STEPS = ("steady", "empty", "half", "growth", "collection")
@@ -52,7 +52,7 @@ class Rehearsal:
 
     def observatory(self, mode: str, meanwhile: Callable[[], object] = str) -> None:
         self.seed += 1
-        options, at_first, sent = self.options, self.files(), self.bucket.bytes_sent.value
+        options, at_first, mark = self.options, self.files(), self.bucket.mark()
         words = [mode, "--side", options.side, "--years", options.years, "--rate", options.rate, "--seconds", options.seconds,
                  "--seed", self.seed, "--settle", 0, "--warm-up", 0, "--senders", 1, "--check", 1, "--patience", 10]
         self.bucket.take_counts()
@@ -66,7 +66,7 @@ class Rehearsal:
         for task in tasks:
             task.result()
         at_last = self.files()
-        print(f"Fetched: {(self.bucket.bytes_sent.value - sent) / 1e6:.0f} MB in {self.bucket.take_counts()['GET']} reads")
+        print(f"Fetched: {bytes_of(self.bucket.calls(mark)) / 1e6:.0f} MB in {self.bucket.take_counts()['GET']} reads")
         print("Added, MB:", by_kind(seen | at_last, at_first), "| evicted:", by_kind(seen, at_last), "| held:", by_kind(at_last, {}))
 
     def kill(self, workers: Sequence[str]) -> None:
@@ -139,7 +139,7 @@ def main() -> None:
         rehearsal = Rehearsal(cluster, bucket, options)
         rehearsal.observatory("prepare")
         rehearsal.settle()
-        bucket.further_seconds.value = options.delay
+        bucket.set_delay(options.delay)
         for step in options.steps:
             print(f"\n== {step}", flush=True)
             getattr(rehearsal, step)()
