@@ -225,11 +225,12 @@ class Client:
         reclass: Mapping[Any, int | None] | str | None = None,
         nodata: float | str | None = None,
         fill: float | str | list[float] | None = None,
+        tile_nodata: str | None = None,
         overwrite: bool = False,
         progress: bool | None = None,
     ) -> None:
         """As `patchcensus.update_map`, with the names of the cluster's maps. It needs the program."""
-        flags = {"from": old, "name": new, "overwrite": overwrite or None}
+        flags = {"from": old, "name": new, "tile_nodata": tile_nodata, "overwrite": overwrite or None}
         import_corrections(flags, tiles, edits, reclass, nodata, fill, progress, self._environment())
 
     def delete_map(self, name: str) -> None:

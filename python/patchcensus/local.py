@@ -165,14 +165,15 @@ def update_map(
     reclass: Mapping[Any, int | None] | str | None = None,
     nodata: float | str | None = None,
     fill: float | str | list[float] | None = None,
+    tile_nodata: str | None = None,
     progress: bool | None = None,
 ) -> None:
     """Imports `old` into the folder `new`, with some cells replaced by `tiles`, and then by `edits`.
 
     A tile is a path, a rasterio dataset or a DataArray on the old map's grid. `reclass` and `fill` are for the tiles,
-    and `nodata` is for those that are arrays.
+    and `nodata` is for those that are arrays. `tile_nodata` says whether to "keep" or "erase" the old cells beneath a tile's no-data.
     """
-    import_corrections({"from": old, "to": new}, tiles, edits, reclass, nodata, fill, progress, {})
+    import_corrections({"from": old, "to": new, "tile_nodata": tile_nodata}, tiles, edits, reclass, nodata, fill, progress, {})
 
 
 def import_corrections(

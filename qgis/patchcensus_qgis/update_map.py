@@ -4,6 +4,7 @@ from typing import Any
 from qgis.core import (
     QgsProcessing,
     QgsProcessingException,
+    QgsProcessingParameterEnum,
     QgsProcessingParameterFolderDestination,
     QgsProcessingParameterMultipleLayers,
 )
@@ -26,6 +27,8 @@ class UpdateMap(Algorithm):
         self.options = [OPTIONS["edits"], OPTIONS["reclass"]]
         for option in self.options:
             self.addParameter(parameter_for(option, is_common=True))
+        choices = ["Ask", "Keep the old cells", "Erase the old cells"]
+        self.addParameter(QgsProcessingParameterEnum("TILE_NODATA", "Where a tile has no data", choices, defaultValue=0))
         self.addParameter(QgsProcessingParameterFolderDestination("OUTPUT", "New map"))
 
     def prepareAlgorithm(self, parameters: Any, context: Any, feedback: Any) -> bool:
@@ -48,6 +51,7 @@ class UpdateMap(Algorithm):
         if set(own_flags) - {"--band=1"}:
             raise QgsProcessingException("The old map is read as its file has it; export that band as a GeoTIFF first.")
         flags = [flag for each in [*self.options, FILL] for flag in flags_for(each, self, parameters, context)]
+        flags += [[], ["--tile-nodata=keep"], ["--tile-nodata=erase"]][self.parameterAsEnum(parameters, "TILE_NODATA", context)]
         check_all_are_offered(self, parameters)
         tiles = [self.file_of_tile(layer) for layer in self.parameterAsLayerList(parameters, "TILES", context)]
         folder = self.parameterAsFileOutput(parameters, "OUTPUT", context)

@@ -43,13 +43,15 @@ import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fil
   invisible(to)
 }
 
-update_map <- function(x, to, tiles = NULL, edits = NULL, reclass = NULL, fill = NULL, overwrite = FALSE) {
+update_map <- function(x, to, tiles = NULL, edits = NULL, reclass = NULL, fill = NULL, overwrite = FALSE,
+                       tile_nodata = NULL) {
   folder <- tempfile("patchcensus-")
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
   is_remote <- inherits(x, "cluster_map")
   if (inherits(to, "cluster_map")) to <- to$name
   places <- if (is_remote) list(from = x$name, name = to) else list(from = path.expand(x), to = path.expand(to))
+  places$tile_nodata <- tile_nodata
   words <- c("import", flags_of(c(places, with_changes_as_files(list(edits = edits, fill = fill), folder))),
              "--job", to_json(request_of(list(reclass = reclass))), if (overwrite) "--overwrite",
              if (!is.null(tiles)) series_words(layers_of(tiles), folder, NULL))

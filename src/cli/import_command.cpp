@@ -20,6 +20,7 @@ struct ImportOptions : RasterToImport {
   MapTarget target;
   std::vector<std::string> further_tiles;
   std::string edits;
+  std::string tile_nodata;
   bool upload = false;
   bool for_regions = false;
   int threads = 1;
@@ -73,8 +74,8 @@ Result<> import_corrected(const ImportOptions& options) {
     if (const PackedMap* imported = old_map->imported()) {
       known.classes = {imported->manifest().classes.begin(), imported->manifest().classes.end()};
     }
-    TRY_ASSIGN(auto corrections,
-               as_bad_input(open_corrections(tiles, reclass, options.edits, known)));
+    TRY_ASSIGN(auto corrections, as_bad_input(open_corrections(tiles, reclass, options.edits,
+                                                               options.tile_nodata, known)));
     return import_to_folder(*corrected(old_map, std::move(corrections)), options.folder,
                             options.threads, options.for_regions);
   }
@@ -82,8 +83,8 @@ Result<> import_corrected(const ImportOptions& options) {
   TRY_ASSIGN(const auto client, connect_to_cluster());
   TRY_ASSIGN(const Json old_map, client->ask({.path = "/v1/maps/" + options.target.from}));
   TRY_ASSIGN(const OldMap grid, grid_of_map(*client, old_map));
-  TRY_ASSIGN(const auto corrections,
-             as_bad_input(open_corrections(tiles, reclass, options.edits, grid)));
+  TRY_ASSIGN(const auto corrections, as_bad_input(open_corrections(tiles, reclass, options.edits,
+                                                                   options.tile_nodata, grid)));
   MapTarget target = options.target;
   target.from_version = old_map.value("version", "");
   return import_by_upload(*client, *corrections, target, options.threads);
@@ -151,6 +152,11 @@ void add_import_command(CLI::App& app) {
       ->type_name("NAME|FOLDER");
   command.add_option("--edits", options->edits, "Shapes with a class, as for a job")
       ->type_name("FILE")
+      ->needs("--from");
+  command
+      .add_option("--tile-nodata", options->tile_nodata,
+                  "Whether a tile's no-data keeps the old map's cells, or erases them")
+      ->check(CLI::IsMember({"keep", "erase"}))
       ->needs("--from");
   command.add_option("--to", options->folder, "A new folder, which `run` can then read")
       ->type_name("FOLDER");

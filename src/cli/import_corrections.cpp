@@ -82,12 +82,15 @@ Result<CorrectedTile> open_tile(RasterArgument raster, const Reclass& reclass, c
 Result<std::shared_ptr<const CellSource>> open_corrections(std::span<const RasterArgument> tiles,
                                                            const Reclass& reclass,
                                                            const std::string& edits,
+                                                           const std::string& tile_nodata,
                                                            const OldMap& old_map) {
   std::vector<CorrectedTile> opened;
   for (const RasterArgument& tile : tiles) {
     TRY_ASSIGN(opened.emplace_back(), open_tile(tile, reclass, old_map));
   }
-  auto of_tiles = corrections_from(old_map, old_map.classes, std::move(opened));
+  const Code told = tile_nodata == "keep" ? unchanged_code : no_data;
+  auto of_tiles = corrections_from(old_map, old_map.classes, std::move(opened),
+                                   tile_nodata.empty() ? unconfirmed_gap_code : told);
   if (edits.empty()) return of_tiles;
   GivenChanges given;
   TRY_ASSIGN(given.edits, shapes_from_file(edits, ShapeUse::edits));
@@ -100,7 +103,9 @@ Result<std::shared_ptr<const CellSource>> open_corrections(std::span<const Raste
   TRY(check_codes_of_edits(classes_of_edits(given), confirming, {old_map, classes}));
   TRY_ASSIGN(PlacedChanges placed, place_changes(std::move(given), old_map));
   TRY_ASSIGN(IndexedChanges ready, indexed(std::move(placed), old_map));
-  if (ready.classes.contains(unchanged_code)) return corrections_hold_unchanged_code();
+  if (ready.classes.contains(unchanged_code) || ready.classes.contains(unconfirmed_gap_code)) {
+    return corrections_hold_reserved_code();
+  }
   return edited(std::move(of_tiles), std::make_shared<IndexedChanges>(std::move(ready)), {});
 }
 

@@ -12,10 +12,11 @@ struct OldMap : MapInfo {
   std::set<Code> classes;  // Empty unless it is an imported map.
 };
 
-// `reclass` is for the tiles. `edits` is a file's name, or empty.
+// `reclass` is for the tiles. `edits` is a file's name, or empty. So is `tile_nodata`, unless it is
+// "keep" or "erase".
 [[nodiscard]] Result<std::shared_ptr<const CellSource>> open_corrections(
     std::span<const RasterArgument> tiles, const Reclass& reclass, const std::string& edits,
-    const OldMap& old_map);
+    const std::string& tile_nodata, const OldMap& old_map);
 
 // Where the cells of a cluster's map lie. `document` is what GET /v1/maps/NAME gave.
 [[nodiscard]] Result<OldMap> grid_of_map(ApiClient& client, const Json& document);

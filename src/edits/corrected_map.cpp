@@ -3,19 +3,51 @@
 #include "grid/class_names.h"
 #include "grid/free_byte.h"
 #include "grid/known_legends.h"
-#include "grid/paste.h"
 #include "grid/unrecorded.h"
 #include "packed/revision.h"
 
 namespace patchcensus {
 namespace {
 
+// Gives `cells` the codes of `top`, which lies within them, but for the code `clear`.
+Result<> cover(Cells& cells, const Cells& top, Code clear) {
+  const Rect& rect = top.rect();
+  const auto in_use = bytes_in_use(top, rect);
+  for (size_t from = 0; from < in_use.size(); ++from) {
+    if (!in_use[from] || top.palette[from] == clear) continue;
+    TRY_ASSIGN(const uint8_t to, claim_byte(top.palette[from], cells, {}));
+    for (int64_t row = rect.row; row < rect.end_row(); ++row) {
+      uint8_t* const own = cells.at(rect.col, row);
+      std::transform(own, own + rect.cols, top.at(rect.col, row), own,
+                     [=](uint8_t below, uint8_t above) { return above == from ? to : below; });
+    }
+  }
+  return {};
+}
+
+Result<> check_erases_nothing(const Cells& old_cells, const Cells& changes) {
+  const Rect& rect = changes.rect();
+  for (uint64_t i = 0; i < rect.cell_count(); ++i) {
+    if (changes.palette[changes.data()[i]] != unconfirmed_gap_code ||
+        old_cells.palette[old_cells.data()[i]] == no_data) {
+      continue;
+    }
+    return fail(Problem::bad_input,
+                "A tile has no-data where the old map has data, as in column {}, row {}; give "
+                "--tile-nodata keep to leave such cells as they are, or --tile-nodata erase to "
+                "make them no-data.",
+                rect.col + i % rect.cols, rect.row + i / rect.cols);
+  }
+  return {};
+}
+
 class Corrections final : public CellSource {
  public:
-  Corrections(MapInfo map, std::set<Code> classes, std::vector<CorrectedTile> tiles)
+  Corrections(MapInfo map, std::set<Code> classes, std::vector<CorrectedTile> tiles, Code gap)
       : info_(std::move(map)),
         classes_(std::move(classes)),
         tiles_(std::move(tiles)),
+        gap_(gap),
         recoding_(parse_reclass(info_.recoding.rules).value_or(Reclass())) {}
 
   [[nodiscard]] const MapInfo& info() const override { return info_; }
@@ -32,11 +64,10 @@ class Corrections final : public CellSource {
   }
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
-    Paste paste(rect, cells);
+    cells.reset(rect);
+    cells.palette.fill(unchanged_code);
+    cells.fill(rect, 0);
     Cells piece;
-    piece.reset(rect);
-    piece.palette.fill(unchanged_code);
-    TRY(paste.add(piece));
     for (const auto& [tile, place, confirmed] : tiles_) {
       const Rect part = intersect(place, rect);
       if (part.empty()) continue;
@@ -48,7 +79,8 @@ class Corrections final : public CellSource {
         if (const Code code = piece.palette[byte++]; is_used)
           TRY(check_class(code, confirmed, conflicts, new_classes));
       }
-      TRY(paste.add(piece));
+      std::ranges::replace(piece.palette, no_data, gap_);
+      TRY(cover(cells, piece, unchanged_code));
     }
     return {};
   }
@@ -58,7 +90,7 @@ class Corrections final : public CellSource {
   [[nodiscard]] Result<> check_class(Code code, const std::set<Code>& confirmed,
                                      const std::map<Code, std::string>& conflicts,
                                      int& new_classes) const {
-    if (code == unchanged_code) return corrections_hold_unchanged_code();
+    if (code <= unconfirmed_gap_code) return corrections_hold_reserved_code();
     if (!is_class(code) || confirmed.contains(code)) return {};
     if (reclassed(recoding_, code) != code) {
       return fail(Problem::bad_input,
@@ -116,6 +148,7 @@ class Corrections final : public CellSource {
   MapInfo info_;
   std::set<Code> classes_;
   std::vector<CorrectedTile> tiles_;
+  Code gap_;
   Reclass recoding_;
 };
 
@@ -144,7 +177,9 @@ class CorrectedMap final : public Revision {
   }
   [[nodiscard]] std::optional<Code> uniform_code(const Rect& rect) const override {
     const auto code = corrections_->uniform_code(rect);
-    return code == unchanged_code ? old_->uniform_code(rect) : code;
+    if (code != unconfirmed_gap_code)
+      return code == unchanged_code ? old_->uniform_code(rect) : code;
+    return old_->uniform_code(rect) == no_data ? std::optional(no_data) : std::nullopt;
   }
 
   [[nodiscard]] Result<> read(const Rect& rect, Cells& cells) const override {
@@ -152,14 +187,9 @@ class CorrectedMap final : public Revision {
     if (is_unchanged(rect)) return {};
     Cells changes;
     TRY(corrections_->read(rect, changes));
-    const auto in_use = bytes_in_use(changes, rect);
-    for (size_t from = 0; from < in_use.size(); ++from) {
-      if (!in_use[from] || changes.palette[from] == unchanged_code) continue;
-      TRY_ASSIGN(const uint8_t to, claim_byte(changes.palette[from], cells, {}));
-      std::transform(cells.data(), cells.data() + rect.cell_count(), changes.data(), cells.data(),
-                     [=](uint8_t own, uint8_t change) { return change == from ? to : own; });
-    }
-    return {};
+    TRY(check_erases_nothing(cells, changes));
+    std::ranges::replace(changes.palette, unconfirmed_gap_code, no_data);
+    return cover(cells, changes, unchanged_code);
   }
 
  private:
@@ -175,14 +205,15 @@ std::shared_ptr<const CellSource> corrected(std::shared_ptr<const CellSource> ol
 }
 
 std::shared_ptr<const CellSource> corrections_from(MapInfo map, std::set<Code> classes,
-                                                   std::vector<CorrectedTile> tiles) {
-  return std::make_shared<Corrections>(std::move(map), std::move(classes), std::move(tiles));
+                                                   std::vector<CorrectedTile> tiles, Code gap) {
+  return std::make_shared<Corrections>(std::move(map), std::move(classes), std::move(tiles), gap);
 }
 
-tl::unexpected<Error> corrections_hold_unchanged_code() {
-  return fail(Problem::bad_input,
-              "A correction cannot have the class {}; choose another, or name it with --nodata.",
-              unchanged_code);
+tl::unexpected<Error> corrections_hold_reserved_code() {
+  return fail(
+      Problem::bad_input,
+      "A correction cannot have the class {} or {}; choose another, or name it with --nodata.",
+      unchanged_code, unconfirmed_gap_code);
 }
 
 }  // namespace patchcensus

@@ -10,6 +10,9 @@ namespace patchcensus {
 
 inline constexpr Code unchanged_code = min_code;
 
+// No-data that must erase nothing. Reading fails if the old map has data there.
+inline constexpr Code unconfirmed_gap_code = min_code + 1;
+
 [[nodiscard]] std::shared_ptr<const CellSource> corrected(
     std::shared_ptr<const CellSource> old_map, std::shared_ptr<const CellSource> corrections);
 
@@ -19,14 +22,15 @@ struct CorrectedTile {
   std::set<Code> confirmed;  // The classes that the user's rules for this tile make.
 };
 
-// Each tile replaces all its cells, with its no-data too. A later one covers an earlier one.
-// `classes` are the old map's, if they are known. Reading refuses a tile that may be coded
-// otherwise: one with a class that is new to the map, that the map's import has or may have
-// replaced, or that has another name in the tile.
+// A later tile covers an earlier one. `gap` is what a tile's no-data becomes: no_data, or one of
+// the two codes above. `classes` are the old map's, if they are known. Reading refuses a tile that
+// may be coded otherwise: one with a class that is new to the map, that the map's import has or may
+// have replaced, or that has another name in the tile.
 [[nodiscard]] std::shared_ptr<const CellSource> corrections_from(MapInfo map,
                                                                  std::set<Code> classes,
-                                                                 std::vector<CorrectedTile> tiles);
+                                                                 std::vector<CorrectedTile> tiles,
+                                                                 Code gap);
 
-[[nodiscard]] tl::unexpected<Error> corrections_hold_unchanged_code();
+[[nodiscard]] tl::unexpected<Error> corrections_hold_reserved_code();
 
 }  // namespace patchcensus

@@ -106,8 +106,8 @@ def test_the_same_cells_have_data_in_every_role(any_cli, trouble):
     kept = cli.census("land.tif", "land.tif", "--mask", it, verb="change")["transitions"]
     assert {each["to"]: each["cells"] for each in kept if each["cells"] and each["to"] is not None} == right
     cli("import", save("old.tif", LAND.T), "--to", "old")
-    cli("import", it, "--from", "old", "--to", "new")
-    cli("import", save("clean.tif", with_gap(9, "uint8"), 9), "--from", "old", "--to", "expected")
+    cli("import", it, "--from", "old", "--to", "new", "--tile-nodata=erase")
+    cli("import", save("clean.tif", with_gap(9, "uint8"), 9), "--from", "old", "--to", "expected", "--tile-nodata=erase")
     assert cells_by_class(cli, "new") == cells_by_class(cli, "expected") != counts(LAND)
 
 

@@ -180,7 +180,7 @@ def test_a_new_map_is_an_old_one_with_corrected_tiles_and_edits(cluster, cli, fo
     cells[:30, :30], cells[5:9, 8300:8310] = 200, 7
     alerts = save_shapes("alerts.geojson", "land.tif", [box(0, 0, 30, 30, code="nodata"), box(8300, 5, 10, 4, code=7)])
     expected = cli.census(save("corrected.tif", cells, nodata=200))
-    corrections = "import", "west.tif", "east.tif", "--edits", alerts, "--from", "old"
+    corrections = "import", "west.tif", "east.tif", "--edits", alerts, "--from", "old", "--tile-nodata=erase"
 
     cli("import", "land.tif", "--to", "old")
     cli(*corrections, "--to", "new")

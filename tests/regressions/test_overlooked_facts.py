@@ -118,7 +118,7 @@ def test_e53_an_older_item_shows_through_the_no_data_of_a_newer_one(program, nod
     holed = np.where(LAND == 1, 255, LAND).astype("uint8")
     tiles = [write_map(here(name), cells, nodata=nodata) for name, cells in (("old.tif", np.full_like(LAND, 7)), ("new.tif", holed))]
     items = json.loads(Path(as_stac(tiles)).read_text())
-    items["features"][1]["properties"]["datetime"] = "2022-01-01T00:00:00Z"
+    items["features"][1]["properties"]["datetime"] = "2021-01-01T12:00:00Z"
     Path("items.json").write_text(json.dumps(items | {"features": items["features"][::-1]}))
     assert cells_by_class(program.census("items.json", *([] if nodata else ["--fill=none"]))) == counts_of(np.where(holed == nodata, 7, holed))
 

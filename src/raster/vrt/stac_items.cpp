@@ -56,6 +56,29 @@ std::string item_left_out(const std::string& collection, const std::set<std::str
   return "";
 }
 
+std::set<std::string> dates_of_items(const std::string& collection,
+                                     const std::set<std::string>& skipped, std::string filters) {
+  filters = ',' + filters + ',';
+  const auto passes = [&](const std::string& key, const Json& value) {
+    return filters.find(',' + key + '=') == filters.npos ||
+           (value.is_string() &&
+            filters.find(fmt::format(",{}={},", key, value.get<std::string>())) != filters.npos);
+  };
+  const Json root = parse_items(collection);
+  std::set<std::string> dates;
+  for (const Json& item : member_of(root, "features")) {
+    const Json& start = member_of(member_of(item, "properties"), "start_datetime");
+    const Json& date =
+        start.is_string() ? start : member_of(member_of(item, "properties"), "datetime");
+    if (date.is_string() && passes("collection", member_of(item, "collection")) &&
+        std::ranges::any_of(names_of_maps(item, skipped),
+                            [&](const std::string& name) { return passes("asset", name); })) {
+      dates.insert(date.get<std::string>().substr(0, 10));
+    }
+  }
+  return dates;
+}
+
 std::string moved_apart(const std::string& collection, const std::set<std::string>& skipped,
                         size_t tiles_found) {
   Json root = parse_items(collection);

@@ -12,6 +12,12 @@ namespace patchcensus {
 [[nodiscard]] std::string item_left_out(const std::string& collection,
                                         const std::set<std::string>& skipped);
 
+// The days on which the items' maps begin. `filters` are those in GDAL's name of a subdataset, such
+// as "collection=cover,asset=map".
+[[nodiscard]] std::set<std::string> dates_of_items(const std::string& collection,
+                                                   const std::set<std::string>& skipped,
+                                                   std::string filters);
+
 // Older versions of GDAL drop an item that newer ones cover, even if those have cells of no-data.
 // So this gives the same items in places where none covers another, for GDAL to list their tiles.
 // Empty if the `tiles_found` leave no item out.
