@@ -214,7 +214,7 @@ def test_a_tile_in_the_codes_from_before_the_import_is_refused(cluster, cli, tmp
     assert refused.returncode == 2 and words in refused.stderr
 
     cli("import", tile, *options, *(["--fill", "none"] if "--group" in options else []), "--to", tmp_path / "tile")
-    cluster.run("import", tmp_path / "tile", "--from", "coded", "--name", "coded", "--overwrite")
+    cluster.run("import", tmp_path / "tile", "--from", "coded", "--name", "coded", "--overwrite", "--tile-nodata=erase")
     assert both_ways(cluster, "coded")["landscape"] == expected
 
 

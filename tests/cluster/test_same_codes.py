@@ -227,7 +227,7 @@ def test_u110_so_do_the_tiles_of_a_vrt(cluster):
     ("holed.tif --from plain --reclass 9=48", "declares 48 as no-data", "--nodata none"),
     ("--edits clear.geojson --from grouped", "turned any 12 into 2", "--reclass 12=12"),
     ("--edits clear.geojson --from plain --reclass 12=23", "only to tiles", "land.tif"),
-    ("--edits clear.geojson --from plain --fill 48", "only to tiles", "land.tif"),
+    ("--edits clear.geojson --from plain --fill 48", "only to tiles", "land.tif --tile-nodata erase"),
 ])
 def test_a_correction_in_other_codes_is_not_stored(cluster, tmp_path, correction, words, remedy):
     for target in ["--to", tmp_path / "new"], ["--name", "new"]:

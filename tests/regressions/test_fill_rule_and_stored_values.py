@@ -105,7 +105,7 @@ def test_i208_a_corrected_tile_may_erase_all_its_cells(cli, kept):
     cells = land([1, 2, 3]).astype("uint8")
     cli("import", write_map("old.tif", cells, nodata=255), "--to", "old")
     cells[kept:50, :50] = 255
-    cli("import", "--from", "old", write_map("tile.tif", cells[:50, :50].copy(), nodata=255), "--to", "new")
+    cli("import", "--from", "old", write_map("tile.tif", cells[:50, :50].copy(), nodata=255), "--to", "new", "--tile-nodata=erase")
     assert cells_by_class(cli.census("new")) == counts_of(cells[cells != 255])
 
 
