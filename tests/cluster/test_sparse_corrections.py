@@ -35,7 +35,7 @@ def cells_of(place, name):
 
 def test_sparse_alerts_do_not_erase_a_map(place):
     alerts = save("alerts.tif", ALERTS, nodata=255)
-    with pytest.raises(patchcensus.Error, match="no-data where the old map has data.*keep.*erase"):
+    with pytest.raises(patchcensus.Error, match=r"no-data where the old map has data.*keep.*erase"):
         place.update_map("old", "asked", alerts)
     place.update_map("old", "erased", alerts, tile_nodata="erase")
     assert cells_of(place, "erased") == {30: 22}
