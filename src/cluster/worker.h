@@ -116,27 +116,14 @@ class Worker final : public EngineListener {
   };
   using Holdings = std::list<Held>;
 
+  // worker.cpp
   void announce();
   void send_presence(Lane lane);
-  [[nodiscard]] Held* find(const Task& task);
-  [[nodiscard]] bool has_room_for_body(const Held& held) const;
-  void on_direct_task(Lane lane, Task task);
-  [[nodiscard]] bool has_core_for_spare(const Order& order) const;
-  [[nodiscard]] uint32_t load_like(const Order& order) const;
   void hand_back_if(const std::function<bool(const Held&)>& condition);
-  void take(Lane lane, Queue queue, Task task);
-  [[nodiscard]] uint32_t backlog() const;
-  void note_busy_users() const;
   void on_assignment(const Assignment& assignment);
-  void on_decision(const Decision& decision);
-  void on_body(TaskBody& body);
-  void send_heartbeat(Held& held);
-  [[nodiscard]] bool would_be_blamed(const Held& held) const;
-  void note_jobs_computing();
+  void note_busy_users() const;
   void drop_tasks_of_dead_leads();
   void give_back_underpriced_tasks();
-  void update_death_note();
-  void report_crash();
   void plan_tick();
   void tick();
   void carry_on();
@@ -150,27 +137,50 @@ class Worker final : public EngineListener {
     return hung_leaves_.keeps_away(order, runtime_.loop.now());
   }
   [[nodiscard]] bool gives_back_for_hung_reads(const Held& held);
+  void release_if(const std::function<bool(const Held&)>& condition);
+
+  // worker_intake.cpp
+  void on_decision(const Decision& decision);
+  [[nodiscard]] bool has_room_for_body(const Held& held) const;
+  void on_body(TaskBody& body);
+  void on_direct_task(Lane lane, Task task);
+  [[nodiscard]] bool has_core_for_spare(const Order& order) const;
+  [[nodiscard]] uint32_t load_like(const Order& order) const;
+  void take(Lane lane, Queue queue, Task task);
+  [[nodiscard]] Held* find(const Task& task);
+  [[nodiscard]] uint32_t backlog() const;
   [[nodiscard]] bool is_mostly_idle(size_t leaves) const { return 2 * leaves < settings_.cores; }
   [[nodiscard]] HeldLeaves held_leaves() const;
   [[nodiscard]] std::vector<Queue> queues_to_pull(Lane lane, const HeldLeaves& leaves) const;
   void pull_what_we_can();
   void pause_pulling(Queue queue);
-  [[nodiscard]] bool awaits_memory(const Order& order) const;
-  [[nodiscard]] tl::unexpected<Error> on_leaf_stopped(const std::string& job_id, bool has_run_alone,
-                                                      bool has_met_data_limit);
-  void forget_stopped_jobs();
+
+  // worker_reports.cpp
+  [[nodiscard]] bool would_be_blamed(const Held& held) const;
+  void note_jobs_computing();
+  void update_death_note();
+  void report_crash();
+  void send_heartbeat(Held& held);
+  [[nodiscard]] Lane lane_for_answer(const Held& held, size_t size_bytes) const;
+  void report(const Held& held, Result<Product> outcome);
+
+  // worker_leads.cpp
   void start_lead(Held& held);
   [[nodiscard]] std::vector<std::pair<Held*, bool>> leads_and_whether_they_fit();
   bool put_leads_aside();
   void resume_leads();
+
+  // worker_leaves.cpp
+  void start_leaf_if_it_may(Held& held);
   void run_leaf(Held& held);
-  void take_place(LeafPlace& place, const Order& order);
-  void leave_place(LeafPlace& place, const Order& order);
   [[nodiscard]] bool yields_the_store(const Order& order) const;
   void on_store_wait(LeafPlace& place, const Order& order, bool is_waiting);
-  [[nodiscard]] Lane lane_for_answer(const Held& held, size_t size_bytes) const;
-  void report(const Held& held, Result<Product> outcome);
-  void release_if(const std::function<bool(const Held&)>& condition);
+  void take_place(LeafPlace& place, const Order& order);
+  void leave_place(LeafPlace& place, const Order& order);
+  [[nodiscard]] bool awaits_memory(const Order& order) const;
+  [[nodiscard]] tl::unexpected<Error> on_leaf_stopped(const std::string& job_id, bool has_run_alone,
+                                                      bool has_met_data_limit);
+  void forget_stopped_jobs();
 
   Runtime& runtime_;
   WorkerSettings settings_;

@@ -1,0 +1,170 @@
+// How a worker runs a leaf: its turn, its thread, its memory, and its waits for the store.
+#include <spdlog/spdlog.h>
+
+#include "analyses/request_tail.h"
+#include "base/memory_ceiling.h"
+#include "base/working_for.h"
+#include "cluster/worker.h"
+#include "store/store_wait.h"
+
+namespace patchcensus {
+namespace {
+
+constexpr uint32_t most_fetching_leaves_per_core = 8;
+
+// A user's small queries have an account of processor time to themselves. Otherwise the farms of a
+// portal would run at a low priority because of its states.
+std::string payer_of(const Order& order) {
+  return order.urgent && order.form != OrderForm::job ? order.user + "\nsmall" : order.user;
+}
+
+}  // namespace
+
+void Worker::start_leaf_if_it_may(Held& held) {
+  const Order& order = held.task.order;
+  if (awaits_memory(order)) return;
+  if (settings_.is_behind_with_sending()) return;  // We look again at its next heartbeat.
+  if (loader_.holds_back(order, running_leaves_) || yields_the_store(order)) return;
+  if (has_turn(order, running_leaves_, settings_.cores)) run_leaf(held);
+}
+
+void Worker::run_leaf(Held& held) {
+  const auto scope = held.share_scope();
+  const auto task = std::make_shared<const Task>(held.task);
+  const auto place = held.place = std::make_shared<LeafPlace>();
+  take_place(*place, task->order);
+  const uint64_t number = ++leaves_begun_;
+  const Duration limit = held.hangs > 0
+                             ? timing::stuck_limit
+                             : hung_leaves_.on_begin(held.task.order, runtime_.loop.now());
+  const auto has_run_alone = [this, began_alone = running_leaves_.size() == 1, number] {
+    return began_alone && leaves_begun_ == number;
+  };
+  held.watch = std::make_shared<LeafWatch>();
+  const auto work = [this, &workloads = runtime_.workloads, task, place, watch = held.watch,
+                     scope] {
+    const StoreWait::Listener on_wait = [&](bool is_waiting) {
+      MemoryMeter unlimited;
+      const MeteredMemory not_the_tasks(unlimited);
+      runtime_.loop.after(
+          {}, [this, task, place, is_waiting] { on_store_wait(*place, task->order, is_waiting); });
+    };
+    const StoreWait::Listening listening(goes_direct(task->order) && task->order.urgent ? &on_wait
+                                                                                        : nullptr);
+    const WorkingFor working(task->order.job_id);
+    return metered([&] { return workloads.run_leaf(task->order, task->plan, *scope, *watch); });
+  };
+  const auto on_end = [this, place, has_run_alone, number, task, watch = held.watch,
+                       refusals = refusals_by_data_limit()](Result<Product> outcome) {
+    leave_place(*place, task->order);
+    if (!outcome && is_outage(outcome.error())) jobs_awaiting_memory_.insert(task->order.job_id);
+    hung_leaves_.on_life(number);
+    if (outcome) hung_leaves_.on_success();
+    if (outcome) stopped_jobs_.erase(task->order.job_id);
+    if (!outcome && is_short_of_room(outcome.error())) {
+      outcome =
+          on_leaf_stopped(task->order.job_id, has_run_alone(), refusals_by_data_limit() > refusals);
+    }
+    if (outcome && task->order.form != OrderForm::job)
+      loader_.on_query_leaf(Duration(outcome->effort.cpu_microseconds));
+    loader_.on_use(task->order, outcome && outcome->effort.cache_misses > 0);
+    const auto still_held = std::ranges::find(held_, watch, &Held::watch);
+    if (still_held != held_.end()) report(*still_held, std::move(outcome));
+    release_if([&](const Held& other) { return other.watch == watch; });
+    loader_.on_leaves_running(running_leaves_.size());
+  };
+  const auto on_hang = [this, place, number, limit, task] {
+    spdlog::warn("Job {}, region {}: The task seems to hang; check the store.", task->order.job_id,
+                 to_string(task->branch.rect));
+    hung_leaves_.on_hang(number, task->order, limit, runtime_.loop.now());
+    leave_place(*place, task->order);
+    carry_on();
+    loader_.on_leaves_running(running_leaves_.size());
+  };
+  const auto on_revival = [this, place, task, number] {
+    hung_leaves_.on_life(number);
+    take_place(*place, task->order);
+  };
+  held.step = HangWatch::while_wanted(
+      runtime_.steps.offload(payer_of(task->order), work, on_end, on_hang, on_revival));
+  held.step->limit = limit;
+}
+
+// While many small queries wait for the store, large ones would fill the line with whole packs.
+bool Worker::yields_the_store(const Order& order) const {
+  if (!goes_direct(order) || order.urgent || 2 * fetching_leaves_ < settings_.cores) return false;
+  return 4 * std::ranges::count(running_leaves_, false, &Order::urgent) >= settings_.cores;
+}
+
+void Worker::on_store_wait(LeafPlace& place, const Order& order, bool is_waiting) {
+  if (!is_waiting && place.is_fetching) take_place(place, order);
+  if (!is_waiting || !place.running ||
+      fetching_leaves_ >= most_fetching_leaves_per_core * settings_.cores)
+    return;
+  leave_place(place, order);
+  place.is_fetching = true;
+  ++fetching_leaves_;
+  settings_.count_waiting_thread(payer_of(order), 1);
+  carry_on();
+}
+
+void Worker::take_place(LeafPlace& place, const Order& order) {
+  leave_place(place, order);
+  place.running = running_leaves_.insert(running_leaves_.end(), order);
+  loader_.on_leaves_running(running_leaves_.size());
+}
+
+void Worker::leave_place(LeafPlace& place, const Order& order) {
+  if (std::exchange(place.is_fetching, false)) {
+    --fetching_leaves_;
+    settings_.count_waiting_thread(payer_of(order), -1);
+  }
+  const auto leaf = std::exchange(place.running, std::nullopt);
+  if (!leaf) return;
+  if (!is_mostly_idle(running_leaves_.size())) {
+    idle_since_ = runtime_.loop.now();
+    carry_on_after(timing::pull_spare_queue_after);
+  }
+  running_leaves_.erase(*leaf);
+}
+
+// A core's memory has room for one leaf of any size. Large leaves that all start again at once may
+// stop each other for ever, so those of stopped jobs get one place on each core.
+bool Worker::awaits_memory(const Order& order) const {
+  if (jobs_awaiting_memory_.contains(order.job_id)) return true;
+  const auto was_stopped = [&](const Order& each) { return stopped_jobs_.contains(each.job_id); };
+  return was_stopped(order) &&
+         std::ranges::count_if(running_leaves_, was_stopped) >= settings_.cores;
+}
+
+// Returns what to tell its lead. If no other leaf's end would make room for it, this is no queue,
+// and must meet the deadline. That also ends a job for which starting anew does not help.
+tl::unexpected<Error> Worker::on_leaf_stopped(const std::string& job_id, bool has_run_alone,
+                                              bool has_met_data_limit) {
+  StoppedJob& job = stopped_jobs_[job_id];
+  job.when = runtime_.loop.now();
+  drop_idle_changes(/*rounds=*/0);
+  if (put_leads_aside()) return short_of_room();
+  if (has_run_alone) {
+    if (has_met_data_limit) settings_.on_heap_in_pieces();
+    return fail(Problem::unavailable,
+                "The workers have no memory for this job's tasks, though they run no others; add "
+                "workers, or run fewer large jobs at once.");
+  }
+  if (!has_met_data_limit || bytes_of_all_tasks() > limit_of_all_tasks_bytes() / 4)
+    return short_of_room();
+  if (++job.times_by_gaps == timing::stops_by_gaps_to_start_anew) settings_.on_heap_in_pieces();
+  return fail(Problem::unavailable,
+              "A worker's RLIMIT_DATA leaves no room for this job's tasks, though its other tasks "
+              "hold little; raise that limit.");
+}
+
+void Worker::forget_stopped_jobs() {
+  std::erase_if(stopped_jobs_, [&](const auto& job) {
+    const auto is_its = [&](const Held& held) { return held.task.order.job_id == job.first; };
+    return runtime_.loop.now() - job.second.when > timing::forget_stopped_job_after &&
+           std::ranges::none_of(held_, is_its);
+  });
+}
+
+}  // namespace patchcensus
