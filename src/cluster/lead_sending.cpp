@@ -37,8 +37,11 @@ void Lead::send_if_wanted(uint32_t part) {
   const Instant now = runtime_.loop.now();
   const bool is_hedge = !goes_direct(order_) || !slot.is_in_queue();
   const bool is_small_query = goes_direct(order_) && order_.urgent;
+  const bool is_overlooked =
+      (order_.urgent || pools_->has_idle_workers) &&
+      slot.is_untaken_since(now - timing::pass_the_queue_after(order_.urgent));
   // An import's source may well be silent for seconds, and to every worker alike.
-  if (is_hedge &&
+  if (is_hedge && !is_overlooked &&
       (order_.map_folders.empty() ||
        !slot.is_worth_a_hedge(now - dispatcher.hedge_after(is_small_query), is_small_query)))
     return;

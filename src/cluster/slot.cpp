@@ -32,7 +32,7 @@ Slot::Publish Slot::review(Instant now, const std::optional<SiblingTimes>& sibli
 Slot::Publish Slot::publish_attempt(Instant now) {
   publish_at_.reset();
   referred_.reset();
-  published_ = now;
+  attempt_began_ = published_ = now;
   is_repeated_ = false;
   if (is_leaf_ && outages_ > timing::outages_in_own_pool) {
     spare_copies_ = timing::copies_for_idle_workers_only;

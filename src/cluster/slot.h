@@ -71,6 +71,10 @@ class Slot {
     return !filled_ && !publish_at_ && holders_.size() < holders_wanted_;
   }
 
+  [[nodiscard]] bool is_untaken_since(Instant then) const {
+    return is_in_queue() && holders_.empty() && attempt_began_ <= then;
+  }
+
   // How many pools beyond its own the latest copy for busy workers goes. Its own may be the
   // trouble.
   [[nodiscard]] uint32_t pools_to_skip() const {
@@ -153,6 +157,7 @@ class Slot {
   uint32_t hedges_ = 0;
 
   std::optional<Instant> publish_at_;  // When the next attempt is due.
+  Instant attempt_began_;
   Instant published_;
   std::optional<Instant> referred_;  // When this attempt left its queue for a partner.
   bool is_repeated_ = false;         // This attempt has gone to its home queue twice.

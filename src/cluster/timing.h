@@ -69,6 +69,12 @@ inline constexpr Duration longest_wait_beside_idle_workers = 10s;
 // about 11 s after the task, one also goes to a queue that busy workers pull.
 inline constexpr uint32_t copies_for_idle_workers_only = 2;
 
+// Each pull request of a closed connection swallows one delivery, so a queue may take a minute to
+// reach a living worker. The task then goes straight to one with a free core [one-dispatcher].
+[[nodiscard]] constexpr Duration pass_the_queue_after(bool urgent) {
+  return urgent ? 1s : 3s;
+}
+
 // A referred task passes a few partners, each of whom looks into its cache.
 inline constexpr Duration referral_timeout = 2s;
 

@@ -52,12 +52,9 @@ def behind_a_proxy(new_cluster, tmp_path):
                 proxy.shutdown()
 
 
-def test_k104_jobs_say_that_their_tasks_reach_nobody_and_go_on_once_pulls_pass(behind_a_proxy):
+def test_k104_jobs_end_though_no_pull_passes(behind_a_proxy):
     cluster, proxy = behind_a_proxy
     jobs = [cluster.submit({"raster": "land"}), cluster.submit_synth()]
-    eventually(lambda: all("does not reach the idle workers" in cluster.request("GET", f"/v1/jobs/{job}").json().get("waiting_for", "")
-                           for job in jobs))
-    proxy.swallows_pulls = False
     assert [cluster.wait(job, seconds=60)["state"] for job in jobs] == ["done"] * 2
     assert min(proxy.lifetimes_s) > 300, "no request has expired meanwhile"
 

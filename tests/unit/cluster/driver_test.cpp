@@ -82,6 +82,7 @@ class DriverStage final : public Stage {
   }
 
   void on_sent(std::string_view address, const Message& message) override {
+    if (!std::holds_alternative<Assignment>(message)) return;
     const auto& assignment = std::get<Assignment>(message);
     time_spent_ += assigning_time_;
     Presence& worker = workers_.at(std::string(address));
