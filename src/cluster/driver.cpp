@@ -272,6 +272,7 @@ void Driver::on_presence(Lane lane, const Presence& worker) {
     }
     return;
   }
+  has_met_assigned_workers_ |= worker.news_checksum != 0 && !pools_.knows(worker.name);
   if (!pools_.hear(worker)) return;
   const bool is_new = workers_[lane].insert_or_assign(worker.name, runtime_.loop.now()).second;
   if (is_new || worker.share.pools == 0) live_pools_.erase(lane);
@@ -279,6 +280,8 @@ void Driver::on_presence(Lane lane, const Presence& worker) {
     runtime_.loop.after(timing::assign_new_workers_after, [this] { assign_pools(); });
   }
   if (lane != best_lane() || !maps_.is_known) return;
+  // Told of too few partners, it would fetch their shards too.
+  if (worker.news_checksum != 0 && has_met_assigned_workers_ && !has_heard_everyone()) return;
   if (!worker.share.is_sound_for(seats_for(worker.cores))) return;
   if_there_is_time_for_seating([&] {
     if (worker.news_checksum != maps_checksum_ + pools_.checksum_of_partners(worker)) {

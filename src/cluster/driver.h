@@ -115,6 +115,7 @@ class Driver final : public Runner, public EngineListener {
   // For each lane that is up, when each worker was last heard on it.
   std::map<Lane, std::map<std::string, Instant>> workers_;
   Instant listening_since_;
+  bool has_met_assigned_workers_ = false;  // So the cluster ran before this node heard it.
 
   Pools pools_;
   std::map<Lane, std::shared_ptr<const LivePools>> live_pools_;  // Until a change or the next tick.

@@ -54,6 +54,8 @@ class Pools {
   // False, and it changes nothing, if there is no room for that worker.
   bool hear(const Presence& worker);
 
+  [[nodiscard]] bool knows(const std::string& name) const { return members_.contains(name); }
+
   // Forgets the workers for whose names this is false.
   void keep_only(const std::function<bool(const std::string& name)>& is_alive);
 

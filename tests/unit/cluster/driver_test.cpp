@@ -2,6 +2,7 @@
 //
 //     lane-up LANE, lane-down LANE
 //     workers LANE COUNT    From now on, the first COUNT workers announce themselves on that lane.
+//     assigned COUNT        Another control node has given so many their pools and partners.
 //     submit JOB [urgent] [user=N]
 //     answer JOB [garbled]  Answers every task of the job's latest attempt.
 //     answer JOB first      Answers only its first task.
@@ -26,6 +27,12 @@ class DriverStage final : public Stage {
       driver_.on_lane_down(in.number(0));
     };
     commands["workers"] = [this](const Arguments& in) { set_workers(in.number(0), in.number(1)); };
+    commands["assigned"] = [this](const Arguments& in) {
+      for (uint32_t number = 0; number < in.number(0); ++number) {
+        const std::string name = fmt::format("worker-{}", number);
+        workers_[name] = {name, false, name, number, {2, {number % 2}}, /*news_checksum=*/1};
+      }
+    };
     commands["submit"] = [this](const Arguments& in) {
       driver_.start(order_for(in[0], in), [this, id = in[0]](const Result<Outcome>& outcome) {
         record(fmt::format("end of job {}: {}", id, outcome ? "done" : "failed"));
