@@ -78,6 +78,14 @@ void get_readiness(const Call& call) {
     if (const Proof& proof = call.context().proof(); !proof.has_begun()) {
       return call.refuse({Problem::unavailable, proof.doubt()});
     }
+    if (call.context().runner.is_calling_the_roll()) {
+      return call.refuse({Problem::unavailable, "This node is still looking for the workers."});
+    }
+    if (call.context().runner.is_cut_off_from_workers() && !call.target.query.contains("votes")) {
+      return call.refuse({Problem::unavailable,
+                          "This node hears no worker, and has lost most of the NATS servers; check "
+                          "the network."});
+    }
     call.exchange->respond(
         json_response({{"ready", true},
                        {"workers", call.context().runner.live_workers().size()},

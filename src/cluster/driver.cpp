@@ -95,6 +95,7 @@ void Driver::tick() {
   give_up_hung_roots();
   resume_jobs_that_await_memory();
   place_jobs();
+  refuse_queries_that_found_no_worker();
   runtime_.loop.after(timing::driver_review_every, [this] { tick(); });
 }
 
@@ -193,6 +194,14 @@ void Driver::place_jobs() {
   }
 }
 
+void Driver::refuse_queries_that_found_no_worker() {
+  if (best_lane() || is_calling_the_roll()) return;
+  for (const auto& [id, drive] : std::map(jobs_)) {
+    if (drive->order.form != OrderForm::job && drive->attempts == 0 && jobs_.contains(id))
+      finish(*drive, no_workers_for_a_query());
+  }
+}
+
 void Driver::place(const std::shared_ptr<Drive>& drive, Lane lane) {
   if (++drive->attempts > 1)
     spdlog::info("Job {} starts again, on lane {}.", drive->order.job_id, lane);
@@ -240,7 +249,10 @@ PlanSettings Driver::plan_for(Drive& drive) const {
 void Driver::on_lane_up(Lane lane) {
   if (workers_.empty()) listening_since_ = runtime_.loop.now();
   workers_[lane] = {};
+  most_lanes_ = std::max(most_lanes_, workers_.size());
   runtime_.lanes_up.insert(lane);
+  roll_call_ends_ = runtime_.loop.now() + timing::roll_call_takes;
+  runtime_.engine.send(lane, workers_address, encode(RollCall{}));
 }
 
 void Driver::on_lane_down(Lane lane) {
@@ -258,6 +270,7 @@ void Driver::on_message(Lane lane, std::string bytes) {
   if (const auto* probe = std::get_if<Probe>(&*message)) return probes_.on_probe(lane, *probe);
   if (const auto* ban = std::get_if<QueryBan>(&*message); ban != nullptr && on_ban)
     return on_ban(ban->query, ban->error);
+  if (const auto* lost = std::get_if<LaneLost>(&*message)) return on_lane_lost(*lost);
   const auto* presence = std::get_if<Presence>(&*message);
   presence != nullptr ? on_presence(lane, *presence) : leads_.deliver(lane, *message);
 }
@@ -276,9 +289,7 @@ void Driver::on_presence(Lane lane, const Presence& worker) {
   if (!pools_.hear(worker)) return;
   const bool is_new = workers_[lane].insert_or_assign(worker.name, runtime_.loop.now()).second;
   if (is_new || worker.share.pools == 0) live_pools_.erase(lane);
-  if (worker.share.pools == 0 && !std::exchange(is_assignment_due_, true)) {
-    runtime_.loop.after(timing::assign_new_workers_after, [this] { assign_pools(); });
-  }
+  if (worker.share.pools == 0 || (is_new && workers_on(lane) == 1)) assign_pools_soon();
   if (lane != best_lane() || !maps_.is_known) return;
   // Told of too few partners, it would fetch their shards too.
   if (worker.news_checksum != 0 && has_met_assigned_workers_ && !has_heard_everyone()) return;
@@ -287,6 +298,20 @@ void Driver::on_presence(Lane lane, const Presence& worker) {
     if (worker.news_checksum != maps_checksum_ + pools_.checksum_of_partners(worker)) {
       send_assignment(lane, worker.address, worker.share, worker.share);
     }
+  });
+}
+
+// If it has the lane again already, its next presence there says so.
+void Driver::on_lane_lost(const LaneLost& lost) {
+  const auto heard = workers_.find(lost.lane);
+  if (heard != workers_.end() && heard->second.erase(lost.worker) > 0) live_pools_.erase(lost.lane);
+}
+
+void Driver::assign_pools_soon() {
+  if (std::exchange(is_assignment_due_, true)) return;
+  runtime_.loop.after(timing::assign_new_workers_after, [this] {
+    assign_pools();
+    place_jobs();
   });
 }
 

@@ -39,6 +39,12 @@ class Driver final : public Runner, public EngineListener {
     runtime_.workloads.keep_regions(key, set);
   }
   [[nodiscard]] uint32_t cores() const override { return best_lane() ? pools_.cores() : 0; }
+  [[nodiscard]] bool is_calling_the_roll() const override {
+    return !best_lane() && runtime_.loop.now() < roll_call_ends_;
+  }
+  [[nodiscard]] bool is_cut_off_from_workers() const override {
+    return !best_lane() && 2 * workers_.size() < most_lanes_;
+  }
   [[nodiscard]] std::vector<std::string> live_workers() const override;
 
   void on_lane_up(Lane lane) override;
@@ -84,12 +90,15 @@ class Driver final : public Runner, public EngineListener {
   void resume_jobs_that_await_memory();
   [[nodiscard]] std::shared_ptr<const LivePools> live_pools(Lane lane);
   void place_jobs();
+  void refuse_queries_that_found_no_worker();
   void place(const std::shared_ptr<Drive>& drive, Lane lane);
   void end_query(Drive& drive, const Product& product);
   [[nodiscard]] bool must_move(const Drive& drive, Lane best) const;
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool has_heard_everyone() const;
   void on_presence(Lane lane, const Presence& worker);
+  void on_lane_lost(const LaneLost& lost);
+  void assign_pools_soon();
   void assign_pools();
   void if_there_is_time_for_seating(const std::function<void()>& work);
   void send_assignment(Lane lane, const std::string& address, const PoolShare& from,
@@ -114,6 +123,8 @@ class Driver final : public Runner, public EngineListener {
 
   // For each lane that is up, when each worker was last heard on it.
   std::map<Lane, std::map<std::string, Instant>> workers_;
+  size_t most_lanes_ = 0;  // That were ever up together.
+  Instant roll_call_ends_ = runtime_.loop.now() + timing::first_lane_within;
   Instant listening_since_;
   bool has_met_assigned_workers_ = false;  // So the cluster ran before this node heard it.
 

@@ -56,8 +56,8 @@ void Lead::send_if_wanted(uint32_t part) {
   task.is_spare = credit->is_spare;
   task.likely_microseconds = static_cast<uint32_t>(likely_time_.count());
   task.pools = pools_for(part);
-  runtime_.engine.send(is_hedge ? lane_for_hedge() : lane_, credit->worker,
-                       encode(std::move(task)));
+  runtime_.engine.send(is_hedge || slot.suspects_its_lane() ? lane_for_hedge() : lane_,
+                       credit->worker, encode(std::move(task)));
   slot.on_sent(std::move(credit), now);
 }
 

@@ -71,6 +71,8 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, MapWarmth>)
     return std::tie(v.map, v.packs_of_map, v.first_indexes, v.further_indexes, v.whole_copies,
                     v.shards_with_cells, v.shards_with_indexes, v.first_copies);
+  if constexpr (is_same_v<Plain, RollCall>) return std::tie();
+  if constexpr (is_same_v<Plain, LaneLost>) return std::tie(v.worker, v.lane);
   if constexpr (is_same_v<Plain, NewestStamp>) return std::tie(v.key);
   if constexpr (is_same_v<Plain, Probe>) return std::tie(v.worker, v.folder);
   if constexpr (is_same_v<Plain, ProbeFound>) return std::tie(v.folder);

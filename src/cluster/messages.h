@@ -212,6 +212,15 @@ struct Presence {
   bool is_idle = false;  // It has asked for tasks for some seconds, and has had none.
 };
 
+// From a control node that has just reached a lane, to all workers: "send your presence now."
+struct RollCall {};
+
+// From a worker to the control nodes, on its other lanes.
+struct LaneLost {
+  std::string worker;  // Its name.
+  Lane lane = 0;
+};
+
 // From a control node to a worker whose presence was out of date.
 struct Assignment {
   PoolShare replaces;  // Several control nodes may answer one presence, and only the first counts.
@@ -248,9 +257,9 @@ struct QueryBan {
 [[nodiscard]] uint64_t checksum_of(const LiveMaps& maps);
 [[nodiscard]] uint64_t checksum_of(const std::vector<Partner>& partners);
 
-using Message =
-    std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence, Assignment,
-                 Referral, NewestStamp, Referred, TaskBody, Probe, ProbeFound, QueryBan>;
+using Message = std::variant<Task, Heartbeat, PartAnswer, Failure, HandBack, Decision, Presence,
+                             Assignment, Referral, NewestStamp, Referred, TaskBody, Probe,
+                             ProbeFound, QueryBan, RollCall, LaneLost>;
 
 [[nodiscard]] std::string encode(const Message& message);
 

@@ -79,6 +79,10 @@ struct Warmth {
   double copies = 0;  // Of each pack, on average.
 };
 
+[[nodiscard]] inline tl::unexpected<Error> no_workers_for_a_query() {
+  return fail(Problem::unavailable, "No workers are alive; try again when one joins.");
+}
+
 // Used from the loop's thread.
 class Runner {
  public:
@@ -128,6 +132,12 @@ class Runner {
 
   // Of all the workers heard lately.
   [[nodiscard]] virtual uint32_t cores() const { return live_workers().size(); }
+
+  // Whether this node hears no worker only because it has just begun to listen.
+  [[nodiscard]] virtual bool is_calling_the_roll() const { return false; }
+
+  // Whether it hears no worker, and has lost most of the lanes on which it would.
+  [[nodiscard]] virtual bool is_cut_off_from_workers() const { return false; }
 
   // The names of the workers heard lately, of our own format version.
   [[nodiscard]] virtual std::vector<std::string> live_workers() const = 0;

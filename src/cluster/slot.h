@@ -37,10 +37,11 @@ class Slot {
   [[nodiscard]] Publish review(Instant now, const std::optional<SiblingTimes>& siblings,
                                Duration lag = {}, bool has_idle_workers = false);
 
-  // These five are for a task that goes direct. It wants a worker while is_in_queue().
+  // These six are for a task that goes direct. It wants a worker while is_in_queue().
   void on_sent(std::shared_ptr<Dispatcher::Credit> credit, Instant now);
   [[nodiscard]] std::optional<uint32_t> setbacks_of(const std::string& worker) const;
   [[nodiscard]] bool avoids_its_pool() const { return spare_copies_ > 0; }
+  [[nodiscard]] bool suspects_its_lane() const { return times_unheard_ % 2 == 1; }
   [[nodiscard]] bool waits_in_a_worker() const;
   [[nodiscard]] bool is_with_a_sick_worker(Instant now) const;
 

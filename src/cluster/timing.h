@@ -290,6 +290,11 @@ inline constexpr Duration driver_review_every = 250ms;
 // One presence may be lost.
 inline constexpr Duration presence_timeout = 2 * presence_every + 1s;
 
+// A control node that hears no worker says so only after this long. Workers answer its roll call
+// at once, but may take 600 ms to connect to a server that has just started.
+inline constexpr Duration roll_call_takes = 1s;
+inline constexpr Duration first_lane_within = 3s;
+
 // Workers often start together, and assigning them together saves moving them between pools.
 inline constexpr Duration assign_new_workers_after = 10ms;
 

@@ -99,6 +99,8 @@ void Worker::on_lane_up(Lane lane) {
 void Worker::on_lane_down(Lane lane) {
   pulls_.erase(lane);
   runtime_.lanes_up.erase(lane);
+  for (const Lane other : runtime_.lanes_up)
+    runtime_.engine.send(other, control_address, encode(LaneLost{settings_.name, lane}));
   release_if([&](const Held& held) { return held.lane == lane; });
 }
 
@@ -111,6 +113,7 @@ void Worker::on_message(Lane lane, std::string bytes) {
   if (const auto* assignment = std::get_if<Assignment>(&*message)) {
     return on_assignment(*assignment);
   }
+  if (std::holds_alternative<RollCall>(*message)) return send_presence(lane);
   if (const auto* stamp = std::get_if<NewestStamp>(&*message)) {
     return settings_.expect_stamp(stamp->key, /*is_newest=*/true);
   }

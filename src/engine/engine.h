@@ -37,6 +37,10 @@ inline constexpr uint32_t flows = 4;
 // Besides its own address, every control node listens to this one.
 inline constexpr std::string_view control_address = "control";
 
+// And every worker to this one, to which only control nodes may send. Do so seldom: a server does
+// not ping a client to which it has just delivered something, and so keeps one that is frozen.
+inline constexpr std::string_view workers_address = "workers";
+
 struct Delivery {
   Queue queue = 0;
   std::string task;

@@ -20,12 +20,11 @@ Json tls_section(const TlsFiles& tls) {
 // A worker takes tasks, queues the subtasks of those that it leads, and exchanges messages. The
 // subjects are those of session.cpp and queues.cpp.
 Json users_section(const NatsServerSettings& settings) {
-  const Json publish = {"to.*",
-                        "in.>",
-                        "task.*.*",
-                        "$JS.ACK.>",
-                        "$JS.API.CONSUMER.INFO.*.workers",
-                        "$JS.API.CONSUMER.MSG.NEXT.*.workers"};
+  const Json publish = {
+      {"allow",
+       {"to.*", "in.>", "task.*.*", "$JS.ACK.>", "$JS.API.CONSUMER.INFO.*.workers",
+        "$JS.API.CONSUMER.MSG.NEXT.*.workers"}},
+      {"deny", Json::array({"to." + std::string(workers_address)})}};
   const Json subscribe = {{"allow", Json::array({"to.*", "in.>"})},
                           {"deny", Json::array({"to." + std::string(control_address)})}};
   const Json of_any_lane = {{{"user", nats_control_user}, {"password", settings.control_password}},

@@ -24,7 +24,7 @@ std::vector<std::string> Session::subjects(const NatsSettings& settings, const s
   std::vector<std::string> subjects{inbox_of(name.substr(0, name.find('.'))) + ">",
                                     subject_of_address(settings.address),
                                     subject_for_unpulled_queues(settings.format_version)};
-  if (settings.control) subjects.push_back(subject_of_address(control_address));
+  subjects.push_back(subject_of_address(settings.control ? control_address : workers_address));
   return subjects;
 }
 

@@ -54,7 +54,7 @@ Node::Node(Fleet& fleet, const std::string& name, int threads, std::string share
 WorkerNode::WorkerNode(Fleet& fleet, uint32_t number)
     : Node(fleet, fmt::format("worker-{}", number),
            Worker::offload_threads_per_core * static_cast<int>(fleet.scenario.cores_of(number)),
-           ""),
+           std::string(workers_address)),
       worker(runtime, {.name = fmt::format("worker-{}", number),
                        .number = number,
                        .cores = fleet.scenario.cores_of(number),

@@ -321,7 +321,7 @@ Result<> Answers::order(const std::shared_ptr<Gathering>& gathering,
     // Workers leave while a store's folder is away.
     if (std::string refusal = context_.surroundings.store_refusal(); !refusal.empty())
       return fail(Error{Problem::unavailable, std::move(refusal)});
-    return fail(Problem::unavailable, "No workers are alive; try again when one joins.");
+    if (!context_.runner.is_calling_the_roll()) return no_workers_for_a_query();
   }
   std::ignore = leaves_its_account(*gathering);
   QueryQueue& queue = gathering->plan->is_small ? small_ : large_;

@@ -3,7 +3,9 @@
 //     lane-up LANE, lane-down LANE
 //     workers LANE COUNT    From now on, the first COUNT workers announce themselves on that lane.
 //     assigned COUNT        Another control node has given so many their pools and partners.
-//     submit JOB [urgent] [user=N]
+//     lane-lost LANE COUNT  So many say that they have lost that lane.
+//     readiness
+//     submit JOB [urgent] [user=N] [query]
 //     answer JOB [garbled]  Answers every task of the job's latest attempt.
 //     answer JOB first      Answers only its first task.
 //     progress JOB          Records how much of it is done.
@@ -33,8 +35,19 @@ class DriverStage final : public Stage {
         workers_[name] = {name, false, name, number, {2, {number % 2}}, /*news_checksum=*/1};
       }
     };
+    commands["lane-lost"] = [this](const Arguments& in) {
+      for (uint32_t number = 0; number < in.number(1); ++number)
+        driver_.on_message(1, encode(LaneLost{fmt::format("worker-{}", number), in.number(0)}));
+    };
+    commands["readiness"] = [this](const Arguments&) {
+      record(driver_.is_calling_the_roll()       ? "readiness: calling the roll"
+             : driver_.is_cut_off_from_workers() ? "readiness: cut off"
+                                                 : "readiness: ready");
+    };
     commands["submit"] = [this](const Arguments& in) {
-      driver_.start(order_for(in[0], in), [this, id = in[0]](const Result<Outcome>& outcome) {
+      Order order = order_for(in[0], in);
+      if (in.has("query")) order.form = OrderForm::query_in_parts;
+      driver_.start(order, [this, id = in[0]](const Result<Outcome>& outcome) {
         record(fmt::format("end of job {}: {}", id, outcome ? "done" : "failed"));
       });
     };
@@ -89,6 +102,8 @@ class DriverStage final : public Stage {
   }
 
   void on_sent(std::string_view address, const Message& message) override {
+    if (std::holds_alternative<RollCall>(message)) record("roll call");
+    if (std::holds_alternative<Task>(message)) record(fmt::format("send a task to {}", address));
     if (!std::holds_alternative<Assignment>(message)) return;
     const auto& assignment = std::get<Assignment>(message);
     time_spent_ += assigning_time_;
