@@ -22,6 +22,12 @@ struct Runtime {
   // Merges that run get one half of the limit on memory, and those that wait for answers the other.
   MergeQueue merges{limit_of_all_tasks_bytes() / 2, workloads.task_memory_bytes()};
 
+  // On any thread. A benchmark that has too few cores puts recorded answers in its place.
+  std::function<Result<Product>(const Task&, const TaskScope&, LeafWatch&)> run_leaf =
+      [&all = workloads](const Task& task, const TaskScope& scope, LeafWatch& watch) {
+        return all.run_leaf(task.order, task.plan, scope, watch);
+      };
+
   std::set<Lane> lanes_up;
   Dispatcher dispatcher{loop};
 

@@ -41,8 +41,7 @@ void Worker::run_leaf(Held& held) {
     return began_alone && leaves_begun_ == number;
   };
   held.watch = std::make_shared<LeafWatch>();
-  const auto work = [this, &workloads = runtime_.workloads, task, place, watch = held.watch,
-                     scope] {
+  const auto work = [this, compute = runtime_.run_leaf, task, place, watch = held.watch, scope] {
     const StoreWait::Listener on_wait = [&](bool is_waiting) {
       MemoryMeter unlimited;
       const MeteredMemory not_the_tasks(unlimited);
@@ -52,7 +51,7 @@ void Worker::run_leaf(Held& held) {
     const StoreWait::Listening listening(goes_direct(task->order) && task->order.urgent ? &on_wait
                                                                                         : nullptr);
     const WorkingFor working(task->order.job_id);
-    return metered([&] { return workloads.run_leaf(task->order, task->plan, *scope, *watch); });
+    return metered([&] { return compute(*task, *scope, *watch); });
   };
   const auto on_end = [this, place, has_run_alone, number, task, watch = held.watch,
                        refusals = refusals_by_data_limit()](Result<Product> outcome) {
