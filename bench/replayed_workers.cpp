@@ -165,7 +165,7 @@ void run_worker(Config config, uint32_t number, Workloads& workloads, Recordings
   raise_open_file_limit();
   const Config config = load_config(words[0]).value();
   const auto store = open_cluster_store(config.store, config.cluster_id).value();
-  store->check().value();
+  CHECK(store->check(), "the store is not the cluster's");
   Workloads workloads(store, {}, {}, config.settings.memory.task_bytes);
   Recordings recordings(workloads, words[3], std::stod(words[4]));
   const uint32_t first = std::stoul(words[1]);

@@ -70,7 +70,7 @@ class Lab:
     @contextlib.contextmanager
     def replayed_workers(self) -> Iterator[None]:
         (answers := self.folder / "answers").mkdir(exist_ok=True)
-        program, count = self.arguments.program.parent / "bench/replayed_workers", self.arguments.workers
+        program, count = self.arguments.program.parent / "replayed_workers", self.arguments.workers
         with contextlib.ExitStack() as stack:
             for first in range(0, count, WORKERS_IN_A_PROCESS):
                 words = [program, self.folder / "cluster/config/worker.json", first, min(WORKERS_IN_A_PROCESS, count - first), answers, self.arguments.core_seconds]
