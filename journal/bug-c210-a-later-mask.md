@@ -1,5 +1,7 @@
 # C210: A later mask hid an array's loss of no-data
 
+[One rule for objects](objects.md) has since closed what this page calls open, and replaced the search for origins.
+
 **Found by** the author of the fix of C103.
 
 **How it showed.** `(land == 41).where(park)` gave 90 ha for 54, in silence.

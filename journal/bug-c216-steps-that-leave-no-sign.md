@@ -1,4 +1,6 @@
-# C216: Some steps in stars leave no sign that a factor's numbers are lost (open)
+# C216: Some steps in stars leave no sign that a factor's numbers are lost
+
+[One rule for objects](objects.md) has since closed what this page calls open, and replaced the search for origins.
 
 **Found by** the author of the fixes of [C212](bug-c212-classes-that-stars-lost.md) and [C323](bug-c323-renamed-factors.md). It is what those leave.
 

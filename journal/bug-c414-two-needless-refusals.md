@@ -1,4 +1,6 @@
-# C414: The clients refuse two sound maps in memory (open)
+# C414: The clients refuse two sound maps in memory
+
+[One rule for objects](objects.md) has since closed what this page calls open, and replaced the search for origins.
 
 **Found by** the independent test of the clients' fixes, which caused both.
 

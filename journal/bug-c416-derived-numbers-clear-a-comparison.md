@@ -1,4 +1,6 @@
-# C416: Numbers that were derived from a stars factor hide that its comparison lost a class (open)
+# C416: Numbers that were derived from a stars factor hide that its comparison lost a class
+
+[One rule for objects](objects.md) has since closed what this page calls open, and replaced the search for origins.
 
 **Found by** the author of the fix of [C411](bug-c411-derived-numbers-clear-a-factor.md), in a search for the same mistake.
 

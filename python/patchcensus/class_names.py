@@ -27,11 +27,13 @@ class ClassNames:
 
     @classmethod
     def in_attributes(cls, attributes: Any, codes: Any) -> "ClassNames | None":
-        """rioxarray keeps a band's metadata, even through computing. So they hold only if they name all these codes."""
-        if not all(f"CLASS_{code:.0f}" in attributes for code in codes) or {*codes} <= {0, 1}:
+        """rioxarray keeps a band's metadata, even through computing. So the names hold only if each of these codes
+        has one, or if each named code is still there."""
+        named, present = {key for key in attributes if str(key).startswith("CLASS_")}, {f"CLASS_{code:.0f}" for code in codes}
+        if not (present <= named or named <= present) or {*codes} <= {0, 1}:
             return None
         items = ElementTree.Element("Metadata")
-        for key in (key for key in attributes if str(key).startswith("CLASS_")):
+        for key in sorted(named):
             ElementTree.SubElement(items, "MDI", key=key).text = str(attributes[key])
         names = cls.__new__(cls)
         names.xml, names._source, names.exist = ElementTree.tostring(items, encoding="unicode"), "", True

@@ -1,10 +1,10 @@
-"""Cubes from stackstac, which labels each cell by its upper left corner unless it is told otherwise."""
+"""Grids in an array's attributes: GeoZarr's, and that of stackstac, which labels each cell by its upper left corner unless it is told otherwise."""
 
 from typing import Any
 
 import numpy as np
 
-from .array_origins import arrays_in_memory
+from .errors import BadInput
 
 
 def grid_in_attributes(array: Any) -> tuple[float, ...] | None:
@@ -16,6 +16,18 @@ def grid_in_attributes(array: Any) -> tuple[float, ...] | None:
     return c, a, b, f, d, e
 
 
+def geozarr_grid(array: Any) -> tuple[float, ...] | None:
+    """In GDAL's order. With the registration "node", GeoZarr gives the centre of the first cell."""
+    if (terms := array.attrs.get("spatial:transform", array.attrs.get("proj:transform"))) is None:
+        return None
+    try:
+        a, b, c, d, e, f = map(float, tuple(terms)[:6])
+    except (TypeError, ValueError) as error:
+        raise BadInput(f"The transform in the array's attributes must be six numbers, not {terms!r}.") from error
+    shift = 0.5 if array.attrs.get("spatial:registration") == "node" else 0
+    return c - shift * (a + b), a, b, f - shift * (d + e), d, e
+
+
 def with_centres(layer: Any) -> Any:
     """The layer with the coordinates of its cells' centres. None if they may be either corners or centres."""
     if not all(name in layer.indexes and layer[name].dtype.kind in "uif" for name in "xy"):
@@ -25,7 +37,7 @@ def with_centres(layer: Any) -> Any:
     if (grid := grid_in_attributes(layer)) is None:
         # Computing may drop the attributes. stackstac lays the grid's lines on multiples of the cell size.
         are_centres = all(_are_whole(axis / (axis[1] - axis[0]) + 0.5) for axis in (x, y) if np.any(np.diff(axis[:2])))
-        return None if (is_from_stackstac and not are_centres) or _is_cut_from_corners(layer) else layer
+        return None if is_from_stackstac and not are_centres else layer
     if not (grid[1] and grid[5]):
         return layer
     axes = (x - grid[0]) / grid[1], (y - grid[3]) / grid[5]
@@ -36,16 +48,6 @@ def with_centres(layer: Any) -> Any:
     if not _are_whole(lines):
         return layer
     return layer.assign_coords(x=("x", x + grid[1] / 2, layer.x.attrs), y=("y", y + grid[5] / 2, layer.y.attrs))
-
-
-def _is_cut_from_corners(layer: Any) -> bool:
-    """Whether a cube in memory has some of these very coordinates, and shows that they are corners. A pad adds others."""
-    if "source" in layer.encoding or "AREA_OR_POINT" in layer.attrs:  # A reader of files gives centres.
-        return False
-    cubes = (each for each in arrays_in_memory(layer) if hasattr(each.attrs.get("transform"), "to_gdal"))
-    return any(
-        all(np.isin(layer[name], cube[name]).any() for name in "xy") and with_centres(cube) is not cube for cube in cubes
-    )
 
 
 def _are_whole(numbers: Any) -> bool:

@@ -5,30 +5,27 @@ from typing import Any
 
 import numpy as np
 
-from .array_origins import (
-    descends_from,
-    follows_from_file,
-    likely_files,
-    made_land_of_gaps,
-    opened_arrays,
-    origin_of,
+from .array_losses import (
+    Contents,
+    has_new_values,
+    is_in_doubt_alone,
+    is_in_doubt_beside_file,
+    was_once_read,
 )
 from .array_sources import (
-    band_beneath,
-    covers_gaps_of_variable,
     declared_nodata,
-    fills_files_gaps,
+    follows_from_band,
     gaps_in,
     grid_mapping_in_file,
-    had_no_gaps,
     has_files_classes,
-    has_values_of_its_own,
     open_source,
     places_in_file,
+    recodes_gaps_of_variable,
+    shape_in_file,
 )
 from .arrays import ArrayMap
 from .class_names import ClassNames
-from .corner_coordinates import grid_in_attributes, with_centres
+from .corner_coordinates import geozarr_grid, grid_in_attributes, with_centres
 from .errors import BadInput
 from .from_rasterio import alpha_band, hides_data
 from .source_checks import check_mosaic, check_no_zeros, check_not_cut_short, gdal_name_of
@@ -78,50 +75,48 @@ def read_data_array(array: Any, band: int | None, nodata: float | str | None) ->
             _heed_the_file(found, array, layer, source, nodata)
         elif source:
             check_not_cut_short(source)
-    if not source and layer.dtype.kind in "buif" and layer.size:
-        _heed_the_origin(found, layer, nodata)
-    if nodata is None and _may_have_lost_nodata(found, array, layer) and not had_no_gaps(layer, origin_of(layer)):
-        raise _lost_nodata(found)
-    is_from_a_map = source or _was_once_read(layer) or "GeoTransform" in mapping or (not mapping and _names_of_grid_mappings(array))
-    # After xarray.where, the CRS is written by hand, and the cells have 64 bits.
-    may_be_from_a_map = is_from_a_map or (mapping and layer.dtype.itemsize == 8)
-    if nodata is None and may_be_from_a_map and layer.dtype.kind in "uif" and _shows_nodata(found):
-        if not found.has_stale_transform and made_land_of_gaps(layer, ~gaps_in(found.cells, found.nodata), bool(is_from_a_map)):
-            raise _lost_nodata(found)
+    if "rasterio_dtype" not in array.encoding or not source:
+        _heed_the_attributes(found, layer)
+    if nodata is None and layer.dtype.kind in "buif" and layer.size:
+        contents = Contents(found.cells, found.nodata)
+        if _may_have_lost_nodata(array, layer, contents, mapping if mapping or _names_of_grid_mappings(array) else None):
+            raise contents.question()
     return found
 
 
-def _heed_the_origin(found: ArrayMap, layer: Any, nodata: float | str | None) -> None:
-    """For a layer that was masked or computed, and so no longer names its file."""
-    for source in likely_files(layer) if _names_of_grid_mappings(layer) else []:
-        with contextlib.suppress(OSError), open_source(source) as file:  # The file may be gone.
-            if not found.names and file.count and places_in_file(layer, file):
-                found.names = _names_in(file, layer, 1, found.nodata)
-                if nodata is None and _shows_hidden_cells(layer, file, 1, found.nodata) and _own_band(layer, file, 1, found.nodata):
-                    raise BadInput(
-                        "The array's file has a mask, which the array lacks; open it with masked=True. "
-                        'To count the array as it is, pass nodata="none".'
-                    )
-    has_names = any(str(key).startswith("CLASS_") for key in layer.attrs)
-    if has_names and not found.names and origin_of(layer) is None:
-        found.names = ClassNames.in_attributes(layer.attrs, np.unique(found.cells[~gaps_in(found.cells, found.nodata)]))
-    if found.transform and not any("across" in each for each in found.coordinates):
-        found.has_stale_transform = _may_have_left_its_grid(found, layer)
+def _may_have_lost_nodata(array: Any, layer: Any, contents: Contents, mapping: dict[str, Any] | None) -> bool:
+    source = str(array.encoding.get("source", ""))
+    if layer.dtype.kind == "b" or not contents.cell_count:
+        return bool(contents.cell_count)
+    if not source:
+        return is_in_doubt_alone(layer, contents, mapping)
+    with contextlib.suppress(OSError):  # The file may be gone.
+        if source.startswith("WarpedVRT("):
+            with open_source(source.removeprefix("WarpedVRT(").removesuffix(")")) as file:
+                return has_new_values(contents, file)
+        if "rasterio_dtype" not in array.encoding:
+            return not contents.gap_count and recodes_gaps_of_variable(layer, source)
+        with open_source(source) as file:
+            if (first := _layer_of_the_file(array, layer, file)) is not layer:
+                contents = Contents(first.values, contents.nodata)
+            return bool(contents.cell_count) and is_in_doubt_beside_file(first, contents, file, _band_in(file, layer))
+    return False
 
 
-def _may_have_left_its_grid(found: ArrayMap, layer: Any) -> bool:
-    """For a layer that has no coordinates, and names no file."""
-    # Unlike the geotransform, this string outlasts rio.write_transform.
-    for origin in (each for each in opened_arrays(layer) if descends_from(layer, each) or descends_from(layer, each, "crs_wkt")):
-        with contextlib.suppress(OSError), open_source(origin.encoding["source"]) as file:  # The file may be gone.
-            return _has_stale_transform(found, layer, file, 1)
-    if shape := getattr(layer.attrs.get("spec"), "shape", None):  # stackstac's.
-        return bool(shape != layer.shape)
-    return _was_once_read(layer)
-
-
-def _was_once_read(layer: Any) -> bool:
-    return "band" in layer.coords or "AREA_OR_POINT" in layer.attrs or any("dtype" in layer[dim].encoding for dim in layer.dims)
+def _heed_the_attributes(found: ArrayMap, layer: Any) -> None:
+    """For a layer behind which there is no file that rioxarray has read."""
+    if layer.dtype.kind in "uif" and any(str(key).startswith("CLASS_") for key in layer.attrs):
+        found.names = ClassNames.in_attributes(layer.attrs, Contents(found.cells, found.nodata).classes)
+    if not found.transform or any("across" in each for each in found.coordinates):
+        return
+    # It has no coordinates, and its geotransform is that of the whole.
+    shape = getattr(layer.attrs.get("spec"), "shape", layer.attrs.get("spatial:shape"))
+    if shape is not None:
+        found.has_stale_transform = tuple(shape) != layer.shape
+    elif "source" not in layer.encoding:
+        found.has_stale_transform = was_once_read(layer)
+    elif found.transform == geozarr_grid(layer):
+        found.has_stale_transform = any(layer.sizes.get(dim, size) != size for dim, size in shape_in_file(layer).items())
 
 
 def _with_declared_sign(array: Any, layer: Any, nodata: float | str | None) -> tuple[Any, Any]:
@@ -165,34 +160,32 @@ def _heed_the_warp(found: ArrayMap, array: Any, source: str, nodata: float | str
     with open_source(source) as file:
         check_not_cut_short(gdal_name_of(file))
         check_mosaic(found, file, 1, nodata)
-        if nodata is None and not _shows_nodata(found) and not _is_scaled(found, file):
-            if has_values_of_its_own(found.cells, file):
-                raise _lost_nodata(found)
         found.names = ClassNames(file, 1) if file.count == 1 else None
 
 
 def _heed_the_file(found: ArrayMap, array: Any, layer: Any, source: str, nodata: float | str | None) -> None:
     """For a layer that rioxarray has read. It tells nothing of a file's mask, gaps or missing end."""
-    label = layer["band"].item() if "band" in layer.coords and layer["band"].size == 1 else 1
     with open_source(source) as file:
         check_not_cut_short(gdal_name_of(file))
-        # The bands may have been renamed. A mask is nearly always the same for all of them.
-        band = int(label) if label in file.indexes else 1
+        band = _band_in(file, layer)
         found.cells = _with_the_files_mask(array, layer, file, band, nodata)
         check_mosaic(found, file, band, nodata, _bounds_within(layer, file))
         if layer.dtype.kind in "buif":
-            _compare_with_the_file(found, array, layer, file, band, nodata)
+            found.names = _names_in(file, layer, band, found.nodata)
+            if not any("across" in each for each in found.coordinates):
+                found.has_stale_transform = _has_stale_transform(found, _layer_of_the_file(array, layer, file), file, band)
 
 
-def _compare_with_the_file(found: ArrayMap, array: Any, layer: Any, file: Any, band: int, nodata: float | str | None) -> None:
-    """The file's cells are read only if something depends on them."""
-    found.names = _names_in(file, layer, band, found.nodata)
-    if array.size > layer.size * file.count:  # A stack of several files names that of its first layer.
-        layer = array.isel({dim: 0 for dim in array.dims if dim not in layer.dims})
-    if nodata is None and not _shows_nodata(found) and _has_new_cells(found, layer, file, band):
-        raise _lost_nodata(found)
-    if not any("across" in each for each in found.coordinates):
-        found.has_stale_transform = _has_stale_transform(found, layer, file, band)
+def _band_in(file: Any, layer: Any) -> int:
+    """The bands may have been renamed. A mask is nearly always the same for all of them."""
+    label = layer["band"].item() if "band" in layer.coords and layer["band"].size == 1 else 1
+    return int(label) if label in file.indexes else 1
+
+
+def _layer_of_the_file(array: Any, layer: Any, file: Any) -> Any:
+    """A stack of several files names that of its first layer."""
+    is_a_stack = array.size > layer.size * file.count
+    return array.isel({dim: 0 for dim in array.dims if dim not in layer.dims}) if is_a_stack else layer
 
 
 def _has_stale_transform(found: ArrayMap, layer: Any, file: Any, band: int) -> bool:
@@ -204,26 +197,11 @@ def _has_stale_transform(found: ArrayMap, layer: Any, file: Any, band: int) -> b
 
     def fits(part: Any) -> int:
         """2 if it has the file's classes, and 1 if it was computed from them."""
-        return 2 if _own_band(part, file, band, found.nodata) else int(follows_from_file(part, file, found.nodata))
+        if _own_band(part, file, band, found.nodata):
+            return 2
+        return int(any(follows_from_band(part, file, each, found.nodata, keeps_gaps=True) for each in file.indexes))
 
     return (own := fits(layer)) < 2 and any(fits(each) > own for each in (layer[::-1], layer[:, ::-1], layer[::-1, ::-1]))
-
-
-def _has_new_cells(found: ArrayMap, layer: Any, file: Any, band: int) -> bool:
-    """Whether it was given other cells than the file's, in a way that may have filled gaps."""
-    if _is_scaled(found, file):
-        return fills_files_gaps(layer, file, band)
-    if places_in_file(layer, file) is None:
-        has_data = ~gaps_in(layer.values, found.nodata)
-        bands = (band_beneath(layer, file, each) for each in dict.fromkeys([band, *file.indexes]))
-        return has_values_of_its_own(layer.values[has_data], file) or all(
-            stored is not None and np.any((stored != layer.values).filled(True) & has_data) for stored in bands
-        )
-    return not _own_band(layer, file, band, found.nodata) and not had_no_gaps(layer, layer)
-
-
-def _is_scaled(found: ArrayMap, file: Any) -> bool:
-    return bool(found.cells.dtype.kind == "f" and (file.scales[0], file.offsets[0]) != (1, 0))
 
 
 def _own_band(layer: Any, file: Any, likely_band: int, nodata: list[float]) -> int | None:
@@ -363,13 +341,15 @@ def _grid_mapping(array: Any) -> dict[str, Any]:
 def _stored_transform(array: Any, mapping: dict[str, Any]) -> tuple[float, ...] | None:
     if "GeoTransform" in mapping:
         return tuple(float(term) for term in str(mapping["GeoTransform"]).split())
-    return grid_in_attributes(array)
+    return grid_in_attributes(array) or geozarr_grid(array)
 
 
 def _crs_of(array: Any, mapping: dict[str, Any]) -> Any:
     if hasattr(array, "rio") and array.rio.crs:
         return array.rio.crs
     if text := mapping.get("crs_wkt") or mapping.get("spatial_ref") or array.attrs.get("crs"):
+        return text
+    if text := next(filter(None, (array.attrs.get(f"proj:{key}") for key in ("code", "wkt2", "projjson", "epsg"))), None):
         return text
     if "grid_mapping_name" not in mapping:
         return None
@@ -428,44 +408,6 @@ def _question_nodata(found: ArrayMap, is_computed: bool) -> None:
             f"attributes declare that as no-data; pass nodata={hiding[0]:g} to confirm that, or "
             'nodata="none".'
         )
-
-
-def _shows_nodata(found: ArrayMap) -> bool:
-    cells = found.cells
-    has_nan = cells.dtype.kind == "f" and np.isnan(cells).any()
-    return bool(np.ma.is_masked(cells) or has_nan or any(np.any(cells == each) for each in found.nodata))
-
-
-def _may_have_lost_nodata(found: ArrayMap, array: Any, layer: Any) -> bool:
-    """Whether it was computed from a map, and no cell is no-data. Such a cell may be any class by now."""
-    cells = found.cells
-    if cells.dtype.kind not in "buif" or cells.size == 0 or _shows_nodata(found):
-        return False
-    if cells.dtype.kind == "b":
-        return True
-    if source := array.encoding.get("source"):
-        if "rasterio_dtype" not in array.encoding:
-            return covers_gaps_of_variable(layer, source)
-        # Once it has left its file's grid, only another type shows that it was given other cells.
-        return bool(cells.dtype.kind in "ui" and cells.dtype.itemsize != np.dtype(array.encoding["rasterio_dtype"]).itemsize)
-    if "dtype" in array.encoding:  # Every reader notes that, and any computing drops it.
-        return False
-    if found.nodata or "band" in layer.coords or any("dtype" in layer[dim].encoding for dim in layer.dims):
-        return True
-    if not _names_of_grid_mappings(array):
-        return bool(np.all((cells == 0) | (cells == 1)))
-    if not (mapping := _grid_mapping(array)) or "GeoTransform" in mapping:
-        return True
-    # Its CRS was written by hand, as it also is after xarray.where. That gives two values, in 64 bits.
-    return bool(cells.dtype.itemsize == 8 or np.all((cells == cells.min()) | (cells == cells.max())))
-
-
-def _lost_nodata(found: ArrayMap) -> BadInput:
-    none = f"{found.nodata[0]:.17g}" if found.nodata else '"none"'
-    return BadInput(
-        "The array was computed from a map, whose no-data would now count as a class; mask that map's no-data with "
-        f".where(), or pass the value that those cells have now as nodata=. If it has no such cells, pass nodata={none}."
-    )
 
 
 def _warn_of_invalid_cells(found: ArrayMap, attributes: Any) -> None:

@@ -7,7 +7,7 @@ census <- function(x, ...) {
 metrics_from <- function(x, options, own_edge_depth = FALSE) {
   if (identical(options[["kind"]], "change")) refuse("Compare two maps with compare_maps().")
   files <- files_matching(x)
-  maps <- if (is.null(files)) layers_of(x) else as.list(files)
+  maps <- if (is.null(files)) layers_of(x, options[["as_is"]]) else as.list(files)
   if (length(maps) == 0) refuse("Give at least one map.")
   count <- function(maps) each_of_series(maps, options, own_edge_depth, run_job)
   together <- if (own_edge_depth) maps else in_fewest_commands(maps, options)
@@ -42,7 +42,7 @@ patch_links <- function(x, radius, ...) {
 table_from <- function(x, options, output, own_edge_depth = FALSE) {
   options[[output]] <- TRUE
   files <- files_matching(x)
-  maps <- if (is.null(files)) layers_of(x) else as.list(files)
+  maps <- if (is.null(files)) layers_of(x, options[["as_is"]]) else as.list(files)
   jobs <- each_of_series(maps, options, own_edge_depth, function(map, options) {
     file <- tempfile(fileext = ".csv")
     on.exit(unlink(file))
@@ -84,7 +84,7 @@ map_from <- function(x, options, output, layer_name, filename, overwrite) {
     refuse("That map is a GeoTIFF; end the name ", filename, " with .tif.")
   }
   files_to_replace(path.expand(filename), overwrite)
-  layers <- layers_of(x)
+  layers <- layers_of(x, options[["as_is"]])
   if (length(layers) != 1) refuse("A map is made from one layer; choose one, as in x[[1]].")
   check_not_a_source(filename, layers[[1]])
   # Only a result tells the map's CRS, and this job's would come after its file.
@@ -115,6 +115,7 @@ run_job <- function(map, options, files = character(), overwrite = FALSE,
   }
   outputs <- setdiff(intersect(names(options), output_options), names(files))
   if (length(outputs) > 0) refuse("For the output `", outputs[1], "`, see ?patch_table.")
+  options$as_is <- NULL  # layers_of() has heeded it.
   regions <- named_polygons(options[["regions"]], options[["region_field"]],
                             are_points = !is.null(options[["radii"]]))
   if (!is.null(regions)) {

@@ -1,7 +1,7 @@
 # The change between two maps on one grid.
 
 compare_maps <- function(before, after, fates = FALSE, ...) {
-  maps <- c(layers_of(before), layers_of(after))
+  maps <- layers_of(list(before, after), list(...)[["as_is"]])
   if (length(maps) != 2) refuse("Compare one layer with one other, as in x[[1]] and x[[2]].")
   file <- tempfile(fileext = ".csv")
   on.exit(unlink(file))

@@ -46,7 +46,7 @@ choose_functions <- function(level, metric, what) {
 
 # A metric that we lack is an error if it was `named`, and a warning if it was only one of a level.
 only_offered <- function(wanted, named, landscape, verbose) {
-  catalogue <- metric_catalogue(layers_of(landscape)[[1]])
+  catalogue <- metric_catalogue(layers_of(landscape, as_is = TRUE)[[1]])
   # The catalogue has no patch level, but it has the mean of every patch metric.
   listed <- paste0(wanted$metric, ifelse(wanted$level == "patch", "_mn", ""))
   entry <- match(listed, vapply(catalogue, `[[`, "", "name"))

@@ -29,9 +29,9 @@ run_here <- function(map, options, polygons, files, overwrite) {
   call_program(words, read = read_answer)
 }
 
-import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL, ...) {
+import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL, as_is = FALSE, ...) {
   if (is.character(to)) to <- cluster_map(to)
-  layers <- layers_of(x)
+  layers <- layers_of(x, as_is)
   if (length(layers) != 1) refuse("import_map takes one layer; choose one, as in x[[1]].")
   folder <- tempfile("patchcensus-")
   dir.create(folder)
@@ -44,7 +44,7 @@ import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fil
 }
 
 update_map <- function(x, to, tiles = NULL, edits = NULL, reclass = NULL, fill = NULL, overwrite = FALSE,
-                       tile_nodata = NULL) {
+                       tile_nodata = NULL, as_is = FALSE) {
   folder <- tempfile("patchcensus-")
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
@@ -54,7 +54,7 @@ update_map <- function(x, to, tiles = NULL, edits = NULL, reclass = NULL, fill =
   places$tile_nodata <- tile_nodata
   words <- c("import", flags_of(c(places, with_changes_as_files(list(edits = edits, fill = fill), folder))),
              "--job", to_json(request_of(list(reclass = reclass))), if (overwrite) "--overwrite",
-             if (!is.null(tiles)) series_words(layers_of(tiles), folder, NULL))
+             if (!is.null(tiles)) series_words(layers_of(tiles, as_is), folder, NULL))
   call_program(words, if (is_remote) environment_for(x$cluster))
   invisible(if (is_remote) replace(x, "name", to) else to)
 }

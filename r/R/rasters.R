@@ -1,19 +1,24 @@
 # Rasters on their way to the program. Nothing here judges coordinates or classes: the program reads
 # them from the file, as it does for any other.
 
-# A list of single maps, each a path, a cluster's map or a SpatRaster of one layer.
-layers_of <- function(x) {
+# A list of single maps, each a path, a cluster's map or a SpatRaster of one layer. With `as_is`, the
+# caller has confirmed what an object cannot show.
+layers_of <- function(x, as_is = NULL) {
+  if (!is.null(as_is) && !isTRUE(as_is) && !isFALSE(as_is)) refuse("as_is must be TRUE or FALSE.")
   if (inherits(x, "cluster_map")) return(list(x))
   if (is.character(x)) return(as.list(x))
-  if (is.list(x) && !is.object(x)) return(do.call(c, lapply(unname(x), layers_of)))
+  if (is.list(x) && !is.object(x)) return(do.call(c, lapply(unname(x), layers_of, as_is)))
   need_package("terra")
-  if (inherits(x, "stars_proxy")) x <- as_stars_means_it(x) else if (inherits(x, "stars")) check_steps_kept_classes(x)
-  layers_of_object(x)
+  if (inherits(x, "stars_proxy")) {
+    x <- as_stars_means_it(x, isTRUE(as_is))
+  } else if (inherits(x, "stars") && !isTRUE(as_is)) {
+    check_steps_kept_classes(x)
+  }
+  lapply(layers_of_object(x), `attr<-`, "as_is", as_is)
 }
 
 layers_of_object <- function(x) {
   if (inherits(x, "stars") && !inherits(x, "stars_proxy")) {
-    check_warp_kept_classes(x)
     x <- without_former_factors(x)
     if (!any(vapply(x, is.factor, NA))) return(layers_of_numbers(x))
     return(do.call(c, lapply(seq_along(x), function(each) {
@@ -31,7 +36,7 @@ layers_of_numbers <- function(stars) {
 
 # terra opens the file of a stars proxy, and overlooks all that was done to the proxy since. stars
 # does not, but it reads what a mask hides, and a mosaic's gaps, as cells.
-as_stars_means_it <- function(proxy) {
+as_stars_means_it <- function(proxy, as_is) {
   files <- unlist(unclass(proxy), use.names = FALSE)
   fresh <- stars::read_stars(files, proxy = TRUE, quiet = TRUE)
   has_files_values <- length(attr(proxy, "call_list")) == 0 && all(is.na(attr(proxy, "NA_value")))
@@ -44,11 +49,16 @@ as_stars_means_it <- function(proxy) {
     }
   }
   read <- stars::st_as_stars(without_misread_tables(proxy))
-  for (name in names(Filter(is.integer, unclass(read)))) {
-    check_are_no_positions(read[[name]], unclass(first_cell_of(files[1])), is_from_a_file = FALSE)
+  for (cells in if (!as_is) unclass(read)) {
+    if (is.integer(cells) && !is.factor(cells) && is.factor(first_cell_of(files[1]))) check_are_no_positions(cells)
+    if (is.factor(cells)) check_table_kept_classes(cells)
   }
   has_files_crs <- identical(sf::st_crs(proxy), sf::st_crs(fresh))
   if (has_files_crs) with_files_kilometres(read, files[1], fresh) else read
+}
+
+first_cell_of <- function(file) {
+  stars::read_stars(file, RasterIO = list(nXSize = 1, nYSize = 1), proxy = FALSE, quiet = TRUE)[[1]]
 }
 
 # stars takes the rows of an attribute table for the classes 0, 1, 2 and so on, and makes NA of any
@@ -98,20 +108,6 @@ ask_about_file <- function(file, ...) {
   jsonlite::parse_json(call_program(c("run", "--format=json", "--metrics=np", all_as_one, flags, "--", file)))
 }
 
-# st_warp(use_gdal = TRUE) can turn a factor into the positions of its levels, which begin at 1. All
-# that shows is the name of its temporary file.
-check_warp_kept_classes <- function(x) {
-  for (layer in grep("^file[0-9a-f]{6,}[.]tif$", names(x))) {
-    if (is.factor(x[[layer]])) next
-    values <- setdiff(unique(as.vector(x[[layer]])), c(0, NA, NaN))
-    if (length(values) %in% 2:255 && all(values == round(values)) && (min(values) == 1 || max(values) > 999)) {
-      refuse("st_warp(use_gdal = TRUE) numbers the classes of a factor afresh, and these may be such numbers: ",
-             toString(sort(values), width = 60), "; read the file with proxy = TRUE, and warp that. If they are its classes, ",
-             "confirm that with names(x) <- \"cover\".")
-    }
-  }
-}
-
 # c(along =) turns a factor into the text of its levels.
 without_former_factors <- function(x) {
   for (layer in which(!vapply(x, is.factor, NA))) {
@@ -138,11 +134,6 @@ with_classes_as_numbers <- function(x) {
 
 classes_of_levels <- function(cells) {
   numbers <- suppressWarnings(as.numeric(levels(cells)))
-  if (may_lack_a_class(cells)) {
-    refuse("stars takes the rows of this map's attribute table for the classes 0 to ", nlevels(cells) - 1,
-           ", and has made NA of any other; give its file, or read it with proxy = TRUE. If those are its classes, ",
-           "confirm that with x[[1]] <- array(as.integer(x[[1]]) - 1, dim(x)).")
-  }
   if (has_marked_levels(cells)) return(which(!attr(cells, "exclude")) - 1)
   if (!anyNA(numbers)) return(numbers)
   refuse("This stars map has names for its classes, but stars has not kept their numbers; give its file, ",
@@ -177,8 +168,10 @@ raster_words <- function(map, folder, nodata = NULL) {
   if (is.character(map)) return(c("--", path.expand(map)))
   source <- terra::sources(map, bands = TRUE)
   if (is_as_stored(map, source$source)) return(c("--band", source$bands, "--", source$source))
-  if (is.null(nodata)) check_kept_its_gaps(map)
-  check_stars_left_all_classes(map)
+  if (!isTRUE(attr(map, "as_is"))) {
+    if (is.null(nodata)) check_kept_its_gaps(map)
+    check_stars_left_all_classes(map)
+  }
   names <- class_names_of(map)
   if (nzchar(source$source)) map <- as_its_file_is_read(map, source, folder, nodata)
   check_crs_is_no_guess(map)
@@ -196,14 +189,6 @@ raster_words <- function(map, folder, nodata = NULL) {
   }
   write_class_names(names, file)
   c("--", file)
-}
-
-# A comparison keeps NA, but %in% makes FALSE of it.
-check_kept_its_gaps <- function(map) {
-  if (terra::is.bool(map) && terra::global(is.na(map), "sum")[[1]] == 0) {
-    refuse("This map of TRUE and FALSE has no NA, and after %in% its no-data would count as FALSE; put that back with ",
-           "terra::mask(x, land), or if there was none, confirm that with terra::as.int(x).")
-  }
 }
 
 # terra and stars drop that unit from a netCDF file's coordinates. The program tells by where `file`,

@@ -1,11 +1,16 @@
 # What a stars map may have lost. stars reads a file with colours or categories as a factor, and many
 # steps keep only the positions of its levels. It also makes NA of classes beyond the rows of an
 # attribute table. Neither shows in the cells, so the program could not tell.
+#
+# Only the map itself is judged. If it cannot show that its classes survived, the caller confirms with as_is = TRUE.
 
 # `cells` is a factor. A table of n rows with other classes than 0 to n - 1 leaves some level unused,
 # and some class NA.
-may_lack_a_class <- function(cells) {
-  has_marked_levels(cells) && !any(attr(cells, "exclude")) && anyNA(cells) && any(tabulate(cells, nlevels(cells)) == 0)
+check_table_kept_classes <- function(cells) {
+  is_used <- tabulate(cells, nlevels(cells)) > 0
+  if (has_marked_levels(cells) && !any(attr(cells, "exclude")) && anyNA(cells) && !all(is_used)) {
+    ask_about_table(which(is_used) - 1, nlevels(cells), "give its file, or read it with proxy = TRUE")
+  }
 }
 
 # "exclude" marks the classes from 0 on that have no level. Many steps drop it. A map with only colours
@@ -20,94 +25,78 @@ has_marked_levels <- function(cells) {
 
 check_steps_kept_classes <- function(x) {
   axes <- stars::st_dimensions(x)
-  # Only a map that was read has the size of a file's blocks.
-  was_read <- !is.null(attr(axes, "raster")$blocksizes)
-  for (layer in which(!vapply(x, is.factor, NA))) {
+  # Only a map that was read has the size of a file's blocks. A warped one, like a VRT, has no `point`.
+  blocks <- attr(axes, "raster")$blocksizes
+  lacks_point <- isTRUE(is.na(axes[[1]]$point))
+  was_warped <- lacks_point && !is.na(sf::st_crs(x))
+  is_a_vrt <- !is.null(blocks) && lacks_point && all(blocks == 128 | (blocks < 128 & blocks >= min(dim(x)[1:2])))
+  for (layer in seq_along(x)) {
     cells <- x[[layer]]
     name <- names(x)[layer]
-    is_from_a_file <- was_read || grepl("[.](tiff?|img|vrt)$", name, ignore.case = TRUE)
-    if (is.integer(cells)) check_are_no_positions(cells, origins_of(x, name), is_from_a_file)
-    if (is.logical(cells)) check_compared_all_classes(cells, origins_of(x, name), name, is_from_a_file)
-    if (is.double(cells) && was_read && isTRUE(is.na(axes[[1]]$point))) check_is_no_mosaic_of_factors(cells, x, name)
+    if (is.factor(cells)) check_table_kept_classes(cells)
+    # stars gives the name A1 to an array that was built by hand.
+    is_a_map <- !is.null(blocks) || (was_warped && name != "A1") ||
+      grepl("[.](tiff?|img|vrt)$", name, ignore.case = TRUE)
+    if (is_a_map && is.integer(cells) && !is.factor(cells)) check_are_no_positions(cells)
+    if (is_a_map && is.logical(cells) && anyNA(cells)) {
+      ask_to_confirm(cells, "give its file, with group", "stars makes NA of classes that an attribute table does not ",
+                     "list as 0, 1, 2 and so on, and the ", sum(is.na(cells)), " NA of this comparison may hide some")
+    }
+    if (is.double(cells) && is_a_vrt) check_is_no_mosaic(cells, name)
+    if (is.numeric(cells) && grepl("^file[0-9a-f]{6,}[.]tif$", name)) check_warp_kept_classes(cells)
   }
+}
+
+# `...` says why those values are in doubt.
+ask_to_confirm <- function(values, remedy, ...) {
+  listed <- toString(format(sort(unique(as.vector(values))), scientific = FALSE, trim = TRUE), width = 100)
+  refuse(..., "; ", remedy, ". To count it as it stands, with the classes ", listed, ", pass as_is = TRUE.")
+}
+
+ask_about_table <- function(classes, rows, remedy) {
+  ask_to_confirm(classes, remedy, "stars takes the rows of an attribute table for the classes 0 to ", rows - 1,
+                 " and makes NA of any other, so this map may have lost some")
 }
 
 # A file's own numbers are never integers in stars.
-check_are_no_positions <- function(cells, origins, is_from_a_file) {
+check_are_no_positions <- function(cells) {
   if (any(cells < 1, na.rm = TRUE)) return()
-  if (is_from_a_file || any(vapply(origins, is.factor, NA))) {
-    refuse("Steps such as aperm() number the classes of a factor afresh, and this stars map may hold such numbers; ",
-           "give its file. If they are its classes, confirm that with x * 1.")
-  }
+  ask_to_confirm(cells, "give its file", "Steps such as aperm() number the classes of a factor afresh from 1, and ",
+                 "this stars map may hold such numbers")
 }
 
-check_compared_all_classes <- function(cells, origins, name, is_from_a_file) {
-  if (!anyNA(cells)) return()
-  # If stars reads the file as a factor, doubles of its name were computed, and tell nothing.
-  if (file.exists(name) && is.factor(first <- first_cell_of(name)[[1]]) && has_marked_levels(first)) {
-    origins <- Filter(is.factor, origins)
-  }
-  if (if (length(origins) > 0) any(vapply(Filter(is.factor, origins), may_lack_a_class, NA)) else is_from_a_file) {
-    refuse("stars makes NA of classes that an attribute table does not list as 0, 1, 2 and so on, and the NA of this ",
-           "comparison may be such classes; give its file, with group. If they are no-data, confirm that with x * 1.")
-  }
+# stars makes a mosaic by reading a VRT, so the two look the same. A VRT's comparison has 0, which is no position.
+check_is_no_mosaic <- function(cells, name) {
+  if (endsWith(name, ".vrt") && setequal(cells, c(0, 1, NA))) return()
+  ask_to_confirm(cells, "give its VRT or the folder of its tiles", "This stars map is a mosaic or a VRT, and ",
+                 "st_mosaic() numbers the classes of a factor afresh and can make 0 of its NA")
 }
 
-# It looks like a map that was only opened, so it is refused only if its tile can be seen to be a factor.
-check_is_no_mosaic_of_factors <- function(cells, x, name) {
-  origins <- origins_of(x, name, c(values_of_variables(), list(if (file.exists(name)) first_cell_of(name))))
-  if (any(vapply(origins, is.factor, NA)) && !is_comparison_of_a_vrt(cells, x, name)) {
-    refuse("st_mosaic() numbers the classes of a factor afresh, and this stars map may hold such numbers; give the ",
-           "folder of its tiles. If they are its classes, confirm that with another name, ",
-           "as in names(x) <- \"classes\".")
+# st_warp(use_gdal = TRUE) can turn a factor into the positions of its levels, which begin at 1. All
+# that shows is the name of its temporary file.
+check_warp_kept_classes <- function(cells) {
+  values <- setdiff(unique(as.vector(cells)), c(0, NA, NaN))
+  if (length(values) %in% 2:255 && all(values == round(values)) && (min(values) == 1 || max(values) > 999)) {
+    ask_to_confirm(cells, "read the file with proxy = TRUE, and warp that", "st_warp(use_gdal = TRUE) numbers the ",
+                   "classes of a factor afresh, and this stars map may hold such numbers")
   }
-}
-
-# A VRT looks like a mosaic as soon as it is read.
-is_comparison_of_a_vrt <- function(cells, x, name) {
-  is_alike <- function(map) inherits(map, "stars") && identical(stars::st_dimensions(map), stars::st_dimensions(x))
-  has_its_gaps <- function(origin) is.factor(origin) && all(is.na(origin) == is.na(cells))
-  all(cells %in% c(0, 1, NA)) && 0 %in% cells &&
-    any(vapply(origins_of(x, name, Filter(is_alike, values_of_variables())), has_its_gaps, NA))
-}
-
-first_cell_of <- function(file) {
-  one_cell <- list(nXSize = 1, nYSize = 1)
-  tryCatch(stars::read_stars(file, RasterIO = one_cell, proxy = FALSE, quiet = TRUE), error = function(...) NULL)
-}
-
-# The cells from which that layer may have been computed: factors and doubles of its name and its cell size.
-origins_of <- function(x, name, candidates = values_of_variables()) {
-  sides <- function(map) sort(abs(unlist(lapply(stars::st_dimensions(map)[1:2], `[[`, "delta"), use.names = FALSE)))
-  is_origin <- function(map) {
-    inherits(map, "stars") && !inherits(map, "stars_proxy") && name %in% names(map) && length(dim(map)) > 1 &&
-      (is.factor(map[[name]]) || is.double(map[[name]])) && isTRUE(all.equal(sides(map), sides(x)))
-  }
-  lapply(Filter(is_origin, candidates), `[[`, name)
-}
-
-# Of the workspace and the running functions, with the members of lists. To look at an argument would evaluate it.
-values_of_variables <- function() {
-  values_in <- function(frame, arguments = NULL) {
-    names <- Filter(function(name) !bindingIsActive(name, frame), setdiff(ls(frame), arguments))
-    lapply(names, function(name) tryCatch(get(name, frame), error = function(...) NULL))
-  }
-  frames <- sys.frames()
-  # eval() lists a function's frame a second time, without its arguments.
-  of_calls <- lapply(which(!duplicated(as.list(frames))), function(call) {
-    if (is.function(owner <- sys.function(call))) values_in(frames[[call]], names(formals(owner)))
-  })
-  values <- do.call(c, c(list(values_in(globalenv())), of_calls))
-  c(values, unlist(Filter(function(value) is.list(value) && !is.object(value), values), recursive = FALSE))
 }
 
 # terra::rast() gives the levels of a stars factor these two columns.
 check_stars_left_all_classes <- function(map) {
   table <- if (terra::is.factor(map)[1]) terra::cats(map)[[1]]
   if (!identical(names(table)[1], "IDs") || ncol(table) != 2 || any(table$IDs != seq_len(nrow(table)) - 1)) return()
-  if (terra::global(is.na(map), "sum")[[1]] > 0 && nrow(terra::freq(map)) < nrow(table)) {
-    refuse("This map seems to come from stars, which takes the rows of an attribute table for the classes 0 to ",
-           nrow(table) - 1, ", and makes NA of any other; open its file with terra::rast(). If those are its classes, ",
-           "confirm that with levels(x) <- setNames(levels(x)[[1]], c(\"value\", \"name\")).")
+  levels(map) <- NULL
+  classes <- terra::freq(map)$value
+  if (terra::global(is.na(map), "sum")[[1]] > 0 && length(classes) < nrow(table)) {
+    ask_about_table(classes, nrow(table), "open its file with terra::rast(), and not through stars")
+  }
+}
+
+# A comparison in terra keeps NA, but %in% makes FALSE of it.
+check_kept_its_gaps <- function(map) {
+  if (terra::is.bool(map) && terra::global(is.na(map), "sum")[[1]] == 0) {
+    refuse("This map of TRUE and FALSE has no NA, and %in% makes FALSE of no-data; put that back with ",
+           "terra::mask(x, land). To count all its cells, pass as_is = TRUE.")
   }
 }

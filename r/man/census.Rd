@@ -14,6 +14,10 @@
   A \code{SpatRaster} that is unchanged since it was opened is read from its file, however large.
   Any other is first written to a temporary file.
 
+  An object is counted as it stands, and whatever you filled in is data. If it cannot show that its no-data
+  or its class numbers survived, as after a comparison in \pkg{stars}, the error lists the classes that
+  would be counted. Confirm them with \code{as_is = TRUE}, which every function takes.
+
   \code{regions} is an \code{sf} object or geometry, a \code{SpatVector} or a file, in any CRS. Regions are named
   by the column \code{region_field}, or else by the column \code{name}, or else by their row numbers.
   In a file, the case of a field's name does not matter.

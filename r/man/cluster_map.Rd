@@ -8,7 +8,8 @@
 \usage{
 cluster_map(name, server = Sys.getenv("PATCHCENSUS_SERVER"),
             token = Sys.getenv("PATCHCENSUS_TOKEN"), ca_file = Sys.getenv("PATCHCENSUS_CA_FILE"))
-import_map(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL, ...)
+import_map(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL,
+           as_is = FALSE, ...)
 }
 \arguments{
   \item{...}{A \code{reclass}, \code{group} or \code{legend} for the imported map, as in \code{\link{census_options}}.}
@@ -22,6 +23,7 @@ import_map(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL, ..
   \item{overwrite}{Whether to replace a map of that name.}
   \item{band, nodata}{For a path: which band to read, and a no-data value in place of the file's.}
   \item{fill}{Padding that is left out beside the no-data value, or \code{"none"}.}
+  \item{as_is}{Confirms an object that cannot show that its classes survived, as in \code{\link{census}}.}
 }
 \details{A request goes to whichever control node answers. While the cluster is full or out of reach,
   it is repeated for 30 seconds, which never makes a second job. A job that was accepted is awaited

@@ -58,20 +58,21 @@ def in_place(land):
     lambda land: in_place(land.copy(data=np.nan_to_num(land.values)))[::-1],
 ])
 @pytest.mark.parametrize("masked", [False, True])
-def test_lost_no_data_is_asked_about_until_it_is_put_back(compute, masked):
+def test_lost_no_data_is_asked_about_until_it_is_put_back_and_confirmed(compute, masked):
     land = opened(masked=masked)
     with pytest.raises(patchcensus.BadInput, match="nodata="):
         hectares(compute(land))
-    assert hectares(compute(land).where((land < 255).sel(y=compute(land).y))) == 60
+    assert hectares(compute(land).where((land < 255).sel(y=compute(land).y)), nodata="none") == 60
 
 
 def test_the_same_holds_for_an_array_from_netcdf():
     opened().rename("cover").drop_vars("spatial_ref").to_netcdf("land.nc")
     land = xarray.open_dataset("land.nc")["cover"]
     assert (hectares(land), hectares(land[50:])) == (60, 50)
-    for computed in land.fillna(3), land.copy(data=np.where(land.values == 41, 1.0, 2.0)):
+    assert hectares(land.fillna(3), crs=32632) == hectares(land.copy(data=np.nan_to_num(land.values, nan=3))) == 100
+    for computed in land.where(land == 41, 3), land.copy(data=np.where(land.values == 41, 1.0, 2.0)):
         with pytest.raises(patchcensus.BadInput, match="nodata="):
-            hectares(computed)
+            hectares(computed, crs=32632)
 
 
 def test_nodata_answers_the_question():
@@ -98,7 +99,7 @@ def test_a_stack_of_years_may_have_other_gaps_than_the_file_that_it_names():
     assert patchcensus.run(years).landscape["ta"].tolist() == [60, 60, 100]
 
 
-def test_a_map_without_gaps_can_lose_none_but_those_of_another_map():
+def test_a_map_without_gaps_is_asked_about_if_it_may_have_lost_those_of_a_clip_or_another_map():
     holed = opened().load()
     land, masked = opened(gap=11), opened(gap=11, masked=True)
     assert hectares(land.where(land != 255)) == hectares(masked.where(masked != 21, 22)) == 100
@@ -106,7 +107,8 @@ def test_a_map_without_gaps_can_lose_none_but_those_of_another_map():
     inside, clipped = masked.rio.clip(park, drop=False), land.rio.clip(park, drop=False)
     warped = land.rio.reproject(3035)
     refilled = [each.copy(data=(each.values == 41).astype("uint8") + 1) for each in (clipped, warped)]
-    for lost in land * 1000.0 + holed, masked.where(masked == holed.values[::-1], 2), inside.fillna(2), *refilled:
+    assert hectares(inside.fillna(2)) == hectares(masked.where(masked == holed.values[::-1], 2)) == 100
+    for lost in land * 1000.0 + holed, masked == holed, inside.where(inside == 41, 2), *refilled:
         with pytest.raises(patchcensus.BadInput, match="nodata="):
             hectares(lost)
 
@@ -180,7 +182,7 @@ def test_an_array_has_the_names_of_its_files_classes_while_it_has_their_codes():
         f'<PAMDataset><PAMRasterBand band="1"><CategoryNames>{listed}</CategoryNames></PAMRasterBand></PAMDataset>')
     land = rioxarray.open_rasterio("land.tif")[0]
     with rasterio.open("land.tif", "r+") as in_memory:
-        for raster in land, land[20:], land.where(land.y < Y - 100), in_memory:
+        for raster in land, land[20:], land.rio.clip([box(X, Y - 1000, X + 1000, Y - 100)]), in_memory:
             with pytest.raises(patchcensus.BadInput, match="fill"):
                 hectares(raster)
             assert patchcensus.run(raster, fill=9).classes["name"].tolist() == [names[21], names[41]]

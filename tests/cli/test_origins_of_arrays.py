@@ -1,7 +1,4 @@
-"""An array is held against the map that it came from, with Debian's xarray and with the newest.
-
-Each script has a process of its own, since the other arrays in memory matter.
-"""
+"""An array is counted as it stands, or asked about, alike with Debian's xarray and with the newest."""
 
 import json
 import os
@@ -14,7 +11,7 @@ import patchcensus
 import pytest
 
 OPENING = """
-import gc, json, types, warnings
+import json, types, warnings
 import numpy as np, pandas, patchcensus, rasterio, rioxarray, xarray
 warnings.simplefilter("ignore")
 X, Y = 480000, 5800000
@@ -32,7 +29,6 @@ def east(array):
     return array.where(array.x > X + 100)
 
 def hectares(array, **options):
-    gc.collect()
     try:
         return patchcensus.run(array, metrics=["ta"], **options).landscape["ta"].sum().round()
     except patchcensus.BadInput as error:
@@ -62,56 +58,63 @@ def answers(request, cli, patchcensus_path):
 
 
 @pytest.mark.parametrize("masked", [False, True])
-def test_a_later_mask_hides_no_loss_of_no_data(answers, masked):
+def test_a_comparison_needs_a_confirmation_whatever_follows(answers, masked):
     answers(f"land, later, whole = (opened(name + '.tif', masked={masked}) for name in ('land', 'later', 'full'))", {
+        "hectares(land == 41)": "nodata=",
+        "hectares(land.isin([11, 41]).astype('uint8').coarsen(x=2, y=2).max())": "nodata=",
+        "hectares(land.where(land == 41, 21))": "nodata=",
         "hectares(east(land == 41))": "nodata=",
-        "hectares(east(land.where(land == 41, 21)).T[::-1])": "nodata=",
-        "hectares(east(land.copy(data=np.where(land == 41, 41, 21).astype(land.dtype))))": "nodata=",
+        "hectares(east((land == 41).astype('uint8')))": "nodata=",
         "hectares(land.copy(data=np.where(land == 41, 41, 21).astype(land.dtype)).rio.clip(PARK))": "nodata=",
-        "hectares(((land == 41) + 2.0).rio.write_nodata(np.nan).rio.clip(PARK))": "nodata=",
         "hectares(east(xarray.where(land == 41, 3, 4)), crs=32632)": "nodata=",
         "hectares(east(whole == later))": "nodata=",
-        "hectares(east(whole.where(whole == later, 21)))": "nodata=",
+        "hectares(east(whole == 41))": "nodata=",
         "hectares((land != later).where(land < 255))": "nodata=",
-        "hectares(east(land == 41), nodata='none')": 90,
-        "hectares(east((land == 41).where(land < 255)))": 54,
-        "hectares(east((land != later).where((land < 255) & (later < 255))))": 45,
-        "hectares(east(whole == 41))": 90,
-        "hectares((land == 41).where(land < 255).rio.write_nodata(np.nan).rio.reproject(3035))": 60,
         "hectares((land != later).where(land < 255).rio.write_nodata(np.nan).rio.reproject(3035))": "nodata=",
-        "hectares(east(land))": 54,
-        "hectares(east(later))": 81,
+        "hectares(east(land == 41), nodata='none')": 90,
+        "hectares(east((land == 41).where(land < 255)), nodata='none')": 54,
+        "hectares(east((land != later).where((land < 255) & (later < 255))), nodata='none')": 45,
     })
 
 
-def test_the_gaps_of_a_clip_a_warp_or_a_netcdf_file_count_too(answers):
+@pytest.mark.parametrize("masked", [False, True])
+@pytest.mark.parametrize("name, whole, eastern", [("land", 60, 54), ("full", 100, 90)])
+def test_an_array_that_was_loaded_cut_masked_or_resampled_is_counted(answers, masked, name, whole, eastern):
+    answers(f"land = opened('{name}.tif', masked={masked})", {
+        "hectares(land)": whole,
+        "hectares(land[:, 10:])": eastern,
+        "hectares(east(land))": eastern,
+        "hectares(east(land).rio.clip_box(X, Y - 1000, X + 1000, Y))": eastern,
+        "hectares(land.where(land != 255))": whole,
+        "hectares(land.coarsen(x=4, y=4).max())": whole,
+        "hectares(land.rio.reproject(32632, resolution=50))": whole,
+        "hectares(land.rio.reproject(32632, resolution=50, resampling=rasterio.enums.Resampling.mode))": whole,
+        "hectares(land.rio.reproject(3035))": whole,
+    })
+
+
+def test_what_was_filled_in_is_data(answers):
     answers("""
-        inside, warped = opened("full.tif").rio.clip(PARK), opened("full.tif").rio.reproject(3035)
+        land, edited, raw = opened(masked=True), opened(masked=True).load(), opened().load()
+        edited[:40] = raw[:40] = 2
         opened().drop_vars("band").rename("cover").to_netcdf("land.nc")
         dataset = xarray.open_dataset("land.nc", decode_coords="all")
     """, {
-        "hectares(east(inside.where(inside == 41, 21)))": "nodata=",
-        "hectares(warped.where(warped == 41, 21).where(warped.x > warped.x[10].item()))": "nodata=",
-        "hectares(east(dataset.cover.fillna(21)))": "nodata=",
+        "[hectares(each) for each in (land.fillna(2), edited, raw, dataset.cover.fillna(2))]": [100] * 4,
+        "hectares(east(land.fillna(21)))": 90,
+        "hectares(east(land.where(land == 41, 21)))": 90,
+        "hectares(east(dataset.cover.fillna(21)))": 90,
         "hectares(east(dataset.cover))": 54,
-        "hectares(east((dataset.cover == 41).where(dataset.cover > 0)))": 54,
     })
 
 
-def test_an_array_whose_origin_is_gone_is_asked_about_only_if_it_shows_a_comparison(answers):
-    answers("""
-        write("forest.tif", np.where(rows < 40, 255, full == 41))
-        def beside(name, array):
-            other_year = opened(name)
-            return hectares(array)
-    """, {
-        "hectares(east(opened() == 41))": "nodata=",
-        "hectares(east(opened(masked=True).isin([11, 41])))": "nodata=",
-        "hectares(east(opened('forest.tif')))": 54,
-        "hectares(east(opened('forest.tif', masked=True)))": 54,
-        "beside('later.tif', east(opened('forest.tif')))": 54,
-        "beside('later.tif', east(opened()))": 54,
-        "beside('land.tif', east(opened('later.tif')))": 81,
+def test_a_map_of_0_and_1_equals_a_comparison_unless_it_names_its_file(answers):
+    answers('write("forest.tif", np.where(rows < 40, 255, full == 41))', {
+        "hectares(opened('forest.tif')[:, 10:])": 54,
+        "hectares(opened('forest.tif', masked=True).rio.clip(PARK))": 18,
+        "hectares(east(opened('forest.tif')))": "nodata=",
+        "hectares(east(opened('forest.tif')), nodata=255)": 54,
+        "hectares(east(opened('forest.tif', masked=True)), nodata='none')": 54,
     })
 
 
@@ -126,15 +129,15 @@ def test_a_year_of_a_stack_may_have_data_in_the_gaps_of_the_first(answers):
         "hectares(stack())": 150,
         "hectares(stack().sel(year=2020))": 90,
         "of_stack(east)": 135,
-        "of_stack(lambda years: east((years == 41).where(years < 255)))": 135,
+        "hectares(east((stack() == 41).where(stack() < 255)), nodata='none')": 135,
         "of_stack(lambda years: east(years == 41)[1])": "nodata=",
     })
 
 
-def test_new_cells_on_another_grid_are_noticed_though_the_file_has_their_values(answers):
+def test_new_cells_on_another_grid_are_noticed_by_values_that_the_file_lacks(answers):
     answers("""
         def refilled(array):
-            return array.copy(data=np.where(array == 41, 41, 21).astype("uint8"))
+            return array.copy(data=np.where(array == 41, 1, 0).astype("uint8"))
         def needs_no_answer(array):
             return bool(hectares(array) == hectares(array, nodata=255) > 0)
         def middle(**how):
@@ -151,13 +154,13 @@ def test_new_cells_on_another_grid_are_noticed_though_the_file_has_their_values(
     })
 
 
-def test_a_masked_array_is_asked_about_the_mask_of_its_file(answers):
+def test_a_clipped_array_is_asked_about_the_mask_of_its_file(answers):
     answers("""
         write("hidden.tif", full, nodata=None)
         with rasterio.open("hidden.tif", "r+") as file:
             file.write_mask(np.broadcast_to(rows >= 40, (100, 100)).copy())
         plain, masked = opened("hidden.tif"), opened("hidden.tif", masked=True)
-    """, {"hectares(east(plain))": "nodata=", "hectares(east(masked))": 54})
+    """, {"'masked=True' in hectares(plain.rio.clip(PARK))": True, "hectares(east(masked))": 54})
 
 
 def test_the_names_of_classes_outlast_a_mask_and_a_clip(answers):
@@ -170,7 +173,7 @@ def test_the_names_of_classes_outlast_a_mask_and_a_clip(answers):
     """, {"hectares(east(opened('named.tif')))": "fill", "hectares(east(opened('named.tif')), fill=9)": 54, "clipped()": "fill"})
 
 
-def test_an_array_without_coordinates_is_asked_about_if_it_was_sliced_and_computed(answers):
+def test_an_array_without_coordinates_is_asked_for_its_place_if_it_was_computed(answers):
     answers("""
         def bare():
             return opened(masked=True, parse_coordinates=False)
@@ -181,10 +184,10 @@ def test_an_array_without_coordinates_is_asked_about_if_it_was_sliced_and_comput
         "hectares((land // 10)[:, ::-1])": "origin=",
         "hectares(land.where(land > 0)[::-1])": "origin=",
         "hectares(bare()[::2, ::2] // 10)": "origin=",
-        "hectares(land // 10)": 60,
-        "hectares(land.where(land > 0))": 60,
+        "hectares(land)": 60,
+        "hectares(land // 10)": "origin=",
+        "hectares(land.where(land > 0), cell_size=10, origin=(X, Y))": 60,
         "hectares(land[::2, ::2] // 10, cell_size=20, origin=(X, Y))": 60,
-        "hectares((land[::2, ::2] // 10).rio.write_transform(GRID * GRID.scale(2)))": 60,
     })
 
 
@@ -205,7 +208,7 @@ def test_a_cube_of_stackstac_keeps_its_place_or_is_asked_about(answers, offset):
         "is_in_place(east(cube).rio.pad_box(X - 100, Y - 1100, X + 1100, Y + 100))": True,
         "hectares(cube[::2, ::2])": "origin=",
         "hectares(cube[::2, ::2], cell_size=20, origin=(X, Y))": 60,
-        "hectares(bare.drop_vars('epsg').rio.write_crs(32632).rio.pad_box(X - 100, Y - 1100, X + 1100, Y + 100))":
+        "hectares(bare.rio.write_crs(32632).rio.pad_box(X - 100, Y - 1100, X + 1100, Y + 100))":
             60 if offset else "origin=",
         "hectares(bare)": 60 if offset else "origin=",
         "is_in_place(bare.T[::-1, ::-1], crs=32632" + (")" if offset else ", cell_size=10, origin=(X, Y))"): True,

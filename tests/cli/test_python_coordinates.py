@@ -152,7 +152,7 @@ def test_a_computed_array_does_not_inherit_no_data_in_silence(land):
                 patchcensus.run(array)
         share = patchcensus.run(forest.where(land != 0), nodata="none").classes.loc[1, "pland"]
         assert share == pytest.approx(patchcensus.run(land).classes.loc[1, "pland"])
-        with pytest.raises(patchcensus.BadInput, match="no-data would now count as a class"):
+        with pytest.raises(patchcensus.BadInput, match="2,400 cells would be counted, in the classes 0, 1, and 0 left out"):
             patchcensus.run(forest)
         assert "cells of 0 are left out" in warnings_about(land % 3)
         assert "0 counts as a class" in warnings_about(land, nodata=1)

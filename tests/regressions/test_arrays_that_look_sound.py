@@ -13,21 +13,22 @@ from .test_what_objects_know import clipped, in_r, total_area, write_map, write_
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 
-@pytest.mark.parametrize("keeps_gaps", [pytest.param(True, marks=pytest.mark.control), False])
-def test_c210_a_later_mask_does_not_hide_the_loss_of_no_data(keeps_gaps):
+def test_c210_a_later_mask_does_not_hide_the_loss_of_no_data():
     land = clipped(masked=True)
-    forest = (land == 41).where(land.notnull()) if keeps_gaps else land == 41
-    try:
-        assert total_area(forest.where(land.x > 480100)) == 54
-    except patchcensus.BadInput:
-        assert not keeps_gaps
+    with pytest.raises(patchcensus.BadInput, match="9,000 cells would be counted, in the classes 0, 1, and 1,000 left out"):
+        total_area((land == 41).where(land.x > 480100))
+    assert total_area((land == 41).where(land.notnull() & (land.x > 480100)), nodata="none") == 54
 
 
-@pytest.mark.parametrize("write, step, hectares", [(clipped, "land.fillna(21)", 54), (write_map_with_named_gap, "land", 80)])
-@pytest.mark.parametrize("is_kept", [pytest.param(True, marks=pytest.mark.control), False])
-def test_c211_nor_does_it_once_the_opened_array_is_gone(in_python, write, step, hectares, is_kept):
-    array = f"{step}.where(land.x > 480100)"
-    assert hectares_of(in_python, array, write, layer="[0]", is_kept=is_kept) in (None, hectares)
+@pytest.mark.parametrize("write, array, hectares", [
+    (clipped, "land.fillna(21).where(land.x > 480100)", 90),
+    (write_map_with_named_gap, "land.where(land.x > 480100)", 90),
+    (write_map_with_named_gap, "land[:, 10:]", None),
+    (clipped, "(land == 41).where(land.notnull())", None),
+    (clipped, "(land == 41).astype('uint8').where(land.x > 480100)", None),
+])
+def test_c211_the_verdict_is_the_same_once_the_opened_array_is_gone(in_python, write, array, hectares):
+    assert [hectares_of(in_python, array, write, layer="[0]", is_kept=is_kept) for is_kept in (True, False)] == [hectares] * 2
 
 
 @pytest.mark.parametrize("write, step", [(clipped, "land.fillna(21)"), (write_map_with_named_gap, "land")])

@@ -56,7 +56,7 @@ def test_c201_the_land_outside_a_clip_does_not_become_a_class(with_maps, masked)
 def test_c201_nor_do_the_gaps_of_a_second_map(with_maps, masked):
     assert with_maps(f"""
         first, second = (opened(name, masked={masked}) for name in ("full.tif", "gaps.tif"))
-        answer = area(first.where(first == second, 2))
+        answer = area((first == second) + 1)
     """) in (None, [60])
 
 
@@ -75,15 +75,15 @@ def test_c202_new_cells_for_a_reprojected_or_clipped_array_are_asked_about(with_
 def test_c203_a_cube_from_stackstac_keeps_its_place_after_a_step_in_rioxarray(with_maps, step):
     assert with_maps(f"""
         land = opened("gaps.tif", masked=True)
-        cube = xarray.DataArray(land.values, dims=("y", "x"), coords={{"x": land.x.values - 5, "y": land.y.values + 5}},
+        cube = xarray.DataArray(land.values, dims=("y", "x"), coords={{"x": land.x.values - 5, "y": land.y.values + 5, "epsg": 32632}},
                                 attrs={{"transform": land.rio.transform(), "crs": "epsg:32632"}})
         answer = unless_refused(lambda: patchcensus.run(cube{step}).document["run"]["map"]["transform"])
     """) in (None, [480000, 10, 0, 5800000, 0, -10])
 
 
-@pytest.mark.parametrize("array", [control("land"), "land.where(land.x < 480500)",
+@pytest.mark.parametrize("array", [control("land"), "land.rio.clip(park)",
                                    'opened(WarpedVRT(rasterio.open("named.tif")))[:, :50]'])
-def test_c204_a_class_named_no_data_is_asked_about_in_a_masked_or_warped_array(with_maps, array):
+def test_c204_a_class_named_no_data_is_asked_about_in_a_clipped_or_warped_array(with_maps, array):
     assert with_maps(f"""
         land = opened("named.tif", masked=True)
         answer = area({array})

@@ -58,11 +58,9 @@ def test_a_stars_map_that_may_have_lost_classes_is_counted_once_they_are_confirm
     refusal, confirmed = in_r(AREAS + """
     x <- stars::read_stars("land.tif", quiet = TRUE)
     x[[1]][1:5, ] <- NA
-    answer <- list(areas(x))
-    eval(parse(text = sub("[.]$", "", sub(".*confirm that with ", "", answer[[1]]))))
-    answer[[2]] <- areas(x)
+    answer <- list(areas(x), areas(x, as_is = TRUE))
     """)
-    assert "classes 0 to 3" in refusal[0] and confirmed == {"1": [50], "2": [50], "3": [50]}
+    assert "with the classes 1, 2, 3, pass as_is = TRUE" in refusal[0] and confirmed == {"1": [50], "2": [50], "3": [50]}
 
 
 def test_classes_that_a_warp_in_stars_has_numbered_afresh_are_refused(in_r):

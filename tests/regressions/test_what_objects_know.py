@@ -155,9 +155,9 @@ def test_c103_a_comparison_does_not_make_land_of_no_data(compare):
 def test_c104_an_array_that_lost_its_crs_is_not_taken_as_metres(epsg, corner):
     write_map("land.tif", halves(), epsg=epsg, corner=corner)
     land = rioxarray.open_rasterio("land.tif", masked=True).squeeze("band", drop=True)
-    assert total_area(land.where(land != 21, 22)) == pytest.approx(total_area("land.tif"))
+    assert total_area(land.where(land != 21, 22), nodata="none") == pytest.approx(total_area("land.tif"))
     with unless_refused():
-        assert total_area(xarray.where(land == 21, 22, land)) == pytest.approx(total_area("land.tif"))
+        assert total_area(xarray.where(land == 21, 22, land), nodata="none") == pytest.approx(total_area("land.tif"))
 
 
 @pytest.mark.parametrize("part, options, hectares", [
