@@ -30,6 +30,7 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | The census | |
 |---|---|
 | [Fill, and background](fill.md) | One rule for undeclared padding, tried on 277 outlines. Land that is in no patch. |
+| [Objects in Python and R](objects.md) | A verdict depends only on the object and its own file. The pairs of objects that nothing tells apart. |
 | [Many plots from Python and R](many-plots.md) | Shapes and results as columns, and files read by the program. |
 | [Small landscapes](small-landscapes.md) | A report as text, and true sizes inside the scan. |
 | [One folded index](folds.md) | What can become of each small patch, worked out once. It replaced graphs and chips. |

@@ -676,7 +676,7 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [C213: In R, files of one name became one layer](bug-c213-layers-of-one-name.md)
 - [C214: A cut answer without a length was not asked for again](bug-c214-cut-answers-without-a-length.md)
 - [C215: A point got another's name, and two arguments had no clear answer](bug-c215-unclear-arguments.md)
-- [C216: Some steps in stars leave no sign that a factor's numbers are lost (open)](bug-c216-steps-that-leave-no-sign.md)
+- [C216: Some steps in stars leave no sign that a factor's numbers are lost](bug-c216-steps-that-leave-no-sign.md)
 - [C311: `calculate_lsm` refused landscapes whose cells differ](bug-c311-landscapes-of-two-grains.md)
 - [C312: R took a size in cells on maps whose cells differ](bug-c312-sizes-in-cells-in-r.md)
 - [C321, C322: A warp hid an array's origin](bug-c321-losses-before-a-warp.md)
@@ -690,9 +690,9 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [C411: Numbers that were derived from a stars factor let its positions pass for classes](bug-c411-derived-numbers-clear-a-factor.md)
 - [C412: R refused a list of a cluster's maps on more than 8 grids](bug-c412-lists-on-many-grids.md)
 - [C413: R does not compare the codes of a cluster's maps that it counts one by one (open)](bug-c413-cluster-maps-counted-apart.md)
-- [C414: The clients refuse two sound maps in memory (open)](bug-c414-two-needless-refusals.md)
+- [C414: The clients refuse two sound maps in memory](bug-c414-two-needless-refusals.md)
 - [C415: The ids of R's `lsm_p_` functions are not those of `patch_map()` (open)](bug-c415-two-kinds-of-patch-ids.md)
-- [C416: Numbers that were derived from a stars factor hide that its comparison lost a class (open)](bug-c416-derived-numbers-clear-a-comparison.md)
+- [C416: Numbers that were derived from a stars factor hide that its comparison lost a class](bug-c416-derived-numbers-clear-a-comparison.md)
 - [Classes that JPEG made up were counted](bug-lossy-compression.md)
 - [Copies that a bucket made were confirmed unread](bug-copies-in-a-bucket.md)
 - [E101: on a map of a wide type, edits with groups were refused, and the advice gave a wrong answer](bug-e101-edits-of-wide-maps.md)
