@@ -24,14 +24,25 @@ Int512 widen(Int128 value) {
   return widen(WideSum::of(value));
 }
 
+// Ties go to the even one. Boost's own conversion rounds differently from one version to another.
+double nearest_double(const Int512& value) {
+  if (value == 0) return 0;
+  const Int512 size = abs(value);
+  const int dropped = std::max(0, static_cast<int>(msb(size)) - 63);
+  // The cast rounds off 11 more bits. A 1 in the last of them keeps a near tie from being one.
+  const bool drops_a_one = static_cast<int>(lsb(size)) < dropped;
+  const uint64_t top = Int512{size >> dropped}.convert_to<uint64_t>() | (drops_a_one ? 1U : 0U);
+  return value.sign() * std::ldexp(static_cast<double>(top), dropped);
+}
+
 }  // namespace
 
 double to_double(const WideSum& sum) {
-  return widen(sum).convert_to<double>();
+  return nearest_double(widen(sum));
 }
 
 double scaled_covariance(uint64_t n, const WideSum& xy, Int128 x, Int128 y) {
-  return Int512{widen(xy) * n - widen(x) * widen(y)}.convert_to<double>();
+  return nearest_double(widen(xy) * n - widen(x) * widen(y));
 }
 
 void add_huge(Int128 value, Uint128 size, HugeSpreads& huge) {
@@ -54,9 +65,8 @@ Moments moments_of(uint64_t count, const Spread& spread, const HugeSpreads& huge
     least = std::min<Int512>(least, widen(more.least) * scale);
     most = std::max<Int512>(most, widen(more.most) * scale);
   }
-  return {sum.convert_to<double>(), weighted.convert_to<double>(),
-          Int512{squares * count - sum * sum}.convert_to<double>(),
-          Int512{most - least}.convert_to<double>()};
+  return {nearest_double(sum), nearest_double(weighted),
+          nearest_double(squares * count - sum * sum), nearest_double(most - least)};
 }
 
 }  // namespace patchcensus

@@ -31,6 +31,7 @@ struct WideSum {
   bool operator==(const WideSum&) const = default;
 };
 
+// The nearest double, or of two the even one.
 [[nodiscard]] double to_double(const WideSum& sum);
 
 // n * Σxy - Σx * Σy, which is n² times the covariance. The subtraction is exact.

@@ -1,5 +1,6 @@
 #include "metrics/exact.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 #include <cmath>
@@ -56,6 +57,26 @@ TEST(WideSum, HoldsProductsOfEitherSignBeyond128Bits) {
   nearly.add_product(1 - huge, -1 - huge);
   sum += nearly;
   EXPECT_EQ(to_double(sum), -1);
+}
+
+// strtod rounds correctly, and shares nothing with our code.
+TEST(WideSum, BecomesTheNearestDouble) {
+  std::mt19937_64 dice;
+  for (int i = 0; i < 300'000; ++i) {
+    // Two in three are a tie, or lie one beside a tie.
+    const uint64_t top = i % 3 == 0 ? dice() >> 1 : (dice() >> 10 | uint64_t{1} << 53 | 1);
+    const int shift = static_cast<int>(dice() % 127);
+    const Int128 rest = i % 3 == 0 ? dice() >> dice() % 64 : Int128{dice() % 3} - 1;
+    WideSum sum = WideSum::of(rest);
+    WideSum negative = WideSum::of(-rest);
+    sum.add_product(top, Int128{1} << shift);
+    negative.add_product(top, -(Int128{1} << shift));
+    const std::string digits = fmt::format("0x{:x}{:016x}", sum.high, sum.low);
+    const double nearest = std::strtod(digits.c_str(), nullptr);
+    ASSERT_EQ(to_double(sum), nearest) << digits;
+    ASSERT_EQ(to_double(negative), -nearest) << digits;
+    ASSERT_EQ(scaled_covariance(uint64_t{1} << 63, sum, 0, 0), nearest * 0x1p63) << digits;
+  }
 }
 
 TEST(MeasurePatchSizes, GivesTheBitsOfOneAtATimeOnEveryTarget) {
