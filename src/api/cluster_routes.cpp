@@ -23,10 +23,12 @@ Json queue_of(const Control& control) {
           {"max_pending_per_user", control.context.settings.max_pending_jobs_per_user}};
 }
 
-Json control_nodes_of(const Runner& runner) {
+Json control_nodes_of(const Context& context) {
   Json nodes = Json::array();
-  for (const std::string& name : runner.control_nodes()) {
-    nodes.push_back({{"name", name}, {"reachable", !runner.has_lost_lane_of(name)}});
+  for (const std::string& name : context.runner.control_nodes()) {
+    const bool is_away =
+        context.runner.has_lost_lane_of(name) || context.surroundings.is_node_silent(name);
+    nodes.push_back({{"name", name}, {"reachable", !is_away}});
   }
   return nodes;
 }
@@ -45,7 +47,7 @@ void get_cluster(const Call& call) {
   call.exchange->respond(json_response({{"node", call.context().settings.node_name},
                                         {"workers", call.context().runner.live_workers()},
                                         {"queue", queue_of(call.control())},
-                                        {"control_nodes", control_nodes_of(call.context().runner)},
+                                        {"control_nodes", control_nodes_of(call.context())},
                                         {"queries", queries_of(call.context().meters.queries)}}));
 }
 

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/table.h"
 #include "node/local_cluster.h"
+#include "node/local_readiness.h"
 #include "node/store_watch.h"
 #include "raster/advice.h"
 #include "store/s3/profile.h"
@@ -90,10 +91,12 @@ std::string describe(const Roster& roster) {
   size_t workers = 0;
   size_t working = 0;
   std::vector<std::string> down;
+  const std::set<std::string> out_of_reach = nodes_out_of_reach(roster);
   for (const RosterNode& node : roster.nodes) {
     const std::string refusal = read_refusal(node.dir);
     const std::string& reason = refusal.empty() ? node.waiting_for : refusal;
     const char* state = !reason.empty() ? "waiting" : node.pids.empty() ? "down" : "up";
+    if (reason.empty() && out_of_reach.contains(node.name)) state = "out of reach";
     if (node.role == "control") {
       rows.push_back({node.name, state, roster.servers.at(rows.size()), reason});
       continue;

@@ -44,6 +44,9 @@ struct Surroundings {
   // For how long the store has answered no call of this node's. It does not block.
   std::function<Duration()> store_silence = [] { return Duration{}; };
 
+  // Whether that control node has shown no sign of life for some seconds. Only for show.
+  std::function<bool(const std::string&)> is_node_silent = [](const std::string&) { return false; };
+
   bool was_stopped_cleanly = false;  // This node, the last time that it ran.
 
   std::string life_id;              // Of this process, and so of its crash.

@@ -21,6 +21,7 @@
 #include "node/logging.h"
 #include "node/membership.h"
 #include "node/node_dir.h"
+#include "node/pulses.h"
 #include "node/renewal.h"
 #include "node/restored_node.h"
 #include "node/store_watch.h"
@@ -130,14 +131,20 @@ Result<> run_control_node(const Config& config, const std::filesystem::path& loc
   Driver driver(runtime, driver_settings(config, node));
   Surroundings surroundings = real_surroundings();
   const auto timely_store = with_deadlines_if_folder(store);
+  const PeerSettings peers{.node = static_cast<uint32_t>(node),
+                           .nodes = static_cast<uint32_t>(config.control.size()),
+                           .secret = sha256_of("proof " + config.credentials.key)};
   Prover prover({loop, *engine, driver, *store, *timely_store, servers, surroundings.random},
-                {.node = static_cast<uint32_t>(node),
-                 .nodes = static_cast<uint32_t>(config.control.size()),
-                 .secret = sha256_of("proof " + config.credentials.key)});
+                peers);
   runtime.newest_stamp = [&prover] { return prover.newest_stamp(); };
   runtime.once_store_is_proven = std::bind_front(&Prover::once_proven, &prover);
-  engine->start(prover);
+  Pulses pulses(loop, *engine, prover, peers);
+  engine->start(pulses);
 
+  surroundings.is_node_silent = [&](const std::string& name) {
+    return pulses.is_silent(std::ranges::find(config.control, name, &ControlAddress::name) -
+                            config.control.begin());
+  };
   surroundings.proof = &prover;
   report_crashes(config, surroundings);
   report_health(config, store, servers, surroundings);

@@ -7,7 +7,6 @@
 #include "net/http_client.h"
 #include "node/local_processes.h"
 #include "node/node_state.h"
-#include "node/roster.h"
 #include "node/store_watch.h"
 
 namespace patchcensus {
@@ -90,6 +89,18 @@ bool refuses_its_store(const RosterNode& node) {
 }
 
 }  // namespace
+
+std::set<std::string> nodes_out_of_reach(const Roster& roster) {
+  std::set<std::string> names;
+  for (size_t i = 0; i < roster.servers.size(); ++i) {
+    const RosterNode& node = roster.nodes[i];
+    if (node.pids.empty() || !node.waiting_for.empty()) continue;
+    const auto answer =
+        http_call({.url = roster.servers[i] + "/healthz", .tls = {roster.ca_file}, .timeout = 2s});
+    if (!answer) names.insert(node.name);
+  }
+  return names;
+}
 
 Result<> wait_until_ready(const fs::path& dir, const std::set<std::string>& names,
                           Readiness readiness) {
