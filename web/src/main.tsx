@@ -41,8 +41,11 @@ function View({ route, catalogue }: { route: string[]; catalogue: Catalogue }) {
 
 function SignedIn() {
   const { parts: route, visit } = useRoute();
-  const { value, error } = useLoad("", () => Promise.all([get<Caller>("/v1/me"), getCatalogue()]));
-  session.user = value?.[0].user ?? "";
+  const { value, error } = useLoad("", async (signal) => {
+    const both = await Promise.all([get<Caller>("/v1/me"), getCatalogue()]);
+    if (!signal.aborted) session.identify(both[0].user);
+    return both;
+  });
   session.canOnlyQuery = value?.[0].role === "query";
   const link = (place: string, text: string) => (
     <a href={href(place)} aria-current={(route[0] || "maps") === place ? "page" : undefined}>

@@ -33,12 +33,12 @@ export function numbersParam(name: string, count: number): number[] | undefined 
 
 /** It neither leaves the view nor adds a step to the browser's history. */
 export function setParams(changes: Record<string, string | undefined>) {
-  history.replaceState(null, "", withParams(location.hash || "#", changes));
+  history.replaceState(history.state, "", withParams(location.hash || "#", changes));
 }
 
 /** The same for the part before the "?". */
 export function setPlace(...parts: string[]) {
-  history.replaceState(null, "", location.hash.replace(/^[^?]*/, href(...parts)));
+  history.replaceState(history.state, "", location.hash.replace(/^[^?]*/, href(...parts)));
 }
 
 export function useParams(values: Record<string, string | undefined>) {

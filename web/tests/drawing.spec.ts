@@ -74,8 +74,10 @@ test("a drawn outline has its years, and makes no job", async ({ page, cluster }
   expect(cluster.run("jobs", "--format=json")).toBe(jobs);
 
   await page.getByRole("button", { name: "Whole map" }).first().click();
+  await page.getByLabel("Year", { exact: true }).fill("1");
+  await expect(page).toHaveURL(/realm_2005/);
   await page.getByRole("button", { name: "Find what changed" }).click();
-  await expect(page.getByRole("heading", { name: "realm_2005 → realm_1990 done" })).toBeVisible();
+  await expect(page.getByRole("heading", { name: "realm_1990 → realm_2005 done" })).toBeVisible();
 });
 
 test("a circle is moved and resized", async ({ page, cluster }) => {

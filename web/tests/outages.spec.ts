@@ -44,6 +44,50 @@ test("W105: without a quorum, no dead control node is called up", async ({ page,
   expect((await badges.allTextContents()).slice(1)).not.toContain("up");
 });
 
+/** Only the node's own process: its ledger and its lane go on. */
+async function whileFrozen({ pids: [pid] }: { pids: number[] }, watch: () => Promise<void>) {
+  process.kill(pid, "SIGSTOP");
+  await watch().finally(() => process.kill(pid, "SIGCONT"));
+}
+
+test("W711: a frozen control node is out of reach until it wakes", async ({ page, own }) => {
+  await own.signIn(page, "cluster");
+  const badges = page.getByLabel("Control nodes").locator(".badge");
+  const [serving, other] = controlNodes(own);
+  await expect(badges).toHaveText(["up", "up", "up"]);
+  await whileFrozen(other, () => expect(badges).toHaveText(["up", "out of reach", "up"]));
+  await expect(badges).toHaveText(["up", "up", "up"]);
+  await whileFrozen(serving, () =>
+    expect(badges).toHaveText(["out of reach", "unknown", "unknown"]),
+  );
+  await expect(badges).toHaveText(["up", "up", "up"]);
+});
+
+test("W711: a census on a frozen node says so, and comes once it wakes", async ({ page, own }) => {
+  addMap(own, "patchy", patchy);
+  await own.signIn(page, "maps/patchy");
+  await shownResult(page);
+  await whileFrozen(controlNodes(own)[0], async () => {
+    await page.getByRole("button", { name: "4-way" }).click();
+    await expect(page.locator(".results").getByRole("alert")).toContainText("does not answer", {
+      timeout: 60_000,
+    });
+  });
+  expect((await shownResult(page)).digest).toBe(own.census("patchy", "--connectivity=4").digest);
+});
+
+test("W711: a slow answer of a living node is waited for", async ({ page, cluster }) => {
+  let tries = 0;
+  await page.route("**/v1/query", async (route) => {
+    ++tries;
+    for (let checks = 0; checks < 5; ++checks) await page.waitForResponse("**/healthz");
+    await route.continue();
+  });
+  await cluster.signIn(page, "maps/hanover");
+  expect((await shownResult(page)).digest).toBe(cluster.census("hanover").digest);
+  expect(tries).toBe(1);
+});
+
 test("a window that is dragged through a restart ends with its own numbers", async ({
   page,
   own,

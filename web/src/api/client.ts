@@ -5,6 +5,8 @@ import type { Caller, CensusRequest, Job, MapEntry, Metric, PageSettings } from 
 export { session };
 
 const TRIES = 4;
+const CHECK_EVERY_MS = 5000;
+const SILENCE_MS = 15_000;
 
 export class Refusal extends Error {
   /** The status is 0 if there was no answer. */
@@ -25,9 +27,46 @@ function randomId(): string {
   return crypto.getRandomValues(new Uint32Array(4)).join("-");
 }
 
+let answers = 0;
+let check: Promise<boolean> | undefined;
+
+/** Any answer is a sign of life, since on a slow line the check may wait behind other requests. */
+function isFrozen(): Promise<boolean> {
+  const before = answers;
+  return (check ??= fetch("/healthz", {
+    cache: "no-store",
+    signal: AbortSignal.timeout(SILENCE_MS),
+  })
+    .then(
+      () => false,
+      (error) => error.name === "TimeoutError" && answers === before,
+    )
+    .finally(() => (check = undefined)));
+}
+
+/** An upload or a query may rightly take long, so a request waits for as long as its node lives. */
+async function fetchWhileAlive(path: string, init: RequestInit): Promise<Response> {
+  const own = new AbortController();
+  init.signal?.throwIfAborted();
+  init.signal?.addEventListener("abort", () => own.abort());
+  let isWaiting = true;
+  const watch = setInterval(
+    async () => (await isFrozen()) && isWaiting && own.abort(),
+    CHECK_EVERY_MS,
+  );
+  try {
+    const response = await fetch(path, { ...init, signal: own.signal });
+    ++answers;
+    return response;
+  } finally {
+    isWaiting = false;
+    clearInterval(watch);
+  }
+}
+
 async function tryOnce(path: string, init: RequestInit): Promise<Response | Refusal> {
   const headers = { Authorization: `Bearer ${session.token()}`, ...init.headers };
-  const response = await fetch(path, { ...init, headers }).catch(() => undefined);
+  const response = await fetchWhileAlive(path, { ...init, headers }).catch(() => undefined);
   if (response?.ok) return response;
   if (!response) {
     return new Refusal(
@@ -51,16 +90,20 @@ export async function send(path: string, init: RequestInit = {}): Promise<Respon
   const call = "Idempotency-Key" in (init.headers ?? {}) && randomId();
   for (let tries = 1; ; ++tries) {
     const headers = { ...init.headers, ...(call && { "Patchcensus-Try": `${call}/${tries}` }) };
+    const start = performance.now();
     const answer = await tryOnce(path, { ...init, headers });
     if (answer instanceof Response) return answer;
     if (answer.status === 401) session.end(answer.message);
-    if (!answer.mayPass || tries === TRIES || init.signal?.aborted) throw answer;
+    // A view asks again by itself, and says meanwhile why it waits. A change needs all its tries.
+    const wasSilent = answer.status === 0 && performance.now() - start > SILENCE_MS;
+    const isLast = tries === TRIES || (wasSilent && !call && init.method !== "PUT");
+    if (!answer.mayPass || isLast || init.signal?.aborted) throw answer;
     await pause(300 * tries);
   }
 }
 
-export async function get<T>(path: string): Promise<T> {
-  return (await send(path)).json();
+export async function get<T>(path: string, signal?: AbortSignal): Promise<T> {
+  return (await send(path, { signal })).json();
 }
 
 /** Null if the cluster refuses the token. That also signs the reader out. */

@@ -63,8 +63,8 @@ export function placeOf(form: Form, points: Coordinate[], plane: Plane): CensusR
   if (form === "window") return { window: plane.rectOf(boundingExtent(points)), bbox: undefined };
   if (form !== "circle") return asRegion(polygonOf(points, plane));
   const [centre, rim] = points;
-  const cells = Math.max(1, Math.hypot(rim[0] - centre[0], rim[1] - centre[1]));
-  return circleOf(centre, `${Number((cells * plane.cellMetresAt(centre)).toPrecision(3))}m`, plane);
+  const metres = Math.max(plane.cellMetresAt(centre), plane.metresBetween(centre, rim));
+  return circleOf(centre, `${Number(metres.toPrecision(3))}m`, plane);
 }
 
 type Pull = [at: Coordinate, moved: (to: Coordinate) => CensusRequest];

@@ -4,7 +4,7 @@ import { submit } from "../api/client";
 import type { CensusRequest, MapEntry } from "../api/types";
 import { href } from "../route";
 import { Check } from "../ui/controls";
-import { Notice, Problem } from "../ui/notice";
+import { Notice, Refused } from "../ui/notice";
 import { useAction } from "../ui/use_action";
 import { isDrawn } from "./drawn_place";
 import type { OptionName } from "./link";
@@ -56,7 +56,7 @@ export function JobStarter({ maps, asked, request: form, missing, children }: Jo
         {children}
       </button>
       {missing && <p class="muted">{missing}.</p>}
-      <Problem error={action.error} />
+      <Refused error={action.error} />
     </>
   );
 }

@@ -1,3 +1,4 @@
+import type { Catalogue } from "../api/client";
 import type { CensusRequest } from "../api/types";
 import { Check, Entry, Section, Segments } from "../ui/controls";
 
@@ -15,7 +16,17 @@ export function needsRadius({ metrics = [] }: CensusRequest): boolean {
   return metrics.some((name) => /^(prox_|simi_|connect$)/.test(name));
 }
 
-export function PatchRules({ request, change }: EditorProps) {
+/** A link or a job may name a metric of cores and no depth. The cluster then takes one cell. */
+export function depthOf({ edge_depth, metrics = [] }: CensusRequest, catalogue: Catalogue) {
+  return edge_depth ?? (metrics.some((name) => catalogue.get(name)?.needs_cores) ? 1 : undefined);
+}
+
+export function PatchRules({ request, change, catalogue }: EditorProps & { catalogue: Catalogue }) {
+  const setDepth = (text: string) => {
+    const edge_depth = distanceIn(text) || undefined;
+    const metrics = request.metrics?.filter((name) => !catalogue.get(name)?.needs_cores);
+    change(edge_depth ? { edge_depth } : { edge_depth, metrics });
+  };
   return (
     <Section title="Patches">
       <Segments<4 | 8>
@@ -38,8 +49,8 @@ export function PatchRules({ request, change }: EditorProps) {
         <Entry
           size={7}
           placeholder="none"
-          value={request.edge_depth ?? ""}
-          onEnter={(text) => change({ edge_depth: distanceIn(text) || undefined })}
+          value={depthOf(request, catalogue) ?? ""}
+          onEnter={setDepth}
         />
       </label>
       {needsRadius(request) && (

@@ -32,26 +32,39 @@ export function YearSlider({
 interface ChangeStarterProps extends FormProps {
   map: MapEntry;
   maps: MapEntry[];
+  years?: Year[];
 }
 
-export function ChangeStarter({ map, maps, ...form }: ChangeStarterProps) {
+/** Only a series says which map is earlier. Of any other, the reader must say so. */
+export function ChangeStarter({ map, maps, years = [], request, missing }: ChangeStarterProps) {
+  const series = years.map((each) => each.map);
+  const place = series.findIndex(({ name }) => name === map.name);
   const others = maps.filter(
-    ({ name, size }) => name !== map.name && size.join() === map.size.join(),
+    (each) =>
+      each.name !== map.name &&
+      each.size.join() === map.size.join() &&
+      !series.slice(place).includes(each),
   );
   const [chosen, setChosen] = useState<MapEntry>();
   if (others.length === 0) return null;
-  const before = others.find((each) => each === chosen) ?? others[0];
+  const before = [...series, chosen].filter((each) => each && others.includes(each)).at(-1);
+  const options = others.map((each): [MapEntry | undefined, string] => [each, each.name]);
   return (
     <Section title="Since an earlier map">
       <p class="actions">
         <Menu
           label="Earlier date"
           value={before}
-          options={others.map((each) => [each, each.name])}
+          options={before ? options : [[undefined, "None"], ...options]}
           onChange={setChosen}
         />
       </p>
-      <JobStarter maps={[before, map]} asked={{ kind: "change" }} {...form}>
+      <JobStarter
+        maps={before ? [before, map] : []}
+        asked={{ kind: "change" }}
+        request={request}
+        missing={missing ?? (before ? undefined : "Choose the earlier map first")}
+      >
         Find what changed
       </JobStarter>
     </Section>

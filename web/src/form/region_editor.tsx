@@ -1,4 +1,4 @@
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { get } from "../api/client";
 import type { CensusRequest, Rect, RegionFile } from "../api/types";
 import type { Plane } from "../map/plane";
@@ -8,8 +8,8 @@ import { readLayers, REGION_FILES } from "../regions/read_layers";
 import { Entry, Menu, Section, Segments } from "../ui/controls";
 import { FileChooser, useDrop } from "../ui/file_drop";
 import { count } from "../ui/format";
-import { Problem } from "../ui/notice";
-import { useAction } from "../ui/use_action";
+import { Refused } from "../ui/notice";
+import type { useAction } from "../ui/use_action";
 import { useLoad } from "../ui/use_load";
 import { NO_REGIONS } from "./drawn_place";
 import { jobWithRegions } from "./link";
@@ -115,6 +115,8 @@ interface RegionEditorProps extends EditorProps {
   file?: RegionFile;
   /** Whether a drawn place stands in for the regions. */
   isReplaced: boolean;
+  /** While it has an error, the request's regions are not those that the reader has asked for. */
+  reading: ReturnType<typeof useAction>;
 }
 
 /** A round number that gives some ten squares across. */
@@ -122,20 +124,25 @@ function gridSideFor([, , cols, rows]: Rect): number {
   return Number(Math.ceil(Math.max(cols, rows) / 10).toPrecision(1));
 }
 
-export function RegionEditor({ request, change, plane, file, isReplaced }: RegionEditorProps) {
-  const [mode, setMode] = useState(request.grid ? "grid" : request.regions ? "file" : "none");
+const modeOf = ({ grid, regions }: CensusRequest) => (grid ? "grid" : regions ? "file" : "none");
+
+export function RegionEditor(props: RegionEditorProps) {
+  const { request, change, plane, file, isReplaced, reading } = props;
+  const [mode, setMode] = useState<string>(modeOf(request));
   const [dropped, setDropped] = useState<Dropped>();
-  useEffect(() => {
-    if (!isReplaced) return;
-    setMode("none");
-    setDropped(undefined);
-  }, [isReplaced]);
+  const accepted = useRef<Dropped>();
+  const goBack = () =>
+    reading.run(async () => {
+      setMode(modeOf(request));
+      setDropped(request.regions ? accepted.current : undefined);
+    });
+  useEffect(() => void (isReplaced && goBack()), [isReplaced]);
   const isOfAJob = !!jobWithRegions(request);
-  const reading = useAction();
   const apply = async (next: Dropped) => {
     setMode("file");
     setDropped(next);
     change({ ...NO_REGIONS, ...regionsOf(next, plane) });
+    accepted.current = next;
   };
   const take = (files: File[]) =>
     reading.run(async () => {
@@ -148,7 +155,7 @@ export function RegionEditor({ request, change, plane, file, isReplaced }: Regio
   }, [file]);
   const replace = (fields: CensusRequest) =>
     reading.run(async () => {
-      setDropped(undefined);
+      setDropped((accepted.current = undefined));
       change({ ...NO_REGIONS, ...fields });
     });
   const choose = (next: string) => {
@@ -195,7 +202,9 @@ export function RegionEditor({ request, change, plane, file, isReplaced }: Regio
           onChange={(region_field) => change({ region_field })}
         />
       )}
-      <Problem error={reading.error} />
+      <Refused error={reading.error}>
+        <button onClick={goBack}>Go back to the form as it was</button>
+      </Refused>
     </Section>
   );
 }

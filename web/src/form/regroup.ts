@@ -38,16 +38,28 @@ function withRule(request: CensusRequest, code: number, to: number | null): Rule
 const leadingTo = (target: number, rules: Rule[]) =>
   rules.filter(([, to]) => to === target).map(([from]) => (isNaN(+from) ? from : +from));
 
-/** The classes that were joined to it come along. */
+/** The classes that were joined to it come along. Those that are in no class stay out of the rest. */
 export function againstTheRest(request: CensusRequest, code: number, name: string): CensusRequest {
+  const [OWN, REST] = [1, 2];
   const target = targetsOf(request);
   const joined = request.group ? null : target(code);
-  const classes =
-    joined === null
-      ? [code]
-      : leadingTo(joined, spelledOut(withRule(request, joined, target(joined))));
-  const rest = { name: name === "Other" ? "The rest" : "Other", classes: [ALL_OTHERS] };
-  return { reclass: undefined, group: [{ name, classes }, rest] };
+  const before = joined === null ? rulesIn(request) : withRule(request, joined, target(joined));
+  const sorted = before.map(([from, to]): Rule => {
+    if (typeof to !== "number") return [from, null];
+    return [from, to === joined ? OWN : REST];
+  });
+  if (sorted.every(([from]) => from !== ALL_OTHERS))
+    sorted.push([ALL_OTHERS, request.group ? null : REST]);
+  const rules = spelledOut(
+    joined === null ? [...without(code, sorted), [String(code), OWN]] : sorted,
+  );
+  const leavesOut = rules.some(([, to]) => to === null);
+  const rest = leavesOut ? leadingTo(REST, rules) : [ALL_OTHERS];
+  const group = [
+    { name, classes: leadingTo(OWN, rules) },
+    { name: name === "Other" ? "The rest" : "Other", classes: rest },
+  ];
+  return { reclass: undefined, group: group.filter(({ classes }) => classes.length > 0) };
 }
 
 /** A reclass is applied once, so the classes that had joined `code` must follow it, or be on their own again. */

@@ -1,19 +1,32 @@
 // Drawing a shape on a MapView, and then pulling it about. Escape cancels either.
 import type { Coordinate } from "ol/coordinate";
 import Feature from "ol/Feature";
-import { Point, type SimpleGeometry } from "ol/geom";
-import Draw, { createBox, type Options } from "ol/interaction/Draw";
+import { Circle, Point, type SimpleGeometry } from "ol/geom";
+import Draw, { createBox, type GeometryFunction, type Options } from "ol/interaction/Draw";
 import PointerInteraction from "ol/interaction/Pointer";
 import { useEffect, useRef } from "preact/hooks";
+import { Notice } from "../ui/notice";
 import { useSurface } from "./map_view";
 import { OUTLINE, PIN, useShapes } from "./overlays";
+
+/** A plain Circle keeps only its radius, but in degrees the direction of the drag matters too. */
+const circleThroughPointer: GeometryFunction = (coordinates, geometry) => {
+  const [centre, rim] = [coordinates[0], coordinates.at(-1)] as Coordinate[];
+  const circle = (geometry as Circle | undefined) ?? new Circle(centre);
+  circle.setCenterAndRadius(centre, Math.hypot(rim[0] - centre[0], rim[1] - centre[1]));
+  circle.set("rim", [...rim]);
+  return circle;
+};
 
 const PENS = {
   window: [
     { type: "Circle", geometryFunction: createBox(), freehand: true },
     "Drag a rectangle on the map",
   ],
-  circle: [{ type: "Circle", freehand: true }, "Drag from the centre outwards"],
+  circle: [
+    { type: "Circle", geometryFunction: circleThroughPointer, freehand: true },
+    "Drag from the centre outwards",
+  ],
   polygon: [{ type: "Polygon" }, "Click each corner, and the first again to end"],
   line: [{ type: "LineString" }, "Click along the line, and twice at its end"],
 } satisfies Record<string, [Options, string]>;
@@ -39,13 +52,15 @@ function useEscape(act: () => void) {
 
 interface PenProps {
   form: Form;
+  /** Why the last shape was not taken. */
+  problem?: string;
   /** The corners, or a circle's centre and a point of its rim. */
   onDrawn: (points: Coordinate[]) => void;
   onCancel: () => void;
 }
 
 /** Requires: a new `key` with each new form. */
-export function Pen({ form, onDrawn, onCancel }: PenProps) {
+export function Pen({ form, problem, onDrawn, onCancel }: PenProps) {
   const { map } = useSurface();
   const [options, hint] = PENS[form];
   const newest = useNewest(onDrawn);
@@ -53,7 +68,9 @@ export function Pen({ form, onDrawn, onCancel }: PenProps) {
   useEffect(() => {
     const pen = new Draw({ ...options, style: [...OUTLINE, PIN], stopClick: true });
     pen.on("drawend", ({ feature }) => {
-      const flat = (feature.getGeometry() as SimpleGeometry).getFlatCoordinates();
+      const shape = feature.getGeometry() as SimpleGeometry;
+      if (shape instanceof Circle) return newest.current([shape.getCenter(), shape.get("rim")]);
+      const flat = shape.getFlatCoordinates();
       const points = flat.flatMap((x, i) => (i % 2 ? [] : [[x, flat[i + 1]]]));
       newest.current(form === "polygon" || form === "window" ? points.slice(0, -1) : points);
     });
@@ -66,6 +83,7 @@ export function Pen({ form, onDrawn, onCancel }: PenProps) {
       place.classList.remove("drawing");
     };
   }, []);
+  if (problem) return <Notice kind="problem">{`${problem}. ${hint}, or press Escape.`}</Notice>;
   return <div class="hint">{hint}. Escape cancels.</div>;
 }
 

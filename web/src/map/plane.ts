@@ -72,9 +72,16 @@ export class Plane {
     return size ? (size[0] * size[1]) / 10_000 : undefined;
   }
 
+  /** A cell's width. In degrees, its height is another. */
   cellMetresAt([x, y]: Coordinate): number {
-    const [here, next] = [this.lonLatAt([x, y]), this.lonLatAt([x + 1, y])];
-    return (here && next && getDistance(here, next)) || (this.map.cell_size_m?.[0] ?? 1);
+    return this.metresBetween([x, y], [x + 1, y]);
+  }
+
+  /** On the ground. */
+  metresBetween(from: Coordinate, to: Coordinate): number {
+    const [here, there] = [this.lonLatAt(from), this.lonLatAt(to)];
+    const widths = Math.hypot(to[0] - from[0], to[1] - from[1]);
+    return (here && there && getDistance(here, there)) || widths * (this.map.cell_size_m?.[0] ?? 1);
   }
 
   /** Whether the page can tell where on Earth the map lies. */

@@ -16,11 +16,12 @@ export function mapNames(job: Job): string {
 }
 
 /** What was asked, in a few words each. */
-export function requestWords({ kind, request, request_omits = [] }: Asked): string[] {
+export function requestWords({ kind, request, asRun, request_omits = [] }: Asked): string[] {
   if (kind === "import") return ["import"];
   const targets = rulesIn({ reclass: request.reclass }).map(([, to]) => to);
   const leftOut = targets.filter((target) => typeof target !== "number").length;
   const window = request.window;
+  const depth = request.edge_depth ?? asRun?.edge_depth;
   return [
     window
       ? `window of ${number(window[2])} × ${number(window[3])}`
@@ -48,7 +49,7 @@ export function requestWords({ kind, request, request_omits = [] }: Asked): stri
         .slice(0, 60),
     targets.length > leftOut && `${count(targets.length - leftOut, "class", "classes")} regrouped`,
     leftOut > 0 && `${count(leftOut, "class", "classes")} left out`,
-    request.edge_depth && `edge depth ${request.edge_depth}`,
+    depth && `edge depth ${depth}`,
     request.min_cells && `patches of ${count(request.min_cells, "cell")} or more`,
     request.count_boundary && "boundary as edge",
     request.map_units && "in map units",

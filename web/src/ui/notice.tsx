@@ -1,5 +1,5 @@
 import { createContext, type ComponentChildren } from "preact";
-import { useContext } from "preact/hooks";
+import { useContext, useEffect, useRef } from "preact/hooks";
 import { session } from "../api/client";
 import type { CensusRequest } from "../api/types";
 
@@ -75,6 +75,19 @@ export function Problem({ error, title }: { error?: Error; title?: string }) {
     <Notice kind="problem" title={title}>
       {error.message}
     </Notice>
+  );
+}
+
+/** For the answer to something that the reader has just done, which must not lie out of sight. */
+export function Refused({ error, children }: { error?: Error; children?: ComponentChildren }) {
+  const place = useRef<HTMLDivElement>(null);
+  useEffect(() => void place.current?.scrollIntoView({ block: "nearest" }), [error]);
+  if (!error) return null;
+  return (
+    <div ref={place} class="refused">
+      <Problem error={error} />
+      {children}
+    </div>
   );
 }
 

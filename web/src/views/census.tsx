@@ -10,7 +10,7 @@ import { ClassEditor } from "../form/class_editor";
 import { drawnIn, handlesOf, NO_REGIONS, placeOf } from "../form/drawn_place";
 import { fitsInLink, formInLink, jobWithRegions, paramsOf } from "../form/link";
 import { MetricPicker } from "../form/metric_picker";
-import { Outputs, PatchRules } from "../form/options";
+import { depthOf, Outputs, PatchRules } from "../form/options";
 import { OtherOptions } from "../form/other_options";
 import { ChangeStarter, YearSlider } from "../form/other_years";
 import { RegionEditor } from "../form/region_editor";
@@ -32,6 +32,7 @@ import { setPlace, useParams } from "../route";
 import { seriesOf } from "../series";
 import { Awaiting, FormChange, Notice, Problem } from "../ui/notice";
 import { LeftOut, listMaps } from "./map_list";
+import { useAction } from "../ui/use_action";
 import { useFollowing } from "../ui/use_following";
 import { useLoad } from "../ui/use_load";
 
@@ -66,7 +67,7 @@ function usePicksOfOneGrid(plane: Plane, { grid }: CensusRequest, reading: Readi
 const ifDrawable = (rect?: Rect) => (rect && rect[2] > 0 && rect[3] > 0 ? rect : undefined);
 
 /** What the pen in the reader's hand will make. A planting has a class. */
-type Tool = { form: Form; isSketch?: boolean; code?: number };
+type Tool = { form: Form; isSketch?: boolean; code?: number; problem?: string };
 
 interface WorkbenchProps extends FormSource {
   catalogue: Catalogue;
@@ -78,7 +79,9 @@ interface WorkbenchProps extends FormSource {
 
 function Workbench(props: WorkbenchProps) {
   const { plane, catalogue, maps, years, isBehind } = props;
-  const { request, change, lost, versions, missing, notices } = useForm(props);
+  const { request, change, lost, versions, missing: lacking, notices } = useForm(props);
+  const readingRegions = useAction();
+  const missing = lacking ?? (readingRegions.error && "Mend the regions first");
   const file = useRegionFile(request);
   const shapes = useMemo(() => {
     const own = file && named(file, request.region_field);
@@ -110,9 +113,11 @@ function Workbench(props: WorkbenchProps) {
   };
   const onDrawn = ({ form, isSketch, code }: Tool, points: Coordinate[]) => {
     setTool(undefined);
-    isSketch
-      ? change(withSketch(request, points, plane, code))
-      : setArea(placeOf(form, points, plane));
+    if (isSketch) return change(withSketch(request, points, plane, code));
+    const place = placeOf(form, points, plane);
+    if (form === "window" && !place.window)
+      return setTool({ form, problem: "That window holds no cell of the map" });
+    setArea(place);
   };
   const groups = new Groups(plane, request);
   return (
@@ -135,6 +140,7 @@ function Workbench(props: WorkbenchProps) {
           {...{ change, plane }}
           {...(isDrawn ? { request: {} } : { request, file })}
           isReplaced={isDrawn}
+          reading={readingRegions}
         />
         <WhatIfEditor
           {...{ plane, request, change }}
@@ -142,10 +148,10 @@ function Workbench(props: WorkbenchProps) {
             setTool({ form: code === undefined ? "line" : "polygon", isSketch: true, code })
           }
         />
-        <PatchRules request={request} change={change} />
+        <PatchRules {...{ request, change, catalogue }} />
         <MetricPicker
           catalogue={inConventionOf(request, catalogue)}
-          withCores={!!request.edge_depth}
+          withCores={!!depthOf(request, catalogue)}
           names={request.metrics}
           onChange={(metrics) => change({ metrics })}
         />
@@ -153,7 +159,7 @@ function Workbench(props: WorkbenchProps) {
         <OtherOptions request={request} change={change} />
         {!session.canOnlyQuery && (
           <>
-            <ChangeStarter map={plane.map} {...{ maps, request, missing }} />
+            <ChangeStarter map={plane.map} {...{ maps, years, request, missing }} />
             <WindowMapEditor
               key={groups.all.map(({ code }) => code).join()}
               {...{ plane, request, missing, groups, catalogue }}
@@ -177,6 +183,7 @@ function Workbench(props: WorkbenchProps) {
           <Pen
             key={tool}
             form={tool.form}
+            problem={tool.problem}
             onDrawn={(points) => onDrawn(tool, points)}
             onCancel={() => setTool(undefined)}
           />

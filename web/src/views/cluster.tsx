@@ -1,5 +1,5 @@
 import { useMemo, useRef } from "preact/hooks";
-import { get } from "../api/client";
+import { get, Refusal } from "../api/client";
 import type { Cluster, Job } from "../api/types";
 import { RequestChips, StateBadge } from "../result/job_text";
 import { Timeline } from "../result/timeline";
@@ -12,15 +12,23 @@ import { useLoad } from "../ui/use_load";
 
 const byNumber = new Intl.Collator("en", { numeric: true }).compare;
 
-/** `isStale` says that the last attempt to ask has failed. */
-function ControlNodes({ nodes, isStale }: { nodes: Cluster["control_nodes"]; isStale: boolean }) {
+/** After this, what the view shows is too old to be called the present. */
+const PATIENCE_MS = 8000;
+
+/** `error` is that of the last attempt to ask. */
+function ControlNodes({ cluster, error }: { cluster: Cluster; error?: Error }) {
+  const isSilent = error instanceof Refusal && error.status === 0;
+  const stateOf = (name: string, reachable: boolean) => {
+    if (!error) return reachable ? "up" : "out of reach";
+    return isSilent && name === cluster.node ? "out of reach" : "unknown";
+  };
   return (
     <Section title="Control nodes">
-      {nodes.map(({ name, reachable }) => (
+      {cluster.control_nodes.map(({ name, reachable }) => (
         <p class="heading">
           {name}{" "}
-          <span class={reachable && !isStale ? "badge" : "badge failed"}>
-            {isStale ? "unknown" : reachable ? "up" : "out of reach"}
+          <span class={reachable && !error ? "badge" : "badge failed"}>
+            {stateOf(name, reachable)}
           </span>
         </p>
       ))}
@@ -159,11 +167,16 @@ function RecentJobs({ jobs, shown }: { jobs: Job[]; shown?: string }) {
 }
 
 export function ClusterView({ jobId }: { jobId?: string }) {
-  const load = () =>
-    Promise.all([get<Cluster>("/v1/cluster"), get<{ jobs: Job[] }>("/v1/jobs?limit=8")]);
+  const load = () => {
+    const limit = AbortSignal.timeout(PATIENCE_MS);
+    return Promise.all([
+      get<Cluster>("/v1/cluster", limit),
+      get<{ jobs: Job[] }>("/v1/jobs?limit=8", limit),
+    ]);
+  };
   const { value, error } = useLoad("", load, () => 1000);
   if (!value) return <Awaiting error={error} />;
-  const [{ node, workers, queue, control_nodes, queries }, { jobs }] = value;
+  const [{ node, workers, queue, queries }, { jobs }] = value;
   const shown = jobId || jobs[0]?.id;
   return (
     <div class="page wide">
@@ -181,7 +194,7 @@ export function ClusterView({ jobId }: { jobId?: string }) {
               ["Waiting jobs", number(queue.pending - queue.running)],
             ]}
           />
-          <ControlNodes nodes={control_nodes} isStale={!!error} />
+          <ControlNodes cluster={value[0]} error={error} />
           <Workers names={workers} />
           <Queries now={queries} />
           <Queue queue={queue} />
