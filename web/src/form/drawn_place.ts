@@ -30,6 +30,8 @@ export const isDrawn = ({ region_field }: CensusRequest) => region_field === FIE
 
 /** The cluster's advice about regions is for those that come from a file. */
 export function inTermsOf(request: CensusRequest, sentence: string): string {
+  if (/^Feature \d+ of the edits has an invalid polygon/.test(sentence))
+    return "A planting crosses itself; undo it, and draw it again.";
   if (!isDrawn(request)) return sentence;
   if (sentence.includes("'Drawn' has an invalid polygon"))
     return "The outline crosses itself; drag its corners apart, or draw it again.";

@@ -6,7 +6,7 @@ import { href } from "../route";
 import { Check } from "../ui/controls";
 import { Notice, Refused } from "../ui/notice";
 import { useAction } from "../ui/use_action";
-import { isDrawn } from "./drawn_place";
+import { inTermsOf, isDrawn } from "./drawn_place";
 import type { OptionName } from "./link";
 import { requestFor, type Use } from "./request";
 
@@ -36,7 +36,10 @@ export function JobStarter({ maps, asked, request: form, missing, children }: Jo
   const [accepted, setAccepted] = useState("");
   const action = useAction();
   const start = async () => {
-    location.hash = href("jobs", (await submit(maps, { ...request, ...asked })).id);
+    const job = await submit(maps, { ...request, ...asked }).catch((error) => {
+      throw new Error(inTermsOf(form, error.message));
+    });
+    location.hash = href("jobs", job.id);
   };
   return (
     <>

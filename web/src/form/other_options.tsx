@@ -10,7 +10,7 @@ const WITH_A_FIELD = new Set(
 );
 
 export function OtherOptions({ request, change }: EditorProps) {
-  // A file of points that was dropped here has a field for its radii.
+  // A file of points has a field for its radii.
   const hasField = (name: string) =>
     WITH_A_FIELD.has(name) ||
     sketchesIn(request, name).length > 0 ||

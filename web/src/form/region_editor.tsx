@@ -46,6 +46,15 @@ function NameField(props: { file: RegionFile; field: string; onChange: (field: s
   );
 }
 
+function RadiiField({ text, onEnter }: { text: string; onEnter: (text: string) => void }) {
+  return (
+    <label class="field">
+      Radii
+      <Entry value={text} onEnter={onEnter} />
+    </label>
+  );
+}
+
 function FileChoices({ dropped, use }: { dropped: Dropped; use: (next: Dropped) => void }) {
   const { layers, layer } = dropped;
   return (
@@ -67,10 +76,7 @@ function FileChoices({ dropped, use }: { dropped: Dropped; use: (next: Dropped) 
         onChange={(field) => use({ ...dropped, field })}
       />
       {holdsPoints(layer.file) && (
-        <label class="field">
-          Radii
-          <Entry value={dropped.radii} onEnter={(radii) => use({ ...dropped, radii })} />
-        </label>
+        <RadiiField text={dropped.radii} onEnter={(radii) => use({ ...dropped, radii })} />
       )}
     </>
   );
@@ -200,6 +206,12 @@ export function RegionEditor(props: RegionEditorProps) {
           file={file}
           field={request.region_field ?? "name"}
           onChange={(region_field) => change({ region_field })}
+        />
+      )}
+      {!dropped && typeof request.regions === "object" && request.radii && (
+        <RadiiField
+          text={request.radii.join(", ")}
+          onEnter={(text) => reading.run(async () => change({ radii: radiiIn(text) }))}
         />
       )}
       <Refused error={reading.error}>

@@ -2,11 +2,15 @@
 import { useState } from "preact/hooks";
 import type { Catalogue } from "../api/client";
 import { CHOICES, type DensityRequest, type FocalRequest } from "../api/requests";
+import type { Job } from "../api/types";
+import { parseJson } from "../json";
 import type { Groups } from "../map/classes";
 import type { Plane } from "../map/plane";
+import { param, useParams, withParams } from "../route";
 import { Check, Entry, Menu, Section, Segments, Swatch } from "../ui/controls";
 import { capital } from "../ui/format";
 import { JobStarter, type FormProps } from "./job_starter";
+import { linkToFormOf } from "./link";
 
 type Question = DensityRequest | FocalRequest;
 
@@ -17,6 +21,25 @@ const FIRST_QUESTIONS = {
 
 // The page has no fields for what these need.
 const NOT_OFFERED = ["rpr", "cwed", "teci"];
+
+const OWN_OPTIONS = ["kind", "forest", "side", "density", "metric", "of_class", "stride", "focal"];
+
+/** Undefined unless the job is a moving window, and the form can show all that it asked. */
+export function linkToWindowMapOf(job: Job): string | undefined {
+  const { metric = "", radius, measure = "fad", side } = job.request as Record<string, string>;
+  const fits = side && !radius && measure === "fad" && !NOT_OFFERED.includes(metric);
+  if (!(job.kind in FIRST_QUESTIONS) || job.layers || !fits) return undefined;
+  const options = Object.entries({ ...job.request, kind: job.kind, measure: undefined });
+  const [question, request] = [true, false].map((isOwn) =>
+    Object.fromEntries(options.filter(([name]) => OWN_OPTIONS.includes(name) === isOwn)),
+  );
+  return withParams(linkToFormOf({ ...job, request }), { moving: JSON.stringify(question) });
+}
+
+export function questionInLink(): Question | undefined {
+  const text = param("moving");
+  return text ? parseJson(text) : undefined;
+}
 
 interface FieldsProps<Asked> {
   asked: Asked;
@@ -108,6 +131,7 @@ interface WindowMapEditorProps extends FormProps {
   plane: Plane;
   groups: Groups;
   catalogue: Catalogue;
+  first?: Question;
 }
 
 /** Requires: a new `key` whenever the classes get other codes. */
@@ -117,8 +141,11 @@ export function WindowMapEditor({
   missing,
   groups,
   catalogue,
+  first,
 }: WindowMapEditorProps) {
-  const [asked, setAsked] = useState<Question>();
+  const [asked, setAsked] = useState(first);
+  useParams({ moving: asked && JSON.stringify(asked) });
+
   const lacksForest = asked?.kind === "density" && asked.forest.length === 0;
   return (
     <Section title="A map in a moving window">

@@ -201,7 +201,7 @@ export function PickedPatch(props: PickedPatchProps) {
             {count(trace.cells, "cell")} of it.
           </p>
         )}
-        {trace && (request.grid || request.region_field) && (
+        {(trace || row) && (request.grid || request.region_field) && (
           <p class="muted">
             {isCut
               ? "The regions do not cut it further."

@@ -39,6 +39,7 @@ const plainTitle = (title: string) => title.trim().replace(/[^a-z\d\u0080-\uffff
 /** Columns of longitude and latitude, or else of x and y in the map's own coordinates. */
 export async function readPointTable(file: File): Promise<Layer[]> {
   const [names, ...rows] = rowsIn((await textOfFile(file)).trim());
+  if (!names) throw new Error("it is empty");
   const find = (...patterns: RegExp[]) =>
     patterns.map((pattern) => {
       const [first, second] = names.filter((name) => pattern.test(plainTitle(name)));

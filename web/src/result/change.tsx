@@ -5,6 +5,7 @@ import type { Catalogue } from "../api/client";
 import type { Result } from "../api/types";
 import type { Groups } from "../map/classes";
 import { Menu, Section, Segments } from "../ui/controls";
+import { csvField } from "../ui/csv";
 import { capital, number } from "../ui/format";
 import { Notice } from "../ui/notice";
 import { Meaning, metricOptions } from "./metric_table";
@@ -31,14 +32,22 @@ const FATES = ["lost", "split", "new", "merged"];
 const signed = (value: Value) =>
   value ? `${value > 0 ? "+" : "−"}${number(Math.abs(value))}` : number(value);
 
-function Grid({ head, rows }: { head: ComponentChildren[]; rows: ComponentChildren[][] }) {
+interface GridProps {
+  head: ComponentChildren[];
+  rows: ComponentChildren[][];
+  /** How many columns come before those of numbers. */
+  labels?: number;
+}
+
+function Grid({ head, rows, labels = 1 }: GridProps) {
+  const classOf = (column: number) => (column < labels ? "" : "number");
   return (
     <div class="table">
       <table>
         <thead>
           <tr>
             {head.map((text, i) => (
-              <th class={i > 0 ? "number" : ""}>{text}</th>
+              <th class={classOf(i)}>{text}</th>
             ))}
           </tr>
         </thead>
@@ -46,8 +55,8 @@ function Grid({ head, rows }: { head: ComponentChildren[]; rows: ComponentChildr
           {rows.map(([label, ...cells]) => (
             <tr>
               <th scope="row">{label}</th>
-              {cells.map((text) => (
-                <td class="number">{text}</td>
+              {cells.map((text, i) => (
+                <td class={classOf(i + 1)}>{text}</td>
               ))}
             </tr>
           ))}
@@ -67,6 +76,7 @@ function ByRegion({ change: { regions = [] }, label }: PartProps) {
     <Section title="Transitions by region">
       <Grid
         head={["Region", "From", "To", "Cells", "Hectares"]}
+        labels={3}
         rows={rows
           .slice(0, MAX_ROWS)
           .map(({ region, from, to, cells, area_ha }) => [
@@ -159,6 +169,21 @@ function Fates({ change: { fates, legend }, label }: PartProps) {
       />
     </Section>
   );
+}
+
+/** As `--format csv` prints it. */
+export function transitionsTable(result: Result): Blob {
+  const { regions, transitions } = result as unknown as Change;
+  const lines = (rows: Change["transitions"], start = "") =>
+    rows.map(
+      ({ from, to, cells, area_ha }) =>
+        `${start}${[from, to, cells, area_ha].map((value) => value ?? "NA")}\n`,
+    );
+  return new Blob([
+    `${regions ? "region," : ""}from,to,cells,area_ha\n`,
+    ...(regions?.flatMap((each) => lines(each.transitions, `${csvField(each.region)},`)) ??
+      lines(transitions)),
+  ]);
 }
 
 export function ChangeResult(props: { result: Result; catalogue: Catalogue; groups: Groups }) {

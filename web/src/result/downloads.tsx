@@ -5,6 +5,7 @@ import { csvField } from "../ui/csv";
 import { Problem } from "../ui/notice";
 import { useAction } from "../ui/use_action";
 import { hasOwnMap } from "./analysis";
+import { transitionsTable } from "./change";
 import { layerOf } from "./use_job";
 import type { Shown } from "./use_live_census";
 
@@ -107,6 +108,8 @@ export function Downloads({ asked, result, text, all }: Shown & { all?: Layers }
               all?.layers.map(({ layer }, i) => [layer, layerOf(all, i)]) ?? [["1", result]],
             ),
           )}
+        {asked.kind === "change" &&
+          button("Transitions (CSV)", ".csv", async () => transitionsTable(result))}
         {button("Everything (JSON)", ".json", async () =>
           text
             ? new Blob([text])

@@ -21,6 +21,7 @@ export function requestWords({ kind, request, asRun, request_omits = [] }: Asked
   const targets = rulesIn({ reclass: request.reclass }).map(([, to]) => to);
   const leftOut = targets.filter((target) => typeof target !== "number").length;
   const window = request.window;
+  const nameOf = (code: unknown) => groupsIn(request)[Number(code) - 1]?.name ?? code;
   const depth = request.edge_depth ?? asRun?.edge_depth;
   return [
     window
@@ -37,6 +38,8 @@ export function requestWords({ kind, request, asRun, request_omits = [] }: Asked
     request.mask && `masked by ${request.mask}`,
     request.mmu && `mapping unit of ${request.mmu}`,
     kind === "census" ? `${request.connectivity ?? 8}-way` : kind,
+    kind !== "census" && request.connectivity && `${request.connectivity}-way`,
+    "forest" in request && `forest: ${[request.forest].flat().map(nameOf).join(", ")}`,
     "metric" in request && request.metric,
     "side" in request && `side of ${request.side}`,
     "stride" in request && `stride of ${request.stride}`,

@@ -1,5 +1,6 @@
 import type { ComponentChildren, InputHTMLAttributes } from "preact";
 import { useState } from "preact/hooks";
+import { param } from "../route";
 
 export function Swatch({ colour }: { colour: string }) {
   return <span class="swatch" style={{ background: colour }} />;
@@ -116,20 +117,22 @@ export function Figures({ items }: { items: [label: string, value: string, unit?
 }
 
 export function CopyLink() {
-  const [copied, setCopied] = useState(false);
+  const [copied, setCopied] = useState("");
   // A page that is served without TLS may not use the clipboard.
   const copy = async () => {
+    const lost = param("lost")?.replaceAll(",", " and ");
+    const lack = lost ? `, without the ${lost}` : "";
     try {
       await navigator.clipboard.writeText(location.href);
-      setCopied(true);
-      setTimeout(() => setCopied(false), 2000);
+      setCopied(`Copied${lack}`);
+      setTimeout(() => setCopied(""), lost ? 8000 : 2000);
     } catch {
-      prompt("Copy this link", location.href);
+      prompt(`Copy this link${lack}`, location.href);
     }
   };
   return (
     <button title="It restores this view, and all that you have chosen" onClick={copy}>
-      {copied ? "Copied" : "Copy a link"}
+      {copied || "Copy a link"}
     </button>
   );
 }

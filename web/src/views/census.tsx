@@ -16,7 +16,7 @@ import { ChangeStarter, YearSlider } from "../form/other_years";
 import { RegionEditor } from "../form/region_editor";
 import { useForm, type FormSource } from "../form/use_form";
 import { Sketches, WhatIfEditor, withSketch } from "../form/what_if";
-import { WindowMapEditor } from "../form/window_map_editor";
+import { questionInLink, WindowMapEditor } from "../form/window_map_editor";
 import { Groups } from "../map/classes";
 import { Handles, Pen, type Form } from "../map/drawing";
 import { MapView } from "../map/map_view";
@@ -63,6 +63,16 @@ function usePicksOfOneGrid(plane: Plane, { grid }: CensusRequest, reading: Readi
   }, [plane]);
 }
 
+/** A square is named by its row and column, so on another grid the same name is another place. */
+function useSquareOfOneGrid({ grid, grid_origin, window, bbox }: CensusRequest, reading: Reading) {
+  const squares = JSON.stringify(grid === undefined ? null : [grid, grid_origin, window, bbox]);
+  const last = useRef(squares);
+  useEffect(() => {
+    if (squares !== last.current && last.current !== "null") reading.pickRegion();
+    last.current = squares;
+  }, [squares]);
+}
+
 /** The cluster says what is wrong with any other. */
 const ifDrawable = (rect?: Rect) => (rect && rect[2] > 0 && rect[3] > 0 ? rect : undefined);
 
@@ -91,6 +101,7 @@ function Workbench(props: WorkbenchProps) {
   const live = useLiveCensus(plane, missing ? undefined : request);
   const reading = useReading(catalogue, plane, live.shown?.asked, live.shown?.result, shapes);
   usePicksOfOneGrid(plane, request, reading);
+  useSquareOfOneGrid(request, reading);
   const regroup = (fields: CensusRequest) => {
     change(fields);
     reading.setCode(undefined);
@@ -120,6 +131,9 @@ function Workbench(props: WorkbenchProps) {
     setArea(place);
   };
   const groups = new Groups(plane, request);
+  const codes = groups.all.map(({ code }) => code).join();
+  const [linked] = useState(() => ({ codes, question: questionInLink() }));
+  if (codes !== linked.codes) linked.question = undefined;
   return (
     <div class="workbench">
       <div class="panel scrolling form">
@@ -161,7 +175,8 @@ function Workbench(props: WorkbenchProps) {
           <>
             <ChangeStarter map={plane.map} {...{ maps, years, request, missing }} />
             <WindowMapEditor
-              key={groups.all.map(({ code }) => code).join()}
+              key={codes}
+              first={linked.question}
               {...{ plane, request, missing, groups, catalogue }}
             />
           </>

@@ -1,9 +1,12 @@
+import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import type { Catalogue } from "../api/client";
 import { withLegendOf } from "../api/saved_legends";
 import type { Job, Result } from "../api/types";
+import { inTermsOf } from "../form/drawn_place";
 import { linkToFormOf } from "../form/link";
 import { Sketches } from "../form/what_if";
+import { linkToWindowMapOf } from "../form/window_map_editor";
 import { JobRaster, strideOf } from "../map/job_raster";
 import { MapView, useSurface } from "../map/map_view";
 import { Legend, PartVeils, WindowFrame } from "../map/overlays";
@@ -24,6 +27,7 @@ import { Awaiting, Problem } from "../ui/notice";
 const hasFindings = (job?: Job) => job?.kind === "census" && !job.request.region_table;
 
 function Title({ job, result }: { job: Job; result?: Result }) {
+  const form = hasFindings(job) && !job.layers ? linkToFormOf(job) : linkToWindowMapOf(job);
   return (
     <div class="job-title">
       <div class="heading">
@@ -32,8 +36,8 @@ function Title({ job, result }: { job: Job; result?: Result }) {
         </h1>
         <span class="actions">
           <CopyLink />
-          {hasFindings(job) && !job.layers && (
-            <a class="button" href={linkToFormOf(job)}>
+          {form && (
+            <a class="button" href={form}>
               Change and run again
             </a>
           )}
@@ -55,11 +59,12 @@ function Title({ job, result }: { job: Job; result?: Result }) {
   );
 }
 
-function AnalysisLayers({ job, result }: { job: Job; result: Result }) {
+function AnalysisLayers(props: { job: Job; result?: Result; children: ComponentChildren }) {
+  const { job, result, children } = props;
   const shapes = useRegionShapes(job, result, useSurface().plane).value;
   return (
     <>
-      <JobRaster job={job} result={result} />
+      {result && hasOwnMap(job) ? <JobRaster job={job} result={result} /> : children}
       {shapes && <RegionOutlines shapes={shapes} />}
     </>
   );
@@ -92,10 +97,10 @@ function JobMap({ job, result, reading, error }: JobMapProps) {
       )}
       {window && <WindowFrame rect={window} />}
       {shapes.value && !reading.region && <InSight shapes={shapes.value} />}
-      {result && hasOwnMap(job) ? (
-        <AnalysisLayers job={job} result={result} />
-      ) : !["census", "import"].includes(job.kind) ? (
-        <Legend groups={groups} focus={reading.code} onFocus={reading.setCode} />
+      {!["census", "import"].includes(job.kind) ? (
+        <AnalysisLayers job={job} result={result}>
+          <Legend groups={groups} focus={reading.code} onFocus={reading.setCode} />
+        </AnalysisLayers>
       ) : (
         <ReadingLayers
           reading={reading}
@@ -130,7 +135,12 @@ export function JobView({ id, catalogue }: { id: string; catalogue: Catalogue })
         )}
         <Problem error={error} />
         {job.state === "pending" && <Pending job={job} />}
-        {job.reason && <Problem error={new Error(job.reason)} title="This job has no result" />}
+        {job.reason && (
+          <Problem
+            error={new Error(inTermsOf(job.request, job.reason))}
+            title="This job has no result"
+          />
+        )}
         {result && job.kind !== "import" && (
           <>
             {hasFindings(job) ? (
