@@ -1009,3 +1009,9 @@ Each page tells how the bug showed, its cause, the fix, its test and its cost. A
 - [F602: sites from a workbook took memory for all its other sheets](bug-f602-other-sheets-in-memory.md)
 - [F603: a legend no longer gives two products a trend of a class that one lacks](bug-f603-two-products-and-an-absent-class.md)
 - [F604: a time in a workbook with macros was read as a coordinate](bug-f604-times-in-a-workbook-with-macros.md)
+- [W701, W702: a sign-out missed a tab that was away, and Back showed the last user's form](bug-w701-sign-out-of-absent-tabs.md)
+- [W703, W706 to W710: the page counted something else than the reader had asked for](bug-w703-what-the-form-meant.md)
+- [W711: a frozen control node was shown as up](bug-w711-frozen-node-up.md)
+- [Smaller faults of the page of 0.4.0](bug-smaller-faults-of-the-page.md)
+- [A result's last digit depended on the version of Boost](bug-last-digit-and-boost.md)
+- [The tutorial ran one edge depth, and told the reader to report another](bug-tutorials-edge-depth.md)
