@@ -3,7 +3,7 @@
     sudo apt-get install python3-qgis qgis-providers
     /usr/bin/python3 tools/open_in_qgis.py picture.png ids.tif patches.gpkg [regions.gpkg]
 
-It needs no display. QGIS is too large for `./dev test`, so run this when the files' form changes.
+It needs no display. QGIS is too large for `./dev test all`, so run this when the files' form changes.
 """
 
 import os

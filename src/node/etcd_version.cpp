@@ -10,7 +10,7 @@
 namespace patchcensus {
 namespace {
 
-// Those of Debian 12 and 13. To add one, put it first on the PATH and run `./dev test`.
+// Those of Debian 12 and 13. To add one, put it first on the PATH and run `./dev test all`.
 constexpr std::array<std::string_view, 2> tested_versions = {"3.4.23", "3.5.16"};
 
 // A run that was killed, or could not start for lack of memory, says nothing about the version.

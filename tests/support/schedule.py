@@ -36,6 +36,8 @@ def mark_quiet_and_slow(items):
     for item in items:
         if any(part in item.nodeid for part in QUIET):
             item.add_marker(pytest.mark.quiet)
+        if item.nodeid in known:
+            item.add_marker(pytest.mark.long)
         if known.get(item.nodeid, 0) >= SLOW_SECONDS:
             item.add_marker(pytest.mark.slow)
 
