@@ -122,6 +122,8 @@ Figures are of the code of their day, and "0.1" is an earlier version that was n
 | [A hostile user](hostile-user.md) | What one user can still do to the others, and fault tests that had stopped hitting. |
 | [Simulation](simulation.md) | Seeds, fuzzers and planted bugs. |
 | [The whole suite in one run](one-run.md) | Stages side by side, and what failed only on a busy or a small machine. |
+| [Faster builds](faster-builds.md) | Files compiled in groups that cannot see each other's names, and a quicker linker. |
+| [No code for old programs](old-programs.md) | A running cluster upgrades from the last release, and stored data always opens. |
 | [A faster suite](faster-suite.md) | Two phases, how many tests run at once, and the tests that could not fail. |
 | [Versions 0.1 and 0.2](two-versions.md) | Every benchmark and target, met or missed. |
 | [`run` against two earlier versions](release-timings.md) | Every kind of job on one machine, with one false alarm and one real regression. |

@@ -15,3 +15,7 @@ Only hashes of what was sent differ. So no rule on the job's record can run the 
 **Cost.** Those jobs must be submitted again.
 
 **Test.** `test_h325_` in `tests/regressions/test_sound_jobs_in_an_upgrade.py`, with a control case.
+
+## Since 0.4.0
+
+The code that this page describes has gone: [a running cluster now upgrades only from 0.4.0](old-programs.md).

@@ -11,3 +11,7 @@ By our reading, a replaced map and a named set fare alike, and the legend of the
 **Not tried.** The first item of that name to enter the trash after the job's revision should be the version that the job took, unless that one was purged and collected.
 
 **Test.** `test_h605_` in `tests/regressions/test_clocks_in_an_upgrade.py`, which is expected to fail, with a control case.
+
+## Since 0.4.0
+
+The code that this page describes has gone: [a running cluster now upgrades only from 0.4.0](old-programs.md).

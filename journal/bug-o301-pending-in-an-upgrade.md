@@ -12,3 +12,7 @@ We did not rewrite such a request, since a long one is in the store, and zones a
 **Test.** `test_o301_` in `tests/regressions/test_pending_in_an_upgrade.py`.
 
 **Cost.** A job's record has a new field. An earlier release's pending job repeats those checks before each attempt, which was not timed, and one that fails them must be submitted again.
+
+## Since 0.4.0
+
+The code that this page describes has gone: [a running cluster now upgrades only from 0.4.0](old-programs.md).

@@ -26,3 +26,7 @@ So we turned the burden round. We move up to 1,000 vertices from the first map t
 A pending job of an earlier release reads its shapes once more for each CRS, and may ask a sandbox. That was not timed.
 
 **Tests.** `test_r404_` in `tests/regressions/test_pending_without_its_names.py`, `test_pending_on_two_crss.py` and `test_pending_long_edges.py`.
+
+## Since 0.4.0
+
+The code that this page describes has gone: [a running cluster now upgrades only from 0.4.0](old-programs.md).

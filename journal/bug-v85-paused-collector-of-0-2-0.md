@@ -25,3 +25,7 @@ Doing so only after a take-over from 0.2.0 would need a look at the store before
 **Tests.** The two `test_v85_` in `tests/regressions/test_spare_heads.py`, and `AJobOfAnEarlierRelease` in `collector_test.cpp`.
 
 **Cost.** Such a restore needs the time and the room for a whole copy, which was not timed. An expired result of 0.2.0 cannot be restored.
+
+## Since 0.4.0
+
+The code that this page describes has gone: [a running cluster now upgrades only from 0.4.0](old-programs.md).

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Builds the program of an earlier release from this repository's history, for the tests of upgrades.
 #
-#     tools/build_release.sh 0.3.0 [JOBS]     leaves build-0.3.0/patchcensus
+#     tools/build_release.sh 0.4.0 [JOBS]     leaves build-0.4.0/patchcensus
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-declare -A commits=([0.3.0]=6f1dbab0 [7bab56d9]=7bab56d9)
+declare -A commits=([0.4.0]=66371d16)
 commit=${commits[$1]}
 folder=build-$1
 [[ -x $folder/patchcensus ]] && exit 0

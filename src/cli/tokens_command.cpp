@@ -50,21 +50,6 @@ Result<> revoke_token(ApiClient& client, const std::string& id) {
                        std::any_of(tokens.begin(), tokens.end(), has_the_id));
 }
 
-// Control nodes of 0.3.0 ignore the limits that they do not know.
-Result<> revoke_unless_limited(ApiClient& client, const Json& wanted, const Json& token) {
-  for (const auto& [name, value] : wanted.items()) {
-    if (token.contains(name)) continue;
-    const std::string id = token.value("id", "");
-    const std::string rest =
-        revoke_token(client, id) ? "" : fmt::format("revoke the unused token {}, ", id);
-    return fail(Problem::failed,
-                "The cluster ignored the token's limit \"{}\", so no token is given; {}upgrade its "
-                "control nodes and try again.",
-                name, rest);
-  }
-  return {};
-}
-
 // If an answer is lost, the refusal of the next try names the token whose secret it held.
 Result<Json> create_just_one(ApiClient& client, const std::string& body) {
   constexpr int most_tokens = 5;
@@ -93,7 +78,6 @@ Result<> create_token(ApiClient& client, const Options& options) {
   if (!options.expires.empty()) wanted["expires"] = options.expires.front();
   const std::string body = wanted.dump(-1, ' ', false, Json::error_handler_t::replace);
   TRY_ASSIGN(const Json token, create_just_one(client, body));
-  TRY(revoke_unless_limited(client, wanted, token));
   if (options.format == "json") return print_to_stdout(token.dump(1) + '\n');
   fmt::print(stderr, "This is token {}. It cannot be shown again.\n", token.value("id", ""));
   return print_to_stdout(token.value("token", "") + '\n');

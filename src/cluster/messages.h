@@ -17,7 +17,7 @@ namespace patchcensus {
 
 // Changes with any format that workers read or write, and with anything that changes an answer or
 // a plan. The engine keeps each version's queues apart.
-inline constexpr uint32_t format_version = 48;
+inline constexpr uint32_t format_version = 49;
 
 // Names one part of one lead, within the process that the lead runs in.
 struct Ticket {

@@ -5,9 +5,7 @@
 #include "census/imported_map.h"
 #include "cluster/failure_policy.h"
 #include "control/maps.h"
-#include "control/scheduling/ending.h"
 #include "grid/way_round.h"
-#include "ledger/keys.h"
 
 namespace patchcensus {
 namespace {
@@ -15,15 +13,9 @@ namespace {
 constexpr Duration pause_in_an_outage = std::chrono::seconds(1);
 constexpr Duration pause_after_damage = std::chrono::minutes(1);
 
-// How a map is read today.
-struct Reading {
-  MapInfo info;
-  bool is_transposed = false;
-};
-
-Result<Reading> reading_of(Store& store, const std::string& folder) {
+Result<MapInfo> info_of_today(Store& store, const std::string& folder) {
   TRY_ASSIGN(const auto map, open_imported_map(borrowed(store), folder));
-  return Reading{map->info(), map->is_transposed()};
+  return map->info();
 }
 
 // Every release has recorded all of a grid whose cells vary by row.
@@ -31,38 +23,10 @@ bool may_be_outdated(const MapRecord& map) {
   return !map.has_current_grid && !map.cell.varies_by_row();
 }
 
-Result<Reading> read_for(Context& context, const Stored<MapRecord>& map) {
-  return reading_of(context.store, map.record.folder);
-}
-
-// A job that is younger than its map's key under keys::transposed was admitted by the new shape.
-Result<Reading> read_for(Context& context, const Stored<JobRecord>& job) {
-  const BoundMap& map = job.record.maps.front();
-  TRY_ASSIGN(const auto transposed, context.key_value.get(keys::transposed + map.version));
-  if (transposed && transposed->revision < job.created) return Reading{};
-  return reading_of(context.store, map.folder);
-}
-
-Result<Transaction> correcting(const Context& context, Stored<MapRecord> map,
-                               const Result<Reading>& reading) {
-  TRY(reading);
+Transaction correcting(const Context& context, Stored<MapRecord> map, const MapInfo& info) {
   const Revision shown = shown_revision(&map);
-  describe_grid(map.record, reading->info);
+  describe_grid(map.record, info);
   return rewriting_of(context.live(), std::move(map), shown);
-}
-
-Result<Transaction> correcting(const Context& context, Stored<JobRecord> job,
-                               const Result<Reading>& reading) {
-  if (!reading && is_outage(reading.error())) return fail(reading.error());
-  if (!reading) return ending_as_failed(context, job, reading.error());
-  Json request = Json::parse(job.record.request, nullptr, false);
-  if (reading->is_transposed && request.contains("window")) {
-    const Json window = request["window"];
-    request["window"] = {window[1], window[0], window[3], window[2]};
-    job.record.request = request.dump();
-  }
-  job.record.maps.front().has_usual_axes = true;
-  return rewriting(job);
 }
 
 }  // namespace
@@ -71,16 +35,8 @@ bool awaits_correction(const MapRecord& map) {
   return may_be_outdated(map) && has_swapped_axes({.shape = map.shape, .transform = map.transform});
 }
 
-bool awaits_correction(const JobRecord& job) {
-  return !job.maps.empty() && !job.maps.front().has_usual_axes &&
-         job.request.find("\"window\"") != std::string::npos;
-}
-
 void EarlierRecords::on_poll() {
   if (is_busy_) return;
-  for (const auto& [id, job] : context_.live().pending) {
-    if (awaits_correction(job.record) && is_due(id)) return correct(id, job);
-  }
   // The oldest first, as the caches are filled with the maps whose records are the newest.
   const auto rank = [](const Stored<MapRecord>& map) {
     return std::pair(!awaits_correction(map.record), map.revision);
@@ -91,7 +47,7 @@ void EarlierRecords::on_poll() {
       continue;
     if (next == nullptr || rank(map) < rank(*next)) next = &map;
   }
-  if (next != nullptr) correct(next->record.folder, *next);
+  if (next != nullptr) correct(*next);
 }
 
 bool EarlierRecords::is_due(const std::string& id) const {
@@ -100,8 +56,8 @@ bool EarlierRecords::is_due(const std::string& id) const {
 }
 
 // If the record has changed meanwhile, the transaction does not hold, and a later poll looks again.
-template <class Record>
-void EarlierRecords::correct(const std::string& id, const Stored<Record>& stored) {
+void EarlierRecords::correct(const Stored<MapRecord>& map) {
+  const std::string id = map.record.folder;
   is_busy_ = true;
   const auto on_answer = [this, id](const Result<Answer>& answer) {
     is_busy_ = false;
@@ -112,19 +68,12 @@ void EarlierRecords::correct(const std::string& id, const Stored<Record>& stored
     next_tries_[id] =
         context_.loop.now() + (is_outage(answer.error()) ? pause_in_an_outage : pause_after_damage);
   };
-  const auto commit = [this, stored, on_answer](const Result<Reading>& reading) {
-    const auto transaction = correcting(context_, stored, reading);
-    transaction ? context_.ledger.transact(*transaction, on_answer)
-                : on_answer(fail(transaction.error()));
-  };
-  const auto read = [this, stored, commit] {
-    gate_.offload("", [this, stored] { return read_for(context_, stored); }, commit);
-  };
-  if (std::is_same_v<Record, MapRecord>) return read();
-  // A job fails if its map is missing, so we must not be looking at a copy of the store.
-  context_.proof().prove([read, on_answer](const Result<std::string>& stamp) {
-    stamp ? read() : on_answer(fail(Error{Problem::unavailable, stamp.error().message}));
-  });
+  gate_.offload(
+      "", [this, id] { return info_of_today(context_.store, id); },
+      [this, map, on_answer](const Result<MapInfo>& info) {
+        info ? context_.ledger.transact(correcting(context_, map, *info), on_answer)
+             : on_answer(fail(info.error()));
+      });
 }
 
 }  // namespace patchcensus

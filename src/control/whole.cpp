@@ -67,8 +67,6 @@ Result<> check_stored(Store& store, const std::vector<std::string>& keys) {
   for (const std::string& key : keys) {
     if (key.starts_with(results_area) && key.ends_with(".regions")) {
       TRY(check_slices_are_present(store, key));
-    } else if (key.starts_with(maps_area) && key.ends_with(without_pictures)) {
-      TRY(read_whole_map(store, key.substr(0, key.size() - without_pictures.size())));
     } else if (!key.ends_with('/')) {
       TRY(get_promised(store, key,
                        "check that every node has the store itself and not a copy of it", 1));

@@ -25,9 +25,6 @@ namespace patchcensus {
 // Requires: if there are many, they are objects of one folder.
 [[nodiscard]] Result<> check_stored(Store& store, const std::vector<std::string>& keys);
 
-// After a map's folder in such a key, it leaves out the pictures.
-inline constexpr std::string_view without_pictures = "without-pictures";
-
 // Of the objects below `folder`, without what interrupted puts have left.
 [[nodiscard]] Result<uint64_t> stored_bytes_in(Store& store, const std::string& folder);
 

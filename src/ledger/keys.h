@@ -33,9 +33,6 @@ inline const std::string stamps = "stamps/";    // + node's number + "_" + proce
 inline const std::string usage = "usage/";  // + a date in UTC: a UsageRecord.
 inline const std::string freed = "freed/";  // + a deleted name's key: a FreedRecord.
 
-// + map version: 0.3.0 transposed that map's record at this key's revision. Nothing writes it now.
-inline const std::string transposed = "transposed/";
-
 inline const std::string spare_clock = "spare-clock";  // See control/spare_clock.h.
 
 // + hash of a place + "/" + flaw + "/" + an object's key: nothing. See control/check/losses.h.

@@ -23,21 +23,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Distortion, area, length, uneven
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CellSize, width_m, height_m, known, ground)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Activity, progress, waiting_for, age_ms,
                                                 source_outage_ms, stuck_ms)
-
-void to_json(nlohmann::json& json, const BoundMap& map) {
-  json = {{"name", map.name},
-          {"version", map.version},
-          {"folder", map.folder},
-          {"has_usual_axes", map.has_usual_axes}};
-}
-
-void from_json(const nlohmann::json& json, BoundMap& map) {
-  map = {json.value("name", ""), json.value("version", ""), json.value("folder", ""),
-         json.value("has_usual_axes", false)};
-}
-
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BoundMap, name, version, folder)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    JobRecord, id, user, kind, analysis, maps, outputs, map_name, request, request_key, is_fenced,
+    JobRecord, id, user, kind, analysis, maps, outputs, map_name, request, request_key,
     request_omits, submitted_ms, input_folder, replaces, driver, takeovers, state, ended_ms,
     ended_clock_ms, attempt, expired, due_clock_ms, error, cancelled, retry_key, upload_bytes,
     regions_key, paged_set, crashes, reserved_bytes, if_revision, free_since, crash_ids,
@@ -102,8 +90,7 @@ bool is_restricted(const TokenRecord& token) {
 bool is_restricted(const JobRecord& job) {
   // 0.3.0 checks the request of a pending census, but not that of an import.
   const bool means_more = !job.further_inputs.empty() || !job.paged_set.empty() ||
-                          !job.further_regions_keys.empty() ||
-                          (job.kind == JobKind::import && job.is_fenced);
+                          !job.further_regions_keys.empty() || job.kind == JobKind::import;
   return job.is_private || job.has_layers || (job.state == JobState::pending && means_more);
 }
 

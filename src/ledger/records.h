@@ -30,10 +30,7 @@ enum class Replaces { nothing, own_map, any_map };
 // Stands for the revision of a name that is to be changed whatever it means.
 inline constexpr Revision any_revision = -1;
 
-// A collector of version 0.2.0 that was paused through a take-over may wake, and remove every
-// attempt in the folder of a job that its own ledger has ended (control/garbage/out_of_reach.h). So
-// for a job of an earlier release, the names of the attempt and of the job's folder both have this
-// ending.
+// Releases up to 0.4.0 gave this ending to some attempts, and to the folders of their jobs.
 inline const std::string apart_ending = "_apart";
 
 // The version that had this name when a job was submitted. It is kept while the job is pending.
@@ -41,10 +38,6 @@ struct BoundMap {
   std::string name;
   std::string version;
   std::string folder;
-
-  // False in a record whose window may be from before the map was transposed. See
-  // control/earlier_records.h.
-  bool has_usual_axes = true;
 };
 
 struct JobRecord {
@@ -79,7 +72,6 @@ struct JobRecord {
   Revision free_since = any_revision;   // If that is `absent`. See control/freed_names.h.
 
   std::string driver;        // The control node that is to run it.
-  bool is_fenced = false;    // False if an earlier release accepted it. See apart_ending.
   uint32_t admitted_by = 0;  // The format_version of that node. See admission/earlier_jobs.h.
   uint32_t takeovers = 0;
   uint32_t crashes = 0;                // Of control nodes, in this job's own work.

@@ -6,7 +6,6 @@
 
 #include "control/garbage/hold.h"
 #include "control/garbage/kept_folders.h"
-#include "control/garbage/out_of_reach.h"
 #include "ledger/comparison.h"
 #include "ledger/damage_check.h"
 #include "ledger/raft_log.h"
@@ -338,11 +337,6 @@ Result<> take_over_store(const Config& config) {
   // If the store is too full for these, the former ledger must still be able to free some of it.
   TRY(note_present_folders());
   const uint64_t former = witness.generation();
-  // A backup of the store may have missed every stamp and mark. But it has the note of a release,
-  // or the claims of 0.3.0, and 0.2.0 removes those. A second try would see our marks, so we note
-  // it.
-  if (witness.has_lost_its_marks()) TRY(witness.note_release());
-  if (witness.noted_releases().empty()) TRY(note_if_collector_is_unfenced(*store, former));
   Witness former_marks(store, name_of_former_marks(config, former), config.control.size());
   TRY(former_marks.record(witness.marks()));
   TRY(refound_ledger(restored, node, witness));

@@ -24,7 +24,7 @@ constexpr auto quiet_time = 60s;
 
 // Each that has a certificate of its own. The first is 7bab56d9. Add each release as the next
 // begins.
-constexpr std::array earlier_releases{"0.3.0-45"};
+constexpr std::array earlier_releases{"0.3.0-45", "0.4.0-48"};
 
 Result<TlsFiles> write_tls_files_of(const Config& config, const std::string& release) {
   TRY_ASSIGN(const CertificateAndKey derived,

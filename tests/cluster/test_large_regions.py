@@ -70,10 +70,10 @@ def test_a_file_its_import_a_job_and_a_query_agree_with_scipy(states, new_cluste
             assert mesh_sizes(cluster, regions, *words) == pytest.approx(sizes, rel=1e-12), (regions, words)
 
 
-def test_nothing_that_format_45_remembered_outlives_an_upgrade(states, new_cluster, tmp_path):
-    earlier = Path(__file__).parents[2] / "build-7bab56d9" / "patchcensus"
+def test_what_the_last_release_remembered_changes_no_answer(states, new_cluster, tmp_path):
+    earlier = Path(__file__).parents[2] / "build-0.4.0" / "patchcensus"
     if not earlier.is_file():
-        pytest.skip("it needs the program that `tools/build_release.sh 7bab56d9` builds")
+        pytest.skip("it needs the program that `tools/build_release.sh 0.4.0` builds")
     file, expected = states
     regions, sizes = next(iter(expected.items()))
     new = new_cluster(up=False)
@@ -84,7 +84,7 @@ def test_nothing_that_format_45_remembered_outlives_an_upgrade(states, new_clust
     wait_for_the_index(old)
     routes = ["run", tmp_path / "land"], ["submit", "land", "--wait"], ["query", "land"]
     for words in routes * 10:  # A shape that keeps coming gets an index of its own.
-        assert mesh_sizes(old, regions, *words) != pytest.approx(sizes)
+        assert mesh_sizes(old, regions, *words) == pytest.approx(sizes, rel=1e-12)
     old.run("cluster", "down", "--dir", old.dir)
     new.up()
     for words in routes:

@@ -178,6 +178,9 @@ def test_a_releases_store_and_backup_are_read(cluster, tmp_path, release):
         assert counts(get(cluster, f"/v1/jobs/{again}/result").json()) == kept["stored"]["counts"]
     # The samples of 0.2.0 and 0.3.0 have neither of these.
     for job, kept in expected.get("pending", {}).items():
+        if "7bab56d9" in release.name:  # Only the jobs of 0.4.0 or later go on.
+            assert "submit it again" in cluster.wait(job)["reason"]
+            continue
         assert cluster.wait(job)["state"] == "done"
         assert counts(get(cluster, f"/v1/jobs/{job}/result").json()) == kept
     for token, rights in expected.get("rights", {}).items():

@@ -35,21 +35,20 @@ def pytest_collection_modifyitems(items):
                     item.add_marker(pytest.mark.quiet)
 
 
-def released_program(release, variable):
-    path = Path(os.environ.get(variable, ROOT / f"build-{release}" / "patchcensus"))
+@pytest.fixture(scope="session")
+def program_of_0_4_0():
+    """The oldest release from which a running cluster upgrades."""
+    path = Path(os.environ.get("PATCHCENSUS_0_4_0", ROOT / "build-0.4.0" / "patchcensus"))
     if not path.is_file():
-        pytest.skip(f"it needs the program that `tools/build_release.sh {release}` builds")
+        pytest.skip("it needs the program that `tools/build_release.sh 0.4.0` builds")
     return path
 
 
-@pytest.fixture(scope="session")
-def program_of_0_3_0():
-    return released_program("0.3.0", "PATCHCENSUS_0_3_0")
-
-
-@pytest.fixture(scope="session")
-def program_of_7bab56d9():
-    return released_program("7bab56d9", "PATCHCENSUS_7BAB56D9")
+@pytest.fixture
+def imports_of_0_3_0(tmp_path):
+    """The folder that earlier_imports.py describes."""
+    shutil.unpack_archive(ROOT / "tests/data/imports-of-0.3.0.tar.xz", tmp_path / "kept")
+    return tmp_path / "kept"
 
 
 @pytest.fixture

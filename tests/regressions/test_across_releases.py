@@ -71,7 +71,7 @@ def begin_import(cluster, *words):
 
 
 class Releases:
-    """A cluster that 0.3.0 founded."""
+    """A cluster that an earlier release founded."""
 
     def __init__(self, new_cluster, old, *options):
         self.cluster = new_cluster(up=False)
@@ -93,20 +93,20 @@ class Releases:
         self.cluster.up("--workers", 1)
 
 
-def test_o101_a_tokens_expiry_is_kept_or_refused_before_the_control_nodes_are_restarted(new_cluster, program_of_0_3_0):
+def test_o101_a_tokens_expiry_is_kept_or_refused_before_the_control_nodes_are_restarted(new_cluster, program_of_0_4_0):
     def outlives_its_expiry(cluster):
         made = cluster.run("tokens", "create", "deputy", "--role", "admin", "--expires", "1s", check=False)
         time.sleep(5)
         return made.returncode == 0 and ask(cluster, "GET", "/v1/tokens", secret_in(made)).ok
 
     assert not outlives_its_expiry(new_cluster("--control-nodes", 1, workers=1))
-    releases = Releases(new_cluster, program_of_0_3_0, "--control-nodes", 1)
+    releases = Releases(new_cluster, program_of_0_4_0, "--control-nodes", 1)
     releases.cluster.program = releases.new  # Step 1 of the upgrade: the package is installed, and nothing is restarted.
     assert not outlives_its_expiry(releases.cluster)
 
 
-def test_o102_going_back_to_0_3_0_does_not_end_a_pending_import_from_with_a_wrong_map(new_cluster, program_of_0_3_0, tmp_path):
-    releases = Releases(new_cluster, program_of_0_3_0, "--control-nodes", 1)
+def test_o102_going_back_does_not_end_a_pending_import_from_with_a_wrong_map(new_cluster, program_of_0_4_0, tmp_path):
+    releases = Releases(new_cluster, program_of_0_4_0, "--control-nodes", 1)
     cluster = releases.cluster
     cells, tile = land(1), land(3, 12, 12)
     cluster.run("import", tif(tmp_path / "a.tif", cells), "--name", "old")
@@ -128,8 +128,8 @@ def test_o102_going_back_to_0_3_0_does_not_end_a_pending_import_from_with_a_wron
         assert digest_of(cluster, "new") == corrected, cluster.run("submit", "new", "--wait", "--metrics", "pland,np").stdout
 
 
-def test_o103_a_large_set_survives_a_time_on_0_3_0(new_cluster, program_of_0_3_0, tmp_path):
-    releases = Releases(new_cluster, program_of_0_3_0, "--control-nodes", 1)
+def test_o103_a_large_set_survives_a_time_on_the_last_release(new_cluster, program_of_0_4_0, tmp_path):
+    releases = Releases(new_cluster, program_of_0_4_0, "--control-nodes", 1)
     cluster = releases.cluster
     releases.upgrade()
     cluster.run("import", tif(tmp_path / "a.tif", land(1)), "--name", "a")
@@ -194,9 +194,9 @@ def test_o104_an_expired_token_does_not_work_again_after_a_restore(new_cluster, 
     assert not accepted, f"{len(accepted)} requests were answered, over {accepted[-1] - accepted[0]:.1f} s"
 
 
-def test_o105_a_map_that_was_imported_across_the_upgrade_stays_in_the_store_after_a_restore(new_cluster, program_of_0_3_0, tmp_path):
+def test_o105_a_map_that_was_imported_across_the_upgrade_stays_in_the_store_after_a_restore(new_cluster, program_of_0_4_0, tmp_path):
     (sources := tmp_path / "sources").mkdir()
-    releases = Releases(new_cluster, program_of_0_3_0, "--control-nodes", 1, "--set", "collect_every_seconds=0", "--set",
+    releases = Releases(new_cluster, program_of_0_4_0, "--control-nodes", 1, "--set", "collect_every_seconds=0", "--set",
                         "trash_expiry_seconds=5", "--set", f'import_url_prefixes=["file://{sources}/"]')
     cluster = releases.cluster
     source = tif(sources / "a.tif", land(1))

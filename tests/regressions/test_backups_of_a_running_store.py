@@ -29,12 +29,12 @@ def test_o501_the_trash_of_such_a_copy_can_be_restored(new_cluster, tmp_path):
     restore_the_trash_of_a_copy(cluster, cluster.program, tmp_path)
 
 
-def test_o602_so_can_that_of_a_store_of_0_3_0(new_cluster, program_of_0_3_0, tmp_path):
-    releases = Releases(new_cluster, program_of_0_3_0, *EXPIRING)
+def test_o602_so_can_that_of_a_store_of_the_last_release(new_cluster, program_of_0_4_0, tmp_path):
+    releases = Releases(new_cluster, program_of_0_4_0, *EXPIRING)
     restore_the_trash_of_a_copy(releases.cluster, releases.new, tmp_path)
 
 
-def test_o604_also_if_the_take_over_needs_a_second_try(new_cluster, program_of_0_3_0, tmp_path):
+def test_o604_also_if_the_take_over_needs_a_second_try(new_cluster, program_of_0_4_0, tmp_path):
     def at_the_second_try(cluster, backup):
         ledger(cluster, "restore", backup)
         shutil.rmtree(stamps := cluster.dir / "store/ledger/stamps")
@@ -45,7 +45,7 @@ def test_o604_also_if_the_take_over_needs_a_second_try(new_cluster, program_of_0
         ledger(cluster, "take-over")
         cluster.up()
 
-    releases = Releases(new_cluster, program_of_0_3_0, *EXPIRING)
+    releases = Releases(new_cluster, program_of_0_4_0, *EXPIRING)
     restore_the_trash_of_a_copy(releases.cluster, releases.new, tmp_path, at_the_second_try)
 
 

@@ -10,10 +10,10 @@ from .test_pending_as_fresh import BUFFERS, WELLS
 
 
 @pytest.fixture(params=[pytest.param("+0", marks=pytest.mark.control), "+2h"])
-def releases(request, new_cluster, program_of_7bab56d9, tmp_path, monkeypatch):
+def releases(request, new_cluster, program_of_0_4_0, tmp_path, monkeypatch):
     """A cluster without workers, whose map and set were stored while its clock was that far ahead."""
     library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None) or pytest.skip("it needs libfaketime")
-    releases = Releases(new_cluster, program_of_7bab56d9, "--control-nodes", 1)
+    releases = Releases(new_cluster, program_of_0_4_0, "--control-nodes", 1)
     cluster = releases.cluster
 
     def restart():

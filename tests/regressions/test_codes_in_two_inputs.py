@@ -86,18 +86,19 @@ def test_u103_a_correction_that_names_a_code_differently_is_not_stored_in_silenc
 
 
 @pytest.mark.parametrize("rules", ["1=2,2=1", "3=2"])
-def test_k103_a_tile_in_the_original_codes_does_not_spoil_a_map_that_0_3_0_reclassed(patchcensus_path, program_of_0_3_0, rules):
+def test_k103_a_tile_in_the_original_codes_does_not_spoil_a_map_that_0_3_0_reclassed(imports_of_0_3_0, rules):
     tif("land.tif", LAND, 255)
     tif("unchanged.tif", LAND[:, 100:], 255, from_column(100))
 
-    def is_sound(program, name):
-        assert call("import", "land.tif", "--reclass", rules, "--to", name, program=program).returncode == 0
+    def is_sound(name):
         done = call("import", "unchanged.tif", "--from", name, "--to", name + "-2")
         return done.returncode == 2 or cells_by_class(ask("run", name + "-2")) == cells_by_class(ask("run", name))
 
-    assert is_sound(patchcensus_path, "new")
+    assert call("import", "land.tif", "--reclass", rules, "--to", "new").returncode == 0
+    assert is_sound("new")
 
-    assert is_sound(program_of_0_3_0, "old"), [cells_by_class(ask("run", each)) for each in ("old", "old-2")]
+    (imports_of_0_3_0 / rules).rename("old")
+    assert is_sound("old"), [cells_by_class(ask("run", each)) for each in ("old", "old-2")]
 
 
 def test_k112_a_change_between_two_crss_is_refused_when_it_is_submitted(new_cluster):

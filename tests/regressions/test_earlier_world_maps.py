@@ -68,10 +68,8 @@ def test_q55_a_clusters_maps_pictures_and_regions(new_cluster, kept):
         cluster.run("import", write_world(name), "--name", f"new-{name}")
         eventually(lambda: cluster.request("GET", f"/v1/maps/{name}").ok and described(name) == described(f"new-{name}"))  # noqa: B023
         assert facts(name, metrics=METRICS) == facts(f"new-{name}", metrics=METRICS)
-    for name, request in WAITING.items():  # F73
-        job, (col, row, cols, rows) = expected["waiting"][name], request["window"]
-        assert cluster.wait(job)["state"] == "done"
-        assert facts_of(get(cluster, f"/v1/jobs/{job}/result").json()) == facts(f"new-{name}", **request | {"window": [row, col, rows, cols]})
+    for name in WAITING:
+        assert "submit it again" in cluster.wait(expected["waiting"][name])["reason"]
     part = {"window": [9000, 10, 8000, 500], "grid": "2000km"}
     assert facts("degrees", **part) == facts("new-degrees", **part)
 
@@ -105,33 +103,14 @@ def rewrite(cluster, key, change):
     eventually(lambda: call_etcd(cluster, "put", key=key, value=as_in_the_ledger(key, record)).ok)
 
 
-@pytest.mark.parametrize("legend", [{}, {"legend": {str(code): "a long name " * 9 for code in range(40)}}], ids=["short", "long"])
-@pytest.mark.parametrize("was_transposed", [True, False])
-def test_q73_a_window_that_020_admitted_is_transposed_unless_030_had_corrected_the_size(new_cluster, kept, was_transposed, legend):
-    cluster = new_cluster(workers=1)
-    restart_on(cluster, kept, json.loads(Path(kept, "expected.json").read_text())["token"])
-    version = answer(cluster, "GET", "/v1/maps/swapped-oblique").json()["version"]
-    request = {"raster": "swapped-oblique", "window": [0, 10, 30, 20], **legend}
-    right = facts_of_job(cluster, cluster.submit(request))
-    cluster.kill(*cluster.names("worker"))
-    if was_transposed:
-        note = f"transposed/{version}".encode()
-        eventually(lambda: call_etcd(cluster, "put", key=note, value=as_in_the_ledger(note, {})).ok)
-    job = cluster.submit(request if was_transposed else request | {"window": [10, 0, 20, 30]})
-    assert answer(cluster, "DELETE", "/v1/maps/swapped-oblique").ok  # So the map's record cannot tell.
-    rewrite(cluster, f"live/jobs/{job}".encode(), lambda record: record["maps"][0].pop("has_usual_axes"))
-    cluster.down()
-    cluster.up()
-    assert facts_of_job(cluster, job) == right
-
-
 def test_p81_a_record_is_corrected_although_a_control_node_is_down(new_cluster, kept):
     cluster, expected = new_cluster(workers=1), json.loads(Path(kept, "expected.json").read_text())
     restart_on(cluster, kept, expected["token"], only=[A, B, "worker-0"])
     described = answer(cluster, "GET", "/v1/maps/swapped-oblique").json()
     assert described["size"] == [400, 40]
     by_new_size = cluster.submit({"raster": "swapped-oblique", "window": [100, 0, 50, 30]})
-    assert facts_of_job(cluster, expected["waiting"]["swapped-oblique"]) == facts_of_job(cluster, by_new_size)
+    assert cluster.wait(by_new_size)["state"] == "done"
+    assert "submit it again" in cluster.wait(expected["waiting"]["swapped-oblique"])["reason"]
     assert answer(cluster, "GET", f"/v1/maps/swapped-oblique/{described['version']}/layout").ok
     assert cluster.wait(cluster.submit({"raster": "metres", **REGIONS["polygon"]}))["state"] == "done"
 
@@ -150,7 +129,7 @@ def test_d82_no_job_is_judged_by_a_record_that_may_yet_be_transposed(new_cluster
     cluster, expected = new_cluster(workers=1), json.loads(Path(kept, "expected.json").read_text())
     restart_on(cluster, kept, expected["token"])
     version = answer(cluster, "GET", "/v1/maps/swapped-oblique").json()["version"]
-    assert cluster.wait(expected["waiting"]["swapped-oblique"])["state"] == "done"
+    assert cluster.wait(expected["waiting"]["swapped-oblique"])["state"] == "failed"  # It is from 0.2.0.
     assert cluster.wait(cluster.submit_synth("sea"))["state"] == "done"  # The store has now been checked.
     (manifest,) = cluster.dir.glob(f"store/maps/{version}/*/manifest")
     manifest.rename(kept / "manifest")

@@ -1,9 +1,8 @@
-"""A job that is pending in an upgrade gives what a fresh one does, or fails as that is refused."""
+"""A job that is pending in an upgrade gives what a fresh one does."""
 
 import json
 
 import numpy as np
-from local_cluster import eventually
 
 from .small_maps import write_map
 from .test_across_releases import X0, Y0, Releases, ask, land, tif
@@ -48,17 +47,6 @@ SOUND = [
     RANK | {"candidates": "plots"},
     RANK | {"candidates": "map:land"},
 ]
-REFUSED = [
-    *(({"raster": maps, "barriers": shapes("LineString", at((-9, 60), (-9, -9), (90, -9)))}, "None of the barriers")
-      for maps in ("land", ["west", "land"])),
-    (BUFFERS | {"regions": "wells", "points": OTHERS}, "only one of"),
-    (BUFFERS | {"regions": "wells", "points": OTHERS, "region_table": True}, "only one of"),
-    (BUFFERS | {"regions": "map:land", "points": OTHERS}, "only one of"),
-    (RANK | {"regions": "plots", "candidates": plot(70)}, "only one of"),
-    *(({"raster": name, option: shape}, "round the Earth") for name in ("world", "fiji") for option, shape in [
-        ("barriers", road(179.2, -179.2)), ("barriers", road(179.5, -170)), ("edits", isle(179.2, -179.2)),
-        ("edits", isle(179.2, -179.2, -30, 0)), ("regions", isle(179.2, -179.2))]),
-]
 
 
 def earlier_cluster(new_cluster, program, folder):
@@ -77,25 +65,18 @@ def result_of(cluster, job):
     return ask(cluster, "GET", f"/v1/jobs/{job}/result").json() | {"run": None} if ended["state"] == "done" else ended["reason"]
 
 
-def test_a_pending_job_fares_as_a_fresh_one(new_cluster, program_of_7bab56d9, tmp_path):
-    releases = earlier_cluster(new_cluster, program_of_7bab56d9, tmp_path)
+def test_a_pending_job_fares_as_a_fresh_one(new_cluster, program_of_0_4_0, tmp_path):
+    releases = earlier_cluster(new_cluster, program_of_0_4_0, tmp_path)
     cluster = releases.cluster
 
     def store(name, geojson):
         ask(cluster, "DELETE", f"/v1/regions/{name}")
         assert ask(cluster, "PUT", f"/v1/regions/{name}", json=geojson).ok
 
-    def send(number):
-        answer = eventually(lambda: (got := cluster.request(
-            "POST", "/v1/jobs", headers={"Idempotency-Key": f"key-{number}"}, json=REFUSED[number][0])).status_code != 503 and got.json())
-        return answer.get("id", answer)
-
     for name, geojson in ("wells", WELLS), ("moved", WELLS), ("plots", plot(9)):
         store(name, geojson)
     assert ask(cluster, "PUT", "/v1/maps/zones/legend", json={"legend": {"5": "No data"}}).ok
-    sound, refused = list(map(cluster.submit, SOUND)), list(map(send, range(len(REFUSED))))
-    assert all(isinstance(job, str) for job in refused), refused
-    in_all_zones = cluster.submit({"raster": "land", "regions": "map:zones"})
+    sound = list(map(cluster.submit, SOUND))
     assert ask(cluster, "DELETE", "/v1/maps/zones").ok
     store("moved", OTHERS)
     releases.upgrade()
@@ -105,36 +86,4 @@ def test_a_pending_job_fares_as_a_fresh_one(new_cluster, program_of_7bab56d9, tm
         same = json.loads(json.dumps(request).replace("map:zones", "map:land").replace("moved", "wells"))
         if (found := result_of(cluster, job)) != result_of(cluster, cluster.submit(same)):
             wrong.append(f"sound {SOUND.index(request)}: {found}"[:300])
-    for number, (job, (request, words)) in enumerate(zip(refused, REFUSED, strict=True)):
-        assert words in ask(cluster, "POST", "/v1/jobs", json=request).text, request
-        if words not in (reason := cluster.wait(job).get("reason", "done")):
-            wrong.append(f"refused {number}: {reason}")
-        if send(number) != job:
-            wrong.append(f"repeat {number}")
-    if "legend of its zones" not in cluster.wait(in_all_zones).get("reason", ""):
-        wrong.append("deleted zones")
     assert not wrong, "\n".join(wrong)
-
-
-def test_regions_that_went_the_long_way_serve_no_later_job(new_cluster, program_of_7bab56d9, tmp_path):
-    releases = earlier_cluster(new_cluster, program_of_7bab56d9, tmp_path)
-    cluster = releases.cluster
-    cluster.start("worker-0")
-    jobs = [cluster.submit({"raster": "world", "regions": isle(179.2, east)}) for east in (180.8, -179.2)]
-    before = [result_of(cluster, job) for job in jobs]
-    releases.upgrade()
-    assert [result_of(cluster, job) for job in jobs] == before
-    sound, long = (ask(cluster, "POST", "/v1/jobs", json={"raster": "world", "regions": f"job:{job}"}) for job in jobs)
-    assert sound.ok and long.status_code == 400 and "over 180 degrees" in long.text
-
-
-def test_points_of_0_3_0_are_compared_with_the_named_set(new_cluster, program_of_0_3_0, tmp_path):
-    releases = earlier_cluster(new_cluster, program_of_0_3_0, tmp_path)
-    cluster = releases.cluster
-    wells, others = (shapes("Point", [179.5, -17], [east, -17.1], [20, 20], crs=None) for east in (-179.7, -179.2))
-    assert ask(cluster, "PUT", "/v1/regions/wells", json=wells).ok
-    requests = [{"raster": name, "radii": ["20km", "30km"], "regions": "wells"} for name in ("fiji", "world")]
-    sound, refused = ([cluster.submit(request | more) for request in requests] for more in ({}, {"points": others}))
-    releases.upgrade()
-    assert [result_of(cluster, job) for job in sound] == [result_of(cluster, cluster.submit(request)) for request in requests]
-    assert all("only one of" in result_of(cluster, job) for job in refused)

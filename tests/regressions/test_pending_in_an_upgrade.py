@@ -3,17 +3,18 @@
 import base64
 import json
 
-import numpy as np
 import pytest
 from cluster.test_full_ledger import call_etcd
 from local_cluster import eventually
+from test_upgrade import restart_on
 
+from .earlier_imports import WITH_48, expected_of
 from .test_across_releases import X0, Y0, Releases, ask, land, tif
 
 
 @pytest.mark.parametrize("name_of_5", [pytest.param("Water", marks=pytest.mark.control), "No data"])
-def test_o301_a_job_that_was_pending_gives_the_numbers_of_a_fresh_one(new_cluster, program_of_0_3_0, tmp_path, name_of_5):
-    releases = Releases(new_cluster, program_of_0_3_0, "--control-nodes", 1)
+def test_o301_a_job_that_was_pending_gives_the_numbers_of_a_fresh_one(new_cluster, program_of_0_4_0, tmp_path, name_of_5):
+    releases = Releases(new_cluster, program_of_0_4_0, "--control-nodes", 1)
     cluster = releases.cluster
     cluster.run("import", tif(tmp_path / "land.tif", land(1)), "--name", "land")
     assert ask(cluster, "PUT", "/v1/maps/land/legend", json={"legend": {"1": "Forest", "5": name_of_5}}).ok
@@ -27,7 +28,7 @@ def test_o301_a_job_that_was_pending_gives_the_numbers_of_a_fresh_one(new_cluste
         return ask(cluster, "GET", f"/v1/jobs/{job}/result").json()["landscape"]
 
     expected = landscape_of(cluster.submit(request))
-    assert "legend" in cluster.wait(pending).get("reason", "") or landscape_of(pending) == expected
+    assert landscape_of(pending) == expected
 
 
 def planting(code):
@@ -44,18 +45,14 @@ PENDING = [
     ({"raster": "saved", "regions": "map:plain"}, None),
     ({"raster": "plain", "mask": "corine"}, None),
     ({"raster": "plain", "regions": "map:corine"}, None),
-    ({"raster": "saved", "kind": "morphology", "forest": [1]}, "legend of saved"),
-    ({"raster": ["plain", "saved"], "kind": "change"}, "legend of saved"),
-    ({"raster": "plain", "mask": "saved"}, "legend of its mask"),
-    ({"raster": "plain", "regions": "map:saved"}, "legend of its zones"),
-    ({"raster": ["plain", "moved"], "window": [0, 0, 30, 30]}, "bbox"),
-    ({"raster": ["plain", "joined"], "kind": "change"}, "turned into 1"),
-    ({"raster": "joined", "edits": planting(2)}, "turned any 2"),
+    ({"raster": "saved", "kind": "morphology", "forest": [1]}, None),
+    ({"raster": "plain", "mask": "saved"}, None),
+    ({"raster": "plain", "regions": "map:saved"}, None),
 ]
 
 
-def test_o301_only_the_jobs_that_are_now_judged_otherwise_fail(new_cluster, program_of_7bab56d9, tmp_path):
-    releases = Releases(new_cluster, program_of_7bab56d9, "--control-nodes", 1)
+def test_o301_only_the_jobs_that_are_now_judged_otherwise_fail(new_cluster, program_of_0_4_0, tmp_path):
+    releases = Releases(new_cluster, program_of_0_4_0, "--control-nodes", 1)
     cluster, file = releases.cluster, tif(tmp_path / "land.tif", land(1))
     for words in "plain", "saved", "corine", "joined --reclass 2..=1":
         cluster.run("import", file, "--name", *words.split())
@@ -78,13 +75,10 @@ def test_o301_only_the_jobs_that_are_now_judged_otherwise_fail(new_cluster, prog
 
 
 @pytest.fixture
-def upgraded(new_cluster, program_of_0_3_0, tmp_path):
-    releases = Releases(new_cluster, program_of_0_3_0, "--control-nodes", 1)
-    cluster, cells = releases.cluster, np.array([1, 2, 3, 4, 48], "u1")[land(1) - 1]
-    cluster.run("import", tif(tmp_path / "land.tif", cells), "--name", "old", "--legend", "corine")
-    cluster.run("import", tif(tmp_path / "sound.tif", land(1)), "--name", "sound", "--legend", "corine")
-    releases.upgrade()
-    return cluster, cells
+def upgraded(new_cluster, imports_of_0_3_0):
+    cluster = new_cluster("--control-nodes", 1, workers=1)
+    restart_on(cluster, imports_of_0_3_0, expected_of(imports_of_0_3_0)["token"])
+    return cluster, WITH_48
 
 
 def test_o309_a_plain_job_on_such_a_map_is_refused_before_it_is_accepted(upgraded):
@@ -114,3 +108,20 @@ def test_o304_a_cluster_asks_too_and_a_saved_legend_answers(upgraded):
     assert counted(raster="sound", mask="old:1..4") == land_cells
     assert ask(cluster, "PUT", "/v1/maps/old/legend", json={"legend": "corine"}).ok
     assert counted(raster="old") == counted(raster=["old", "sound"]) == land_cells
+
+
+@pytest.mark.parametrize("name", [pytest.param("sound", marks=pytest.mark.control), "old"])
+def test_h326_the_no_data_of_an_earlier_import_is_no_zone(upgraded, tmp_path, name):
+    cluster, cells = upgraded
+    cluster.run("import", tif(tmp_path / "zones.tif", cells if name == "old" else land(1)), "--name", "new", "--legend", "corine")
+    cluster.run("import", tif(tmp_path / "land.tif", land(2)), "--name", "land")
+    old, new = (ask(cluster, "POST", "/v1/query", json={"raster": "land", "regions": f"map:{each}"}) for each in (name, "new"))
+    if old.status_code != 400 or "48" not in old.text:
+        assert [each["region"] for each in old.json()["regions"]] == [each["region"] for each in new.json()["regions"]]
+
+
+def test_regions_that_went_the_long_way_serve_no_later_job(upgraded, imports_of_0_3_0):
+    cluster, digests = upgraded[0], expected_of(imports_of_0_3_0)["isles"]
+    assert {job: ask(cluster, "GET", f"/v1/jobs/{job}/result").json()["regions"][0]["digest"] for job in digests} == digests
+    sound, long = (ask(cluster, "POST", "/v1/jobs", json={"raster": "world", "regions": f"job:{job}"}) for job in digests)
+    assert sound.ok and long.status_code == 400 and "over 180 degrees" in long.text

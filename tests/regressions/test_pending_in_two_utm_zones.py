@@ -8,8 +8,8 @@ from .test_pending_as_fresh import result_of, shapes
 
 
 @pytest.mark.parametrize("step", [pytest.param(5.99, marks=pytest.mark.control), 6])
-def test_d602_pending_squares_in_degrees_run_on_maps_in_two_zones(new_cluster, program_of_7bab56d9, tmp_path, step):
-    releases = Releases(new_cluster, program_of_7bab56d9, "--control-nodes", 1)
+def test_d602_pending_squares_in_degrees_run_on_maps_in_two_zones(new_cluster, program_of_0_4_0, tmp_path, step):
+    releases = Releases(new_cluster, program_of_0_4_0, "--control-nodes", 1)
     cluster = releases.cluster
     for zone in 32, 33:
         file = write_map(tmp_path / f"{zone}.tif", land(zone), (499_980, 100, 0, 5_500_020, 0, -100), f"EPSG:326{zone}")

@@ -1,9 +1,9 @@
-"""A job on maps in two CRSs that is pending in an upgrade runs only if its shapes mean one place on both."""
+"""A job on maps in two CRSs that is pending in an upgrade gives what a fresh one does."""
 
 import json
 
 from .small_maps import write_map
-from .test_across_releases import Releases, ask, land
+from .test_across_releases import Releases, land
 from .test_pending_as_fresh import result_of, shapes
 
 X0, Y0 = 500_000, 5_500_000
@@ -24,43 +24,24 @@ def options(crs: str) -> list[dict]:
             {"regions": wells, "radii": ["500m"]}, {"mask": "bare:1..3" if crs == "map" else "utm:1..3"}]
 
 
-def test_r404_pending_shapes_without_a_crs_fail_on_maps_in_two(new_cluster, program_of_7bab56d9, tmp_path):
-    releases = Releases(new_cluster, program_of_7bab56d9, "--control-nodes", 1)
+def test_r404_pending_shapes_with_a_crs_run_on_maps_in_two(new_cluster, program_of_0_4_0, tmp_path):
+    releases = Releases(new_cluster, program_of_0_4_0, "--control-nodes", 1)
     cluster = releases.cluster
     for name, (crs, shift) in MAPS.items():
         cluster.run("import", write_map(tmp_path / f"{name}.tif", land(1), (X0 + shift, 100, 0, Y0, 0, -100), crs), "--name", name)
     cluster.kill("worker-0")
     both_zones = shapes("Polygon", [[[0, 40], [25, 40], [25, 60], [0, 60], [0, 40]]], crs=None)
-    refused = [{"raster": ["utm", "shifted"]} | each for each in options("map")]
     sound = [{"raster": ["utm", other]} | each for other in ("shifted", "twin") for each in options("EPSG:25832")]
     sound.append({"raster": ["utm", "next_zone"], "regions": both_zones})
-    pending = {json.dumps(each): cluster.submit(each) for each in refused + sound}
+    pending = {json.dumps(each): cluster.submit(each) for each in sound}
     releases.upgrade()
-    for request in refused:
-        assert "maps differ in their CRS" in ask(cluster, "POST", "/v1/jobs", json=request).text, request
-    assert [each for each in refused if "maps differ in their CRS" not in result_of(cluster, pending[json.dumps(each)])] == []
     for request in sound:
         found = result_of(cluster, pending[json.dumps(request)])
         assert isinstance(found, dict) and found == result_of(cluster, cluster.submit(request)), request
 
 
-def test_r404_pending_lines_without_a_crs_fail_if_each_meets_one_map(new_cluster, program_of_7bab56d9, tmp_path):
-    releases = Releases(new_cluster, program_of_7bab56d9, "--control-nodes", 1)
-    cluster = releases.cluster
-    for name, crs, x in ("utm", "EPSG:25832", X0), ("next_zone", "EPSG:25833", X0 - 100_000):
-        cluster.run("import", write_map(tmp_path / f"{name}.tif", land(1), (x, 100, 0, Y0, 0, -100), crs), "--name", name)
-    cluster.kill("worker-0")
-    roads = shapes("LineString", at((20, 10), (80, 70)), at((-980, 10), (-920, 70)), crs="map")
-    job = cluster.submit(request := {"raster": ["utm", "next_zone"], "barriers": roads})
-    plots = shapes("Polygon", *([at((x, 9.3), (x + 60, 9.3), (x, 40.3), (x, 9.3))] for x in (9.3, -990.3)), crs="map")
-    with_plots = cluster.submit(request | {"barriers": plots})
-    releases.upgrade()
-    assert "maps differ in their CRS" in result_of(cluster, with_plots)
-    assert (ask(cluster, "POST", "/v1/jobs", json=request).status_code, cluster.wait(job)["state"]) == (400, "failed")
-
-
-def test_r404_pending_lines_run_if_they_show_their_crs(new_cluster, program_of_7bab56d9, tmp_path):
-    releases = Releases(new_cluster, program_of_7bab56d9, "--control-nodes", 1)
+def test_r404_pending_lines_run_if_they_show_their_crs(new_cluster, program_of_0_4_0, tmp_path):
+    releases = Releases(new_cluster, program_of_0_4_0, "--control-nodes", 1)
     cluster = releases.cluster
     # The same ground. In its own zone, the second map's coordinates are far from the first's.
     for name, crs, x, y in ("utm", "EPSG:25832", X0, Y0), ("next_zone", "EPSG:25833", 66_500, 5_517_300):

@@ -24,8 +24,8 @@ def with_maps(new_cluster, program, folder, **legends):
 
 
 @pytest.mark.parametrize("name_of_5", [pytest.param("Water", marks=pytest.mark.control), "No data"])
-def test_h321_a_pending_series_leaves_out_the_no_data_of_a_saved_legend(new_cluster, program_of_7bab56d9, tmp_path, name_of_5):
-    releases = with_maps(new_cluster, program_of_7bab56d9, tmp_path, plain=None, saved={"1": "Forest", "5": name_of_5})
+def test_h321_a_pending_series_leaves_out_the_no_data_of_a_saved_legend(new_cluster, program_of_0_4_0, tmp_path, name_of_5):
+    releases = with_maps(new_cluster, program_of_0_4_0, tmp_path, plain=None, saved={"1": "Forest", "5": name_of_5})
     cluster = releases.cluster
     requests = [{"raster": ["plain", "saved"]} | each for each in (DENSITY, {"kind": "morphology", "forest": [1]})]
     pending = [cluster.submit(request) for request in requests]
@@ -33,6 +33,6 @@ def test_h321_a_pending_series_leaves_out_the_no_data_of_a_saved_legend(new_clus
 
     def is_right(job, request):
         expected = result_of(cluster, cluster.submit(request))["layers"]
-        return "legend" in cluster.wait(job).get("reason", "") or result_of(cluster, job)["layers"] == expected
+        return result_of(cluster, job)["layers"] == expected
 
     assert list(map(is_right, pending, requests)) == [True, True]

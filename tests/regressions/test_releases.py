@@ -59,9 +59,9 @@ def test_a_node_waits_for_those_of_an_older_release_and_no_job_is_lost(new_clust
     assert cluster.wait(job)["state"] == "done"
 
 
-def test_r502_nodes_of_7bab56d9_are_seen_to_run(new_cluster, program_of_7bab56d9):
+def test_r502_nodes_of_the_last_release_are_seen_to_run(new_cluster, program_of_0_4_0):
     cluster = new_cluster(up=False)
-    new, cluster.program = cluster.program, program_of_7bab56d9
+    new, cluster.program = cluster.program, program_of_0_4_0
     cluster.up("--workers", 1)
     cluster.kill("worker-0")
     job = cluster.submit_synth("land")

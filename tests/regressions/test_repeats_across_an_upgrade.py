@@ -3,15 +3,18 @@
 import pytest
 from local_cluster import eventually
 
-from .test_pending_series_in_an_upgrade import with_maps
+from .test_across_releases import Releases, land, tif
 
 
-@pytest.mark.parametrize("metric", [pytest.param("rpr", marks=pytest.mark.control), "np"])
-def test_h324_a_repeat_is_answered_with_its_job_although_an_option_is_idle(new_cluster, program_of_0_3_0, tmp_path, metric):
-    releases = with_maps(new_cluster, program_of_0_3_0, tmp_path, land=None)
+@pytest.mark.parametrize("after", [pytest.param("land", marks=pytest.mark.control), "other"])
+def test_h324_a_repeat_is_answered_with_its_job_although_a_fresh_one_is_refused(new_cluster, program_of_0_4_0, tmp_path, after):
+    releases = Releases(new_cluster, program_of_0_4_0, "--control-nodes", 1)
+    for name, rules in ("land", "1=1,*=2"), ("other", "3=1,*=2"):
+        releases.cluster.run("import", tif(tmp_path / "land.tif", land(1)), "--name", name, "--reclass", rules)
+    releases.cluster.kill("worker-0")
 
     def send():
-        request = {"raster": "land", "metrics": [metric], "max_classes": 9}
+        request = {"kind": "change", "raster": ["land", after]}
         return releases.cluster.request("POST", "/v1/jobs", headers={"Idempotency-Key": "first"}, json=request)
 
     def answer():
@@ -19,5 +22,5 @@ def test_h324_a_repeat_is_answered_with_its_job_although_an_option_is_idle(new_c
 
     job = answer()["id"]
     releases.upgrade()
-    assert releases.cluster.wait(job)["state"] == "done"
+    assert releases.cluster.wait(job)["state"] == ("done" if after == "land" else "failed")
     assert (repeat := answer()).get("id") == job, repeat

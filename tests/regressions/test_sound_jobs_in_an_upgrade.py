@@ -9,10 +9,10 @@ NAMES = {"1": "Forest", "2": "Water"}
 
 
 @pytest.mark.parametrize("are_saved", [pytest.param(False, marks=pytest.mark.control), True])
-def test_h325_a_sound_pending_job_does_not_fail_for_an_untrue_reason(new_cluster, program_of_7bab56d9, tmp_path, are_saved):
+def test_h325_a_sound_pending_job_does_not_fail_for_an_untrue_reason(new_cluster, program_of_0_4_0, tmp_path, are_saved):
     # No map holds a code that CORINE has as no-data.
     legends = {"plain": None, "corine": "corine", "first": NAMES, "second": {"1": "Water", "2": "Forest"}}
-    releases = with_maps(new_cluster, program_of_7bab56d9, tmp_path, **(legends if are_saved else dict.fromkeys(legends)))
+    releases = with_maps(new_cluster, program_of_0_4_0, tmp_path, **(legends if are_saved else dict.fromkeys(legends)))
     cluster = releases.cluster
     requests = [{"raster": "plain", "mask": "corine"}, {"raster": "plain", "regions": "map:corine"},
                 {"raster": ["first", "second"], "kind": "change", "legend": NAMES}]
@@ -24,8 +24,8 @@ def test_h325_a_sound_pending_job_does_not_fail_for_an_untrue_reason(new_cluster
 
 
 @pytest.mark.parametrize("west", [pytest.param(179.2, marks=pytest.mark.control), 170])
-def test_h325_a_long_road_in_degrees_may_leave_a_projected_map(new_cluster, program_of_7bab56d9, tmp_path, west):
-    releases = earlier_cluster(new_cluster, program_of_7bab56d9, tmp_path)
+def test_h325_a_long_road_in_degrees_may_leave_a_projected_map(new_cluster, program_of_0_4_0, tmp_path, west):
+    releases = earlier_cluster(new_cluster, program_of_0_4_0, tmp_path)
     job = releases.cluster.submit({"raster": "fiji", "barriers": road(west, 180.5)})
     releases.upgrade()
     result_of(releases.cluster, job)

@@ -82,51 +82,6 @@ def test_v73_an_archived_head_is_fetched_back_first_if_the_former_ledger_laid_no
     restores(successor, item)
 
 
-def test_v85_a_restored_map_loses_nothing_to_a_paused_collector_of_0_2_0(new_cluster, bucket, tmp_path):
-    """That one gave no notice, and removed a folder's objects in any order. We stand in for its last, slow removal."""
-    former = new_cluster(*bucket.options, "--control-nodes", 1, workers=1)
-    item = former.wait(former.submit_synth("land"))["id"]
-    assert answer(former, "DELETE", "/v1/maps/land").ok
-    successor = successor_of(former, new_cluster, back_up(former, tmp_path / "ledger.db"), access_key="second")
-    former.down()
-    forget_tripwires(bucket)
-    being_removed = next(name for name in list(bucket.objects) if name.startswith(f"maps/{item}/") and name.endswith(".cells"))
-    ledger(successor, "take-over")
-    successor.up("--workers", 1)
-    restored = answer(successor, "POST", f"/v1/trash/{item}/restore", headers=key())
-    del bucket.objects[being_removed]
-    assert restored.ok and successor.wait(successor.submit({"raster": "land"}))["state"] == "done"
-
-
-def test_v85_in_a_folder_of_0_2_0_items_are_restored_as_copies_and_results_are_not(small):
-    cluster = small(*QUICK_COLLECTOR, "--set", "result_expiry_seconds=1", "--set", "trash_expiry_seconds=3600")
-
-    def expired_job():
-        status = cluster.wait(cluster.submit({"raster": "land", "regions": "square"}))
-        assert status["state"] == "done"
-        eventually(lambda: cluster.request("GET", f"/v1/jobs/{status['id']}/result").status_code == 410)
-        return status["id"]
-
-    cluster.wait(cluster.submit_synth("land"))
-    assert answer(cluster, "PUT", "/v1/regions/square", json=SQUARE).ok
-    job = expired_job()
-    for path in "/v1/maps/land", "/v1/regions/square":
-        assert answer(cluster, "DELETE", path, headers=key()).ok
-    items = [item["id"] for item in answer(cluster, "GET", "/v1/trash").json()["trash"]]
-    cluster.down()
-    shutil.rmtree(cluster.dir / "store/ledger/stamps")  # That version wrote none.
-    next(cluster.dir.glob("store/ledger/*/release_*")).unlink()  # Nor a note of its release.
-    ledger(cluster, "restore", "--from-disk")
-    ledger(cluster, "take-over")
-    cluster.up()
-    for item in items:
-        restores(cluster, item)
-        shutil.rmtree(next(folder for area in ("maps", "uploads") for folder in cluster.dir.glob(f"store/{area}/{item}")))
-    refused = answer(cluster, "POST", f"/v1/trash/{job}/restore", headers=key())
-    assert refused.status_code == 409 and "submit the job again" in refused.text
-    restores(cluster, expired_job())
-
-
 def test_g71_a_result_that_is_newer_than_the_take_over_is_restored_on_a_full_bucket(new_cluster, bucket, tmp_path):
     successor, _ = taken_over(new_cluster, bucket, tmp_path, "--set", "result_expiry_seconds=1")
     job = successor.wait(successor.submit({"raster": "land"}))["id"]

@@ -115,9 +115,9 @@ def spoil_copies(bucket):
 
 @pytest.fixture
 def restored(new_cluster, bucket, tmp_path):
-    """restored(by_copies): a cluster after a take-over, with a map and a set in its trash."""
+    """restored(lacks_tripwires): a cluster after a take-over, with a map and a set in its trash."""
 
-    def make(by_copies):
+    def make(lacks_tripwires):
         cluster = new_cluster(*bucket.options, *ONE, *QUICK_COLLECTOR, workers=1)
         deleted_map(cluster)
         assert answer(cluster, "PUT", "/v1/regions/town", json=SQUARE).ok
@@ -125,7 +125,7 @@ def restored(new_cluster, bucket, tmp_path):
         eventually(lambda: any("/laid_" in name for name in list(bucket.objects)))
         backup = back_up(cluster, tmp_path / "ledger.db")
         cluster.down()
-        if by_copies:
+        if lacks_tripwires:
             forget_tripwires(bucket)
         take_over(cluster, backup)
         return cluster, {item["name"]: item["id"] for item in trash(cluster)["trash"]}
@@ -133,25 +133,14 @@ def restored(new_cluster, bucket, tmp_path):
     return make
 
 
-@pytest.mark.parametrize("by_copies", [False, True])
-def test_a_bucket_that_spoils_its_copies_spoils_no_restored_item_and_no_result(restored, bucket, by_copies):
-    cluster, items = restored(by_copies)
+@pytest.mark.parametrize("lacks_tripwires", [False, True])
+def test_a_bucket_that_spoils_its_copies_spoils_no_restored_item_and_no_result(restored, bucket, lacks_tripwires):
+    cluster, items = restored(lacks_tripwires)
     spoilt = spoil_copies(bucket)
     assert all(restore(cluster, item).ok for item in items.values())
-    assert any(name.endswith(".cells") for name in spoilt) == by_copies
+    assert not any(name.endswith(".cells") for name in spoilt)
     for head in {name.partition(".spare/")[0] for name in spoilt if ".spare/" in name}:
         if head.split("/")[1] in items.values():
             del bucket.objects[head]  # As a former collector may.
     assert cluster.wait(cluster.submit({"raster": "land", "regions": "town"}))["state"] == "done"
-    assert check(cluster) == (0, {})
-
-
-def test_a_damaged_map_is_restored_as_a_copy_only_once_it_is_mended(restored, bucket):
-    cluster, items = restored(by_copies=True)
-    (cells,) = (name for name in list(bucket.objects) if name.endswith(".cells"))
-    bucket.objects[cells] = bucket.objects[cells][::-1]
-    refused = restore(cluster, items["land"])
-    assert not refused.ok and cells in refused.text
-    bucket.objects[cells] = bucket.objects[cells][::-1]
-    assert restore(cluster, items["land"]).ok
     assert check(cluster) == (0, {})

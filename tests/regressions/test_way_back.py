@@ -1,4 +1,4 @@
-"""The manual's steps for going back to 0.3.0 on one machine."""
+"""The manual's steps for going back to the last release on one machine."""
 
 import shutil
 
@@ -6,8 +6,8 @@ from .operator_steps import back_up, ledger, map_names
 from .test_across_releases import Releases, digest_of
 
 
-def test_o502_the_manuals_way_back_works(new_cluster, program_of_0_3_0, tmp_path):
-    releases = Releases(new_cluster, program_of_0_3_0)
+def test_o502_the_manuals_way_back_works(new_cluster, program_of_0_4_0, tmp_path):
+    releases = Releases(new_cluster, program_of_0_4_0)
     cluster = releases.cluster
     cluster.wait(cluster.submit_synth("before"))
     digest = digest_of(cluster, "before")

@@ -107,7 +107,6 @@ Result<Proposal> Admission::propose(const Case& submission, bool caught_up) cons
   proposal.job.retry_key = submission.retry_key;
   proposal.job.stored_upload_bytes = submission.stored_upload_bytes.value_or(0);
   proposal.job.driver = context_.settings.node_name;
-  proposal.job.is_fenced = true;
   proposal.job.admitted_by = format_version;
   return proposal;
 }

@@ -1,5 +1,7 @@
-// A job that is pending in an upgrade was admitted by fewer rules than this release has. It runs
-// only if they would neither have refused it nor changed what it counts.
+// A job that is pending in an upgrade was admitted by the rules of an earlier release.
+//
+// One of 0.4.0 runs, unless this release would not pair its maps' classes or read its mask. An
+// older one fails with that reason, and must be submitted again.
 #pragma once
 
 #include "analyses/analysis.h"
@@ -7,25 +9,15 @@
 
 namespace patchcensus {
 
-// What the ledger has of a job's inputs. Each legend is as in a MapRecord.
-struct RecordsOfJob {
-  std::vector<std::string> legends;
-  std::string legend_of_mask;
+// Whether that job must pass check_earlier_job before it runs.
+[[nodiscard]] bool is_of_earlier_release(const JobRecord& job);
 
-  // What its "regions" meant when it was submitted, unless that has left the trash.
-  std::optional<MapRecord> zones;
-  RegionSetRecord set;
-  // That of job_to_look_up, which may not be among the live ones.
-  std::optional<JobRecord> earlier;
-};
-
-// The job whose regions a ranking names, although it may have taken other candidates.
-[[nodiscard]] std::optional<std::string> job_to_look_up(const std::string& request);
-
-[[nodiscard]] RecordsOfJob records_of(const Stored<JobRecord>& stored, const LiveRecords& live);
+// The saved legend of each of the job's maps, as in a MapRecord.
+[[nodiscard]] std::vector<std::string> saved_legends_of(const JobRecord& job,
+                                                        const LiveRecords& live);
 
 // Reads the store.
 [[nodiscard]] Result<> check_earlier_job(Store& store, const JobRecord& job, const Order& order,
-                                         const RecordsOfJob& records);
+                                         std::span<const std::string> legends);
 
 }  // namespace patchcensus

@@ -57,13 +57,7 @@ Result<> write_long_request(Store& store, const std::string& upload_id,
 
 Result<std::string> read_long_request(Store& store, const JobRecord& job, const Reserve& reserve) {
   TRY_ASSIGN(std::string whole, read_opening(store, job.request_key, reserve));
-  whole = with_tail_left_in_store(std::move(whole), job.request_key);
-  // The record's window may have been corrected since (control/earlier_records.h).
-  const Json in_record = Json::parse(job.request, nullptr, false);
-  if (!in_record.contains("window")) return whole;
-  Json request = Json::parse(json_of_request(whole));
-  request["window"] = in_record["window"];
-  return request.dump().append(whole, json_of_request(whole).size());
+  return with_tail_left_in_store(std::move(whole), job.request_key);
 }
 
 Result<> hand_over_long_request(const LiveRecords& live, const std::string& upload_id,

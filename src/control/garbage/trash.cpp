@@ -4,7 +4,6 @@
 
 #include "control/freed_names.h"
 #include "control/garbage/hold.h"
-#include "control/garbage/out_of_reach.h"
 #include "control/garbage/tombstones.h"
 #include "control/maps.h"
 #include "control/names.h"
@@ -88,17 +87,13 @@ std::string freed_key(const TrashRecord& item, const std::string& name) {
          (name.empty() ? item.name() : name);
 }
 
-// An item in its new folder, if it needs one (out_of_reach.h).
-using Copy = std::optional<TrashRecord>;
-
 Result<Transaction> restoring_item(const Context& context, const NameChange& change,
-                                   const std::string& id, const std::string& name,
-                                   const Copy& copy) {
+                                   const std::string& id, const std::string& name) {
   const Caller& caller = change.caller;
   const Revision if_revision = change.if_revision == absent ? any_revision : change.if_revision;
   TRY_ASSIGN(const auto item, find_item(context.live(), caller, id, if_revision));
-  TRY_ASSIGN(const Put put, named_again(context, caller, copy.value_or(item.record),
-                                        name.empty() ? item.record.name() : name));
+  TRY_ASSIGN(const Put put,
+             named_again(context, caller, item.record, name.empty() ? item.record.name() : name));
   Transaction restoring = removal_of(keys::trash + id, item.revision);
   restoring.conditions.push_back(clock_is_unmoved(context.live()));
   restoring.conditions.push_back({put.key, absent});
@@ -138,42 +133,20 @@ Result<> secure_result(Store& store, const JobRecord& job) {
   return secure_head(store, result_key(folder), 0);
 }
 
-// The copy is looked for after the proof, since a mount can change at any time.
-void prove_copy(Context& context, const std::string& user, const TrashRecord& copy,
-                const Reply<Copy>& reply) {
-  prove_for_a_client(context, [=, &context](const Result<>& proven) {
-    if (!proven) return reply(fail(proven.error()));
-    const auto find = [&context, copy]() -> Result<Copy> {
-      TRY(unless_gone(copy.name(), check_whole(context.store, copy)));
-      return copy;
-    };
-    context.trash_gate.offload(user, find, [=, &context](const Result<Copy>& found) {
-      if (!found) return reply(found);
-      context.proof().ask_others(
-          {copy.is_map() ? copy.folder + std::string(without_pictures) : head_of(copy)},
-          /*are_stored=*/true,
-          [=](const Result<>& seen) { reply(seen ? found : fail(seen.error())); });
-    });
-  });
-}
-
 // A former ledger may be removing it, or the store may be a copy that lacks some of it.
 void secure_item(Context& context, const Caller& caller, const std::string& id,
-                 const Reply<Copy>& reply) {
+                 const Reply<>& reply) {
   const auto item = find_item(context.live(), caller, id, any_revision);
   if (!item || item->record.generation >= context.proof().generation()) return reply({});
   context.trash_gate.offload(
       caller.user,
-      [&context, id, record = item->record]() -> Result<Copy> {
+      [&context, id, record = item->record]() -> Result<> {
         TRY(unless_gone(id, secure_head(context.store, head_of(record), record.generation)));
         const Result<> whole = check_whole(context.store, record);
-        if (!whole && !says_object_is_archived(whole.error())) TRY(unless_gone(id, whole));
-        return copy_out_of_reach(context.store, record);
+        return whole || says_object_is_archived(whole.error()) ? Result<>()
+                                                               : unless_gone(id, whole);
       },
-      [&context, user = caller.user, reply](const Result<Copy>& copy) {
-        if (!copy || !*copy) return reply(copy);
-        prove_copy(context, user, **copy, reply);
-      });
+      reply);
 }
 
 // The result's time begins again.
@@ -204,11 +177,7 @@ void restore_result(Context& context, const NameChange& change, const std::strin
     if (!job) return commit(fail(job.error()));
     context.trash_gate.offload(
         change.caller.user,
-        [&context, job, expired_at = (*ended)->revision] {
-          return unless_gone(job->id, secure_result(context.store, *job)).and_then([&] {
-            return check_result_is_out_of_reach(context.key_value, context.store, expired_at);
-          });
-        },
+        [&context, job] { return unless_gone(job->id, secure_result(context.store, *job)); },
         commit);
   });
 }
@@ -324,9 +293,8 @@ void restore_from_trash(Context& context, const NameChange& change, const std::s
   const Caller caller = change.caller;
   const auto* listed = visible_item(context.live(), caller, id);
   const std::string key = listed ? freed_key(listed->record, name) : keys::freed + id;
-  const auto plan = [=, &context](const Copy& copy,
-                                  const std::optional<Entry>& freed) -> Result<Transaction> {
-    TRY_ASSIGN(Transaction restoring, restoring_item(context, change, id, name, copy));
+  const auto plan = [=, &context](const std::optional<Entry>& freed) -> Result<Transaction> {
+    TRY_ASSIGN(Transaction restoring, restoring_item(context, change, id, name));
     const TrashRecord& item = context.live().trash.at(id).record;
     const std::string& wanted = name.empty() ? item.name() : name;
     if (freed_key(item, name) != key) return changed_meanwhile(wanted);
@@ -344,10 +312,9 @@ void restore_from_trash(Context& context, const NameChange& change, const std::s
     if (restored || restored.error().problem != Problem::not_found) return done(restored);
     restore_result(context, change, request, id, done);
   };
-  const auto commit = [=, &context](const Result<Copy>& copy) {
-    if (!copy) return reply(fail(copy.error()));
-    commit_name_change(context, change, request, key, std::bind_front(plan, *copy),
-                       or_else_a_result);
+  const auto commit = [=, &context](const Result<>& secured) {
+    secured ? commit_name_change(context, change, request, key, plan, or_else_a_result)
+            : reply(secured);
   };
   context.ledger_quota.prepare(caller.user, [=, &context](const Result<>& prepared) {
     prepared ? secure_item(context, caller, id, commit) : reply(prepared);

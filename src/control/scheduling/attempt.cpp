@@ -13,7 +13,6 @@
 #include "control/admission/earlier_jobs.h"
 #include "control/admission/long_requests.h"
 #include "control/admission/maps_agree.h"
-#include "control/earlier_records.h"
 #include "control/maps.h"
 #include "control/proof/confirming.h"
 #include "control/scheduling/ending.h"
@@ -102,7 +101,6 @@ Attempt::Attempt(Context& context, Gate& store_gate, Stored<JobRecord> job)
       started_(context.loop.now()) {}
 
 void Attempt::start() {
-  if (awaits_correction(job_.record)) return;  // That changes the record, which ends this attempt.
   // A queue of jobs that were all accepted in time could otherwise pass the quota many times over.
   const auto room = context_.result_usage.check_room(job_.record.user, context_.settings);
   if (!room && job_.record.kind != JobKind::import) return end_as_failed(room.error());
@@ -163,44 +161,25 @@ void Attempt::load_request() {
 }
 
 void Attempt::judge_again() {
-  if (job_.record.admitted_by != 0 || job_.record.maps.empty()) return compute();
+  if (!is_of_earlier_release(job_.record)) return compute();
   is_loading_request_ = true;
-  const auto id = job_to_look_up(request_);
-  if (!id) return judge_with(std::nullopt);
-  Transaction reading;
-  reading.reads = {{.key = keys::pending + *id}, {.key = keys::ended + *id}};
-  context_.ledger.transact_patiently(
-      reading, while_alive([this](const Result<Answer>& answer) {
-        if (!answer) {
-          context_.loop.after(store_retry_pause, while_alive([this] { judge_again(); }));
-          return;
-        }
-        for (const std::vector<Entry>& entries : answer->found) {
-          if (entries.empty()) continue;
-          if (const auto job = decode_record<JobRecord>(entries.front()))
-            return judge_with(job->record);
-        }
-        judge_with(std::nullopt);
-      }));
-}
-
-void Attempt::judge_with(std::optional<JobRecord> earlier) {
-  RecordsOfJob records = records_of(job_, context_.live());
-  records.earlier = std::move(earlier);
   waiting_since_ = context_.loop.now();
-  call_store([&store = context_.store, job = job_.record, order = order(),
-              records] { return check_earlier_job(store, job, order, records); },
-             [this](const Result<>& judged) {
-               if (retries(judged, &Attempt::judge_again)) return;
-               is_loading_request_ = false;
-               judged ? compute() : on_failure(judged.error());
-             });
+  call_store(
+      [&store = context_.store, job = job_.record, order = order(),
+       legends = saved_legends_of(job_.record, context_.live())] {
+        return check_earlier_job(store, job, order, legends);
+      },
+      [this](const Result<>& judged) {
+        if (retries(judged, &Attempt::judge_again)) return;
+        is_loading_request_ = false;
+        judged ? compute() : on_failure(judged.error());
+      });
 }
 
 void Attempt::compute() {
   computing_ = true;
   // Each computation has a folder of its own, which no late write of an earlier one can reach.
-  name_ = context_.surroundings.random_id() + (job_.record.is_fenced ? "" : apart_ending);
+  name_ = context_.surroundings.random_id();
   context_.runner.start(
       order(), while_alive([this](Result<Outcome> outcome) { on_outcome(std::move(outcome)); }));
 }

@@ -46,7 +46,6 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void begin();
   void load_request();
   void judge_again();
-  void judge_with(std::optional<JobRecord> earlier);
   [[nodiscard]] Order order() const;
 
   // Whether the store was merely unavailable. If so, `step` is called again after a pause.

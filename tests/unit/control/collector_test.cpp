@@ -41,21 +41,14 @@ TEST_F(CollectorTest, WhatAZombieWritesLateGoesAndAllElseStays) {
   for (const std::string& folder : kept) EXPECT_TRUE(stored(folder)) << folder;
 }
 
-TEST_F(CollectorTest, AJobOfAnEarlierReleaseWritesWhereOnlyThisReleaseCollects) {
+TEST_F(CollectorTest, AFolderThatLiesApartIsCollectedLikeAnyOther) {
   Node& node = add_node();
-  const std::string id = submit_import(node);
-  run_until([&] { return node.runner.orders.contains(id); });
-  JobRecord earlier = look_up(node, id);
-  earlier.is_fenced = false;
-  ASSERT_TRUE(etcd.transact({.puts = {{keys::pending + id, encode_record(earlier)}}}));
-  run_until([&] { return !node.control.context.live().pending.at(id).record.is_fenced; });
-  const std::string folder = map_folder(id, finish(node, id).attempt);
-  let_a_round_pass();
-  EXPECT_TRUE(stored(folder));
-  EXPECT_FALSE(stored(maps_area + id + "/") || stored(results_area + id + "/"));
+  const JobRecord import = finish(node, submit_import(node));
+  const std::string folder = map_folder(import.id, "lost" + apart_ending);
+  ASSERT_TRUE(store->put(folder + "object", ""));
 
-  finish(node, submit_import(node, true));
   run_until([&] { return !stored(folder); });
+  EXPECT_TRUE(stored(map_folder(import.id, import.attempt)));
 }
 
 // With its pauses, a sweep over these takes 100 s, which is more than run_until() waits.
