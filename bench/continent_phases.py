@@ -82,7 +82,7 @@ def main() -> None:
         job = fresh_job(phases.dice)
         _, warm = phases.measure("warm", lambda: phases.census(job))
         phases.burst()
-        _, computed = phases.measure("no_reuse", lambda: phases.census(job | {"no_reuse": True}))
+        _, computed = phases.measure("from cells", lambda: phases.census(job | {"no_reuse": True, "tile": 1024}))
         require_same(warm, computed, job)
         print(f"Indexed {indexed:.0f} s after the import was measured. The map takes {bucket.stored_bytes('.cells') / 1e9:.1f} GB.")
         print(f"{arguments.count} warm censuses: slowest {max(waits):.3f} s, median {percentile(waits, 0.5):.3f} s")
