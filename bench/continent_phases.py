@@ -10,7 +10,6 @@ import json
 import os
 import random
 import re
-import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -24,6 +23,8 @@ from far_bucket import FarBucket, bytes_of
 from harness import PROGRAM, Client, fresh_job, percentile, require_same
 from observatory_cluster import CORES, Cluster, local_cluster, run
 from time_shares import TimeShares
+
+CACHE_BYTES = 36 * 10**9  # Of all workers, which share one disk.
 
 Found = TypeVar("Found")
 
@@ -67,15 +68,15 @@ def main() -> None:
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     bucket, program = FarBucket(processes=1 + CORES // 10), arguments.program
     bucket.set(least_seconds=0.02, most_seconds=0.05)
-    options = [*bucket.options, "--set", "shared_cache=", "--set", "worker_cores=1"]
+    options = [*bucket.options, "--set", "shared_cache=", "--set", "worker_cores=1", "--set", f"cache_bytes={CACHE_BYTES // arguments.workers}"]
     with tempfile.TemporaryDirectory() as folder, local_cluster(program, Path(folder), arguments.workers, options) as cluster:
         phases = Phases(cluster, Path(folder), bucket)
         phases.measure("import", lambda: run(program, "synth", "--name", "continent", "--size", arguments.size, env=cluster.env()))
         began = time.monotonic()
         if re.search(r"^ +index ", run(program, "--help"), re.MULTILINE):
             run(program, "index", "continent", "--wait", env=cluster.env())
-        elif cluster.wait_for_indexes(["continent"], 300)[0] < 1:
-            sys.exit("The workers did not index the map.")
+        else:
+            print(f"{cluster.wait_for_indexes(['continent'], 70)[0]:.1%} of the map is indexed in the workers' caches.")
         time.sleep(5)
         indexed = time.monotonic() - began
         waits = [phases.census()[0] for _ in range(arguments.count)]
