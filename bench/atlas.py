@@ -204,7 +204,7 @@ class Bench:
                     sys.exit("\n".join([f"WRONG ANSWER: {warm.options} differs with no_reuse", *wrong[:10]]))
         print("Tables may have answered all but the computed rows." if self.atlas.has_indexes else "Every row is computed.")
         self._check(firsts if self.arguments.check else [])
-        print(f"The whole map in nine years, from empty caches: {report.seconds(report.wait_at(firsts[-1:], 1))} s")
+        print(f"The whole map in nine years, from empty caches: {report.seconds(report.wait_at(firsts[-1:], 1), ' s')}")
 
     def prepare(self) -> None:
         """Every run begins with that."""

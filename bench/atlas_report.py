@@ -50,8 +50,8 @@ def wait_at(asked: Asked, share: float) -> float:
     return percentile([outcome.wait if outcome.is_answered() else math.inf for _, outcome in asked] or [math.nan], share)
 
 
-def seconds(wait: float) -> str:
-    return "never" if wait == math.inf else f"{wait:.3f}"
+def seconds(wait: float, unit: str = "") -> str:
+    return "never" if wait == math.inf else f"{wait:.3f}{unit}"
 
 
 def unanswered(asked: Asked) -> int:
@@ -108,4 +108,4 @@ def has_waited_for_slow_call(meter: Meter) -> bool:
 
 
 def headline(title: str, asked: Asked) -> str:
-    return f"{title}: {unanswered(asked)} of {len(asked)} unanswered, p50 {seconds(wait_at(asked, 0.5))} s, p99 {seconds(wait_at(asked, 0.99))} s"
+    return f"{title}: {unanswered(asked)} of {len(asked)} unanswered, p50 {seconds(wait_at(asked, 0.5), ' s')}, p99 {seconds(wait_at(asked, 0.99), ' s')}"

@@ -85,7 +85,7 @@ def main() -> None:
         phases.burst()
         _, computed = phases.measure("from cells", lambda: phases.census(job | {"no_reuse": True, "tile": 1024}))
         require_same(warm, computed, job)
-        print(f"Indexed {indexed:.0f} s after the import was measured. The map takes {bucket.stored_bytes('.cells') / 1e9:.1f} GB.")
+        print(f"The wait for the indexes took {indexed:.0f} s. The map takes {bucket.stored_bytes('.cells') / 1e9:.1f} GB.")
         print(f"{arguments.count} warm censuses: slowest {max(waits):.3f} s, median {percentile(waits, 0.5):.3f} s")
 
 
