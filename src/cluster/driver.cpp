@@ -17,6 +17,8 @@ void add_effort(Json& run, const Effort& effort, const std::vector<PartRecord>& 
   run["tiles"] = effort.tiles;
   run["tasks"] = effort.tasks;
   run["retries"] = effort.retries;
+  run["store_reads"] = effort.store_reads;
+  run["store_bytes"] = effort.bytes_of_store_reads;
   run["store_bytes_read"] = effort.store_bytes;
   run["cache_bytes_read"] = effort.cache_bytes;
   run["largest_summary_bytes"] = effort.largest_answer_bytes;

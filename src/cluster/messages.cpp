@@ -39,7 +39,8 @@ auto fields_of(T& v) {
   if constexpr (is_same_v<Plain, Error>) return std::tie(v.problem, v.message);
   if constexpr (is_same_v<Plain, Effort>) {
     return std::tie(v.cpu_microseconds, v.store_bytes, v.cache_bytes, v.cache_misses, v.tiles,
-                    v.tasks, v.retries, v.largest_answer_bytes, v.stored_bytes, v.reused_cells);
+                    v.tasks, v.retries, v.largest_answer_bytes, v.stored_bytes, v.reused_cells,
+                    v.store_reads, v.bytes_of_store_reads);
   }
   if constexpr (is_same_v<Plain, Task>) {
     return std::tie(v.reply_to, v.ticket, v.order, v.plan, v.branch, v.is_copy, v.attachment,

@@ -68,7 +68,8 @@ Result<Stored<RegionSetRecord>> Visible::region_set(const std::string& name) con
 }
 
 void hide_use_of_caches(Json& run, const Json& request) {
-  for (const char* key : {"cache_bytes_read", "store_bytes_read", "tiles", "cache_misses"})
+  for (const char* key : {"cache_bytes_read", "store_bytes_read", "tiles", "cache_misses",
+                          "store_reads", "store_bytes"})
     run.erase(key);
   if (!request.contains("no_reuse") || request["no_reuse"] != true) run.erase("reused_cells");
 }

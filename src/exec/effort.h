@@ -16,6 +16,8 @@ struct Effort {
   uint64_t largest_answer_bytes = 0;
   uint64_t stored_bytes = 0;  // The packs that an import wrote.
   uint64_t reused_cells = 0;  // See census/reuse.h.
+  uint64_t store_reads = 0;
+  uint64_t bytes_of_store_reads = 0;  // Of any object. `store_bytes` counts only maps' cells.
 
   void operator+=(const Effort& other);
 };

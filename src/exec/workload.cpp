@@ -5,6 +5,7 @@
 #include "census/reuse.h"
 #include "packed/packed_map.h"
 #include "sandbox/sandbox.h"
+#include "store/store_reads.h"
 
 namespace patchcensus {
 namespace {
@@ -27,6 +28,8 @@ void Effort::operator+=(const Effort& other) {
   retries += other.retries;
   stored_bytes += other.stored_bytes;
   reused_cells += other.reused_cells;
+  store_reads += other.store_reads;
+  bytes_of_store_reads += other.bytes_of_store_reads;
   largest_answer_bytes = std::max(largest_answer_bytes, other.largest_answer_bytes);
 }
 
@@ -34,7 +37,10 @@ Result<Product> metered(const std::function<Result<Product>()>& step) {
   const uint64_t cpu_before = thread_cpu_microseconds();
   const BytesRead before = bytes_read_by_thread();
   const uint64_t reused_before = cells_reused_by_thread;
+  const StoreReads reads_before = store_reads_of_thread();
   TRY_ASSIGN(Product product, step());
+  product.effort.store_reads += store_reads_of_thread().count - reads_before.count;
+  product.effort.bytes_of_store_reads += store_reads_of_thread().bytes - reads_before.bytes;
   product.effort.reused_cells += cells_reused_by_thread - reused_before;
   product.effort.cpu_microseconds += thread_cpu_microseconds() - cpu_before;
   product.effort.store_bytes += bytes_read_by_thread().from_store - before.from_store;

@@ -19,6 +19,7 @@
 #include "packed/pack.h"
 #include "packed/packed_map.h"
 #include "store/promised.h"
+#include "store/store_reads.h"
 #include "store/store_wait.h"
 
 namespace patchcensus {
@@ -328,6 +329,7 @@ bool PackedMap::PackReader::read_file(const std::function<bool(const FileReader&
 void PackedMap::PackReader::count_bytes_of_file(uint64_t bytes) const {
   BytesRead& count = bytes_read_by_thread();
   (map_.is_remote() ? count.from_cache : count.from_store) += bytes;
+  if (!map_.is_remote()) store_reads_of_thread() += {1, bytes};
 }
 
 bool PackedMap::PackReader::read_whole_file(Pack& into) const {

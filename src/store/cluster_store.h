@@ -81,6 +81,7 @@ class ClusterStore final : public Store {
   Result<std::string> get(const std::string& key) override;
   Result<std::string> get_range(const std::string& key, uint64_t offset,
                                 uint64_t size_bytes) override;
+  std::vector<Result<std::string>> get_ranges(std::span<const StoreRange> ranges) override;
   Result<> copy(const std::string& from, const std::string& to) override;
   Result<> remove(const std::string& key) override;
   Result<> remove_markers(const std::string& folder) override;
@@ -110,6 +111,7 @@ class ClusterStore final : public Store {
   [[nodiscard]] Result<std::string> unless_unreadable(const std::string& key,
                                                       Result<std::string> bytes);
   [[nodiscard]] Result<> check_unless_trusted();
+  [[nodiscard]] Result<std::string> read(const StoreRange& range);
 
   template <class Call>
   auto between_checks(Call call) -> decltype(call());

@@ -20,6 +20,9 @@ class ReadOnlyStore final : public Store {
                                 uint64_t size_bytes) override {
     return store_->get_range(key, offset, size_bytes);
   }
+  std::vector<Result<std::string>> get_ranges(std::span<const StoreRange> ranges) override {
+    return store_->get_ranges(ranges);
+  }
   Result<std::vector<ObjectInfo>> list(const std::string& folder) override {
     return store_->list(folder);
   }

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +19,15 @@ struct ObjectInfo {
   std::string key;
   uint64_t size_bytes = 0;
   std::string version;  // From S3 alone: the ETag and the time of writing.
+};
+
+// A part of an object, as for Store::get_range. With only a key, it is the whole object.
+struct StoreRange {
+  std::string key;
+  uint64_t offset = 0;
+  uint64_t size_bytes = UINT64_MAX;
+
+  [[nodiscard]] bool is_whole() const { return offset == 0 && size_bytes == UINT64_MAX; }
 };
 
 // Every method may be called from many threads at once, and returns in bounded time.
@@ -43,6 +53,11 @@ class Store {
   [[nodiscard]] Result<std::string> get_prefix(const std::string& key, uint64_t size_bytes) {
     return get_range(key, 0, size_bytes);
   }
+
+  // One outcome for each range, in their order. A bucket is asked for all at once, so the caller
+  // waits for one round trip, and holds no core meanwhile (store_wait.h).
+  [[nodiscard]] virtual std::vector<Result<std::string>> get_ranges(
+      std::span<const StoreRange> ranges);
 
   // As get() and then put(). On S3 the bytes do not pass through this machine.
   [[nodiscard]] virtual Result<> copy(const std::string& from, const std::string& to) {

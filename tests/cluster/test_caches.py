@@ -226,6 +226,7 @@ def test_a_query_fetches_only_its_own_blocks(new_cluster, s3_server):
         answer, truth = (json.loads(cluster.run(*how, *options.split(), "--format", "json").stdout)
                          for how in (("query", "land"), ("verify", file)))
         assert answer["digest"] == truth["digest"] and 0 < answer["run"]["store_bytes_read"] < stored / 5
+        assert 1 <= answer["run"]["store_reads"] <= 12 and 0 < answer["run"]["store_bytes"] < stored / 5
 
 
 def test_a_corrected_map_takes_the_unchanged_packs_and_their_indexes(new_cluster, s3_server):

@@ -188,7 +188,7 @@ def test_what_an_account_has_asked_changes_nothing_but_the_times_in_anothers_run
     assert run(cluster.rival, body) == before
     job = cluster.wait(accepted(ask(cluster, cluster.rival, body, path="/v1/jobs")))["id"]
     of_job = answer(cluster, "GET", f"/v1/jobs/{job}/result", cluster.rival).json()["run"]
-    assert not {"reused_cells", "cache_misses", "cache_bytes_read", "store_bytes_read", "tiles"} & {*before, *of_job}
+    assert not {"reused_cells", "cache_misses", "cache_bytes_read", "store_bytes_read", "store_reads", "store_bytes", "tiles"} & {*before, *of_job}
     assert run(cluster.rival, {**body, "no_reuse": True})["reused_cells"] == 0
 
 

@@ -47,7 +47,8 @@ constexpr std::string_view held_up_visitors = "\nheld up";  // No account's name
 constexpr Duration long_visitors_are_remembered_for = 60s;
 
 constexpr std::array counts_of_effort{"cache_misses", "reused_cells",     "tasks",
-                                      "retries",      "store_bytes_read", "cache_bytes_read"};
+                                      "retries",      "store_bytes_read", "cache_bytes_read",
+                                      "store_reads",  "store_bytes"};
 
 QueryQueue::Limits limits_of_any(uint32_t live_cores) {
   const uint64_t cores = std::max(live_cores, 1U);

@@ -24,6 +24,13 @@ void bytes_come_back_as_they_were_put(Store& store) {
     EXPECT_EQ(store.get_prefix("maps/1/cells", 8).value(), bytes.substr(0, 8));
     if (bytes.size() > 2) {
       EXPECT_EQ(store.get_range("maps/1/cells", 2, 8).value(), bytes.substr(2, 8));
+      const std::vector<StoreRange> ranges{
+          {"maps/1/cells", 2, 8}, {"maps/2", 0, 4}, {"maps/1/cells"}, {"maps/1/cells", 0, 1}};
+      const auto outcomes = store.get_ranges(ranges);
+      EXPECT_EQ(outcomes.at(0).value(), bytes.substr(2, 8));
+      EXPECT_EQ(problem_of(outcomes.at(1)), Problem::not_found);
+      EXPECT_TRUE(outcomes.at(2).value() == bytes);
+      EXPECT_EQ(outcomes.at(3).value(), bytes.substr(0, 1));
     }
     ASSERT_TRUE(store.copy("maps/1/cells", "results/a+b/cells"));
     EXPECT_TRUE(store.get("results/a+b/cells").value() == bytes);
