@@ -1,8 +1,8 @@
 #include "analyses/fetch_ahead.h"
 
+#include "base/store_wait.h"
 #include "census/pack_rims.h"
 #include "net/side_by_side.h"
-#include "store/store_wait.h"
 
 namespace patchcensus {
 namespace {

@@ -3,9 +3,9 @@
 
 #include "analyses/request_tail.h"
 #include "base/memory_ceiling.h"
+#include "base/store_wait.h"
 #include "base/working_for.h"
 #include "cluster/worker.h"
-#include "store/store_wait.h"
 
 namespace patchcensus {
 namespace {
@@ -47,6 +47,7 @@ void Worker::run_leaf(Held& held) {
       const MeteredMemory not_the_tasks(unlimited);
       runtime_.loop.after(
           {}, [this, task, place, is_waiting] { on_store_wait(*place, task->order, is_waiting); });
+      return true;
     };
     const StoreWait::Listening listening(goes_direct(task->order) && task->order.urgent ? &on_wait
                                                                                         : nullptr);

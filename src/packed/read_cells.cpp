@@ -14,13 +14,13 @@
 #include <list>
 
 #include "base/memo.h"
+#include "base/store_wait.h"
 #include "grid/transpose.h"
 #include "packed/chores.h"
 #include "packed/pack.h"
 #include "packed/packed_map.h"
 #include "store/promised.h"
 #include "store/store_reads.h"
-#include "store/store_wait.h"
 
 namespace patchcensus {
 namespace {
