@@ -58,7 +58,7 @@ def put_longest_first(items):
 class Stopwatch:
     """A plug-in that appends a line to `file` as each test ends: its seconds with its fixtures, and its name.
 
-    The file `skipped` beside it gets the name and the reason of each test that was skipped."""
+    The file `skipped` beside it gets the name and the reason of each test that was skipped, and `failed` each failure as it happens."""
 
     def __init__(self, file):
         self.file = Path(file).resolve()
@@ -70,6 +70,9 @@ class Stopwatch:
         if report.skipped and not hasattr(report, "wasxfail"):
             with self.file.with_name("skipped").open("a") as record:
                 record.write(f"{name}: {report.longrepr[2].removeprefix('Skipped: ')}\n")
+        if report.failed:
+            with self.file.with_name("failed").open("a") as record:
+                record.write(f"FAILED {name}\n{report.longreprtext}\n\n")
         if report.when == "teardown":
             with self.file.open("a") as record:
                 record.write(f"{self.seconds.pop(report.nodeid):.1f}\t{name}\n")
