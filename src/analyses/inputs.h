@@ -59,6 +59,10 @@ struct Inputs {
   bool has_listed_patches = false;  // In an earlier pass, so this one does not.
   std::string landmarks;            // Of a whole query (census/landmarks.h), if it has any.
 
+  // The first map's indexes, and the store that holds them, which a query has too.
+  std::vector<Derived> derived;
+  std::shared_ptr<Store> store_of_derived;
+
   [[nodiscard]] Frame frame() const { return job.frame(map->info()); }
   // The part of the map that its passes cover.
   [[nodiscard]] Rect bounds() const {

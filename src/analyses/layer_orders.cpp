@@ -82,6 +82,7 @@ Order order_of_layer(const Order& order, size_t layer) {
   own.layers.clear();
   own.request = request_of_layer(order.request, order.layers[layer].name);
   own.map_folders = {order.map_folders[layer]};
+  if (!order.derived.empty()) own.derived = {order.derived[layer]};
   own.regions_key = order.layers[layer].regions_key;
   own.carried = carried_within_layer(order);
   if (layer > 0) own.scratch_prefix = fmt::format("layer-{}-", layer);

@@ -3,6 +3,7 @@
 #include "analyses/fetch_ahead.h"
 #include "analyses/import/import_workload.h"
 #include "analyses/import/survey_workload.h"
+#include "analyses/index_builders.h"
 #include "analyses/layer_orders.h"
 #include "analyses/open_inputs.h"
 #include "analyses/regions/region_attachments.h"
@@ -14,6 +15,7 @@
 #include "census/imported_map.h"
 #include "census/region_job.h"
 #include "census/region_rows.h"
+#include "census/reuse.h"
 #include "exec/within_memory.h"
 
 namespace patchcensus {
@@ -41,6 +43,21 @@ Result<> check_room_for_all_layers(Workloads& workloads, const Order& order, con
   TRY_ASSIGN(const OpenChanges changes, changes_in(order, first.job, first.map->info(),
                                                    workloads.store(), open_map, scope == nullptr));
   return check_room_for(*changes.indexed, grids.size());
+}
+
+Result<std::shared_ptr<const Workload>> open_builder(Workloads& workloads, const Order& order,
+                                                     std::shared_ptr<Store> store) {
+  IndexInputs inputs{.map_folders = order.map_folders,
+                     .store = std::move(store),
+                     .folder = order.output_folder,
+                     .request = Json::parse(order.request, nullptr, false),
+                     .carried = order.carried};
+  if (order.map_folders.empty() || !inputs.request.is_object())
+    return fail(Problem::failed, "The order for an index is malformed.");
+  for (const std::string& folder : order.map_folders) {
+    TRY_ASSIGN(inputs.maps.emplace_back(), workloads.open_map(folder));
+  }
+  return builder_of(order.kind)->open(std::move(inputs));
 }
 
 }  // namespace
@@ -71,6 +88,7 @@ Result<std::shared_ptr<const Workload>> Workloads::open(const Order& order,
     }));
     return import_workload(order, std::move(source), store_, cache_);
   }
+  if (builder_of(order.kind) != nullptr) return open_builder(*this, order, store_);
   if (order.form == OrderForm::whole_query) return open_whole_query(order, scope, is_leaf);
   if (is_for_a_region_table(order)) return open_region_table(order, scope);
   const bool has_layers = !order.layers.empty();
@@ -160,6 +178,10 @@ Result<Inputs> Workloads::inputs_of(const Order& order, const TaskScope* scope) 
   inputs.scratch = order.output_folder + order.scratch_prefix;
   inputs.regions_key = order.regions_key;
   inputs.is_query = is_query;
+  inputs.store_of_derived = store_;
+  if (!order.derived.empty()) inputs.derived = order.derived.front();
+  if (!may_reuse(inputs.job))
+    std::erase_if(inputs.derived, [](const Derived& each) { return each.kind == tables_kind; });
   return inputs;
 }
 

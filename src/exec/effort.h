@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 namespace patchcensus {
 
@@ -17,7 +19,8 @@ struct Effort {
   uint64_t stored_bytes = 0;  // The packs that an import wrote.
   uint64_t reused_cells = 0;  // See census/reuse.h.
   uint64_t store_reads = 0;
-  uint64_t bytes_of_store_reads = 0;  // Of any object. `store_bytes` counts only maps' cells.
+  uint64_t bytes_of_store_reads = 0;     // Of any object. `store_bytes` counts only maps' cells.
+  std::vector<std::string> bad_derived;  // The folders that note_bad_derived was given.
 
   void operator+=(const Effort& other);
 };

@@ -12,6 +12,7 @@
 #include "census/region_entries.h"
 #include "grid/rect.h"
 #include "outputs/stored_output.h"
+#include "store/derived.h"
 
 namespace patchcensus {
 
@@ -66,6 +67,9 @@ struct Order {
 
   // Begins the names of what its passes leave to each other. Only order_of_layer sets it.
   std::string scratch_prefix;
+
+  std::vector<std::vector<Derived>> derived;  // Empty, or the indexes of each of `map_folders`.
+  bool gives_way = false;                     // It builds an index, so all other tasks go first.
 };
 
 // The error of an import that has passed Order::max_stored_bytes.

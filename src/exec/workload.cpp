@@ -30,6 +30,7 @@ void Effort::operator+=(const Effort& other) {
   reused_cells += other.reused_cells;
   store_reads += other.store_reads;
   bytes_of_store_reads += other.bytes_of_store_reads;
+  for (const std::string& folder : other.bad_derived) add_once(bad_derived, folder);
   largest_answer_bytes = std::max(largest_answer_bytes, other.largest_answer_bytes);
 }
 
@@ -39,6 +40,7 @@ Result<Product> metered(const std::function<Result<Product>()>& step) {
   const uint64_t reused_before = cells_reused_by_thread;
   const StoreReads reads_before = store_reads_of_thread();
   TRY_ASSIGN(Product product, step());
+  product.effort += {.bad_derived = std::exchange(bad_derived_of_thread, {})};
   product.effort.store_reads += store_reads_of_thread().count - reads_before.count;
   product.effort.bytes_of_store_reads += store_reads_of_thread().bytes - reads_before.bytes;
   product.effort.reused_cells += cells_reused_by_thread - reused_before;

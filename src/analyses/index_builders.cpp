@@ -1,0 +1,15 @@
+#include "analyses/index_builders.h"
+
+namespace patchcensus {
+
+std::span<const IndexBuilder> index_builders() {
+  static const std::vector<IndexBuilder> all{};
+  return all;
+}
+
+const IndexBuilder* builder_of(std::string_view kind) {
+  const auto found = std::ranges::find(index_builders(), kind, &IndexBuilder::kind);
+  return found == index_builders().end() ? nullptr : &*found;
+}
+
+}  // namespace patchcensus
