@@ -40,7 +40,7 @@ class ArrayMap:
     coordinates: list[dict[str, Any]] = field(default_factory=list)
     read_by_gdal_from: str = ""  # A netCDF file, whose coordinates GDAL may have misread.
     lacks_origin: bool = False
-    has_stated_unit: bool = False  # The caller gave its place, in the units of its CRS.
+    has_stated_unit: bool = False  # The caller gave its cell size, in metres or in the units of its CRS.
     nodata: list[float] = field(default_factory=list)
     scale: float = 1
     offset: float = 0
@@ -87,7 +87,7 @@ class ArrayMap:
         self.transform = (x, width, 0, y, 0, -abs(height))
         self.coordinates = []
         self.lacks_origin = origin is None
-        self.has_stated_unit = bool(_crs_text(self.crs))
+        self.has_stated_unit = True
 
     def _turn_north_up(self) -> None:
         cols, rows = self.coordinates[:2]
@@ -140,7 +140,7 @@ class ArrayMap:
         return folder / "cells.vrt"
 
     def _georeference(self) -> str:
-        crs = _crs_text(self.crs)
+        crs = crs_text(self.crs)
         facts = {
             "coordinates": self.coordinates,
             "read_by_gdal_from": self.read_by_gdal_from,
@@ -156,7 +156,7 @@ class ArrayMap:
         )
 
 
-def _crs_text(crs: Any) -> str:
+def crs_text(crs: Any) -> str:
     """The program refuses a text that GDAL cannot read."""
     if isinstance(crs, (dict, tuple, list)) and crs:
         try:

@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from .arrays import ArrayMap, CellSize
+from .arrays import ArrayMap, CellSize, crs_text
 from .changes import Change
 from .dataset_files import file_behind
 from .declared import DEFAULT_OUTPUTS, OUTPUTS
@@ -92,7 +92,8 @@ def run(
     `nodata` replaces the map's own value, or is "none". An array's masked cells and NaNs are
     no-data too. `fill` is padding that is left out as well, or "none" if there is none. A plain
     array's cells are `cell_size` wide and high (a number or a pair), in metres or else in the
-    units of `crs`, and `origin` is its upper left corner. For the rest, see `JobOptions`.
+    units of `crs`, and `origin` is its upper left corner. A file that does not state its unit takes
+    `crs`, or `cell_size` in metres. For the rest, see `JobOptions`.
 
     Several maps give `Layers`: a list, a dict by name, a pattern such as "cover_*.tif", or a DataArray
     with a third dimension and no `band`. So does a file with `band="all"`.
@@ -264,9 +265,11 @@ class _Map:
         if is_rasterio_dataset(raster):
             raster = file_behind(raster) or raster
         if isinstance(raster, (str, os.PathLike)):
-            if any(value is not None for value in place):
-                raise BadInput("A file says where it lies; leave out cell_size, origin and crs.")
+            cell_size, origin, crs = place
+            if origin is not None:
+                raise BadInput("A file says where it lies; leave out origin.")
             flags = {f"{prefix}band": self.band, f"{prefix}nodata": whole_if_possible(self.nodata)}
+            flags |= {"crs": crs_text(crs) or None, "cell_size": cell_size}
             return os.fspath(raster), flags | {f"{prefix}fill": self.fill}, []
         if isinstance(self.band, str):
             raise BadInput("Only a file's band can be chosen by its name; give band a number.")

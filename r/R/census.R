@@ -89,7 +89,7 @@ map_from <- function(x, options, output, layer_name, filename, overwrite) {
   check_not_a_source(filename, layers[[1]])
   # Only a result tells the map's CRS, and this job's would come after its file.
   if (inherits(options[["bbox"]], "bbox")) {
-    probe <- c(options[intersect(names(options), c("band", "nodata", "fill", "reclass", "group"))],
+    probe <- c(options[intersect(names(options), c("band", "nodata", "fill", "crs", "cell_size", "reclass", "group"))],
                list(window = c(0, 0, 1, 1)))
     job <- tryCatch(suppressWarnings(run_job(layers[[1]], probe)), patchcensus_error = function(...) NULL)
     check_crs_of_bbox(options[["bbox"]], job$result$run$map$crs)

@@ -14,7 +14,7 @@ run_here <- function(map, options, polygons, files, overwrite) {
   on.exit(unlink(folder, recursive = TRUE))
   of_series <- attr(options, "series")
   options <- with_changes_as_files(options, folder)
-  of_program <- names(options) %in% c("band", "nodata", "fill", "threads")
+  of_program <- names(options) %in% c("band", "nodata", "fill", "crs", "cell_size", "threads")
   if (!is.null(polygons)) writeBin(polygons, files[["regions"]] <- file.path(folder, "regions.shapes"))
   maps <- if (inherits(map, "map_pair")) unclass(map) else list(map)
   if (!is.null(options[["window"]]) && all(vapply(maps, is_written_turned_over, NA))) {
@@ -29,14 +29,15 @@ run_here <- function(map, options, polygons, files, overwrite) {
   call_program(words, read = read_answer)
 }
 
-import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL, as_is = FALSE, ...) {
+import_map <- function(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL, as_is = FALSE,
+                       crs = NULL, cell_size = NULL, ...) {
   if (is.character(to)) to <- cluster_map(to)
   layers <- layers_of(x, as_is)
   if (length(layers) != 1) refuse("import_map takes one layer; choose one, as in x[[1]].")
   folder <- tempfile("patchcensus-")
   dir.create(folder)
   on.exit(unlink(folder, recursive = TRUE))
-  flags <- flags_of(list(name = to$name, band = band, nodata = nodata, fill = fill))
+  flags <- flags_of(list(name = to$name, band = band, nodata = nodata, fill = fill, crs = crs, cell_size = cell_size))
   flags <- c(flags, "--job", to_json(request_of(list(...))))
   words <- c("import", flags, if (overwrite) "--overwrite", raster_words(layers[[1]], folder, nodata))
   call_program(words, environment_for(to$cluster))
@@ -66,6 +67,7 @@ environment_for <- function(cluster) {
 
 flags_of <- function(values) {
   values <- Filter(Negate(is.null), as.list(values))
+  if (inherits(values[["crs"]], "crs")) values$crs <- values$crs$wkt
   as_text <- function(value) paste(vapply(value, format, "", scientific = FALSE), collapse = ",")
   sprintf("--%s=%s", gsub("_", "-", names(values)), vapply(values, as_text, ""))
 }

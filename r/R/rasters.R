@@ -196,12 +196,22 @@ raster_words <- function(map, folder, nodata = NULL) {
 has_lost_its_kilometres <- function(map, file) {
   if (any(abs(as.vector(terra::ext(map))) > 2e4) || !isFALSE(terra::is.lonlat(map, warn = FALSE))) return(FALSE)
   said <- tryCatch(ask_about_file(file, window = "0,0,1,1"), patchcensus_error = conditionMessage)
-  if (is.character(said) && grepl("kilometres have lost their unit", said, fixed = TRUE)) {
+  if (is.character(said)) return(grepl("if its coordinates were kilometres", said, fixed = TRUE))
+  if (may_be_in_kilometres(map)) {
     refuse("This map lies within 20 km of its projection's origin, as any map does whose kilometres have lost their ",
            "unit; with x as a SpatRaster, if they are metres, set terra::crs(x) <- \"\" ; if they are kilometres, ",
            "set terra::ext(x) <- 1000 * as.vector(terra::ext(x))")
   }
-  is.character(said) && grepl("if its coordinates were kilometres", said, fixed = TRUE)
+  FALSE
+}
+
+# Where a map lies tells nothing if its CRS is for the world or has no stated area. A side on an axis
+# shows a made-up map, and no cell is wider than a degree.
+may_be_in_kilometres <- function(map) {
+  crs <- terra::crs(map)
+  has_own_land <- grepl("BBOX[", crs, fixed = TRUE) && !grepl("BBOX\\[-[0-9.]+,-180,[0-9.]+,180]", crs)
+  !has_own_land && startsWith(crs, "PROJCRS") && !grepl("Synthetic equal-area", crs, fixed = TRUE) &&
+    terra::linearUnits(map) == 1 && terra::xres(map) <= 120 && all(as.vector(terra::ext(map)) != 0)
 }
 
 # For a SpatRaster that was changed but still names its file. terra gives zeros for what a mask

@@ -9,7 +9,7 @@
 cluster_map(name, server = Sys.getenv("PATCHCENSUS_SERVER"),
             token = Sys.getenv("PATCHCENSUS_TOKEN"), ca_file = Sys.getenv("PATCHCENSUS_CA_FILE"))
 import_map(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL,
-           as_is = FALSE, ...)
+           as_is = FALSE, crs = NULL, cell_size = NULL, ...)
 }
 \arguments{
   \item{...}{A \code{reclass}, \code{group} or \code{legend} for the imported map, as in \code{\link{census_options}}.}
@@ -22,6 +22,7 @@ import_map(x, to, overwrite = FALSE, band = NULL, nodata = NULL, fill = NULL,
   \item{to}{A name, or a \code{cluster_map}.}
   \item{overwrite}{Whether to replace a map of that name.}
   \item{band, nodata}{For a path: which band to read, and a no-data value in place of the file's.}
+  \item{crs, cell_size}{The CRS, or the width of a cell in metres, of a map that does not state its unit.}
   \item{fill}{Padding that is left out beside the no-data value, or \code{"none"}.}
   \item{as_is}{Confirms an object that cannot show that its classes survived, as in \code{\link{census}}.}
 }

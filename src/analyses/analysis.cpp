@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/check.h"
+#include "base/text.h"
 #include "census/edit_options.h"
 #include "census/fit_to_map.h"
 #include "census/legend_rules.h"
@@ -69,10 +70,24 @@ Result<> check_same_grid(const MapInfo& map, const MapInfo& other) {
   if (share_a_crs && map.rect() == other.rect() &&
       agree_on(map.rect(), map.transform, other.transform))
     return {};
-  return fail(Problem::bad_input,
-              "The maps do not lie on the same grid of cells; warp one onto the other's with "
-              "gdalwarp -r near, giving the other's CRS as -t_srs, its extent as -te and its "
-              "size as -ts.");
+  const auto name_of_crs = [](const MapInfo& each) {
+    const auto parts = split(each.crs_wkt, '"');
+    return parts.size() > 2 ? parts[1] : "none";
+  };
+  const auto grid_in_words = [](const MapInfo& each) {
+    const Geotransform& t = each.transform;
+    return fmt::format("{} by {} cells of {:.10g} by {:.10g} from {:.12g}, {:.12g}",
+                       each.shape.cols, each.shape.rows, t[1], std::abs(t[5]), t[0], t[3]);
+  };
+  return fail(
+      Problem::bad_input,
+      "The maps do not lie on the same grid of cells, as {}; warp one onto the other's with "
+      "gdalwarp -r near, giving the other's CRS as -t_srs, its extent as -te and its "
+      "size as -ts.",
+      share_a_crs
+          ? fmt::format("one has {} and the other {}", grid_in_words(map), grid_in_words(other))
+          : fmt::format("each has a different CRS ({}, and {})", name_of_crs(map),
+                        name_of_crs(other)));
 }
 
 Result<> check_map_count(const Job& job, size_t count) {

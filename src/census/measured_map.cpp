@@ -52,8 +52,16 @@ Distortion distortion_of_cylinder(const MapInfo& map, const Rect& part) {
   return Distortion::over(scales);
 }
 
+bool is_about_the_unit(const std::string& warning) {
+  return warning.starts_with(warning_about_unit);
+}
+
+bool lacks_a_unit(const MapInfo& map) {
+  return std::ranges::any_of(map.warnings, is_about_the_unit);
+}
+
 bool is_measured_otherwise(const Job& job, const MapInfo& map) {
-  return job.map_units ? map.is_cylindrical || map.cell.spoiled.any()
+  return job.map_units ? map.is_cylindrical || map.cell.spoiled.any() || lacks_a_unit(map)
                        : map.cell.spoiled.any() && job.window && *job.window != map.rect();
 }
 
@@ -89,7 +97,12 @@ Result<> check_named_metrics(const Job& job, const MapInfo& map) {
 MapInfo as_measured_by(const Job& job, MapInfo map) {
   if (!is_measured_otherwise(job, map)) return map;
   const Rect part = job.window.value_or(map.rect());
-  if (map.is_cylindrical) {
+  if (lacks_a_unit(map)) {
+    const Geotransform& t = map.transform;
+    map.cell = {.width_m = std::hypot(t[1], t[4]), .height_m = std::hypot(t[2], t[5])};
+    std::ranges::replace_if(map.warnings, is_about_the_unit,
+                            "The map has no CRS, so its units are taken as metres.");
+  } else if (map.is_cylindrical) {
     map.distortion = distortion_of_cylinder(map, part);
     map.cell = map.cell_on_the_map();
     map.ground = nullptr;

@@ -2,7 +2,7 @@
 //
 // A map that is opened is measured on the ground, and lacks the sizes that its projection spoils
 // anywhere. A job with a window needs them only there. With --map-units it takes the map for a
-// plane, and nothing is spoiled.
+// plane, and nothing is spoiled. That also declares metres for a map that has no unit.
 #pragma once
 
 #include "census/job.h"

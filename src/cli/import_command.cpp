@@ -43,6 +43,8 @@ Result<> import_url(const RasterArgument& raster, const MapTarget& target) {
   }
   if (raster.nodata) source["nodata"] = *raster.nodata;
   if (raster.fill) source["fill"] = *raster.fill;
+  if (raster.crs) source["crs"] = *raster.crs;
+  if (raster.cell_size) source["cell_size"] = *raster.cell_size;
   return import_by_workers(source, target);
 }
 
@@ -60,12 +62,12 @@ Result<> import_corrected(const ImportOptions& options) {
   TRY(check_no_background(job, "An imported map"));
   const Reclass reclass = std::exchange(job.reclass, {});
   const RasterArgument& raster = options.raster;
-  if (tiles.empty() &&
-      (!reclass.merged_into().empty() || raster.band || raster.nodata || raster.fill)) {
+  if (tiles.empty() && (!reclass.merged_into().empty() || raster.band || raster.nodata ||
+                        raster.fill || raster.crs || raster.cell_size)) {
     return fail(
         Problem::bad_input,
-        "With --from, --reclass, --band, --nodata and --fill apply only to tiles, and there "
-        "is none; leave them out.");
+        "With --from, --reclass, --band, --nodata and --fill apply only to tiles, as do --crs and "
+        "--cell-size, and there is none; leave them out.");
   }
   if (options.target.name.empty()) {
     TRY_ASSIGN(const auto old_map,

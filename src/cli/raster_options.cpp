@@ -103,6 +103,11 @@ void RasterArgument::add_to(CLI::App& command) {
       ->type_name("VALUE|none");
   add_text_option(command, "--fill", fill, "Padding, which is left out beside the no-data value")
       ->type_name("VALUE|none");
+  add_text_option(command, "--crs", crs, "The CRS of a file that has none, such as EPSG:4326")
+      ->type_name("CRS");
+  add_text_option(command, "--cell-size", cell_size,
+                  "The width of a cell, such as 30m, for a file that states no unit")
+      ->type_name("LENGTH");
 }
 
 Result<std::shared_ptr<const CellSource>> RasterArgument::open(
@@ -117,6 +122,9 @@ Result<std::shared_ptr<const CellSource>> RasterArgument::open(
     if (fill) {
       TRY_ASSIGN(options.fill, parse_fill(*fill));
     }
+    TRY_ASSIGN(options.declared, parse_declared_grid(crs, cell_size));
+    // A mask that names no class keeps all but 0.
+    options.holds_amounts = role == "mask" && job.reclass.others != no_data;
     std::erase_if(job.reclass.of_legend, [&](const auto& rule) {
       return options.settles_fill() && rule.second == no_data;
     });
@@ -133,6 +141,12 @@ Result<std::shared_ptr<const CellSource>> RasterArgument::open(
         "--band, --nodata and --fill were settled when {} was imported; to leave a class out, use "
         "--reclass CODE=nodata.",
         path);
+  }
+  if (crs || cell_size) {
+    return fail(Problem::bad_input,
+                "--crs and --cell-size were settled when {} was imported; give them to a new "
+                "import of its source.",
+                path);
   }
   for (const std::string& output : outputs) {
     if (!lies_in(output, path)) continue;

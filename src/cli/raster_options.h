@@ -16,6 +16,8 @@ struct RasterArgument {
   std::optional<std::string> nodata;
   std::optional<std::string> fill;
   std::string role;  // Such as "mask" or "tile", if a question must say which raster it is about.
+  std::optional<std::string> crs;
+  std::optional<std::string> cell_size;
 
   void add_to(CLI::App& command);
 

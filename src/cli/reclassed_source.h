@@ -7,7 +7,7 @@ namespace patchcensus {
 
 // Whether RasterArgument::open has applied that reclass to the cells of this map itself.
 [[nodiscard]] inline bool was_read_with(const Reclass& reclass, const CellSource& source) {
-  return source.info().has_wide_values && reclass.covers_fractions();
+  return source.info().has_wide_values && reclass.applies_on_reading();
 }
 
 // The map after a job's reclass. Its info stays, since the job's options name the codes before it.

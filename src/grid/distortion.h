@@ -57,4 +57,8 @@ struct Distortion {
 inline constexpr std::string_view warning_about_distortion = "The map's projection (";
 inline constexpr std::string_view advice_about_distortion = "for true sizes, ";
 
+// So begins the warning of a map that has no sizes only because nothing declares its unit.
+inline constexpr std::string_view warning_about_unit =
+    "The map has no CRS, and its coordinates could be degrees";
+
 }  // namespace patchcensus

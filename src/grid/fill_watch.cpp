@@ -30,9 +30,9 @@ class WatchedSource final : public CellSource {
 
   [[nodiscard]] Result<> open() {
     const Reclass& reclass = terms_.reclass;
-    TRY_ASSIGN(map_, open_with_(reclass.covers_fractions() ? Reclass() : reclass, {}));
+    TRY_ASSIGN(map_, open_with_(reclass.applies_on_reading() ? Reclass() : reclass, {}));
     info_ = map_->info();
-    is_reclassed_ = info_.has_wide_values && reclass.covers_fractions();
+    is_reclassed_ = info_.has_wide_values && reclass.applies_on_reading();
     TRY_ASSIGN(FillInquiry first, FillInquiry::begin(map_, question_));
     if (is_reclassed_ &&
         (first.sample().is_partial() || first.sample().seen().size() > max_classes)) {

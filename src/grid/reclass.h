@@ -44,9 +44,13 @@ class Reclass {
   [[nodiscard]] std::optional<Code> target_of(double value) const;
 
   [[nodiscard]] bool empty() const {
-    return singles.empty() && of_legend.empty() && !covers_fractions();
+    return singles.empty() && of_legend.empty() && ranges.empty() && !others;
   }
-  [[nodiscard]] bool covers_fractions() const { return !ranges.empty() || others; }
+
+  // Whether it may be meant for fractions, or for more values than a map may have classes.
+  [[nodiscard]] bool applies_on_reading() const {
+    return !ranges.empty() || others || singles.size() > max_classes;
+  }
 
   // The classes that other classes may become.
   [[nodiscard]] std::set<Code> merged_into() const;

@@ -32,6 +32,10 @@ std::string declare_nodata_command(std::string_view path, std::string_view value
   return translate(fmt::format("-a_nodata {}", value), shell_word(path));
 }
 
+std::string declare_corners_command() {
+  return translate("-a_ullr WEST NORTH EAST SOUTH");
+}
+
 std::string declare_fill_command(std::string_view path, std::string_view fill) {
   return fmt::format("gdal_translate -mo {}={} {} {}", fill_of_zones, fill, shell_word(path),
                      path.ends_with("fixed.vrt") ? "fixed2.vrt" : "fixed.vrt");
@@ -51,10 +55,13 @@ std::string declare_unit_command(std::string_view path, double unit_m, std::stri
 }
 
 Remedies remedies_for_files() {
-  return {.declare_crs = translate("-a_srs EPSG:CODE"),
+  return {.declare_unit =
+              "give its CRS with --crs, as in --crs EPSG:4326, or a cell's width with --cell-size, "
+              "as in --cell-size 30m",
+          .declare_cell_size = "give their width with --cell-size, as in --cell-size 30m",
+          .confirm_metres = "confirm a cell's width with --cell-size",
+          .map_units = "give --map-units",
           .declare_degrees = translate("-a_srs EPSG:4326"),
-          .declare_metres = translate("-mo 'x#units=m'"),
-          .declare_cell_size = translate("-a_ullr WEST NORTH EAST SOUTH"),
           .reproject = [](std::string_view crs) { return warp(crs, "INPUT"); },
           .convert_kilometres =
               [](std::string_view corners) {
@@ -82,18 +89,12 @@ Remedies remedies_for_unmarked_mosaic() {
   return remedies;
 }
 
-Remedies remedies_for_bare_netcdf() {
-  Remedies remedies = remedies_for_files();
-  remedies.declare_cell_size = fmt::format(
-      "gdal_translate {} -a_ullr WEST NORTH EAST SOUTH INPUT fixed.tif", keep_netcdf_rows);
-  return remedies;
-}
-
 Remedies remedies_for_arrays() {
-  return {.declare_crs = R"(crs="EPSG:CODE")",
+  return {.declare_unit = R"(give its CRS, as in crs="EPSG:4326")",
+          .declare_cell_size = "give cell_size=METRES",
+          .confirm_metres = R"(declare that with: array.x.attrs["units"] = "m")",
+          .map_units = "give map_units=True",
           .declare_degrees = R"(crs="EPSG:4326")",
-          .declare_metres = R"(array.x.attrs["units"] = "m")",
-          .declare_cell_size = "cell_size=METRES",
           .reproject =
               [](std::string_view crs) { return fmt::format(R"(array.rio.reproject("{}"))", crs); },
           .convert_kilometres =

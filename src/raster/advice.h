@@ -16,6 +16,8 @@ namespace patchcensus {
 
 [[nodiscard]] std::string declare_nodata_command(std::string_view path, std::string_view value);
 
+[[nodiscard]] std::string declare_corners_command();
+
 // Without this option, GDAL's tools reverse the rows of a netCDF file that has no coordinates.
 inline constexpr std::string_view keep_netcdf_rows = "--config GDAL_NETCDF_BOTTOMUP NO";
 
@@ -25,10 +27,11 @@ inline constexpr std::string_view keep_netcdf_rows = "--config GDAL_NETCDF_BOTTO
 
 // How the user can supply each fact about a map's place that is missing.
 struct Remedies {
-  std::string declare_crs;
-  std::string declare_degrees;
-  std::string declare_metres;
+  std::string declare_unit;  // These four continue a sentence, as in "give --cell-size".
   std::string declare_cell_size;
+  std::string confirm_metres;
+  std::string map_units;
+  std::string declare_degrees;
   std::function<std::string(std::string_view proj_string)> reproject;
   std::function<std::string(std::string_view corners_in_metres)> convert_kilometres;
 };
@@ -42,9 +45,6 @@ struct Remedies {
 
 // For a mosaic without a no-data value or a mask, whose gaps a warp would make class 0.
 [[nodiscard]] Remedies remedies_for_unmarked_mosaic();
-
-// For a netCDF file that a VRT would turn upside down. So these write a GeoTIFF.
-[[nodiscard]] Remedies remedies_for_bare_netcdf();
 
 // The item of metadata that does for a raster of zones what --fill does for a map.
 inline constexpr const char* fill_of_zones = "ZONES_FILL";

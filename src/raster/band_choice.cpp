@@ -38,8 +38,14 @@ bool alpha_is_doubtful(GDALDatasetH dataset) {
 
 // A netCDF or HDF file with several variables has no bands, and lists the variables as subdatasets.
 Error no_bands(GDALDatasetH dataset, const std::string& file_name) {
-  const char* first =
-      GDAL(CSLFetchNameValue)(GDAL(GDALGetMetadata)(dataset, "SUBDATASETS"), "SUBDATASET_1_NAME");
+  CSLConstList listed = GDAL(GDALGetMetadata)(dataset, "SUBDATASETS");
+  const auto item = [&](int number, const char* part) {
+    return GDAL(CSLFetchNameValue)(listed, fmt::format("SUBDATASET_{}_{}", number, part).c_str());
+  };
+  // The bounds of coordinates often come first, and are described as in "[120x2] lat_bounds".
+  int number = 1;
+  while (text_of(item(number, "DESC")).find("x2]") != std::string::npos) ++number;
+  const char* first = item(item(number, "NAME") == nullptr ? 1 : number, "NAME");
   if (first == nullptr) {
     return {Problem::bad_input, fmt::format("{} holds no raster band; check the path.", file_name)};
   }
@@ -71,6 +77,13 @@ BandScale scale_of(GDALRasterBandH band) {
 
 std::string metadata_item(GDALDatasetH dataset, const char* key, const char* domain) {
   return text_of(GDAL(GDALGetMetadataItem)(dataset, key, domain));
+}
+
+// GDAL drops missing_value if there is a _FillValue too. The Open Data Cube writes only nodata.
+std::vector<double> further_markers(GDALRasterBandH band) {
+  std::vector<double> markers = numbers_in(band, "missing_value");
+  std::ranges::copy(numbers_in(band, "nodata"), std::back_inserter(markers));
+  return markers;
 }
 
 void warn_of_the_file(GDALDatasetH dataset, std::vector<std::string>& warnings) {
@@ -115,8 +128,20 @@ Result<int> band_named(GDALDatasetH dataset, const std::string& name,
 
 }  // namespace
 
+bool is_a_variable(GDALRasterBandH band) {
+  const std::string driver = driver_of(GDAL(GDALGetBandDataset)(band));
+  return driver == "netCDF" || driver == "Zarr" || driver.starts_with("HDF");
+}
+
+std::string attribute_of(GDALRasterBandH band, const char* name) {
+  const std::string own = text_of(GDAL(GDALGetMetadataItem)(band, name, nullptr));
+  GDALDatasetH dataset = GDAL(GDALGetBandDataset)(band);
+  // GDAL shows those of a Zarr array as its dataset's.
+  return own.empty() && driver_of(dataset) == "Zarr" ? metadata_item(dataset, name, nullptr) : own;
+}
+
 std::vector<double> numbers_in(GDALRasterBandH band, const char* attribute) {
-  std::string list = text_of(GDAL(GDALGetMetadataItem)(band, attribute, nullptr));
+  std::string list = attribute_of(band, attribute);
   std::erase_if(list, [](char letter) { return letter == '{' || letter == '}'; });
   std::vector<double> numbers;
   for (const std::string_view text : split(list, ',')) {
@@ -223,8 +248,7 @@ std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& opt
     values.push_back(*declared > INT8_MAX && has_signed_netcdf_bytes(band) ? *declared - 256
                                                                            : *declared);
   }
-  // GDAL drops netCDF's second marker if there is a _FillValue too.
-  for (const double value : numbers_in(band, "missing_value")) {
+  for (const double value : further_markers(band)) {
     if (std::ranges::count(values, value) == 0) values.push_back(value);
   }
   for (double& value : values) value = with_declared_sign(value, band);
@@ -232,12 +256,15 @@ std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& opt
   return values;
 }
 
+bool has_zarrs_default_fill(GDALRasterBandH band, const RasterOptions& options) {
+  return !options.nodata && driver_of(GDAL(GDALGetBandDataset)(band)) == "Zarr" &&
+         nodata_of(band) == 0 && std::ranges::count(further_markers(band), 0) == 0 &&
+         attribute_of(band, "_FillValue").empty();
+}
+
 std::vector<double> leftover_markers(GDALRasterBandH band, const RasterOptions& options) {
-  const std::string driver = driver_of(GDAL(GDALGetBandDataset)(band));
-  if (options.nodata || driver == "netCDF" || driver == "Zarr" || driver.starts_with("HDF")) {
-    return {};
-  }
-  std::vector<double> markers = numbers_in(band, "missing_value");
+  if (options.nodata || is_a_variable(band)) return {};
+  std::vector<double> markers = further_markers(band);
   // A copy that still has the no-data value that it got from netCDF means what that file meant.
   std::vector<double> first = numbers_in(band, "_FillValue");
   if (first.empty()) first = markers;

@@ -26,7 +26,13 @@ namespace patchcensus {
 [[nodiscard]] Result<> check_thresholds(GDALRasterBandH band, const RasterOptions& options,
                                         const std::string& file_name);
 
-// Of a netCDF attribute, without NaN. GDAL shows a list as {1,2}.
+// Whether the band is a variable of netCDF, Zarr or HDF, whose attributes are its own.
+[[nodiscard]] bool is_a_variable(GDALRasterBandH band);
+
+// An attribute of such a variable, or an item of any other band's metadata. Empty if it has none.
+[[nodiscard]] std::string attribute_of(GDALRasterBandH band, const char* name);
+
+// Of such an attribute, without NaN. GDAL shows a list as {1,2}.
 [[nodiscard]] std::vector<double> numbers_in(GDALRasterBandH band, const char* attribute);
 
 // The mask or alpha band that hides cells of `band`, or null.
@@ -38,8 +44,11 @@ namespace patchcensus {
 // All the values that mean no-data, given the options.
 [[nodiscard]] std::vector<double> nodata_values(GDALRasterBandH band, const RasterOptions& options);
 
-// GDAL copies netCDF's missing_value into the files that it makes, where it stays whatever is done
-// to the cells. These are such values, in a band that has another no-data value.
+// Whether 0 is no-data only as a Zarr array's fill value, which zarr-python writes unasked.
+[[nodiscard]] bool has_zarrs_default_fill(GDALRasterBandH band, const RasterOptions& options);
+
+// GDAL copies netCDF's missing_value and nodata into the files that it makes, where they stay
+// whatever is done to the cells. These are such values, in a band that has another no-data value.
 [[nodiscard]] std::vector<double> leftover_markers(GDALRasterBandH band,
                                                    const RasterOptions& options);
 

@@ -39,6 +39,13 @@ bool stands_for(double nodata, double cell) {
   return cell == nodata;
 }
 
+Error doubt_about_zarrs_zero(const std::string& name) {
+  return {Problem::bad_input,
+          fmt::format("{} holds 0, which is its fill value, but Zarr's writers choose that one "
+                      "unasked; if 0 is a class, pass --nodata none, and if not, --nodata 0.",
+                      name)};
+}
+
 class Runs {
  public:
   void add(double value) {
@@ -80,13 +87,16 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   TRY(check_file_is_whole(reader.dataset()));
   if (listed == nullptr) TRY(check_thresholds(reader.band_, options, name));
   if (options.nodata != no_data) reader.valid_ = valid_range_of(reader.band_);
-  if (reader.has_wide_values() && options.reclass.covers_fractions()) {
+  if (reader.has_wide_values() && options.reclass.applies_on_reading()) {
     const bool has_floats = GDAL(GDALGetRasterDataType)(reader.band_) == GDT_Float32;
     reader.reclass_ = has_floats ? options.reclass.with_float_ends() : options.reclass;
   }
   reader.signed_ = is_signed(reader.band_);
   reader.is_listed_ = listed != nullptr;
   reader.code_of_ = options.code_of;
+  // Rules for single codes show that the map is one of classes, and a fraction is a mix of some.
+  reader.refuses_fractions_ =
+      options.reclass.ranges.empty() && !options.reclass.singles.empty() && !options.holds_amounts;
   reader.on_values_ = options.on_values;
   reader.hides_negatives_ = options.fill.has_negatives;
   // This makes GDAL list a GeoTIFF's folder, which it must do before it first looks for a mask. It
@@ -96,6 +106,10 @@ Result<BandReader> BandReader::open(const std::string& name, const RasterOptions
   if (options.nodata != no_data) reader.mask_ = mask_of(reader.band_);
   if (reader.masked()) TRY(check_block_sizes(reader.mask_, options, name));
   reader.nodata_ = nodata_values(reader.band_, options);
+  if (has_zarrs_default_fill(reader.band_, options)) {
+    reader.doubts_.push_back({0, doubt_about_zarrs_zero(name)});
+    std::erase(reader.nodata_, 0);
+  }
   for (const double value : leftover_markers(reader.band_, options)) {
     if (!reader.reclass_.empty()) break;
     reader.doubts_.push_back({value, reader.doubt_about_leftover(value)});
@@ -187,7 +201,7 @@ Result<> BandReader::read(const Rect& rect, Cells& cells, const ReadChecks& chec
   } else {
     TRY(encode(cells));
   }
-  return check_doubts(cells);
+  return reclass_.empty() ? check_doubts(cells) : Result<>();
 }
 
 Result<> BandReader::read_stored(const Rect& rect, uint8_t* values, const ReadChecks& checks) {
@@ -219,14 +233,16 @@ Error BandReader::doubt_about_leftover(double value) const {
   if (!nodata_of(band_)) {
     return {
         Problem::bad_input,
-        fmt::format("{0} has no no-data value, but holds {1}, which its item missing_value calls "
-                    "no-data; if {1} is a class, pass --nodata none, and if not, --nodata {1}.",
-                    name_, value)};
+        fmt::format(
+            "{0} has no no-data value, but holds {1}, which its item missing_value or nodata calls "
+            "no-data; if {1} is a class, pass --nodata none, and if not, --nodata {1}.",
+            name_, value)};
   }
   return {
       Problem::bad_input,
       fmt::format("{0} has the no-data value {1}, but also holds {2}, which its item missing_value "
-                  "calls no-data; if {2} is a class, pass --nodata {1}, and if not, add --reclass "
+                  "or nodata calls no-data; if {2} is a class, pass --nodata {1}, and if not, add "
+                  "--reclass "
                   "{2}=nodata to that.",
                   name_, nodata_of(band_).value_or(0), value)};
 }
@@ -325,6 +341,13 @@ Result<> BandReader::encode_as(Cells& cells) const {
     if constexpr (Reclasses) {
       const bool is_no_data = means_no_data(value);
       if (!is_no_data) runs.add(value);
+      if (!is_no_data && refuses_fractions_ && std::is_floating_point_v<Value> &&
+          value != std::floor(value)) {
+        return fail(not_a_class(+values[i], cells.rect(), i));
+      }
+      if (!is_no_data && !doubts_.empty() && value == doubts_.front().value) {
+        return fail(doubts_.front().refusal);
+      }
       const auto to = is_no_data ? no_data : code_of_ ? code_of_(value) : reclass_.target_of(value);
       if (to == no_data) {
         out[i] = is_no_data ? 0 : left_out_;
@@ -345,7 +368,7 @@ Result<> BandReader::encode_as(Cells& cells) const {
       if (classes == max_classes - (left_out_ == 0 ? 0 : 1)) {
         return fail(Problem::bad_input,
                     "{} holds more than {} classes; check that it is a classified map, or group "
-                    "its values with ranges, as in --reclass '30..=1,*=0'.",
+                    "its values with rules that cover them all, as in --reclass '30..=1,*=0'.",
                     name_, max_classes);
       }
       byte = byte_of_code[static_cast<Code>(value) - background_code] = ++classes;

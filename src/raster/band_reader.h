@@ -79,6 +79,7 @@ class BandReader {
   bool reads_variable_ = false;  // See read_from_variable().
   bool signed_ = false;
   bool is_nodata_stated_ = false;
+  bool refuses_fractions_ = false;
   bool hides_negatives_ = false;
   std::vector<double> nodata_;
   ValidRange valid_;

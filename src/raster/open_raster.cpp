@@ -37,7 +37,7 @@ class Raster final : public CellSource {
     TRY_ASSIGN(BandReader reader, take_reader());
     TRY(check_is_lossless(reader.dataset(), files_->name()));
     TRY(check_prj_of_raster(reader.dataset()));
-    TRY_ASSIGN(Georeference found, read_georeference(reader.dataset()));
+    TRY_ASSIGN(Georeference found, read_georeference(reader.dataset(), options_.declared));
     Legend legend = read_legend(reader.band());
     std::vector<std::string> warnings;
     warn_of_ignored_properties(reader.band(), options_, warnings);
@@ -49,7 +49,8 @@ class Raster final : public CellSource {
       TRY_ASSIGN(TileList list, open_tile_list(reader, *vrt, *checks_));
       tiles_ = std::move(list.tiles);
       if (list.exact_transform) {
-        found = describe_grid(list.shape, *list.exact_transform, found.map.crs_wkt);
+        TRY_ASSIGN(found, describe_grid(list.shape, *list.exact_transform, found.map.crs_wkt,
+                                        options_.declared));
       }
     } else if (vrt) {
       TRY(check_computed_vrt(reader.band(), *vrt, *checks_));

@@ -14,6 +14,7 @@
 #include "grid/fill.h"
 #include "grid/reclass.h"
 #include "grid/source.h"
+#include "raster/crs/declared_grid.h"
 #include "store/store.h"
 
 namespace patchcensus {
@@ -41,10 +42,14 @@ struct RasterOptions {
   // Left out beside the no-data values.
   Fill fill;
 
+  DeclaredGrid declared;
+
   // A band of more than a byte may hold fractions, or more values than a map may have classes. So
-  // if this has ranges or a rule for all others, it is applied to such a band's values as they are
-  // read.
+  // if Reclass::applies_on_reading, this is applied to such a band's values as they are read.
   Reclass reclass;
+
+  // Its rule for all others then takes fractions, even if its other rules name only single codes.
+  bool holds_amounts = false;
 
   // If set, it is called from any thread in place of those rules, where they would be applied.
   std::function<Code(double value)> code_of;

@@ -149,33 +149,61 @@ uint64_t length_of_sqlite(const std::string& path) {
   return (number(16, 2) == 1 ? 65'536 : number(16, 2)) * number(28, 4);
 }
 
+// GDAL reads any other word as 0, in a cell or as the no-data value. `word` is in lower case.
+bool is_read_rightly(std::string_view word, bool has_floats, bool is_esris) {
+  if (word.find_first_not_of("0123456789+-.,e") == word.npos) {
+    return word.find_first_of("0123456789") != word.npos;
+  }
+  return has_floats && (word.find("nan") != word.npos || word.find("inf") != word.npos ||
+                        (is_esris && word == "null"));
+}
+
 // GDAL notices any missing value but the last. Each line of the header starts with a key, and no
 // key is "nan", "null" or "inf".
 Result<> check_values_of_ascii_grid(GDALDatasetH dataset) {
+  constexpr size_t longest_word_bytes = 24;
   const std::string path = main_file_of(dataset);
   const File file = open_file(path);
   if (!file) return {};
+  GDALRasterBandH band = GDAL(GDALGetRasterBand)(dataset, 1);
+  const uint64_t needed = rect_of(band).cell_count();
+  const bool has_floats = GDAL(GDALDataTypeIsInteger)(GDAL(GDALGetRasterDataType)(band)) == 0;
+  const bool is_esris = driver_of(dataset) == "AAIGrid";
   std::string piece(1 << 20, '\0');
   std::string word;
+  std::string key;  // Of this line of the header.
+  std::string misread;
   bool is_in_header = true;
-  bool is_in_line_of_header = false;
   uint64_t values = 0;
-  const auto add = [&](char letter) {
-    if (letter > ' ')
-      return word.size() < 3 ? word.push_back(static_cast<char>(letter | ' ')) : void();
-    if (is_in_header && !is_in_line_of_header && !word.empty()) {
-      is_in_header = is_in_line_of_header =
-          std::isalpha(word[0]) != 0 && word != "nan" && word != "nul" && word != "inf";
+  const auto end_word = [&] {
+    const std::string lower = in_lower_case(word);
+    if (is_in_header && key.empty()) {
+      is_in_header = std::isalpha(static_cast<unsigned char>(word[0])) != 0 && lower != "null" &&
+                     !lower.starts_with("nan") && !lower.starts_with("inf");
+      if (is_in_header) return void(key = lower);
     }
-    values += !is_in_header && !word.empty() ? 1 : 0;
-    is_in_line_of_header &= letter != '\n' && letter != '\r';
+    const bool is_marker = (key == "nodata_value" || key == "null:") && lower != "nan";
+    if ((is_in_header ? is_marker : values++ < needed) && misread.empty() &&
+        !is_read_rightly(lower, has_floats, is_esris)) {
+      misread = word;
+    }
+  };
+  const auto add = [&](char letter) {
+    if (letter > ' ') return word.size() < longest_word_bytes ? word.push_back(letter) : void();
+    if (!word.empty()) end_word();
+    if (letter == '\n' || letter == '\r') key.clear();
     word.clear();
   };
   while (const size_t count = GDAL(VSIFReadL)(piece.data(), 1, piece.size(), file.get())) {
     std::for_each_n(piece.begin(), count, add);
   }
   add(' ');
-  const uint64_t needed = rect_of(GDAL(GDALGetRasterBand)(dataset, 1)).cell_count();
+  if (!misread.empty()) {
+    return fail(Problem::bad_input,
+                "{0} holds the word {1}, which GDAL would read as 0; if it means no-data, replace "
+                "each {1} with -9999, and pass --nodata -9999.",
+                without_remote_prefix(path), misread);
+  }
   if (values >= needed) return {};
   return fail(Problem::bad_input,
               "{} is cut short: it has {} of its {} values; fetch or export it again.",

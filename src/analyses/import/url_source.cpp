@@ -24,6 +24,10 @@ Result<RasterOptions> options_for_stranger(const Json& source, uint64_t memory_b
   if (const Json fill = source.value("fill", Json()); !fill.is_null()) {
     TRY_ASSIGN(options.fill, parse_fill(fill.get<std::string>()));
   }
+  const auto text_at = [&](const char* name) {
+    return source.contains(name) ? std::optional(source[name].get<std::string>()) : std::nullopt;
+  };
+  TRY_ASSIGN(options.declared, parse_declared_grid(text_at("crs"), text_at("cell_size")));
   return options;
 }
 

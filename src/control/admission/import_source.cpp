@@ -56,9 +56,15 @@ Result<Json> synth_source(const Json& fields) {
 }
 
 Result<Json> with_band_and_nodata(Json source) {
-  for (const char* name : {"nodata", "fill"}) {
+  for (const char* name : {"nodata", "fill", "crs", "cell_size"}) {
     if (source.value(name, Json()).is_number()) source[name] = source[name].dump();
   }
+  // What is not text fails as empty text does.
+  const auto text_at = [&](const char* name) -> std::optional<std::string> {
+    if (!source.contains(name)) return std::nullopt;
+    return source[name].is_string() ? source[name].get<std::string>() : "";
+  };
+  TRY(parse_declared_grid(text_at("crs"), text_at("cell_size")));
   if (const Json fill = source.value("fill", Json("none"));
       !fill.is_string() || !parse_fill(fill.get<std::string>())) {
     return fail(Problem::bad_input,
@@ -76,7 +82,7 @@ Result<Json> with_band_and_nodata(Json source) {
 
 Result<Json> geotiff_source(const Json& fields, const ControlSettings& settings) {
   constexpr size_t most_files = 8;
-  TRY(check_fields(fields, {"upload", "files", "band", "nodata", "fill"}));
+  TRY(check_fields(fields, {"upload", "files", "band", "nodata", "fill", "crs", "cell_size"}));
   TRY(check_takes_geotiffs(settings));
   const Json& files = fields["files"];
   const auto is_file = [](const Json& file) {
@@ -95,7 +101,7 @@ Result<Json> geotiff_source(const Json& fields, const ControlSettings& settings)
 }
 
 Result<Json> url_source(const Json& fields, const std::vector<std::string>& prefixes) {
-  TRY(check_fields(fields, {"url", "band", "nodata", "fill"}));
+  TRY(check_fields(fields, {"url", "band", "nodata", "fill", "crs", "cell_size"}));
   if (!fields["url"].is_string()) return fail(Problem::bad_input, "\"url\" must be text.");
   TRY_ASSIGN(Json source, with_band_and_nodata(fields));
   const std::string url = source["url"];

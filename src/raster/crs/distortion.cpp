@@ -269,26 +269,6 @@ bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
          (!has_area || std::ranges::all_of(corners_times(1000, map), is_near));
 }
 
-bool may_be_kilometres(const MapInfo& map, OGRSpatialReferenceH crs) {
-  constexpr double largest_cell_km = 120;  // One degree.
-  const double cell = std::hypot(map.transform[1], map.transform[4]);
-  if (!is_beside_the_origin(map) || GDAL(OSRGetLinearUnits)(crs, nullptr) != 1 ||
-      cell > largest_cell_km) {
-    return false;
-  }
-  double west = 0;
-  double south = 0;
-  double east = 0;
-  double north = 0;
-  if (GDAL(OSRGetAreaOfUse)(crs, &west, &south, &east, &north, nullptr) != 0 &&
-      std::abs(west) <= 180) {
-    return east - west > 359 && south < 0 && north > 0;
-  }
-  // Only our synthetic maps are centred on that stretch of the South Pacific (synth/cover.cpp).
-  const auto origin = Globe(crs).degrees_at(0, 0);
-  return origin && std::hypot(origin->x + 125, origin->y + 45) > 1e-6;
-}
-
 bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs) {
   const Globe globe(crs);
   const auto distance_m = [](const Vector& a, const Vector& b) {

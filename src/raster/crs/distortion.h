@@ -29,11 +29,6 @@ namespace patchcensus {
 // Whether it lies at a pole or off the land that its CRS is made for, and would then lie on that.
 [[nodiscard]] bool looks_like_kilometres(const MapInfo& map, OGRSpatialReferenceH crs);
 
-// Whether it lies beside the origin of a projection for the world, or for no stated area. That is
-// where kilometres put any map, but a made-up map in metres may lie there too. So does a site
-// in a projection of its own.
-[[nodiscard]] bool may_be_kilometres(const MapInfo& map, OGRSpatialReferenceH crs);
-
 // Whether the western and eastern edges of a projected map are the same line on the ground, as
 // those of a world map in an oblique cylindrical projection are. It needs four columns or more.
 [[nodiscard]] bool edges_meet(const MapInfo& map, OGRSpatialReferenceH crs);

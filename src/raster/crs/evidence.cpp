@@ -4,6 +4,7 @@
 #include "raster/band_choice.h"
 #include "raster/crs/arcgis_metadata.h"
 #include "raster/crs/coordinate_arrays.h"
+#include "raster/crs/measure_cells.h"
 #include "raster/open_dataset.h"
 #include "raster/vrt/vrt_xml.h"
 
@@ -40,8 +41,10 @@ Result<> add_facts_of_array(const char* text, Evidence& evidence) try {
   }
   evidence.read_by_gdal_from = facts.at("read_by_gdal_from");
   evidence.lacks_origin = facts.at("lacks_origin");
-  if (evidence.lacks_origin) evidence.inherited_unit = AxisUnit::named("m");
-  evidence.has_stated_unit = facts.value("has_stated_unit", false);
+  // A cell_size is in metres, unless there is a CRS.
+  if (facts.value("has_stated_unit", false) && !is_geographic(evidence.crs)) {
+    evidence.inherited_unit = {.name = "cell_size", .metres = unit_of_crs_m(evidence.crs)};
+  }
   evidence.is_array = true;
   evidence.remedies = remedies_for_arrays();
   return {};
@@ -105,7 +108,6 @@ Result<Evidence> gather_evidence(GDALDatasetH dataset) {
   evidence.overlooked_crs = std::move(overlooked);
   if (evidence.overlooked_crs) evidence.crs = evidence.overlooked_crs.get();
   TRY_ASSIGN(evidence.coordinates, read_coordinate_arrays(dataset));
-  if (is_turned_over_by_gdal(dataset)) evidence.remedies = remedies_for_bare_netcdf();
   // The facts may name a file, so they are never taken from a GeoTIFF, which may be a stranger's.
   if (driver_of(dataset) != "VRT") return evidence;
   if (is_unmarked_mosaic(dataset)) evidence.remedies = remedies_for_unmarked_mosaic();

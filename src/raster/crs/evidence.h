@@ -30,9 +30,8 @@ struct Evidence {
   // The file from which rasterio read an array. The array's coordinates are then only GDAL's.
   std::string read_by_gdal_from;
 
-  // The user gave an array only its cell size, which is in metres unless there is a CRS.
+  // The user gave an array only its cell size.
   bool lacks_origin = false;
-  bool has_stated_unit = false;
 
   // Holds `crs` if that is stated where GDAL does not look.
   Crs overlooked_crs;

@@ -12,6 +12,7 @@
 #include "raster/crs/distortion.h"
 #include "raster/crs/evidence.h"
 #include "raster/crs/measure_cells.h"
+#include "raster/crs/same_crs.h"
 #include "raster/sandboxed/crs_questions.h"
 #include "regions/geojson.h"
 #include "sandbox/sandbox.h"
@@ -62,19 +63,89 @@ bool convert_to_unit_of(OGRSpatialReferenceH crs, const AxisUnit& unit, MapInfo&
   return true;
 }
 
-void measure_unplaced(MapInfo& map, const Evidence& evidence) {
-  if (is_geographic(evidence.crs) || evidence.has_other_coordinates) {
+bool is_on_the_earth(OGRSpatialReferenceH crs) {
+  return is_geographic(crs) || is_projected(crs);
+}
+
+// Gives the map the CRS of --crs. A local one, as many formats write for none, gives way to it.
+Result<> declare_crs(const std::string& text, Crs& crs, MapInfo& map) {
+  if (text.empty()) return {};
+  const ErrorTrap ignored;
+  Crs declared = crs_from(text);
+  if (text.starts_with("+proj=") && !crs_names_a_file(text)) {
+    declared.reset(GDAL(OSRNewSpatialReference)(nullptr));
+    if (GDAL(OSRImportFromProj4)(declared.get(), text.c_str()) != OGRERR_NONE) declared.reset();
+  }
+  if (!is_on_the_earth(declared.get())) {
+    return fail(Problem::bad_input,
+                "--crs is no geographic or projected CRS that GDAL knows; give a code such as "
+                "EPSG:32632, or a PROJ string or WKT that names no file.");
+  }
+  const std::string wkt = wkt_of(declared.get());
+  if (!is_on_the_earth(crs.get())) {
+    crs = with_x_first(declared.get());
+    map.crs_wkt = wkt;
+    return {};
+  }
+  if (is_same_crs(map.crs_wkt, wkt).value_or(false)) return {};
+  return fail(Problem::bad_input,
+              "The map has a CRS of its own ({}), and --crs names another; leave that out, or if "
+              "the map's is wrong, replace it with gdal_translate -a_srs.",
+              text_of(GDAL(OSRGetName)(crs.get())));
+}
+
+// Sets the unit of the map's coordinates, where --crs or --cell-size has declared it.
+Result<> declare_unit(const DeclaredGrid& declared, const MapInfo& map, Reference& reference) {
+  AxisUnit& unit = reference.unit;
+  const bool has_length = is_projected(reference.crs);
+  if (has_length && !declared.crs.empty() && !unit.metres && !unit.is_angle) {
+    unit.metres = unit_of_crs_m(reference.crs);
+  }
+  if (!declared.cell_size_m) return {};
+  if (is_geographic(reference.crs) || unit.is_angle) {
+    return fail(Problem::bad_input,
+                "The map is in degrees, so its cells have no one size; leave out --cell-size.");
+  }
+  const double width = std::hypot(map.transform[1], map.transform[4]);
+  const auto own_m = has_length ? unit_of_crs_m(reference.crs) : unit.metres;
+  constexpr double rounding = 1e-3;
+  if (own_m && !(std::abs(width * *own_m / *declared.cell_size_m - 1) < rounding)) {
+    return fail(Problem::bad_input,
+                "The map says that its cells are {:g} m wide, and --cell-size resamples nothing; "
+                "leave it out, or if the map is wrong, correct it with gdal_translate -a_ullr.",
+                width * *own_m);
+  }
+  unit = {.metres = own_m.value_or(*declared.cell_size_m / width)};
+  return {};
+}
+
+// For a file that has only cells. Its corner is then 0, 0, as that of a plain array is.
+Result<Georeference> with_only_a_cell_size(double size_m, OGRSpatialReferenceH crs,
+                                           Georeference found) {
+  if (is_on_the_earth(crs)) {
+    return fail(Problem::bad_input,
+                "The map has a CRS but no place in it, so --cell-size cannot be checked on the "
+                "ground; give no --crs, or assign its corners with: {}",
+                declare_corners_command());
+  }
+  found.map.transform = {0, size_m, 0, 0, 0, -size_m};
+  measure_cells(found.map, {.unit = {.metres = 1}});
+  return found;
+}
+
+void measure_unplaced(MapInfo& map, OGRSpatialReferenceH crs, const Evidence& evidence) {
+  if (is_geographic(crs) || evidence.has_other_coordinates) {
     return give_up_on_sizes(map, "The map's coordinates, perhaps in degrees, give no regular grid",
                             "export it with evenly spaced cells and a CRS.");
   }
   map.warnings.push_back(fmt::format(
       "The map has no {}geotransform, so its cells are taken as 1 metre square; if they are not, "
-      "assign its corners with: {}",
+      "{}.",
       map.crs_wkt.empty() ? "CRS and no " : "", evidence.remedies.declare_cell_size));
 }
 
 void turn_if_columns_go_round(Georeference& found, OGRSpatialReferenceH crs) {
-  if (!has_swapped_axes(found.map) || !(is_geographic(crs) || is_projected(crs))) return;
+  if (!has_swapped_axes(found.map) || !is_on_the_earth(crs)) return;
   found.is_transposed ^= transpose_if_columns_go_round(found.map, plane_of(crs).period);
 }
 
@@ -99,7 +170,8 @@ Result<> doubt_place_of_array(const Evidence& evidence, OGRSpatialReferenceH crs
   return {};
 }
 
-Result<Georeference> interpret(const Evidence& evidence, const std::string& path, bool is_vrt) {
+Result<Georeference> interpret(const Evidence& evidence, const DeclaredGrid& declared,
+                               const std::string& path, bool is_vrt) {
   TRY_ASSIGN(const auto grid, fit_grid(evidence.coordinates, evidence.transform));
   Georeference found{.is_transposed = is_transposed(evidence.coordinates)};
   MapInfo& map = found.map;
@@ -107,7 +179,7 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
   if (found.is_transposed) std::swap(map.shape.cols, map.shape.rows);
 
   Crs crs = with_x_first(evidence.crs);
-  if (!crs && grid && grid->is_lon_lat && !grid->unit.metres) {
+  if (!crs && declared.crs.empty() && grid && grid->is_lon_lat && !grid->unit.metres) {
     crs = crs_from("EPSG:4326");
     map.warnings.emplace_back(
         "The map has no CRS, but its axes are longitude and latitude in degrees, so it is taken to "
@@ -119,8 +191,10 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
                 "GDAL cannot read the CRS that the map was given; give a code such as EPSG:32632, "
                 "or WKT.");
   }
+  TRY(declare_crs(declared.crs, crs, map));
   if (!grid && !evidence.transform) {
-    measure_unplaced(map, evidence);
+    if (declared.cell_size_m) return with_only_a_cell_size(*declared.cell_size_m, crs.get(), found);
+    measure_unplaced(map, crs.get(), evidence);
     return found;
   }
   TRY(doubt_place_of_array(evidence, crs.get(), grid.has_value(), map));
@@ -128,7 +202,7 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
   map.transform = grid ? grid->transform : *evidence.transform;
   TRY(check_transform(map.transform, "The map"));
   Reference reference{crs.get(), grid ? grid->unit : evidence.inherited_unit, evidence.remedies,
-                      evidence.lacks_origin, evidence.has_stated_unit};
+                      evidence.lacks_origin};
   if (!grid && !evidence.is_array && is_projected(crs.get())) {
     const auto doubt = doubt_about(reference.unit, crs.get(), map.shape, map.transform);
     if (doubt) return fail(refusal_of(*doubt, path));
@@ -149,15 +223,10 @@ Result<Georeference> interpret(const Evidence& evidence, const std::string& path
         remedies_for_file_with_unit(proj_string_of(map.crs_wkt).value_or(""),
                                     is_converted ? corners_of(map.shape, map.transform) : "");
   }
+  TRY(declare_unit(declared, map, reference));
   // The files beneath a VRT may state their unit, and are refused with better advice if they do.
   if (auto doubt = doubt_about_kilometres(map, reference, shell_word(path));
       !doubt.empty() && !is_vrt) {
-    if (!looks_like_kilometres(map, reference.crs)) {
-      return fail(Problem::bad_input,
-                  "The map lies within 20 km of its projection's origin, as any map does whose "
-                  "kilometres have lost their unit; {}",
-                  doubt);
-    }
     return fail(Problem::bad_input,
                 "The map lies off the land of its CRS, and would lie on it if its coordinates "
                 "were kilometres; {}",
@@ -199,7 +268,7 @@ Result<> check_transform(const Geotransform& transform, std::string_view subject
               "{} has its corner at {}, {} and cells of {} by {}, which is no place; assign its "
               "corners with: {}",
               subject, transform[0], transform[3], transform[1], transform[5],
-              remedies_for_files().declare_cell_size);
+              declare_corners_command());
 }
 
 std::string wkt_of(OGRSpatialReferenceH crs) {
@@ -223,11 +292,12 @@ Result<std::string> proj_string_of(const std::string& crs_wkt) {
   return text;
 }
 
-Result<Georeference> read_georeference(GDALDatasetH dataset) {
+Result<Georeference> read_georeference(GDALDatasetH dataset, const DeclaredGrid& declared) {
   TRY_ASSIGN(const Evidence evidence, gather_evidence(dataset));
   const bool is_vrt = driver_of(dataset) == "VRT" && !evidence.is_array;
   TRY_ASSIGN(Georeference found,
-             interpret(evidence, without_remote_prefix(GDAL(GDALGetDescription)(dataset)), is_vrt));
+             interpret(evidence, declared, without_remote_prefix(GDAL(GDALGetDescription)(dataset)),
+                       is_vrt));
   const std::string& path = evidence.read_by_gdal_from;
   if (!path.empty()) TRY(check_gdal_places(path, found.map));
   return found;
@@ -283,16 +353,24 @@ Result<std::optional<UnitDoubt>> doubt_about_gdals_unit(GDALDatasetH dataset) {
 }
 
 Georeference describe_grid(Shape shape, const Geotransform& transform, const std::string& crs_wkt) {
+  return describe_grid(shape, transform, crs_wkt, {}).value();
+}
+
+Result<Georeference> describe_grid(Shape shape, const Geotransform& transform,
+                                   const std::string& crs_wkt, const DeclaredGrid& declared) {
   Georeference found{.map = {.shape = shape, .transform = transform, .crs_wkt = crs_wkt}};
   MapInfo& map = found.map;
-  const Crs crs = crs_from(crs_wkt);
-  if (crs || crs_wkt.empty()) {
-    turn_if_columns_go_round(found, crs.get());
-    measure_cells(map, {crs.get()});
-  } else {
+  Crs crs = crs_from(crs_wkt);
+  TRY(declare_crs(declared.crs, crs, map));
+  if (!crs && !crs_wkt.empty()) {
     give_up_on_sizes(map, "The map's CRS names a file or cannot be understood",
                      "check its CRS and geotransform.");
+    return found;
   }
+  Reference reference{crs.get()};
+  TRY(declare_unit(declared, map, reference));
+  turn_if_columns_go_round(found, crs.get());
+  measure_cells(map, reference);
   return found;
 }
 

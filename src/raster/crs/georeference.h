@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "grid/map_info.h"
+#include "raster/crs/declared_grid.h"
 #include "raster/crs/stated_unit.h"
 #include "raster/gdal.h"
 
@@ -29,7 +30,8 @@ struct Georeference {
 };
 
 // Requires: `dataset` has passed through with_known_row_order().
-[[nodiscard]] Result<Georeference> read_georeference(GDALDatasetH dataset);
+[[nodiscard]] Result<Georeference> read_georeference(GDALDatasetH dataset,
+                                                     const DeclaredGrid& declared);
 
 // How GDAL alone places a netCDF or Zarr array, as it does for rasterio and beneath a VRT.
 enum class GdalsPlacement : uint8_t {
@@ -48,6 +50,9 @@ enum class GdalsPlacement : uint8_t {
 // Like read_georeference, for a grid that no one file describes. `crs_wkt` may be empty.
 [[nodiscard]] Georeference describe_grid(Shape shape, const Geotransform& transform,
                                          const std::string& crs_wkt);
+[[nodiscard]] Result<Georeference> describe_grid(Shape shape, const Geotransform& transform,
+                                                 const std::string& crs_wkt,
+                                                 const DeclaredGrid& declared);
 
 // With x before y, as in a geotransform. Null unless `text` is WKT, or a code such as "EPSG:5070".
 // It may be a stranger's, and GDAL would take other text for a file to read or a URL to fetch.

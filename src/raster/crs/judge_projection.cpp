@@ -24,6 +24,15 @@ bool was_found_true(const MapInfo& map) {
          std::ranges::none_of(map.warnings, is_about_distortion) && !is_beside_the_origin(map);
 }
 
+// Version 0.4.0 stored it beside any distortion, however small.
+void drop_advice_to_reproject(MapInfo& map) {
+  for (std::string& warning : map.warnings) {
+    const size_t advice = warning.rfind(fmt::format("; {}", advice_about_distortion));
+    if (is_about_distortion(warning) && advice != std::string::npos)
+      warning.replace(advice, std::string::npos, ".");
+  }
+}
+
 // Only what PROJ needs, so that maps on one grid share an answer.
 MapInfo grid_of(const MapInfo& map) {
   return {.shape = map.shape, .cell = map.cell_on_the_map(), .transform = map.transform};
@@ -64,9 +73,11 @@ void judge_projection(MapInfo& map, const Reference& reference) {
   map.set_distortion(distortion);
   if (map.cell.spoiled.any()) map.scales = std::move(scales);
   if (distortion == Distortion()) return;
+  // A warp turns straight edges into stairs, which costs more than a small distortion does.
   map.warnings.push_back(fmt::format(
-      "{}{}) distorts {}; {}", warning_about_distortion, text_of(GDAL(OSRGetName)(reference.crs)),
-      amounts_of(distortion, negligible_distortion), advice_to_reproject(map, reference)));
+      "{}{}) distorts {}{}", warning_about_distortion, text_of(GDAL(OSRGetName)(reference.crs)),
+      amounts_of(distortion, negligible_distortion),
+      map.cell.spoiled.any() ? "; " + advice_to_reproject(map, reference) : "."));
 }
 
 Result<std::string> answer_about_projection(const std::string& crs_wkt, std::string_view grid) {
@@ -97,6 +108,7 @@ Result<> judge_stored_projection(MapInfo& map) {
     return warning.starts_with("The array's upper left corner is taken to be");
   };
   if (std::ranges::any_of(map.warnings, lacks_origin)) return {};
+  if (map.distortion && !map.cell.spoiled.any()) drop_advice_to_reproject(map);
   if (map.distortion ? !map.cell.spoiled.any() : was_found_true(map)) return {};
   const auto answer = ask_proj(map);
   if (!answer && is_for_want_of_gdal(answer.error())) {

@@ -14,8 +14,7 @@ struct Reference {
   OGRSpatialReferenceH crs = nullptr;  // With x before y. Null if the map has none.
   AxisUnit unit;                       // As the source states it apart from the CRS, if it does.
   Remedies remedies = remedies_for_files();
-  bool lacks_origin = false;     // If so, nothing tells how the projection distorts the map.
-  bool has_stated_unit = false;  // The user gave the map's place, in the units of the CRS.
+  bool lacks_origin = false;  // If so, nothing tells how the projection distorts the map.
 };
 
 // Sets the cells' size from the map's shape and transform, and adds any warnings about it.

@@ -43,6 +43,8 @@ std::string request_to_name(const StrangersSource& source, const TileHeaders* su
   write_optional(out, options.band);
   write_optional(out, options.nodata);
   out.text(to_string(options.fill));
+  out.text(options.declared.crs);
+  write_optional(out, options.declared.cell_size_m);
   out.number(options.memory_bytes);
   out.fixed(options.patience);
   out.text(survey == nullptr ? "" : encode(*survey));
@@ -55,6 +57,7 @@ Result<Named> read_named(Reader& in) {
   options.band = read_optional<int>(in);
   options.nodata = read_optional<double>(in);
   options.fill = parse_fill(in.text()).value_or(Fill());
+  options.declared = {std::string(in.text()), read_optional<double>(in)};
   options.memory_bytes = in.number();
   options.patience = in.fixed<std::chrono::milliseconds>();
   fetch_files_from_node(options);
@@ -117,7 +120,7 @@ Result<> check_survey(const StrangersSource& source, const TileHeaders& survey) 
   }
   TRY_ASSIGN(const auto files, Snapshot::of(source.url, source.options));
   TRY(check_listing(*files, survey.files()));
-  TRY(TileGrid::place(source.url, survey));
+  TRY(TileGrid::place(source.url, survey, source.options.declared));
   return {};
 }
 

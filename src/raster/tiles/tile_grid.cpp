@@ -158,7 +158,8 @@ std::vector<size_t> TileIndex::touching(const Rect& rect) const {
   return found;
 }
 
-Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& headers) {
+Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& headers,
+                                 const DeclaredGrid& declared) {
   TRY(load_gdal());
   std::vector<Tile> tiles;
   for (const auto& [format, alike] : headers.by_format) {
@@ -203,7 +204,8 @@ Result<TileGrid> TileGrid::place(const std::string& folder, const TileHeaders& h
       transformed(tiles[west].header->transform, 0, -static_cast<double>(rects[west].row))[0];
   transform[3] =
       transformed(tiles[north].header->transform, -static_cast<double>(rects[north].col), 0)[1];
-  Georeference found = describe_grid(shape, transform, placement.standard.format->crs_wkt);
+  TRY_ASSIGN(Georeference found,
+             describe_grid(shape, transform, placement.standard.format->crs_wkt, declared));
   grid.is_transposed_ = found.is_transposed;
   grid.info_ = std::move(found.map);
   grid.info_.shape = shape;  // As stored: see transposed.h.

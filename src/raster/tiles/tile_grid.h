@@ -37,8 +37,8 @@ class TileIndex {
 class TileGrid {
  public:
   // `folder` is only for messages.
-  [[nodiscard]] static Result<TileGrid> place(const std::string& folder,
-                                              const TileHeaders& headers);
+  [[nodiscard]] static Result<TileGrid> place(const std::string& folder, const TileHeaders& headers,
+                                              const DeclaredGrid& declared = {});
 
   [[nodiscard]] const MapInfo& info() const { return info_; }
   [[nodiscard]] bool is_transposed() const { return is_transposed_; }

@@ -60,7 +60,7 @@ class TileSet final : public CellSource {
 Result<StoredRaster> open_stored_tiles(std::shared_ptr<Snapshot> folder,
                                        const TileHeaders& headers) {
   if (!headers.conflict_of_names.empty()) return tiles_conflict(headers.conflict_of_names);
-  TRY_ASSIGN(TileGrid grid, TileGrid::place(folder->name(), headers));
+  TRY_ASSIGN(TileGrid grid, TileGrid::place(folder->name(), headers, folder->options().declared));
   std::vector<FileVersion> listed = headers.files();
   folder->pin_all(listed);
   StoredRaster stored{.is_transposed = grid.is_transposed()};
@@ -94,7 +94,17 @@ Result<std::unique_ptr<CellSource>> open_files(const std::string& path,
   TRY_ASSIGN(const Listing listing, list_tiles(*folder));
   if (listing.files.empty() && is_directory) {
     // Some of GDAL's formats are folders too.
-    if (auto raster = open_raster(path, options)) return raster;
+    auto raster = open_raster(path, options);
+    const auto has = [&](const char* name) {
+      return std::filesystem::exists(std::filesystem::path(path) / name, ignored);
+    };
+    if (raster || has(".zgroup") || has(".zarray")) return raster;
+    if (has("zarr.json") || (has("snapshots") && has("manifests"))) {
+      return fail(Problem::bad_input,
+                  "The folder {} is a store of Zarr 3 or Icechunk, which the installed GDAL cannot "
+                  "read as one map; open it with xarray, and give that array to patchcensus.run.",
+                  path);
+    }
     return fail(Problem::bad_input,
                 "The folder {} holds no .tif files and no whole imported map; if an import was "
                 "interrupted, run it again.",
