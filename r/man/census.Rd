@@ -26,7 +26,8 @@
   A \code{bbox} may be the extent of \pkg{terra} or the bounding box of \pkg{sf}. If its numbers or
   those of a \code{window} have names, they are read by those names.
 
-  On this machine there are four more options: \code{band} and \code{nodata} for a path, \code{fill}
+  On this machine there are six more options: \code{band} and \code{nodata} for a path, \code{crs} or
+  \code{cell_size} (in metres) for a map that does not state its unit, \code{fill}
   for padding that is not declared as no-data (its values, or \code{"none"}), and \code{threads}. On a cluster, \code{region_set} names regions that the cluster keeps.
 
   Errors have the class \code{patchcensus_error}, and warnings \code{patchcensus_warning}.
