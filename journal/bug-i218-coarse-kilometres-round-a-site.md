@@ -1,6 +1,6 @@
 # I218: cells of over 5 km round a site's origin were taken as metres
 
-Found by the author of the earlier fix, as a case that it left out.
+Found by the author of the earlier fix, as a case that it left out. [The rule for units](units.md) has since replaced this fix and its tests.
 
 **How it showed.** Cells of 10 km that had lost their unit gave a millionth of the area.
 

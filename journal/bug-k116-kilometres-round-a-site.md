@@ -1,6 +1,6 @@
 # K116: kilometres round the origin of a map's own projection were taken as metres
 
-Found by the independent check of what the documents admit.
+Found by the independent check of what the documents admit. Since [the rule for units](units.md), only R asks.
 
 **How it showed.** After `terra::subst`, a netCDF map had 4 ha for 4,000,000.
 

@@ -49,31 +49,27 @@ def test_a_second_no_data_value_is_not_suggested(cli):
     assert "gdal" not in cli.refusal("run", save("map.tif", np.int32([[1, 2, 99999]]), 2))
 
 
-@pytest.mark.parametrize(
-    "index, epsg, given", [(-1, 4326, None), (0, None, None), (-1, 4326, 3857)]
-)
-def test_saying_whether_coordinates_are_degrees(cli, index, epsg, given):
+def test_saying_whether_coordinates_under_a_projected_crs_are_degrees(cli):
     place = {"cell": (0.25, 0.25), "at": (6, 50)}
-    path = with_gap(epsg=given, **place)
-    found = cli.census(follow(cli.census(path)["warnings"][0], index, INPUT=path))
-    if epsg:
-        assert found == cli.census(with_gap("right.vrt", epsg=epsg, **place))
-    else:
-        assert sum(areas(found).values()) == pytest.approx(2 * CELLS.size / 16 / 1e4)
+    path = with_gap(epsg=3035, **place)
+    warning = cli.census(path)["warnings"][0]
+    assert cli.census(follow(warning, INPUT=path)) == cli.census(with_gap("right.vrt", epsg=4326, **place))
+    assert "--cell-size" in warning
+    assert sum(areas(cli.census(path, "--cell-size", 0.25)).values()) == pytest.approx(2 * CELLS.size / 16 / 1e4)
 
 
 def test_assigning_a_crs(cli):
     path = with_gap(epsg=None, at=(1e6, 2e5))
-    fixed = follow(cli.census(path)["warnings"][0], INPUT=path, CODE="2263")
-    assert cli.census(fixed) == cli.census(with_gap("right.vrt", epsg=2263, at=(1e6, 2e5)))
+    assert "--crs" in cli.census(path)["warnings"][0]
+    assert cli.census(path, "--crs", 2263) == cli.census(with_gap("right.vrt", epsg=2263, at=(1e6, 2e5)))
 
 
 def test_assigning_corners(cli):
     gdal.Translate("map.png", save("right.tif", CELLS))
     Path("map.png.aux.xml").unlink()
     corners = {"WEST": "4000000", "NORTH": "3000000", "EAST": "4004500", "SOUTH": "2996400"}
-    fixed = follow(cli.census("map.png")["warnings"][0], INPUT="map.png", **corners)
-    assert areas(cli.census(fixed)) == areas(cli.census("right.tif"))
+    fixed = follow(cli.refusal("run", "map.png", "--crs", 3035, "--cell-size", 30), INPUT="map.png", **corners)
+    assert cli.census(fixed, "--crs", 3035) == cli.census("right.tif")
 
 
 def far_from_its_meridian(dtype, nodata):
@@ -134,9 +130,9 @@ def test_marking_gaps(cli, tool):
 
 
 def in_kilometres(crs):
-    """A netCDF file of cells of 1 km in UTM zone 32, far enough east for a warning of distortion."""
+    """A netCDF file of cells of 1 km in UTM zone 32, so far east that its areas are left empty."""
     with netCDF4.Dataset("map.nc", "w") as file:
-        for axis, values in ("y", 2000.5 - np.arange(120)), ("x", 1800.5 + np.arange(150)):
+        for axis, values in ("y", 2000.5 - np.arange(120)), ("x", 2800.5 + np.arange(150)):
             file.createDimension(axis, len(values))
             file.createVariable(axis, "f8", axis)[:] = values
             file[axis].setncatts({"units": "km", "standard_name": f"projection_{axis}_coordinate"})
@@ -155,7 +151,9 @@ def test_reprojecting_a_map_in_kilometres(request, program, crs):
     cli = request.getfixturevalue(program)
     warning = cli.census(in_kilometres(crs))["warnings"][0]
     found = cli.census(follow(warning, INPUT="map.nc"))
-    assert sum(areas(found).values()) == pytest.approx(CELLS.size * 100, rel=0.1)
+    projection = Proj(32632) if crs == "in metres" else Proj(proj="tmerc", lon_0=9, k=0.9996, ellps="WGS84")
+    scale = projection.get_factors(*projection(2875e3, 1941e3, inverse=True)).areal_scale
+    assert sum(areas(found).values()) == pytest.approx(CELLS.size * 100 / scale, rel=0.02)
 
 
 @pytest.mark.parametrize("epsg, crs_unit_m, stated, stated_m", [(3035, 1, "km", 1000), (2263, 0.3048006, "m", 1)])
@@ -181,10 +179,9 @@ def test_a_netcdf_file_without_coordinates_keeps_its_rows(cli, is_numbered):
                 file.createVariable(axis, "i4", axis)[:] = np.arange(size)
         file.createVariable("cover", "i2", ("y", "x"))[:] = CELLS
     subprocess.run("gdal_translate -q map.nc map.vrt", shell=True, check=True)
-    corners = {"WEST": "0", "NORTH": "3600", "EAST": "4500", "SOUTH": "0"}
     expected, found = cli.census(save("right.tif", CELLS))["digest"], cli.census("map.nc")
     assert found["digest"] == expected
-    assert cli.census(follow(found["warnings"][0], INPUT="map.nc", **corners))["digest"] == expected
+    assert cli.census("map.nc", "--cell-size", 30)["digest"] == expected
     assert cli.census(follow(cli.refusal("run", "map.vrt")))["digest"] == expected
 
 

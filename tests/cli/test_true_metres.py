@@ -191,39 +191,8 @@ def test_coordinates_in_kilometres_are_noticed_without_their_unit(cli, crs, at):
     subprocess.run(["gdal_translate", "-q", "-a_srs", crs, save("bare.tif", CELLS, 0, (1, 1), None, at), "map.tif"], check=True)
     refusal = cli.refusal("run", "map.tif")
     assert "kilometres" in refusal
-    for remedy, cell_ha in enumerate([1e-4, 100]):
-        assert metrics_of(cli.census(follow(refusal, remedy)))[None, "ta"] == pytest.approx(CELLS.size * cell_ha)
-
-
-@pytest.mark.parametrize("crs", ["ESRI:54009", "EPSG:8857", "EPSG:6933", "+proj=laea +lat_0=45 +lon_0=-100 +datum=WGS84"])
-def test_a_map_beside_the_origin_of_a_world_projection_may_be_in_kilometres(cli, crs):
-    def place(at):
-        subprocess.run(["gdal_translate", "-q", "-a_srs", crs, save("bare.tif", CELLS, 0, (1, 1), None, at), "map.tif"], check=True)
-
-    place((900, 1200))
-    refusal = cli.refusal("run", "map.tif")
-    for remedy, cell_ha in enumerate([1e-4, 100]):
-        assert metrics_of(cli.census(follow(refusal, remedy)))[None, "ta"] == pytest.approx(CELLS.size * cell_ha, rel=1e-4)
-    place((0, 1200))
-    assert metrics_of(cli.census("map.tif"))[None, "ta"] == pytest.approx(CELLS.size * 1e-4, rel=1e-4)
-
-
-@pytest.mark.parametrize("crs, doubtful, sure", [
-    ("+proj=aeqd +lat_0=47.3 +lon_0=8.5", 2, 125), ("+proj=aeqd +lat_0=47.3 +lon_0=8.5", 9, 125),
-    ("+proj=laea +lat_0=52 +lon_0=9", 50, 250), ("+proj=lcc +lat_0=42.5 +lon_0=-100 +lat_1=42 +lat_2=44", 10, 125),
-])
-def test_a_map_round_the_origin_of_its_own_projection_may_be_in_kilometres(cli, crs, doubtful, sure):
-    cells = land(60, 60, codes=(1, 2))
-
-    def place(side):
-        bare = save("bare.tif", cells, 0, (side, side), None, (-30 * side, 30 * side))
-        subprocess.run(["gdal_translate", "-q", "-a_srs", f"{crs} +datum=WGS84", bare, "map.tif"], check=True)
-        return "map.tif"
-
-    refusal = cli.refusal("run", place(doubtful))
-    for remedy, unit_ha in enumerate([1e-4, 100]):
-        assert metrics_of(cli.census(follow(refusal, remedy)))[None, "ta"] == pytest.approx(cells.size * doubtful**2 * unit_ha)
-    assert metrics_of(cli.census(place(sure)))[None, "ta"] == pytest.approx(cells.size * sure**2 * 1e-4)
+    for words, cell_ha in (["map.tif", "--cell-size", "1m"], 1e-4), ([follow(refusal)], 100):
+        assert metrics_of(cli.census(*words))[None, "ta"] == pytest.approx(CELLS.size * cell_ha)
 
 
 def test_a_depth_says_how_far_a_small_distortion_puts_it_off(cli):

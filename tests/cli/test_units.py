@@ -18,6 +18,11 @@ def hectares(result):
     return metrics_of(result)[None, "ta"]
 
 
+def figures(result):
+    """All that does not depend on where the map lies."""
+    return result["digest"], metrics_of(result), result.get("warnings")
+
+
 def bare(name="map.tif", side=1, at=(0, 60)):
     return save(name, CELLS, 0, (side, side), None, at)
 
@@ -54,7 +59,7 @@ def test_k118_what_could_be_degrees_has_hectares_only_once_its_unit_is_declared(
     in_metres = cli.census(save("metres.tif", CELLS, 0))
     for verb in "run", "verify":
         assert cli.census(path, "--crs", "EPSG:4326", verb=verb) == in_degrees
-        assert cli.census(path, "--cell-size", "30m", verb=verb) == in_metres
+        assert figures(cli.census(path, "--cell-size", "30m", verb=verb)) == figures(in_metres)
         assert hectares(cli.census(path, "--map-units", verb=verb)) == pytest.approx(0.36)
 
 
@@ -71,7 +76,8 @@ def test_a_cell_size_may_be_spelled_in_several_ways(cli, size):
 def test_lengths_follow_a_declared_cell_size(cli):
     def census(path, x, y, *more):
         Path("sites.csv").write_text(f"name,x,y\na,{x},{y}\n")
-        return cli.census(path, "--points", "sites.csv", "--radii", "400m", "--edge-depth", "70m", "--metrics", "ta,te,tca", *more)["regions"]
+        job = "--points", "sites.csv", "--radii", "400m", "--edge-depth", "70m", "--metrics", "ta,te,tca"
+        return figures(cli.census(path, *job, *more)["regions"][0])
 
     expected = census(save("right.tif", CELLS, 0), 4e6 + 900, 3e6 - 900)
     assert census(bare(at=(1000, 1000)), 1030, 970, "--cell-size", "30m") == expected
@@ -81,7 +87,7 @@ def test_a_picture_without_coordinates_takes_a_cell_size(cli):
     converted("map.png", "PNG")
     Path("map.png.aux.xml").unlink()
     assert "--cell-size" in cli.census("map.png")["warnings"][0]
-    assert cli.census("map.png", "--cell-size", "30m") == cli.census(save("right.tif", CELLS, 0))
+    assert figures(cli.census("map.png", "--cell-size", "30m")) == figures(cli.census(save("right.tif", CELLS, 0)))
 
 
 def test_an_import_keeps_what_was_declared(cli):

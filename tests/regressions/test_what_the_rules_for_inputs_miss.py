@@ -21,10 +21,3 @@ def test_i217_the_fill_of_zones_is_no_zone(nodata):
     zones = tif("zones.tif", np.where(disc(200), land([1, 2]), -9999).astype("int16"), nodata)
     result = ask("run", tif("land.tif", LAND, 255), "--regions", zones)
     assert result is None or [each["region"] for each in result["regions"]] == ["1", "2"]
-
-
-@pytest.mark.parametrize("side_km", [pytest.param(1, marks=control), 10])
-def test_i218_kilometres_round_a_sites_origin_are_not_taken_for_metres(side_km):
-    place = (-100 * side_km, side_km, 0, 100 * side_km, 0, -side_km)
-    area = total_area(ask("run", tif("site.tif", LAND, 255, place, "+proj=laea +lat_0=52 +lon_0=9 +datum=WGS84")))
-    assert area in (None, pytest.approx(LAND.size * side_km**2 * 100))
