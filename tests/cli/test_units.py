@@ -157,3 +157,23 @@ def test_u214_a_change_between_two_grids_says_how_they_differ(cli):
     first = save("a.tif", CELLS, 0, epsg=32723, at=(5e5, 8e6))
     assert "SIRGAS" in cli.refusal("change", first, save("b.tif", CELLS, 0, epsg=31983, at=(5e5, 8e6)))
     assert "60 by 59 cells" in cli.refusal("change", first, save("c.tif", CELLS[1:], 0, epsg=32723, at=(5e5, 8e6)))
+
+
+@pytest.mark.parametrize(("rows", "cols"), [(slice(0, 59), slice(0, 58)), (slice(7, 60), slice(3, 55))])
+def test_u213_two_clips_of_one_grid_are_compared_in_a_box_that_both_cover(cli, rows, cols):
+    def change(*maps):
+        return cli.census(*maps, "--bbox", "4000300,2998500,4001500,2999700", verb="change")
+
+    def clip(name, cells):
+        return save(name, cells[rows, cols], 0, at=(4e6 + 30 * cols.start, 3e6 - 30 * rows.start))
+
+    later = squares([1, 2, 3], 60, seed=2)
+    expected = change(save("before.tif", CELLS, 0), save("after.tif", later, 0))
+    moved = {(each["from"], each["to"]): each["cells"] for each in expected["transitions"]}
+    assert moved[1, 2] == ((CELLS == 1) & (later == 2))[10:50, 10:50].sum()
+
+    assert change("before.tif", clip("smaller.tif", later)) == expected
+    assert change(clip("first.tif", CELLS), "after.tif")["transitions"] == expected["transitions"]
+    assert "same grid" in cli.refusal("change", "before.tif", "smaller.tif", "--bbox", "4000000,2998200,4001800,3000000")
+    shifted = save("shifted.tif", later, 0, at=(4e6 + 10, 3e6))
+    assert "same grid" in cli.refusal("change", "before.tif", shifted, "--bbox", "4000300,2998500,4001500,2999700")
