@@ -166,9 +166,14 @@ Result<GDALRasterBandH> choose_band(GDALDatasetH dataset, std::optional<int> ask
     }
   }
   if (!asked && count > (alpha_of(dataset) == nullptr ? 1 : 2)) {
+    const bool has_colours =
+        GDAL(GDALGetRasterColorInterpretation)(GDAL(GDALGetRasterBand)(dataset, 1)) == GCI_RedBand;
     return fail(Problem::bad_input,
-                "{} has {} bands; choose the one that holds the classes with --band{}.", file_name,
-                count, names_of_bands(dataset));
+                "{} has {} bands; choose the one that holds the classes with --band{}.{}",
+                file_name, count, names_of_bands(dataset),
+                has_colours ? " If it is a picture in red, green and blue, none does: export the "
+                              "map's values instead."
+                            : "");
   }
   int number = asked.value_or(1);
   if (number > count)

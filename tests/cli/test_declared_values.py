@@ -166,3 +166,9 @@ def test_u214_a_zarr_store_that_cannot_be_read_is_not_called_an_interrupted_impo
     Path("store").mkdir()
     Path("store/zarr.json").write_text('{"zarr_format": 3, "node_type": "group"}')
     assert "Zarr 3" in cli.refusal("run", "store")
+
+
+def test_the_refusal_of_red_green_and_blue_bands_mentions_pictures(cli):
+    bands = np.stack([squares([1, 2])] * 3)
+    assert "picture" in cli.refusal("run", save("colours.tif", bands, options=["PHOTOMETRIC=RGB"]))
+    assert "picture" not in cli.refusal("run", save("years.tif", bands, options=["PHOTOMETRIC=MINISBLACK"]))
