@@ -268,7 +268,7 @@ class _Map:
             cell_size, origin, crs = place
             if origin is not None:
                 raise BadInput("A file says where it lies; leave out origin.")
-            flags = {f"{prefix}band": self.band, f"{prefix}nodata": whole_if_possible(self.nodata)}
+            flags: dict[str, Any] = {f"{prefix}band": self.band, f"{prefix}nodata": whole_if_possible(self.nodata)}
             flags |= {"crs": crs_text(crs) or None, "cell_size": cell_size}
             return os.fspath(raster), flags | {f"{prefix}fill": self.fill}, []
         if isinstance(self.band, str):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from sample_maps import disc
 
-from .described_maps import LAND, ask, land, tif, total_area
+from .described_maps import LAND, ask, land, tif
 from .small_maps import cells_by_class
 
 control = pytest.mark.control
